@@ -1,0 +1,25 @@
+package schema
+
+// EntryKind says what a catalog entry does.
+type EntryKind string
+
+// The kinds of entry.
+const (
+	Publish  EntryKind = "publish"  // adds Version
+	Amend    EntryKind = "amend"    // replaces the lens functions of Number with those of Version
+	Rollback EntryKind = "rollback" // withdraws Number and its descendants, amending it too if Version is set
+	Retire   EntryKind = "retire"   // refuses apps at Number
+)
+
+// An Entry is one change to the catalog.
+type Entry struct {
+	Revision uint64    `json:"revision"` // 1 for the first entry
+	Kind     EntryKind `json:"kind"`
+	Number   uint32    `json:"number"`
+	Version  *Version  `json:"version,omitempty"`
+
+	// The rest is for people, and is not sent to devices.
+	Source string `json:"source,omitempty"` // the migration file
+	Time   int64  `json:"time,omitempty"`   // Unix milliseconds
+	By     string `json:"by,omitempty"`
+}

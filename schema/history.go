@@ -1,0 +1,98 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A History says what the catalog has done with each slot, as far as that limits a new version.
+type History struct {
+	consumed map[Slot]uint32 // by a lens of this ancestor
+	foreign  map[Slot]uint32 // introduced by a lens of this version, which is no ancestor
+	lensed   map[Slot]uint32 // consumed or introduced by a lens of this version, on any branch
+	links    map[Slot]bool   // links or orders records, on any branch
+}
+
+// History returns the history before version number, a child of parent. It leaves out later
+// versions, so that a file which compiled once always does.
+func (c *Catalog) History(number, parent uint32) *History {
+	h := &History{map[Slot]uint32{}, map[Slot]uint32{}, map[Slot]uint32{}, map[Slot]bool{}}
+	ancestors := map[uint32]bool{}
+	for _, v := range c.Ancestry(parent) {
+		ancestors[v.Number] = true
+	}
+	for _, v := range c.Versions() {
+		if v.Number < number {
+			h.addVersion(v, ancestors[v.Number])
+		}
+	}
+	return h
+}
+
+func (h *History) addVersion(v *Version, ancestor bool) {
+	for _, l := range v.Lenses {
+		h.addLens(v.Number, l, ancestor)
+	}
+	for i := range v.Tables {
+		for _, slot := range v.Tables[i].structure() {
+			h.links[slot] = true
+		}
+	}
+}
+
+func (h *History) addLens(version uint32, l Lens, ancestor bool) {
+	for _, slot := range l.Consumes {
+		h.lensed[slot] = version
+		if ancestor {
+			h.consumed[slot] = version
+		}
+	}
+	for _, slot := range l.Introduces {
+		h.lensed[slot] = version
+		if ancestor {
+			delete(h.foreign, slot)
+		} else {
+			h.foreign[slot] = version
+		}
+	}
+}
+
+// CanShow returns an error if the new version may not show slot. In both cases it would see one
+// value through two fields, so that a write to one moved the other, or a write would not travel.
+func (h *History) CanShow(slot Slot) error {
+	if n, ok := h.consumed[slot]; ok {
+		return fmt.Errorf("a lens of version %d consumed it", n)
+	}
+	if n, ok := h.foreign[slot]; ok {
+		return fmt.Errorf("a lens of version %d introduced it, and that version is not an ancestor", n)
+	}
+	return nil
+}
+
+// CanConsume returns an error if no lens of the new version may consume slot.
+func (h *History) CanConsume(slot Slot) error {
+	if h.links[slot] {
+		return errors.New("it ties records to their parent, so no lens may consume it")
+	}
+	return h.CanShow(slot)
+}
+
+// CanLink returns an error if slot may not tie records to their parent. A server reads links to
+// decide edits, and it never runs a lens.
+func (h *History) CanLink(slot Slot) error {
+	if n, ok := h.lensed[slot]; ok {
+		return fmt.Errorf("a lens of version %d translates it, so it cannot tie records to their parent", n)
+	}
+	return nil
+}
+
+// structure returns the slots that link and order the records of t.
+func (t *Table) structure() (slots []Slot) {
+	if t.Link != nil {
+		slots = append(slots, t.Link.Slot)
+	}
+	if t.List != nil {
+		slots = append(slots, t.List.Order)
+	}
+	return slots
+}
