@@ -1,0 +1,171 @@
+// The compiled catalog, as the server sends it and as an app bundles it. The server has checked
+// every entry, so nothing is checked again here.
+
+import type { Node, PatternCode, Value } from "../expr/index.js";
+
+export type { Value };
+
+/** The permanent identity of a field or a table: a version's number times 4096, plus an ordinal. */
+export type Slot = number;
+
+/** How many slots one version may introduce. */
+export const MAX_SLOTS = 4096;
+
+/** A set of values. */
+export interface Type {
+  kind:
+    | "string"
+    | "int"
+    | "number"
+    | "bool"
+    | "timestamp"
+    | "enum"
+    | "json"
+    | "array"
+    | "object"
+    | "table";
+  values?: string[];
+  of?: Type;
+  fields?: Record<string, Type>;
+}
+
+/** What a slot may hold. It never changes. */
+export interface SlotDef {
+  name: string;
+  table: Slot;
+  type: Type;
+  required?: boolean;
+  default?: Value;
+}
+
+/** Shows one slot at a path within a record. Dots in the path make objects. */
+export interface Field {
+  path: string;
+  slot: Slot;
+}
+
+/** Ties records to those of the parent's table, whose id they hold in a slot. */
+export interface Link {
+  table: Slot;
+  slot: Slot;
+}
+
+/** How a table's records appear in their parent. A scalar list shows each item's one field. */
+export interface List {
+  path: string;
+  order: Slot;
+  scalar?: boolean;
+}
+
+/** A collection or a list, as one version sees it. */
+export interface Table {
+  slot: Slot;
+  name: string;
+  fields: Field[];
+  link?: Link;
+  list?: List;
+}
+
+/** Relates one string to its parts, by a separator or else by a pattern. */
+export interface TextLens {
+  separator?: string;
+  pattern?: PatternCode;
+  groups?: string[];
+  literals?: string[];
+  rest: number;
+}
+
+/** Relates free text, or an older enum, to an enum. */
+export interface EnumLens {
+  cases: { value: string; spellings: string[] }[];
+  loose?: boolean;
+  fallback?: string;
+}
+
+/** A pair of functions between the slots that a step consumes and those it introduces. */
+export interface Lens {
+  kind: "split" | "merge" | "enum" | "wrap" | "unwrap" | "convert";
+  consumes: Slot[];
+  introduces: Slot[];
+  text?: TextLens;
+  enum?: EnumLens;
+  up?: Node[];
+  down?: Node[];
+}
+
+/** One migration file, compiled. */
+export interface Version {
+  number: number;
+  /** 0 for the root. */
+  parent: number;
+  description?: string;
+  fingerprint: string;
+  /** The level of the expression language that the lenses need. */
+  level: number;
+  /** Those that this version introduces, by ordinal. */
+  slots: SlotDef[];
+  /** The whole shape, parents before their children. */
+  tables: Table[];
+  lenses: Lens[];
+}
+
+/** One change to the catalog. */
+export interface Entry {
+  revision: number;
+  kind: "publish" | "amend" | "rollback" | "retire";
+  number: number;
+  version?: Version;
+}
+
+/** What an app carries: its version, and every version that this one needs, oldest first. */
+export interface Bundle {
+  version: number;
+  versions: Version[];
+}
+
+/** What a sequence of entries adds up to. It never changes. */
+export class Catalog {
+  readonly entries: readonly Entry[];
+  readonly revision: number;
+  /** With their amended lenses, oldest first. */
+  readonly versions = new Map<number, Version>();
+  readonly withdrawn = new Set<number>();
+  readonly retired = new Set<number>();
+
+  constructor(entries: readonly Entry[] = []) {
+    this.entries = entries;
+    this.revision = entries.length;
+    for (const { kind, number, version } of entries) {
+      if (version) this.versions.set(number, version);
+      if (kind === "retire") this.retired.add(number);
+      if (kind !== "rollback") continue;
+      for (const v of this.versions.values()) {
+        if (v.number === number || this.withdrawn.has(v.parent)) this.withdrawn.add(v.number);
+      }
+    }
+  }
+
+  /** Returns the catalog after its next entry. */
+  apply(entry: Entry): Catalog {
+    if (entry.revision !== this.revision + 1) {
+      throw new Error(`catalog entry ${entry.revision} does not follow ${this.revision}`);
+    }
+    return new Catalog([...this.entries, entry]);
+  }
+
+  /**
+   * Returns the versions for an app to read with. Where fingerprints agree, the catalog's lenses
+   * win. Where they differ, the app must still read its own data, so the bundle wins, and the
+   * catalog's versions from that number up are left out.
+   */
+  withBundle(bundle: Bundle): Version[] {
+    let versions = [...this.versions.values()];
+    for (const bundled of bundle.versions) {
+      const known = versions.find((v) => v.number === bundled.number);
+      if (known?.fingerprint === bundled.fingerprint) continue;
+      if (known) versions = versions.filter((v) => v.number < bundled.number);
+      versions.push(bundled);
+    }
+    return versions;
+  }
+}

@@ -1,0 +1,112 @@
+// Records and their parents: which are hidden, how lists are ordered, and whether an edit applies.
+
+import type { Slot } from "./catalog.js";
+import { CREATE, DELETE, RESTORE, position, text } from "./record.js";
+import type { Code, Op, StoredRecord } from "./record.js";
+import type { Shape } from "./shape.js";
+import type { Translator } from "./translator.js";
+
+/** The records of one space. */
+export interface Source {
+  record(table: Slot, id: string): StoredRecord | undefined;
+  /** The records of table whose link slot holds parent, in any order, and perhaps others too. */
+  children(table: Slot, link: Slot, parent: string): Iterable<[id: string, record: StoredRecord]>;
+}
+
+type Records = Pick<Source, "record">;
+
+/**
+ * Reports whether a shape shows a record: it is live, and by that version's links none of its
+ * ancestors is deleted. An item of a list also needs its parent to exist.
+ */
+export function visible(shape: Shape, record: StoredRecord | undefined, source: Records): boolean {
+  if (!record?.born || record.deleted) return false;
+  if (!shape.link) return true;
+  const parent = source.record(shape.link.table, text(record, shape.link.slot));
+  return parent?.born ? visible(shape.parent!, parent, source) : !shape.list;
+}
+
+export interface Item {
+  id: string;
+  record: StoredRecord;
+  position: string;
+}
+
+/** Returns the live items of one parent's list, in order. */
+export function items({ slot, link, list }: Shape, parent: string, source: Source): Item[] {
+  const found: Item[] = [];
+  for (const [id, record] of source.children(slot, link!.slot, parent)) {
+    if (record.born && !record.deleted && text(record, link!.slot) === parent) {
+      found.push({ id, record, position: position(record, list!.order) });
+    }
+  }
+  return found.sort((a, b) => compare(a.position, b.position) || compare(a.id, b.id));
+}
+
+/** Compares by code point, as Go does. The < operator would put emoji before U+E000. */
+function compare(a: string, b: string): number {
+  let i = 0;
+  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
+  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
+}
+
+export interface Rejection {
+  code: Code;
+  reason: string;
+}
+
+/**
+ * Judges a valid edit as the server would, and returns nothing if it applies. Each op sees the
+ * effects of those before it, and records belong to parents by the links of the writer's version.
+ */
+export function decide(
+  translator: Translator,
+  version: number,
+  ops: readonly Op[],
+  source: Records,
+): Rejection | undefined {
+  const changed = new Map<string, StoredRecord>();
+  const records: Records = {
+    record: (table, id) => changed.get(`${table} ${id}`) ?? source.record(table, id),
+  };
+  for (const op of ops) {
+    const shape = translator.shape(version, op.table)!;
+    const before = records.record(op.table, op.id);
+    const link = op.sets.find((set) => set.slot === shape.link?.slot);
+    const rejection = judge(shape, op, before, (link?.value as string | null) ?? "", records);
+    if (rejection) return rejection;
+    const cells = link ? [{ ...link, position: 0, version, author: "" }] : (before?.cells ?? []);
+    changed.set(`${op.table} ${op.id}`, { born: 1, deleted: op.kind === DELETE, cells });
+  }
+  return undefined;
+}
+
+function judge(
+  shape: Shape,
+  { kind, id }: Op,
+  record: StoredRecord | undefined,
+  newParent: string,
+  records: Records,
+): Rejection | undefined {
+  const reject = (code: Code, why: string) => ({ code, reason: `${shape.name} "${id}" ${why}` });
+  const checkAncestors = ({ link, parent }: Shape, parentId: string): Rejection | undefined => {
+    const found = link && records.record(link.table, parentId);
+    if (!found?.born) return undefined;
+    if (found.deleted) {
+      return reject(
+        "record_deleted",
+        `belongs to ${parent!.name} "${parentId}", which was deleted`,
+      );
+    }
+    return parent!.link && checkAncestors(parent!, text(found, parent!.link.slot));
+  };
+
+  if (!record?.born && kind !== CREATE) return reject("record_missing", "does not exist");
+  if (record?.deleted && kind !== RESTORE) return reject("record_deleted", "was deleted");
+  if (!shape.link) return undefined;
+  const rejection = checkAncestors(shape, text(record, shape.link.slot));
+  if (rejection || !newParent) return rejection;
+  if (records.record(shape.link.table, newParent)?.born) return checkAncestors(shape, newParent);
+  const missing = `${shape.parent!.name} "${newParent}"`;
+  return reject("record_missing", `cannot belong to ${missing}, which does not exist`);
+}

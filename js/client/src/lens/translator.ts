@@ -1,0 +1,143 @@
+import type { Slot, Value, Version } from "./catalog.js";
+import { items, visible, type Source } from "./family.js";
+import { blame, fold, prune } from "./fold.js";
+import { CREATE, DELETE, MAX_OPS } from "./record.js";
+import type { Cell, Conflict, Fields, NamedConflict, Op, Stamp } from "./record.js";
+import type { StoredRecord, View, Write } from "./record.js";
+import { compileSlots, type SlotNode } from "./route.js";
+import { checkOp, compileShapes, type Shape, type ShapeField } from "./shape.js";
+import { put, zero } from "./values.js";
+
+/** A catalog, compiled for reading and writing. */
+export class Translator {
+  private readonly nodes: Map<Slot, SlotNode>;
+  private readonly versions = new Map<number, Map<Slot, Shape>>();
+
+  constructor(versions: Iterable<Version>) {
+    const oldestFirst = [...versions].sort((a, b) => a.number - b.number);
+    this.nodes = compileSlots(oldestFirst);
+    for (const v of oldestFirst) this.versions.set(v.number, compileShapes(v, this.nodes));
+  }
+
+  /** Returns the tables of a version, parents before their children. */
+  shapes(version: number): Shape[] {
+    return [...(this.versions.get(version)?.values() ?? [])];
+  }
+
+  /** Returns a table, by its slot or by its name, as a version sees it. */
+  shape(version: number, table: Slot | string): Shape | undefined {
+    return typeof table === "string"
+      ? this.shapes(version).find((shape) => shape.name === table)
+      : this.versions.get(version)?.get(table);
+  }
+
+  /** Reports whether a write to slot sets other, directly or along its route. */
+  marks(slot: Slot, other: Slot): boolean {
+    return this.nodes.get(slot)?.marks.has(other) ?? false;
+  }
+
+  /** Returns why an edit is invalid for the version that wrote it, if it is. */
+  validate(version: number, ops: readonly Op[]): string | undefined {
+    if (ops.length === 0 || ops.length > MAX_OPS) return `an edit has from 1 to ${MAX_OPS} ops`;
+    for (const op of ops) {
+      const shape = this.shape(version, op.table);
+      if (!shape) return `version ${version} has no collection with slot ${op.table}`;
+      const problem = checkOp(shape, op);
+      if (problem) return `${shape.name} "${op.id}" at version ${version}: ${problem}`;
+    }
+    return undefined;
+  }
+
+  /**
+   * Applies, in place, an op that has been decided as applied, and prunes. `index` is its place in
+   * its edit. If given `conflicts`, it adds each cell of another author, later than `seen`, whose
+   * slot the op sets directly or through lenses. It runs no lens.
+   */
+  apply(record: StoredRecord, op: Op, index: number, at: Stamp, seen = 0, conflicts?: Conflict[]) {
+    const { position, version, author } = at;
+    const { cells } = record;
+    if (op.kind === CREATE) record.born ||= position * MAX_OPS + index;
+    else if (op.kind >= DELETE) record.deleted = op.kind === DELETE;
+    const earlier = cells.length;
+    for (const { slot, value } of op.sets) cells.push({ position, version, author, slot, value });
+    for (let i = 0; conflicts && i < earlier; i++) {
+      const lost = cells[i];
+      if (lost.position <= seen || lost.author === author) continue;
+      for (const won of cells.slice(earlier)) {
+        if (this.marks(won.slot, lost.slot)) {
+          conflicts.push({ table: op.table, id: op.id, lost, won });
+        }
+      }
+    }
+    prune(this.nodes, cells);
+  }
+
+  /** Returns the fields of one record, with its id but without its lists. */
+  view(shape: Shape, id: string, cells: readonly Cell[]): View {
+    const view = this.read(shape.fields, cells, { ...shape.blank });
+    view.fields.id = id;
+    return view;
+  }
+
+  /** Returns a record with its lists, if it is visible. */
+  document(shape: Shape, id: string, record: StoredRecord | undefined, source: Source) {
+    return visible(shape, record, source) ? this.assemble(shape, id, record!, source) : undefined;
+  }
+
+  /** Names a cell as its writer did. */
+  write({ position, version, author, slot, value }: Cell): Write {
+    const table = this.nodes.get(slot)?.def.table ?? 0;
+    const field = this.shape(version, table)?.bySlot.get(slot)?.path ?? "";
+    return { position, version, author, field, value };
+  }
+
+  /** Returns a conflict as a version sees it, given its record's cells as they are now. */
+  translateConflict(
+    cells: readonly Cell[],
+    { table, id, lost, won }: Conflict,
+    version: number,
+  ): NamedConflict | undefined {
+    const shape = this.shape(version, table);
+    if (!shape) return undefined;
+    const contested = shape.fields.filter(
+      ({ slot }) => this.marks(lost.slot, slot) && this.marks(won.slot, slot),
+    );
+    const side = (cell: Cell) => ({
+      ...this.write(cell),
+      set: this.read(contested, [...cells, cell], {}).fields,
+    });
+    const fields = contested.map((field) => field.path);
+    return { collection: shape.name, id, fields, lost: side(lost), won: side(won) };
+  }
+
+  private read(shown: readonly ShapeField[], cells: readonly Cell[], fields: Fields): View {
+    const view: View = { fields, untranslated: [], standIns: [] };
+    fold(this.nodes, shown, cells);
+    for (const { path, keys, slot, def, node } of shown) {
+      const standIn = node.value === null && def.required;
+      if (standIn) view.standIns.push(slot);
+      put(fields, keys, standIn ? zero(def.type) : node.value);
+      if (node.untranslated) {
+        const written = blame(this.nodes, node, cells).map((cell) => this.write(cell));
+        view.untranslated.push({ field: path, written });
+      }
+    }
+    return view;
+  }
+
+  private assemble(shape: Shape, id: string, record: StoredRecord, source: Source): View {
+    const view = this.view(shape, id, record.cells);
+    for (const child of shape.lists) {
+      const { path, scalar } = child.list!;
+      const values = items(child, id, source).map((item, i): Value => {
+        const { fields, untranslated } = this.assemble(child, item.id, item.record, source);
+        for (const { field, written } of untranslated) {
+          view.untranslated.push({ field: `${path}.${i}${scalar ? "" : "." + field}`, written });
+        }
+        return scalar ? fields[child.fields[0].path] : fields;
+      });
+      put(view.fields, path.split("."), values);
+    }
+    return view;
+  }
+}

@@ -1,0 +1,111 @@
+// Values are what JSON can say, with finite numbers and well-formed text: the same set as in Go.
+
+import { validTimestamp } from "../expr/index.js";
+import type { Type, Value } from "./catalog.js";
+import type { Fields } from "./record.js";
+
+/** How many arrays and objects may enclose a value. */
+const MAX_DEPTH = 32;
+
+const ANY: Type = { kind: "json" };
+
+// With the u flag, a pair of surrogates is one character and is not in this range.
+const LONE_SURROGATE = /[\ud800-\udfff]/u;
+
+export const isText = (v: unknown): v is string => typeof v === "string" && !LONE_SURROGATE.test(v);
+
+const isObject = (v: unknown): v is object => ({}).toString.call(v) === "[object Object]";
+
+/** Reports whether anything at all is a value of a type. No type holds null. */
+export function holds(type: Type, v: unknown, depth = 0): boolean {
+  if (depth > MAX_DEPTH) return false;
+  switch (type.kind) {
+    case "string":
+      return isText(v);
+    case "int":
+      return Number.isSafeInteger(v);
+    case "number":
+      return Number.isFinite(v);
+    case "bool":
+      return typeof v === "boolean";
+    case "timestamp":
+      return typeof v === "string" && validTimestamp(v);
+    case "enum":
+      return type.values!.includes(v as string);
+    case "array":
+      return holdsItems(type.of!, v, depth + 1);
+    case "object":
+      return holdsFields(type.fields, v, depth + 1);
+    default:
+      return typeof v === "object"
+        ? holdsItems(ANY, v, depth + 1) || holdsFields(undefined, v, depth + 1)
+        : typeof v === "boolean" || Number.isFinite(v) || isText(v);
+  }
+}
+
+function holdsOrNull(type: Type, v: unknown, depth: number): boolean {
+  return v === null ? depth <= MAX_DEPTH : holds(type, v, depth);
+}
+
+function holdsItems(type: Type, array: unknown, depth: number): boolean {
+  if (!Array.isArray(array)) return false;
+  const check = type.kind === "json" ? holdsOrNull : holds;
+  for (const item of array) if (!check(type, item, depth)) return false; // every() skips holes
+  return true;
+}
+
+/** Without declared fields, any will do. */
+function holdsFields(fields: Type["fields"], object: unknown, depth: number): boolean {
+  return (
+    isObject(object) &&
+    Object.entries(object).every(([key, v]) =>
+      fields
+        ? Object.hasOwn(fields, key) && holdsOrNull(fields[key], v, depth)
+        : isText(key) && holdsOrNull(ANY, v, depth),
+    )
+  );
+}
+
+/** Returns what a required field shows when it has neither a value nor a default. */
+export function zero(type: Type): Value {
+  switch (type.kind) {
+    case "string":
+      return "";
+    case "int":
+    case "number":
+      return 0;
+    case "bool":
+      return false;
+    case "timestamp":
+      return "1970-01-01T00:00:00Z";
+    case "enum":
+      return type.values![0];
+    case "array":
+      return [];
+    default:
+      return {};
+  }
+}
+
+/** Sets a path in an object, making the objects on the way. It never touches a prototype. */
+export function put(object: Fields, keys: readonly string[], value: Value): void {
+  const last = keys.length - 1;
+  for (let i = 0; i < last; i++) {
+    if (!Object.hasOwn(object, keys[i]) || !object[keys[i]]) define(object, keys[i], {});
+    object = object[keys[i]] as Fields;
+  }
+  define(object, keys[last], value);
+}
+
+function define(object: Fields, key: string, value: Value): void {
+  if (key !== "__proto__") {
+    object[key] = value;
+    return;
+  }
+  Object.defineProperty(object, key, {
+    value,
+    enumerable: true,
+    writable: true,
+    configurable: true,
+  });
+}

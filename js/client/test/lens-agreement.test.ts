@@ -1,0 +1,42 @@
+// TypeScript gives the answers that the vectors state, and the same answers as Go on random
+// histories. LENS_FUZZ_EDITS and LENS_FUZZ_SEED make the second test longer, or different.
+
+import { isDeepStrictEqual } from "node:util";
+import { describe, expect, test } from "vitest";
+import { Player, randomScripts, vectors, type Script } from "./lens-scripts.js";
+
+const EDITS = Number(process.env.LENS_FUZZ_EDITS ?? 10_000);
+const SEED = Number(process.env.LENS_FUZZ_SEED ?? 1);
+const TIME_LIMIT_MS = 300_000 + 10 * EDITS;
+
+function play({ name, steps }: Script): void {
+  const player = new Player();
+  steps.forEach((step, i) => {
+    const got = player.play(step);
+    if (isDeepStrictEqual(got, step.want)) return;
+    expect.fail(`${name}, step ${i + 1}: got ${JSON.stringify(got)} for ${JSON.stringify(step)}`);
+  });
+}
+
+describe("vectors", () => {
+  for (const script of vectors()) test(script.name, () => play(script));
+});
+
+test("agrees with Go on random histories", { timeout: TIME_LIMIT_MS }, async ({ annotate }) => {
+  const counts: Record<string, number> = {};
+  for await (const script of randomScripts(EDITS, SEED)) {
+    play(script);
+    for (const step of script.steps) {
+      const empty = ["{}", "[]", "null"].includes(JSON.stringify(step.want));
+      const outcome = step.do === "edit" ? `edit: ${step.want}` : step.do + (empty ? ": none" : "");
+      counts[outcome] = (counts[outcome] ?? 0) + 1;
+    }
+  }
+  await annotate(JSON.stringify(counts));
+  // Agreeing on nothing but rejections and empty answers would prove little.
+  expect(counts["edit: applied"]).toBeGreaterThan(EDITS / 2);
+  const rejections = ["edit: invalid", "edit: record_missing", "edit: record_deleted"];
+  expect(Object.keys(counts)).toEqual(
+    expect.arrayContaining(["reads", "flags", "conflicts", "compares", ...rejections]),
+  );
+});

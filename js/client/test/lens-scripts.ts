@@ -1,0 +1,134 @@
+// Plays the scripts that Go makes (see spec/README.md) on the TypeScript lens core.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { Catalog, Translator, decide } from "../src/lens/index.js";
+import type { Conflict, Entry, Op, Source, StoredRecord, Write } from "../src/lens/index.js";
+
+export interface Script {
+  name: string;
+  steps: Step[];
+}
+
+export interface Step {
+  do: "migrate" | "edit" | "reads" | "flags" | "lists" | "keeps" | "conflicts" | "compares";
+  want: unknown;
+  entry: Entry;
+  version: number;
+  collection: string;
+  id: string;
+  only?: string[];
+  ops: (Omit<Op, "sets"> & Partial<Op>)[];
+  position: number;
+  author: string;
+  seen?: number;
+}
+
+const cwd = fileURLToPath(new URL("../../..", import.meta.url));
+const TOOL = ["run", "./lens/lenstest/scripts"];
+
+export function vectors(): Script[] {
+  const lines = execFileSync("go", TOOL, { cwd, encoding: "utf8", maxBuffer: 1 << 28 });
+  return lines.trimEnd().split("\n").map(parse);
+}
+
+export async function* randomScripts(edits: number, seed: number): AsyncGenerator<Script> {
+  const args = [...TOOL, `-edits=${edits}`, `-seed=${seed}`];
+  const tool = spawn("go", args, { cwd, stdio: ["ignore", "pipe", "inherit"] });
+  const closed = once(tool, "close");
+  try {
+    for await (const line of createInterface(tool.stdout)) yield parse(line);
+  } finally {
+    tool.stdout.destroy(); // which ends the tool, if the reader gave up early
+  }
+  const [code] = await closed;
+  if (code !== 0) throw new Error(`the Go tool exited with ${code}`);
+}
+
+/** Freezes everything, so that a lens that changed its input would throw. */
+const parse = (line: string): Script => JSON.parse(line, (_, value) => Object.freeze(value));
+
+const label = ({ version, field }: Write) => `v${version} ${field}`;
+const byBytes = (a: string, b: string) => Buffer.from(a).compare(Buffer.from(b));
+
+/** One space in memory. */
+export class Player implements Source {
+  catalog = new Catalog();
+  translator = new Translator([]);
+  private readonly tables = new Map<number, Map<string, StoredRecord>>();
+  private conflicts: Conflict[] = [];
+
+  record(table: number, id: string) {
+    return this.tables.get(table)?.get(id);
+  }
+
+  children(table: number) {
+    return this.tables.get(table) ?? [];
+  }
+
+  /** Plays one step and returns its answer. */
+  play(step: Step): unknown {
+    const { translator } = this;
+    switch (step.do) {
+      case "migrate":
+        this.catalog = this.catalog.apply(step.entry);
+        this.translator = new Translator(this.catalog.versions.values());
+        return null;
+      case "edit":
+        return this.edit(step);
+      case "conflicts":
+        return this.conflicts.map(({ won, lost }) =>
+          [won, lost].map((cell) => label(translator.write(cell))).join(" over "),
+        );
+      case "compares":
+        return this.conflicts.map((conflict) => {
+          const { cells } = this.record(conflict.table, conflict.id)!;
+          const named = translator.translateConflict(cells, conflict, step.version);
+          return named ? { lost: named.lost.set, won: named.won.set } : null;
+        });
+      default:
+        return this.ask(step);
+    }
+  }
+
+  private edit({ version, position, author, seen, ops: sparse }: Step): string {
+    const ops = sparse.map((op) => ({ sets: [], ...op }));
+    this.conflicts = [];
+    if (this.translator.validate(version, ops)) return "invalid";
+    const rejection = decide(this.translator, version, ops, this);
+    if (rejection) return rejection.code;
+    ops.forEach((op, i) => {
+      const table = this.tables.get(op.table) ?? new Map<string, StoredRecord>();
+      const record = table.get(op.id) ?? { born: 0, deleted: false, cells: [] };
+      this.tables.set(op.table, table.set(op.id, record));
+      this.translator.apply(record, op, i, { position, version, author }, seen, this.conflicts);
+    });
+    return "applied";
+  }
+
+  private ask({ do: verb, version, collection, id, only }: Step): unknown {
+    const shape = this.translator.shape(version, collection)!;
+    const read = (id: string) =>
+      this.translator.document(shape, id, this.record(shape.slot, id), this);
+    switch (verb) {
+      case "reads": {
+        const fields = read(id)?.fields ?? null;
+        return fields && only ? Object.fromEntries(only.map((key) => [key, fields[key]])) : fields;
+      }
+      case "flags": {
+        const offer = (write: Write) => ({ [label(write)]: write.value });
+        const flagged = read(id)?.untranslated ?? [];
+        return Object.fromEntries(flagged.map(({ field, written }) => [field, written.map(offer)]));
+      }
+      case "lists":
+        return [...this.children(shape.slot)]
+          .map(([id]) => id)
+          .filter(read)
+          .sort(byBytes);
+      default:
+        return this.record(shape.slot, id)?.cells.map((c) => label(this.translator.write(c))) ?? [];
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package lens_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+)
+
+const (
+	migrations = "../examples/fernhollow/migrations"
+	badV6      = "../examples/fernhollow/incident/006-bad.yaml"
+	amendedV6  = "../examples/fernhollow/incident/006-amended.yaml"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func fernhollow(more ...string) *lens.Translator {
+	return must(lens.New(must(migration.Catalog(append([]string{migrations}, more...)...))))
+}
+
+// extend publishes further versions, each given as its steps.
+func extend(c *schema.Catalog, versions ...string) *lens.Translator {
+	for _, steps := range versions {
+		f := must(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", c.Latest()+1, steps)))
+		entry, _, err := migration.Publish(c, f)
+		c = must(c.Apply(must(entry, err)))
+	}
+	return must(lens.New(c))
+}
+
+func parse[T any](text string) T {
+	v := new(T)
+	return *must(v, json.Unmarshal([]byte(text), v))
+}
+
+// A space takes edits in the JSON of the HTTP API. Each author has seen nothing.
+type space struct {
+	*lens.State
+	position uint64
+}
+
+func newSpace(t *lens.Translator) *space { return &space{State: lens.NewState(t)} }
+
+func (s *space) resolve(version uint32, op string) ([]lens.Op, error) {
+	return s.Translator().Resolve(version, []lens.NamedOp{parse[lens.NamedOp](op)})
+}
+
+func (s *space) edit(version uint32, op string) ([]lens.Conflict, error) {
+	ops, err := s.resolve(version, op)
+	if err != nil {
+		return nil, err
+	}
+	s.position++
+	return s.Edit(ops, lens.Stamp{Position: s.position, Version: version, Author: fmt.Sprint("v", version)}, 0)
+}
+
+func (s *space) inspection(id string) *lens.Record {
+	return s.Record(inspections(s.Translator()), id)
+}
+
+func inspections(t *lens.Translator) schema.Slot {
+	return t.Catalog().Version(1).Table("inspections").Slot
+}
+
+func create(set string) string {
+	return `{"op": "create", "collection": "inspections", "id": "i1", "set": ` + set + `}`
+}
+
+func update(set string) string {
+	return `{"op": "update", "collection": "inspections", "id": "i1", "set": ` + set + `}`
+}
+
+func sameJSON(t *testing.T, got any, want string) {
+	t.Helper()
+	if text := must(json.Marshal(got)); !reflect.DeepEqual(parse[any](string(text)), parse[any](want)) {
+		t.Errorf("\n got %s\nwant %s", text, want)
+	}
+}
