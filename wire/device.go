@@ -1,0 +1,110 @@
+package wire
+
+// Hello is the first frame from a device. Others may follow without waiting for [Welcome].
+type Hello struct {
+	Protocol    uint32
+	Token       string
+	Author      string // the device's id, kept across launches
+	Version     uint32 // of the app
+	Fingerprint string
+	Level       uint32 // the highest level of the expression language that the SDK runs
+	Epoch       uint64 // that the device's cursors and catalog come from; 0 if it has none
+	Revision    uint64 // the last catalog entry that the device holds
+	// Home, unless empty, is the space that the device uses most, and says that the device would
+	// move to a node that holds it. See [Moved].
+	Home string
+}
+
+func (*Hello) kind() byte { return kindHello }
+
+func (f *Hello) append(b []byte) []byte {
+	b = AppendString(AppendString(AppendUint(b, f.Protocol), f.Token), f.Author)
+	b = AppendUint(AppendString(AppendUint(b, f.Version), f.Fingerprint), f.Level)
+	return AppendString(AppendUint(AppendUint(b, f.Epoch), f.Revision), f.Home)
+}
+
+func (f *Hello) read(r *Reader) {
+	if f.Protocol = r.Uint32(); f.Protocol != Protocol {
+		r.Rest() // whatever follows, the device deserves to be told what is wrong
+		return
+	}
+	f.Token, f.Author = r.Text(), r.Text()
+	f.Version, f.Fingerprint, f.Level = r.Uint32(), r.Text(), r.Uint32()
+	f.Epoch, f.Revision, f.Home = r.Uint(), r.Uint(), r.Text()
+}
+
+// Follow asks for everything in a space after Cursor, and then for its changes as they happen.
+type Follow struct {
+	Space  string
+	Cursor uint64 // the last position that the device holds; 0 asks for a snapshot
+	Resume string // from the last page of an unfinished snapshot that the device has kept
+	Tail   bool   // start at the end of the log, for a follower that keeps no records
+}
+
+func (*Follow) kind() byte { return kindFollow }
+
+func (f *Follow) append(b []byte) []byte {
+	return AppendBool(AppendString(AppendUint(AppendString(b, f.Space), f.Cursor), f.Resume), f.Tail)
+}
+
+func (f *Follow) read(r *Reader) {
+	f.Space, f.Cursor, f.Resume, f.Tail = r.Text(), r.Uint(), r.Text(), r.Bool()
+}
+
+// Leave ends the feed of a space.
+type Leave struct{ Space string }
+
+func (*Leave) kind() byte               { return kindLeave }
+func (f *Leave) append(b []byte) []byte { return AppendString(b, f.Space) }
+func (f *Leave) read(r *Reader)         { f.Space = r.Text() }
+
+// Push carries the front of a device's queue, in order. A device sends the next only once
+// [Verdicts] has answered this one.
+type Push struct{ Runs []Run }
+
+func (*Push) kind() byte               { return kindPush }
+func (f *Push) append(b []byte) []byte { return AppendList(b, f.Runs, (*Run).append) }
+func (f *Push) read(r *Reader)         { f.Runs = ReadList(r, (*Run).read) }
+
+// A Run is consecutive edits that one launch made to one space under one version.
+type Run struct {
+	Space       string
+	Launch      uint64 // random and not 0; with the author, it is the writer
+	Seq         uint64 // the number of the first edit; a writer's edits to a space count from 1
+	Version     uint32
+	Fingerprint string
+	Edits       Edits
+}
+
+func (run *Run) append(b []byte) []byte {
+	b = AppendUint(AppendUint(AppendString(b, run.Space), run.Launch), run.Seq)
+	return run.Edits.Append(AppendString(AppendUint(b, run.Version), run.Fingerprint))
+}
+
+func (run *Run) read(r *Reader) {
+	run.Space, run.Launch, run.Seq = r.Text(), r.Uint(), r.Uint()
+	run.Version, run.Fingerprint = r.Uint32(), r.Text()
+	run.Edits.Read(r)
+}
+
+// Token replaces the connection's token with a new one for the same subject.
+type Token struct{ Token string }
+
+func (*Token) kind() byte               { return kindToken }
+func (f *Token) append(b []byte) []byte { return AppendString(b, f.Token) }
+func (f *Token) read(r *Reader)         { f.Token = r.Text() }
+
+// Sync asks for [Synced] once the device has been sent all that was acknowledged, to anyone, in the
+// spaces that it follows before this frame arrived. IDs ascend, and an answer covers earlier ones.
+type Sync struct{ ID uint64 }
+
+func (*Sync) kind() byte               { return kindSync }
+func (f *Sync) append(b []byte) []byte { return AppendUint(b, f.ID) }
+func (f *Sync) read(r *Reader)         { f.ID = r.Uint() }
+
+// Ping asks for [Pong]. Browsers cannot see the WebSocket's own pings.
+type Ping struct{}
+
+func (*Ping) kind() byte             { return kindPing }
+func (*Ping) append(b []byte) []byte { return b }
+func (*Ping) read(*Reader)           {}

@@ -1,0 +1,141 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Protocol is the number of this protocol. Any change to the bytes needs a new one.
+const Protocol = 1
+
+// Path is where a node accepts devices.
+const Path = "/v1/sync"
+
+// Limits that both ends know.
+const (
+	MaxEditBytes          = 1 << 20  // the body of one edit
+	MaxPushEdits          = 8192     // edits in one push
+	MaxPushRuns           = 1024     // runs in one push
+	MaxDeviceMessageBytes = 2 << 20  // a WebSocket message from a device
+	MaxServerMessageBytes = 64 << 20 // a WebSocket message to a device
+	MaxFollows            = 256      // spaces followed on one connection
+	MaxSpaceBytes         = 128      // the name of a space
+	MaxAuthorBytes        = 128      // the id of a device or of an HTTP writer
+)
+
+// A Frame is one unit of the protocol. A WebSocket message holds one or more.
+type Frame interface {
+	kind() byte
+	append(b []byte) []byte
+	read(r *Reader)
+}
+
+// The kinds of frame. Those that a server sends have bit 6 set.
+const (
+	kindHello = iota + 1
+	kindFollow
+	kindLeave
+	kindPush
+	kindToken
+	kindSync
+	kindPing
+)
+
+const (
+	kindWelcome = iota + 65
+	kindCatalog
+	kindChange
+	kindSnapshot
+	kindCaughtUp
+	kindVerdicts
+	kindDenied
+	kindSynced
+	kindPong
+	kindClose
+)
+
+var frames = map[uint64]func() Frame{
+	kindHello:    func() Frame { return new(Hello) },
+	kindFollow:   func() Frame { return new(Follow) },
+	kindLeave:    func() Frame { return new(Leave) },
+	kindPush:     func() Frame { return new(Push) },
+	kindToken:    func() Frame { return new(Token) },
+	kindSync:     func() Frame { return new(Sync) },
+	kindPing:     func() Frame { return new(Ping) },
+	kindWelcome:  func() Frame { return new(Welcome) },
+	kindCatalog:  func() Frame { return new(Catalog) },
+	kindChange:   func() Frame { return new(Change) },
+	kindSnapshot: func() Frame { return new(Snapshot) },
+	kindCaughtUp: func() Frame { return new(CaughtUp) },
+	kindVerdicts: func() Frame { return new(Verdicts) },
+	kindDenied:   func() Frame { return new(Denied) },
+	kindSynced:   func() Frame { return new(Synced) },
+	kindPong:     func() Frame { return new(Pong) },
+	kindClose:    func() Frame { return new(Close) },
+}
+
+// AppendFrame appends f: its kind, its length and its fields.
+func AppendFrame(b []byte, f Frame) []byte {
+	b = append(b, f.kind())
+	start := len(b)
+	b = f.append(b)
+	var length [binary.MaxVarintLen64]byte
+	return slices.Insert(b, start, AppendUint(length[:0], len(b)-start)...)
+}
+
+// NextFrame decodes the frame at the front of message, and returns what follows it.
+func NextFrame(message string) (f Frame, rest string, err error) {
+	outer := NewReader(message)
+	kind, body := outer.Uint(), NewReader(outer.Text())
+	if outer.failed {
+		return nil, "", fmt.Errorf("%w: a frame is cut short", ErrMalformed)
+	}
+	newFrame, ok := frames[kind]
+	if !ok {
+		return nil, "", fmt.Errorf("%w: no frame has kind %d", ErrMalformed, kind)
+	}
+	f = newFrame()
+	f.read(&body)
+	if err := body.Done(); err != nil {
+		return nil, "", fmt.Errorf("%w in a frame of kind %d", err, kind)
+	}
+	return f, outer.rest, nil
+}
+
+// DecodeChange is NextFrame for a frame that must be a change. It allocates nothing.
+func DecodeChange(message string, c *Change) (rest string, err error) {
+	outer := NewReader(message)
+	kind, body := outer.Uint(), NewReader(outer.Text())
+	c.read(&body)
+	if kind != kindChange {
+		body.Fail()
+	}
+	return outer.rest, body.Done()
+}
+
+// CheckSpace returns an error unless name can name a space.
+func CheckSpace(name string) error {
+	group, rest, _ := strings.Cut(name, ":")
+	if group == "" || rest == "" {
+		return errors.New(`a space is named "group:name", such as "north:crew-12"`)
+	}
+	if len(name) > MaxSpaceBytes {
+		return fmt.Errorf("the name of a space has at most %d bytes", MaxSpaceBytes)
+	}
+	for _, c := range []byte(name) {
+		alphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !alphanumeric && strings.IndexByte("-_.:@+=~", c) < 0 {
+			return errors.New("the name of a space has only ASCII letters, digits and -_.:@+=~")
+		}
+	}
+	return nil
+}
+
+// Group returns the group of a space. The spaces of one group share a shard.
+func Group(space string) string {
+	group, _, _ := strings.Cut(space, ":")
+	return group
+}
