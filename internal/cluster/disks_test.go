@@ -1,0 +1,332 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+)
+
+// A harm turns a crashed node's disk into the one that it comes back with. old is an earlier copy.
+type harm func(t testing.TB, now, old *disk) *disk
+
+var harms = map[string]harm{
+	"old disk":      func(_ testing.TB, _, old *disk) *disk { return old },
+	"empty disk":    func(testing.TB, *disk, *disk) *disk { return emptyDisk() },
+	"no log":        erase("/data/log"),
+	"no state":      erase("/data/state"),
+	"damaged log":   garble("/data/log"),
+	"damaged state": garble("/data/state"),
+	"damaged files": garble("/data"),
+	"old log":       graft("/data/log"),
+	"old state":     graft("/data/state"),
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func erase(dir string) harm {
+	return func(t testing.TB, now, _ *disk) *disk {
+		must(t, now.RemoveAll(dir))
+		return now
+	}
+}
+
+func graft(dir string) harm {
+	return func(t testing.TB, now, old *disk) *disk {
+		must(t, now.RemoveAll(dir))
+		_, err := vfs.Clone(old.memory, now.memory, dir, dir, vfs.CloneSync)
+		must(t, err)
+		return now
+	}
+}
+
+// garble flips a bit in every file under a path: the first, and one more at random.
+func garble(path string) harm {
+	return func(t testing.TB, now, old *disk) *disk {
+		if info, err := now.Stat(path); err == nil && info.IsDir() {
+			names, _ := now.List(path)
+			for _, name := range names {
+				garble(now.PathJoin(path, name))(t, now, old)
+			}
+		} else if content, _ := readFile(now, path); len(content) > 1 {
+			content[0] ^= 1
+			content[1+rand.New(rand.NewPCG(1, uint64(len(content)))).IntN(len(content)-1)] ^= 4
+			must(t, writeFile(now, path, content))
+		}
+		return now
+	}
+}
+
+func TestHarmedDiskIsRefilled(t *testing.T) {
+	t.Parallel()
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3, cluster.Config{Shards: 3, TrimBytes: 2 << 10})
+			f.write(0, 5)
+			old := f.disks[1].synced()
+			f.write(0, 60)
+			f.crash(1)
+			f.disks[1] = harm(t, f.disks[1], old)
+			f.start(1)
+			f.verify()
+			f.settle()
+			f.write(1, 1)
+			f.verifyReplicas()
+		})
+	}
+}
+
+// loseQuorumOfAWrite leaves some acknowledged words on the leader alone, and the leader down: one
+// follower never had them, and the other has come back with a harmed disk.
+func loseQuorumOfAWrite(t *testing.T, harm harm) (f *fleet, leader, harmed int) {
+	f = newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, harmed, lagging := f.roles(0)
+	f.write(leader, 10)
+	old := f.disks[harmed].synced()
+	f.wires.isolate(address(lagging), true)
+	f.write(leader, 10)
+	f.crash(leader, harmed)
+	f.disks[harmed] = harm(t, f.disks[harmed], old)
+	f.wires.isolate(address(lagging), false)
+	f.start(harmed)
+	f.awaitUnready(harmed, address(leader))
+	return f, leader, harmed
+}
+
+// refusesFor checks that no query and no proposal succeeds for a while.
+func (f *fleet) refusesFor(d time.Duration, via int) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), d)
+	defer cancel()
+	var query sync.WaitGroup
+	query.Go(func() {
+		if answer, err := f.node(via).Query(ctx, 0, nil); err == nil {
+			f.t.Errorf("node %d answered %s", via, answer)
+		}
+	})
+	if _, err := f.put(ctx, f.node(via), 0, 0); !errors.Is(err, context.DeadlineExceeded) {
+		f.t.Errorf("a proposal at node %d gave %v", via, err)
+	}
+	query.Wait()
+}
+
+func TestHarmedReplicaWaitsForTheOnlyFullCopy(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"old disk", "empty disk"} {
+		t.Run(name, func(t *testing.T) {
+			f, leader, harmed := loseQuorumOfAWrite(t, harms[name])
+			f.refusesFor(3*time.Second, harmed)
+			f.start(leader)
+			f.verify()
+			f.verifyReplicas()
+		})
+	}
+}
+
+// The only full copy answers the fence, but cannot be elected or heard after that. The harmed
+// replica is running, and must still not help the lagging one to win.
+func TestFloorHoldsWhenTheOnlyFullCopyLeavesAgain(t *testing.T) {
+	f, leader, harmed := loseQuorumOfAWrite(t, harms["old disk"])
+	lagging := 0 + 1 + 2 - leader - harmed
+	f.wires.sever(address(leader), address(lagging), true) // so the leader stays at its own fence
+	f.start(leader)
+	f.eventually(func() error {
+		_, err := f.node(harmed).QueryReplica(context.Background(), address(harmed), 0, nil)
+		return err
+	})
+	f.refusesFor(5*time.Second, lagging)
+	f.wires.sever(address(leader), address(lagging), false)
+	f.verify()
+}
+
+func TestAbandonGoesOnWithoutWhatIsLost(t *testing.T) {
+	f, leader, harmed := loseQuorumOfAWrite(t, harms["old disk"])
+	must(t, f.node(harmed).Abandon(f.context(), []string{address(leader)}))
+	err := f.complete(0, func() ([]byte, error) { return f.node(harmed).Query(f.context(), 0, nil) })
+	must(t, wantError(err, "lacks the acknowledged"))
+	clear(f.acked)
+	f.write(harmed, 1)
+	f.verify()
+}
+
+func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.write(0, 5)
+	must(t, f.node(0).Append(f.context(), "catalog", 0, []byte("a")))
+	f.verifyReplicas()
+	f.crash(0, 1)
+	f.disks[0], f.disks[1] = emptyDisk(), emptyDisk()
+	f.start(0, 1)
+	f.awaitUnready(0, "have lost their data")
+	f.awaitUnready(1, "have lost their data")
+	f.refusesFor(time.Second, 0)
+	must(t, f.node(1).Abandon(f.context(), nil))
+	f.settle()
+	f.verifyReplicas()
+}
+
+func TestShardWithNoCopyLeftBeginsAgainOnlyWhenAllowed(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, TrimBytes: 100})
+	f.write(0, 5)
+	f.crash(0, 1, 2)
+	for i := range 3 {
+		must(t, writeFile(f.disks[i], toyPath(0), []byte("?")))
+	}
+	f.start(0, 1, 2)
+	f.awaitUnready(0, "have lost their data")
+	clear(f.acked)
+	f.eventually(func() error {
+		must(t, f.node(0).Abandon(f.context(), nil))
+		return errors.Join(f.node(0).Ready(), f.node(1).Ready(), f.node(2).Ready())
+	})
+	f.write(2, 1)
+	f.verifyReplicas()
+}
+
+func TestCorruptionAtRunTimeRebuildsTheReplica(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	for i := range 3 { // the leader among them
+		f.toys[i].rotten.Store(true)
+		f.write(i, 3)
+		f.eventually(func() error {
+			if f.toys[i].rotten.Load() {
+				return fmt.Errorf("node %d has not discarded its state", i)
+			}
+			return nil
+		})
+		f.settle()
+		f.verifyReplicas()
+	}
+}
+
+// The leader's disk is lost while a follower's power is cut in the middle of restoring. That is one
+// bad disk, so the follower must finish from the file that it received.
+func TestInterruptedRestoreIsResumed(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, follower, third := f.roles(0)
+	f.write(leader, 5)
+	copied := make(chan *disk, 1)
+	live := f.disks[follower]
+	hook := sync.OnceFunc(func() { copied <- live.synced() })
+	f.toys[follower].beforeRestore.Store(&hook)
+	must(t, f.node(follower).Rebuild(0))
+	interrupted := <-copied
+	f.crash(0, 1, 2)
+	f.disks[follower] = interrupted
+	f.start(follower)
+	f.awaitUnready(follower, "to answer")
+	f.disks[leader] = emptyDisk()
+	f.start(leader, third)
+	f.settle()
+	f.verifyReplicas()
+	if f.toys[follower].discards.Load() > 0 {
+		t.Error("the follower threw its replica away")
+	}
+}
+
+func TestOnlyCopyIsNeverDiscarded(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"no log", "no state", "damaged log"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1, cluster.Config{Shards: 1, TrimBytes: 100})
+			f.write(0, 5)
+			f.eventually(func() error { return f.trimmed(0) })
+			f.crash(0)
+			harms[name](t, f.disks[0], nil)
+			before, _ := readFile(f.disks[0], toyPath(0))
+			f.start(0)
+			select {
+			case <-f.node(0).Done():
+			case <-f.context().Done():
+				t.Fatal("the node runs on with what is left")
+			}
+			if after, _ := readFile(f.disks[0], toyPath(0)); string(after) != string(before) {
+				t.Errorf("the state changed to %s", after)
+			}
+		})
+	}
+}
+
+// trimmed returns nil once a node has finished trimming the log of shard 0 at least once.
+func (f *fleet) trimmed(i int) error {
+	_, files, _ := strings.Cut(f.disks[i].memory.String(), "snapshot-part-1/")
+	files, _, _ = strings.Cut(files, "log/")
+	if !strings.Contains(files, ".gbsnap") || strings.Contains(files, ".generating") || strings.Contains(files, ".message") {
+		return errors.New("the log has not been trimmed")
+	}
+	return nil
+}
+
+func TestFailedSyncStopsTheNode(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, second, _ := f.roles(0)
+	f.disks[leader].failSync.Store(true)
+	f.write(second, 3)
+	f.awaitUnready(leader, "injected")
+	if _, err := f.put(f.context(), f.node(leader), 0, 0); !errors.Is(err, cluster.ErrClosed) {
+		t.Errorf("a proposal at the stopped node gave %v", err)
+	}
+	f.crash(leader)
+	f.start(leader)
+	f.verifyReplicas()
+}
+
+// A leader whose disk hangs still answers calls, and never learns that it has been replaced.
+func TestLeaderWithAHungDiskIsLeftBehind(t *testing.T) {
+	f := newFleet(t, 6, cluster.Config{Shards: 12})
+	for _, i := range f.running() {
+		f.write(i, 1)
+	}
+	hung := indexOf(f.settle().Directory.Leader)
+	f.disks[hung].hang.Lock()
+	defer f.disks[hung].hang.Unlock()
+	for _, i := range f.running() {
+		if i != hung {
+			must(t, f.node(i).Append(f.context(), address(i), 0, nil))
+			f.write(i, 1)
+		}
+	}
+}
+
+func TestFullDisksDelayWritesAndRecover(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, second, third := f.roles(0)
+	fill := func(i int) {
+		f.disks[i].full.Store(true)
+		f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[i].Problem == "disk nearly full" })
+	}
+	fill(leader)
+	f.write(leader, 3)
+	fill(second)
+	fill(third)
+
+	written := make(chan error, 1)
+	go func() {
+		_, err := f.put(f.context(), f.node(second), 0, 0)
+		written <- err
+	}()
+	f.verify()
+	select {
+	case err := <-written:
+		t.Fatalf("a proposal to full disks ended with %v", err)
+	case <-time.After(time.Second):
+	}
+	for i := range 3 {
+		f.disks[i].full.Store(false)
+	}
+	must(t, <-written)
+	f.verifyReplicas()
+}

@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lni/dragonboat/v4"
+	"github.com/lni/dragonboat/v4/raftpb"
+
+	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+)
+
+const (
+	// trimEntries is how many entries a log grows by before it is trimmed, however small they are.
+	trimEntries = 100_000
+	// directoryTrimBytes is lower than a shard's limit, as its state is small and its replay slow.
+	directoryTrimBytes = 2 << 20
+	// lowDiskTrimBytes is the limit while the disk is low.
+	lowDiskTrimBytes = 1 << 20
+	// trimTimeout bounds the syncing of the state that comes before a trim.
+	trimTimeout = time.Minute
+
+	// maxHandoverLag is how many entries behind a member may be, to be made leader or voter.
+	// Proposals wait while a new leader catches up.
+	maxHandoverLag = 256
+	// handoverTimeout is how long Raft gives a handover before it takes proposals again.
+	handoverTimeout = electionTicks * tickMilliseconds * time.Millisecond
+	// minStandDelay is the first pause before an order to stand for election is repeated.
+	minStandDelay = 2 * time.Millisecond
+	// handoverBackoff is the pause before a handover that failed is tried again, unless draining.
+	handoverBackoff = 10 * time.Second
+)
+
+// trim syncs the state and drops the log up to the last trim. The stretch since then is kept for
+// followers that lag. Dragonboat calls this a snapshot, but copies no state for it.
+func (r *replica) trim() {
+	n, head := r.node, r.node.log.Head(r.group)
+	limit := n.config.TrimBytes
+	option := dragonboat.SnapshotOption{OverrideCompactionOverhead: true, CompactionIndex: head.Snapshot.Index}
+	if r.group == placement.Directory {
+		limit = min(limit, directoryTrimBytes)
+	}
+	short := n.room.Load() != roomy
+	if short {
+		limit = min(limit, lowDiskTrimBytes)
+	}
+	if short || n.layout.Load().Replicas == 1 {
+		option.CompactionIndex = 0 // keep nothing
+	}
+	if head.Bytes < limit && head.Last.Index-head.Snapshot.Index < trimEntries {
+		return
+	}
+	_, _ = r.request(r.ctx, nil, func() (*dragonboat.RequestState, error) {
+		return n.host.RequestSnapshot(r.group, option, trimTimeout)
+	})
+}
+
+// campaign saves a group that has just started the wait for an election timeout: the preferred
+// leader stands as soon as all can vote. It reports whether that is still to come.
+func (r *replica) campaign() bool {
+	if r.placement().Leader != r.node.config.Advertise {
+		return false
+	}
+	round := r.ask(func(m placement.Member) bool { return m.Voter })
+	for _, a := range round.answers {
+		if a.Report.Leads || a.Current || r.disk().Last.Less(a.Report.Last) {
+			return false
+		}
+		if !a.Running {
+			return true
+		}
+	}
+	if len(round.answers)+1 < len(round.group.Voters()) {
+		return true
+	}
+	if r.tenure.Load().leader == 0 {
+		r.stand(raftpb.Message{Type: raftpb.TimeoutNow, ShardID: r.group, To: r.id, From: r.id, Term: r.disk().Term})
+	}
+	return false
+}
+
+// stand delivers an order to stand for election, until it is obeyed. Dragonboat ignores one while
+// any committed entry is unapplied, as is usual under load, and the old leader then refuses
+// proposals for a whole election timeout. A repeat that comes too late has a stale term.
+func (r *replica) stand(order raftpb.Message) {
+	a, tenure := r.engine.Load(), r.tenure.Load()
+	for delay := minStandDelay; delay < handoverTimeout/2; delay = delay * 3 / 2 {
+		err := a.call(func() error {
+			r.node.transport.deliver("", order)
+			return nil
+		})
+		if err != nil || !pause(tenure.ctx, delay, nil) {
+			return
+		}
+	}
+}
+
+// lead makes the group's Raft membership and its leader what the map asks for.
+func (r *replica) lead() {
+	n, g := r.node, r.placement()
+	self, _ := g.Member(r.id)
+	mustGo := self.Leaving || n.closedToWork()
+	if mustGo || g.Leader != self.Address {
+		r.handOver(mustGo)
+	}
+	if g.Moving() || len(g.Members) > n.layout.Load().Replicas {
+		r.reshape()
+	}
+}
+
+// handOver passes leadership to the preferred member or, if it must go, to any that is fit.
+func (r *replica) handOver(mustGo bool) {
+	n, preferred := r.node, r.placement().Leader
+	if time.Now().Before(r.nextHandover) && !n.draining.Load() {
+		return
+	}
+	silent, tenure, last := n.silentNodes(), r.tenure.Load(), r.disk().Last
+	round := r.ask(func(m placement.Member) bool {
+		return m.Voter && !m.Leaving && (mustGo || m.Address == preferred) && !slices.Contains(silent, m.Address)
+	})
+	var heir uint64
+	for _, id := range round.ids() {
+		a := round.answers[id]
+		member, _ := round.group.Member(id)
+		if a.keepsUpWith(last) && !a.Closed && (heir == 0 || member.Address == preferred) {
+			heir = id
+		}
+	}
+	if heir == 0 || !r.votes(heir) {
+		return
+	}
+	_ = r.engine.Load().call(func() error { return n.host.RequestLeaderTransfer(r.group, heir) })
+	if pause(tenure.ctx, handoverTimeout, nil) {
+		r.nextHandover = time.Now().Add(handoverBackoff)
+	}
+}

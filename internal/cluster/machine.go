@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrCorrupt marks damage to a Machine's stored state. When an error that wraps it comes from
+// any method of a Machine, the node throws that replica away and rebuilds it from the others.
+// Any other error from Open, Apply, Sync or Restore stops the node.
+var ErrCorrupt = errors.New("stored state is corrupt")
+
+// An Entry is one committed command.
+type Entry struct {
+	// Index is the entry's place in the shard's log. Indexes rise, with gaps.
+	Index   uint64
+	Command []byte
+	Result  []byte
+}
+
+// A Machine is the state of one replica of one shard. Apply, Sync, Snapshot and Restore are never
+// called at the same time as each other. Query, and a Snapshot's WriteTo, run beside them.
+type Machine interface {
+	// Open returns the index of the last entry that the stored state includes, or zero.
+	Open() (applied uint64, err error)
+	// Apply carries out entries in order, and sets their results. It must be deterministic, and
+	// store the last index atomically with its effects. It need not sync. It must not reuse the
+	// bytes of a result.
+	Apply([]Entry) error
+	// Query reads the present state.
+	Query(req []byte) ([]byte, error)
+	// Sync makes all that has been applied durable.
+	Sync() error
+	// Snapshot captures the present state, applied index included. It must be quick.
+	Snapshot() (Snapshot, error)
+	// Restore replaces the state with what a Snapshot wrote, atomically and durably.
+	Restore(io.Reader) error
+	Close() error
+}
+
+// A Snapshot is a Machine's state at one moment.
+type Snapshot interface {
+	io.WriterTo
+	io.Closer
+}
+
+// Machines gives a node the Machine of each shard that is placed on it.
+type Machines interface {
+	// Machine returns a shard's Machine, not yet opened. It may be called again once the last one
+	// for that shard has been closed.
+	Machine(shard uint32) Machine
+	// Discard durably deletes a shard's state, if there is any. Its Machine is not open.
+	Discard(shard uint32) error
+}

@@ -1,0 +1,123 @@
+// Package placement decides which nodes hold which replicas, and which replica should lead.
+//
+// It is pure: Found makes the first Map, and Step makes the next from what the nodes report. The
+// directory orders maps, so a revision names one map for ever, and any copy of a map, however
+// old, was once true.
+//
+// A group's member list is always a superset of its Raft membership. A member is listed before
+// Raft adds it, marked Voter before Raft promotes it, and dropped only once Raft has removed it.
+// Member ids are never reused. The fence depends on all four.
+//
+// Replicas move by adding before removing, so a group never has fewer voters than Map.Replicas.
+// The package knows nothing of sizes or traffic: every shard weighs the same.
+package placement
+
+import "slices"
+
+// Directory is the index of the directory's own group. Shard s is group s+1.
+const Directory = 0
+
+// A Map is the layout of a cluster. Once shared, it is never changed.
+type Map struct {
+	Epoch    uint64 `json:"epoch"`
+	Revision uint64 `json:"revision"`
+	Replicas int    `json:"replicas"`
+	Nodes    []Node `json:"nodes"`
+	// Removed holds the addresses that may not join again until they are added.
+	Removed []string `json:"removed,omitempty"`
+	Groups  []Group  `json:"groups"`
+}
+
+// A Node is one server, known by its address.
+type Node struct {
+	Address string `json:"address"`
+	URL     string `json:"url,omitempty"`
+	Zone    string `json:"zone,omitempty"`
+	Leaving bool   `json:"leaving,omitempty"`
+}
+
+// A Group is one Raft group.
+type Group struct {
+	// Revision is that of the map in which Members last changed.
+	Revision uint64   `json:"revision"`
+	NextID   uint64   `json:"next_id"`
+	Members  []Member `json:"members"`
+	// Leader is the address of the member that should lead, when it can.
+	Leader string `json:"leader"`
+}
+
+// A Member is one replica of a group.
+type Member struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+	// Process is the run of the node for which the member was planned. In that process alone
+	// the member is known to have no past.
+	Process uint64 `json:"process"`
+	Voter   bool   `json:"voter,omitempty"`
+	Leaving bool   `json:"leaving,omitempty"`
+}
+
+// Next returns a copy of m with the next revision, for changing.
+func (m *Map) Next() *Map {
+	next := *m
+	next.Revision++
+	next.Nodes = slices.Clone(m.Nodes)
+	next.Removed = slices.Clone(m.Removed)
+	next.Groups = slices.Clone(m.Groups)
+	for i := range next.Groups {
+		next.Groups[i].Members = slices.Clone(next.Groups[i].Members)
+	}
+	return &next
+}
+
+// Node returns the node at addr, or nil.
+func (m *Map) Node(addr string) *Node {
+	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Address == addr }); i >= 0 {
+		return &m.Nodes[i]
+	}
+	return nil
+}
+
+// Founder reports whether a member has been a voter of its group from the start.
+func (m *Map) Founder(id uint64) bool { return id <= uint64(m.Replicas) }
+
+// At returns the group's member at addr.
+func (g Group) At(addr string) (Member, bool) {
+	return g.find(func(m Member) bool { return m.Address == addr })
+}
+
+// Member returns the group's member with an id.
+func (g Group) Member(id uint64) (Member, bool) {
+	return g.find(func(m Member) bool { return m.ID == id })
+}
+
+func (g Group) find(match func(Member) bool) (Member, bool) {
+	if i := slices.IndexFunc(g.Members, match); i >= 0 {
+		return g.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Retired reports whether id was a member and is one no longer.
+func (g Group) Retired(id uint64) bool {
+	_, listed := g.Member(id)
+	return !listed && id < g.NextID
+}
+
+// Voters returns the members that may vote.
+func (g Group) Voters() []Member {
+	return g.where(func(m Member) bool { return m.Voter })
+}
+
+// Moving reports whether a member is joining or leaving.
+func (g Group) Moving() bool {
+	return slices.ContainsFunc(g.Members, func(m Member) bool { return !m.Voter || m.Leaving })
+}
+
+func (g Group) staying() []Member {
+	return g.where(func(m Member) bool { return !m.Leaving })
+}
+
+func (g Group) where(match func(Member) bool) []Member {
+	return slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool { return !match(m) })
+}

@@ -1,0 +1,302 @@
+package placement
+
+import (
+	"cmp"
+	"hash/crc32"
+	"maps"
+	"reflect"
+	"slices"
+)
+
+const (
+	// maxCopiesPerNode bounds the replicas that one node receives at a time.
+	maxCopiesPerNode = 2
+	// maxCopies bounds the replicas being copied at a time in the whole cluster.
+	maxCopies = 32
+)
+
+// Health is what the directory's leader makes of a node's heartbeats.
+type Health int
+
+const (
+	// Unknown is a node not yet heard by a new leader. Nothing is moved to it or from it.
+	Unknown Health = iota
+	Live
+	// Silent is a node that has missed heartbeats, and keeps its replicas for now.
+	Silent
+	// Dead is a node that has been silent for so long that its replicas are rebuilt elsewhere.
+	Dead
+)
+
+// A NodeView is the latest news of one node.
+type NodeView struct {
+	URL, Zone string
+	Process   uint64
+	Health    Health
+	// Closed is set while the node takes no new replicas: it is draining, or short of disk.
+	Closed bool
+}
+
+// A GroupView is the latest news of one group.
+type GroupView struct {
+	Led     bool
+	Current []uint64 // members that have caught up
+	Damaged []uint64 // members whose state is not to be trusted
+	Removed []uint64 // members that Raft has removed
+}
+
+// A View is what the nodes have reported, by address and by group.
+type View struct {
+	Nodes  map[string]NodeView
+	Groups map[int]GroupView
+}
+
+// A planner changes one map.
+type planner struct {
+	*Map
+	view    View
+	zones   map[string]string
+	load    map[string]int // staying members on each node
+	copying map[string]int // those of them that are not yet voters
+	copies  int
+}
+
+// Found lays out a new cluster over live nodes, of which there must be at least replicas.
+func Found(epoch uint64, shards, replicas int, nodes map[string]NodeView) *Map {
+	m := &Map{Epoch: epoch, Revision: 1, Replicas: replicas, Groups: make([]Group, shards+1)}
+	p := newPlanner(m, View{Nodes: nodes})
+	for i := range m.Groups {
+		g := &m.Groups[i]
+		g.Revision, g.NextID = 1, 1
+		for range replicas {
+			p.add(g, p.target(i, g.Members), true)
+		}
+	}
+	// Choosing one group at a time can leave the last groups no good choice.
+	for moved := true; moved; {
+		moved = false
+		for i := range m.Groups {
+			if from, to := p.improvement(i); to != "" {
+				member := &m.Groups[i].Members[from]
+				p.load[member.Address]--
+				p.load[to]++
+				member.Address, member.Process, moved = to, nodes[to].Process, true
+			}
+		}
+	}
+	balanceLeaders(m)
+	return m
+}
+
+// Step returns the map that should follow m, or nil if nothing is to change.
+func Step(m *Map, view View) *Map {
+	p := newPlanner(m.Next(), view)
+	for i := range p.Groups {
+		p.advance(i)
+	}
+	p.count()
+	for _, plan := range []func(int){p.repair, p.rebalance} {
+		for i := range p.Groups {
+			if view.Groups[i].Led && p.copies < maxCopies {
+				plan(i)
+			}
+		}
+	}
+	p.dropLeavers()
+	balanceLeaders(p.Map)
+
+	for i := range p.Groups {
+		if !slices.Equal(p.Groups[i].Members, m.Groups[i].Members) {
+			p.Groups[i].Revision = p.Revision
+		}
+	}
+	if slices.Equal(p.Nodes, m.Nodes) && reflect.DeepEqual(p.Groups, m.Groups) {
+		return nil
+	}
+	return p.Map
+}
+
+// newPlanner enters into m the nodes that are new in the view, and any changes to the others.
+func newPlanner(m *Map, view View) *planner {
+	for _, addr := range slices.Sorted(maps.Keys(view.Nodes)) {
+		seen := view.Nodes[addr]
+		if seen.Health != Live || slices.Contains(m.Removed, addr) {
+			continue
+		}
+		if m.Node(addr) == nil {
+			m.Nodes = append(m.Nodes, Node{Address: addr})
+		}
+		node := m.Node(addr)
+		node.URL, node.Zone = seen.URL, seen.Zone
+	}
+	p := &planner{Map: m, view: view, zones: map[string]string{}}
+	for _, node := range m.Nodes {
+		p.zones[node.Address] = node.Zone
+	}
+	p.count()
+	return p
+}
+
+func (p *planner) count() {
+	p.load, p.copying, p.copies = map[string]int{}, map[string]int{}, 0
+	for i, g := range p.Groups {
+		for _, member := range g.staying() {
+			p.load[member.Address]++
+			// A copy in a group with no leader is not running, and must not hold up others.
+			if !member.Voter && p.view.Groups[i].Led {
+				p.copying[member.Address]++
+				p.copies++
+			}
+		}
+	}
+}
+
+// advance takes the moves under way in one group a step further.
+func (p *planner) advance(group int) {
+	g, seen := &p.Groups[group], p.view.Groups[group]
+	g.Members = g.where(func(m Member) bool { return !slices.Contains(seen.Removed, m.ID) })
+	for i := range g.Members {
+		member := &g.Members[i]
+		node := p.view.Nodes[member.Address]
+		switch {
+		case member.Voter || member.Leaving || node.Health == Unknown:
+		case node.Health != Live || node.Process != member.Process || slices.Contains(seen.Damaged, member.ID):
+			// A copy cut short is begun again under a new id, which needs no fence.
+			member.Leaving = true
+		case slices.Contains(seen.Current, member.ID):
+			member.Voter = true
+		}
+	}
+}
+
+// repair replaces one member of a group, if one is missing or its node is dead or leaving.
+func (p *planner) repair(group int) {
+	g := &p.Groups[group]
+	staying := g.staying()
+	if slices.ContainsFunc(staying, func(m Member) bool { return !m.Voter }) {
+		return
+	}
+	if len(staying) < p.Replicas {
+		if to := p.target(group, staying); to != "" {
+			p.add(g, to, false)
+		}
+		return
+	}
+	for i, member := range g.Members {
+		doomed := p.view.Nodes[member.Address].Health == Dead || p.Node(member.Address).Leaving
+		// A lone voter never moves: an old disk from before the move could elect itself.
+		if member.Leaving || !doomed || p.Replicas == 1 {
+			continue
+		}
+		if to := p.target(group, without(staying, member)); to != "" {
+			p.move(g, i, to)
+		} else if len(g.Voters()) > p.Replicas {
+			g.Members[i].Leaving = true
+		}
+		return
+	}
+}
+
+// rebalance moves one member of a healthy group, if that spreads zones or load better.
+func (p *planner) rebalance(group int) {
+	g := &p.Groups[group]
+	if p.Replicas == 1 || g.Moving() || len(p.view.Groups[group].Current) < len(g.Members) {
+		return
+	}
+	if from, to := p.improvement(group); to != "" {
+		p.move(g, from, to)
+	}
+}
+
+// improvement returns the place of a member that would be better elsewhere, and where.
+func (p *planner) improvement(group int) (from int, to string) {
+	members := p.Groups[group].Members
+	bestZones, bestLoad := 0, 1 // moving between loads that differ by one gains nothing
+	for i, member := range members {
+		others := without(members, member)
+		target := p.target(group, others)
+		if target == "" {
+			continue
+		}
+		zones := p.crowding(member.Address, others) - p.crowding(target, others)
+		load := p.load[member.Address] - p.load[target]
+		if zones > bestZones || zones == bestZones && load > bestLoad {
+			from, to, bestZones, bestLoad = i, target, zones, load
+		}
+	}
+	return from, to
+}
+
+// target returns the best node to hold a new member beside others. It returns "" if there is none
+// or the best is busy: a worse one would only have to be moved again.
+func (p *planner) target(group int, others []Member) string {
+	var best string
+	var bestRank [4]int
+	for _, node := range p.Nodes {
+		addr, seen := node.Address, p.view.Nodes[node.Address]
+		if _, member := p.Groups[group].At(addr); member || node.Leaving || seen.Health != Live || seen.Closed {
+			continue
+		}
+		rank := [4]int{p.crowding(addr, others), p.load[addr], p.copying[addr], scatter(group, addr)}
+		if best == "" || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = addr, rank
+		}
+	}
+	if p.copying[best] >= maxCopiesPerNode {
+		return ""
+	}
+	return best
+}
+
+// crowding counts the members that share a zone with addr.
+func (p *planner) crowding(addr string, members []Member) (count int) {
+	for _, member := range members {
+		if p.zones[member.Address] == p.zones[addr] {
+			count++
+		}
+	}
+	return count
+}
+
+// scatter breaks ties differently for each group, so that a node shares its shards with many
+// others, and they all help to rebuild it.
+func scatter(group int, addr string) int {
+	const golden = 0x9e3779b97f4a7c15
+	h := (uint64(crc32.ChecksumIEEE([]byte(addr))) ^ uint64(group)*golden) * golden
+	return int((h ^ h>>32) * golden >> 33)
+}
+
+func (p *planner) move(g *Group, from int, to string) {
+	g.Members[from].Leaving = true
+	p.load[g.Members[from].Address]--
+	p.add(g, to, false)
+}
+
+func (p *planner) add(g *Group, addr string, voter bool) {
+	g.Members = append(g.Members, Member{
+		ID: g.NextID, Address: addr, Process: p.view.Nodes[addr].Process, Voter: voter,
+	})
+	g.NextID++
+	p.load[addr]++
+	if !voter {
+		p.copying[addr]++
+		p.copies++
+	}
+}
+
+// dropLeavers removes the leaving nodes that hold nothing any more.
+func (p *planner) dropLeavers() {
+	p.Nodes = slices.DeleteFunc(p.Nodes, func(node Node) bool {
+		holds := func(g Group) bool { _, ok := g.At(node.Address); return ok }
+		if !node.Leaving || slices.ContainsFunc(p.Groups, holds) {
+			return false
+		}
+		p.Removed = append(p.Removed, node.Address)
+		return true
+	})
+	slices.SortFunc(p.Nodes, func(a, b Node) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+func without(members []Member, one Member) []Member {
+	return Group{Members: members}.where(func(m Member) bool { return m.ID != one.ID })
+}

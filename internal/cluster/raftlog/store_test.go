@@ -1,0 +1,147 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/lni/dragonboat/v4/raftpb"
+
+	"github.com/shapeshift-sync/shapeshift/internal/cluster/fence"
+)
+
+const group = 7
+
+type fixture struct {
+	*testing.T
+	logDB
+	files *vfs.MemFS
+}
+
+func begin(t *testing.T) *fixture {
+	f := &fixture{T: t, files: vfs.NewCrashableMem()}
+	f.open()
+	t.Cleanup(func() { f.store.Close() })
+	f.must(f.store.Begin(Beginning{Group: group, ID: 1, Founders: map[uint64]string{1: "a"}}))
+	return f
+}
+
+func (f *fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) open() {
+	store, err := Open(f.files, "log")
+	f.must(err)
+	f.store = store
+}
+
+func (f *fixture) losePower() {
+	f.files = f.files.CrashClone(vfs.CrashCloneCfg{})
+	f.must(f.store.Close())
+	f.open()
+}
+
+func (f *fixture) append(term, first, last uint64, size int) {
+	u := raftpb.Update{ShardID: group, State: raftpb.State{Term: term, Vote: 1, Commit: 1}}
+	for i := first; i <= last; i++ {
+		u.EntriesToSave = append(u.EntriesToSave, raftpb.Entry{Term: term, Index: i, Cmd: make([]byte, size)})
+	}
+	f.must(f.SaveRaftState([]raftpb.Update{u}, 0))
+}
+
+// expect checks the entries after the snapshot, written as term/index.
+func (f *fixture) expect(want string) {
+	f.Helper()
+	entries, _, err := f.IterateEntries(nil, 0, group, 1, f.store.Head(group).Snapshot.Index+1, math.MaxUint64, 1<<30)
+	f.must(err)
+	var got []string
+	for _, e := range entries {
+		got = append(got, fmt.Sprintf("%d/%d", e.Term, e.Index))
+	}
+	if fmt.Sprint(got) != want {
+		f.Fatalf("the log is %v, want %s", got, want)
+	}
+}
+
+func TestOverwrittenTailStaysGone(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 6, 1)
+	f.append(3, 4, 4, 1)
+	f.expect("[2/2 2/3 3/4]")
+	f.losePower()
+	f.expect("[2/2 2/3 3/4]")
+}
+
+func TestVoteIsSyncedWithNoEntries(t *testing.T) {
+	f := begin(t)
+	f.must(f.SaveRaftState([]raftpb.Update{{ShardID: group, State: raftpb.State{Term: 4, Vote: 3, Commit: 1}}}, 0))
+	f.losePower()
+	if h := f.store.Head(group); h.Term != 4 || h.Vote != 3 || h.Last != fence.Genesis {
+		t.Errorf("the head is %+v", h.stored)
+	}
+}
+
+func TestOwnSnapshotKeepsTheLogAndTheLeadersReplacesIt(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 6, 1)
+	f.must(f.SaveSnapshots([]raftpb.Update{{ShardID: group, Snapshot: raftpb.Snapshot{Term: 2, Index: 4}}}))
+	f.must(f.RemoveEntriesTo(group, 1, 4))
+	f.losePower()
+	f.expect("[2/5 2/6]")
+	if commit := f.store.Head(group).Commit; commit != 4 {
+		t.Errorf("the commit index is %d, behind the snapshot", commit)
+	}
+	f.must(f.SaveRaftState([]raftpb.Update{{ShardID: group, Snapshot: raftpb.Snapshot{Term: 3, Index: 5}}}, 0))
+	f.losePower()
+	f.expect("[]")
+	f.must(f.store.Drop(group))
+	f.losePower()
+	if h := f.store.Head(group); h.stored != (stored{}) {
+		t.Errorf("the head %+v is left", h.stored)
+	}
+}
+
+func TestLargeReadIsCutShortAndSaysSo(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 9, maxReadBytes/2)
+	const asked = 64 << 20
+	entries, size, err := f.IterateEntries(nil, 0, group, 1, 2, 10, asked)
+	if err != nil || len(entries) != 2 || size <= asked {
+		t.Errorf("got %d entries with size %d, %v", len(entries), size, err)
+	}
+}
+
+func TestOpenFindsAMissingEntry(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 6, 1)
+	f.must(f.store.db.Delete(entryKey(group, 4), pebble.Sync))
+	if _, err := Open(f.files.CrashClone(vfs.CrashCloneCfg{}), "log"); !errors.Is(err, ErrDamaged) {
+		t.Errorf("Open gave %v", err)
+	}
+}
+
+func TestStoredBytesChangeOnlyWithTheDiskFormat(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 2, 1)
+	f.must(f.store.SetValue("name", []byte("value")))
+	var got string
+	f.must(f.store.scan(nil, nil, func(key, value []byte) (bool, error) {
+		got += fmt.Sprintf("%x=%x\n", key, value)
+		return true, nil
+	}))
+	const want = `6500000000000000070000000000000002=000201020701007f
+680000000000000007=000000000000000100000000000000020000000000000001000000000000000100000000000000020000000000000002
+730000000000000007=12001800200128013209080112050801120161480150075803600068007000
+766e616d65=76616c7565
+`
+	if got != want {
+		t.Errorf("the store now holds\n%s", got)
+	}
+}

@@ -1,0 +1,164 @@
+package cluster
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// seekInterval is how often a group's members are asked who leads, while requests wait.
+	seekInterval = 20 * time.Millisecond
+	// seekRounds is how many times they are asked on behalf of one waiting request.
+	seekRounds = 10
+	// suspectInterval is how long a request waits on a leader before they are asked anyway.
+	suspectInterval = time.Second
+)
+
+// A hop is a belief about who leads a group. Its context ends when it is replaced, which recalls
+// the requests that were sent on the strength of it.
+type hop struct {
+	leader string // empty if unknown
+	term   uint64
+	ctx    context.Context
+	end    context.CancelFunc
+}
+
+// A route is this node's newest belief about one group's leader.
+type route struct {
+	hop     atomic.Pointer[hop]
+	seeking atomic.Bool
+	mu      sync.Mutex // orders replacements
+}
+
+func (r *route) init() { r.replace("", 0) }
+
+func (r *route) replace(leader string, term uint64) {
+	next := &hop{leader: leader, term: term}
+	next.ctx, next.end = context.WithCancel(context.Background())
+	if last := r.hop.Swap(next); last != nil {
+		last.end()
+	}
+}
+
+// learn takes news of a leader, unless a later one is known.
+func (r *route) learn(leader string, term uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h := r.hop.Load(); term > h.term || h.leader == "" {
+		r.replace(leader, term)
+	}
+}
+
+// doubt forgets h, if it is still believed.
+func (r *route) doubt(h *hop) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hop.Load() == h {
+		r.replace("", h.term)
+	}
+}
+
+// seek has a group's members asked who leads, once however many requests are waiting. That needs
+// no directory, and spares sending large commands on a guess.
+//
+// It asks even if a leader is known. One whose disk hangs still answers calls and never learns that
+// it was replaced, so it is found out only by another's claim to a later term.
+func (n *Node) seek(group uint64) {
+	route := &n.groups[group].route
+	if route.seeking.Swap(true) {
+		return
+	}
+	go func() {
+		defer route.seeking.Store(false)
+		for range seekRounds {
+			for _, member := range n.layout.Load().Groups[group].Voters() {
+				go n.askClaim(group, member.Address) // one that is paused must not hold up the others
+			}
+			if !pause(n.ctx, seekInterval, nil) || route.hop.Load().leader != "" {
+				return
+			}
+		}
+	}()
+}
+
+func (n *Node) askClaim(group uint64, addr string) {
+	ctx, cancel := context.WithTimeout(n.ctx, controlTimeout)
+	defer cancel()
+	claim, err := n.peers.Call(ctx, addr, methodLeads, addressed(group, nil))
+	if term, size := binary.Uvarint(claim); err == nil && size > 0 {
+		n.groups[group].route.learn(addr, term)
+	}
+}
+
+// suspect seeks a group's leader at intervals, until the function that it returns is called.
+func (n *Node) suspect(group uint64) (stop func()) {
+	var stopped atomic.Bool
+	timer := time.AfterFunc(suspectInterval, func() {
+		for live := true; live && !stopped.Load(); live = pause(n.ctx, suspectInterval, nil) {
+			n.seek(group)
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		timer.Stop()
+	}
+}
+
+// claim returns the term in which the replica leads.
+func (r *replica) claim(context.Context, []byte) ([]byte, error) {
+	if t := r.tenure.Load(); t.leader == r.id && r.sound() {
+		return binary.AppendUvarint(nil, t.term), nil
+	}
+	return nil, errNotHere
+}
+
+// Route returns the peer addresses of a shard's leader, if one is known, and of its voters.
+// Both may be out of date.
+func (n *Node) Route(shard uint32) (leader string, replicas []string) {
+	group, ok := n.groupOf(shard)
+	if !ok {
+		return "", nil
+	}
+	for _, member := range n.layout.Load().Groups[group].Members {
+		if member.Voter {
+			replicas = append(replicas, member.Address)
+		}
+	}
+	route := &n.groups[group].route
+	h := route.hop.Load()
+	if h.leader != "" && !n.peers.Down(h.leader) {
+		return h.leader, replicas
+	}
+	route.doubt(h)
+	n.seek(group)
+	return "", replicas
+}
+
+// Current reports whether this node has a replica of the shard that is past the fence, has caught
+// up, and knows a leader.
+func (n *Node) Current(shard uint32) bool {
+	r := n.replicaOf(shard)
+	return r != nil && r.current()
+}
+
+// Leads reports whether this node believes that it leads the shard.
+func (n *Node) Leads(shard uint32) bool {
+	r := n.replicaOf(shard)
+	return r != nil && r.leads()
+}
+
+// groupOf returns a shard's group, if the node is formed and there is such a shard.
+func (n *Node) groupOf(shard uint32) (uint64, bool) {
+	group := uint64(shard) + 1
+	return group, isClosed(n.formed) && group < uint64(len(n.groups))
+}
+
+func (n *Node) replicaOf(shard uint32) *replica {
+	if group, ok := n.groupOf(shard); ok {
+		return n.groups[group].replica.Load()
+	}
+	return nil
+}

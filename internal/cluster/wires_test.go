@@ -1,0 +1,96 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+)
+
+// wires is a network in memory. Addresses outlive processes, and any node can be cut off.
+type wires struct {
+	mu        sync.Mutex
+	listeners map[string]*socket
+	cut       map[string]bool
+}
+
+type socket struct {
+	addr   string
+	conns  chan net.Conn
+	closed chan struct{}
+	close  sync.Once
+}
+
+func (s *socket) Network() string { return "wires" }
+func (s *socket) String() string  { return s.addr }
+func (s *socket) Addr() net.Addr  { return s }
+
+func (s *socket) Close() error {
+	s.close.Do(func() { close(s.closed) })
+	return nil
+}
+
+func (s *socket) Accept() (net.Conn, error) {
+	select {
+	case conn := <-s.conns:
+		return conn, nil
+	case <-s.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (w *wires) listen(addr string) net.Listener {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.listeners[addr] = &socket{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
+	return w.listeners[addr]
+}
+
+// isolate cuts a node off, or joins it again.
+func (w *wires) isolate(addr string, cut bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.cut[addr] = cut
+}
+
+// sever cuts the way between two nodes, or mends it.
+func (w *wires) sever(a, b string, cut bool) { w.isolate(min(a, b)+max(a, b), cut) }
+
+func (w *wires) dialer(from string) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, to string) (net.Conn, error) {
+		w.mu.Lock()
+		s := w.listeners[to]
+		w.mu.Unlock()
+		if s != nil {
+			near, far := net.Pipe()
+			select {
+			case s.conns <- &wire{Conn: far, wires: w, ends: [2]string{from, to}}:
+				return &wire{Conn: near, wires: w, ends: [2]string{from, to}}, nil
+			case <-s.closed:
+			case <-ctx.Done():
+			}
+		}
+		return nil, errors.New("connection refused")
+	}
+}
+
+// A wire swallows all that is written from the moment it is first found cut, as a silent
+// partition does.
+type wire struct {
+	net.Conn
+	wires *wires
+	ends  [2]string
+	dead  bool
+}
+
+func (c *wire) Write(p []byte) (int, error) {
+	c.wires.mu.Lock()
+	a, b := c.ends[0], c.ends[1]
+	c.dead = c.dead || c.wires.cut[a] || c.wires.cut[b] || c.wires.cut[min(a, b)+max(a, b)]
+	dead := c.dead
+	c.wires.mu.Unlock()
+	if dead {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}

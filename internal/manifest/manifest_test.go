@@ -1,0 +1,101 @@
+package manifest
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+type opener func(dir string, options *pebble.Options) (*pebble.DB, error)
+
+func options(files vfs.FS) *pebble.Options {
+	return &pebble.Options{FS: files, FormatMajorVersion: pebble.FormatNewest, Logger: quiet{}}
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// crashed returns a disk with two keys in table files, and a third only in the write-ahead log.
+func crashed(t *testing.T, open opener) *vfs.MemFS {
+	files := vfs.NewCrashableMem()
+	db, err := open("db", options(files))
+	must(t, err)
+	defer db.Close()
+	for _, key := range []string{"a", "b"} {
+		must(t, db.Set([]byte(key), nil, pebble.Sync))
+		must(t, db.Flush())
+	}
+	must(t, db.Set([]byte("c"), nil, pebble.Sync))
+	return files.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// reopen changes the MANIFEST on a copy of the disk, and returns the keys that the store then has.
+func reopen(t *testing.T, disk *vfs.MemFS, open opener, change func([]byte) []byte) (keys string, err error) {
+	files := disk.CrashClone(vfs.CrashCloneCfg{})
+	names, err := files.List("db")
+	must(t, err)
+	path := "db/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasPrefix(n, manifestPrefix) })]
+	file, err := files.Open(path)
+	must(t, err)
+	data, err := io.ReadAll(file)
+	must(t, err)
+	file, err = files.Create(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.Write(change(data))
+	must(t, err)
+
+	db, err := open("db", options(files))
+	if err != nil {
+		return "", err
+	}
+	defer db.Close()
+	it, err := db.NewIter(nil)
+	must(t, err)
+	for it.First(); it.Valid(); it.Next() {
+		keys += string(it.Key())
+	}
+	return keys, it.Close()
+}
+
+// If this fails, Pebble has learnt to tell, and the package can go.
+func TestPebbleAloneLeavesAHole(t *testing.T) {
+	disk := crashed(t, pebble.Open)
+	for i, length := 0, 1; i < length; i++ {
+		flip := func(data []byte) []byte { length = len(data); data[i] ^= 1; return data }
+		if keys, err := reopen(t, disk, pebble.Open, flip); err == nil && keys == "bc" {
+			return
+		}
+	}
+	t.Error("no flipped bit lost the first key and kept the later ones")
+}
+
+func TestDamageAnywhereIsFound(t *testing.T) {
+	disk := crashed(t, Open)
+	for i, length := 0, 1; i < length; i++ {
+		flip := func(data []byte) []byte { length = len(data); data[i] ^= 1 << (i % 8); return data }
+		for _, change := range []func([]byte) []byte{flip, func(data []byte) []byte { return data[:i] }} {
+			if keys, err := reopen(t, disk, Open, change); !pebble.IsCorruptionError(err) {
+				t.Fatalf("damaged at byte %d, the store has %q, and the error is %v", i, keys, err)
+			}
+		}
+	}
+}
+
+func TestATornWriteIsNotDamage(t *testing.T) {
+	tear := func(data []byte) []byte { return append(data, data[:10]...) }
+	if keys, err := reopen(t, crashed(t, Open), Open, tear); keys != "abc" || err != nil {
+		t.Errorf("the store has %q, and the error is %v", keys, err)
+	}
+}

@@ -1,0 +1,194 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// protocolVersion numbers the handshake and the frames.
+	protocolVersion = 1
+
+	// handshakeTimeout bounds dialling, TLS and the exchange of hellos together.
+	handshakeTimeout = 1500 * time.Millisecond
+	// acceptRetryDelay is the pause after a failed accept, such as for want of descriptors.
+	acceptRetryDelay = 50 * time.Millisecond
+	// readBufferBytes is each link's read buffer.
+	readBufferBytes = 32 << 10
+)
+
+var (
+	errRenewed   = errors.New("link replaced")
+	errRestarted = errors.New("peer restarted")
+)
+
+// hello is the first frame in each direction. The dialler speaks first.
+type hello struct {
+	cluster uint64 // zero for a guest
+	process uint64
+	addr    string
+}
+
+func (h hello) frame() []byte {
+	body := binary.BigEndian.AppendUint64(nil, h.cluster)
+	body = binary.BigEndian.AppendUint64(body, h.process)
+	return appendFrame(nil, message{kind: kindHello, id: protocolVersion, method: h.addr, body: body})
+}
+
+func readHello(r *frameReader) (hello, error) {
+	m, err := r.readFrame()
+	switch {
+	case err != nil:
+		return hello{}, err
+	case m.kind != kindHello || len(m.body) != 16:
+		return hello{}, errMalformed
+	case m.id != protocolVersion:
+		return hello{}, fmt.Errorf("peer speaks protocol %d, not %d", m.id, protocolVersion)
+	}
+	return hello{binary.BigEndian.Uint64(m.body), binary.BigEndian.Uint64(m.body[8:]), m.method}, nil
+}
+
+func (n *Network) acceptLinks() {
+	for n.ctx.Err() == nil {
+		conn, err := n.listener.Accept()
+		if err != nil {
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		n.mu.Lock()
+		l := n.newLinkLocked("", false)
+		n.mu.Unlock()
+		n.workers.Go(func() { l.close(l.serve(conn, time.Now().Add(handshakeTimeout))) })
+	}
+}
+
+func (l *link) dial() {
+	deadline := time.Now().Add(handshakeTimeout)
+	ctx, cancel := context.WithDeadline(l.ctx, deadline)
+	conn, err := l.network.config.Dial(ctx, l.addr)
+	cancel()
+	if err == nil {
+		err = l.serve(conn, deadline)
+	}
+	l.close(err)
+}
+
+// serve shakes hands on raw, then reads from it until the link ends.
+func (l *link) serve(raw net.Conn, deadline time.Time) error {
+	context.AfterFunc(l.ctx, func() { raw.Close() })
+	limitUnsent(raw)
+	conn := l.secure(raw)
+	reader := &frameReader{in: bufio.NewReaderSize(listening{conn, l}, readBufferBytes)}
+	if err := conn.SetDeadline(deadline); err != nil {
+		return err
+	}
+	theirs, err := l.exchangeHellos(conn, reader)
+	if err != nil {
+		return err
+	}
+	if err := conn.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	if err := l.network.establish(l, theirs); err != nil {
+		return err
+	}
+	l.network.workers.Go(func() { l.close(l.write(conn)) })
+	return l.read(reader)
+}
+
+func (l *link) secure(raw net.Conn) net.Conn {
+	if l.network.config.TLS == nil {
+		return raw
+	}
+	config := l.network.config.TLS.Clone()
+	if l.dialled {
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(l.addr)
+		}
+		return tls.Client(raw, config)
+	}
+	if config.ClientAuth == tls.NoClientCert {
+		config.ClientAuth = tls.RequireAndVerifyClientCert
+	}
+	if config.ClientCAs == nil {
+		config.ClientCAs = config.RootCAs
+	}
+	return tls.Server(raw, config)
+}
+
+func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello, err error) {
+	n := l.network
+	ours := hello{n.cluster.Load(), n.process, n.Address()}
+	if l.dialled {
+		if _, err = conn.Write(ours.frame()); err == nil {
+			theirs, err = readHello(reader)
+		}
+	} else if theirs, err = readHello(reader); err == nil {
+		_, err = conn.Write(ours.frame())
+	}
+	if err != nil {
+		return theirs, fmt.Errorf("handshake: %w", err)
+	}
+	l.guest = ours.cluster == 0 || theirs.cluster == 0
+	if !l.guest && ours.cluster != theirs.cluster {
+		return theirs, OtherClusterError{theirs.cluster}
+	}
+	return theirs, nil
+}
+
+// establish files l under its peer's address. If the peer is a new process, it first ends the
+// links of the old one, and waits until they can deliver no more.
+func (n *Network) establish(l *link, theirs hello) error {
+	n.mu.Lock()
+	if !l.dialled {
+		l.addr = theirs.addr
+	}
+	r := n.remoteLocked(l.addr)
+	if r.process != theirs.process {
+		if l.born < r.since || l.ctx.Err() != nil {
+			// This handshake began before another process was heard, so it may be the older.
+			n.mu.Unlock()
+			return errRestarted
+		}
+		n.clock++
+		r.process, r.since = theirs.process, n.clock
+	}
+	l.process = theirs.process
+	var stale []*link
+	for other := range n.links {
+		if other.addr == l.addr && other.process != 0 && other.process != l.process {
+			stale = append(stale, other)
+		}
+	}
+	if l.ctx.Err() == nil && n.prefers(l, r.link) {
+		r.link = l
+	}
+	r.failure = nil
+	n.mu.Unlock()
+
+	for _, other := range stale {
+		other.close(errRestarted)
+	}
+	return nil
+}
+
+// prefers reports whether new traffic should move from current to l. When two nodes dial each
+// other at once, both settle on the link that the lower address dialled.
+func (n *Network) prefers(l, current *link) bool {
+	switch {
+	case current == nil || current.process != 0 && current.process != l.process:
+		return true
+	case current.dialled == l.dialled:
+		return l.born > current.born
+	}
+	return l.dialled == (n.Address() < l.addr)
+}

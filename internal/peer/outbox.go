@@ -1,0 +1,113 @@
+package peer
+
+import (
+	"bytes"
+	"sync"
+)
+
+const (
+	// maxLinkQueueBytes bounds all that waits to be written to one link.
+	maxLinkQueueBytes = 256 << 20
+	// maxFlowQueueBytes bounds the large messages of one flow that wait to be written.
+	maxFlowQueueBytes = 64 << 20
+	// slowBytesPerWrite bounds how much of the slow queue one write takes, and so how long a
+	// small message waits behind large ones.
+	slowBytesPerWrite = 256 << 10
+)
+
+// A flow is a sequence of messages that must stay in order. The zero flow has no order.
+type flow struct {
+	stream bool
+	id     uint64
+}
+
+// An outbox holds what a link has yet to write. Small messages are framed at once into the fast
+// buffer. Large ones, and any that must follow one, wait in the slow queue.
+type outbox struct {
+	wake chan struct{}
+
+	mu        sync.Mutex
+	fast      []byte
+	slow      []waiting
+	slowBytes int
+	sent      int          // bytes of slow[0]'s body already taken
+	flowBytes map[flow]int // what each flow has in the slow queue
+}
+
+type waiting struct {
+	message
+	flow flow
+}
+
+func (w waiting) cost() int { return frameHeaderBytes + len(w.body) }
+
+// put queues a copy of m. A message with no body is never refused, so that a call or a stream
+// can always be ended.
+func (o *outbox) put(m message, f flow) error {
+	if len(m.body) > MaxMessageBytes {
+		return ErrOverflow
+	}
+	large := len(m.body) > pieceBytes
+	if large {
+		m.body = bytes.Clone(m.body)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ahead := o.flowBytes[f]
+	if len(m.body) > 0 && (len(o.fast)+o.slowBytes > maxLinkQueueBytes || ahead > maxFlowQueueBytes) {
+		return ErrOverflow
+	}
+	if !large && ahead == 0 {
+		o.fast = appendFrame(o.fast, m)
+	} else {
+		if !large {
+			m.body = bytes.Clone(m.body)
+		}
+		w := waiting{m, f}
+		o.slow = append(o.slow, w)
+		o.slowBytes += w.cost()
+		if f != (flow{}) {
+			o.flowBytes[f] += w.cost()
+		}
+	}
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// take returns the bytes of the next write, and whether more are waiting. It keeps spare.
+func (o *outbox) take(spare []byte) (b []byte, more bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	b, o.fast = o.fast, spare[:0]
+	for limit := len(b) + slowBytesPerWrite; len(o.slow) > 0 && len(b) < limit; {
+		b = o.appendSlow(b)
+	}
+	return b, len(o.slow) > 0
+}
+
+// appendSlow appends the next frame of the slow queue.
+func (o *outbox) appendSlow(b []byte) []byte {
+	w := o.slow[0]
+	if len(w.body) <= pieceBytes {
+		b = appendFrame(b, w.message)
+	} else {
+		if o.sent == 0 {
+			b = appendAnnouncement(b, w.message)
+		}
+		piece := w.body[o.sent:min(o.sent+pieceBytes, len(w.body))]
+		b = appendFrame(b, message{kind: kindPiece, body: piece})
+		if o.sent += len(piece); o.sent < len(w.body) {
+			return b
+		}
+	}
+	o.slow[0] = waiting{}
+	o.slow, o.sent = o.slow[1:], 0
+	o.slowBytes -= w.cost()
+	if o.flowBytes[w.flow] -= w.cost(); o.flowBytes[w.flow] <= 0 {
+		delete(o.flowBytes, w.flow)
+	}
+	return b
+}

@@ -1,0 +1,269 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func testContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// start returns a network of the given cluster, with an "echo" call and an "echo stream".
+func start(t testing.TB, cluster uint64, config Config) *Network {
+	t.Helper()
+	if config.Listen == "" {
+		config.Listen = "127.0.0.1:0"
+	}
+	n, err := Listen(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	n.SetCluster(cluster)
+	n.Handle("echo", echo)
+	n.HandleStream("echo stream", func(ctx context.Context, s *Stream) {
+		for {
+			msg, err := s.Recv(ctx)
+			if err != nil || len(msg) == 0 || s.Send(msg) != nil {
+				return
+			}
+		}
+	})
+	return n
+}
+
+func echo(_ context.Context, req []byte) ([]byte, error) {
+	if string(req) == "fail" {
+		return nil, errors.New("as asked")
+	}
+	return req, nil
+}
+
+// eachWay runs a test between two nodes, and from a node to itself.
+func eachWay(t *testing.T, test func(t *testing.T, from, to *Network)) {
+	t.Run("remote", func(t *testing.T) { test(t, start(t, 1, Config{}), start(t, 1, Config{})) })
+	t.Run("self", func(t *testing.T) { n := start(t, 1, Config{}); test(t, n, n) })
+}
+
+var sizes = []int{1, pieceBytes, pieceBytes + 1, 2, 3 * slowBytesPerWrite, 100, 8 << 20, 3}
+
+func patterned(size int) []byte {
+	b := make([]byte, size)
+	for i := range b {
+		b[i] = byte(i*size + i>>8)
+	}
+	return b
+}
+
+func TestCallsOfEverySizeInBothDirections(t *testing.T) {
+	eachWay(t, func(t *testing.T, a, b *Network) {
+		var calls sync.WaitGroup
+		for _, size := range sizes {
+			for from, to := range map[*Network]*Network{a: b, b: a} {
+				calls.Go(func() {
+					answer, err := from.Call(testContext(t), to.Address(), "echo", patterned(size))
+					if err != nil || !bytes.Equal(answer, patterned(size)) {
+						t.Errorf("%d bytes came back as %d, %v", size, len(answer), err)
+					}
+				})
+			}
+		}
+		calls.Wait()
+	})
+}
+
+func TestCallErrors(t *testing.T) {
+	eachWay(t, func(t *testing.T, from, to *Network) {
+		if _, err := from.Call(testContext(t), to.Address(), "echo", []byte("fail")); err != RemoteError("as asked") {
+			t.Errorf("a failing handler gave %v", err)
+		}
+		if _, err := from.Call(testContext(t), to.Address(), "unknown", nil); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("an unknown method gave %v", err)
+		}
+		ctx, giveUp := context.WithCancel(context.Background())
+		cancelled := make(chan struct{})
+		to.Handle("wait", func(ctx context.Context, _ []byte) ([]byte, error) {
+			giveUp()
+			<-ctx.Done()
+			close(cancelled)
+			return nil, ctx.Err()
+		})
+		if _, err := from.Call(ctx, to.Address(), "wait", nil); err != context.Canceled {
+			t.Errorf("a cancelled call gave %v", err)
+		}
+		<-cancelled
+	})
+}
+
+func TestStreamKeepsOrderAndEndsCleanly(t *testing.T) {
+	eachWay(t, func(t *testing.T, from, to *Network) {
+		ctx := testContext(t)
+		s, err := from.Open(ctx, to.Address(), "echo stream")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		for _, size := range append(sizes, 0) {
+			if err := s.Send(patterned(size)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, size := range sizes {
+			if msg, err := s.Recv(ctx); err != nil || !bytes.Equal(msg, patterned(size)) {
+				t.Fatalf("got %d bytes, %v; want %d", len(msg), err, size)
+			}
+		}
+		if _, err := s.Recv(ctx); err != io.EOF {
+			t.Errorf("the end of the stream is %v", err)
+		}
+	})
+}
+
+func TestStreamThatIsNotReadBreaks(t *testing.T) {
+	eachWay(t, func(t *testing.T, from, to *Network) {
+		to.HandleStream("deaf", func(ctx context.Context, _ *Stream) { <-ctx.Done() })
+		s, err := from.Open(testContext(t), to.Address(), "deaf")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 2 * maxUnreadBytes >> 20 {
+			_ = s.Send(make([]byte, 1<<20))
+		}
+		if _, err := s.Recv(testContext(t)); err == io.EOF || errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the stream ended with %v", err)
+		}
+	})
+}
+
+// tap is a connection whose writes a test can change.
+type tap struct {
+	net.Conn
+	change func([]byte) []byte
+}
+
+func (c tap) Write(p []byte) (int, error) {
+	_, err := c.Conn.Write(c.change(p))
+	return len(p), err
+}
+
+func tapped(change func([]byte) []byte) Config {
+	return Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return tap{conn, change}, err
+	}}
+}
+
+func TestBrokenLinksFailWhatIsPendingAndAreMadeAgain(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"silence":     func([]byte) []byte { return nil },
+		"flipped bit": func(p []byte) []byte { p[len(p)-1] ^= 1; return p },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var broken atomic.Bool
+			from := start(t, 1, tapped(func(p []byte) []byte {
+				if broken.Load() {
+					return damage(p)
+				}
+				return p
+			}))
+			to, ctx := start(t, 1, Config{}), testContext(t)
+			s, _ := from.Open(ctx, to.Address(), "echo stream")
+			callUntilAnswered(t, from, to)
+			broken.Store(true)
+			if answer, err := from.Call(ctx, to.Address(), "echo", []byte("hello")); !errors.Is(err, ErrUnreachable) {
+				t.Errorf("the call gave %q, %v", answer, err)
+			}
+			if _, err := s.Recv(ctx); !errors.Is(err, ErrUnreachable) || errors.Is(err, io.EOF) {
+				t.Errorf("the stream ended with %v", err)
+			}
+			broken.Store(false)
+			callUntilAnswered(t, from, to)
+		})
+	}
+}
+
+func callUntilAnswered(t *testing.T, from, to *Network) {
+	t.Helper()
+	for ctx := testContext(t); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := from.Call(ctx, to.Address(), "echo", nil); err == nil {
+			return
+		} else if ctx.Err() != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestOnlyOneClusterTalks(t *testing.T) {
+	ours, foreign, guest := start(t, 1, Config{}), start(t, 2, Config{}), start(t, 0, Config{})
+	ours.HandleGuest("join", echo)
+	for _, method := range []string{"echo", "join"} {
+		var refusal OtherClusterError
+		if _, err := foreign.Call(testContext(t), ours.Address(), method, nil); !errors.As(err, &refusal) || refusal.Cluster != 1 {
+			t.Errorf("%s from another cluster gave %v", method, err)
+		}
+		if _, err := guest.Call(testContext(t), ours.Address(), method, nil); (err == nil) != (method == "join") {
+			t.Errorf("%s from a guest gave %v", method, err)
+		}
+	}
+	guest.SetCluster(1)
+	callUntilAnswered(t, guest, ours)
+}
+
+func TestEarlierProcessIsNotHeardAfterALaterOne(t *testing.T) {
+	to := start(t, 1, Config{})
+	earlier, later := start(t, 1, Config{Advertise: "node:1"}), start(t, 1, Config{Advertise: "node:1"})
+	s, _ := earlier.Open(testContext(t), to.Address(), "echo stream")
+	callUntilAnswered(t, earlier, to)
+	callUntilAnswered(t, later, to)
+	_ = s.Send([]byte("late"))
+	if msg, err := s.Recv(testContext(t)); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("the earlier process's link carried %q, %v", msg, err)
+	}
+}
+
+func TestSmallMessagesPassLargeOnesOfOtherFlows(t *testing.T) {
+	o := outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}}
+	var written bytes.Buffer
+	write := func() bool {
+		b, more := o.take(nil)
+		written.Write(b)
+		return more
+	}
+	_ = o.put(message{kind: kindPost, method: "large", body: make([]byte, 4<<20)}, flow{id: 1})
+	write()
+	_ = o.put(message{kind: kindPost, method: "behind it"}, flow{id: 1})
+	_ = o.put(message{kind: kindPost, method: "heartbeat"}, flow{})
+	for write() {
+	}
+	if got := fmt.Sprintf("%q", methodsIn(&written)); got != `["heartbeat" "large" "behind it"]` {
+		t.Errorf("the order is %s", got)
+	}
+}
+
+// BenchmarkPosts reports how many posts share one write, at 20,000 posts a second.
+func BenchmarkPosts(b *testing.B) {
+	for _, pace := range []time.Duration{time.Nanosecond, defaultPace} {
+		b.Run(pace.String(), func(b *testing.B) {
+			from, to := start(b, 1, Config{Pace: pace}), start(b, 1, Config{})
+			body, due := make([]byte, 100), time.Now()
+			for b.Loop() {
+				for due = due.Add(50 * time.Microsecond); time.Now().Before(due); {
+				}
+				_ = from.Post(to.Address(), "post", 0, body)
+			}
+			b.ReportMetric(float64(b.N)/float64(from.Traffic().Writes), "posts/write")
+		})
+	}
+}
