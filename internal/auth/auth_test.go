@@ -1,0 +1,206 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+	"pgregory.net/rapid"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestPatternsMatchAsARegularExpressionWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pattern := rapid.StringMatching(`[ab:*]{0,6}`).Draw(t, "pattern")
+		name := rapid.StringMatching(`[ab:]{0,7}`).Draw(t, "name")
+		want := regexp.MustCompile("^" + strings.ReplaceAll(pattern, "*", ".*") + "$").MatchString(name)
+		reader, writer := Grant{Read: []string{pattern}}, Grant{Write: []string{pattern}}
+		if reader.CanRead(name) != want || reader.CanWrite(name) || writer.CanRead(name) != want || writer.CanWrite(name) != want {
+			t.Fatalf("want %v", want)
+		}
+	})
+}
+
+func writeJSON(t *testing.T, v any) string {
+	path := filepath.Join(t.TempDir(), "key.json")
+	if err := os.WriteFile(path, must(json.Marshal(v)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var ana = Claims{Grant: Grant{
+	Subject: "ana", Expires: time.Now().Add(24 * time.Hour).Truncate(time.Second), Metrics: true,
+	Read: []string{"north:*"}, Write: []string{"north:crew-12"},
+}}
+
+func TestEveryKindOfKeySignsAndVerifies(t *testing.T) {
+	dir := t.TempDir()
+	generated, ec, rsaFile := filepath.Join(dir, "key"), filepath.Join(dir, "ec"), filepath.Join(dir, "rsa")
+	if err := errors.Join(
+		GenerateKey(generated),
+		writePEM(ec, "EC PRIVATE KEY", must(x509.MarshalECPrivateKey(must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader))))),
+		writePEM(rsaFile, "RSA PRIVATE KEY", x509.MarshalPKCS1PrivateKey(must(rsa.GenerateKey(rand.Reader, 2048)))),
+	); err != nil {
+		t.Fatal(err)
+	}
+	secret := writeJSON(t, jose.JSONWebKey{Key: []byte(strings.Repeat("secret", 8))})
+	for signs, checks := range map[string]string{generated: generated + ".pub", ec: ec, rsaFile: rsaFile, secret: secret} {
+		token := must(must(NewSigner(signs)).Sign(ana))
+		grant, err := must(NewVerifier(Config{KeyFile: checks})).Verify(t.Context(), token)
+		if err != nil || !reflect.DeepEqual(*grant, ana.Grant) {
+			t.Errorf("%s: got %+v, %v", signs, grant, err)
+		}
+	}
+	if GenerateKey(generated) == nil {
+		t.Error("a key was replaced")
+	}
+	if _, err := NewSigner(generated + ".pub"); err == nil {
+		t.Error("a public key signs")
+	}
+}
+
+func TestClaimsThatAreRefused(t *testing.T) {
+	key := filepath.Join(t.TempDir(), "key")
+	if err := GenerateKey(key); err != nil {
+		t.Fatal(err)
+	}
+	verifier := must(NewVerifier(Config{KeyFile: key + ".pub", Issuer: "us", Audience: "sync"}))
+	verify := func(signer jose.Signer, changes map[string]any) (*Grant, error) {
+		claims := map[string]any{"sub": "ana", "exp": ana.Expires.Unix(), "iss": "us", "aud": []string{"web", "sync"}}
+		return verifier.Verify(t.Context(), must(jwt.Signed(signer).Claims(claims).Claims(changes).Serialize()))
+	}
+	signer := must(NewSigner(key)).signer
+	if grant, err := verify(signer, map[string]any{"scope": "admin shapeshift:administrator"}); err != nil || grant.Admin {
+		t.Fatalf("got %+v, %v; want a valid token that is no admin's", grant, err)
+	}
+	for why, changes := range map[string]map[string]any{
+		"issuer":        {"iss": "them"},
+		"audience":      {"aud": "web"},
+		"not valid yet": {"nbf": time.Now().Add(time.Hour).Unix()},
+		"expired":       {"exp": 1},
+		"subject":       {"sub": strings.Repeat("a", MaxSubjectBytes+1)},
+		"wrong types":   {"spaces": "*"},
+	} {
+		if _, err := verify(signer, changes); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), why) {
+			t.Errorf("%v: got %v, want it to say %q", changes, err, why)
+		}
+	}
+
+	public := must(readKeys(key + ".pub"))[0].Key.(ed25519.PublicKey)
+	for _, guess := range [][]byte{public, must(os.ReadFile(key + ".pub"))} {
+		forger := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: guess}, nil))
+		if _, err := verify(forger, map[string]any{}); !errors.Is(err, ErrInvalid) {
+			t.Errorf("the public key passed as a secret: %v", err)
+		}
+	}
+}
+
+func TestKeysAtAURL(t *testing.T) {
+	tokens, public := map[string]string{}, map[string]jose.JSONWebKey{}
+	for _, id := range []string{"old", "new", "unknown"} {
+		key := jose.JSONWebKey{KeyID: id, Key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
+		tokens[id], public[id] = must(must(NewSigner(writeJSON(t, key))).Sign(ana)), key.Public()
+	}
+	var serving atomic.Value // the id of the one key that is served, or "" for an outage
+	var fetches atomic.Int64
+	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fetches.Add(1)
+		if key, up := public[serving.Load().(string)]; up {
+			_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{map[string]any{"kty": "future"}, key}})
+		} else {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	defer issuer.Close()
+	v := must(NewVerifier(Config{JWKSURL: issuer.URL}))
+	keys := v.(*verifier).keys.(*remoteKeys)
+	// age sets how long ago the keys were fetched, once no fetch is running.
+	age := func(by time.Duration) {
+		if keys.finished != nil {
+			<-keys.finished
+		}
+		keys.tried, keys.fetched = time.Now().Add(-by), time.Now().Add(-by)
+	}
+
+	for _, step := range []struct {
+		story, serving, token string
+		age                   time.Duration
+		want                  error
+	}{
+		{"with no keys yet, an outage is a delay", "", "old", time.Hour, ErrUnavailable},
+		{"the first fetch", "old", "old", time.Hour, nil},
+		{"old keys outlast an outage", "", "old", time.Hour, nil},
+		{"an unknown key cannot be judged in one", "", "new", time.Hour, ErrUnavailable},
+		{"a new key is fetched when it is first met", "new", "new", 2 * fetchGap, nil},
+		{"a key that was dropped stops working", "new", "old", 2 * fetchGap, ErrInvalid},
+	} {
+		age(step.age)
+		serving.Store(step.serving)
+		if _, err := v.Verify(t.Context(), tokens[step.token]); !errors.Is(err, step.want) {
+			t.Fatalf("%s: got %v, want %v", step.story, err, step.want)
+		}
+	}
+
+	age(-time.Hour) // so that the gap cannot run out, however slow the machine
+	before := fetches.Load()
+	if _, err := v.Verify(t.Context(), tokens["unknown"]); !errors.Is(err, ErrInvalid) || fetches.Load() != before {
+		t.Errorf("a made-up key id got %v, and caused %d fetches", err, fetches.Load()-before)
+	}
+}
+
+func TestOnlyOneClustersNodesCanTalk(t *testing.T) {
+	ours, theirs := t.TempDir(), t.TempDir()
+	if err := errors.Join(
+		IssueCertificates(ours, []string{"127.0.0.1"}),
+		IssueCertificates(ours, []string{"added-later"}),
+		IssueCertificates(theirs, []string{"stranger"}),
+	); err != nil {
+		t.Fatal(err)
+	}
+	load := func(dir, host string) *tls.Config {
+		return must(MutualTLS(filepath.Join(ours, "ca.crt"), filepath.Join(dir, host+".crt"), filepath.Join(dir, host+".key")))
+	}
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", load(ours, "127.0.0.1")))
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_, _ = io.WriteString(conn, "hello")
+			conn.Close()
+		}
+	}()
+	greeted := func(config *tls.Config) bool {
+		conn := must(tls.Dial("tcp", listener.Addr().String(), config))
+		defer conn.Close()
+		greeting, _ := io.ReadAll(conn)
+		return string(greeting) == "hello"
+	}
+	if !greeted(load(ours, "added-later")) || greeted(load(theirs, "stranger")) {
+		t.Error("want our node greeted, and the stranger not")
+	}
+}

@@ -1,0 +1,85 @@
+// Package auth turns a bearer token into a [Grant]: who the caller is, and what it may do.
+//
+// A token is a JWT, signed by the app's own identity service or by a [Signer]:
+//
+//	{"sub": "ana", "exp": 1798761600,
+//	 "spaces": {"read": ["north:*"], "write": ["north:crew-12"]},
+//	 "scope": "shapeshift:admin"}
+//
+// A token must have a subject, because writers are bound to it, and an expiry, because nothing
+// else takes a token back. The package keeps no users and no sessions.
+package auth
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The scopes that a token may carry.
+const (
+	// AdminScope allows everything: every space, the catalog and the cluster.
+	AdminScope = "shapeshift:admin"
+	// MetricsScope allows only the metrics, so that a scraper holds no more than it needs.
+	MetricsScope = "shapeshift:metrics"
+)
+
+var (
+	// ErrInvalid wraps every reason for which a token is refused.
+	ErrInvalid = errors.New("invalid token")
+	// ErrUnavailable means that the token could not be judged, because the keys could not be
+	// fetched. It is a delay: a new token would not help.
+	ErrUnavailable = errors.New("the signing keys are unavailable")
+)
+
+// A Verifier judges tokens. Its errors wrap [ErrInvalid] or [ErrUnavailable].
+type Verifier interface {
+	Verify(ctx context.Context, token string) (*Grant, error)
+}
+
+// A Grant is what a valid token allows.
+type Grant struct {
+	Subject string
+	Expires time.Time // zero for never
+	Admin   bool
+	Metrics bool
+	// Read and Write are patterns of space names, in which * stands for any text.
+	Read, Write []string
+}
+
+// CanRead reports whether g may read space. Whoever may write a space may read it.
+func (g *Grant) CanRead(space string) bool { return g.CanWrite(space) || matchAny(g.Read, space) }
+
+// CanWrite reports whether g may edit space.
+func (g *Grant) CanWrite(space string) bool { return g.Admin || matchAny(g.Write, space) }
+
+func matchAny(patterns []string, space string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return match(pattern, space) })
+}
+
+// match takes each literal at its first occurrence, which is enough when * is the only wildcard.
+func match(pattern, name string) bool {
+	literal, pattern, wild := strings.Cut(pattern, "*")
+	if !wild {
+		return name == literal
+	}
+	name, found := strings.CutPrefix(name, literal)
+	for found {
+		if literal, pattern, wild = strings.Cut(pattern, "*"); !wild {
+			return strings.HasSuffix(name, literal)
+		}
+		_, name, found = strings.Cut(name, literal)
+	}
+	return false
+}
+
+// Open is the verifier of a node that runs with no auth. It grants everything to anyone, under the
+// empty subject.
+type Open struct{}
+
+// Verify ignores the token.
+func (Open) Verify(context.Context, string) (*Grant, error) {
+	return &Grant{Admin: true, Metrics: true}, nil
+}

@@ -1,0 +1,111 @@
+package auth
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/go-jose/go-jose/v4"
+)
+
+// A keySet is a fixed list of keys.
+type keySet []jose.JSONWebKey
+
+// find leaves out only the keys whose id is known to be another.
+func (s keySet) find(_ context.Context, id string) ([]jose.JSONWebKey, error) {
+	return slices.DeleteFunc(slices.Clone(s), func(key jose.JSONWebKey) bool {
+		return id != "" && key.KeyID != "" && key.KeyID != id
+	}), nil
+}
+
+// public returns the keys that check what s signs. A shared secret does both jobs.
+func (s keySet) public() keySet {
+	keys := slices.Clone(s)
+	for i, key := range keys {
+		if !isSecret(key) {
+			keys[i] = key.Public()
+		}
+	}
+	return keys
+}
+
+func isSecret(key jose.JSONWebKey) bool {
+	_, secret := key.Key.([]byte)
+	return secret
+}
+
+func readKeys(path string) (keySet, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	parse := parsePEM
+	if json.Valid(data) {
+		parse = parseJWKS
+	}
+	keys, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+// parseJWKS reads a JWK set or a single JWK. It passes over keys that it cannot use, since an
+// identity service may list keys of other kinds beside its signing keys.
+func parseJWKS(data []byte) (keys keySet, err error) {
+	var set struct{ Keys []json.RawMessage }
+	if err := json.Unmarshal(data, &set); err != nil {
+		return nil, err
+	}
+	if set.Keys == nil {
+		set.Keys = []json.RawMessage{data}
+	}
+	for _, raw := range set.Keys {
+		var key jose.JSONWebKey
+		if key.UnmarshalJSON(raw) == nil && key.Use != "enc" {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("no signing key among the JWKs")
+	}
+	return keys, nil
+}
+
+func parsePEM(data []byte) (keys keySet, err error) {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		key, err := parseBlock(block)
+		if err != nil {
+			return nil, err
+		}
+		if key != nil {
+			keys = append(keys, jose.JSONWebKey{Key: key})
+		}
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("no key found: expected PEM, a JWK or a JWK set")
+	}
+	return keys, nil
+}
+
+// parseBlock returns nil for a block that holds no key.
+func parseBlock(block *pem.Block) (any, error) {
+	switch block.Type {
+	case "PUBLIC KEY":
+		return x509.ParsePKIXPublicKey(block.Bytes)
+	case "RSA PUBLIC KEY":
+		return x509.ParsePKCS1PublicKey(block.Bytes)
+	case "PRIVATE KEY":
+		return x509.ParsePKCS8PrivateKey(block.Bytes)
+	case "RSA PRIVATE KEY":
+		return x509.ParsePKCS1PrivateKey(block.Bytes)
+	case "EC PRIVATE KEY":
+		return x509.ParseECPrivateKey(block.Bytes)
+	}
+	return nil, nil
+}

@@ -1,0 +1,175 @@
+// Package gateway is the server's end of the device protocol: it admits devices, passes their
+// pushes to the shards, and keeps each one's feed without a gap.
+//
+// A gateway holds nothing that matters. All that it knows of a device came in that device's Hello,
+// so its answer to any trouble is a delay or a closed connection, and never a verdict.
+//
+// An idle connection costs one goroutine. Others are started for as long as there is something to
+// write, a push to decide or a space to catch up on, and what each may hold has a limit.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/presence"
+	"github.com/shapeshift-sync/shapeshift/internal/shards"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+const (
+	// DefaultMaxConnections is how many devices one node takes unless told otherwise.
+	DefaultMaxConnections = 50_000
+
+	helloTimeout   = 10 * time.Second // from the upgrade to a Hello
+	silenceTimeout = 90 * time.Second // with nothing read
+	writeTimeout   = 90 * time.Second // for one message to leave
+	closeTimeout   = 10 * time.Second // for a Close to leave
+	shardTimeout   = 10 * time.Second // for a shard to answer, after which the device is told to wait
+	sweepEvery     = time.Second      // how often the timeouts above, and tokens, are looked at
+
+	busyWait = 2 * time.Second // about how long a device that is turned away stays away
+	heldWait = 5 * time.Second // about how often a held app asks whether its version is published
+)
+
+// Config is what a gateway is made from.
+type Config struct {
+	Cluster  *cluster.Node
+	Shards   *shards.Client
+	Hub      *feed.Hub
+	Presence *presence.Recorder
+	Verifier auth.Verifier
+
+	MaxConnections int
+	// Steer sends each device that offers to move to a node that holds its home space. It needs
+	// every node's URL to be reachable by devices.
+	Steer bool
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Gateway serves devices at [wire.Path].
+type Gateway struct {
+	Config
+	metrics   *metrics
+	admission *admission
+	subjects  subjects
+	catalog   catalogFrames
+
+	mu       sync.Mutex
+	conns    map[*conn]struct{}
+	draining bool
+}
+
+// New returns a gateway. It needs [Gateway.Run].
+func New(config Config) *Gateway {
+	if config.MaxConnections == 0 {
+		config.MaxConnections = DefaultMaxConnections
+	}
+	return &Gateway{Config: config, metrics: newMetrics(config.Metrics), admission: newAdmission(), conns: map[*conn]struct{}{}}
+}
+
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Any origin may connect: the token travels in Hello, so a page gains nothing from its cookies.
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return
+	}
+	socket.SetReadLimit(wire.MaxDeviceMessageBytes + 1)
+	c := newConn(g, socket)
+	if refusal := g.add(c); refusal != nil {
+		c.close(refusal)
+		return
+	}
+	// Returning frees the request, and the stack that parsing it grew.
+	go func() {
+		defer g.remove(c)
+		c.serve()
+	}()
+}
+
+func (g *Gateway) add(c *conn) *wire.Close {
+	select {
+	case <-g.Cluster.Formed():
+	default:
+		return busy("the node is starting")
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case g.draining:
+		return busy("the node is stopping")
+	case len(g.conns) >= g.MaxConnections:
+		return busy("the node has all the connections that it takes")
+	}
+	g.conns[c] = struct{}{}
+	g.metrics.connections.Inc()
+	return nil
+}
+
+func (g *Gateway) remove(c *conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.conns, c)
+	g.metrics.connections.Dec()
+}
+
+func (g *Gateway) all() []*conn {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Keys(g.conns))
+}
+
+// Run passes on catalog changes and enforces timeouts, until ctx ends.
+func (g *Gateway) Run(ctx context.Context) {
+	sweep := time.NewTicker(sweepEvery)
+	defer sweep.Stop()
+	changed := g.Shards.Changed()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			changed = g.Shards.Changed()
+			for _, c := range g.all() {
+				c.evolve()
+			}
+		case now := <-sweep.C:
+			for _, c := range g.all() {
+				c.checkTimeouts(now)
+				c.sightAgain(sightEvery)
+			}
+		}
+	}
+}
+
+// Drain sends every device elsewhere, and turns new ones away.
+func (g *Gateway) Drain() {
+	g.mu.Lock()
+	g.draining = true
+	g.mu.Unlock()
+	for _, c := range g.all() {
+		c.close(busy("the node is stopping"))
+	}
+}
+
+func busy(reason string) *wire.Close {
+	return &wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(busyWait)}
+}
+
+// jitter returns from a half to one and a half times d, in milliseconds, so that devices that are
+// told to wait together do not come back together.
+func jitter(d time.Duration) uint64 { return uint64((d/2 + rand.N(d)).Milliseconds()) }

@@ -1,0 +1,228 @@
+package space
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// keptDigests is the least number of an HTTP writer's latest edits whose content is remembered. An
+// older number still gets its first verdict, whatever is sent under it.
+const keptDigests = 1 << 16
+
+// decideBatch decides runs in order, and stops at the first that it cannot decide, so that no edit
+// is ever decided before an earlier one.
+func (m *machine) decideBatch(b *Batch) (result Result, err error) {
+	switch catalog := m.catalog(); {
+	case slices.ContainsFunc(b.Runs, func(run Run) bool { return catalog.Version(run.Version) == nil }):
+		return Result{Refusal: Behind}, nil
+	case catalog.Retired(b.Caller):
+		return Result{Refusal: Retired}, nil
+	}
+	for i := range b.Runs {
+		run := &b.Runs[i]
+		d := decision{machine: m, run: run, time: b.Time, writer: Writer{b.Subject, b.Author, run.Launch}}
+		if result.Refusal, err = d.decide(); err != nil {
+			return Result{}, err
+		}
+		d.outcome.Next, d.outcome.Through = d.progress.decided+1, d.progress.through
+		result.Outcomes = append(result.Outcomes, d.outcome)
+		if result.Refusal != NotRefused || d.outcome.Status != wire.Decided {
+			break
+		}
+	}
+	return result, nil
+}
+
+// A decision is the work of deciding one run.
+type decision struct {
+	*machine
+	run    *Run
+	time   uint64
+	writer Writer
+
+	space    *state
+	progress progress
+	outcome  wire.Outcome
+}
+
+func (d *decision) decide() (_ Refusal, err error) {
+	if d.space, err = d.state(d.run.Space); err != nil {
+		return 0, err
+	}
+	if d.progress, err = d.space.progressOf(d.writer); err != nil {
+		return 0, err
+	}
+	next, end := d.progress.decided+1, d.run.Seq+uint64(d.run.Edits.Count)
+
+	// A repeat is recognised before access is judged, so that a verdict never changes.
+	isRepeat, isNewHTTPWriter := d.run.Seq < next, d.writer.Launch == 0 && d.progress.through == 0
+	if isRepeat || isNewHTTPWriter {
+		if refusal, err := d.consultPast(min(next, end)); err != nil || refusal != NotRefused {
+			return refusal, err
+		}
+	}
+	if d.run.Seq > next {
+		d.outcome.Status = wire.Gap
+		return NotRefused, nil
+	}
+	if end <= next {
+		return NotRefused, nil
+	}
+
+	repeated := len(d.outcome.Rejections)
+	if d.run.Forbidden {
+		// These take no place in the log, which a subject with no access must not be able to flood.
+		d.reject(next, end-next, lens.Forbidden, "the token does not allow writing to "+d.run.Space)
+	} else {
+		d.appendChange(next, d.judge(next))
+	}
+	d.progress.decided = end - 1
+	d.space.setProgress(d.writer, d.progress)
+	d.keepReceipts(next, d.outcome.Rejections[repeated:])
+	return NotRefused, d.space.err
+}
+
+// consultPast finds the first verdicts on the run's edits before end, and checks that an HTTP
+// writer is who it was, and says what it said.
+func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
+	if err := d.commit(); err != nil {
+		return 0, err
+	}
+	err = d.read(func(r *Reader) error {
+		v := r.Space(d.run.Space)
+		switch {
+		case d.writer.Launch == 0 && v.taken(d.writer):
+			refusal = WriterTaken
+		case d.run.Seq >= end:
+		case len(d.run.Digests) > 0 && !v.sameContent(d.writer, d.run.Seq, d.run.Digests[:end-d.run.Seq]):
+			refusal = OtherContent
+		default:
+			d.outcome.Rejections = v.rejectionsOf(d.writer, d.run.Seq, end)
+		}
+		return nil
+	})
+	return refusal, err
+}
+
+// judge decides the edits numbered from next, and returns them as the log will hold them: a
+// rejected edit keeps its place, with an empty body.
+func (d *decision) judge(next uint64) wire.Edits {
+	version, refused := d.catalog().Version(d.run.Version), d.run.Refused
+	data := make([]byte, 0, len(d.run.Edits.Data))
+	count := 0
+	for i, body := range d.run.Edits.All {
+		seq := d.run.Seq + uint64(i)
+		if seq < next {
+			continue
+		}
+		for len(refused) > 0 && refused[0].Seq+refused[0].Count <= seq {
+			refused = refused[1:]
+		}
+		var code lens.Code
+		var reason string
+		switch {
+		case len(refused) > 0 && refused[0].Seq <= seq:
+			code, reason = refused[0].Code, refused[0].Reason
+		case d.edit.Decode(body) != nil:
+			code, reason = lens.Invalid, "the edit is malformed"
+		default:
+			code, reason = lens.Decide(version, d.edit.Ops, d.space)
+		}
+		if code == "" {
+			d.space.note(d.edit.Ops)
+		} else {
+			d.reject(seq, 1, code, reason)
+			body = ""
+		}
+		data = wire.AppendString(data, body)
+		count++
+	}
+	return wire.Edits{Count: count, Data: wire.Freeze(data)}
+}
+
+func (d *decision) reject(seq, count uint64, code lens.Code, reason string) {
+	d.outcome.Rejections = append(d.outcome.Rejections, wire.Rejection{Seq: seq, Count: count, Code: code, Reason: reason})
+}
+
+func (d *decision) appendChange(seq uint64, edits wire.Edits) {
+	s := d.space
+	change := wire.Change{
+		Space: s.name, Position: s.head + 1, Revision: d.catalog().Revision(), Time: d.time,
+		Subject: d.writer.Subject, Author: d.writer.Author, Launch: d.writer.Launch,
+		Seq: seq, Version: d.run.Version, Edits: edits,
+	}
+	if s.head == 0 {
+		d.set(s.key(kindHeader), new(header).append(nil))
+	}
+	s.head, d.progress.through = change.Last(), change.Last()
+	room := len(edits.Data) + len(s.name) + len(change.Subject) + len(change.Author) + 64
+	frame := wire.AppendFrame(make([]byte, 0, room), &change)
+	d.set(s.key(kindLog).number(s.head), frame)
+	d.appended = append(d.appended, appended{s.name, change.Position, s.head, frame})
+}
+
+// keepReceipts stores what a repeat of the edits numbered from first will need. Rejections are
+// kept for good, since a device restored from a backup may ask again at any time. An applied edit
+// needs no receipt: its number is below the writer's next, and it is not among the rejections.
+func (d *decision) keepReceipts(first uint64, rejections []wire.Rejection) {
+	last := d.progress.decided
+	if len(rejections) > 0 {
+		stored := wire.AppendUint(wire.AppendUint(nil, d.time), d.run.Version)
+		stored = wire.AppendList(stored, rejections, (*wire.Rejection).Append)
+		d.set(d.space.key(kindRejections).writer(d.writer).number(last), stored)
+	}
+	if len(d.run.Digests) > 0 {
+		prefix := d.space.key(kindDigests).writer(d.writer)
+		stored := wire.AppendList(wire.AppendUint(nil, first), d.run.Digests[first-d.run.Seq:], appendDigest)
+		d.set(prefix.clone().number(last), stored)
+		if last > keptDigests && last/keptDigests != (first-1)/keptDigests {
+			_ = d.batch.DeleteRange(prefix, prefix.clone().number(last-keptDigests), nil)
+		}
+	}
+}
+
+// taken reports whether another subject has written to the space under the name of HTTP writer w.
+func (v *View) taken(w Writer) bool {
+	for other, p := range v.writers(w.Author) {
+		if other.Launch == 0 && other.Subject != w.Subject && p.through > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// sameContent reports whether digests match those kept for w's edits numbered from seq.
+func (v *View) sameContent(w Writer, seq uint64, digests []uint64) bool {
+	prefix, end := v.key(kindDigests).writer(w), seq+uint64(len(digests))
+	for _, stored := range v.reader.scan(prefix, prefix.clone().number(seq)) {
+		var first uint64
+		var kept []uint64
+		v.reader.fail(decode(string(stored), func(r *wire.Reader) { first, kept = r.Uint(), wire.ReadList(r, readDigest) }))
+		from, to := max(first, seq), min(first+uint64(len(kept)), end)
+		if from >= to {
+			break
+		}
+		if !slices.Equal(kept[from-first:to-first], digests[from-seq:to-seq]) {
+			return false
+		}
+	}
+	return true
+}
+
+// rejectionsOf returns the rejections among w's edits numbered from seq up to end.
+func (v *View) rejectionsOf(w Writer, seq, end uint64) (found []wire.Rejection) {
+	prefix := v.key(kindRejections).writer(w)
+	for k, stored := range v.reader.scan(prefix, prefix.clone().number(seq)) {
+		for _, j := range v.readRejected(w, stored) {
+			if from, to := max(j.Seq, seq), min(j.Seq+j.Count, end); from < to {
+				found = append(found, wire.Rejection{Seq: from, Count: to - from, Code: j.Code, Reason: j.Reason})
+			}
+		}
+		if k.lastNumber() >= end-1 {
+			break
+		}
+	}
+	return found
+}

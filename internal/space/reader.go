@@ -1,0 +1,188 @@
+package space
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// The first byte of a query.
+const (
+	queryPull = iota + 1
+	queryRead
+)
+
+// A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
+// from Run reaches the asker only as text, so failures that it should act on belong in A.
+type Read[Q, A any] struct {
+	Name string
+	Run  func(*Reader, Q) (A, error)
+}
+
+// A Runner is a [Read] of any types.
+type Runner interface {
+	name() string
+	run(r *Reader, question string) ([]byte, error)
+}
+
+// Query encodes a question for a shard. The answer is an A, as JSON.
+func (read Read[Q, A]) Query(question Q) ([]byte, error) {
+	encoded, err := json.Marshal(question)
+	return append(wire.AppendString([]byte{queryRead}, read.Name), encoded...), err
+}
+
+func (read Read[Q, A]) name() string { return read.Name }
+
+func (read Read[Q, A]) run(r *Reader, encoded string) ([]byte, error) {
+	var question Q
+	if err := json.Unmarshal([]byte(encoded), &question); err != nil {
+		return nil, err
+	}
+	answer, err := read.Run(r, question)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(answer)
+}
+
+func (m *machine) Query(query []byte) (answer []byte, err error) {
+	in := wire.NewReader(string(query))
+	err = m.read(func(r *Reader) (err error) {
+		switch kind := in.Uint(); kind {
+		case queryPull:
+			var pull Pull
+			pull.read(&in)
+			if err = in.Done(); err == nil {
+				answer = r.Space(pull.Space).page(&pull)
+			}
+			return err
+		case queryRead:
+			name := in.Text()
+			if read := m.store.reads[name]; read != nil {
+				answer, err = read.run(r, in.Rest())
+				return err
+			}
+			return fmt.Errorf("no read is named %q", name)
+		default:
+			return fmt.Errorf("no query has kind %d", kind)
+		}
+	})
+	return answer, err
+}
+
+// A Reader sees one shard at one moment. It is for one goroutine.
+//
+// Its methods, and those of its views, return no errors. After a failure they find nothing, and
+// the read as a whole fails, whatever it made of that.
+type Reader struct {
+	shard      uint32
+	translator *lens.Translator
+	links      *links
+	iterator   *pebble.Iterator
+	err        error
+}
+
+func (m *machine) read(f func(*Reader) error) error {
+	m.swapping.RLock()
+	if !m.live {
+		m.swapping.RUnlock()
+		return errClosed
+	}
+	m.store.reading.Add(1)
+	defer m.store.reading.Done()
+	r, err := m.newReader()
+	m.swapping.RUnlock()
+	if err != nil {
+		return err
+	}
+	err = f(r)
+	if failure := r.close(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+func (m *machine) newReader() (*Reader, error) {
+	span := shardSpan(m.shard)
+	iterator, err := m.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	return &Reader{shard: m.shard, iterator: iterator, translator: m.translator.Load(), links: m.links.Load()}, err
+}
+
+func (r *Reader) close() error { return classify(errors.Join(r.err, r.iterator.Close())) }
+
+// Translator returns the shard's catalog, compiled.
+func (r *Reader) Translator() *lens.Translator { return r.translator }
+
+// Err returns the first failure so far.
+func (r *Reader) Err() error { return r.err }
+
+func (r *Reader) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// Spaces ranges over the names, in order, of the shard's spaces after the one given.
+func (r *Reader) Spaces(after string) iter.Seq[string] {
+	prefix := shardKey(r.shard, kindHeader)
+	return func(yield func(string) bool) {
+		for k := range r.scan(prefix, prefix.clone().rest(after).rest("\x01")) {
+			if !yield(string(k[len(prefix) : len(k)-1])) {
+				return
+			}
+		}
+	}
+}
+
+// get returns a copy of the value of k.
+func (r *Reader) get(k key) (string, bool) {
+	if r.err != nil || !r.iterator.SeekPrefixGE(k) {
+		r.fail(r.iterator.Error())
+		return "", false
+	}
+	stored, err := r.iterator.ValueAndErr()
+	r.fail(err)
+	return string(stored), err == nil
+}
+
+// decode reads the value of k, if it has one.
+func (r *Reader) decode(k key, read func(*wire.Reader)) bool {
+	stored, found := r.get(k)
+	if found {
+		r.fail(decode(stored, read))
+	}
+	return found
+}
+
+// scan ranges over the keys that start with prefix, from the key given or else from the first. A
+// key and its value are valid until the next.
+func (r *Reader) scan(prefix, from key) iter.Seq2[key, []byte] {
+	if from == nil {
+		from = prefix
+	}
+	return func(yield func(key, []byte) bool) {
+		r.within(from, prefix.end(), func(it *pebble.Iterator) {
+			for ok := it.First(); ok && r.err == nil; ok = it.Next() {
+				stored, err := it.ValueAndErr()
+				if r.fail(err); err != nil || !yield(it.Key(), stored) {
+					return
+				}
+			}
+		})
+	}
+}
+
+// within lends f an iterator of its own over a span, so that scans can nest.
+func (r *Reader) within(from, to key, f func(*pebble.Iterator)) {
+	it, err := r.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
+	if r.fail(err); err == nil {
+		f(it)
+		r.fail(it.Close())
+	}
+}

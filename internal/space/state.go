@@ -1,0 +1,194 @@
+package space
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// What things in a state weigh, in indexed ids.
+const (
+	stateWeight  = 64
+	parentWeight = 4
+	writerWeight = 8
+)
+
+// A state is what Apply needs to know of one space, in memory. It can be dropped between commands
+// and loaded again. It implements [lens.Index].
+type state struct {
+	spaceKeys
+	machine *machine
+	head    uint64
+
+	// Ids are held as 128-bit hashes, which leave the garbage collector nothing to follow.
+	// deleted is a subset of exists.
+	exists, deleted map[xxh3.Uint128]struct{}
+	// parents has every write to a link slot since the fold that this state was loaded after. So a
+	// parent that is not here is right in the stored record.
+	parents map[xxh3.Uint128]string
+	// writers has every writer that has written since this state was loaded.
+	writers map[Writer]progress
+
+	used    uint64 // the index of the last entry that needed it
+	weighed int64  // its part of Store.indexed
+	err     error  // the first failed read
+}
+
+func hashID(slot schema.Slot, id string) xxh3.Uint128 {
+	h := xxh3.HashString128(id)
+	h.Lo ^= uint64(slot)
+	return h
+}
+
+// state returns the state of a space, loading it from the stored index and the tail if need be.
+func (m *machine) state(name string) (*state, error) {
+	s := m.spaces[name]
+	if s == nil {
+		s = &state{spaceKeys: spaceKeys{m.shard, strings.Clone(name)}, machine: m}
+		if err := m.read(s.load); err != nil {
+			return nil, err
+		}
+		m.spaces[s.name] = s
+	}
+	s.used = m.applied
+	return s, nil
+}
+
+func (s *state) load(r *Reader) error {
+	v := r.Space(s.name)
+	s.head = v.head
+	s.exists, s.deleted = make(map[xxh3.Uint128]struct{}, v.records), map[xxh3.Uint128]struct{}{}
+	s.parents, s.writers = map[xxh3.Uint128]string{}, map[Writer]progress{}
+	if s.head == 0 {
+		return nil
+	}
+	prefix := s.key(kindIndex)
+	for k, stored := range r.scan(prefix, nil) {
+		record := k.recordID(len(prefix))
+		h := hashID(record.table, record.id)
+		s.exists[h] = struct{}{}
+		if len(stored) == 1 && stored[0] == 1 {
+			s.deleted[h] = struct{}{}
+		}
+	}
+	for change := range v.Log(v.folded) {
+		for _, edit := range v.edits(change) {
+			s.note(edit.Ops)
+		}
+	}
+	return nil
+}
+
+// note takes in the ops of an applied edit.
+func (s *state) note(ops []lens.Op) {
+	links := s.machine.links.Load()
+	for i := range ops {
+		op := &ops[i]
+		switch op.Kind {
+		case lens.Create:
+			s.exists[hashID(op.Table, op.ID)] = struct{}{}
+		case lens.Delete:
+			s.deleted[hashID(op.Table, op.ID)] = struct{}{}
+		case lens.Restore:
+			delete(s.deleted, hashID(op.Table, op.ID))
+		}
+		for _, set := range op.Sets {
+			if links.has(set.Slot) {
+				s.parents[hashID(set.Slot, op.ID)] = strings.Clone(set.Value.Text())
+			}
+		}
+	}
+}
+
+// Status says whether a record exists, and whether it is deleted.
+func (s *state) Status(table schema.Slot, id string) lens.Status {
+	h := hashID(table, id)
+	if _, ok := s.exists[h]; !ok {
+		return lens.Missing
+	}
+	if _, ok := s.deleted[h]; ok {
+		return lens.Deleted
+	}
+	return lens.Live
+}
+
+// Parent returns the id in a record's link slot.
+func (s *state) Parent(table schema.Slot, id string, link schema.Slot) string {
+	h := hashID(link, id)
+	parent, ok := s.parents[h]
+	if !ok {
+		var record lens.Record
+		if body, found := s.get(s.key(kindRecord).record(recordID{table, id})); found {
+			if err := wire.DecodeRecord(body, &record); err != nil {
+				s.err = corrupt(err)
+			}
+		}
+		parent = strings.Clone(record.Text(link))
+		s.parents[h] = parent
+	}
+	return parent
+}
+
+func (s *state) progressOf(w Writer) (p progress, err error) {
+	p, ok := s.writers[w]
+	if ok {
+		return p, nil
+	}
+	if stored, found := s.get(s.key(kindWriter).writer(w)); found {
+		return p, decode(stored, p.read)
+	}
+	return p, s.err
+}
+
+func (s *state) setProgress(w Writer, p progress) {
+	// Assigning to a map replaces its key too, and the key must not pin the command.
+	s.writers[Writer{strings.Clone(w.Subject), strings.Clone(w.Author), w.Launch}] = p
+	s.machine.set(s.key(kindWriter).writer(w), p.append(nil))
+	weight := int64(stateWeight + len(s.exists) + len(s.deleted) + parentWeight*len(s.parents) + writerWeight*len(s.writers))
+	s.machine.store.indexed.Add(weight - s.weighed)
+	s.weighed = weight
+}
+
+func (s *state) get(k key) (string, bool) {
+	stored, closer, err := s.machine.store.db.Get(k)
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			s.err = err
+		}
+		return "", false
+	}
+	defer closer.Close()
+	return string(stored), true
+}
+
+// evict drops the older quarter of this shard's states while the store holds too many ids. All
+// that they know is committed by now.
+func (m *machine) evict() {
+	if m.store.indexed.Load() <= m.store.config.IndexedIDs {
+		return
+	}
+	states := slices.SortedFunc(maps.Values(m.spaces), func(a, b *state) int { return cmp.Compare(a.used, b.used) })
+	for _, s := range states[:len(states)/4] {
+		m.unload(s)
+	}
+}
+
+func (m *machine) unload(s *state) {
+	m.store.indexed.Add(-s.weighed)
+	delete(m.spaces, s.name)
+}
+
+func (m *machine) unloadAll() {
+	for _, s := range m.spaces {
+		m.unload(s)
+	}
+}

@@ -1,0 +1,229 @@
+// Package space is what a shard does with an edit: it gives the verdict, appends to the log of the
+// edit's space, and later folds that log into records.
+//
+// Apply appends. To decide an edit, a shard needs only its writer's next number and a small index
+// of the space's ids, so a run of a thousand edits costs two writes and reads no record. The part
+// of a log that is not yet in the records is its tail. A background fold merges the tail into the
+// records, and a [View] merges whatever is left as it reads.
+//
+// Invariants:
+//
+//   - Every command is idempotent, because a proposal that timed out may still be applied.
+//   - Verdicts and logs depend only on the commands. When a replica folds and trims is its own
+//     affair, and no reader can tell, except by how far back the log goes.
+//   - No lens function runs here. Edits are stored as they were written.
+//
+// The package leaves out validation, which happens once, before the proposal, and replication.
+package space
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema"
+)
+
+// Defaults for [Config].
+const (
+	DefaultLogBytes   = 16 << 20
+	DefaultCacheBytes = 256 << 20
+	DefaultIndexedIDs = 20_000_000
+)
+
+// Config describes the store that holds all of a node's replicas.
+type Config struct {
+	Dir string
+	FS  vfs.FS // faults go in through it
+	// LogBytes is how much of each space's log is kept once it is folded. A device that has missed
+	// more takes a snapshot.
+	LogBytes int64
+	// CacheBytes is the size of the cache of disk blocks.
+	CacheBytes int64
+	// IndexedIDs is how many record ids are kept in memory, at about 30 bytes each.
+	IndexedIDs int64
+	// Reads are the named reads that other nodes may ask for.
+	Reads    []Runner
+	Observer Observer
+	Logger   *slog.Logger
+}
+
+// An Observer hears what happens to the replicas in a store. Its methods must not block.
+type Observer interface {
+	// Appended reports a change, as a frame, once readers can see it.
+	Appended(shard uint32, space string, frame []byte)
+	// Skipped reports that a shard's logs have moved on, or gone, without calls to Appended.
+	Skipped(shard uint32)
+	// Evolved reports a shard's new catalog.
+	Evolved(*lens.Translator)
+	// Corrupt reports damage to a shard's files.
+	Corrupt(shard uint32)
+}
+
+// A Store holds the replicas of one node in one database. It implements [cluster.Machines].
+type Store struct {
+	config  Config
+	options *pebble.Options
+	db      *pebble.DB
+	reads   map[string]Runner
+	folder  *folder
+	indexed atomic.Int64   // ids in the loaded indexes of all shards
+	reading sync.WaitGroup // a read may outlast its machine, but not the database
+
+	mu     sync.Mutex
+	open   map[uint32]*machine
+	newest *lens.Translator // shared by the shards that have its revision
+}
+
+// Open opens the store in config.Dir, creating it if need be. If the files are damaged, the error
+// wraps [cluster.ErrCorrupt].
+func Open(config Config) (*Store, error) {
+	config.setDefaults()
+	s := &Store{config: config, reads: map[string]Runner{}, open: map[uint32]*machine{}}
+	for _, read := range config.Reads {
+		s.reads[read.name()] = read
+	}
+	s.options = s.pebbleOptions()
+	var err error
+	if s.db, err = manifest.Open(config.Dir, s.options); err != nil {
+		return nil, classify(err)
+	}
+	if err := config.FS.RemoveAll(s.incomingDir()); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	s.folder = startFolder(config.Logger)
+	return s, nil
+}
+
+func (c *Config) setDefaults() {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.LogBytes == 0 {
+		c.LogBytes = DefaultLogBytes
+	}
+	if c.CacheBytes == 0 {
+		c.CacheBytes = DefaultCacheBytes
+	}
+	if c.IndexedIDs == 0 {
+		c.IndexedIDs = DefaultIndexedIDs
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+func (s *Store) pebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          s.config.FS,
+		FormatMajorVersion:          pebble.FormatNewest,
+		CacheSize:                   s.config.CacheBytes,
+		MemTableSize:                64 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       1000, // a stall here would stall every ack
+		MaxOpenFiles:                8000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		Logger:                      pebbleLogger{s.config.Logger},
+		EventListener:               &pebble.EventListener{DataCorruption: s.reportCorruption},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EnsureDefaults()
+	return options
+}
+
+// reportCorruption names every open shard that has keys in the damaged file.
+func (s *Store) reportCorruption(info pebble.DataCorruptionInfo) {
+	s.config.Logger.Error("a file of the state store is corrupt", "path", info.Path, "error", info.Details)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shard := range s.open {
+		span := shardSpan(shard)
+		if string(span.End) > string(info.Bounds.Start) && string(span.Start) <= string(info.Bounds.End.Key) {
+			s.config.Observer.Corrupt(shard)
+		}
+	}
+}
+
+// Machine returns the state machine of a shard, not yet opened.
+func (s *Store) Machine(shard uint32) cluster.Machine {
+	return &machine{store: s, shard: shard, spaces: map[string]*state{}}
+}
+
+// Discard durably deletes a shard.
+func (s *Store) Discard(shard uint32) error {
+	if err := s.db.Excise(context.Background(), shardSpan(shard)); err != nil {
+		return err
+	}
+	return s.sync()
+}
+
+func (s *Store) sync() error { return s.db.LogData(nil, pebble.Sync) }
+
+// Head returns the last position in a space's log on this node's replica, which may lag.
+func (s *Store) Head(shard uint32, space string) (head uint64, err error) {
+	s.mu.Lock()
+	m := s.open[shard]
+	s.mu.Unlock()
+	if m == nil {
+		return 0, errClosed
+	}
+	err = m.read(func(r *Reader) error {
+		head = r.Space(space).Head()
+		return nil
+	})
+	return head, err
+}
+
+// FoldDebt returns how many edits are in tails, waiting to be folded.
+func (s *Store) FoldDebt() int64 { return s.folder.debt.Load() }
+
+// Close closes the store. Its machines must be closed first.
+func (s *Store) Close() error {
+	s.folder.stop()
+	s.reading.Wait()
+	return s.db.Close()
+}
+
+// translator compiles a catalog. Shards get the same entries in the same order, so they can share one.
+func (s *Store) translator(catalog *schema.Catalog) (*lens.Translator, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.newest != nil && s.newest.Catalog().Revision() == catalog.Revision() {
+		return s.newest, nil
+	}
+	t, err := lens.New(catalog)
+	if err == nil && (s.newest == nil || s.newest.Catalog().Revision() < catalog.Revision()) {
+		s.newest = t
+	}
+	return t, err
+}
+
+var errClosed = errors.New("this node has no open replica of the shard")
+
+// classify marks damage to stored data, so that the cluster rebuilds the replica.
+func classify(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return corrupt(err)
+	}
+	return err
+}
+
+func corrupt(err error) error { return fmt.Errorf("%w: %w", cluster.ErrCorrupt, err) }
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf follows a failed write or fsync, after which nothing on the disk can be trusted.
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,32 @@
+# A device's snapshot holds nothing open on the server
+
+## The problem
+
+A new device, or one that has missed more than the log keeps, needs all of a space: about 2.5 MB for a
+crew. It may be on a link that drops every few seconds, and it may come back to another node. The snapshot
+must be resumable, and yet exact at one position, because the feed continues from there.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| | Resumes on another node | Cost on the server | Why not |
+|---|---|---|---|
+| Hold a storage snapshot for each device | no | pins memory and files for as long as the slowest link takes | A hostile client could pin a node's disk, and a failover restarts every download |
+| Write snapshot files now and then | only if every replica writes the same bytes | a second copy of every space | Replicas fold at different times, and most spaces are never downloaded |
+| Read each page as it is now, and let the device replay the log from where it began | yes | none | Every SDK would need to apply an edit idempotently to a record that may already hold it, conflicts included |
+| Read each page as it is now, then send again the records that changed meanwhile | yes | those records twice | Chosen |
+
+## Why the last is exact
+
+Say that the first page was read at position S and the last at E. A record that did not change after S is
+right in whichever page carried it. One that did is sent again by the page that passes that change in the
+log, and that page is read at or after the change and at or before E. So the last copy of every record is
+its state at E. The device only overwrites by id, and swaps the result in at the end.
+
+The resume token is the phase, S and the last id. If the log has been trimmed past S, the snapshot starts
+again. A space that changes faster than its device can download would never finish, but that device could
+not have followed the feed either.
+
+The model test in `internal/space` pulls one page at a time between random writes, folds, trims, crashes
+and moves to other replicas, and compares the device with the truth whenever it is level.
