@@ -1,0 +1,246 @@
+// Package client is the Go client: a device that reads and edits offline, in its own version.
+//
+// A client holds the server's cells for each space that it follows, and one queue of its own edits.
+// What the app sees is the fold of the first and then the second, through the app's version. So
+// upgrading is only opening the same [Storage] with another bundle.
+//
+// Storage always holds some state that the client was in, and every edit that a call has returned.
+// Each event changes memory and then commits all that it changed at once. If a commit fails, its
+// writes ride along with the next, and nothing is pushed until one succeeds. A frame of a feed is
+// instead taken back, so that the app never sees more of a log than storage holds.
+//
+// Package session speaks the protocol, and package replica applies what it brings.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// ErrClosed is returned by a client that has been closed.
+var ErrClosed = errors.New("the client is closed")
+
+// Config is what an app gives [Open].
+type Config struct {
+	Network session.Network
+	// Bundle is the app's version, from schema.Catalog.Bundle.
+	Bundle schema.Bundle
+	// Storage is used by one client at a time. The client does not close it.
+	Storage Storage
+	// Spaces are followed, as are all that were followed before and not left.
+	Spaces []string
+	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
+	// user's tokens must have the same subject.
+	User string
+	// Offline puts off connecting until [Client.Connect].
+	Offline bool
+	// OnVerdict, if it is set, is told of each verdict, on edits of earlier launches too. Syncing
+	// waits for it, so it must not call Sync, Disconnect or Close.
+	OnVerdict func(*Edit, Verdict)
+}
+
+// A Client is one launch of an app. It is safe for concurrent use.
+type Client struct {
+	config  Config
+	version *schema.Version
+	session *session.Session
+	closed  context.Context
+	close   context.CancelCauseFunc
+
+	control sync.Mutex // orders Connect and Disconnect, which wait and so cannot hold mu
+	stop    func()     // ends the session's run; nil while offline
+
+	mu         sync.Mutex
+	identity   identity
+	catalog    *schema.Catalog  // the server's entries
+	translator *lens.Translator // those, and the bundle
+	spaces     map[string]*Space
+	launch     uint64
+	queue      []*Edit // in the order made
+	rejected   []*Edit
+	lastID     uint64
+	conflicts  map[string]conflict
+	status     session.Status
+
+	unsaved map[string][]byte // writes that no commit has taken yet
+	decided []*Edit           // verdicts that the app has not been told
+	changed chan struct{}
+}
+
+// Open loads a device from its storage, and connects unless config.Offline is set.
+func Open(config Config) (*Client, error) {
+	if config.Storage == nil || len(config.Network.URLs) == 0 {
+		return nil, errors.New("a client needs storage and at least one URL")
+	}
+	c := &Client{
+		config:    config,
+		spaces:    map[string]*Space{},
+		launch:    session.NewLaunch(),
+		conflicts: map[string]conflict{},
+		status:    session.Status{State: session.Offline},
+		unsaved:   map[string][]byte{},
+		changed:   make(chan struct{}),
+	}
+	c.closed, c.close = context.WithCancelCause(context.Background())
+	if err := c.load(); err != nil {
+		return nil, fmt.Errorf("open the device's storage: %w", err)
+	}
+	if c.version = c.translator.Catalog().Version(config.Bundle.Version); c.version == nil {
+		return nil, fmt.Errorf("the bundle lacks its own version, %d", config.Bundle.Version)
+	}
+	c.session = session.New(config.Network, (*device)(c))
+	for name, s := range c.spaces {
+		if s.followed {
+			c.session.Follow(name)
+		}
+	}
+	for _, name := range config.Spaces {
+		if err := c.Follow(name); err != nil {
+			return nil, err
+		}
+	}
+	if !config.Offline {
+		c.Connect()
+	}
+	return c, nil
+}
+
+// Connect keeps the client connected from now on. It does not wait.
+func (c *Client) Connect() {
+	c.control.Lock()
+	defer c.control.Unlock()
+	if c.stop == nil {
+		c.stop = c.session.Start(c.closed)
+	}
+}
+
+// Disconnect works offline until the next Connect.
+func (c *Client) Disconnect() {
+	c.control.Lock()
+	defer c.control.Unlock()
+	if c.stop != nil {
+		c.stop()
+		c.stop = nil
+	}
+}
+
+// Close disconnects for good. Pending edits stay in storage for the next launch.
+func (c *Client) Close() error {
+	c.close(ErrClosed)
+	c.Disconnect()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.commit()
+}
+
+// Follow keeps a copy of a space on the device, in this launch and later ones.
+func (c *Client) Follow(name string) error {
+	if err := wire.CheckSpace(name); err != nil {
+		return err
+	}
+	defer c.session.Follow(name)
+	return c.update(func() error {
+		s := c.space(name)
+		s.followed = true
+		c.saveSpace(s)
+		return nil
+	})
+}
+
+// Leave drops the device's copy of a space. Edits to it are still sent.
+func (c *Client) Leave(name string) error {
+	c.session.Leave(name)
+	return c.update(func() error {
+		c.dropSpace(c.space(name))
+		return nil
+	})
+}
+
+// Sync waits until every edit made so far has its verdict, and the device holds everything that
+// was acknowledged in its spaces by then. It does not connect a client that is offline.
+func (c *Client) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
+	for _, edit := range c.Pending() {
+		if _, err := edit.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	return c.session.Sync(ctx)
+}
+
+// Changed returns a channel that is closed when anything that the client shows may have changed.
+func (c *Client) Changed() <-chan struct{} { return locked(c, &c.changed) }
+
+// Status returns the state of the connection.
+func (c *Client) Status() session.Status { return locked(c, &c.status) }
+
+// Catalog returns the catalog as the device last heard it. It says, for one, whether the app's
+// version has been rolled back.
+func (c *Client) Catalog() *schema.Catalog { return locked(c, &c.catalog) }
+
+// Epoch returns the cluster's epoch, or 0 before the first connection. It changes when the cluster
+// is restored from a backup, which may lack edits that were acknowledged.
+func (c *Client) Epoch() uint64 { return locked(c, &c.identity.Epoch) }
+
+// Author returns the device's id.
+func (c *Client) Author() string { return c.identity.Author }
+
+func locked[T any](c *Client, field *T) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return *field
+}
+
+// update handles one event: it changes memory, commits, and then tells the app.
+func (c *Client) update(change func() error) error {
+	c.mu.Lock()
+	err := context.Cause(c.closed)
+	if err == nil {
+		err = change()
+	}
+	if err == nil {
+		err = c.commit()
+	}
+	decided := c.decided
+	c.decided = nil
+	verdicts := make([]Verdict, len(decided))
+	for i, edit := range decided {
+		verdicts[i] = *edit.entry.Verdict
+	}
+	c.notify()
+	c.mu.Unlock()
+	for i, edit := range decided {
+		if c.config.OnVerdict != nil {
+			c.config.OnVerdict(edit, verdicts[i])
+		}
+		edit.announce(verdicts[i])
+	}
+	return err
+}
+
+func (c *Client) notify() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+func (c *Client) setCatalog(catalog *schema.Catalog) error {
+	translator, err := lens.New(catalog.WithBundle(c.config.Bundle))
+	if err != nil {
+		return err
+	}
+	c.catalog, c.translator = catalog, translator
+	for _, s := range c.spaces {
+		s.replica.SetTranslator(translator)
+		s.overlay = nil
+	}
+	return nil
+}

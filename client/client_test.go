@@ -1,0 +1,361 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+const (
+	migrations  = "../examples/fernhollow/migrations"
+	badSixth    = "../examples/fernhollow/incident/006-bad.yaml"
+	inspections = "inspections"
+)
+
+type fields = map[string]any
+
+// A world is a real node, and one space of it.
+type world struct {
+	*testing.T
+	ctx   context.Context
+	url   string
+	space string
+}
+
+func startNode(t *testing.T) string {
+	return localtest.Start(t, local.Config{Shards: 2, Migrations: migrations}).URLs()[0]
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (w *world) config(version uint32, storage client.Storage) client.Config {
+	return client.Config{
+		Network: session.Network{URLs: []string{w.url}},
+		Bundle:  must(migration.Catalog(migrations, badSixth)).Bundle(version),
+		Storage: storage, Spaces: []string{w.space}, Offline: true,
+	}
+}
+
+// open opens a device that is offline until it is synced.
+func (w *world) open(config client.Config) (*client.Client, *client.Space) {
+	c := must(client.Open(config))
+	w.Cleanup(func() { c.Close() })
+	return c, c.Space(w.space)
+}
+
+// sync syncs each device in turn, and leaves it offline.
+func (w *world) sync(clients ...*client.Client) {
+	w.Helper()
+	for _, c := range clients {
+		c.Connect()
+		if err := c.Sync(w.ctx); err != nil {
+			w.Fatalf("%v, with status %v", err, c.Status())
+		}
+		c.Disconnect()
+	}
+}
+
+func (w *world) await(c *client.Client, state session.State) {
+	for changed := c.Changed(); c.Status().State != state; changed = c.Changed() {
+		select {
+		case <-changed:
+		case <-w.ctx.Done():
+			w.Fatalf("the status is %v, want %s", c.Status(), state)
+		}
+	}
+}
+
+func (w *world) shows(s *client.Space, id, field string, want any) {
+	w.Helper()
+	if doc, _ := s.Get(inspections, id); !reflect.DeepEqual(doc[field], want) {
+		w.Errorf("%s of %s is %v, want %v", field, id, doc[field], want)
+	}
+}
+
+// TestClient runs its cases in order on one node. The last ones change the catalog.
+func TestClient(t *testing.T) {
+	url := startNode(t)
+	for _, c := range []struct {
+		name string
+		run  func(*world)
+	}{
+		{"offline-edits-survive-an-upgrade", offlineEditsSurviveAnUpgrade},
+		{"rejected-edits-stay-and-block-nothing", rejectedEditsStayAndBlockNothing},
+		{"both-sides-learn-of-a-conflict", bothSidesLearnOfAConflict},
+		{"a-backup-repeats-nothing", aBackupRepeatsNothing},
+		{"full-storage-loses-nothing", fullStorageLosesNothing},
+		{"another-users-edits-wait", anotherUsersEditsWait},
+		{"a-snapshot-resumes-after-a-relaunch", aSnapshotResumesAfterARelaunch},
+		{"a-new-epoch-renumbers", aNewEpochRenumbers},
+		{"held-until-published", heldUntilPublished},
+		{"retired-until-upgraded", retiredUntilUpgraded},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			c.run(&world{T: t, ctx: ctx, url: url, space: "north:" + c.name})
+		})
+	}
+}
+
+func offlineEditsSurviveAnUpgrade(w *world) {
+	path := filepath.Join(w.TempDir(), "device.db")
+	file := must(client.OpenFile(path))
+	old, s := w.open(w.config(1, file))
+	must(s.Create(inspections, "i", fields{"title": "Valve", "photos": []any{fields{"id": "p", "url": "a.jpg"}}}))
+	w.sync(old)
+	must(s.Update(inspections, "i", fields{"address": "5 High St, Leeds, LS1"}))
+	must(s.Update("inspections.photos", "p", fields{"caption": "rust"}))
+	w.shows(s, "i", "photos", []any{fields{"id": "p", "url": "a.jpg", "caption": "rust"}})
+	must(0, errors.Join(old.Close(), file.Close()))
+
+	file = must(client.OpenFile(path))
+	defer file.Close()
+	upgraded, s := w.open(w.config(5, file))
+	must(s.Update(inspections, "i", fields{"site.city": "York"}))
+	w.shows(s, "i", "site", fields{"street": "5 High St", "city": "York", "postcode": "LS1"})
+	if pending := upgraded.Pending(); len(pending) != 3 || pending[0].Version != 1 {
+		w.Fatalf("pending: %v", pending)
+	}
+	other, seen := w.open(w.config(1, client.NewMemory()))
+	w.sync(upgraded, other)
+	w.shows(seen, "i", "address", "5 High St, York, LS1")
+	served := must(admin.New(w.url, "").AllRecords(w.ctx, w.space, inspections, 5))
+	if held := s.List(inspections); !reflect.DeepEqual(held, served) {
+		w.Errorf("the device has %v, and the server %v", held, served)
+	}
+}
+
+func rejectedEditsStayAndBlockNothing(w *world) {
+	storage := client.NewMemory()
+	c, s := w.open(w.config(1, storage))
+	if _, err := s.Create(inspections, "i", fields{"title": 4}); err == nil {
+		w.Error("an invalid edit was queued")
+	}
+	must(s.Create(inspections, "i", fields{"title": "Valve"}))
+	must(s.Update(inspections, "absent", fields{"notes": "x"}))
+	must(s.Update(inspections, "i", fields{"notes": strings.Repeat("x", wire.MaxEditBytes)}))
+	must(s.Delete(inspections, "i"))
+	must(s.Update(inspections, "i", fields{"fax": "late"}))
+	must(s.Restore(inspections, "i"))
+	w.sync(c)
+	w.shows(s, "i", "title", "Valve")
+	w.shows(s, "i", "notes", nil)
+	must(0, errors.Join(c.Dismiss(c.Rejected()[0]), c.Close()))
+
+	c, _ = w.open(w.config(1, storage))
+	var codes []lens.Code
+	for _, edit := range c.Rejected() {
+		codes = append(codes, must(edit.Wait(w.ctx)).Code)
+	}
+	if want := []lens.Code{lens.TooLarge, lens.RecordDeleted}; !reflect.DeepEqual(codes, want) {
+		w.Errorf("kept %v, want %v", codes, want)
+	}
+}
+
+func bothSidesLearnOfAConflict(w *world) {
+	storage := client.NewMemory()
+	a, first := w.open(w.config(2, storage))
+	b, second := w.open(w.config(1, client.NewMemory()))
+	must(first.Create(inspections, "i", fields{"title": "Valve"}))
+	w.sync(a, b)
+	must(first.Update(inspections, "i", fields{"city": "York"}))
+	must(second.Update(inspections, "i", fields{"address": "1 Low Rd, Hull, HU1"}))
+	w.sync(a, b, a)
+	w.shows(first, "i", "city", "Hull")
+	must(0, a.Close())
+	a, _ = w.open(w.config(2, storage))
+	for _, c := range []*client.Client{a, b} {
+		found := c.Conflicts()
+		if len(found) != 1 || found[0].Lost.Value != "York" {
+			w.Fatalf("conflicts: %+v", found)
+		}
+		if must(0, c.DismissConflict(found[0])); len(c.Conflicts()) != 0 {
+			w.Error("a dismissed conflict stayed")
+		}
+	}
+}
+
+func aBackupRepeatsNothing(w *world) {
+	storage := client.NewMemory()
+	c, s := w.open(w.config(1, storage))
+	must(s.Create(inspections, "i", fields{"title": "first"}))
+	backup := storage.Clone()
+	must(s.Update(inspections, "i", fields{"title": "second"}))
+	w.sync(c)
+
+	c, s = w.open(w.config(1, backup))
+	must(s.Update(inspections, "i", fields{"notes": "third"}))
+	w.sync(c)
+	w.shows(s, "i", "title", "second")
+	if s.Cursor() != 3 {
+		w.Errorf("the log has %d edits, want 3", s.Cursor())
+	}
+}
+
+// flaky storage reports a failure while it is full, having made the writes all the same.
+type flaky struct {
+	*client.Memory
+	full atomic.Bool
+}
+
+func (f *flaky) Commit(writes map[string][]byte) error {
+	if err := f.Memory.Commit(writes); err != nil || !f.full.Load() {
+		return err
+	}
+	return errors.New("no space left")
+}
+
+func fullStorageLosesNothing(w *world) {
+	storage := &flaky{Memory: client.NewMemory()}
+	c, s := w.open(w.config(1, storage))
+	must(s.Create(inspections, "i", fields{"title": "kept"}))
+	storage.full.Store(true)
+	if _, err := s.Update(inspections, "i", fields{"title": "refused"}); err == nil {
+		w.Fatal("an edit that was not saved was accepted")
+	}
+	w.shows(s, "i", "title", "kept")
+	storage.full.Store(false)
+	must(0, c.Close())
+	c, s = w.open(w.config(1, storage))
+	w.sync(c)
+	w.shows(s, "i", "title", "kept")
+}
+
+func anotherUsersEditsWait(w *world) {
+	storage := client.NewMemory()
+	as := func(user, id string, online bool) int {
+		config := w.config(1, storage)
+		config.User = user
+		c, s := w.open(config)
+		defer c.Close()
+		if must(s.Create(inspections, id, fields{"title": user})); online {
+			w.sync(c)
+		}
+		return len(s.List(inspections))
+	}
+	if shown := []int{as("ana", "1", false), as("bo", "2", true), as("ana", "3", true)}; !reflect.DeepEqual(shown, []int{1, 1, 3}) {
+		w.Errorf("the users saw %v records", shown)
+	}
+}
+
+// copying storage keeps a copy of itself from the first commit that stages a page.
+type copying struct {
+	*client.Memory
+	midway *client.Memory
+}
+
+func (c *copying) Commit(writes map[string][]byte) error {
+	err := c.Memory.Commit(writes)
+	for key, value := range writes {
+		if c.midway == nil && value != nil && strings.HasPrefix(key, "staged/") {
+			c.midway = c.Clone()
+		}
+	}
+	return err
+}
+
+func aSnapshotResumesAfterARelaunch(w *world) {
+	writer, written := w.open(w.config(1, client.NewMemory()))
+	for id := range strings.SplitSeq("abcdefgh", "") {
+		must(written.Create(inspections, id, fields{"title": strings.Repeat(id, 200<<10)}))
+	}
+	storage := &copying{Memory: client.NewMemory()}
+	reader, _ := w.open(w.config(1, storage))
+	w.sync(writer, reader)
+
+	var restarted atomic.Bool
+	config := w.config(1, storage.midway)
+	config.Network.Trace = func(_ bool, f wire.Frame) {
+		if page, ok := f.(*wire.Snapshot); ok && page.First {
+			restarted.Store(true)
+		}
+	}
+	reader, read := w.open(config)
+	if len(read.List(inspections)) != 0 {
+		w.Error("half a snapshot is shown")
+	}
+	if w.sync(reader); restarted.Load() || !reflect.DeepEqual(read.List(inspections), written.List(inspections)) {
+		w.Errorf("restarted: %v, with %d records", restarted.Load(), len(read.List(inspections)))
+	}
+	if must(0, reader.Leave(w.space)); len(read.List(inspections)) != 0 {
+		w.Error("a space that was left is shown")
+	}
+}
+
+// A second cluster stands for the first, restored from a backup that holds nothing.
+func aNewEpochRenumbers(w *world) {
+	var target atomic.Value
+	target.Store(w.url)
+	config := w.config(1, client.NewMemory())
+	config.Network.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(target.Load().(string), "http://"))
+	}
+	c, s := w.open(config)
+	must(s.Create(inspections, "lost", fields{"title": "before"}))
+	w.sync(c)
+	epoch := c.Epoch()
+	edit := must(s.Create(inspections, "kept", fields{"title": "after"}))
+	target.Store(startNode(w.T))
+	w.sync(c)
+	must(s.Update(inspections, "kept", fields{"notes": "later"}))
+	w.sync(c)
+	if _, seq := edit.Number(); seq != 1 || c.Epoch() == epoch || len(s.List(inspections)) != 1 || s.Cursor() != 2 {
+		w.Errorf("edit %d, cursor %d, records %v", seq, s.Cursor(), s.List(inspections))
+	}
+}
+
+func heldUntilPublished(w *world) {
+	c, s := w.open(w.config(6, client.NewMemory()))
+	edit := must(s.Create(inspections, "i", fields{"title": "early", "risk": 3}))
+	c.Connect()
+	w.await(c, session.Held)
+	c.Disconnect()
+	must(admin.New(w.url, "").Publish(w.ctx, must(admin.LoadFiles(badSixth))...))
+	if w.sync(c); !must(edit.Wait(w.ctx)).Applied() {
+		w.Error("the edit was rejected")
+	}
+}
+
+func retiredUntilUpgraded(w *world) {
+	storage := client.NewMemory()
+	c, s := w.open(w.config(1, storage))
+	must(s.Create(inspections, "i", fields{"title": "old", "status": "wip"}))
+	must(admin.New(w.url, "").Retire(w.ctx, 1))
+	c.Connect()
+	w.await(c, session.UpgradeRequired)
+	must(0, c.Close())
+
+	var applied atomic.Int64
+	config := w.config(5, storage)
+	config.OnVerdict = func(edit *client.Edit, verdict client.Verdict) {
+		if verdict.Applied() && edit.Version == 1 {
+			applied.Add(1)
+		}
+	}
+	c, s = w.open(config)
+	if w.sync(c); applied.Load() != 1 {
+		w.Errorf("told of %d verdicts, want 1", applied.Load())
+	}
+	w.shows(s, "i", "status", "in_progress")
+}

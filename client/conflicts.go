@@ -1,0 +1,64 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// A Conflict says that one write overwrote another that its author had not seen. This device made
+// one of the two.
+type Conflict struct {
+	Space string
+	lens.NamedConflict
+
+	key string
+}
+
+// A conflict is a [Conflict] in slots, as the log had it.
+type conflict struct {
+	space string
+	lens.Conflict
+}
+
+// Conflicts returns the conflicts in collections that the app's version has, in each space's log
+// order. They are kept until they are dismissed.
+func (c *Client) Conflicts() (all []Conflict) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key, found := range c.conflicts {
+		now := c.space(found.space).replica.Record(found.Table, found.ID)
+		if named, ok := c.translator.TranslateConflict(now, found.Conflict, c.version.Number); ok {
+			all = append(all, Conflict{Space: found.space, NamedConflict: named, key: key})
+		}
+	}
+	slices.SortFunc(all, func(a, b Conflict) int { return cmp.Compare(a.key, b.key) })
+	return all
+}
+
+// DismissConflict forgets a conflict.
+func (c *Client) DismissConflict(dismissed Conflict) error {
+	return c.update(func() error {
+		if _, ok := c.conflicts[dismissed.key]; ok {
+			delete(c.conflicts, dismissed.key)
+			c.unsaved[dismissed.key] = nil
+		}
+		return nil
+	})
+}
+
+// keepConflicts stores the conflicts that concern this device. One that comes twice has one key.
+func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
+	for _, found := range conflicts {
+		if found.Lost.Author != c.identity.Author && found.Won.Author != c.identity.Author {
+			continue
+		}
+		key := fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%s", kindConflict, space,
+			found.Won.Position, found.Lost.Position, found.Won.Slot, found.Lost.Slot, found.ID)
+		c.conflicts[key] = conflict{space, found}
+		c.unsaved[key] = wire.AppendConflict(&found, nil)
+	}
+}

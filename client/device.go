@@ -1,0 +1,236 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// A device is a Client as its session sees it. Each method is a rule of docs/protocol.md.
+type device Client
+
+func (d *device) Hello(hello *wire.Hello) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hello.Author, hello.Version, hello.Fingerprint = d.identity.Author, d.version.Number, d.version.Fingerprint
+	hello.Epoch, hello.Revision = d.identity.Epoch, d.catalog.Revision()
+}
+
+func (d *device) Follow(follow *wire.Follow) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := (*Client)(d).space(follow.Space)
+	follow.Cursor, follow.Resume, s.denied = s.replica.Cursor, s.replica.Resume, ""
+}
+
+func (d *device) Fill(batch *session.Batch) {
+	c := (*Client)(d)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.commit() != nil {
+		return // an edit's new number must be on disk before it is sent
+	}
+	for _, e := range c.queue {
+		head := wire.Run{
+			Space: e.Space, Launch: e.entry.Launch, Seq: e.entry.Seq,
+			Version: e.Version, Fingerprint: e.entry.Fingerprint,
+		}
+		if c.pending(e) && !batch.Add(&head, wire.Freeze(e.entry.Body)) {
+			return
+		}
+	}
+}
+
+func (d *device) Status(status session.Status) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.status = status
+	(*Client)(d).notify()
+}
+
+func (d *device) Welcome(welcome *wire.Welcome) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		// Under another subject the server would take an edit that it has decided for a new one.
+		subject, known := c.identity.Subjects[c.config.User]
+		for _, e := range c.queue {
+			if known && subject != welcome.Subject && c.pending(e) {
+				reason := fmt.Sprintf("the token is for %q, and edits by %q are pending", welcome.Subject, subject)
+				return &wire.Close{Cause: wire.NeedsAuth, Reason: reason}
+			}
+		}
+		c.identity.Epoch, c.identity.Subjects[c.config.User] = welcome.Epoch, welcome.Subject
+		c.saveIdentity()
+		return nil
+	})
+}
+
+func (d *device) Catalog(text string) error {
+	var entry schema.Entry
+	if err := json.Unmarshal([]byte(text), &entry); err != nil {
+		return fmt.Errorf("%w: a catalog entry: %w", session.ErrProtocol, err)
+	}
+	c := (*Client)(d)
+	return c.update(func() error {
+		if entry.Revision <= c.catalog.Revision() {
+			return nil
+		}
+		catalog, err := c.catalog.Apply(entry)
+		if err == nil {
+			err = c.setCatalog(catalog)
+		}
+		if err == nil {
+			c.unsaved[entryKey(entry.Revision)] = []byte(text)
+		}
+		return err
+	})
+}
+
+// onFeed handles a frame of a space's feed, unless the app has just left the space.
+func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		s := c.spaces[name]
+		if s == nil || !s.followed {
+			return nil
+		}
+		if err := c.commit(); err != nil {
+			return err // so that all that is unsaved below is this frame's
+		}
+		if err := handle(c, s); err != nil {
+			return fmt.Errorf("%s: %w", s.name, err)
+		}
+		c.saveSpace(s)
+		queue := slices.Clone(c.queue)
+		c.settle(s)
+		if err := c.commit(); err != nil {
+			return errors.Join(err, c.rewind(s, queue))
+		}
+		return nil
+	})
+}
+
+func (d *device) Change(change *wire.Change) error {
+	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+		touched, conflicts, err := s.replica.Advance(change)
+		if err != nil {
+			return err
+		}
+		for _, key := range touched {
+			c.unsaved[recordKey(kindRecord, s.name, key)] = wire.AppendRecord(nil, s.replica.Record(key.Table, key.ID))
+		}
+		c.dropStaged(s) // the server chose the log after all
+		c.keepConflicts(s.name, conflicts)
+		if change.Author == c.identity.Author {
+			c.recognise(change)
+		}
+		return nil
+	})
+}
+
+// recognise finds the device's own edits in a change.
+func (c *Client) recognise(change *wire.Change) {
+	applied := make([]bool, change.Edits.Count)
+	for i, body := range change.Edits.All {
+		applied[i] = body != ""
+	}
+	for e := range c.writtenBy(change.Space, change.Launch) {
+		i := e.entry.Seq - change.Seq
+		if i >= uint64(len(applied)) || c.identity.Subjects[e.entry.User] != change.Subject {
+			continue
+		}
+		e.entry.Logged = true
+		c.saveEdit(e)
+		if applied[i] {
+			c.decide(e, Verdict{}, change.Position+i)
+		}
+	}
+}
+
+func (d *device) Snapshot(page *wire.Snapshot) error {
+	return d.onFeed(page.Space, func(c *Client, s *Space) error {
+		if page.First {
+			c.dropStaged(s)
+		}
+		if err := s.replica.Stage(page); err != nil {
+			return err
+		}
+		c.savePage(s, page)
+		c.keepConflicts(s.name, page.Conflicts)
+		if page.Resume != "" {
+			return nil
+		}
+		c.installSnapshot(s, page.Cursor)
+		for _, mark := range page.Marks {
+			for e := range c.writtenBy(s.name, mark.Launch) {
+				if e.entry.Seq < mark.Next {
+					e.entry.Logged = true
+					c.saveEdit(e)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (d *device) CaughtUp(*wire.CaughtUp) error { return nil }
+
+func (d *device) Denied(denied *wire.Denied) error {
+	return d.onFeed(denied.Space, func(_ *Client, s *Space) error {
+		s.denied = denied.Reason
+		return nil
+	})
+}
+
+func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		s := c.space(run.Space)
+		switch outcome.Status {
+		case wire.Gap:
+			c.renumber(s, run.Launch)
+		case wire.Decided:
+			for e := range c.writtenBy(run.Space, run.Launch) {
+				if e.entry.Seq-run.Seq < uint64(run.Edits.Count) {
+					c.decide(e, verdictOn(e.entry.Seq, outcome), outcome.Through)
+				}
+			}
+		}
+		c.settle(s)
+		return nil
+	})
+}
+
+func verdictOn(seq uint64, outcome *wire.Outcome) Verdict {
+	if rejection := session.RejectionOf(seq, outcome); rejection != nil {
+		return Verdict{Code: rejection.Code, Reason: rejection.Reason}
+	}
+	return Verdict{}
+}
+
+func (d *device) Restored(epoch uint64) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		for revision := range c.catalog.Revision() {
+			c.unsaved[entryKey(revision+1)] = nil
+		}
+		c.identity.Epoch = epoch
+		c.saveIdentity()
+		for _, s := range c.spaces {
+			s.replica.Cursor = 0
+			c.dropStaged(s)
+			c.saveSpace(s)
+		}
+		for _, e := range c.queue {
+			body := wire.Edit{Ops: e.ops}
+			e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
+			c.saveEdit(e)
+		}
+		return c.setCatalog(schema.NewCatalog())
+	})
+}

@@ -1,0 +1,236 @@
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// format is the number of the layout below. Any change to it needs a new one.
+const format = 1
+
+// The first part of each key in storage, and what follows it.
+const (
+	kindIdentity = "identity" // an identity, as JSON
+	kindEntry    = "catalog"  // /revision: a catalog entry, as JSON
+	kindEdit     = "edit"     // /id: a queued or rejected entry, as JSON
+	kindSpace    = "space"    // /space: a place, as JSON, if the space is followed
+	kindRecord   = "record"   // /space/table/id: a record's body
+	kindStaged   = "staged"   // the same, for an unfinished snapshot
+	kindConflict = "conflict" // /space/...: a conflict, as on the wire
+)
+
+// An identity is who the device is, and to whom.
+type identity struct {
+	Format   int               `json:"format"`
+	Author   string            `json:"author"`
+	Epoch    uint64            `json:"epoch"`
+	Subjects map[string]string `json:"subjects"` // of each user's tokens
+}
+
+// A place is how far the device has got in a space.
+type place struct {
+	Cursor uint64 `json:"cursor"`
+	Resume []byte `json:"resume,omitempty"`
+}
+
+func entryKey(revision uint64) string { return fmt.Sprintf("%s/%016x", kindEntry, revision) }
+func editKey(id uint64) string        { return fmt.Sprintf("%s/%016x", kindEdit, id) }
+
+func recordKey(kind, space string, key replica.Key) string {
+	return fmt.Sprintf("%s/%s/%x/%s", kind, space, key.Table, key.ID)
+}
+
+func (c *Client) commit() error {
+	if len(c.unsaved) == 0 {
+		return nil
+	}
+	if err := c.config.Storage.Commit(c.unsaved); err != nil {
+		return fmt.Errorf("save to the device's storage: %w", err)
+	}
+	c.unsaved = map[string][]byte{}
+	return nil
+}
+
+func (c *Client) saveJSON(key string, v any) {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only this file's plain structs come here
+	}
+	c.unsaved[key] = data
+}
+
+func (c *Client) saveIdentity()    { c.saveJSON(kindIdentity, c.identity) }
+func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
+
+func (c *Client) saveSpace(s *Space) {
+	if key := kindSpace + "/" + s.name; s.followed {
+		c.saveJSON(key, place{s.replica.Cursor, []byte(s.replica.Resume)})
+	} else {
+		c.unsaved[key] = nil
+	}
+}
+
+func (c *Client) savePage(s *Space, page *wire.Snapshot) {
+	for _, r := range page.Records {
+		c.unsaved[recordKey(kindStaged, s.name, replica.Key{Table: r.Table, ID: r.ID})] = []byte(r.Body)
+	}
+}
+
+func (c *Client) dropStaged(s *Space) {
+	for key := range s.replica.Staged {
+		c.unsaved[recordKey(kindStaged, s.name, key)] = nil
+	}
+	s.replica.Staged, s.replica.Resume = nil, ""
+}
+
+func (c *Client) installSnapshot(s *Space, cursor uint64) {
+	for key := range s.replica.All {
+		c.unsaved[recordKey(kindRecord, s.name, key)] = nil
+	}
+	s.replica.Install(cursor)
+	for key, record := range s.replica.All {
+		c.unsaved[recordKey(kindStaged, s.name, key)] = nil
+		c.unsaved[recordKey(kindRecord, s.name, key)] = wire.AppendRecord(nil, record)
+	}
+}
+
+func (c *Client) dropSpace(s *Space) {
+	c.dropStaged(s)
+	c.installSnapshot(s, 0)
+	s.followed = false
+	c.saveSpace(s)
+	c.settle(s)
+}
+
+// load reads the whole of storage, and gives a new device its id.
+func (c *Client) load() error {
+	stored, err := c.config.Storage.Load()
+	if err != nil {
+		return err
+	}
+	c.identity = identity{Format: format, Author: rand.Text()[:20], Subjects: map[string]string{}}
+	if data, ok := stored[kindIdentity]; !ok {
+		c.saveIdentity()
+	} else if err := json.Unmarshal(data, &c.identity); err != nil || c.identity.Format != format {
+		return cmp.Or(err, fmt.Errorf("it has format %d, and this client reads %d", c.identity.Format, format))
+	}
+	delete(stored, kindIdentity)
+	if err := c.setCatalog(schema.NewCatalog()); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
+		if err := c.loadKey(key, stored[key]); err != nil {
+			return fmt.Errorf("%q: %w", key, err)
+		}
+	}
+	if err := c.setCatalog(c.catalog); err != nil {
+		return err
+	}
+	return c.commit()
+}
+
+// rewind takes a space back to what storage holds, after a frame of its feed could not be saved.
+// The app must not be shown the frame: if it were killed now, its view would go back. The queue is
+// as it was before the frame settled any of it. Verdicts stand, since they would only come again.
+func (c *Client) rewind(s *Space, queue []*Edit) error {
+	stored, err := c.config.Storage.Load()
+	if err != nil {
+		return err
+	}
+	s.replica, s.overlay, c.unsaved = replica.New(c.translator), nil, map[string][]byte{}
+	for key, data := range stored {
+		kind, rest, _ := strings.Cut(key, "/")
+		if name, _, _ := strings.Cut(rest, "/"); name == s.name && kind != kindEdit && kind != kindEntry {
+			err = errors.Join(err, c.loadKey(key, data))
+		}
+	}
+	c.queue = slices.DeleteFunc(queue, func(e *Edit) bool {
+		if e.Space != s.name {
+			return false
+		}
+		var was entry
+		if data, kept := stored[editKey(e.id)]; !kept || json.Unmarshal(data, &was) != nil {
+			return true // the commit that seemed to fail was made after all
+		}
+		e.entry.Logged = was.Logged
+		c.saveEdit(e)
+		return false
+	})
+	return err
+}
+
+func (c *Client) loadKey(key string, data []byte) (err error) {
+	kind, rest, _ := strings.Cut(key, "/")
+	name, within, _ := strings.Cut(rest, "/")
+	switch kind {
+	case kindEntry:
+		var entry schema.Entry
+		if err = json.Unmarshal(data, &entry); err == nil {
+			c.catalog, err = c.catalog.Apply(entry)
+		}
+		return err
+	case kindEdit:
+		return c.loadEdit(rest, data)
+	case kindSpace:
+		var at place
+		err = json.Unmarshal(data, &at)
+		s := c.space(name)
+		s.followed, s.replica.Cursor, s.replica.Resume = true, at.Cursor, string(at.Resume)
+		return err
+	case kindRecord, kindStaged:
+		return loadRecord(c.space(name).replica, kind, within, data)
+	case kindConflict:
+		found, r := conflict{space: name}, wire.NewReader(string(data))
+		wire.ReadConflict(&found.Conflict, &r)
+		c.conflicts[key] = found
+		return r.Done()
+	}
+	return wire.ErrMalformed
+}
+
+func (c *Client) loadEdit(id string, data []byte) (err error) {
+	var stored entry
+	if c.lastID, err = strconv.ParseUint(id, 16, 64); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	e, err := c.newEdit(c.lastID, stored)
+	if stored.Verdict != nil && !stored.Verdict.Applied() {
+		c.rejected = append(c.rejected, e)
+	} else {
+		c.queue = append(c.queue, e)
+	}
+	return err
+}
+
+func loadRecord(into *replica.Replica, kind, name string, data []byte) error {
+	slot, id, _ := strings.Cut(name, "/")
+	table, err := strconv.ParseUint(slot, 16, 32)
+	key, record := replica.Key{Table: schema.Slot(table), ID: id}, new(lens.Record)
+	if err = cmp.Or(err, wire.DecodeRecord(string(data), record)); err != nil {
+		return err
+	}
+	if kind == kindRecord {
+		into.Put(key.Table, key.ID, record)
+		return nil
+	}
+	if into.Staged == nil {
+		into.Staged = map[replica.Key]*lens.Record{}
+	}
+	into.Staged[key] = record
+	return nil
+}

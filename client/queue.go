@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// A Verdict is the server's decision on an edit. It has a code only if the edit was rejected.
+type Verdict struct {
+	Code   lens.Code `json:"code,omitempty"`
+	Reason string    `json:"reason,omitempty"`
+}
+
+// Applied reports whether the edit took effect.
+func (v Verdict) Applied() bool { return v.Code == "" }
+
+// An Edit is an atomic list of ops that is safe on the device.
+type Edit struct {
+	Space   string
+	Version uint32 // that wrote it, which may be older than the app
+
+	client *Client
+	id     uint64 // its place in the queue
+	entry  entry  // guarded by client.mu
+	ops    []lens.Op
+
+	once    sync.Once
+	done    chan struct{}
+	verdict Verdict // set before done is closed
+}
+
+// An entry is an edit as it is stored.
+type entry struct {
+	Space       string   `json:"space"`
+	User        string   `json:"user,omitempty"`
+	Launch      uint64   `json:"launch"`
+	Seq         uint64   `json:"seq"`
+	Version     uint32   `json:"version"`
+	Fingerprint string   `json:"fingerprint"`
+	Body        []byte   `json:"body"`
+	Verdict     *Verdict `json:"verdict,omitempty"`
+	// Through is a position at or before which the log holds the edit, once it is applied.
+	Through uint64 `json:"through,omitempty"`
+	// Logged is set once the device's copy of the space has passed the edit, so that it no longer
+	// belongs in the overlay.
+	Logged bool `json:"logged,omitempty"`
+}
+
+func (c *Client) newEdit(id uint64, stored entry) (*Edit, error) {
+	var body wire.Edit
+	if err := body.Decode(wire.Freeze(stored.Body)); err != nil {
+		return nil, err
+	}
+	e := &Edit{Space: stored.Space, Version: stored.Version, client: c, id: id, entry: stored, ops: body.Ops}
+	if e.done = make(chan struct{}); stored.Verdict != nil {
+		e.announce(*stored.Verdict)
+	}
+	return e, nil
+}
+
+// Wait returns the edit's verdict, once it has one.
+func (e *Edit) Wait(ctx context.Context) (Verdict, error) {
+	select {
+	case <-e.done:
+	case <-e.client.closed.Done():
+		ctx = e.client.closed
+	case <-ctx.Done():
+	}
+	select {
+	case <-e.done:
+		return e.verdict, nil
+	default:
+		return Verdict{}, context.Cause(ctx)
+	}
+}
+
+func (e *Edit) announce(v Verdict) {
+	e.once.Do(func() {
+		e.verdict = v
+		close(e.done)
+	})
+}
+
+// Number returns the launch and the number under which the log holds the edit, or will. They change
+// only if the cluster is restored from a backup.
+func (e *Edit) Number() (launch, seq uint64) {
+	stored := locked(e.client, &e.entry)
+	return stored.Launch, stored.Seq
+}
+
+// Ops returns the ops as they were written, in the words of the edit's version.
+func (e *Edit) Ops() (named []lens.NamedOp) {
+	translator := locked(e.client, &e.client.translator)
+	for i := range e.ops {
+		named = append(named, translator.Describe(e.Version, &e.ops[i]))
+	}
+	return named
+}
+
+// Pending returns the user's edits that have no verdict, oldest first.
+func (c *Client) Pending() []*Edit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.pending(e) })
+}
+
+// Rejected returns the user's rejected edits. They are kept until they are dismissed.
+func (c *Client) Rejected() []*Edit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.rejected), func(e *Edit) bool { return !c.own(e) })
+}
+
+// Dismiss forgets a rejected edit.
+func (c *Client) Dismiss(e *Edit) error {
+	return c.update(func() error {
+		if i := slices.Index(c.rejected, e); i >= 0 {
+			c.rejected = slices.Delete(c.rejected, i, i+1)
+			c.unsaved[editKey(e.id)] = nil
+		}
+		return nil
+	})
+}
+
+func (c *Client) own(e *Edit) bool     { return e.entry.User == c.config.User }
+func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == nil }
+
+// enqueue numbers an edit and commits it. If that fails the edit does not exist, and the next
+// commit removes whatever the failed one may have left.
+func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
+	body := wire.Edit{Seen: s.replica.Cursor, Ops: ops}
+	e, err := c.newEdit(c.lastID+1, entry{
+		Space: s.name, User: c.config.User, Launch: s.launch, Seq: s.seq + 1,
+		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Append(nil),
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.saveEdit(e)
+	if err := c.commit(); err != nil {
+		c.unsaved[editKey(e.id)] = nil
+		return nil, err
+	}
+	c.lastID, s.seq, c.queue = e.id, e.entry.Seq, append(c.queue, e)
+	if s.overlay != nil {
+		s.overlay.apply(e)
+	}
+	return e, nil
+}
+
+// writtenBy ranges over the queued edits that one launch made to one space.
+func (c *Client) writtenBy(space string, launch uint64) func(func(*Edit) bool) {
+	return func(yield func(*Edit) bool) {
+		for _, e := range c.queue {
+			if e.entry.Launch == launch && e.Space == space && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) decide(e *Edit, v Verdict, through uint64) {
+	if e.entry.Verdict == nil {
+		e.entry.Verdict, e.entry.Through = &v, through
+		c.decided = append(c.decided, e)
+		c.saveEdit(e)
+	}
+}
+
+// settle takes edits to s out of the overlay once the server's cells hold them, and out of the
+// queue once they have a verdict too.
+func (c *Client) settle(s *Space) {
+	s.overlay = nil
+	c.queue = slices.DeleteFunc(c.queue, func(e *Edit) bool {
+		switch {
+		case e.Space != s.name || e.entry.Verdict == nil:
+			return false
+		case !e.entry.Verdict.Applied():
+			c.rejected = append(c.rejected, e)
+			return true
+		case e.entry.Logged || !s.followed || s.denied != "" || s.replica.Cursor >= e.entry.Through:
+			c.unsaved[editKey(e.id)] = nil
+			return true
+		}
+		return false
+	})
+}
+
+// renumber moves a launch's undecided edits to a fresh one, after the shard has met a gap.
+func (c *Client) renumber(s *Space, launch uint64) {
+	fresh, seq := session.NewLaunch(), uint64(0)
+	for e := range c.writtenBy(s.name, launch) {
+		if e.entry.Verdict == nil {
+			seq++
+			e.entry.Launch, e.entry.Seq, e.entry.Logged = fresh, seq, false
+			c.saveEdit(e)
+		}
+	}
+	if s.launch == launch {
+		s.launch, s.seq = fresh, seq
+	}
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// refusingStorage fails every commit while it is full, perhaps after making it.
+type refusingStorage struct {
+	*Memory
+	full, commitsAnyway bool
+}
+
+func (s *refusingStorage) Commit(writes map[string][]byte) (err error) {
+	if !s.full || s.commitsAnyway {
+		err = s.Memory.Commit(writes)
+	}
+	if s.full {
+		return errors.New("no room")
+	}
+	return err
+}
+
+// If the app were shown such a change and then killed, its view would go back.
+func TestAChangeThatCannotBeSavedIsNotShown(t *testing.T) {
+	catalog, err := migration.Catalog("../examples/fernhollow/migrations")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for commitsAnyway, wantCursor := range map[bool]uint64{false: 0, true: 2} {
+		storage := &refusingStorage{Memory: NewMemory(), commitsAnyway: commitsAnyway}
+		c, err := Open(Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true,
+			Bundle: catalog.Bundle(1), Storage: storage, Spaces: []string{"a:b"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		space := c.Space("a:b")
+		own, err := space.Create("inspections", "i1", map[string]any{"title": "Valve"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		launch, _ := own.Number()
+		change := &wire.Change{Space: "a:b", Position: 1, Author: c.Author(), Launch: launch, Seq: 1, Version: 1,
+			Edits: wire.MakeEdits(string(own.entry.Body), "")}
+		check := func(when string, cursor uint64) {
+			if doc, _ := space.Get("inspections", "i1"); space.Cursor() != cursor || doc["title"] != "Valve" {
+				t.Errorf("%s: the cursor is %d, and the device's own record is %v", when, space.Cursor(), doc)
+			}
+		}
+
+		storage.full = true
+		if (*device)(c).Change(change) == nil {
+			t.Fatal("the session was not told that the change is unsaved")
+		}
+		check("when full", wantCursor)
+
+		if storage.full = false; wantCursor == 0 {
+			if err := (*device)(c).Change(change); err != nil {
+				t.Fatal(err)
+			}
+		}
+		check("with room again", 2)
+		if len(c.queue) != 0 {
+			t.Errorf("%d edits are still queued", len(c.queue))
+		}
+	}
+}

@@ -1,0 +1,207 @@
+// Package session keeps one device connected, as docs/protocol.md describes.
+//
+// A session holds no records and no queue. It finds a node, says hello, keeps the token fresh,
+// checks each feed for gaps and has at most one push in flight. What to send and what to do with
+// the answers is up to a [Device]. The Go client is one; the load generator's devices are another,
+// which is how a load test comes to exercise the code that apps use.
+package session
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/value"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// ErrProtocol is wrapped by errors that mean the server broke the protocol.
+var ErrProtocol = errors.New("the server broke the protocol")
+
+// Network says how to reach a cluster.
+type Network struct {
+	// URLs are the base URLs of nodes. The session starts with the first, and moves on when one fails.
+	URLs []string
+	// Token is called before each connection, and again before the token expires. It may be nil.
+	Token func(context.Context) (string, error)
+	// Home, unless empty, offers to move to a node that holds this space.
+	Home string
+	// Dial opens connections, if it is set.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	TLS  *tls.Config
+	// Trace, if it is set, sees every frame. It must not keep one, or call the session.
+	Trace func(sent bool, f wire.Frame)
+}
+
+// A Device is the state behind a session. Its methods are called from two goroutines, one that
+// sends and one that receives. An error from any of them ends the connection.
+//
+// The session may hold its lock while it calls a device, so a device must not hold its own while it
+// calls any method of the session but [Session.Wake].
+type Device interface {
+	// Hello fills in the author, the version and fingerprint, the epoch and the revision.
+	Hello(*wire.Hello)
+	// Follow fills in where the feed of its Space is to start.
+	Follow(*wire.Follow)
+	// Fill adds the front of the queue to an empty batch, from the first edit that has no verdict.
+	Fill(*Batch)
+
+	Welcome(*wire.Welcome) error
+	Catalog(entry string) error
+	// Change is given the edits that directly follow the cursor. Their memory is reused afterwards.
+	Change(*wire.Change) error
+	Snapshot(*wire.Snapshot) error
+	CaughtUp(*wire.CaughtUp) error
+	Denied(*wire.Denied) error
+	// Outcome is called for the runs of the last batch that were answered, in order.
+	Outcome(*wire.Run, *wire.Outcome) error
+	// Restored says that the cluster has a new epoch.
+	Restored(epoch uint64) error
+	Status(Status)
+}
+
+// State is what a device can tell its user about its connection.
+type State string
+
+// The states. In every one a device can read and edit.
+const (
+	Offline         State = "offline" // not trying to connect
+	Connecting      State = "connecting"
+	Online          State = "online"
+	NeedsAuth       State = "needs_auth"
+	Held            State = "held"
+	UpgradeRequired State = "upgrade_required"
+)
+
+// A Status is a state, and the reason that the last connection ended, if that is why.
+type Status struct {
+	State State
+	Err   error
+}
+
+// A Session is safe for concurrent use, except that it must be stopped before it is started again.
+type Session struct {
+	device Device
+	route  route
+	wake   chan struct{}
+
+	mu       sync.Mutex
+	feeds    []*feed
+	asked    uint64        // calls of Sync
+	answered uint64        // how many of them a barrier has covered
+	progress chan struct{} // closed when answered rises; nil if nobody waits
+}
+
+// A feed is one space, as the current connection knows it.
+type feed struct {
+	space    string
+	wanted   bool   // the only field that outlives a connection
+	open     bool   // Follow was sent, so frames are for us
+	leaving  bool   // Leave is still to be sent
+	denied   bool   // not to be followed again with this token
+	barrier  uint64 // the Sync that must be answered before the next Follow
+	tail     bool   // the cursor is whatever the server says first
+	caughtUp bool
+	cursor   uint64
+}
+
+// New returns a session that follows these spaces once it runs.
+func New(network Network, device Device, spaces ...string) *Session {
+	s := &Session{device: device, route: route{Network: network}, wake: make(chan struct{}, 1)}
+	for _, space := range spaces {
+		s.Follow(space)
+	}
+	return s
+}
+
+// Wake says that the device's queue has grown. It never blocks.
+func (s *Session) Wake() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Follow starts the feed of a space.
+func (s *Session) Follow(space string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.feed(space)
+	if f == nil {
+		f = &feed{space: space}
+		s.feeds = append(s.feeds, f)
+	}
+	f.wanted = true
+	s.Wake()
+}
+
+// Leave ends the feed of a space. One frame that was already on its way may still be delivered.
+func (s *Session) Leave(space string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.feed(space); f != nil {
+		f.leaving = f.leaving || f.open
+		f.wanted, f.open, f.denied = false, false, false
+		s.Wake()
+	}
+}
+
+// Sync waits, across any number of connections, until the device has been given everything that
+// was acknowledged in its spaces before the call.
+func (s *Session) Sync(ctx context.Context) error {
+	s.mu.Lock()
+	s.asked++
+	ticket := s.asked
+	s.Wake()
+	for s.answered < ticket {
+		if s.progress == nil {
+			s.progress = make(chan struct{})
+		}
+		progress := s.progress
+		s.mu.Unlock()
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		s.mu.Lock()
+	}
+	s.mu.Unlock()
+	return nil
+}
+
+func (s *Session) feed(space string) *feed {
+	for _, f := range s.feeds {
+		if f.space == space {
+			return f
+		}
+	}
+	return nil
+}
+
+// resetFeeds forgets what the last connection knew.
+func (s *Session) resetFeeds() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return !f.wanted })
+	for _, f := range s.feeds {
+		*f = feed{space: f.space, wanted: true}
+	}
+}
+
+// NewLaunch returns a random launch number.
+func NewLaunch() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt) }
+
+// RejectionOf returns the rejection that covers an edit of a decided run, or nil if it was applied.
+func RejectionOf(seq uint64, outcome *wire.Outcome) *wire.Rejection {
+	for i := range outcome.Rejections {
+		if r := &outcome.Rejections[i]; seq-r.Seq < r.Count {
+			return r
+		}
+	}
+	return nil
+}

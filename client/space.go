@@ -1,0 +1,174 @@
+package client
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// A Space reads and edits one space in the app's version.
+type Space struct {
+	client *Client
+	name   string
+
+	// The rest is guarded by client.mu.
+	followed    bool
+	denied      string // why the feed was refused
+	replica     *replica.Replica
+	overlay     *overlay // nil until a read needs it
+	launch, seq uint64   // of this launch's last edit
+}
+
+// Space returns a space. One that is not followed can be edited, but shows only pending edits.
+func (c *Client) Space(name string) *Space {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.space(name)
+}
+
+func (c *Client) space(name string) *Space {
+	if c.spaces[name] == nil {
+		c.spaces[name] = &Space{client: c, name: name, replica: replica.New(c.translator), launch: c.launch}
+	}
+	return c.spaces[name]
+}
+
+// Edit makes an atomic edit, and returns once it is safe on the device. An edit that is invalid
+// for the app's version is an error, a *lens.Error. All else is for the server to decide.
+func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
+	if err := wire.CheckSpace(s.name); err != nil {
+		return nil, err
+	}
+	c := s.client
+	defer c.session.Wake()
+	err = c.update(func() error {
+		ops, err := c.translator.Resolve(c.version.Number, named)
+		if err == nil {
+			err = c.translator.Validate(c.version.Number, ops)
+		}
+		if err == nil {
+			edit, err = c.enqueue(s, ops)
+		}
+		return err
+	})
+	return edit, err
+}
+
+// Create makes a record.
+func (s *Space) Create(collection, id string, set map[string]any) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Create.String(), Collection: collection, ID: id, Set: set})
+}
+
+// Update changes the fields that set names, and no others.
+func (s *Space) Update(collection, id string, set map[string]any) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
+}
+
+// Delete hides a record and its children.
+func (s *Space) Delete(collection, id string) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Delete.String(), Collection: collection, ID: id})
+}
+
+// Restore brings back what Delete hid.
+func (s *Space) Restore(collection, id string) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Restore.String(), Collection: collection, ID: id})
+}
+
+// Get returns a record with its lists, or nil if the app's version shows none. It also returns the
+// fields on the way to which a lens failed.
+func (s *Space) Get(collection, id string) (map[string]any, []lens.Untranslated) {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	table := s.client.version.Table(collection)
+	if table == nil {
+		return nil, nil
+	}
+	return s.document(table.Slot, id)
+}
+
+// List returns the records of a collection, in order of id.
+func (s *Space) List(collection string) []map[string]any {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	docs := []map[string]any{}
+	table := s.client.version.Table(collection)
+	if table == nil {
+		return docs
+	}
+	records := maps.Collect(s.replica.Records(table.Slot))
+	maps.Insert(records, s.view().touched.Records(table.Slot))
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		if doc, _ := s.document(table.Slot, id); doc != nil {
+			docs = append(docs, doc)
+		}
+	}
+	return docs
+}
+
+// Cursor returns the last position of the space's log that the device holds.
+func (s *Space) Cursor() uint64 {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	return s.replica.Cursor
+}
+
+// Denied returns why the server refuses to send the space, or "" if it does not.
+func (s *Space) Denied() string { return locked(s.client, &s.denied) }
+
+func (s *Space) document(table schema.Slot, id string) (map[string]any, []lens.Untranslated) {
+	view := s.view()
+	return s.client.translator.Document(s.client.version.Number, table, id, view.Record(table, id), view)
+}
+
+func (s *Space) view() *overlay {
+	if c := s.client; s.overlay == nil {
+		s.overlay = &overlay{server: s.replica.State, touched: lens.NewState(c.translator), position: pendingBase}
+		for _, e := range c.queue {
+			if e.Space == s.name && c.own(e) && !e.entry.Logged {
+				s.overlay.apply(e)
+			}
+		}
+	}
+	return s.overlay
+}
+
+// An overlay is the server's cells followed by the queue's. It is a lens.Source.
+type overlay struct {
+	server   *lens.State
+	touched  *lens.State // copies of the records that queued edits touch
+	position uint64      // of the last edit applied
+}
+
+// pendingBase puts queued edits after any position that the server's cells can have, even those
+// left from before a restore, when the cursor is 0.
+const pendingBase = 1 << 40
+
+func (o *overlay) apply(e *Edit) {
+	for _, op := range e.ops {
+		if o.touched.Record(op.Table, op.ID) == nil {
+			o.touched.Put(op.Table, op.ID, o.server.Record(op.Table, op.ID).Clone())
+		}
+	}
+	o.position++
+	at := lens.Stamp{Position: o.position, Version: e.Version, Author: e.client.identity.Author}
+	o.touched.Apply(e.ops, at, o.position)
+}
+
+func (o *overlay) Record(table schema.Slot, id string) *lens.Record {
+	if r := o.touched.Record(table, id); r != nil {
+		return r
+	}
+	return o.server.Record(table, id)
+}
+
+func (o *overlay) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
+	children := maps.Collect(o.server.Children(table, link, parent))
+	maps.DeleteFunc(children, func(id string, _ *lens.Record) bool { return o.touched.Record(table, id) != nil })
+	maps.Insert(children, o.touched.Children(table, link, parent))
+	return maps.All(children)
+}
