@@ -1,0 +1,106 @@
+// One collection of one space, as the app uses it.
+
+import { valueAt } from "./data.js";
+import { makeDraft } from "./edit/draft.js";
+import type { Editor, Write } from "./edit/editor.js";
+import { OpBuilder, type Absent } from "./edit/ops.js";
+import { invalid, ShapeshiftError } from "./errors.js";
+import { DELETE, RESTORE, type Slot } from "./lens/index.js";
+import type { Listeners } from "./listeners.js";
+import { newId } from "./random.js";
+import { cursorOf } from "./store/layout.js";
+import type { Rows } from "./store/rows.js";
+import type { Collection, CollectionWriter, Reads, Untyped } from "./types.js";
+import { Result } from "./view/query.js";
+import type { SpaceView } from "./view/space-view.js";
+
+export interface Place {
+  rows: Rows;
+  view: SpaceView;
+  table: Slot;
+}
+
+function reads({ view, table }: Place): Reads<Untyped[string]> {
+  const document = (id: string) => {
+    view.refresh();
+    return view.document(table, id);
+  };
+  return {
+    get: (id) => document(id)?.fields,
+    untranslated: (id) => document(id)?.untranslated ?? [],
+    list(query = {}) {
+      view.refresh();
+      return new Result(view, table, query).read();
+    },
+  };
+}
+
+/** Returns the collection as part of an edit that is being made. */
+export function collectionWriter(place: Place, write: Write): CollectionWriter {
+  const { rows, view, table } = place;
+  const { get, ...otherReads } = reads(place);
+  const shape = view.shape(table)!;
+  const builder = (absent: Absent) => new OpBuilder(view, cursorOf(rows, view.name), absent);
+  view.refresh();
+  return {
+    get,
+    ...otherReads,
+    create(fields) {
+      const id = (valueAt(fields, ["id"]) as string | undefined) ?? newId();
+      write(builder("keep").create(shape, id, fields).finish());
+      return id;
+    },
+    update(id, change) {
+      const current = get(id);
+      if (!current) {
+        const code = view.record(table, id).born ? "record_deleted" : "record_missing";
+        const why = code === "record_deleted" ? "was deleted" : "is not on this device";
+        throw new ShapeshiftError(code, `${shape.name} "${id}" ${why}`);
+      }
+      if (typeof change !== "function") {
+        return write(builder("keep").update(shape, id, change).finish());
+      }
+      const draft = makeDraft(current);
+      mustNotBeAsync(change(draft));
+      write(builder("clear").update(shape, id, draft).finish());
+    },
+    delete: (id) => write([{ kind: DELETE, table, id, sets: [] }]),
+    restore: (id) => write([{ kind: RESTORE, table, id, sets: [] }]),
+  };
+}
+
+export function collection(place: Place, editor: Editor, listeners: Listeners): Collection {
+  const { view, table } = place;
+  const { get, ...otherReads } = reads(place);
+  const edit = async (id: string, change: (writer: CollectionWriter) => void) => {
+    const made = await editor.edit(view.name, (write) => change(collectionWriter(place, write)));
+    return { id, verdict: made.verdict };
+  };
+  return {
+    get,
+    ...otherReads,
+    watchOne: (id, listener) => listeners.watch(() => get(id), listener),
+    watch(query, listener) {
+      const result = new Result(view, table, query);
+      const read = () => {
+        view.refresh();
+        return result.read();
+      };
+      return listeners.watch(read, listener, view.observe(table, result.expire));
+    },
+    async create(fields) {
+      const id = fields?.id ?? newId();
+      return edit(id, (writer) => writer.create({ ...fields, id }));
+    },
+    update: (id, change) => edit(id, (writer) => writer.update(id, change)),
+    delete: (id) => edit(id, (writer) => writer.delete(id)),
+    restore: (id) => edit(id, (writer) => writer.restore(id)),
+  };
+}
+
+/** What a function did after its first `await` would be lost without a word. */
+export function mustNotBeAsync(returned: unknown): void {
+  if (!(returned instanceof Promise)) return;
+  returned.catch(() => {});
+  throw invalid("the function that makes an edit cannot be async");
+}

@@ -1,0 +1,46 @@
+// Small things done to plain data.
+
+export type Plain = Record<string, unknown>;
+
+export function isPlain(value: unknown): value is Plain {
+  return Object.prototype.toString.call(value) === "[object Object]";
+}
+
+/** Compares JSON values and bytes by content. */
+export function equal(a: unknown, b: unknown): boolean {
+  if (a === b) return true;
+  if (Array.isArray(a) || ArrayBuffer.isView(a)) {
+    const [x, y] = [a as unknown[], b as unknown[]];
+    const alike = Array.isArray(a) ? Array.isArray(b) : ArrayBuffer.isView(b);
+    return alike && x.length === y.length && x.every((item, i) => equal(item, y[i]));
+  }
+  if (!isPlain(a) || !isPlain(b)) return false;
+  const keys = Object.keys(a);
+  return (
+    keys.length === Object.keys(b).length &&
+    keys.every((key) => Object.hasOwn(b, key) && equal(a[key], b[key]))
+  );
+}
+
+/** Freezes a JSON value all the way down. */
+export function freeze<T>(value: T): T {
+  if (typeof value !== "object" || value === null || Object.isFrozen(value)) return value;
+  for (const key in value) freeze(value[key]);
+  return Object.freeze(value);
+}
+
+/** Returns what is at a path: null at or under a null, and undefined if it is absent. */
+export function valueAt(object: unknown, keys: readonly string[]): unknown {
+  for (const key of keys) {
+    if (object === null) break;
+    object = isPlain(object) && Object.hasOwn(object, key) ? object[key] : undefined;
+  }
+  return object;
+}
+
+/** Returns the map's entry for a key, making it first if there is none. */
+export function entry<K, V>(map: Map<K, V>, key: K, make: () => NoInfer<V>): V {
+  let value = map.get(key);
+  if (value === undefined) map.set(key, (value = make()));
+  return value;
+}

@@ -1,0 +1,266 @@
+// The object that an app holds. It wires the parts together, and decides nothing itself.
+//
+//   a call -> edit/ -> store/ <-> sync/ <-> wire/ <-> a node
+//                        |
+//                      view/ (through lens/) -> the app's listeners
+
+import { collection, collectionWriter, mustNotBeAsync, type Place } from "./collection.js";
+import { entry, equal, freeze } from "./data.js";
+import { Editor } from "./edit/editor.js";
+import { invalid, ShapeshiftError } from "./errors.js";
+import { Ledger } from "./ledger.js";
+import type { Bundle } from "./lens/index.js";
+import { Listeners } from "./listeners.js";
+import { detailsOf, isCaughtUp, statusOf, type Situation } from "./status.js";
+import type { RowWrite } from "./storage/storage.js";
+import { forget, keep } from "./store/copies.js";
+import { device, numbered } from "./store/layout.js";
+import { undecided } from "./store/queue.js";
+import type { Store } from "./store/store.js";
+import { Credentials, type TokenSource } from "./sync/credentials.js";
+import { Link } from "./sync/link.js";
+import { Route } from "./sync/route.js";
+import type { Conflict, Details, Edit, Options, PendingEdit, RejectedEdit } from "./types.js";
+import type { SchemaTypes, Space, SpaceWriter, Status, Untyped } from "./types.js";
+import { Views } from "./view/views.js";
+import { isSpaceName } from "./wire/frames.js";
+
+/** One device's data, seen through one version. `open` makes one. */
+export class Database<C extends SchemaTypes<C> = Untyped> {
+  private readonly views: Views;
+  private readonly ledger: Ledger;
+  private readonly editor: Editor;
+  private readonly link: Link;
+  private readonly listeners: Listeners;
+  /** Those who wait in `synced`. */
+  private readonly waiting = new Set<() => void>();
+  private readonly handles = new Map<string, Space<C>>();
+  private readonly urls: string[];
+  private followed: readonly string[];
+  private lastDetails?: Details;
+  private closing?: Promise<void>;
+
+  constructor(
+    private readonly store: Store,
+    private readonly credentials: Credentials,
+    options: Options<C>,
+  ) {
+    this.urls = [options.url ?? []].flat();
+    this.followed = Object.freeze([...new Set(options.spaces)]);
+    this.listeners = new Listeners(options.onError);
+    this.views = new Views(store.rows, options.schema as unknown as Bundle, this.user);
+    this.ledger = new Ledger(store, this.views, this.user, (key) => this.editor.retry(key));
+    this.editor = new Editor({
+      store,
+      views: this.views,
+      user: () => this.user,
+      verdict: (key) => this.ledger.verdict(key),
+      onChange: () => this.notify(),
+    });
+    this.link = new Link({
+      store,
+      credentials,
+      route: new Route(this.urls, options.home),
+      WebSocket: options.WebSocket ?? globalThis.WebSocket,
+      lenses: () => this.views.lenses,
+      onReport: () => this.notify(),
+    });
+    store.onWrites = (writes) => this.update(writes);
+    credentials.onChange = () => this.update([]);
+    this.link.follow(this.followed);
+    globalThis.addEventListener?.("online", this.link.hurry);
+  }
+
+  /** The app's version. */
+  get version(): number {
+    return this.views.lenses.version;
+  }
+
+  /** The device's id, which the log and conflicts name as the author of its edits. */
+  get author(): string {
+    return device(this.store.rows).author;
+  }
+
+  /** Whose pending and rejected edits these are. It is "" until somebody has signed in. */
+  get user(): string {
+    return this.credentials.user;
+  }
+
+  get status(): Status {
+    return statusOf(this.situation).status;
+  }
+
+  get details(): Details {
+    const details = detailsOf(this.situation);
+    if (!equal(details, this.lastDetails)) this.lastDetails = freeze(details);
+    return this.lastDetails!;
+  }
+
+  /** The spaces that are followed. */
+  get spaces(): readonly string[] {
+    return this.followed;
+  }
+
+  /** Edits that are safe on the device and have no verdict, oldest first. */
+  get pending(): readonly PendingEdit[] {
+    return this.ledger.pending.read();
+  }
+
+  /** They stay, across launches and upgrades, until they are dismissed or retried. */
+  get rejected(): readonly RejectedEdit[] {
+    return this.ledger.rejected.read();
+  }
+
+  get conflicts(): readonly Conflict[] {
+    return this.ledger.conflicts.read();
+  }
+
+  /** Calls the listener after a change to any of the properties above. Returns a way to stop. */
+  readonly subscribe = (listener: () => void): (() => void) => {
+    let [last, started] = [[] as unknown[], false];
+    const read = () => {
+      const { status, details, user, spaces, pending, rejected, conflicts } = this;
+      const now = [status, details, user, spaces, pending, rejected, conflicts];
+      return now.every((value, i) => value === last[i]) ? last : (last = now);
+    };
+    const stop = this.listeners.watch(read, () => started && listener());
+    started = true;
+    return stop;
+  };
+
+  /** Returns the collections of a space. One that is not followed can still be written to. */
+  space(name: string): Space<C> {
+    const make = (place: Place) => collection(place, this.editor, this.listeners);
+    return entry(this.handles, name, () => this.collections(name, make) as Space<C>);
+  }
+
+  /** Makes one edit of every write in `build`. All of them are applied, or none. */
+  async transact(space: string, build: (collections: SpaceWriter<C>) => void): Promise<Edit> {
+    checkSpace(space);
+    return this.editor.edit(space, (write) => {
+      const writers = this.collections(space, (place) => collectionWriter(place, write));
+      mustNotBeAsync(build(writers as SpaceWriter<C>));
+    });
+  }
+
+  /** Starts to keep a space up to date. It does not wait for the records; `synced` does. */
+  async follow(space: string): Promise<void> {
+    checkSpace(space);
+    if (!this.followed.includes(space)) this.setFollowed([...this.followed, space]);
+    await this.store.transact((tx) => keep(tx, space));
+  }
+
+  /** Stops following a space, and frees its records unless another tab follows it. */
+  async leave(space: string): Promise<void> {
+    this.setFollowed(this.followed.filter((name) => name !== space));
+    await this.store.transact((tx) => {
+      const wanted = this.followed.includes(space) || this.link.peers.wantedElsewhere(space);
+      if (!wanted) forget(tx, space);
+    });
+  }
+
+  /** Connects, or tries again now rather than after the wait. */
+  connect(): void {
+    if (this.closing) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.urls.length === 0) throw invalid("the database was opened without a url");
+    this.link.start();
+  }
+
+  disconnect(): void {
+    this.link.stop();
+  }
+
+  /** Connects again with another token, which may be another user's. */
+  setToken(token: TokenSource): void {
+    this.credentials.use(token);
+    this.link.restart();
+  }
+
+  /**
+   * Resolves once every edit made before the call has its verdict, and the device holds all that
+   * was acknowledged, to anyone, in its spaces before then. It waits through any time offline, and
+   * rejects only if the database is closed or the app needs an upgrade.
+   */
+  synced(): Promise<void> {
+    const done = (async () => {
+      await this.editor.saved();
+      const last = numbered(device(this.store.rows).edits);
+      await this.until(() => {
+        const [front] = undecided(this.store.rows, this.user);
+        return !front || front[0] > last;
+      });
+      const passed = this.link.sync();
+      await this.until(() => passed() && isCaughtUp(this.situation) && this.views.lenses.published);
+    })();
+    done.catch(() => {}); // a caller that has stopped waiting should not crash when the app closes
+    return done;
+  }
+
+  /** Saves the edits that are on their way to the storage, and lets go of everything. */
+  close(): Promise<void> {
+    return (this.closing ??= (async () => {
+      this.listeners.clear();
+      globalThis.removeEventListener?.("online", this.link.hurry);
+      this.link.stop();
+      await this.editor.close();
+      this.notify();
+      this.link.peers.close();
+      await this.store.close();
+    })());
+  }
+
+  private get situation(): Situation {
+    const { store, views, link, editor, user, spaces } = this;
+    const { rows } = store;
+    return { rows, lenses: views.lenses, report: link.report, user, spaces, saving: editor.busy };
+  }
+
+  private collections(space: string, make: (place: Place) => object): object {
+    checkSpace(space);
+    const [{ rows }, view] = [this.store, this.views.space(space)];
+    const shapes = view.lenses.reader.shapes(this.version).filter((shape) => !shape.list);
+    return Object.fromEntries(shapes.map((s) => [s.name, make({ rows, view, table: s.slot })]));
+  }
+
+  private setFollowed(spaces: string[]): void {
+    this.followed = Object.freeze(spaces);
+    this.link.follow(spaces);
+    this.notify();
+  }
+
+  private update(writes: readonly RowWrite[]): void {
+    this.views.update(writes, this.user);
+    this.ledger.update(writes, this.user);
+    this.link.update();
+    this.notify();
+  }
+
+  private notify(): void {
+    this.listeners.notify();
+    for (const check of this.waiting) check();
+  }
+
+  private until(holds: () => boolean): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const check = () => {
+        const { status, reason } = statusOf(this.situation);
+        if (this.closing) reject(new ShapeshiftError("closed", "the database is closed"));
+        else if (status === "upgrade-required")
+          reject(new ShapeshiftError("upgrade_required", reason!));
+        else if (holds()) resolve();
+        else return;
+        this.waiting.delete(check);
+      };
+      this.waiting.add(check);
+      check();
+    });
+  }
+}
+
+export function checkSpace(name: string): void {
+  if (isSpaceName(name)) return;
+  throw invalid(
+    `"${name}" cannot name a space: use "group:name", such as "north:crew-12", ` +
+      "in at most 128 ASCII letters, digits and -_.:@+=~",
+  );
+}

@@ -1,0 +1,197 @@
+// From a call to the queue.
+//
+// An edit shows at once, so that the next call builds on it, and the call resolves when it is on
+// disk. Edits made while one commit is under way share the next. If a commit fails, every edit that
+// is not yet saved fails with it, since any of them may have been built on one that failed.
+
+import { ShapeshiftError } from "../errors.js";
+import { decide, MAX_OPS, type Op } from "../lens/index.js";
+import { randomNumber } from "../random.js";
+import { cursorOf, device, REJECTED, type WrittenEdit } from "../store/layout.js";
+import { asWritten, enqueue } from "../store/queue.js";
+import type { Transaction } from "../store/rows.js";
+import type { Store } from "../store/store.js";
+import type { Edit, Verdict } from "../types.js";
+import type { Shown, Views } from "../view/views.js";
+
+/** Adds ops to the edit that is being made. */
+export type Write = (ops: readonly Op[]) => void;
+
+interface Unsaved {
+  edit: WrittenEdit;
+  shown: Shown;
+  /** Of the device when the edit was made. Its `seen` means nothing after another. */
+  restores: number;
+  resolve(edit: Edit): void;
+  reject(error: unknown): void;
+}
+
+/** How this launch numbers its edits. It is replaced, never reset. */
+interface Numbering {
+  launch: number;
+  user: string;
+  restores: number;
+  last: Map<string, number>;
+}
+
+export interface EditorOptions {
+  store: Store;
+  views: Views;
+  user(): string;
+  verdict(key: string): Promise<Verdict>;
+  /** The views have changed, and the store has not. */
+  onChange(): void;
+}
+
+export class Editor {
+  private unsaved: Unsaved[] = [];
+  private saving = false;
+  private lastSave: Promise<unknown> = Promise.resolve();
+  private numbering?: Numbering;
+  private building = false;
+  private closed = false;
+
+  constructor(private readonly options: EditorOptions) {}
+
+  /** Reports whether any edit has yet to reach the store. */
+  get busy(): boolean {
+    return this.unsaved.length > 0;
+  }
+
+  /** Makes one edit of all that `build` writes. If it throws, the edit leaves no trace. */
+  async edit(space: string, build: (write: Write) => void): Promise<Edit> {
+    const { store, views, onChange } = this.options;
+    if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+    const shown = this.build(space, build);
+    const { ops, version } = shown.layer;
+    if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
+
+    const [user, seen] = [this.options.user(), cursorOf(store.rows, space)];
+    const { fingerprint } = views.lenses;
+    const edit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
+    const { restores } = device(store.rows);
+    const saved = new Promise<Edit>((resolve, reject) => {
+      this.unsaved.push({ edit, shown, restores, resolve, reject });
+    });
+    this.lastSave = saved.catch(() => {});
+    if (!this.saving) void this.saveAll();
+    onChange();
+    return saved;
+  }
+
+  /** Moves a rejected edit to the back of the queue. */
+  async retry(key: string): Promise<Edit> {
+    await this.saved();
+    let verdict!: Promise<Verdict>;
+    const take = (tx: Transaction) => {
+      const rejected = tx.get(REJECTED, key);
+      if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
+      tx.delete(REJECTED, key);
+      return [asWritten(rejected)];
+    };
+    await this.commit(take, ([fresh]) => (verdict = this.options.verdict(fresh)));
+    return { verdict };
+  }
+
+  /** Resolves once each edit made so far is in the queue, or has failed. */
+  async saved(): Promise<void> {
+    await this.lastSave;
+  }
+
+  close(): Promise<void> {
+    this.closed = true;
+    return this.saved();
+  }
+
+  private build(space: string, build: (write: Write) => void): Shown {
+    if (this.building) throw new ShapeshiftError("invalid", "an edit cannot start inside another");
+    const { views } = this.options;
+    const shown = views.begin(space);
+    let open = (this.building = true);
+    try {
+      build((ops) => {
+        if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
+        if (ops.length > 0) check(shown, ops);
+        shown.view.extend(shown.layer, ops);
+        shown.view.refresh();
+      });
+      if (shown.layer.ops.length === 0) views.discard(shown);
+      return shown;
+    } catch (error) {
+      views.discard(shown);
+      throw error;
+    } finally {
+      open = this.building = false;
+    }
+  }
+
+  private async saveAll(): Promise<void> {
+    const { views, verdict, onChange } = this.options;
+    let batch: Unsaved[] = [];
+    const take = (tx: Transaction) => {
+      const { restores, user } = device(tx);
+      batch = [...this.unsaved];
+      return batch.map(({ edit, restores: then }) => {
+        return { ...edit, user: edit.user || user, seen: then === restores ? edit.seen : 0 };
+      });
+    };
+    const committed = (keys: string[]) => {
+      this.unsaved = this.unsaved.slice(batch.length);
+      batch.forEach(({ shown, resolve }, i) => {
+        views.saved(shown, keys[i]);
+        resolve({ verdict: verdict(keys[i]) });
+      });
+    };
+    this.saving = true;
+    try {
+      while (this.unsaved.length > 0) await this.commit(take, committed);
+      this.saving = false;
+    } catch (error) {
+      for (const { shown, reject } of this.unsaved.splice(0)) {
+        views.discard(shown);
+        reject(error);
+      }
+      this.saving = false;
+      onChange();
+    }
+  }
+
+  /** Numbers edits and queues them. A number is spent only by a commit. */
+  private commit(take: (tx: Transaction) => WrittenEdit[], committed: (keys: string[]) => void) {
+    let before: Numbering | undefined;
+    const step = (tx: Transaction) => {
+      // A commit that reports failure may still have happened. So the launch is given up now, and
+      // taken back on success: a number used twice would make the server skip an edit as a repeat.
+      before ??= this.numbering;
+      this.numbering = undefined;
+      let numbering = before && { ...before, last: new Map(before.last) };
+      const keys = take(tx).map((edit) => {
+        const [{ user, space }, { restores }] = [edit, device(tx)];
+        if (numbering?.user !== user || numbering.restores !== restores) {
+          numbering = { launch: randomNumber(), user, restores, last: new Map() };
+        }
+        const seq = (numbering.last.get(space) ?? 0) + 1;
+        numbering.last.set(space, seq);
+        return enqueue(tx, { ...edit, launch: numbering.launch, seq });
+      });
+      return { keys, numbering };
+    };
+    return this.options.store.transact(step, ({ keys, numbering }) => {
+      this.numbering = numbering;
+      committed(keys);
+    });
+  }
+}
+
+/** Refuses on the device what the server is sure to reject. It may know records that we do not. */
+function check({ view, layer }: Shown, ops: readonly Op[]): void {
+  if (layer.ops.length + ops.length > MAX_OPS) {
+    throw new ShapeshiftError("too_large", `one edit can change at most ${MAX_OPS} records`);
+  }
+  const problem = view.lenses.reader.validate(layer.version, ops);
+  if (problem) throw new ShapeshiftError("invalid", problem);
+  const rejection = decide(view.lenses.reader, layer.version, ops, view);
+  if (rejection?.code === "record_deleted") {
+    throw new ShapeshiftError(rejection.code, rejection.reason);
+  }
+}

@@ -1,0 +1,53 @@
+// Which item of the list that the device saw is each item of the list that the app wants. A match
+// keeps the item, and with it the fields that this version cannot see.
+
+import { equal, valueAt } from "../data.js";
+import type { Fields, Item, Shape } from "../lens/index.js";
+
+/**
+ * Returns the match of each wanted item, if it has one. Items match by id. One that has no id, as
+ * after `map(({ url }) => ({ url }))`, matches an item that agrees with every field that it gives.
+ * Anything looser could put one item's hidden fields on another.
+ */
+export function match(
+  shape: Shape,
+  seen: Item[],
+  wanted: unknown[],
+  read: (item: Item) => Fields,
+): (Item | undefined)[] {
+  const free = new Map(seen.map((item) => [item.id, item]));
+  const take = (item: Item | undefined) => (item && free.delete(item.id) ? item : undefined);
+  const idOf = (item: unknown) => valueAt(item, ["id"]) as string | undefined;
+  const matches = wanted.map((item) => take(free.get(idOf(item)!)));
+
+  const anonymous = [...wanted.keys()].filter((i) => idOf(wanted[i]) === undefined);
+  if (anonymous.length === 0) return matches;
+  const shown = new Map([...free.values()].map((item) => [item, read(item)]));
+  // Exact matches go first, so that a vaguer item does not take what is another's.
+  for (const agrees of [isSame, isPartOf]) {
+    let after = "";
+    for (const i of anonymous) {
+      if (matches[i]) continue;
+      const alike = [...free.values()].filter((item) => agrees(shape, wanted[i], shown.get(item)!));
+      // Among equals, the next in order, so that removing one moves no other.
+      matches[i] = take(alike.find((item) => item.position > after) ?? alike[0]);
+      after = matches[i]?.position ?? after;
+    }
+  }
+  return matches;
+}
+
+function isSame(shape: Shape, wanted: unknown, shown: Fields): boolean {
+  return shape.fields.every(({ keys, def }) => {
+    const value = valueAt(wanted, keys);
+    return equal(value === undefined ? (def.default ?? null) : value, valueAt(shown, keys));
+  });
+}
+
+function isPartOf(shape: Shape, wanted: unknown, shown: Fields): boolean {
+  const given = shape.fields.filter(({ keys }) => valueAt(wanted, keys) !== undefined);
+  return (
+    given.some(({ keys }) => valueAt(wanted, keys) !== null) &&
+    given.every(({ keys }) => equal(valueAt(wanted, keys), valueAt(shown, keys)))
+  );
+}

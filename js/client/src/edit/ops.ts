@@ -1,0 +1,184 @@
+// Turns what the app wants a record to be into the fewest ops, against what the device saw.
+//
+// Ops name only the slots and the items that changed. That is all it takes for a write to leave
+// alone what its version cannot see: hidden fields, and items that it has not heard of yet.
+
+import { equal, isPlain, valueAt, type Plain } from "../data.js";
+import { invalid } from "../errors.js";
+import { CREATE, DELETE, MAX_OPS, RESTORE, UPDATE } from "../lens/index.js";
+import { bornKey, items, text, visible } from "../lens/index.js";
+import type { Item, Op, OpKind, Shape, SlotValue, Value } from "../lens/index.js";
+import { newId } from "../random.js";
+import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
+import { detach, wasAssigned } from "./draft.js";
+import { match } from "./match.js";
+import { place, type Standing } from "./positions.js";
+
+/** What a field that is missing from the wanted record means. */
+export type Absent = "clear" | "keep";
+
+/** Builds the ops of one call. */
+export class OpBuilder {
+  private readonly ops: Op[] = [];
+  /** Items that have left their lists. They are deleted last, unless they turn up in another. */
+  private readonly removed = new Map<string, Op>();
+  /** Additions wait until all removals are known, so that a move is a move in either direction. */
+  private readonly additions: (() => void)[] = [];
+  private readonly added = new Set<string>();
+
+  constructor(
+    private readonly view: SpaceView,
+    private readonly cursor: number,
+    private readonly absent: Absent,
+  ) {}
+
+  /** `links` are the parent and the position of a list's item. */
+  create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): this {
+    checkNames(shape, id, wanted);
+    const sets = shape.fields.flatMap(({ slot, keys }) => {
+      const value = detach(valueAt(wanted, keys)) as Value | undefined;
+      return value === undefined ? [] : [{ slot, value }];
+    });
+    this.push(CREATE, shape, id, [...sets, ...links]);
+    return this.lists(shape, id, wanted);
+  }
+
+  update(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): this {
+    checkNames(shape, id, wanted);
+    const sets = [...this.changes(shape, id, wanted), ...links];
+    if (sets.length > 0) this.push(UPDATE, shape, id, sets);
+    return this.lists(shape, id, wanted);
+  }
+
+  finish(): Op[] {
+    for (const add of this.additions) add(); // an addition may bring more
+    return [...this.ops, ...this.removed.values()];
+  }
+
+  /**
+   * An assignment of the value already shown is dropped, so that saving a form again does not
+   * flatten what a newer version wrote. It is kept where what is shown is not really there: a
+   * pending write, which may yet be rejected, or the zero that stands in for a required value.
+   */
+  private changes(shape: Shape, id: string, wanted: unknown): SlotValue[] {
+    const { cells } = this.view.record(shape.slot, id);
+    const { fields, standIns } = this.view.lenses.reader.view(shape, id, cells);
+    return shape.fields.flatMap(({ slot, keys, def }) => {
+      let value = detach(valueAt(wanted, keys)) as Value | undefined;
+      if (value === undefined && this.absent === "keep") return [];
+      if (value === undefined) value = def.default ?? null;
+      if (!equal(value, valueAt(fields, keys))) return [{ slot, value }];
+      const pending = cells.some((c) => c.slot === slot && c.position >= FIRST_PENDING_POSITION);
+      const unreal = pending || standIns.includes(slot);
+      // A scalar list is one array to the app, which cannot be said to assign an item's field.
+      return unreal && !shape.list?.scalar && wasAssigned(wanted, keys) ? [{ slot, value }] : [];
+    });
+  }
+
+  private lists(shape: Shape, id: string, wanted: unknown): this {
+    for (const child of shape.lists) {
+      const { path, scalar } = child.list!;
+      const given = valueAt(wanted, path.split("."));
+      if (given === undefined && this.absent === "keep") continue;
+      const list = given ?? [];
+      if (!Array.isArray(list)) throw invalid(`${child.name} must be an array`);
+      const asItem = (value: unknown) => (scalar ? { [child.fields[0].path]: value } : value);
+      this.list(child, id, Array.from(list, asItem));
+    }
+    return this;
+  }
+
+  private list(shape: Shape, parent: string, wanted: unknown[]): void {
+    const seen = items(shape, parent, this.view);
+    const read = (item: Item) => this.view.lenses.reader.view(shape, item.id, item.record.cells);
+    const matches = match(shape, seen, wanted, (item) => read(item).fields);
+    const kept = new Set(matches);
+    for (const { id } of seen.filter((item) => !kept.has(item))) {
+      this.removed.set(keyOf(shape, id), { kind: DELETE, table: shape.slot, id, sets: [] });
+    }
+
+    // An item that comes back, or comes from another list, has an old position to be rid of.
+    const standings = matches.map((item, i) => {
+      if (item) return standing(shape, item);
+      const id = valueAt(wanted[i], ["id"]);
+      return typeof id === "string" && this.view.record(shape.slot, id).born ? "astray" : "new";
+    });
+    // Changing fields and removing items moves nothing, even where two items share a position.
+    const unmoved = equal(
+      matches.map((item) => item?.id),
+      seen.filter((item) => kept.has(item)).map((item) => item.id),
+    );
+    const positions = unmoved ? [] : place(standings, bornKey((this.cursor + 1) * MAX_OPS));
+    wanted.forEach((item, i) => {
+      const links = positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [];
+      if (matches[i]) this.update(shape, matches[i].id, item, links);
+      else this.additions.push(() => this.add(shape, parent, item, links));
+    });
+  }
+
+  /** Adds an item that the list did not have. If it is still in another list, this is a copy. */
+  private add(shape: Shape, parent: string, wanted: unknown, position: SlotValue[]): void {
+    if (!isPlain(wanted)) throw invalid(`each item of ${shape.name} must be an object`);
+    const links = [{ slot: shape.link!.slot, value: parent }, ...position];
+    const id = (wanted.id as string | undefined) ?? newId();
+    const record = this.view.record(shape.slot, id);
+    const first = !this.added.has(keyOf(shape, id));
+    this.added.add(keyOf(shape, id));
+
+    if (first && !record.born) {
+      this.create(shape, id, wanted, links);
+    } else if (first && this.isLeaving(shape, id)) {
+      this.removed.delete(keyOf(shape, id));
+      this.update(shape, id, wanted, links);
+    } else if (
+      first &&
+      record.deleted &&
+      visible(shape, { ...record, deleted: false }, this.view)
+    ) {
+      this.push(RESTORE, shape, id, []);
+      this.update(shape, id, wanted, links);
+    } else {
+      this.create(shape, newId(), { ...wanted, id: undefined }, links);
+    }
+  }
+
+  /** Reports whether this call takes a live item out of its list, or takes out what holds it. */
+  private isLeaving(shape: Shape, id: string): boolean {
+    const record = this.view.record(shape.slot, id);
+    if (!shape.list || record.deleted) return false;
+    const parent = text(record, shape.link!.slot);
+    return this.removed.has(keyOf(shape, id)) || this.isLeaving(shape.parent!, parent);
+  }
+
+  private push(kind: OpKind, shape: Shape, id: string, sets: SlotValue[]): void {
+    this.ops.push({ kind, table: shape.slot, id, sets: sets.sort((a, b) => a.slot - b.slot) });
+  }
+}
+
+const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
+
+function standing(shape: Shape, { record, position }: Item): Standing {
+  const pending = record.born >= FIRST_PENDING_POSITION * MAX_OPS;
+  return { position, provisional: pending && !text(record, shape.list!.order) };
+}
+
+/** Throws if the record has a field that the version lacks, which would otherwise be lost. */
+function checkNames(shape: Shape, id: string, wanted: unknown): void {
+  if (!isPlain(wanted)) throw invalid(`a record of ${shape.name} must be an object`);
+  if ((wanted.id ?? id) !== id) throw invalid("the id of a record cannot change");
+  const paths = ["id", ...shape.fields.map((f) => f.path), ...shape.lists.map((l) => l.list!.path)];
+  const check = (object: Plain, prefix: string) => {
+    for (const [key, value] of Object.entries(object)) {
+      const path = prefix + key;
+      if (value === undefined) continue;
+      if (key.includes(".")) throw invalid(`"${path}" must be written as nested objects`);
+      if (paths.includes(path)) continue;
+      if (!paths.some((known) => known.startsWith(`${path}.`))) {
+        throw invalid(`${shape.name} has no field "${path}"`);
+      }
+      if (isPlain(value)) check(value, `${path}.`);
+      else if (value !== null) throw invalid(`${shape.name}.${path} must be an object`);
+    }
+  };
+  check(wanted, "");
+}

@@ -1,0 +1,30 @@
+/** Why a call failed on the device. The server's objections are verdicts, not errors. */
+export type ErrorCode =
+  | "invalid"
+  | "too_large"
+  | "record_missing"
+  | "record_deleted"
+  | "storage"
+  | "upgrade_required"
+  | "closed";
+
+/** What the SDK throws. */
+export class ShapeshiftError extends Error {
+  override name = "ShapeshiftError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+}
+
+export function invalid(message: string): ShapeshiftError {
+  return new ShapeshiftError("invalid", message);
+}
+
+export function messageOf(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

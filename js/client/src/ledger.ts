@@ -1,0 +1,147 @@
+// What has become of the device's edits: those pending, those rejected, and those in conflict.
+// All of it is read from the store, so it is the same in every tab and at every launch.
+
+import { entry, freeze } from "./data.js";
+import type { RowWrite } from "./storage/storage.js";
+import { BUNDLES, CATALOG, CONFLICTS, device, QUEUE, REJECTED } from "./store/layout.js";
+import type { QueuedEdit, StoredConflict, StoredRejection, WrittenEdit } from "./store/layout.js";
+import { isOwn } from "./store/queue.js";
+import type { Bucket } from "./store/rows.js";
+import type { Store } from "./store/store.js";
+import type { Conflict, Edit, EditInfo, PendingEdit, RejectedEdit, Verdict } from "./types.js";
+import { describe, translate } from "./view/describe.js";
+import type { Views } from "./view/views.js";
+
+/** A bucket as the app sees it. The list and its items keep their identity until they change. */
+class Listing<Row extends object, Item> {
+  private items = new WeakMap<Row, Item | undefined>();
+  private list: readonly Item[] = Object.freeze([]);
+  private stale = true;
+
+  constructor(
+    private readonly store: Store,
+    readonly bucket: Bucket<Row>,
+    /** Returns nothing for a row that the app should not see. */
+    private readonly present: (key: string, row: Row) => Item | undefined,
+  ) {}
+
+  read(): readonly Item[] {
+    if (!this.stale) return this.list;
+    this.stale = false;
+    const list: Item[] = [];
+    for (const [key, row] of this.store.rows.all(this.bucket)) {
+      if (!this.items.has(row)) this.items.set(row, this.present(key, row));
+      const item = this.items.get(row);
+      if (item) list.push(item);
+    }
+    const same = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
+    return same ? this.list : (this.list = Object.freeze(list));
+  }
+
+  expire(itemsToo: boolean): void {
+    this.stale = true;
+    if (itemsToo) this.items = new WeakMap();
+  }
+}
+
+export class Ledger {
+  readonly pending: Listing<QueuedEdit, PendingEdit>;
+  readonly rejected: Listing<StoredRejection, RejectedEdit>;
+  readonly conflicts: Listing<StoredConflict, Conflict>;
+
+  private readonly awaited = new Map<
+    string,
+    { promise: Promise<Verdict>; give(v: Verdict): void }
+  >();
+
+  constructor(
+    private readonly store: Store,
+    private readonly views: Views,
+    private user: string,
+    private readonly retry: (key: string) => Promise<Edit>,
+  ) {
+    this.pending = new Listing(store, QUEUE, (key, row) => this.presentPending(key, row));
+    this.rejected = new Listing(store, REJECTED, (key, row) => this.presentRejected(key, row));
+    this.conflicts = new Listing(store, CONFLICTS, (key, row) => this.presentConflict(key, row));
+  }
+
+  /** The edit must have no verdict yet. */
+  verdict(key: string): Promise<Verdict> {
+    return entry(this.awaited, key, () => {
+      let give!: (verdict: Verdict) => void;
+      return { promise: new Promise<Verdict>((resolve) => (give = resolve)), give };
+    }).promise;
+  }
+
+  /** Takes in writes that have reached the rows, and who the user now is. */
+  update(writes: readonly RowWrite[], user: string): void {
+    const buckets = new Set(writes.map(([bucket]) => bucket));
+    const all = user !== this.user || buckets.has(CATALOG) || buckets.has(BUNDLES);
+    this.user = user;
+    for (const listing of [this.pending, this.rejected, this.conflicts]) {
+      if (all || buckets.has(listing.bucket)) listing.expire(all);
+    }
+    for (const [bucket, key] of writes) {
+      if (bucket === QUEUE || bucket === REJECTED) this.settle(key);
+    }
+  }
+
+  /** An edit that has left the queue, and is not among the rejected, was applied. */
+  private settle(key: string): void {
+    const queued = this.store.rows.get(QUEUE, key);
+    if (queued && queued.through === undefined) return;
+    const rejected = this.store.rows.get(REJECTED, key);
+    const verdict: Verdict = rejected
+      ? { status: "rejected", code: rejected.code, reason: rejected.reason }
+      : { status: "applied" };
+    this.awaited.get(key)?.give(verdict);
+    this.awaited.delete(key);
+  }
+
+  private presentEdit(key: string, edit: WrittenEdit): EditInfo {
+    const { space, version, time } = edit;
+    const writer = this.views.lenses.writer(edit);
+    const view = this.views.space(space);
+    return {
+      key,
+      space,
+      version,
+      time,
+      ops: freeze(edit.ops.map((op) => describe(writer, version, op))),
+      translate() {
+        view.refresh();
+        const ops = view.lenses.canRead(edit) ? edit.ops : [];
+        return freeze(ops.flatMap((op) => translate(view, version, op)));
+      },
+    };
+  }
+
+  private presentPending(key: string, edit: QueuedEdit): PendingEdit | undefined {
+    if (!isOwn(edit, this.user) || edit.through !== undefined) return undefined;
+    return { ...this.presentEdit(key, edit), verdict: this.verdict(key) };
+  }
+
+  private presentRejected(key: string, edit: StoredRejection): RejectedEdit | undefined {
+    if (!isOwn(edit, this.user)) return undefined;
+    return {
+      ...this.presentEdit(key, edit),
+      code: edit.code,
+      reason: edit.reason,
+      dismiss: () => this.store.transact((tx) => tx.delete(REJECTED, key)),
+      retry: () => this.retry(key),
+    };
+  }
+
+  /** One in a collection that this version lacks waits for a version that has it. */
+  private presentConflict(key: string, conflict: StoredConflict): Conflict | undefined {
+    const { space, table, id, won } = conflict;
+    const view = this.views.space(space);
+    view.refresh();
+    const { reader, version } = view.lenses;
+    const named = reader.translateConflict(view.record(table, id).cells, conflict, version);
+    if (!named) return undefined;
+    const outcome = won.author === device(this.store.rows).author ? "won" : "lost";
+    const dismiss = () => this.store.transact((tx) => tx.delete(CONFLICTS, key));
+    return { key, space, ...freeze(named), outcome, dismiss };
+  }
+}

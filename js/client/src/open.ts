@@ -1,0 +1,58 @@
+import { checkSpace, Database } from "./database.js";
+import { invalid } from "./errors.js";
+import type { Bundle } from "./lens/index.js";
+import { randomName } from "./random.js";
+import { keep } from "./store/copies.js";
+import { bundleKey, BUNDLES, initialize } from "./store/layout.js";
+import { Store } from "./store/store.js";
+import { Credentials } from "./sync/credentials.js";
+import type { Options, SchemaTypes, Untyped } from "./types.js";
+
+/** How long `open` waits for a token callback to say who the user is. */
+const IDENTIFY_TIMEOUT_MS = 1000;
+
+/** Opens a device's data. It needs no network, and connects in the background. */
+export async function open<C extends SchemaTypes<C> = Untyped>(
+  options: Options<C>,
+): Promise<Database<C>> {
+  const { version, versions } = (options.schema ?? {}) as Bundle;
+  const own = versions?.find((v) => v.number === version);
+  if (!own) throw invalid("`schema` must be the one that `shapeshift gen` wrote");
+  if (!options.storage?.open) throw invalid("`storage` must be sqlite(), indexeddb() or the like");
+  const { spaces = [], token, user } = options;
+  spaces.forEach(checkSpace);
+  const urls = [options.url ?? []].flat();
+  const badUrl = urls.find((url) => !/^(http|ws)s?:\/\/./i.test(url));
+  if (badUrl !== undefined) throw invalid(`"${badUrl}" is not an http or https URL`);
+
+  const store = await Store.open(options.storage);
+  try {
+    const credentials = new Credentials(store, token, user);
+    if (typeof token === "function" && user === undefined) await identify(credentials);
+    // All that a new version adds to a store is its bundle. Nothing that is there is touched.
+    await store.transact((tx) => {
+      initialize(tx, randomName());
+      tx.put(BUNDLES, bundleKey(version, own.fingerprint), { version, versions });
+      for (const space of spaces) keep(tx, space);
+    });
+    await credentials.signIn();
+    const db = new Database(store, credentials, options);
+    if (urls.length > 0 && options.connect !== false) db.connect();
+    return db;
+  } catch (error) {
+    await store.close();
+    throw error;
+  }
+}
+
+/** A callback that fails or is slow, as it may be offline, leaves the last user in place. */
+function identify(credentials: Credentials): Promise<void> {
+  return new Promise((resolve) => {
+    const done = () => {
+      clearTimeout(timer);
+      resolve();
+    };
+    const timer = setTimeout(done, IDENTIFY_TIMEOUT_MS);
+    credentials.token().then(done, done);
+  });
+}

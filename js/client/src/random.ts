@@ -1,0 +1,18 @@
+// Ids that no two devices, launches or restored backups may share.
+
+/** Returns a number from 1 to 2^53 - 1. */
+export function randomNumber(): number {
+  const [high, low] = crypto.getRandomValues(new Uint32Array(2));
+  return (high >>> 11) * 2 ** 32 + low || 1;
+}
+
+/** Returns about 70 random bits, as 14 letters and digits. */
+export function randomName(): string {
+  const half = () => (randomNumber() % 36 ** 7).toString(36).padStart(7, "0");
+  return half() + half();
+}
+
+/** Ids start with the time only so that, sorted, they are roughly in order of creation. */
+export function newId(): string {
+  return Math.max(Date.now(), 0).toString(36).padStart(9, "0") + randomName();
+}

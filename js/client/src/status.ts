@@ -1,0 +1,62 @@
+// How the connection stands for this tab, which may not be the one that holds it.
+
+import { device, SPACES } from "./store/layout.js";
+import type { Lenses } from "./store/lenses.js";
+import { undecided } from "./store/queue.js";
+import type { Rows } from "./store/rows.js";
+import type { Report } from "./sync/peers.js";
+import type { Details, Status } from "./types.js";
+
+export interface Situation {
+  rows: Rows;
+  lenses: Lenses;
+  report: Report;
+  user: string;
+  spaces: readonly string[];
+  /** Some edit has yet to reach the store. */
+  saving: boolean;
+}
+
+export function statusOf(situation: Situation): { status: Status; reason?: string } {
+  const { rows, lenses, report, user, saving } = situation;
+  const { version, catalog } = lenses;
+  if (catalog.retired.has(version) && lenses.published) {
+    return { status: "upgrade-required", reason: `version ${version} is retired` };
+  }
+  if (lenses.tooNew) return { status: "upgrade-required", reason: "the catalog needs a newer SDK" };
+  if (report.state !== "online") return { status: report.state, reason: report.reason };
+  if (report.settled && !lenses.published) {
+    return { status: "held", reason: `this app's version ${version} is not published` };
+  }
+  const [front] = undecided(rows, user);
+  if (report.blocked && front) {
+    const reason = `an edit waits for the version ${front[1].version} that wrote it to be published`;
+    return { status: "held", reason };
+  }
+  if (catalog.withdrawn.has(version)) return { status: "withdrawn" };
+  return { status: isCaughtUp(situation) && !front && !saving ? "synced" : "syncing" };
+}
+
+export function isCaughtUp({ report, spaces }: Situation): boolean {
+  const { settled, caughtUp, denied } = report;
+  return !!settled && spaces.every((space) => caughtUp!.includes(space) || space in denied!);
+}
+
+export function detailsOf(situation: Situation): Details {
+  const { rows, lenses, report, spaces } = situation;
+  const { reason } = statusOf(situation);
+  const downloads = spaces.flatMap((space) => rows.get(SPACES, space)?.download ?? []);
+  const progress = { received: 0, total: 0 };
+  for (const { received, total } of downloads) {
+    progress.received += received;
+    progress.total += Math.max(total, received);
+  }
+  const denied = Object.entries(report.denied ?? {}).filter(([space]) => spaces.includes(space));
+  return {
+    ...(reason !== undefined && { reason }),
+    ...(downloads.length > 0 && { progress }),
+    denied: Object.fromEntries(denied),
+    withdrawn: lenses.published && lenses.catalog.withdrawn.has(lenses.version),
+    restores: device(rows).restores,
+  };
+}

@@ -1,0 +1,75 @@
+import { openDB, type IDBPDatabase } from "idb";
+import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
+
+const STORES = ["rows", "revision"];
+
+/**
+ * Keeps data in the IndexedDB database of this name. Its tabs share one connection where the
+ * browser has Web Locks, which need a secure context; elsewhere each tab connects by itself.
+ */
+export function indexeddb(name = "shapeshift"): Storage {
+  return {
+    async open(): Promise<OpenStorage> {
+      // The version never changes, so a new tab never has to wait for old ones to close.
+      const db = await openDB(name, 1, {
+        upgrade: (created) => STORES.forEach((store) => created.createObjectStore(store)),
+        blocking: () => db.close(),
+      });
+      // Unless asked, a browser that is short of space may evict a site, pending edits and all.
+      globalThis.navigator?.storage?.persist?.().catch(() => {});
+      const channel = globalThis.navigator?.locks && new BroadcastChannel(`shapeshift ${name}`);
+      return {
+        load: () => load(db),
+        commit: (expected, writes) => commit(db, expected, writes),
+        async close() {
+          channel?.close();
+          db.close();
+        },
+        tabs: channel ? browserTabs(channel) : undefined,
+      };
+    },
+  };
+}
+
+async function load(db: IDBPDatabase): Promise<{ revision: number; rows: Row[] }> {
+  const tx = db.transaction(STORES);
+  const [revision = 0, rows] = await Promise.all([
+    tx.objectStore("revision").get(0),
+    tx.objectStore("rows").getAll(),
+    tx.done,
+  ]);
+  return { revision, rows };
+}
+
+async function commit(db: IDBPDatabase, expected: number, writes: readonly RowWrite[]) {
+  const tx = db.transaction(STORES, "readwrite", { durability: "strict" });
+  const write = async () => {
+    const found: number = (await tx.objectStore("revision").get(0)) ?? 0;
+    if (found !== expected) return found;
+    const rows = tx.objectStore("rows");
+    const requests: Promise<unknown>[] = [];
+    try {
+      for (const row of writes) {
+        const key = [row[0], row[1]];
+        requests.push(row[2] ? rows.put(row, key) : rows.delete(key));
+      }
+      requests.push(tx.objectStore("revision").put(found + 1, 0));
+    } catch (error) {
+      // A request that throws, unlike one that fails, would let those before it commit.
+      tx.abort();
+      requests.unshift(Promise.reject(error));
+    }
+    await Promise.all(requests);
+    return found;
+  };
+  return (await Promise.all([write(), tx.done]))[0];
+}
+
+function browserTabs(channel: BroadcastChannel): Tabs {
+  return {
+    withLock: async (name, work, signal) =>
+      navigator.locks.request(`${channel.name} ${name}`, { signal }, work),
+    post: (message) => channel.postMessage(message),
+    listen: (listener) => channel.addEventListener("message", (event) => listener(event.data)),
+  };
+}

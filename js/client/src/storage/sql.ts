@@ -1,0 +1,117 @@
+// Storage in SQLite, over the little that every driver has.
+
+import type { OpenStorage, Row, RowWrite, Storage } from "./storage.js";
+
+export type SqlValue = string | number | Uint8Array;
+
+/** One connection, used by nothing else. Each method may answer at once or with a promise. */
+export interface SqlDriver {
+  /** Runs a statement, and returns its rows by column name. */
+  query(sql: string, parameters: SqlValue[]): unknown[] | Promise<unknown[]>;
+  close(): unknown;
+}
+
+/** How long to wait for another process that is writing to the file. */
+const BUSY_TIMEOUT_MS = 5000;
+/** Three parameters a row stay within the 999 that old builds of SQLite allow. */
+const ROWS_PER_INSERT = 256;
+
+const SETUP = [
+  `PRAGMA busy_timeout = ${BUSY_TIMEOUT_MS}`,
+  "PRAGMA journal_mode = WAL",
+  // The usual NORMAL can lose the last commits when the battery dies, and those are edits.
+  "PRAGMA synchronous = FULL",
+  "PRAGMA fullfsync = ON",
+  `CREATE TABLE IF NOT EXISTS shapeshift_rows (
+    bucket TEXT NOT NULL, key TEXT NOT NULL, value BLOB NOT NULL, PRIMARY KEY (bucket, key))`,
+  "CREATE TABLE IF NOT EXISTS shapeshift_revision (id INTEGER PRIMARY KEY, revision INTEGER)",
+];
+
+/** Keeps data in two tables of the database that `connect` opens. */
+export function sql(connect: () => SqlDriver | Promise<SqlDriver>): Storage {
+  return {
+    async open() {
+      const driver = await connect();
+      try {
+        for (const statement of SETUP) await driver.query(statement, []);
+      } catch (error) {
+        await driver.close();
+        throw error;
+      }
+      return new SqlStorage(driver);
+    },
+  };
+}
+
+// A synchronous driver that waits for a lock stops the very thread that would release it, so the
+// transactions of one process take turns.
+let lastTransaction: Promise<unknown> = Promise.resolve();
+
+class SqlStorage implements OpenStorage {
+  constructor(private readonly driver: SqlDriver) {}
+
+  load() {
+    return this.transaction("BEGIN", async () => {
+      const revision = await this.revision();
+      const found = await this.query<{ bucket: string; key: string; value: string | Uint8Array }>(
+        "SELECT bucket, key, value FROM shapeshift_rows ORDER BY bucket, key",
+      );
+      const rows = found.map(({ bucket, key, value }): Row => {
+        return [bucket, key, typeof value === "string" ? JSON.parse(value) : value];
+      });
+      return { revision, rows };
+    });
+  }
+
+  commit(expected: number, writes: readonly RowWrite[]) {
+    return this.transaction("BEGIN IMMEDIATE", async () => {
+      const found = await this.revision();
+      if (found !== expected) return found;
+      const puts: SqlValue[][] = [];
+      for (const [bucket, key, value] of writes) {
+        if (value) puts.push([bucket, key, isBytes(value) ? value : JSON.stringify(value)]);
+        else
+          await this.query("DELETE FROM shapeshift_rows WHERE bucket=? AND key=?", [bucket, key]);
+      }
+      for (let i = 0; i < puts.length; i += ROWS_PER_INSERT) {
+        const rows = puts.slice(i, i + ROWS_PER_INSERT);
+        const values = rows.map(() => "(?, ?, ?)").join();
+        await this.query(`REPLACE INTO shapeshift_rows VALUES ${values}`, rows.flat());
+      }
+      await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [found + 1]);
+      return found;
+    });
+  }
+
+  async close() {
+    await this.driver.close();
+  }
+
+  private async revision(): Promise<number> {
+    const rows = await this.query<{ revision: number }>("SELECT revision FROM shapeshift_revision");
+    return rows[0]?.revision ?? 0;
+  }
+
+  private async query<T>(statement: string, parameters: SqlValue[] = []): Promise<T[]> {
+    return (await this.driver.query(statement, parameters)) as T[];
+  }
+
+  private transaction<T>(begin: string, work: () => Promise<T>): Promise<T> {
+    const result = lastTransaction.then(async () => {
+      await this.query(begin);
+      try {
+        const value = await work();
+        await this.query("COMMIT");
+        return value;
+      } catch (error) {
+        // After some errors, a full disk among them, SQLite has already rolled back.
+        await this.query("ROLLBACK").catch(() => {});
+        throw error;
+      }
+    });
+    lastTransaction = result.catch(() => {});
+    return result;
+  }
+}
+
+const isBytes = (value: object): value is Uint8Array => ArrayBuffer.isView(value);

@@ -1,0 +1,21 @@
+import Database from "better-sqlite3";
+import { entry } from "../data.js";
+import { sql } from "./sql.js";
+import type { Storage } from "./storage.js";
+
+/** Keeps data in a SQLite file, through better-sqlite3. The file is made if it is missing. */
+export function sqlite(file: string): Storage {
+  return sql(() => {
+    const db = new Database(file);
+    const statements = new Map<string, Database.Statement>();
+    return {
+      query(text, parameters) {
+        const statement = entry(statements, text, () => db.prepare(text));
+        if (statement.reader) return statement.all(parameters);
+        statement.run(parameters);
+        return [];
+      },
+      close: () => db.close(),
+    };
+  });
+}

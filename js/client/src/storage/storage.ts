@@ -1,0 +1,45 @@
+// What the SDK needs from a disk: read everything once, then write atomically.
+//
+// An adapter knows nothing of edits, records or versions, and has no schema that an upgrade could
+// change. test/storage/conformance.ts is the contract in executable form.
+
+/** Bytes, or an object that survives JSON. Nobody changes one once it has been written. */
+export type RowValue = Uint8Array | object;
+
+export type Row = readonly [bucket: string, key: string, value: RowValue];
+
+/** Puts a row, or deletes it if the value is undefined. */
+export type RowWrite = readonly [bucket: string, key: string, value: RowValue | undefined];
+
+/** A place that holds one device's data. */
+export interface Storage {
+  open(): Promise<OpenStorage>;
+}
+
+export interface OpenStorage {
+  /**
+   * Returns every row and the revision, as of one moment. The revision counts commits, from 0.
+   * Within a bucket, keys made of digits come in ascending order.
+   */
+  load(): Promise<{ revision: number; rows: Row[] }>;
+  /**
+   * Returns the revision that it found. If that is the one expected, it has also made all of the
+   * writes and added one to the revision, atomically and durably. Otherwise it has done nothing.
+   */
+  commit(expected: number, writes: readonly RowWrite[]): Promise<number>;
+  close(): Promise<void>;
+  /** Lets all who have this storage open share a connection, and see each other's edits at once. */
+  readonly tabs?: Tabs;
+}
+
+/** Locks and messages among those who have one storage open. */
+export interface Tabs {
+  /** Holds a lock, which a tab also loses by dying, while `work` runs. The signal ends the wait. */
+  withLock<T>(name: string, work: () => Promise<T>, signal?: AbortSignal): Promise<T>;
+  /** Sends a message to every other tab. One tab's messages arrive in order. */
+  post(message: unknown): void;
+  listen(listener: (message: unknown) => void): void;
+}
+
+/** Stands for the other tabs where there can be none. */
+export const ALONE: Tabs = { withLock: (_, work) => work(), post() {}, listen() {} };

@@ -1,0 +1,113 @@
+// What a device stores. None of it is in the shape of any one version, which is why an upgrade or a
+// downgrade has nothing to convert.
+
+import { ShapeshiftError } from "../errors.js";
+import type { Bundle, Code, Conflict, Entry, Op, Slot } from "../lens/index.js";
+import type { Bucket, Readable, Transaction } from "./rows.js";
+
+/** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
+export const FORMAT = 1;
+
+export interface Device {
+  format: number;
+  author: string;
+  /** Who last signed in; "" until somebody has. */
+  user: string;
+  /** Of the cluster that the cursors and the catalog come from; 0 before the first connection. */
+  epoch: number;
+  /** How many times the epoch has changed. */
+  restores: number;
+  /** How many edits have ever been queued. */
+  edits: number;
+}
+
+/** An edit as it was made. */
+export interface WrittenEdit {
+  space: string;
+  user: string;
+  version: number;
+  fingerprint: string;
+  seen: number;
+  ops: readonly Op[];
+  /** By the device's clock, for people only. */
+  time: number;
+}
+
+/** An edit stays in the queue until it has its verdict and the server's cells hold it. */
+export interface QueuedEdit extends WrittenEdit {
+  launch: number;
+  seq: number;
+  /** Set once it is known to be applied: the space's log holds it at or before this position. */
+  through?: number;
+  /** The server's cells show whatever effect it had, but its verdict has not come. */
+  absorbed?: boolean;
+}
+
+export interface StoredRejection extends WrittenEdit {
+  code: Code;
+  reason: string;
+}
+
+export interface StoredConflict extends Conflict {
+  space: string;
+}
+
+/** A space of which the device keeps a copy. */
+export interface SpaceCopy {
+  cursor: number;
+  /** A snapshot on its way, whose pages are set aside. */
+  download?: { resume: string; received: number; total: number; pages: number };
+}
+
+const DEVICE: Bucket<Device> = "device";
+/** By revision. */
+export const CATALOG: Bucket<Entry> = "catalog";
+/** Of every app that has opened this store, so that any of them can read the others' edits. */
+export const BUNDLES: Bucket<Bundle> = "bundles";
+/** By the order in which the edits were made. */
+export const QUEUE: Bucket<QueuedEdit> = "queue";
+/** By the key that the edit had in the queue. */
+export const REJECTED: Bucket<StoredRejection> = "rejected";
+export const CONFLICTS: Bucket<StoredConflict> = "conflicts";
+export const SPACES: Bucket<SpaceCopy> = "spaces";
+
+/** The server's cells, as record bodies by id. */
+export const records = (space: string, table: Slot): Bucket<Uint8Array> =>
+  `records ${space} ${table}`;
+
+/** Undoes `records`, if that made this name. */
+export function parseRecords(bucket: string): { space: string; table: Slot } | undefined {
+  const [kind, space, table] = bucket.split(" ");
+  return kind === "records" ? { space, table: Number(table) } : undefined;
+}
+
+/** The pages of an unfinished snapshot, by number. */
+export const pages = (space: string): Bucket<Uint8Array> => `pages ${space}`;
+
+/** Returns a key that sorts as its number does. */
+export const numbered = (n: number) => String(n).padStart(16, "0");
+
+export const bundleKey = (version: number, fingerprint: string) => `${version} ${fingerprint}`;
+
+export function device(rows: Readable): Device {
+  return rows.get(DEVICE, "")!;
+}
+
+export function updateDevice(tx: Transaction, change: Partial<Device>): void {
+  tx.put(DEVICE, "", { ...device(tx), ...change });
+}
+
+export function cursorOf(rows: Readable, space: string): number {
+  return rows.get(SPACES, space)?.cursor ?? 0;
+}
+
+/** Makes a new store into a device, and checks that an old one can be read. */
+export function initialize(tx: Transaction, author: string): void {
+  const found = tx.get(DEVICE, "");
+  if (!found) {
+    tx.put(DEVICE, "", { format: FORMAT, author, user: "", epoch: 0, restores: 0, edits: 0 });
+  } else if (found.format !== FORMAT) {
+    const problem = `the storage has format ${found.format}, and this SDK reads ${FORMAT}`;
+    throw new ShapeshiftError("upgrade_required", problem);
+  }
+}

@@ -1,0 +1,81 @@
+// The versions that an app reads through: the server's catalog, the app's own bundle, and the
+// bundles of other versions that have used the same store.
+
+import { entry } from "../data.js";
+import { LEVEL } from "../expr/index.js";
+import { Catalog, MAX_SLOTS, Translator } from "../lens/index.js";
+import type { Bundle, Slot, Version } from "../lens/index.js";
+import { bundleKey, BUNDLES, CATALOG, type WrittenEdit } from "./layout.js";
+import type { Rows } from "./rows.js";
+
+/** A new one is made whenever the catalog or the bundles change. */
+export class Lenses {
+  readonly version: number;
+  readonly fingerprint: string;
+  /** As much of the server's catalog as this SDK can run. */
+  readonly catalog: Catalog;
+  /** The catalog goes on, through a newer tab, in a language that this SDK does not know. */
+  readonly tooNew: boolean;
+  /** For views. */
+  readonly reader: Translator;
+  /** From this slot up, the server's cells belong to another version with the app's number. */
+  readonly firstForeignSlot: Slot;
+
+  private readonly versions: Map<number, Version>;
+  private readonly writers = new Map<string, Translator>();
+  private plain?: Translator;
+
+  constructor(
+    private readonly rows: Rows,
+    bundle: Bundle,
+  ) {
+    const entries = [...rows.all(CATALOG).values()];
+    const beyond = entries.findIndex(({ version }) => version && version.level > LEVEL);
+    this.tooNew = beyond >= 0;
+    this.catalog = new Catalog(this.tooNew ? entries.slice(0, beyond) : entries);
+    this.versions = new Map(this.catalog.withBundle(bundle).map((v) => [v.number, v]));
+    for (const other of rows.all(BUNDLES).values()) this.fillIn(other);
+    this.reader = new Translator(this.versions.values());
+
+    this.version = bundle.version;
+    this.fingerprint = this.versions.get(bundle.version)!.fingerprint;
+    const foreign = bundle.versions.find(({ number, fingerprint }) => {
+      return (this.catalog.versions.get(number)?.fingerprint ?? fingerprint) !== fingerprint;
+    });
+    this.firstForeignSlot = (foreign?.number ?? Infinity) * MAX_SLOTS;
+  }
+
+  /** For applying changes exactly as the server does. */
+  get server(): Translator {
+    return (this.plain ??= new Translator(this.catalog.versions.values()));
+  }
+
+  /** Reports whether the catalog has the app's version. */
+  get published(): boolean {
+    return this.catalog.versions.get(this.version)?.fingerprint === this.fingerprint;
+  }
+
+  /** Reports whether an edit's slots mean to the reader what they meant to its writer. */
+  canRead({ version, fingerprint }: WrittenEdit): boolean {
+    return this.versions.get(version)?.fingerprint === fingerprint;
+  }
+
+  /** Returns a translator that knows the names that an edit's writer used. */
+  writer(edit: WrittenEdit): Translator {
+    if (this.canRead(edit)) return this.reader;
+    const key = bundleKey(edit.version, edit.fingerprint);
+    return entry(this.writers, key, () => {
+      const { versions } = this.rows.get(BUNDLES, key)!;
+      return new Translator(versions.map((v) => ({ ...v, lenses: [] })));
+    });
+  }
+
+  /** Each bundled version may need all before it, so the first that cannot be used is the last. */
+  private fillIn(bundle: Bundle): void {
+    for (const v of bundle.versions) {
+      const known = this.versions.get(v.number);
+      if (known ? known.fingerprint !== v.fingerprint : v.level > LEVEL) return;
+      if (!known) this.versions.set(v.number, v);
+    }
+  }
+}

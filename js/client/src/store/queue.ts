@@ -1,0 +1,72 @@
+// The device's one queue, shared by every launch, tab, version and user.
+//
+// An edit leaves it in only two ways: to the rejected edits, or once it is applied and nothing that
+// the device shows depends on the queued copy. The second happens in the transaction that moves the
+// cursor, so a view never flickers back.
+
+import { device, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
+import type { QueuedEdit, StoredRejection, WrittenEdit } from "./layout.js";
+import type { Readable, Transaction } from "./rows.js";
+
+/** Returns the edit's key. */
+export function enqueue(tx: Transaction, edit: QueuedEdit): string {
+  const edits = device(tx).edits + 1;
+  updateDevice(tx, { edits });
+  tx.put(QUEUE, numbered(edits), edit);
+  return numbered(edits);
+}
+
+/** An edit made before anybody had signed in is that of whoever does first. */
+export function isOwn(edit: WrittenEdit, user: string): boolean {
+  return edit.user === user || edit.user === "";
+}
+
+/** Yields, in order, a user's edits that have no verdict. */
+export function* undecided(rows: Readable, user: string): Iterable<[string, QueuedEdit]> {
+  for (const row of rows.all(QUEUE)) {
+    if (isOwn(row[1], user) && row[1].through === undefined) yield row;
+  }
+}
+
+/** Returns an edit without what the queue or a verdict has added to it. */
+export function asWritten(edit: WrittenEdit): WrittenEdit {
+  const { space, user, version, fingerprint, seen, ops, time } = edit;
+  return { space, user, version, fingerprint, seen, ops, time };
+}
+
+export function reject(
+  tx: Transaction,
+  key: string,
+  { code, reason }: Pick<StoredRejection, "code" | "reason">,
+): void {
+  tx.put(REJECTED, key, { ...asWritten(tx.get(QUEUE, key)!), code, reason });
+  tx.delete(QUEUE, key);
+}
+
+/** Drops the applied edits that the server's cells hold, or whose space the device does not keep. */
+export function dropApplied(tx: Transaction): void {
+  for (const [key, { space, through, absorbed }] of tx.all(QUEUE)) {
+    if (through === undefined) continue;
+    const copy = tx.get(SPACES, space);
+    if (absorbed || !copy || copy.cursor >= through) tx.delete(QUEUE, key);
+  }
+}
+
+/** Moves a launch's undecided edits to one space to a fresh launch, numbered from 1. */
+export function renumber(tx: Transaction, stuck: QueuedEdit, launch: number): void {
+  let seq = 0;
+  for (const [key, edit] of undecided(tx, stuck.user)) {
+    if (edit.launch !== stuck.launch || edit.space !== stuck.space) continue;
+    tx.put(QUEUE, key, { ...edit, launch, seq: ++seq });
+  }
+}
+
+/** Records who has signed in, and gives them the edits that were nobody's. */
+export function signIn(tx: Transaction, user: string): void {
+  updateDevice(tx, { user });
+  for (const bucket of [QUEUE, REJECTED]) {
+    for (const [key, edit] of tx.all<WrittenEdit>(bucket)) {
+      if (edit.user === "") tx.put<WrittenEdit>(bucket, key, { ...edit, user });
+    }
+  }
+}

@@ -1,0 +1,106 @@
+// The storage's rows in memory, and transactions over them.
+
+import { entry, equal } from "../data.js";
+import type { Row, RowValue, RowWrite } from "../storage/storage.js";
+
+/** The name of a bucket whose rows are of type T. */
+export type Bucket<T extends RowValue> = string & { readonly row?: T };
+
+/** Rows that can be read: those committed, or those that a transaction sees. */
+export interface Readable {
+  get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined;
+  /** In the order in which they were first written, or loaded. */
+  all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]>;
+}
+
+const EMPTY: ReadonlyMap<string, never> = new Map<string, never>();
+
+export class Rows implements Readable {
+  private readonly buckets = new Map<string, Map<string, RowValue>>();
+
+  get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
+    return this.all(bucket).get(key);
+  }
+
+  all<T extends RowValue>(bucket: Bucket<T>): ReadonlyMap<string, T> {
+    return (this.buckets.get(bucket) as Map<string, T> | undefined) ?? EMPTY;
+  }
+
+  names(): string[] {
+    return [...this.buckets.keys()];
+  }
+
+  apply(writes: readonly RowWrite[]): void {
+    for (const [bucket, key, value] of writes) {
+      if (value) entry(this.buckets, bucket, () => new Map()).set(key, value);
+      else this.buckets.get(bucket)?.delete(key);
+    }
+  }
+
+  /** Returns the writes that would turn these rows into the given ones. */
+  diff(rows: readonly Row[]): RowWrite[] {
+    const target = new Rows();
+    target.apply(rows);
+    const writes: RowWrite[] = rows.filter(([b, key, value]) => !equal(this.get(b, key), value));
+    for (const [bucket, key] of this) {
+      if (!target.get(bucket, key)) writes.push([bucket, key, undefined]);
+    }
+    return writes;
+  }
+
+  *[Symbol.iterator](): Iterator<Row> {
+    for (const [bucket, rows] of this.buckets) {
+      for (const [key, value] of rows) yield [bucket, key, value];
+    }
+  }
+}
+
+/** Collects writes, and reads as if they had been made. */
+export class Transaction implements Readable {
+  private readonly written = new Map<string, Map<string, RowValue | undefined>>();
+
+  constructor(readonly before: Rows) {}
+
+  get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
+    const written = this.written.get(bucket);
+    return written?.has(key) ? (written.get(key) as T) : this.before.get(bucket, key);
+  }
+
+  *all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]> {
+    const before = this.before.all(bucket);
+    for (const key of before.keys()) {
+      const value = this.get(bucket, key);
+      if (value) yield [key, value];
+    }
+    for (const [key, value] of this.written.get(bucket) ?? EMPTY) {
+      if (value && !before.has(key)) yield [key, value as T];
+    }
+  }
+
+  put<T extends RowValue>(bucket: Bucket<T>, key: string, value: NoInfer<T> | undefined): void {
+    entry(this.written, bucket, () => new Map()).set(key, value);
+  }
+
+  delete(bucket: string, key: string): void {
+    this.put(bucket, key, undefined);
+  }
+
+  clear(bucket: string): void {
+    for (const [key] of this.all(bucket)) this.delete(bucket, key);
+  }
+
+  buckets(): Set<string> {
+    return new Set([...this.before.names(), ...this.written.keys()]);
+  }
+
+  /** Leaves out the writes that would change nothing. */
+  writes(): RowWrite[] {
+    const writes: RowWrite[] = [];
+    for (const [bucket, rows] of this.written) {
+      for (const [key, value] of rows) {
+        if (!equal(this.before.get(bucket, key), value)) writes.push([bucket, key, value]);
+      }
+    }
+    return writes;
+  }
+}

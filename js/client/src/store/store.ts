@@ -1,0 +1,157 @@
+// The device's durable state, mirrored in memory.
+//
+// Why a kill at any instruction is safe: the mirror changes only by taking writes that the storage
+// has already committed, and all that the SDK shows or sends about durable things is computed from
+// the mirror. So there is no state that a relaunch could fail to find.
+//
+// Why two tabs, or two processes, are safe: a transaction is a function of the rows, and commits
+// only if the storage is still at the revision that it read. Otherwise the mirror catches up and the
+// function runs again. Locks and messages between tabs make that rare and cheap; nothing that is
+// written depends on them.
+
+import { messageOf, ShapeshiftError } from "../errors.js";
+import { ALONE } from "../storage/storage.js";
+import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
+import { Rows, Transaction } from "./rows.js";
+
+/** How long to wait for word of another tab's commit before reading everything again. */
+const WORD_TIMEOUT_MS = 250;
+/** How often one transaction may lose a race to a writer that takes no locks. */
+const MAX_ATTEMPTS = 50;
+
+interface Commit {
+  type: "commit";
+  revision: number;
+  writes: readonly RowWrite[];
+}
+
+export class Store {
+  readonly rows = new Rows();
+  readonly tabs: Tabs;
+  /** Of the storage, as the mirror has it. It is -1 until the first load. */
+  revision = -1;
+  /** Called after the mirror has changed, whichever tab changed it. */
+  onWrites: (writes: readonly RowWrite[]) => void = () => {};
+
+  /** Commits of other tabs that have overtaken earlier ones, by revision. */
+  private readonly early = new Map<number, readonly RowWrite[]>();
+  private onAdvance = () => {};
+  private lastTask: Promise<unknown> = Promise.resolve();
+  private closed = false;
+
+  private constructor(private readonly storage: OpenStorage) {
+    this.tabs = storage.tabs ?? ALONE;
+    this.tabs.listen((message) => {
+      if ((message as Commit).type === "commit") this.hear(message as Commit);
+    });
+  }
+
+  static async open(storage: Storage): Promise<Store> {
+    const store = new Store(await guard(() => storage.open()));
+    try {
+      await store.inTurn(() => store.reload());
+    } catch (error) {
+      await store.close();
+      throw error;
+    }
+    return store;
+  }
+
+  /**
+   * Commits what `step` writes. It may run more than once, and so must do nothing else. `committed`
+   * runs just before the writes reach the mirror, with nothing in between.
+   */
+  transact<T>(step: (tx: Transaction) => T, committed?: (result: T) => void): Promise<T> {
+    return this.inTurn(() =>
+      this.tabs.withLock("write", async () => {
+        for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+          const [tx, expected] = [new Transaction(this.rows), this.revision];
+          const result = step(tx);
+          const writes = tx.writes();
+          const commit = () => this.storage.commit(expected, writes);
+          const found = writes.length > 0 ? await guard(commit) : expected;
+          if (found === expected) {
+            committed?.(result);
+            if (writes.length > 0) this.publish({ type: "commit", revision: found + 1, writes });
+            return result;
+          }
+          if (found < expected) throw new ShapeshiftError("storage", "the storage was replaced");
+          await this.catchUp(found);
+        }
+        throw new ShapeshiftError("storage", "another process keeps writing to the storage");
+      }),
+    );
+  }
+
+  /** Resolves once the mirror has reached a revision that another tab has seen. */
+  reach(revision: number): Promise<void> {
+    return this.inTurn(() => this.catchUp(revision));
+  }
+
+  /** Lets the transactions that have been asked for finish first. */
+  close(): Promise<void> {
+    return this.inTurn(() => {
+      this.closed = true;
+      return this.storage.close();
+    });
+  }
+
+  private inTurn<T>(task: () => Promise<T>): Promise<T> {
+    const result = this.lastTask.then(() => {
+      if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+      return task();
+    });
+    this.lastTask = result.catch(() => {});
+    return result;
+  }
+
+  private publish(commit: Commit): void {
+    this.tabs.post(commit);
+    this.advance(commit.revision, commit.writes);
+  }
+
+  private hear({ revision, writes }: Commit): void {
+    if (this.closed || revision <= this.revision) return;
+    if (revision === this.revision + 1) return this.advance(revision, writes);
+    this.early.set(revision, writes);
+    // If this fails, the next transaction finds the mirror behind, and tries again.
+    this.reach(revision).catch(() => {});
+  }
+
+  private advance(revision: number, writes: readonly RowWrite[]): void {
+    for (let next: typeof writes | undefined = writes; next; next = this.early.get(++revision)) {
+      this.revision = revision;
+      this.rows.apply(next);
+      this.onWrites(next);
+    }
+    for (const early of this.early.keys()) if (early < revision) this.early.delete(early);
+    this.onAdvance();
+  }
+
+  /** Word of a commit is usually on its way, unless its tab died just after making it. */
+  private async catchUp(revision: number): Promise<void> {
+    if (this.revision < revision && this.tabs !== ALONE) {
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      await new Promise<void>((resolve) => {
+        timer = setTimeout(resolve, WORD_TIMEOUT_MS);
+        this.onAdvance = () => this.revision >= revision && resolve();
+      });
+      clearTimeout(timer);
+    }
+    if (this.revision < revision) await this.reload();
+  }
+
+  private async reload(): Promise<void> {
+    const { revision, rows } = await guard(() => this.storage.load());
+    if (revision <= this.revision) return;
+    this.advance(revision, this.revision < 0 ? rows : this.rows.diff(rows));
+  }
+}
+
+async function guard<T>(call: () => Promise<T>): Promise<T> {
+  try {
+    return await call();
+  } catch (cause) {
+    throw new ShapeshiftError("storage", `the storage failed: ${messageOf(cause)}`, { cause });
+  }
+}

@@ -1,0 +1,217 @@
+// Staying connected: one connection after another, held by one tab at a time.
+//
+// The tab that holds a user's lock connects for all of that user's tabs, whatever their versions,
+// since neither the queue nor the feed depends on a version. Only the handshake does. So a tab that
+// is refused for its version, or its token, gives up the lock while it waits, and another carries on.
+
+import { equal } from "../data.js";
+import { messageOf } from "../errors.js";
+import type { Lenses } from "../store/lenses.js";
+import type { Store } from "../store/store.js";
+import { Connection, LOST, type Ending, type SocketClass } from "./connection.js";
+import type { Credentials } from "./credentials.js";
+import { Peers, type Report } from "./peers.js";
+import type { Route } from "./route.js";
+import { Session } from "./session.js";
+
+/** How long a token callback may take before it is asked again. */
+const TOKEN_TIMEOUT_MS = 30_000;
+
+/** The causes that concern this tab alone. */
+const REFUSALS: Record<string, Report["state"] | undefined> = {
+  needs_auth: "needs-auth",
+  held: "held",
+  upgrade_required: "upgrade-required",
+};
+const isRefusal = (report: Report) => Object.values(REFUSALS).includes(report.state);
+
+export interface LinkOptions {
+  store: Store;
+  credentials: Credentials;
+  route: Route;
+  WebSocket: SocketClass;
+  lenses(): Lenses;
+  onReport(): void;
+}
+
+export class Link {
+  readonly peers: Peers;
+  report: Report = { state: "offline" };
+
+  private user = "";
+  private spaces: readonly string[] = [];
+  private barrier = 0;
+  /** Set between `start` and `stop`. */
+  private running?: AbortController;
+  private leading = false;
+  private connection?: Connection;
+  private wake = () => {};
+
+  constructor(private readonly options: LinkOptions) {
+    this.peers = new Peers(options.store, {
+      onWants: () => {
+        this.connection?.flush();
+        if (this.leading) this.share();
+      },
+      onReport: (user, report) => {
+        if (!this.running || this.leading || user !== this.user) return;
+        const lifted = report.state === "online" && this.report.state !== "upgrade-required";
+        if (lifted || !isRefusal(this.report)) this.setReport(report);
+      },
+    });
+  }
+
+  /** If it has started already, it cuts short the wait for the next attempt. */
+  start(): void {
+    if (this.report.state === "upgrade-required") this.stop();
+    if (this.running) return this.wake();
+    const { signal } = (this.running = new AbortController());
+    this.setReport({ state: "connecting" });
+    this.announce();
+    this.run(signal).catch((error) => {
+      if (!signal.aborted) this.setReport({ state: "offline", reason: messageOf(error) });
+    });
+  }
+
+  stop(): void {
+    this.running?.abort();
+    this.running = undefined;
+    this.connection?.end({ cause: LOST, reason: "the app has disconnected" });
+    this.setReport({ state: "offline" });
+    this.leading = false;
+  }
+
+  /** Starts again with a new token or user, if it is running at all. */
+  restart(): void {
+    if (!this.running) return this.announce();
+    this.stop();
+    this.start();
+  }
+
+  /** Cuts short the wait for the next attempt, as when the network has come back. */
+  readonly hurry = () => this.wake();
+
+  /** Follows a change to the store, or to the user. */
+  update(): void {
+    if (this.user === this.options.credentials.user) this.connection?.flush();
+    else this.restart();
+  }
+
+  follow(spaces: readonly string[]): void {
+    this.spaces = spaces;
+    this.announce();
+  }
+
+  /** Asks for a barrier, and returns a test of whether it has been passed. */
+  sync(): () => boolean {
+    const barrier = ++this.barrier;
+    this.announce();
+    return () => (this.report.passed?.[this.peers.tab] ?? 0) >= barrier;
+  }
+
+  private announce(): void {
+    this.user = this.options.credentials.user;
+    this.peers.want(this.user, { spaces: this.spaces, barrier: this.barrier });
+    this.connection?.flush();
+  }
+
+  private async run(signal: AbortSignal): Promise<void> {
+    const { store } = this.options;
+    while (!signal.aborted && this.report.state !== "upgrade-required") {
+      const { user } = this;
+      const lead = () => this.lead(user, signal);
+      await this.sleep(await store.tabs.withLock(`connection ${user}`, lead, signal), signal);
+    }
+  }
+
+  /** Connects again and again. Once it is refused, it returns how long to stay out of the way. */
+  private async lead(user: string, signal: AbortSignal): Promise<number> {
+    const { store, route, lenses } = this.options;
+    while (!signal.aborted) {
+      this.leading = true;
+      if (!isRefusal(this.report)) this.setReport({ state: "connecting" });
+      const token = await this.fetchToken(signal);
+      const session = new Session(store.rows, lenses, user, !route.turnedAway);
+      const ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
+      if (signal.aborted) break;
+      const waitMs = route.next(ending, session.welcomed);
+      const state = REFUSALS[ending.cause] ?? (ending.cause === "moved" ? "connecting" : "offline");
+      this.setReport({ state, reason: ending.reason });
+      if (isRefusal(this.report)) {
+        this.leading = false;
+        return state === "upgrade-required" ? 0 : waitMs;
+      }
+      await this.sleep(waitMs, signal);
+    }
+    return 0;
+  }
+
+  /** A token for another user restarts the link, which aborts the signal. */
+  private async fetchToken(signal: AbortSignal): Promise<string | Ending> {
+    const { credentials } = this.options;
+    const fetched = credentials.token().then(
+      (token) => credentials.signIn().then(() => token),
+      (error) => ({ cause: "needs_auth", reason: messageOf(error) }),
+    );
+    const late = new AbortController();
+    const timeout = this.sleep(TOKEN_TIMEOUT_MS, signal, late.signal);
+    try {
+      const gaveUp = timeout.then(() => ({ cause: LOST, reason: "no token has come" }));
+      return await Promise.race([fetched, gaveUp]);
+    } catch (error) {
+      return { cause: LOST, reason: messageOf(error) };
+    } finally {
+      late.abort();
+    }
+  }
+
+  private async connect(token: string, session: Session, signal: AbortSignal): Promise<Ending> {
+    const { store, route, credentials, WebSocket } = this.options;
+    try {
+      if (signal.aborted) throw signal.reason;
+      this.connection = new Connection(store, session, {
+        WebSocket,
+        url: route.url,
+        hello: session.hello(token, route.home),
+        patienceMs: route.patienceMs,
+        wants: () => this.peers.wants(),
+        renew: () => credentials.token(),
+        onProgress: () => {
+          if (!session.waiting) route.succeeded();
+          if (session.welcomed) this.setReport({ state: "online", ...session.progress });
+        },
+      });
+      return await this.connection.ended;
+    } catch (error) {
+      return { cause: LOST, reason: messageOf(error) };
+    }
+  }
+
+  private setReport(report: Report): void {
+    if (equal(report, this.report)) return;
+    this.report = report;
+    if (this.leading) this.share();
+    this.options.onReport();
+  }
+
+  private share(): void {
+    const report: Report = isRefusal(this.report) ? { state: "offline" } : this.report;
+    this.peers.report(this.user, report);
+  }
+
+  /** Ends early when the link stops, and on `cancel` if there is one, or else on `wake`. */
+  private sleep(ms: number, run: AbortSignal, cancel?: AbortSignal): Promise<void> {
+    if (run.aborted) return Promise.resolve();
+    return new Promise((resolve) => {
+      const end = () => {
+        clearTimeout(timer);
+        run.removeEventListener("abort", end);
+        resolve();
+      };
+      const timer = setTimeout(end, ms);
+      run.addEventListener("abort", end);
+      if (cancel) cancel.addEventListener("abort", end);
+      else this.wake = end;
+    });
+  }
+}

@@ -1,0 +1,257 @@
+// The protocol on one connection, with no socket, clock or disk.
+//
+// Frames from the server go through two steps. `record` turns them into writes, and may be run
+// again. Once those are durable, `note` updates what only this connection knows. `plan` compares
+// the store and what the tabs want with what has been sent, and returns the difference as frames.
+// Nothing here needs to outlive the connection: the next one plans afresh from the store.
+
+import { LEVEL } from "../expr/index.js";
+import type { Entry } from "../lens/index.js";
+import { changeEpoch, discardPages } from "../store/copies.js";
+import { CATALOG, cursorOf, device, numbered, SPACES, updateDevice } from "../store/layout.js";
+import type { Lenses } from "../store/lenses.js";
+import { dropApplied } from "../store/queue.js";
+import type { Rows, Transaction } from "../store/rows.js";
+import { ProtocolError } from "../wire/codec.js";
+import { MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
+import type { DeviceFrame, ServerFrame } from "../wire/frames.js";
+import { applyChange, applyPage, type Speaker } from "./intake.js";
+import { applyOutcome, nextPush, type SentRun } from "./push.js";
+
+/** What one tab asks of the connection. */
+export interface Want {
+  spaces: readonly string[];
+  /** Goes up by one each time that the tab asks for a barrier. */
+  barrier: number;
+}
+
+/** How far a connection has got. */
+export interface Progress {
+  /** A barrier has been passed, so the catalog is whole. */
+  settled: boolean;
+  /** The front of the queue waits for its version to be published. */
+  blocked: boolean;
+  caughtUp: string[];
+  denied: Record<string, string>;
+  /** The last barrier that each tab has passed. */
+  passed: Record<string, number>;
+}
+
+interface Feed {
+  caughtUp: boolean;
+  /** The highest that the store has had since the Follow. */
+  cursor: number;
+  resume: string;
+}
+
+export class Session {
+  welcomed = false;
+  /** Set by Verdicts that ask for a wait. Whoever has a clock clears it afterwards. */
+  paused = false;
+
+  private readonly speaker: Speaker;
+  private readonly restores: number;
+  private readonly feeds = new Map<string, Feed>();
+  /** Spaces whose old feed may still bring frames, with the Sync after which it cannot. */
+  private readonly leaving = new Map<string, number>();
+  private readonly denied = new Map<string, string>();
+  /** Each Sync without an answer, with the barriers that it stands for. */
+  private readonly syncs = new Map<number, Record<string, number>>();
+  private lastSync = 0;
+  private asked: Record<string, number> = {};
+  private passed?: Record<string, number>;
+  private inFlight?: SentRun[];
+  private blocked = false;
+
+  constructor(
+    private readonly rows: Rows,
+    private readonly lenses: () => Lenses,
+    user: string,
+    /** Whether to push before Welcome. It saves a round trip, and wastes a backlog if refused. */
+    private readonly eager: boolean,
+  ) {
+    this.speaker = { user, subject: user };
+    this.restores = device(rows).restores;
+  }
+
+  hello(token: string, home: string): DeviceFrame {
+    const { author, epoch } = device(this.rows);
+    const { version, fingerprint } = this.lenses();
+    const revision = this.rows.all(CATALOG).size;
+    const app = { protocol: PROTOCOL, version, fingerprint, level: LEVEL };
+    return { kind: "hello", ...app, token, author, epoch, revision, home };
+  }
+
+  /** Reports whether the server owes an answer. */
+  get waiting(): boolean {
+    const catchingUp = [...this.feeds.values()].some((feed) => !feed.caughtUp);
+    return !this.welcomed || catchingUp || this.inFlight !== undefined || this.syncs.size > 0;
+  }
+
+  get progress(): Progress {
+    return {
+      settled: this.passed !== undefined,
+      blocked: this.blocked,
+      caughtUp: [...this.feeds].filter(([, feed]) => feed.caughtUp).map(([space]) => space),
+      denied: Object.fromEntries(this.denied),
+      passed: this.passed ?? {},
+    };
+  }
+
+  /** Returns the frames that should be sent now, given what each tab wants. */
+  plan(wants: ReadonlyMap<string, Want>): DeviceFrame[] {
+    this.checkEpoch(this.rows);
+    const wanted = new Set([...wants.values()].flatMap((want) => want.spaces));
+    const leaves = this.planLeaves(wanted);
+    const frames = [...leaves, ...this.planFollows(wanted), ...this.planPush()];
+
+    // A barrier covers only the spaces that are followed when it arrives.
+    const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));
+    const due = allFollowed && [...wants].some(([tab, want]) => want.barrier !== this.asked[tab]);
+    if (due) this.asked = Object.fromEntries([...wants].map(([tab, want]) => [tab, want.barrier]));
+    if (due || leaves.length > 0) {
+      this.syncs.set(++this.lastSync, this.asked);
+      frames.push({ kind: "sync", id: this.lastSync });
+    }
+    return frames;
+  }
+
+  /** Writes what the frames, a batch as `batchLength` cuts them, mean for the store. */
+  record(tx: Transaction, frames: readonly ServerFrame[]): void {
+    this.checkEpoch(tx);
+    for (const frame of frames) {
+      if (!("space" in frame) || this.feeds.has(frame.space)) this.recordFrame(tx, frame);
+    }
+    dropApplied(tx);
+  }
+
+  /** Follows `record`, once its writes are durable. */
+  note(frame: ServerFrame): void {
+    const feed = "space" in frame ? this.feeds.get(frame.space) : undefined;
+    switch (frame.kind) {
+      case "welcome":
+        this.welcomed = true;
+        this.speaker.subject = frame.subject;
+        this.denied.clear(); // a new token may read more
+        return;
+      case "snapshot":
+        if (feed) feed.resume = frame.resume;
+        return;
+      case "caughtUp":
+        if (feed) feed.caughtUp = true;
+        return;
+      case "denied":
+        if (this.feeds.delete(frame.space)) this.denied.set(frame.space, frame.reason);
+        return;
+      case "verdicts":
+        this.blocked = frame.outcomes.at(-1)?.status === UNPUBLISHED;
+        this.paused = this.blocked || frame.wait > 0 || frame.outcomes.length === 0;
+        this.inFlight = undefined;
+        return;
+      case "synced":
+        this.passed = this.syncs.get(frame.id) ?? this.passed;
+        for (const id of this.syncs.keys()) if (id <= frame.id) this.syncs.delete(id);
+        for (const [space, id] of this.leaving) if (id <= frame.id) this.leaving.delete(space);
+    }
+  }
+
+  private recordFrame(tx: Transaction, frame: ServerFrame): void {
+    switch (frame.kind) {
+      case "welcome":
+        if (device(tx).epoch === 0) updateDevice(tx, { epoch: frame.epoch });
+        return;
+      case "catalog":
+        return recordEntry(tx, JSON.parse(frame.entry));
+      case "change":
+        return applyChange(tx, frame, this.lenses().server, this.speaker);
+      case "snapshot":
+        return applyPage(tx, frame, this.feeds.get(frame.space)!.resume, this.speaker);
+      case "caughtUp":
+        if (frame.cursor <= cursorOf(tx, frame.space)) return discardPages(tx, frame.space);
+        throw new ProtocolError(`the feed of ${frame.space} stops short of ${frame.cursor}`);
+      case "verdicts": {
+        const runs = this.inFlight;
+        if (!runs || frame.outcomes.length > runs.length) {
+          throw new ProtocolError("there are verdicts on edits that were not sent");
+        }
+        return frame.outcomes.forEach((outcome, i) => applyOutcome(tx, runs[i], outcome));
+      }
+      case "close":
+        if (frame.cause !== "restored") return;
+        return changeEpoch(tx, frame.epoch, [...this.lenses().catalog.versions.values()]);
+    }
+  }
+
+  private planLeaves(wanted: Set<string>): DeviceFrame[] {
+    const frames: DeviceFrame[] = [];
+    for (const space of this.denied.keys()) if (!wanted.has(space)) this.denied.delete(space);
+    for (const [space, feed] of this.feeds) {
+      const cursor = cursorOf(this.rows, space);
+      // A cursor goes back only if somebody has dropped the copy, and the feed must start again.
+      if (wanted.has(space) && cursor >= feed.cursor) {
+        feed.cursor = cursor;
+        continue;
+      }
+      this.feeds.delete(space);
+      this.leaving.set(space, this.lastSync + 1);
+      frames.push({ kind: "leave", space });
+    }
+    return frames;
+  }
+
+  private planFollows(wanted: Set<string>): DeviceFrame[] {
+    const frames: DeviceFrame[] = [];
+    for (const space of wanted) {
+      if (this.feeds.has(space) || this.leaving.has(space) || this.denied.has(space)) continue;
+      if (this.feeds.size === MAX_FOLLOWS) {
+        this.denied.set(space, `a device follows at most ${MAX_FOLLOWS} spaces`);
+        continue;
+      }
+      const cursor = cursorOf(this.rows, space);
+      const resume = this.rows.get(SPACES, space)?.download?.resume ?? "";
+      this.feeds.set(space, { caughtUp: false, cursor, resume });
+      frames.push({ kind: "follow", space, cursor, resume, tail: false });
+    }
+    return frames;
+  }
+
+  private planPush(): DeviceFrame[] {
+    if (this.inFlight || this.paused || !(this.welcomed || this.eager)) return [];
+    const runs = nextPush(this.rows, this.speaker.user);
+    if (runs.length === 0) {
+      this.blocked = false;
+      return [];
+    }
+    this.inFlight = runs;
+    return [{ kind: "push", runs }];
+  }
+
+  private checkEpoch(rows: Rows | Transaction): void {
+    if (device(rows).restores !== this.restores) throw new ProtocolError("the epoch has changed");
+  }
+}
+
+function recordEntry(tx: Transaction, entry: Entry): void {
+  if (tx.get(CATALOG, numbered(entry.revision))) return;
+  if (entry.revision !== 1 && !tx.get(CATALOG, numbered(entry.revision - 1))) {
+    throw new ProtocolError(`catalog entry ${entry.revision} has come too soon`);
+  }
+  tx.put(CATALOG, numbered(entry.revision), entry);
+}
+
+/** How many frames one transaction takes at most, so that the app's own writes get their turn. */
+const MAX_BATCH_FRAMES = 1024;
+
+/**
+ * Returns how many of these frames can share a transaction, and so one fsync. A batch ends after a
+ * frame that changes how later ones are recorded.
+ */
+export function batchLength(frames: readonly ServerFrame[]): number {
+  const limit = Math.min(frames.length, MAX_BATCH_FRAMES);
+  for (let i = 0; i < limit; i++) {
+    const { kind } = frames[i];
+    if (kind === "welcome" || kind === "snapshot" || kind === "denied") return i + 1;
+    if (kind === "close" || (kind === "catalog" && frames[i + 1]?.kind !== kind)) return i + 1;
+  }
+  return limit;
+}

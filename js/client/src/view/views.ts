@@ -1,0 +1,113 @@
+// The views of all spaces, kept in step with the store and with edits on their way to it.
+
+import { entry } from "../data.js";
+import type { Bundle, Op } from "../lens/index.js";
+import type { RowWrite } from "../storage/storage.js";
+import { BUNDLES, CATALOG, parseRecords, QUEUE, type QueuedEdit } from "../store/layout.js";
+import { Lenses } from "../store/lenses.js";
+import { isOwn } from "../store/queue.js";
+import type { Rows } from "../store/rows.js";
+import { SpaceView, type Layer } from "./space-view.js";
+
+/** An edit as a view shows it. */
+export interface Shown {
+  readonly view: SpaceView;
+  layer: Layer;
+}
+
+export class Views {
+  lenses: Lenses;
+
+  private readonly spaces = new Map<string, SpaceView>();
+  /** The queued edits that are on show, by key. They lie in the order of the queue. */
+  private readonly queued = new Map<string, Shown>();
+  /** Edits that are not yet in the store. They lie above all the queued ones. */
+  private readonly unsaved = new Set<Shown>();
+  private lastKey = "";
+
+  constructor(
+    private readonly rows: Rows,
+    private readonly bundle: Bundle,
+    private user: string,
+  ) {
+    this.lenses = new Lenses(rows, bundle);
+    this.restack();
+  }
+
+  space(name: string): SpaceView {
+    return entry(this.spaces, name, () => new SpaceView(name, this.rows, this.lenses));
+  }
+
+  /** Starts an edit, to which the caller adds ops. It ends with `saved` or `discard`. */
+  begin(space: string): Shown {
+    const shown = this.show(space, this.lenses.version, []);
+    this.unsaved.add(shown);
+    return shown;
+  }
+
+  saved(shown: Shown, key: string): void {
+    this.unsaved.delete(shown);
+    this.queued.set(key, shown);
+    this.lastKey = key;
+  }
+
+  discard(shown: Shown): void {
+    this.unsaved.delete(shown);
+    shown.view.removeLayer(shown.layer);
+  }
+
+  /** Takes in writes that have reached the rows, and who the user now is. */
+  update(writes: readonly RowWrite[], user: string): void {
+    let restack = user !== this.user;
+    this.user = user;
+    if (writes.some(([bucket]) => bucket === CATALOG || bucket === BUNDLES)) {
+      this.lenses = new Lenses(this.rows, this.bundle);
+      for (const view of this.spaces.values()) view.setLenses(this.lenses);
+      restack = true;
+    }
+    let place: ReturnType<typeof parseRecords>;
+    for (const [i, [bucket, key]] of writes.entries()) {
+      if (bucket !== writes[i - 1]?.[0]) place = parseRecords(bucket);
+      if (place) this.spaces.get(place.space)?.invalidate(place.table, key);
+      else if (bucket === QUEUE && !restack) restack = !this.updateEdit(key);
+    }
+    if (restack) this.restack();
+  }
+
+  /** Returns false if the edit should be on show, but not on top. */
+  private updateEdit(key: string): boolean {
+    const edit = this.rows.get(QUEUE, key);
+    const shown = this.queued.get(key);
+    if (edit && this.belongs(edit)) {
+      if (shown) return true;
+      if (key <= this.lastKey || this.unsaved.size > 0) return false;
+      this.saved(this.show(edit.space, edit.version, edit.ops), key);
+    } else if (shown) {
+      this.queued.delete(key);
+      shown.view.removeLayer(shown.layer);
+    }
+    return true;
+  }
+
+  private belongs(edit: QueuedEdit): boolean {
+    return isOwn(edit, this.user) && !edit.absorbed && this.lenses.canRead(edit);
+  }
+
+  private restack(): void {
+    for (const { view, layer } of [...this.queued.values(), ...this.unsaved]) {
+      view.removeLayer(layer);
+    }
+    this.queued.clear();
+    for (const [key, edit] of this.rows.all(QUEUE)) {
+      if (this.belongs(edit)) this.saved(this.show(edit.space, edit.version, edit.ops), key);
+    }
+    for (const shown of this.unsaved) {
+      shown.layer = shown.view.addLayer(shown.layer.version, shown.layer.ops);
+    }
+  }
+
+  private show(space: string, version: number, ops: readonly Op[]): Shown {
+    const view = this.space(space);
+    return { view, layer: view.addLayer(version, ops) };
+  }
+}

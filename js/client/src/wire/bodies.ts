@@ -1,0 +1,71 @@
+// Edits, records and conflicts as bytes. A record rests on the device in the form that it travels
+// in, so a snapshot is stored without being decoded.
+
+import { CREATE, RESTORE } from "../lens/index.js";
+import type { Cell, Conflict, Op, OpKind, SlotValue, Stamp, StoredRecord } from "../lens/index.js";
+import { ProtocolError, Reader, Writer } from "./codec.js";
+
+/** An atomic list of ops, and the cursor that its author had reached. */
+export interface EditBody {
+  seen: number;
+  ops: readonly Op[];
+}
+
+export function encodeEdit({ seen, ops }: EditBody): Uint8Array {
+  const writeOp = (w: Writer, op: Op) =>
+    w.number(op.kind).number(op.table).text(op.id).list(op.sets, writeSet);
+  return new Writer().number(seen).list(ops, writeOp).finish();
+}
+
+export function decodeEdit(body: Uint8Array): EditBody {
+  const r = new Reader(body);
+  const edit = { seen: r.number(), ops: r.list(readOp) };
+  r.done();
+  return edit;
+}
+
+/** Cells that one edit wrote share their stamp. */
+export function encodeRecord({ born, deleted, cells }: StoredRecord): Uint8Array {
+  const w = new Writer().number(born).flag(deleted);
+  for (let start = 0, end = 0; start < cells.length; start = end) {
+    const { position, version, author } = cells[start];
+    while (cells[end]?.position === position) end++;
+    w.number(position).number(version).text(author).list(cells.slice(start, end), writeSet);
+  }
+  return w.finish();
+}
+
+/** Without a body, returns a record that has not been created. */
+export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
+  if (!body) return { born: 0, deleted: false, cells: [] };
+  const r = new Reader(body);
+  const record: StoredRecord = { born: r.number(), deleted: r.flag(), cells: [] };
+  while (r.more) {
+    const stamp = readStamp(r);
+    for (let n = r.number(); n > 0; n--) record.cells.push(readCell(r, stamp));
+  }
+  return record;
+}
+
+export function readConflict(r: Reader): Conflict {
+  return { table: r.number(), id: r.text(), lost: readCell(r), won: readCell(r) };
+}
+
+function readOp(r: Reader): Op {
+  const kind = r.number() as OpKind;
+  if (kind < CREATE || kind > RESTORE) throw new ProtocolError(`no op has kind ${kind}`);
+  const readSet = () => ({ slot: r.number(), value: r.value() });
+  return { kind, table: r.number(), id: r.text(), sets: r.list(readSet) };
+}
+
+function readStamp(r: Reader): Stamp {
+  return { position: r.number(), version: r.number(), author: r.text() };
+}
+
+function readCell(r: Reader, { position, version, author } = readStamp(r)): Cell {
+  return { position, version, author, slot: r.number(), value: r.value() };
+}
+
+function writeSet(w: Writer, { slot, value }: SlotValue): void {
+  w.number(slot).value(value);
+}

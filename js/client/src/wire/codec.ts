@@ -1,0 +1,202 @@
+// The three things that every frame is made of: numbers, strings and values. docs/protocol.md is
+// the normative text, and the Go package wire is the other end.
+
+import { put, type Fields, type Value } from "../lens/index.js";
+
+/** Bytes or frames that break the protocol. */
+export class ProtocolError extends Error {
+  override name = "ProtocolError";
+}
+
+const [NULL, FALSE, TRUE, UINT, NEGATIVE, FLOAT, STRING, ARRAY, OBJECT] = [
+  0, 1, 2, 3, 4, 5, 6, 7, 8,
+];
+
+/** How many arrays and objects may enclose a value. */
+const MAX_DEPTH = 32;
+/** Up to this many bytes, a loop decodes ASCII faster than a call to TextDecoder. */
+const SHORT_TEXT_BYTES = 12;
+
+const encoder = new TextEncoder();
+const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+const float = new DataView(new ArrayBuffer(8));
+const floatBytes = new Uint8Array(float.buffer);
+
+/** Takes things off the front of some bytes, and throws ProtocolError if they are not there. */
+export class Reader {
+  private at = 0;
+
+  constructor(private readonly data: Uint8Array) {}
+
+  get more(): boolean {
+    return this.at < this.data.length;
+  }
+
+  /** Throws if any bytes are left. */
+  done(): void {
+    if (this.more) throw new ProtocolError("bytes are left over");
+  }
+
+  number(): number {
+    let n = 0;
+    for (let scale = 1; this.more && scale < 2 ** 56; scale *= 128) {
+      const byte = this.data[this.at++];
+      n += (byte & 127) * scale;
+      if (byte < 128 && n <= Number.MAX_SAFE_INTEGER) return n;
+    }
+    throw new ProtocolError("a number is cut short or too large");
+  }
+
+  flag(): boolean {
+    return this.number() === 1;
+  }
+
+  /** Returns a view of the data, not a copy. */
+  bytes(length = this.count()): Uint8Array {
+    if (length > this.data.length - this.at) throw new ProtocolError("the data is cut short");
+    return this.data.subarray(this.at, (this.at += length));
+  }
+
+  text(): string {
+    const length = this.count();
+    if (length <= SHORT_TEXT_BYTES) {
+      let text = "";
+      const end = this.at + length;
+      for (let i = this.at; i < end && this.data[i] < 128; i++) {
+        text += String.fromCharCode(this.data[i]);
+      }
+      if (text.length === length) {
+        this.at = end;
+        return text;
+      }
+    }
+    return decoder.decode(this.bytes(length));
+  }
+
+  /** Reads bytes that need not be UTF-8, as one character each. */
+  opaque(): string {
+    return Array.from(this.bytes(), (byte) => String.fromCharCode(byte)).join("");
+  }
+
+  list<T>(item: (r: Reader) => T): T[] {
+    const items: T[] = [];
+    for (let n = this.count(); n > 0; n--) items.push(item(this));
+    return items;
+  }
+
+  value(depth = 0): Value {
+    if (depth > MAX_DEPTH) throw new ProtocolError("a value is nested too deep");
+    const tag = this.number();
+    switch (tag) {
+      case NULL:
+        return null;
+      case FALSE:
+      case TRUE:
+        return tag === TRUE;
+      case UINT:
+        return this.number();
+      case NEGATIVE:
+        return -this.number();
+      case FLOAT:
+        floatBytes.set(this.bytes(8));
+        return float.getFloat64(0, true);
+      case STRING:
+        return this.text();
+      case ARRAY:
+        return this.list(() => this.value(depth + 1));
+      case OBJECT: {
+        const object: Fields = {};
+        this.list(() => put(object, [this.text()], this.value(depth + 1)));
+        return object;
+      }
+    }
+    throw new ProtocolError(`no value has tag ${tag}`);
+  }
+
+  /** Each item takes at least a byte, so a count cannot cause more work than its sender did. */
+  private count(): number {
+    const n = this.number();
+    if (n > this.data.length - this.at) throw new ProtocolError("a count is too large");
+    return n;
+  }
+}
+
+/** Builds up bytes. */
+export class Writer {
+  private data = new Uint8Array(64);
+  private length = 0;
+
+  /** Returns a copy of what has been written. */
+  finish(): Uint8Array {
+    return this.data.slice(0, this.length);
+  }
+
+  number(n: number): this {
+    this.reserve(8);
+    for (; n >= 128; n = Math.floor(n / 128)) this.data[this.length++] = (n % 128) | 128;
+    this.data[this.length++] = n;
+    return this;
+  }
+
+  flag(set: boolean): this {
+    return this.number(set ? 1 : 0);
+  }
+
+  bytes(bytes: Uint8Array): this {
+    this.number(bytes.length);
+    return this.raw(bytes);
+  }
+
+  text(text: string): this {
+    const start = this.length;
+    this.number(text.length).reserve(text.length);
+    for (let i = 0; i < text.length; i++) {
+      const code = text.charCodeAt(i);
+      if (code >= 128) {
+        this.length = start;
+        return this.bytes(encoder.encode(text));
+      }
+      this.data[this.length++] = code;
+    }
+    return this;
+  }
+
+  opaque(characters: string): this {
+    return this.bytes(Uint8Array.from(characters, (character) => character.charCodeAt(0)));
+  }
+
+  list<T>(items: readonly T[], write: (w: Writer, item: T) => unknown): this {
+    this.number(items.length);
+    for (const item of items) write(this, item);
+    return this;
+  }
+
+  value(v: Value): this {
+    if (v === null) return this.number(NULL);
+    if (typeof v === "boolean") return this.number(v ? TRUE : FALSE);
+    if (typeof v === "string") return this.number(STRING).text(v);
+    if (Array.isArray(v)) return this.number(ARRAY).list(v, (w, item) => w.value(item));
+    if (typeof v === "object") {
+      const keys = Object.keys(v).sort();
+      return this.number(OBJECT).list(keys, (w, key) => w.text(key).value((v as Fields)[key]));
+    }
+    if (Number.isSafeInteger(v)) return this.number(v < 0 ? NEGATIVE : UINT).number(Math.abs(v));
+    float.setFloat64(0, v, true);
+    this.number(FLOAT);
+    return this.raw(floatBytes);
+  }
+
+  private raw(bytes: Uint8Array): this {
+    this.reserve(bytes.length);
+    this.data.set(bytes, this.length);
+    this.length += bytes.length;
+    return this;
+  }
+
+  private reserve(bytes: number): void {
+    if (this.length + bytes <= this.data.length) return;
+    const grown = new Uint8Array(2 * (this.length + bytes));
+    grown.set(this.data);
+    this.data = grown;
+  }
+}

@@ -1,0 +1,108 @@
+// The SDK against real nodes, while operators change the schema, the rules and the cluster.
+
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
+import { shapeshift, startCluster } from "./support/cluster.js";
+import { launch, scratchDir, SPACE, until } from "./support/device.js";
+import { generate, INCIDENT, MIGRATIONS } from "./support/schemas.js";
+
+async function start(...flags: string[]) {
+  const cluster = await startCluster("--migrations", MIGRATIONS, ...flags);
+  onTestFinished(() => cluster.stop());
+  return cluster;
+}
+
+test("a version is held, published, rolled back with an amendment, and retired", async () => {
+  const { url, migrate, log } = await start();
+  const storage = memory();
+  const [old, early] = [await launch(1, { url }), await launch(6, { url, storage })];
+  const edit = await early.inspections.create({ id: "a", title: "Valve", lat: 54.25, lon: -1.25 });
+  await until(early.db, () => early.db.status === "held");
+
+  await migrate("publish", join(INCIDENT, "006-bad.yaml"));
+  early.db.connect();
+  expect(await edit.verdict).toEqual({ status: "applied" });
+  await old.db.synced();
+  const locations: string[] = [];
+  old.inspections.watchOne("a", (record) => locations.push(record.location));
+
+  await migrate("rollback", "6", "--amend", join(INCIDENT, "006-amended.yaml"));
+  await Promise.all([old.db.synced(), early.db.synced()]);
+  expect(locations).toEqual(["-1.25,54.25", "54.25,-1.25"]);
+  expect(early.db.status).toBe("withdrawn");
+
+  await migrate("retire", "6");
+  await until(early.db, () => early.db.status === "upgrade-required");
+  early.db.disconnect();
+  await early.inspections.update("a", { lat: 50 });
+  await early.db.close();
+  const again = await launch(6, { url, storage });
+  await expect(again.db.synced()).rejects.toMatchObject({ code: "upgrade_required" });
+  expect(again.db.pending).toHaveLength(1);
+
+  const replaced = await launch(5, { url, storage });
+  await replaced.db.synced();
+  expect(replaced.inspections.get("a").location).toBe("50,-1.25");
+  expect((await log(SPACE)).map(({ version }) => version)).toEqual([6, 6]);
+});
+
+test("an edit of a version that was never published is rejected, and stays readable", async () => {
+  const { url, migrate } = await start();
+  const draft = join(scratchDir(), "006-draft.yaml");
+  writeFileSync(draft, "version: 6\nsteps:\n  - {add: inspections.mood, type: string}\n");
+  const storage = memory();
+  const beta = await launch(6, { schema: generate(6, MIGRATIONS, draft), storage });
+  await beta.inspections.create({ id: "a", title: "Valve", mood: "calm" });
+  await migrate("publish", join(INCIDENT, "006-bad.yaml"));
+
+  const { db, inspections } = await launch(6, { url, storage });
+  expect([db.pending.length, inspections.get("a")]).toEqual([1, undefined]);
+  const behind = await inspections.create({ id: "b", title: "Pump", lat: 1, lon: 2 });
+  expect(await behind.verdict).toEqual({ status: "applied" });
+  expect(db.rejected).toMatchObject([{ code: "invalid", ops: [{ set: { mood: "calm" } }] }]);
+  await db.synced();
+  expect(beta.inspections.get("b")).toMatchObject({ title: "Pump", mood: null });
+});
+
+test("offline edits that new rules forbid are kept, and go through when allowed", async () => {
+  const key = join(scratchDir(), "signing.key");
+  await shapeshift("token", "keygen", key);
+  const { url } = await start("--auth-key", key);
+  const sign = (...rights: string[]) =>
+    shapeshift("token", "--key", key, "--subject", "ana", ...rights);
+
+  const { db, inspections } = await launch(1, { url, token: "expired" });
+  await inspections.create({ id: "a", title: "Made underground" });
+  await until(db, () => db.status === "needs-auth");
+  expect(db.pending).toHaveLength(1);
+
+  db.setToken(await sign("--read", "south:*"));
+  await db.synced();
+  expect(Object.keys(db.details.denied)).toEqual([SPACE]);
+  expect(db.rejected).toMatchObject([{ code: "forbidden", ops: [{ id: "a" }] }]);
+
+  db.setToken(() => sign("--write", SPACE));
+  await until(db, () => db.status === "synced");
+  expect(await (await db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
+  await db.synced();
+  expect([db.details.denied, inspections.get("a").title]).toEqual([{}, "Made underground"]);
+});
+
+test("pending edits reach a cluster of another epoch, whose records replace the old", async () => {
+  const [former, restored] = await Promise.all([start(), start()]);
+  const storage = memory();
+  const before = await launch(1, { url: former.url, storage });
+  await before.inspections.create({ id: "a", title: "Not in the backup" });
+  await before.db.synced();
+  before.db.disconnect();
+  await before.inspections.create({ id: "b", title: "Pending" });
+  await before.db.close();
+
+  const { db, inspections } = await launch(1, { url: restored.url, storage });
+  await db.synced();
+  expect(db.details.restores).toBe(1);
+  expect(inspections.list()).toMatchObject([{ id: "b" }]);
+  expect(await restored.log(SPACE)).toHaveLength(1);
+});

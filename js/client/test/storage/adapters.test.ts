@@ -1,0 +1,76 @@
+import "fake-indexeddb/auto";
+import Database from "better-sqlite3";
+import { randomUUID } from "node:crypto";
+import { join } from "node:path";
+import { setImmediate } from "node:timers/promises";
+import { describe, expect, test } from "vitest";
+import { expoSqlite, type ExpoDatabase } from "../../src/storage/expo-sqlite.js";
+import { indexeddb } from "../../src/storage/indexeddb.js";
+import { memory } from "../../src/storage/memory.js";
+import { sqlite } from "../../src/storage/sqlite.js";
+import { launch, scratchDir } from "../support/device.js";
+import { atomicity, conformance } from "./conformance.js";
+
+const newFile = () => join(scratchDir(), "device.db");
+
+/** expo-sqlite runs only on a phone. This has its signatures, and answers late as it does. */
+function likeExpo(db: Database.Database): ExpoDatabase {
+  return {
+    async getAllAsync(source, parameters) {
+      await setImmediate();
+      const statement = db.prepare(source);
+      if (statement.reader) return statement.all(parameters);
+      statement.run(parameters);
+      return [];
+    },
+    closeAsync: async () => void db.close(),
+  };
+}
+
+describe("memory", () => conformance(memory));
+
+describe.each([
+  ["IndexedDB", () => indexeddb(randomUUID())],
+  ["better-sqlite3", () => sqlite(newFile())],
+  [
+    "an asynchronous driver",
+    (file = newFile()) => expoSqlite(async () => likeExpo(new Database(file))),
+  ],
+])("%s", (_, make) => {
+  conformance(make);
+  atomicity(make);
+});
+
+test("a full SQLite file fails the call, and loses nothing", async () => {
+  const file = newFile();
+  const connection = new Database(file);
+  const { db, inspections } = await launch(1, {
+    storage: expoSqlite(async () => likeExpo(connection)),
+  });
+  expect(connection.pragma("synchronous", { simple: true })).toBe(2); // FULL
+  await inspections.create({ id: "a", title: "Before" });
+
+  connection.pragma("max_page_count = 1");
+  const large = inspections.create({ id: "b", title: "x".repeat(100_000) });
+  await expect(large).rejects.toMatchObject({ code: "storage", cause: { code: "SQLITE_FULL" } });
+  expect(inspections.get("b")).toBeUndefined();
+
+  connection.pragma("max_page_count = 100000");
+  await inspections.create({ id: "c", title: "After" });
+  await db.close();
+  const again = await launch(1, { storage: sqlite(file) });
+  expect(again.inspections.list().map((r) => r.title)).toEqual(["Before", "After"]);
+});
+
+test("two processes on one file lose none of each other's edits", async () => {
+  const file = newFile();
+  const both = [
+    await launch(1, { storage: sqlite(file) }),
+    await launch(5, { storage: sqlite(file) }),
+  ];
+  for (let i = 0; i < 5; i++) {
+    await Promise.all(both.map(({ inspections }) => inspections.create({ title: `${i}` })));
+  }
+  const { db } = await launch(3, { storage: sqlite(file) });
+  expect(db.pending).toHaveLength(10);
+});

@@ -1,0 +1,149 @@
+// A server that says only what a test tells it to, on a clock that moves only when told.
+
+import { onTestFinished, vi } from "vitest";
+import type { Socket } from "../../src/index.js";
+import { CREATE, Translator, type Fields, type Op, type OpKind } from "../../src/lens/index.js";
+import { decodeRecord, encodeEdit, encodeRecord } from "../../src/wire/bodies.js";
+import type { Change, Close, DeviceFrame, Hello, Outcome } from "../../src/wire/frames.js";
+import type { Run, ServerFrame, Snapshot } from "../../src/wire/frames.js";
+import { SPACE } from "./device.js";
+import { fernhollow } from "./schemas.js";
+import { decodeDeviceFrames, encodeServerFrames } from "./wire.js";
+
+/** Lets the device do all that it can in this much time. */
+export const pass = (ms = 0) => vi.advanceTimersByTimeAsync(ms);
+
+type Sent<K> = Extract<DeviceFrame, { kind: K }>;
+
+export class Line implements Socket {
+  binaryType = "";
+  closed = false;
+  readonly openedAt = Date.now();
+  private readonly frames: DeviceFrame[] = [];
+  private readonly listeners: [string, (event: { data: unknown }) => void][] = [];
+
+  constructor(readonly url: string) {}
+
+  addEventListener(type: string, listener: (event: { data: unknown }) => void): void {
+    this.listeners.push([type, listener]);
+  }
+
+  send(message: Uint8Array): void {
+    this.frames.push(...decodeDeviceFrames(message));
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+
+  /** Returns all the frames of one kind that the device has sent. */
+  sent<K extends DeviceFrame["kind"]>(kind: K): Sent<K>[] {
+    return this.frames.filter((frame): frame is Sent<K> => frame.kind === kind);
+  }
+
+  get hello(): Hello {
+    return this.sent("hello")[0];
+  }
+
+  /** Of the last Push. */
+  get runs(): Run[] {
+    return this.sent("push").at(-1)?.runs ?? [];
+  }
+
+  async emit(type: "open" | "message" | "close", data?: unknown): Promise<void> {
+    for (const [wanted, listener] of this.listeners) if (wanted === type) listener({ data });
+    await pass();
+  }
+
+  say(...frames: ServerFrame[]): Promise<void> {
+    return this.emit("message", encodeServerFrames(frames).buffer);
+  }
+
+  /** Welcomes the device, and sends what it lacks of versions 1 to 5. */
+  welcome({ epoch = 1, subject = "", expiresIn = 0 } = {}): Promise<void> {
+    const entries = fernhollow(5).versions.map((version): ServerFrame => {
+      const { number } = version;
+      const entry = JSON.stringify({ revision: number, kind: "publish", number, version });
+      return { kind: "catalog", entry };
+    });
+    const welcome = { kind: "welcome", epoch, subject, expiresIn } as const;
+    return this.say(welcome, ...entries.slice(this.hello.revision));
+  }
+
+  /** Says that the device has all there is: CaughtUp, and an answer to its last Sync. */
+  level(cursor: number, space = SPACE): Promise<void> {
+    const { id } = this.sent("sync").at(-1)!;
+    return this.say({ kind: "caughtUp", space, cursor }, { kind: "synced", id });
+  }
+
+  /** Returns a run of the device's own as the log would carry it. */
+  echo(run: Run, position: number, subject = ""): Change {
+    return { ...change(position, []), ...run, subject, author: this.hello.author };
+  }
+}
+
+export function scripted() {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const lines: Line[] = [];
+  class WebSocket extends Line {
+    constructor(url: string) {
+      super(url);
+      lines.push(this);
+    }
+  }
+  let accepted = 0;
+  return {
+    lines,
+    options: { url: "http://a.example", WebSocket },
+    /** Waits for the device's next attempt, and opens it. */
+    async accept(): Promise<Line> {
+      await pass();
+      while (lines.length === accepted) {
+        if (vi.getTimerCount() === 0) throw new Error("the device has stopped trying");
+        await vi.advanceTimersToNextTimerAsync();
+      }
+      const line = lines[accepted++];
+      await line.emit("open");
+      return line;
+    },
+  };
+}
+
+const version1 = () => new Translator(fernhollow(1).versions);
+
+/** An op on an inspection, in version 1's words. */
+export function op(kind: OpKind, id: string, set: Fields = {}): Op {
+  const { slot: table, fields } = version1().shape(1, "inspections")!;
+  const sets = fields
+    .filter((f) => f.path in set)
+    .map((f) => ({ slot: f.slot, value: set[f.path] }));
+  return { kind, table, id, sets: sets.sort((a, b) => a.slot - b.slot) };
+}
+
+/** One edit for each op, by another device. */
+export function change(position: number, ops: Op[]): Change {
+  const edits = ops.map((each) => encodeEdit({ seen: 0, ops: [each] }));
+  const writer = { subject: "", author: "office", launch: 7, seq: position, version: 1 };
+  return { kind: "change", space: SPACE, position, revision: 5, time: 0, ...writer, edits };
+}
+
+/** A whole snapshot of inspections by id, unless `rest` says otherwise. */
+export function page(titles: Record<string, string>, rest: Partial<Snapshot>): Snapshot {
+  const records = Object.entries(titles).map(([id, title]) => {
+    const [record, create] = [decodeRecord(undefined), op(CREATE, id, { title })];
+    version1().apply(record, create, 0, { position: 1, version: 1, author: "office" });
+    return { table: create.table, id, body: encodeRecord(record) };
+  });
+  const whole = { first: true, total: records.length, resume: "", cursor: 0 };
+  return { kind: "snapshot", space: SPACE, records, conflicts: [], marks: [], ...whole, ...rest };
+}
+
+export function verdicts(outcomes: Partial<Outcome>[], wait = 0): ServerFrame {
+  const decided = { status: 0, next: 0, through: 0, rejections: [] };
+  return { kind: "verdicts", outcomes: outcomes.map((each) => ({ ...decided, ...each })), wait };
+}
+
+export function close(cause: string, rest: Partial<Close> = {}): Close {
+  return { kind: "close", cause, reason: "because", wait: 0, url: "", epoch: 0, ...rest };
+}

@@ -1,0 +1,107 @@
+// The server's half of the encoding, so that a test can speak for one.
+
+import type { Cell } from "../../src/lens/index.js";
+import { Reader, Writer } from "../../src/wire/codec.js";
+import type { DeviceFrame, Outcome, Run, ServerFrame } from "../../src/wire/frames.js";
+
+export function encodeServerFrames(frames: ServerFrame[]): Uint8Array {
+  const message = new Writer();
+  for (const frame of frames) {
+    const fields = new Writer();
+    message.number(writeFrame(fields, frame)).bytes(fields.finish());
+  }
+  return message.finish();
+}
+
+/** Returns the frame's kind. */
+function writeFrame(w: Writer, f: ServerFrame): number {
+  switch (f.kind) {
+    case "welcome":
+      w.number(f.epoch).text(f.subject).number(f.expiresIn);
+      return 65;
+    case "catalog":
+      w.text(f.entry);
+      return 66;
+    case "change":
+      w.text(f.space).number(f.position).number(f.revision).number(f.time).text(f.subject);
+      w.text(f.author).number(f.launch).number(f.seq).number(f.version).number(f.edits.length);
+      w.bytes(f.edits.reduce((all, body) => all.bytes(body), new Writer()).finish());
+      return 67;
+    case "snapshot":
+      w.text(f.space).flag(f.first).number(f.total);
+      w.list(f.records, (_, r) => w.number(r.table).text(r.id).bytes(r.body));
+      w.list(f.conflicts, (_, c) =>
+        writeCell(writeCell(w.number(c.table).text(c.id), c.lost), c.won),
+      );
+      w.opaque(f.resume).number(f.cursor);
+      w.list(f.marks, (_, mark) => w.number(mark.launch).number(mark.next));
+      return 68;
+    case "caughtUp":
+      w.text(f.space).number(f.cursor);
+      return 69;
+    case "verdicts":
+      w.list(f.outcomes, writeOutcome).number(f.wait);
+      return 70;
+    case "denied":
+      w.text(f.space).text(f.reason);
+      return 71;
+    case "synced":
+      w.number(f.id);
+      return 72;
+    case "pong":
+      return 73;
+    case "close":
+      w.text(f.cause).text(f.reason).number(f.wait).text(f.url).number(f.epoch);
+      return 74;
+  }
+}
+
+function writeCell(w: Writer, { position, version, author, slot, value }: Cell): Writer {
+  return w.number(position).number(version).text(author).number(slot).value(value);
+}
+
+function writeOutcome(w: Writer, { status, next, through, rejections }: Outcome): void {
+  w.number(status).number(next).number(through);
+  w.list(rejections, (_, r) => w.number(r.seq).number(r.count).text(r.code).text(r.reason));
+}
+
+const READERS: ((r: Reader) => DeviceFrame)[] = [
+  (r) => ({
+    kind: "hello",
+    protocol: r.number(),
+    token: r.text(),
+    author: r.text(),
+    version: r.number(),
+    fingerprint: r.text(),
+    level: r.number(),
+    epoch: r.number(),
+    revision: r.number(),
+    home: r.text(),
+  }),
+  (r) => ({
+    kind: "follow",
+    space: r.text(),
+    cursor: r.number(),
+    resume: r.opaque(),
+    tail: r.flag(),
+  }),
+  (r) => ({ kind: "leave", space: r.text() }),
+  (r) => ({ kind: "push", runs: r.list(readRun) }),
+  (r) => ({ kind: "token", token: r.text() }),
+  (r) => ({ kind: "sync", id: r.number() }),
+  () => ({ kind: "ping" }),
+];
+
+function readRun(r: Reader): Run {
+  const head = { space: r.text(), launch: r.number(), seq: r.number(), version: r.number() };
+  const [fingerprint, length, bodies] = [r.text(), r.number(), new Reader(r.bytes())];
+  return { ...head, fingerprint, edits: Array.from({ length }, () => bodies.bytes()) };
+}
+
+export function decodeDeviceFrames(message: Uint8Array): DeviceFrame[] {
+  const frames: DeviceFrame[] = [];
+  for (const r = new Reader(message); r.more;) {
+    frames.push(READERS[r.number() - 1](new Reader(r.bytes())));
+  }
+  return frames;
+}

@@ -1,0 +1,307 @@
+// The protocol, frame by frame, in orders that a real server produces only now and then.
+
+import { describe, expect, test, vi } from "vitest";
+import { CREATE, DELETE, UPDATE } from "../src/lens/index.js";
+import { memory } from "../src/storage/memory.js";
+import { decodeEdit } from "../src/wire/bodies.js";
+import { GAP, UNPUBLISHED } from "../src/wire/frames.js";
+import { launch, SPACE, tokenFor } from "./support/device.js";
+import { change, close, op, page, pass, scripted, verdicts } from "./support/script.js";
+
+/** A device that is level with a space of one inspection, "a", and has an edit in flight. */
+async function editing(version = 1) {
+  const [server, storage] = [scripted(), memory()];
+  const device = await launch(version, { storage, ...server.options });
+  const line = await server.accept();
+  await line.welcome();
+  await line.say(page({ a: "Old" }, { cursor: 1 }));
+  await line.level(1);
+  const titles: unknown[] = [];
+  device.inspections.watchOne("a", (record) => titles.push(record?.title));
+  const edit = await device.inspections.update("a", { title: "New" });
+  return { ...device, server, storage, line, edit, titles, run: line.runs[0] };
+}
+
+const deleted = { seq: 1, count: 1, code: "record_deleted", reason: "gone" } as const;
+
+describe("verdicts and the feed", () => {
+  test("a verdict that comes before the change does not make the view flicker", async () => {
+    const { db, line, edit, titles, run } = await editing();
+    expect(db.status).toBe("syncing");
+    await line.say(verdicts([{ through: 3 }]));
+    expect(await edit.verdict).toEqual({ status: "applied" });
+    expect([db.status, db.pending]).toEqual(["synced", []]);
+    await line.say(change(2, [op(UPDATE, "a", { title: "Earlier" })]));
+    await line.say(line.echo(run, 3));
+    expect(titles).toEqual(["Old", "New"]);
+    await line.say(change(4, [op(UPDATE, "a", { title: "Later" })]));
+    expect(titles).toEqual(["Old", "New", "Later"]);
+  });
+
+  test("a change that comes first is the verdict, but only under the device's subject", async () => {
+    const { db, line, edit, run } = await editing();
+    await line.say(line.echo(run, 2, "mallory"));
+    expect(db.pending).toHaveLength(1);
+    await line.say(line.echo(run, 3));
+    expect(await edit.verdict).toEqual({ status: "applied" });
+    await line.say(verdicts([{ through: 3 }]));
+    expect([line.closed, db.status]).toEqual([false, "synced"]);
+  });
+
+  test("a snapshot that holds an edit takes it off the view before its verdict comes", async () => {
+    const { db, line, titles, run } = await editing();
+    await line.say(page({ a: "Later" }, { cursor: 9, marks: [{ launch: run.launch, next: 2 }] }));
+    expect([titles.at(-1), db.pending.length]).toEqual(["Later", 1]);
+    await line.say(verdicts([{ through: 9, rejections: [deleted] }]));
+    expect(db.rejected).toHaveLength(1);
+  });
+
+  test("an acknowledged edit stays on show in a space that this launch does not follow", async () => {
+    const { db, line, storage } = await editing();
+    await line.say(verdicts([{ through: 2 }]));
+    await db.close();
+    const again = await launch(1, { storage, spaces: [] });
+    expect(again.inspections.get("a").title).toBe("New");
+  });
+
+  test("a rejected edit stays, is readable after an upgrade, and can be retried", async () => {
+    const { db, line, edit, titles, storage, server } = await editing();
+    await line.say(verdicts([{ through: 2, rejections: [deleted] }]));
+    expect(await edit.verdict).toEqual({ status: "rejected", code: deleted.code, reason: "gone" });
+    expect(titles).toEqual(["Old", "New", "Old"]);
+    await db.close();
+
+    const upgraded = await launch(5, { storage, ...server.options });
+    const ops = [{ op: "update", collection: "inspections", id: "a", set: { title: "New" } }];
+    expect(upgraded.db.rejected).toMatchObject([{ version: 1, code: "record_deleted", ops }]);
+    const [rejected] = upgraded.db.rejected;
+    await rejected.retry();
+    await expect(rejected.retry()).rejects.toMatchObject({ code: "invalid" });
+    expect([upgraded.db.rejected, upgraded.inspections.get("a").title]).toEqual([[], "New"]);
+    const next = await server.accept();
+    expect(next.runs).toMatchObject([{ version: 1, seq: 1 }]);
+    await next.welcome();
+    await next.say(verdicts([{ through: 3, rejections: [deleted] }]));
+    await upgraded.db.rejected[0].dismiss();
+    expect([upgraded.db.rejected, upgraded.db.pending]).toEqual([[], []]);
+  });
+
+  test("one push is in flight, in order across spaces, and undecided runs go again", async () => {
+    const { db, line, inspections } = await editing();
+    await db.space("south:depot").inspections.create({ title: "Elsewhere" });
+    await inspections.update("a", { notes: "1" });
+    await inspections.update("a", { notes: "x".repeat(1 << 20) });
+    expect(line.sent("push")).toHaveLength(1);
+    await line.say(verdicts([{ through: 2 }]));
+    const second = { space: SPACE, seq: 2, edits: [expect.anything(), new Uint8Array()] };
+    expect(line.runs).toMatchObject([{ space: "south:depot", seq: 1 }, second]);
+    await line.say(verdicts([{ through: 1 }], 700));
+    await pass(699);
+    expect(line.sent("push")).toHaveLength(2);
+    await pass(1);
+    expect(line.runs).toMatchObject([second]);
+  });
+
+  test("an edit of an unpublished version holds the queue, and is no verdict", async () => {
+    const { db, line } = await editing();
+    await line.say(verdicts([{ status: UNPUBLISHED }], 5000));
+    expect([db.status, db.pending.length]).toEqual(["held", 1]);
+    await pass(5000);
+    await line.say(verdicts([{ through: 2 }]));
+    expect(db.status).toBe("synced");
+  });
+
+  test("a gap in the feed ends the connection; a repeat is skipped", async () => {
+    const { line, server, inspections } = await editing();
+    await line.say(change(1, [op(DELETE, "a"), op(CREATE, "b", { title: "B" })]));
+    expect(inspections.list().map(({ id }) => id)).toEqual(["a", "b"]);
+    await line.say(change(4, [op(DELETE, "b")]));
+    expect(line.closed).toBe(true);
+    expect((await server.accept()).sent("follow")).toMatchObject([{ cursor: 2 }]);
+  });
+
+  test("the device finds the conflicts that it wins and loses, and no others", async () => {
+    const { db, line, run } = await editing(5);
+    await line.say(
+      change(2, [op(UPDATE, "a", { title: "Theirs", notes: "1" })]),
+      line.echo(run, 3),
+    );
+    await line.say({
+      ...change(4, [op(UPDATE, "a", { title: "Last", notes: "2" })]),
+      author: "van",
+    });
+    expect(db.conflicts).toMatchObject([
+      { id: "a", fields: ["title"], outcome: "won", lost: { set: { title: "Theirs" } } },
+      { outcome: "lost", lost: { value: "New", version: 5 }, won: { author: "van" } },
+    ]);
+    await db.conflicts[0].dismiss();
+    expect(db.conflicts).toHaveLength(1);
+  });
+});
+
+describe("snapshots and spaces", () => {
+  test("a snapshot shows nothing until it is whole, and resumes after a relaunch", async () => {
+    const { db, line, inspections, storage, server } = await editing();
+    await line.say(page({ b: "First copy", c: "C" }, { resume: "\xff1", total: 3 }));
+    expect(inspections.list().map(({ id }) => id)).toEqual(["a"]);
+    expect(db.details.progress).toEqual({ received: 2, total: 3 });
+    await db.close();
+
+    const again = await launch(1, { storage, ...server.options });
+    const next = await server.accept();
+    expect(next.sent("follow")).toMatchObject([{ cursor: 1, resume: "\xff1" }]);
+    await next.welcome();
+    await next.say(page({ b: "Second copy" }, { first: false, cursor: 9 }));
+    expect(again.inspections.list().map(({ title }) => title)).toEqual(["Second copy", "C"]);
+    expect(again.db.details.progress).toBeUndefined();
+  });
+
+  test("a first page discards those set aside", async () => {
+    const { line, inspections } = await editing();
+    await line.say(page({ b: "B" }, { resume: "1" }), page({ c: "C" }, { cursor: 9 }));
+    expect(inspections.list().map(({ id }) => id)).toEqual(["c"]);
+  });
+
+  test("following again waits for a barrier, and ignores the old feed", async () => {
+    const { db, line, inspections } = await editing();
+    await db.leave(SPACE);
+    expect([inspections.list(), db.pending.length]).toEqual([[], 1]);
+    await db.follow(SPACE);
+    await line.say(change(2, [op(CREATE, "b", { title: "From the old feed" })]));
+    expect([line.closed, line.sent("follow").length]).toEqual([false, 1]);
+    await line.say({ kind: "synced", id: line.sent("sync").at(-1)!.id });
+    expect(line.sent("follow")[1]).toMatchObject({ cursor: 0 });
+  });
+
+  test("synced waits for the verdicts, and then for a barrier of its own", async () => {
+    const { db, line } = await editing();
+    const done = vi.fn();
+    void db.synced().then(done);
+    await line.level(1);
+    await line.say(verdicts([{ through: 2 }]));
+    expect(done).not.toHaveBeenCalled();
+    await line.level(1);
+    expect(done).toHaveBeenCalled();
+  });
+
+  test("after a restore the device keeps its records, starts again and renumbers", async () => {
+    const { db, line, server, inspections, run } = await editing();
+    await line.say(verdicts([{ through: 2 }]), close("restored", { epoch: 2 }));
+    expect([db.details.restores, db.pending.length]).toEqual([1, 1]);
+    expect(inspections.get("a").title).toBe("New");
+
+    const next = await server.accept();
+    expect(next.hello).toMatchObject({ epoch: 2, revision: 0 });
+    expect(next.sent("follow")).toMatchObject([{ cursor: 0 }]);
+    expect(next.runs[0].launch).toBe(run.launch);
+    expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
+    await next.welcome({ epoch: 2 });
+    await next.say(verdicts([{ status: GAP, next: 1 }]));
+    expect(next.runs).toMatchObject([{ seq: 1 }]);
+    expect(next.runs[0].launch).not.toBe(run.launch);
+  });
+});
+
+describe("connecting", () => {
+  test.each([
+    ["busy", "offline"],
+    ["malformed", "offline"],
+    ["needs_auth", "needs-auth"],
+    ["held", "held"],
+  ])("%s shows as %s, and the same edit goes again once it is welcome", async (cause, status) => {
+    const { db, line, server, run } = await editing();
+    await line.say(close(cause, { wait: 4000 }));
+    expect([db.status, db.details.reason]).toEqual([status, "because"]);
+    await pass(3999);
+    expect(server.lines).toHaveLength(1);
+    const next = await server.accept();
+    expect(next.runs).toEqual([]);
+    await next.welcome();
+    expect(next.runs).toEqual([run]);
+  });
+
+  test("upgrade_required is the end of trying", async () => {
+    const { db, line, server } = await editing();
+    await line.say(close("upgrade_required"));
+    expect([db.status, db.pending.length]).toEqual(["upgrade-required", 1]);
+    await expect(db.synced()).rejects.toMatchObject({ code: "upgrade_required" });
+    await expect(server.accept()).rejects.toThrow("stopped trying");
+  });
+
+  test.each([0, 60_000])("devices told to wait %i ms do not return together", async (wait) => {
+    const server = scripted();
+    const draws = Array.from({ length: 10 }, (_, i) => (i + 0.5) / 10);
+    for (const _ of draws) await launch(1, server.options);
+    for (const draw of draws) {
+      vi.spyOn(Math, "random").mockReturnValueOnce(draw);
+      await (await server.accept()).say(close("busy", { wait }));
+    }
+    await pass(wait * 1.25 || 250);
+    const returns = server.lines.slice(draws.length).map((line) => line.openedAt);
+    expect(new Set(returns).size).toBeGreaterThanOrEqual(draws.length);
+  });
+
+  test("a silent link is pinged and then dropped, with more patience the next time", async () => {
+    const { line, server } = await editing();
+    await pass(2000);
+    expect(line.sent("ping")).toHaveLength(1);
+    await pass(10_000);
+    expect(line.closed).toBe(true);
+    const slow = await server.accept();
+    await slow.welcome();
+    await pass(21_000);
+    expect(slow.closed).toBe(false);
+  });
+
+  test("the device goes round its URLs, and comes back from a move that fails", async () => {
+    const server = scripted();
+    const url = ["http://a.example", "https://b.example/"];
+    await launch(1, { ...server.options, url, home: SPACE });
+    await (await server.accept()).emit("close");
+    await (await server.accept()).say(close("moved", { url: "http://c.example" }));
+    await (await server.accept()).emit("close");
+    await server.accept();
+    const [first, second, moved] = server.lines.map((line) => line.url);
+    expect([first, second].sort()).toEqual(["ws://a.example/v1/sync", "wss://b.example/v1/sync"]);
+    expect(moved).toBe("ws://c.example/v1/sync");
+    expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
+  });
+
+  test("a token is renewed before it expires, and denied spaces are asked for again", async () => {
+    const server = scripted();
+    const { db } = await launch(1, { ...server.options, token: async () => tokenFor("ana") });
+    const line = await server.accept();
+    await line.welcome({ subject: "ana", expiresIn: 10_000 });
+    await line.say({ kind: "denied", space: SPACE, reason: "no" }, { kind: "synced", id: 1 });
+    expect([db.status, db.details.denied]).toEqual(["synced", { [SPACE]: "no" }]);
+    await pass(9000);
+    expect(line.sent("token")).toHaveLength(1);
+    await line.say({ kind: "welcome", epoch: 1, subject: "ana", expiresIn: 10_000 });
+    expect(line.sent("follow")).toHaveLength(2);
+  });
+
+  test("another user's edits are held for them, unseen, and block nobody", async () => {
+    const [server, storage] = [scripted(), memory()];
+    const nobody = await launch(1, { storage });
+    await nobody.inspections.create({ title: "Before signing in" });
+    await nobody.db.close();
+    const { db, inspections } = await launch(1, {
+      storage,
+      ...server.options,
+      token: tokenFor("ana"),
+    });
+    const anas = (await server.accept()).runs;
+    expect(anas).toHaveLength(1);
+
+    db.setToken(tokenFor("bo"));
+    expect([db.user, db.pending, inspections.list()]).toEqual(["bo", [], []]);
+    await inspections.create({ title: "Bo's" });
+    const line = await server.accept();
+    expect([line.hello.token, line.runs.length]).toEqual([tokenFor("bo"), 1]);
+    expect(line.runs[0].launch).not.toBe(anas[0].launch);
+
+    db.setToken(async () => tokenFor("ana"));
+    expect((await server.accept()).runs).toEqual(anas);
+    expect(inspections.list()).toMatchObject([{ title: "Before signing in" }]);
+  });
+});

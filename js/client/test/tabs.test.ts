@@ -1,0 +1,102 @@
+// Several tabs on one storage. Memory has the same locks and messages that a browser has.
+
+import { expect, test, vi } from "vitest";
+import type { Storage } from "../src/index.js";
+import { CREATE } from "../src/lens/index.js";
+import { memory } from "../src/storage/memory.js";
+import { launch, SPACE } from "./support/device.js";
+import { change, close, op, pass, scripted, verdicts } from "./support/script.js";
+
+async function twoTabs(first: number, second: number) {
+  const [server, storage] = [scripted(), memory()];
+  const leader = await launch(first, { storage, ...server.options });
+  const follower = await launch(second, { storage, ...server.options });
+  return { server, storage, leader, follower, line: await server.accept() };
+}
+
+test("tabs on different versions share one connection and one queue", async () => {
+  const { server, leader, follower, line } = await twoTabs(1, 5);
+  await line.welcome();
+  await line.say(
+    change(1, [op(CREATE, "a", { title: "Valve", address: "1 High St, Leeds, LS1" })]),
+  );
+  await line.level(1);
+  expect([leader.db.status, follower.db.status]).toEqual(["synced", "synced"]);
+
+  const edit = await follower.inspections.update("a", { site: { city: "York" } });
+  await pass();
+  expect(leader.inspections.get("a").address).toBe("1 High St, York, LS1");
+  expect([server.lines.length, line.hello.version, line.runs[0].version]).toEqual([1, 1, 5]);
+  const synced = vi.fn();
+  void follower.db.synced().then(synced);
+  await line.say(verdicts([{ through: 2 }]), line.echo(line.runs[0], 2));
+  expect(await edit.verdict).toEqual({ status: "applied" });
+  expect(synced).not.toHaveBeenCalled();
+  await line.level(2);
+  expect(synced).toHaveBeenCalled();
+});
+
+test("the connection follows what any tab wants, for as long as that tab lives", async () => {
+  const { leader, follower, line } = await twoTabs(1, 1);
+  await line.welcome();
+  await line.say(change(1, [op(CREATE, "a", { title: "Valve" })]));
+  await follower.db.follow("south:depot");
+  await leader.db.leave(SPACE);
+  expect(line.sent("follow").map(({ space }) => space)).toEqual([SPACE, "south:depot"]);
+  expect([line.sent("leave"), follower.inspections.list().length]).toEqual([[], 1]);
+  await follower.db.close();
+  await pass();
+  expect(line.sent("leave")).toHaveLength(2);
+});
+
+test("when the leader closes, another tab sends what was in flight", async () => {
+  const { server, leader, line } = await twoTabs(1, 5);
+  await leader.inspections.create({ title: "Valve" });
+  await leader.db.close();
+  const next = await server.accept();
+  expect([next.hello.version, next.runs]).toEqual([5, line.runs]);
+});
+
+test.each([
+  ["upgrade_required", "upgrade-required", 1],
+  ["held", "held", 6],
+])("a leader that gets %s gives way at once", async (cause, status, version) => {
+  const { server, leader, follower, line } = await twoTabs(version, 5);
+  await line.say(close(cause, { wait: 60_000 }));
+  expect(server.lines).toHaveLength(2);
+  const next = await server.accept();
+  await next.welcome();
+  await next.say(change(1, [op(CREATE, "a", { title: "Valve" })]));
+  await next.level(1);
+  expect([leader.db.status, follower.db.status]).toEqual([status, "synced"]);
+  expect(leader.inspections.list()).toHaveLength(1);
+});
+
+test("a tab shows its own version's standing under a leader that is fine", async () => {
+  const { leader, follower, line } = await twoTabs(5, 1);
+  await line.welcome();
+  await line.level(0);
+  await line.say({ kind: "catalog", entry: '{"revision":6,"kind":"retire","number":1}' });
+  expect([leader.db.status, follower.db.status]).toEqual(["synced", "upgrade-required"]);
+});
+
+test("edits made at the same moment in two tabs end in one order in both", async () => {
+  const { leader, follower } = await twoTabs(1, 5);
+  await leader.inspections.create({ id: "a", title: "Valve" });
+  await pass();
+  const tabs = [leader, follower, leader, follower];
+  await Promise.all(tabs.map((tab, i) => tab.inspections.update("a", { title: `${i}` })));
+  await pass();
+  const last = leader.db.pending[4].ops[0].set!.title;
+  expect(tabs.map((tab) => tab.inspections.get("a").title)).toEqual(tabs.map(() => last));
+});
+
+test("a commit whose tab died before telling the others is found at the next write", async () => {
+  const { storage, leader } = await twoTabs(1, 1);
+  const mute: Storage = { open: async () => ({ ...(await storage.open()), tabs: undefined }) };
+  await (await launch(1, { storage: mute })).inspections.create({ id: "a", title: "Untold" });
+  const call = leader.inspections.create({ id: "b", title: "Next" });
+  await pass(1000);
+  await call;
+  expect(leader.inspections.list().map(({ title }) => title)).toEqual(["Untold", "Next"]);
+});

@@ -1,0 +1,125 @@
+import { readFileSync } from "node:fs";
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { CREATE, DELETE, type Op, type Value } from "../src/lens/index.js";
+import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import { ProtocolError, Reader, Writer } from "../src/wire/codec.js";
+import { decodeFrames, encodeFrames, isSpaceName, PROTOCOL } from "../src/wire/frames.js";
+import type { DeviceFrame, ServerFrame } from "../src/wire/frames.js";
+import { decodeDeviceFrames, encodeServerFrames } from "./support/wire.js";
+
+const spec = JSON.parse(
+  readFileSync(new URL("../../../spec/protocol.json", import.meta.url), "utf8"),
+);
+const golden = (name: string) => new Uint8Array(Buffer.from(spec.hex[name], "hex"));
+const goldenFrame = (kind: string) => golden(kind[0].toUpperCase() + kind.slice(1));
+
+const MAX = Number.MAX_SAFE_INTEGER;
+const sets = [
+  { slot: 4097, value: "Valve 4 🔧" },
+  { slot: 4098, value: -1.25 },
+  { slot: 8192, value: [null, true, false, 300, -7, MAX, { a: "b" }] },
+];
+const ops: Op[] = [
+  { kind: CREATE, table: 4096, id: "i1", sets },
+  { kind: DELETE, table: 4096, id: "i0", sets: [] },
+];
+const cells = [
+  { position: 7, version: 1, author: "ana", slot: 4097, value: "a" },
+  { position: 7, version: 1, author: "ana", slot: 4098, value: 2 },
+  { position: 9, version: 2, author: "bo", slot: 8192, value: null },
+];
+const space = "n:c";
+const app = { version: 2, fingerprint: "0123456789abcdef" };
+const edits = [golden("edit body"), new Uint8Array()];
+const identity = { token: "t", author: "ana", level: 1, epoch: 99, revision: 5, home: space };
+const writer = { subject: "tech-1", author: "ana", launch: 12, seq: 4, version: 2 };
+
+const fromDevice: DeviceFrame[] = [
+  { kind: "hello", protocol: 1, ...app, ...identity },
+  { kind: "follow", space, cursor: 300, resume: "\x01\xff", tail: true },
+  { kind: "leave", space },
+  { kind: "push", runs: [{ space, launch: MAX, seq: 4, ...app, edits }] },
+  { kind: "token", token: "t2" },
+  { kind: "sync", id: 1 },
+  { kind: "ping" },
+];
+
+const tooLarge = { seq: 5, count: 1, code: "too_large", reason: "why" } as const;
+const fromServer: ServerFrame[] = [
+  { kind: "welcome", epoch: 99, subject: "tech-1", expiresIn: 60_000 },
+  { kind: "catalog", entry: '{"revision":6,"kind":"retire","number":1}' },
+  { kind: "change", space, position: 301, revision: 5, time: 1798761600000, ...writer, edits },
+  {
+    kind: "snapshot",
+    space,
+    first: true,
+    total: 1,
+    records: [{ table: 4096, id: "i1", body: golden("record body") }],
+    conflicts: [{ table: 4096, id: "i1", lost: cells[0], won: cells[2] }],
+    resume: "",
+    cursor: 9,
+    marks: [{ launch: 12, next: 6 }],
+  },
+  { kind: "caughtUp", space, cursor: 302 },
+  {
+    kind: "verdicts",
+    outcomes: [
+      { status: 0, next: 6, through: 302, rejections: [tooLarge] },
+      { status: 1, next: 1, through: 0, rejections: [] },
+    ],
+    wait: 250,
+  },
+  { kind: "denied", space, reason: "why" },
+  { kind: "synced", id: 1 },
+  { kind: "pong" },
+  { kind: "close", cause: "moved", reason: "why", wait: 10, url: "https://b.example", epoch: 99 },
+];
+
+test("the examples here are all of those in the specification", () => {
+  expect(spec.protocol).toBe(PROTOCOL);
+  expect(Object.keys(spec.hex)).toHaveLength(fromDevice.length + fromServer.length + 2);
+});
+
+test.each(fromDevice)("$kind is encoded as specified", (frame) => {
+  expect(encodeFrames([frame])).toEqual(goldenFrame(frame.kind));
+  expect(decodeDeviceFrames(goldenFrame(frame.kind))).toEqual([frame]);
+});
+
+test.each(fromServer)("$kind is decoded as specified", (frame) => {
+  expect(decodeFrames(goldenFrame(frame.kind))).toEqual([frame]);
+  expect(encodeServerFrames([frame])).toEqual(goldenFrame(frame.kind));
+});
+
+test("edit and record bodies are as specified", () => {
+  const record = { born: 7 * 4096, deleted: true, cells };
+  expect(encodeEdit({ seen: 300, ops })).toEqual(golden("edit body"));
+  expect(decodeEdit(golden("edit body"))).toEqual({ seen: 300, ops });
+  expect(encodeRecord(record)).toEqual(golden("record body"));
+  expect(decodeRecord(golden("record body"))).toEqual(record);
+});
+
+test("every value comes back as it went", () => {
+  const awkward = [JSON.parse('{"__proto__": 1}'), "\ufeffmarked", "\ufeff".repeat(9), 2 ** 53];
+  const comesBack = (value: unknown) => {
+    const json = JSON.parse(JSON.stringify(value)) as Value;
+    expect(new Reader(new Writer().value(json).finish()).value()).toEqual(json);
+  };
+  awkward.forEach(comesBack);
+  fc.assert(fc.property(fc.jsonValue({ stringUnit: "binary" }), comesBack), { seed: 1 });
+});
+
+test("a frame that is cut short anywhere is an error", () => {
+  for (const { kind } of fromServer) {
+    const whole = goldenFrame(kind);
+    for (let length = 1; length < whole.length; length++) {
+      expect(() => decodeFrames(whole.subarray(0, length))).toThrow(ProtocolError);
+    }
+  }
+});
+
+test("space names are those that a server takes", () => {
+  const names = ["a:b", "a:b:c", "A-_.@+=~9:x", `a:${"b".repeat(126)}`];
+  const others = ["", "a", "a:", ":b", "a:b c", "a:é", "a:b\n", `a:${"b".repeat(127)}`];
+  expect([...names, ...others].filter(isSpaceName)).toEqual(names);
+});

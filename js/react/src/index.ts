@@ -1,0 +1,82 @@
+// React bindings. Each hook renders again only when what it returns has changed.
+
+import type { Collection, CollectionTypes, Database, Frozen, Query } from "@shapeshift-sync/client";
+import type { SchemaTypes, Space, Untyped } from "@shapeshift-sync/client";
+import { createContext, createElement, useContext, useMemo, useSyncExternalStore } from "react";
+import type { ReactElement, ReactNode } from "react";
+
+const Context = createContext<Database<any> | undefined>(undefined);
+
+/** Gives the hooks below it a database. Opening and closing it is up to the app. */
+export function ShapeshiftProvider(props: {
+  db: Database<any>;
+  children?: ReactNode;
+}): ReactElement {
+  return createElement(Context.Provider, { value: props.db }, props.children);
+}
+
+/** For types, pass the `Collections` that `shapeshift gen` wrote. */
+export function useDatabase<C extends SchemaTypes<C> = Untyped>(): Database<C> {
+  const db = useContext(Context);
+  if (!db) throw new Error("a Shapeshift hook needs a <ShapeshiftProvider> above it");
+  return db;
+}
+
+/** Returns the collections of a space. It does not follow the space. */
+export function useSpace<C extends SchemaTypes<C> = Untyped>(name: string): Space<C> {
+  return useDatabase<C>().space(name);
+}
+
+/** The query may be written inline. A `where` function should keep its identity between renders. */
+export function useQuery<T extends CollectionTypes>(
+  collection: Collection<T>,
+  query: Query<T["record"]> = {},
+): readonly Frozen<T["record"]>[] {
+  const filter = typeof query.where === "function" ? query.where : undefined;
+  const key = JSON.stringify(query);
+  // oxlint-disable-next-line react-hooks/exhaustive-deps -- the filter and the key are the query
+  const result = useMemo(() => liveResult(collection, query), [collection, filter, key]);
+  return useSyncExternalStore(result.subscribe, result.read, result.read);
+}
+
+function liveResult<T extends CollectionTypes>(
+  collection: Collection<T>,
+  query: Query<T["record"]>,
+) {
+  let records = collection.list(query);
+  return {
+    read: () => records,
+    subscribe: (onChange: () => void) =>
+      collection.watch(query, (next) => {
+        // The first call usually repeats what was rendered, and a new array would render it again.
+        if (next.length === records.length && next.every((r, i) => r === records[i])) return;
+        records = next;
+        onChange();
+      }),
+  };
+}
+
+/** Returns undefined if the record is missing or deleted, or if there is no id. */
+export function useRecord<T extends CollectionTypes>(
+  collection: Collection<T>,
+  id: string | undefined,
+): Frozen<T["record"]> | undefined {
+  const subscribe = useMemo(
+    () => (onChange: () => void) => collection.watchOne(id ?? "", onChange),
+    [collection, id],
+  );
+  const read = () => collection.get(id ?? "");
+  return useSyncExternalStore(subscribe, read, read);
+}
+
+function useProperty<K extends keyof Database>(name: K): Database[K] {
+  const db = useDatabase();
+  const read = () => db[name];
+  return useSyncExternalStore(db.subscribe, read, read);
+}
+
+export const useStatus = () => useProperty("status");
+export const useDetails = () => useProperty("details");
+export const usePending = () => useProperty("pending");
+export const useRejected = () => useProperty("rejected");
+export const useConflicts = () => useProperty("conflicts");

@@ -1,0 +1,68 @@
+// @vitest-environment happy-dom
+
+import { act, cleanup, render, renderHook } from "@testing-library/react";
+import { StrictMode, type ReactNode } from "react";
+import { afterEach, expect, test } from "vitest";
+import { launch, SPACE } from "../../client/test/support/device.js";
+import { scripted, verdicts } from "../../client/test/support/script.js";
+import { ShapeshiftProvider, useConflicts, useDetails, usePending } from "../src/index.js";
+import { useQuery, useRecord, useRejected, useSpace, useStatus } from "../src/index.js";
+
+afterEach(cleanup);
+
+test("a list renders when its result changes, and only then", async () => {
+  const { db, inspections } = await launch(5);
+  await inspections.create({ id: "a", title: "Valve", status: "open" });
+  let renders = 0;
+  function List({ status }: { status: string }) {
+    renders++;
+    const found = useQuery(useSpace(SPACE).inspections, { where: { status }, orderBy: "title" });
+    return found.map(({ title }) => title).join();
+  }
+  const app = (status: string) => (
+    <ShapeshiftProvider db={db}>
+      <List status={status} />
+    </ShapeshiftProvider>
+  );
+  const { container, rerender } = render(app("open"));
+  await act(() => inspections.create({ id: "b", title: "Main", status: "done" }));
+  expect([container.textContent, renders]).toEqual(["Valve", 1]);
+  await act(() => inspections.create({ id: "c", title: "Pump", status: "open" }));
+  expect([container.textContent, renders]).toEqual(["Pump,Valve", 2]);
+  rerender(app("done"));
+  expect(container.textContent).toBe("Main");
+});
+
+test("the hooks follow an edit from the call to its rejection", async () => {
+  const server = scripted();
+  const { db, inspections } = await launch(5, server.options);
+  const wrapper = ({ children }: { children: ReactNode }) => (
+    <StrictMode>
+      <ShapeshiftProvider db={db}>{children}</ShapeshiftProvider>
+    </StrictMode>
+  );
+  const useAll = () => ({
+    title: useRecord(inspections, "a")?.title,
+    status: useStatus(),
+    withdrawn: useDetails().withdrawn,
+    counts: [usePending().length, useRejected().length, useConflicts().length],
+  });
+  const { result } = renderHook(useAll, { wrapper });
+  await act(() => inspections.create({ id: "a", title: "Valve" }));
+  expect(result.current).toMatchObject({ title: "Valve", status: "connecting", counts: [1, 0, 0] });
+
+  await act(async () => {
+    const line = await server.accept();
+    await line.welcome();
+    await line.say(
+      verdicts([{ rejections: [{ seq: 1, count: 1, code: "forbidden", reason: "" }] }]),
+    );
+    await line.level(0);
+  });
+  const after = { title: undefined, status: "synced", withdrawn: false, counts: [0, 1, 0] };
+  expect(result.current).toEqual(after);
+});
+
+test("a hook without a provider says what is missing", () => {
+  expect(() => renderHook(useStatus)).toThrow("<ShapeshiftProvider>");
+});
