@@ -1,0 +1,113 @@
+package main
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/shapeshift-sync/shapeshift/"
+
+// layers is the design, from the bottom. A package may import only those of lower layers. One that
+// is not listed belongs with the folder that it is in, and the two may import each other.
+var layers = [][]string{
+	{"value"},
+	{"expr"},
+	{"schema"},
+	{"lens"},
+	{"wire"},
+	{"client", "internal/api/model", "internal/auth", "internal/manifest", "internal/peer"},
+	{"internal/cluster", "internal/local"},
+	{"internal/admin", "internal/space"},
+	{"internal/feed", "internal/reads", "internal/scrub", "internal/shards"},
+	{"internal/api", "internal/gateway"},
+	{"internal/history", "internal/node"},
+	{"internal/faults", "internal/fleet"},
+	{"internal/cli"},
+	{"cmd", "examples", "internal/faults/faultnode"},
+}
+
+// pure are the packages that compute and do nothing else, which is what lets one set of vectors
+// test them against the TypeScript ones.
+var pure = []string{"value", "expr", "schema", "lens", "wire"}
+
+var effects = []string{"os", "net", "syscall", "log", "math/rand", "crypto/rand"}
+
+// confined says which folders alone may import a library.
+var confined = map[string][]string{
+	"github.com/lni/dragonboat":  {"internal/cluster"},
+	"cel.dev":                    {"expr/cel"},
+	"github.com/go-jose/go-jose": {"internal/auth"},
+	"github.com/spf13/cobra":     {"internal/cli"},
+}
+
+func within(path string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool {
+		return path == folder || strings.HasPrefix(path, folder+"/")
+	})
+}
+
+// place returns the nearest listed folder around a package, and its layer.
+func place(path string) (folder string, layer int) {
+	for i, folders := range layers {
+		for _, f := range folders {
+			if within(path, f) && len(f) > len(folder) {
+				folder, layer = f, i
+			}
+		}
+	}
+	return folder, layer
+}
+
+// fault returns what is wrong with one import, or "".
+func fault(from, imported string) string {
+	if ours, ok := strings.CutPrefix(imported, module); ok {
+		home, layer := place(from)
+		switch folder, importedLayer := place(ours); {
+		case folder != home && importedLayer >= layer:
+			return "it is not in a lower layer"
+		case within(from, "client") && within(ours, "internal", "expr/cel", "schema/migration"):
+			return "a device carries neither the server nor the compiler"
+		}
+		return ""
+	}
+	if slices.Contains(pure, from) && within(imported, effects...) {
+		return "the package is pure"
+	}
+	for library, folders := range confined {
+		if within(imported, library) && !within(from, folders...) {
+			return "that is only for " + strings.Join(folders, " and ")
+		}
+	}
+	return ""
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	const root = "../.."
+	err := filepath.WalkDir(root, func(dir string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || dir == root {
+			return err
+		}
+		if name := entry.Name(); name[0] == '.' || name == "testdata" || name == "node_modules" {
+			return filepath.SkipDir
+		}
+		pkg, _ := build.ImportDir(dir, 0) // most folders hold no Go
+		from := filepath.ToSlash(dir[len(root)+1:])
+		if folder, _ := place(from); folder == "" && len(pkg.GoFiles) > 0 {
+			t.Errorf("%s is in no layer: give it one", from)
+			return nil
+		}
+		for _, imported := range pkg.Imports {
+			if why := fault(from, imported); why != "" {
+				t.Errorf("%s may not import %s: %s", from, imported, why)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

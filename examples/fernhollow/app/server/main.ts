@@ -1,0 +1,15 @@
+// What `make app` runs.
+
+import { serve } from "./serve";
+
+const { url, cluster, dir, stop } = await serve({ port: 7380, open: true });
+console.log(`
+  Fernhollow is at ${url}
+
+  Its three nodes are at ${cluster.urls.join(", ")}.
+  To kill one:        kill -9 $(cat ${dir}/node-0.pid)
+  To bring it back:   bin/shapeshift dev --dir ${dir} --only 0
+
+  Ctrl-C stops it all, and the next run starts afresh.
+`);
+for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, stop);

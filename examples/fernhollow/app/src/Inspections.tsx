@@ -1,0 +1,57 @@
+import { useQuery, useRecord, useSpace } from "@shapeshift-sync/react";
+import { Plus, Trash2 } from "lucide-react";
+import type { ComponentType } from "react";
+import { SPACE } from "./cluster";
+import { Text } from "./forms/fields";
+
+export interface Selection {
+  selected: string;
+  select(id: string): void;
+}
+
+/** The list and the open inspection. Only `Form` differs from one version to the next. */
+export function Inspections(props: Selection & { Form: ComponentType<{ id: string }> }) {
+  const { Form, selected, select } = props;
+  const { inspections } = useSpace(SPACE);
+  const all = useQuery(inspections, { orderBy: "title" });
+  const current = useRecord(inspections, selected);
+  const create = async () => select((await inspections.create({ title: "New inspection" })).id);
+  return (
+    <div className="inspections">
+      <h3>
+        Inspections
+        <button className="quiet" onClick={create}>
+          <Plus /> New
+        </button>
+      </h3>
+      <nav>
+        {all.map(({ id, title, status }) => (
+          <button key={id} aria-current={id === selected} onClick={() => select(id)}>
+            {title}
+            {status && <code>{status}</code>}
+          </button>
+        ))}
+      </nav>
+      {current ? (
+        <article key={selected}>
+          <div className="title">
+            <Text
+              label="Title"
+              value={current.title}
+              save={(title) => inspections.update(selected, { title })}
+            />
+            <button className="quiet" onClick={() => inspections.delete(selected)}>
+              <Trash2 /> Delete
+            </button>
+          </div>
+          <Form id={selected} />
+        </article>
+      ) : (
+        <p className="absent">
+          This inspection was deleted, or has not reached this tablet.
+          <button onClick={() => inspections.restore(selected)}>Restore it</button>
+        </p>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,27 @@
+import { useSpace } from "@shapeshift-sync/react";
+import { SPACE } from "../cluster";
+import type { Collections } from "../schema/v1";
+import { useForm } from "./bind";
+import { Amount, Photos, Text } from "./fields";
+
+/** One line of address, any words for a status, and a fax number. */
+export function Form1({ id }: { id: string }) {
+  const { inspections } = useSpace<Collections>(SPACE);
+  const { record, field } = useForm(inspections, id);
+  return (
+    <>
+      <Text label="Address" span={6} {...field("address")} />
+      <Text label="Status" {...field("status")} />
+      <Text label="Inspector" {...field("inspector")} />
+      <Text label="Fax" {...field("fax")} />
+      <Amount label="Pressure" unit="psi" {...field("pressure_psi")} />
+      <Amount label="Depth" unit="cm" {...field("depth_cm")} />
+      <Text label="Location" {...field("location")} />
+      <Text label="Notes" span={6} {...field("notes")} />
+      <Photos
+        photos={record.photos}
+        add={(photo) => inspections.update(id, (draft) => draft.photos.push(photo))}
+      />
+    </>
+  );
+}

@@ -1,0 +1,67 @@
+import { useQuery, useSpace } from "@shapeshift-sync/react";
+import type { ReactNode } from "react";
+import { SPACE } from "../cluster";
+import type * as v5 from "../schema/v5";
+import type * as v6 from "../schema/v6";
+import { useForm } from "./bind";
+import { Amount, Choice, Photos, Text } from "./fields";
+
+const STATUSES = ["open", "in_progress", "escalated", "done", "other"] as const;
+
+/** A site object, several inspectors, metric pressure, and photos in their own collection. */
+export function Form5({ id }: { id: string }) {
+  const { field } = useForm(useSpace<v5.Collections>(SPACE).inspections, id);
+  return (
+    <Since5 id={id}>
+      <Amount label="Depth" unit="cm" {...field("depth_cm")} />
+      <Text label="Location" {...field("location")} />
+    </Since5>
+  );
+}
+
+/** This form is right. It is version 6's migration that gets these three fields wrong. */
+export function Form6({ id }: { id: string }) {
+  const { field } = useForm(useSpace<v6.Collections>(SPACE).inspections, id);
+  return (
+    <Since5 id={id}>
+      <Amount label="Depth" unit="m" {...field("depth_m")} />
+      <Amount label="Lat" span={1} {...field("lat")} />
+      <Amount label="Lon" span={1} {...field("lon")} />
+    </Since5>
+  );
+}
+
+/** The fields that versions 5 and 6 share. */
+function Since5({ id, children }: { id: string; children: ReactNode }) {
+  const { inspections, photos } = useSpace<v5.Collections>(SPACE);
+  const { record, field } = useForm(inspections, id);
+  const site = (part: keyof v5.Inspections["site"]) => ({
+    value: record.site[part],
+    save: (value: string | null) => inspections.update(id, { site: { [part]: value } }),
+  });
+  const saveInspectors = (names: string | null) =>
+    inspections.update(id, { inspectors: names?.split(/\s*,\s*/) ?? null });
+  return (
+    <>
+      <Text label="Site street" {...site("street")} />
+      <Text label="Site city" {...site("city")} />
+      <Text label="Site postcode" {...site("postcode")} />
+      <Choice label="Status" options={STATUSES} {...field("status")} />
+      <Text
+        label="Inspectors"
+        value={record.inspectors?.join(", ") ?? null}
+        save={saveInspectors}
+      />
+      <Amount label="Priority" {...field("priority")} />
+      <Amount label="Pressure" unit="kPa" {...field("pressure_kpa")} />
+      {children}
+      <Text label="Notes" span={6} {...field("notes")} />
+      <Photos
+        photos={useQuery(photos, { parent: id, orderBy: "taken_at" })}
+        add={(photo) =>
+          photos.create({ ...photo, inspection_id: id, taken_at: new Date().toISOString() })
+        }
+      />
+    </>
+  );
+}

@@ -1,0 +1,14 @@
+import { defineConfig } from "vite";
+
+export default defineConfig({
+  // The SDK is linked from this repository, where it would find a React of its own.
+  resolve: { dedupe: ["react"] },
+  build: {
+    // Fixed names, and the font inside the style sheet, let public/sw.js list the whole app.
+    assetsInlineLimit: Infinity,
+    rolldownOptions: {
+      output: { entryFileNames: "app.js", assetFileNames: "app[extname]" },
+      checks: { moduleLevelDirective: false },
+    },
+  },
+});

@@ -1,0 +1,1016 @@
+openapi: 3.0.3
+info:
+  title: Shapeshift
+  version: "1"
+  description: >
+    Any node answers, and translates to the version that the caller names. Reads are linearizable
+    for each space. Every error is an RFC 9457 problem document, and every request is safe to send
+    again. Devices use the WebSocket at /v1/sync instead, which docs/protocol.md defines.
+  license: { name: Apache-2.0 }
+security: [{ token: [] }]
+
+paths:
+  /v1/spaces/{space}/edits:
+    post:
+      operationId: submitEdits
+      summary: Get a verdict on each of a writer's edits, in order
+      description: >
+        Whatever is wrong inside an edit's ops is that edit's verdict, and does not hold up the
+        next. An edit that is sent again gets its first verdict. A gap in the numbers, or a used
+        number with other content, gets 409 with the next number. A retired caller gets 426.
+      parameters: [$ref: "#/components/parameters/space"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Edits" } } }
+      responses:
+        "200":
+          description: The verdicts, which are durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [verdicts]
+                properties:
+                  verdicts: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
+        default: &problem { $ref: "#/components/responses/Problem" }
+
+  /v1/spaces/{space}/records/{collection}:
+    get:
+      operationId: listRecords
+      summary: Read a page of a collection, in order of id
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The page.
+          headers: &moment
+            Shapeshift-Cursor: { $ref: "#/components/headers/Cursor" }
+            Shapeshift-Revision: { $ref: "#/components/headers/Revision" }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, next]
+                properties:
+                  records: { type: array, items: { $ref: "#/components/schemas/Record" } }
+                  next: { $ref: "#/components/schemas/Next" }
+                  untranslated:
+                    description: By id, the fields on which a lens failed.
+                    type: object
+                    additionalProperties: { $ref: "#/components/schemas/Untranslated" }
+        default: *problem
+
+  /v1/spaces/{space}/records/{collection}/{id}:
+    get:
+      operationId: getRecord
+      summary: Read one record, with its lists
+      description: A record that is missing, deleted, or hidden with its parent gets 404.
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+      responses:
+        "200":
+          description: The record.
+          headers:
+            <<: *moment
+            Shapeshift-Untranslated:
+              description: Up to 16 fields on which a lens failed. The history has what was written.
+              schema: { type: string }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
+        default: *problem
+
+  /v1/spaces/{space}/records/{collection}/{id}/history:
+    get:
+      operationId: getHistory
+      summary: Read what happened to a record and to the items now in its lists, oldest first
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page of the history.
+          headers: *moment
+          content: { application/json: { schema: { $ref: "#/components/schemas/History" } } }
+        default: *problem
+
+  /v1/spaces/{space}/changes:
+    get:
+      operationId: streamChanges
+      summary: Follow a space's applied edits, translated
+      description: >
+        One change to a line, or to an event if Accept has text/event-stream. The stream may end at
+        any time; resume it after the last cursor received. A cursor that the log no longer reaches
+        gets 410.
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - { name: Last-Event-ID, in: header, description: Replaces `after`., schema: { type: string } }
+        - name: follow
+          in: query
+          description: If false, end at the head of the log instead of waiting for more.
+          schema: { type: boolean, default: true }
+        - name: limit
+          in: query
+          description: End after this many changes.
+          schema: { type: integer, minimum: 1 }
+      responses:
+        "200":
+          description: The changes.
+          headers: *moment
+          content:
+            application/x-ndjson: { schema: { $ref: "#/components/schemas/Change" } }
+            text/event-stream: { schema: { type: string } }
+        default: *problem
+
+  /v1/spaces/{space}/conflicts:
+    get:
+      operationId: listConflicts
+      summary: Read the writes that overwrote one which their author had not seen
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, in the log order of the writes that won.
+          headers: *moment
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conflicts, next]
+                properties:
+                  conflicts: { type: array, items: { $ref: "#/components/schemas/Conflict" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: *problem
+
+  /v1/spaces/{space}/rejections:
+    get:
+      operationId: listRejections
+      summary: Read the verdicts on a space's rejected edits
+      parameters: &untranslatedPage
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, by writer and number.
+          headers: *moment
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rejections, next]
+                properties:
+                  rejections: { type: array, items: { $ref: "#/components/schemas/Rejection" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: *problem
+
+  /v1/spaces/{space}/log:
+    get:
+      operationId: getLog
+      summary: Read a space's edits as they were written
+      parameters: *untranslatedPage
+      responses:
+        "200":
+          description: A page. Where the log is trimmed, it starts after `floor`.
+          headers: *moment
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [edits, next, head, floor]
+                properties:
+                  edits: { type: array, items: { $ref: "#/components/schemas/Logged" } }
+                  next: { $ref: "#/components/schemas/Next" }
+                  head: { type: integer, description: The last position. }
+                  floor: { type: integer, description: The log is trimmed through this position. }
+        default: *problem
+
+  /v1/catalog:
+    get:
+      operationId: getCatalog
+      summary: List the versions, and the entries that made them
+      responses:
+        "200":
+          description: The catalog.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Catalog" } } }
+        default: *problem
+
+  /v1/spaces/{space}/untranslated:
+    get:
+      operationId: listUntranslated
+      summary: Find the records in which a lens fails; a page may be empty and have a next
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/UntranslatedRecords" } } }
+        default: *problem
+
+  /v1/admin/catalog/check:
+    post:
+      operationId: check
+      summary: Try files on generated values and on real records, and change nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                files: &files
+                  { type: array, minItems: 1, items: { $ref: "#/components/schemas/File" } }
+                amend: { type: boolean, description: The one file is an amendment. }
+                all: { type: boolean, description: "A page of every record, instead of a sample." }
+                after: { type: string, description: The `next` of the page before. }
+      responses:
+        "200":
+          description: What was found. Over pages, add up `records` and each `real`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Checked" } } }
+        default: *problem
+
+  /v1/admin/catalog/publish:
+    post:
+      operationId: publish
+      summary: Publish those of the files that are not published yet
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                files: *files
+                allowLoss: &allowLoss
+                  { type: boolean, description: Accept a lens that the check takes for a mistake. }
+      responses: &evolved
+        "200":
+          description: Every shard has the change.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Evolved" } } }
+        default: *problem
+
+  /v1/admin/catalog/amend:
+    post:
+      operationId: amend
+      summary: Replace a published version's lens functions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [file]
+              properties:
+                file: { $ref: "#/components/schemas/File" }
+                allowLoss: *allowLoss
+      responses: *evolved
+
+  /v1/admin/catalog/rollback:
+    post:
+      operationId: rollback
+      summary: Withdraw a version and its descendants, and perhaps amend it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: &version { $ref: "#/components/schemas/Version" }
+                amend: { $ref: "#/components/schemas/File" }
+                allowLoss: *allowLoss
+      responses: *evolved
+
+  /v1/admin/catalog/retire:
+    post:
+      operationId: retire
+      summary: Refuse apps at a version
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [version], properties: { version: *version } }
+      responses: *evolved
+
+  /v1/admin/catalog/impact:
+    get:
+      operationId: getImpact
+      summary: Count what amending or rolling back a version touches
+      parameters:
+        - $ref: "#/components/parameters/version"
+      responses:
+        "200":
+          description: The figures.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Impact" } } }
+        default: *problem
+
+  /v1/admin/catalog/review:
+    get:
+      operationId: review
+      summary: List the edits that a version's wrong lenses may have misled
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Review" } } }
+        default: *problem
+
+  /v1/admin/catalog/devices:
+    get:
+      operationId: listDevices
+      summary: List the devices that were last seen on a version
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Devices" } } }
+        default: *problem
+
+  /v1/admin/devices:
+    get:
+      operationId: countDevices
+      summary: Count the devices on each version
+      responses:
+        "200":
+          description: The figures.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Census" } } }
+        default: *problem
+
+  /v1/admin/live:
+    get:
+      operationId: getLive
+      summary: Measure every node for one second
+      responses:
+        "200":
+          description: The figures.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Live" } } }
+        default: *problem
+
+  /v1/admin/spaces:
+    get:
+      operationId: listSpaces
+      summary: List the spaces, by shard and then by name
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [spaces, next]
+                properties:
+                  spaces: { type: array, items: { $ref: "#/components/schemas/Space" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: *problem
+
+  /v1/admin/export:
+    get:
+      operationId: export
+      summary: Stream the records of one space or of all, at any version, even a retired one
+      description: An export that fails part of the way breaks its connection.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - { name: space, in: query, description: The default is every space., schema: { type: string } }
+      responses:
+        "200":
+          description: One record to a line.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [space, collection, version, record]
+                properties:
+                  space: { type: string }
+                  collection: { type: string }
+                  version: *version
+                  record: { $ref: "#/components/schemas/Record" }
+        default: *problem
+
+  /v1/admin/cluster:
+    get:
+      operationId: getCluster
+      summary: List the nodes, and the placement of every shard
+      responses:
+        "200":
+          description: The cluster.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: *problem
+
+  /v1/admin/cluster/add:
+    post:
+      operationId: addNodes
+      summary: Take back nodes that were removed; a new node joins by itself
+      requestBody: &members
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
+      responses: &accepted
+        "200":
+          description: The change has begun.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
+        default: *problem
+
+  /v1/admin/cluster/remove:
+    post:
+      operationId: removeNodes
+      summary: Move the replicas of nodes elsewhere, and then forget those nodes
+      requestBody: *members
+      responses: *accepted
+
+  /v1/admin/cluster/abandon:
+    post:
+      operationId: abandonNodes
+      summary: Stop waiting for these nodes, and for emptied disks; may lose acknowledged edits
+      requestBody: *members
+      responses: *accepted
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Succeeds while the process runs
+      security: []
+      responses: &status
+        "200":
+          description: It is so.
+          content:
+            application/json:
+              schema: { type: object, required: [status], properties: { status: { type: string } } }
+        default: *problem
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Succeeds while the node should be sent traffic, and otherwise says why not
+      security: []
+      responses: *status
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics, for the scope shapeshift:metrics
+      responses:
+        "200": { description: The metrics., content: { text/plain: {} } }
+        default: *problem
+
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: A Go profile of this node, for the admin scope
+      parameters:
+        - name: profile
+          in: path
+          required: true
+          schema:
+            type: string
+            enum: [allocs, block, goroutine, heap, mutex, profile, threadcreate, trace]
+        - { name: seconds, in: query, schema: { type: integer, minimum: 1 } }
+      responses:
+        "200": { description: The profile., content: { application/octet-stream: {} } }
+        default: *problem
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: This file
+      security: []
+      responses:
+        "200": { description: This file., content: { application/yaml: {} } }
+        default: *problem
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: Paths under /v1/admin need the scope shapeshift:admin.
+
+  parameters:
+    space:
+      name: space
+      in: path
+      required: true
+      example: north:crew-12
+      schema: { type: string, maxLength: 128, pattern: "^[-\\w.@+=~]+:[-\\w.:@+=~]+$" }
+    collection:
+      name: collection
+      in: path
+      required: true
+      description: A collection, or the path of a list, such as inspections.photos.
+      schema: { type: string }
+    id: { name: id, in: path, required: true, schema: { type: string } }
+    version:
+      { name: version, in: query, required: true, description: The reader's., schema: *version }
+    after:
+      name: after
+      in: query
+      description: The `next` of the page before, or the last cursor received.
+      schema: { type: string }
+    cursor: { name: cursor, in: query, description: Another name for `after`., schema: { type: string } }
+    limit:
+      name: limit
+      in: query
+      description: A page also ends at 10,000 items, and at about 4 MiB.
+      schema: { type: integer, minimum: 1, default: 1000 }
+
+  headers:
+    Cursor:
+      description: Where the space's log stood. A 404 has it too.
+      required: true
+      schema: { $ref: "#/components/schemas/Cursor" }
+    Revision:
+      description: The revision of the catalog that translated the answer.
+      required: true
+      schema: { type: integer }
+
+  responses:
+    Problem:
+      description: After 429 or 503, wait for Retry-After seconds and send the same request again.
+      headers:
+        Retry-After: { schema: { type: integer } }
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+
+  schemas:
+    Version: { type: integer, minimum: 1 }
+    Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr }
+    Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
+    Fields: { type: object, additionalProperties: true }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, forbidden, too_large] }
+
+    Problem:
+      type: object
+      required: [type, title, status, detail, code]
+      properties:
+        type: { type: string }
+        title: { type: string }
+        status: { type: integer }
+        detail: { type: string }
+        code:
+          type: string
+          enum:
+            [bad_request, unpublished, needs_auth, forbidden, writer_taken, no_route, no_collection,
+             no_record, wrong_method, gap, number_used, trimmed, restored, too_large, refused,
+             upgrade_required, rate_limited, unavailable]
+        next: { type: integer, description: "With 409: the number of the writer's next edit." }
+        verdicts:
+          description: "With 409: the verdicts on the request's first edits, if it got that far."
+          type: array
+          items: { $ref: "#/components/schemas/Verdict" }
+        oldest: { $ref: "#/components/schemas/Cursor" }
+
+    Edits:
+      type: object
+      required: [version, writer, edits]
+      properties:
+        version: *version
+        writer: { type: string, minLength: 1, maxLength: 128 }
+        edits:
+          type: array
+          maxItems: 100000
+          items:
+            type: object
+            required: [seq, ops]
+            properties:
+              seq: { type: integer, minimum: 1 }
+              version: *version
+              seen: { $ref: "#/components/schemas/Cursor" }
+              ops: { type: array, maxItems: 4096, items: { $ref: "#/components/schemas/Op" } }
+    Op:
+      type: object
+      required: [op, collection, id]
+      properties:
+        op: { type: string, enum: [create, update, delete, restore] }
+        collection: { type: string }
+        id: { type: string }
+        parent: { type: string, description: The record whose list holds this item. }
+        position: { type: string, description: Items are in order of position. }
+        set: { $ref: "#/components/schemas/Fields" }
+    Verdict:
+      type: object
+      required: [seq, status]
+      properties:
+        seq: { type: integer }
+        status: &verdict { type: string, enum: [applied, rejected] }
+        code: { $ref: "#/components/schemas/Code" }
+        reason: { type: string }
+    Rejection:
+      type: object
+      required: [time, version, author, seq, count, code, reason]
+      properties:
+        <<: &writer
+          time: { type: string, format: date-time, description: For people only. }
+          version: *version
+          subject: { type: string }
+          author: { type: string, description: "A device, or an HTTP writer." }
+          launch: { type: integer, description: Absent for an HTTP writer. }
+          seq: { type: integer }
+        count: { type: integer, description: "How many edits, numbered from seq." }
+        code: { $ref: "#/components/schemas/Code" }
+        reason: { type: string }
+
+    Record:
+      type: object
+      required: [id]
+      properties: { id: { type: string } }
+      additionalProperties: true
+    Write:
+      type: object
+      required: [version, field, value]
+      properties:
+        position: { type: integer }
+        version: *version
+        author: { type: string }
+        field: { type: string }
+        value: { nullable: true }
+    Untranslated:
+      type: array
+      items:
+        type: object
+        required: [field, written]
+        properties:
+          field: { type: string }
+          written: { type: array, items: { $ref: "#/components/schemas/Write" } }
+    Conflict:
+      type: object
+      required: [collection, id, fields, lost, won]
+      properties:
+        collection: { type: string }
+        id: { type: string }
+        fields: { type: array, items: { type: string } }
+        lost: &side
+          allOf:
+            - $ref: "#/components/schemas/Write"
+            - properties: { set: { $ref: "#/components/schemas/Fields" } }
+        won: *side
+
+    Origin:
+      type: object
+      required: [position, time, revision, version, author, seq]
+      properties:
+        <<: *writer
+        position: { type: integer }
+        revision: { type: integer, description: Of the catalog when the edit was decided. }
+    Logged:
+      allOf:
+        - $ref: "#/components/schemas/Origin"
+        - required: [status, seen, ops]
+          properties:
+            status: *verdict
+            seen: { type: integer }
+            ops: { type: array, items: { $ref: "#/components/schemas/Op" } }
+    Translated:
+      nullable: true
+      allOf:
+        - $ref: "#/components/schemas/Op"
+        - properties:
+            untranslated: { $ref: "#/components/schemas/Untranslated" }
+            inexact:
+              description: A lens may have needed a value that is both overwritten and trimmed.
+              type: boolean
+    Change:
+      allOf:
+        - $ref: "#/components/schemas/Origin"
+        - required: [cursor, ops]
+          properties:
+            cursor: { $ref: "#/components/schemas/Cursor" }
+            ops: { type: array, items: { $ref: "#/components/schemas/Translated" } }
+    Written:
+      type: array
+      items:
+        type: object
+        required: [position, version, author, written]
+        properties:
+          position: { type: integer }
+          version: *version
+          author: { type: string }
+          written: { $ref: "#/components/schemas/Op" }
+    History:
+      type: object
+      required: [history, conflicts, next, complete]
+      properties:
+        history:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Origin"
+              - required: [written, translated]
+                properties:
+                  written: { $ref: "#/components/schemas/Op" }
+                  translated: { $ref: "#/components/schemas/Translated" }
+                  previous: { $ref: "#/components/schemas/Fields" }
+                  overwritten: { $ref: "#/components/schemas/Written" }
+        conflicts: { type: array, items: { $ref: "#/components/schemas/Conflict" } }
+        next: { $ref: "#/components/schemas/Next" }
+        complete: { type: boolean, description: False if the record is older than the log. }
+        earlier: { $ref: "#/components/schemas/Written" }
+        untranslated: { $ref: "#/components/schemas/Untranslated" }
+
+    Catalog:
+      type: object
+      required: [revision, head, versions]
+      properties:
+        revision: { type: integer }
+        head: { type: integer, description: "The newest version that is not withdrawn, or 0." }
+        versions:
+          type: array
+          items:
+            type: object
+            required: [version, parent, description, fingerprint, amended, withdrawn, retired]
+            properties:
+              version: *version
+              parent: { type: integer }
+              description: { type: string }
+              fingerprint: { type: string }
+              amended: { type: boolean }
+              withdrawn: { type: boolean }
+              retired: { type: boolean }
+        entries:
+          type: array
+          items:
+            type: object
+            required: [revision, kind, number]
+            properties:
+              revision: { type: integer }
+              kind: { type: string, enum: [publish, amend, rollback, retire] }
+              number: *version
+              version: { type: object, description: The compiled shape and lenses. }
+              time: { type: integer, description: Unix milliseconds. }
+              source: { type: string, description: The migration file. Only admins get it. }
+              by: { type: string, description: Only admins get it. }
+    File:
+      type: object
+      required: [name, source]
+      properties:
+        name: { type: string, description: For error messages. }
+        source: { type: string, description: "A migration file, in YAML or JSON." }
+    Evolved:
+      type: object
+      required: [revision, results]
+      properties:
+        revision: { type: integer }
+        results:
+          type: array
+          items:
+            type: object
+            required: [version, changed, note]
+            properties: { version: *version, changed: { type: boolean }, note: { type: string } }
+
+    Checked:
+      type: object
+      required: [versions, records, complete, progress, next]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/CheckedVersion" } }
+        records: { type: integer }
+        complete: { type: boolean }
+        progress: { type: number }
+        next: { $ref: "#/components/schemas/Next" }
+    CheckedVersion:
+      type: object
+      required: [version, parent, amendment, lenses]
+      properties:
+        version: *version
+        parent: { type: integer }
+        amendment: { type: boolean }
+        lenses: { type: array, items: { $ref: "#/components/schemas/CheckedLens" } }
+        unseen: { type: array, items: { $ref: "#/components/schemas/Unseen" } }
+        previews: { type: array, items: { $ref: "#/components/schemas/Preview" } }
+    CheckedLens:
+      type: object
+      required: [kind, collection, from, to, generated, real]
+      properties:
+        kind: { type: string }
+        collection: { type: string }
+        from: { type: array, items: { type: string } }
+        to: { type: array, items: { type: string } }
+        mistake: { type: string, description: Why the lens is refused. }
+        warnings: { type: array, items: { type: string } }
+        generated: { $ref: "#/components/schemas/Tally" }
+        real: { $ref: "#/components/schemas/Tally" }
+    Tally:
+      type: object
+      required: [values, fellBack, failed, inexact, changed]
+      properties:
+        values: { type: integer }
+        fellBack: { type: integer }
+        failed: { type: integer }
+        inexact: { type: integer }
+        changed: { type: integer }
+        examples: { type: array, items: { $ref: "#/components/schemas/Example" } }
+    Example:
+      type: object
+      required: [outcome, before, after]
+      properties:
+        outcome: { type: string, enum: [exact, fell_back, failed, inexact, changed] }
+        space: { type: string }
+        id: { type: string }
+        before: { $ref: "#/components/schemas/Fields" }
+        after: { $ref: "#/components/schemas/Fields" }
+        back: { $ref: "#/components/schemas/Fields" }
+    Unseen:
+      type: object
+      required: [version, fields]
+      properties:
+        version: *version
+        fields: { type: array, items: { type: string } }
+    Preview:
+      type: object
+      required: [space, collection, id, before, after]
+      properties:
+        space: { type: string }
+        collection: { type: string }
+        id: { type: string }
+        before: { $ref: "#/components/schemas/Fields" }
+        after: { $ref: "#/components/schemas/Fields" }
+
+    Impact:
+      type: object
+      required: [versions, only, records, sampled, complete]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/Usage" } }
+        only: { type: array, items: { $ref: "#/components/schemas/Held" } }
+        records: { type: integer }
+        sampled: { type: boolean }
+        complete: { type: boolean }
+    Usage:
+      type: object
+      required: [version, edits, devices]
+      properties:
+        version: *version
+        edits: { type: integer }
+        devices: { type: integer }
+    Held:
+      type: object
+      required: [field, values]
+      properties:
+        field: { type: string }
+        values: { type: integer }
+    Review:
+      type: object
+      required: [edits, next]
+      properties:
+        edits: { type: array, items: { $ref: "#/components/schemas/Suspect" } }
+        trimmed: { type: array, items: { type: string } }
+        next: { $ref: "#/components/schemas/Next" }
+    Suspect:
+      allOf:
+        - $ref: "#/components/schemas/Logged"
+        - type: object
+          required: [space, why, late]
+          properties:
+            space: { type: string }
+            why: { type: string, enum: [wrote, saw, older] }
+            late: { type: boolean }
+    UntranslatedRecords:
+      type: object
+      required: [records, next]
+      properties:
+        records: { type: array, items: { $ref: "#/components/schemas/UntranslatedRecord" } }
+        next: { $ref: "#/components/schemas/Next" }
+    UntranslatedRecord:
+      type: object
+      required: [collection, id, fields]
+      properties:
+        collection: { type: string }
+        id: { type: string }
+        fields: { $ref: "#/components/schemas/Untranslated" }
+
+    Census:
+      type: object
+      required: [versions]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/Cohort" } }
+    Cohort:
+      type: object
+      required: [version, devices, refused, lastSeen, hour, day, week]
+      properties:
+        version: { type: integer }
+        devices: { type: integer }
+        refused: { type: integer }
+        lastSeen: { type: string, format: date-time }
+        hour: { type: integer }
+        day: { type: integer }
+        week: { type: integer }
+    Devices:
+      type: object
+      required: [devices, next]
+      properties:
+        devices: { type: array, items: { $ref: "#/components/schemas/Device" } }
+        next: { $ref: "#/components/schemas/Next" }
+    Device:
+      type: object
+      required: [author, version, lastSeen]
+      properties:
+        author: { type: string }
+        subject: { type: string }
+        version: { type: integer }
+        lastSeen: { type: string, format: date-time }
+        refused: { type: string }
+
+    Live:
+      type: object
+      required: [time, total, nodes]
+      properties:
+        time: { type: string, format: date-time }
+        total: { $ref: "#/components/schemas/Pulse" }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodePulse" } }
+    Pulse:
+      type: object
+      required: [connections, catchingUp, editsPerSecond, rejectedPerSecond, ackP50Ms, ackP99Ms]
+      properties:
+        connections: { type: number }
+        catchingUp: { type: number }
+        editsPerSecond: { type: number }
+        rejectedPerSecond: { type: number }
+        ackP50Ms: { type: number }
+        ackP99Ms: { type: number }
+    NodePulse:
+      allOf:
+        - $ref: "#/components/schemas/Pulse"
+        - type: object
+          required: [address, answered]
+          properties: { address: { type: string }, answered: { type: boolean } }
+
+    Space:
+      type: object
+      required: [name, shard, head, floor, records]
+      properties:
+        name: { type: string }
+        shard: { type: integer }
+        head: { type: integer }
+        floor: { type: integer }
+        records: { type: integer, description: "Roughly, with list items and deleted records." }
+    Members:
+      type: object
+      properties:
+        addresses: { type: array, description: Peer addresses., items: { type: string } }
+    Shard:
+      type: object
+      properties:
+        shard: { type: integer }
+        leader: { type: string }
+        replicas:
+          type: array
+          items:
+            type: object
+            properties:
+              address: { type: string }
+              voter: { type: boolean }
+              current: { type: boolean }
+              applied: { type: integer }
+              waiting: { type: string }
+    Cluster:
+      type: object
+      required: [epoch, shards, replicas, nodes, directory, placement, settled]
+      properties:
+        epoch: { type: integer }
+        shards: { type: integer }
+        replicas: { type: integer }
+        settled: { type: boolean }
+        directory: { $ref: "#/components/schemas/Shard" }
+        placement: { type: array, items: { $ref: "#/components/schemas/Shard" } }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              address: { type: string }
+              url: { type: string }
+              zone: { type: string }
+              live: { type: boolean }
+              leaving: { type: boolean }
+              replicas: { type: integer }
+              leaders: { type: integer }
+              problem: { type: string }

@@ -1,0 +1,127 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/reads"
+	"github.com/shapeshift-sync/shapeshift/internal/shards"
+	"github.com/shapeshift-sync/shapeshift/internal/space"
+)
+
+// A form says which parameters a read takes, besides those in its path and a limit.
+type form int
+
+const (
+	atVersion form = 1 << iota
+	afterKey
+	afterCursor
+)
+
+// question reads the parameters of a request.
+func (s *Server) question(c *call, form form) (q reads.Question, err error) {
+	q.Epoch = s.Cluster.Identity().Epoch
+	q.Collection, q.ID = c.r.PathValue("collection"), c.r.PathValue("id")
+	if !utf8.ValidString(q.ID) || !utf8.ValidString(c.after()) {
+		return q, model.BadRequest.With("an id is UTF-8 text")
+	}
+	if q.Space, err = c.space(); err != nil {
+		return q, err
+	}
+	if q.Limit, err = c.number("limit", math.MaxInt); err != nil {
+		return q, err
+	}
+	if form&atVersion != 0 {
+		if q.Version, err = c.version(); err != nil {
+			return q, err
+		}
+	}
+	if form&afterKey != 0 {
+		q.AfterKey = c.after()
+	}
+	if form&afterCursor != 0 {
+		q.After, err = positionOf(cmp.Or(c.after(), "0"), q.Epoch)
+	}
+	return q, err
+}
+
+func positionOf(text string, epoch uint64) (uint64, error) {
+	cursor, err := model.ParseCursor(text)
+	switch {
+	case err != nil:
+		return 0, model.BadRequest.With("%v", err)
+	case cursor.Epoch != 0 && cursor.Epoch != epoch:
+		return 0, model.Restored.With("the cluster has been restored from a backup since this cursor: read the records again")
+	}
+	return cursor.Position, nil
+}
+
+// ask runs a read on a shard, for no longer than a request may wait.
+func ask[Q, A any](ctx context.Context, s *Server, shard uint32, read space.Read[Q, A], question Q) (A, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Wait)
+	defer cancel()
+	return shards.Ask(ctx, s.Shards, shard, read, question)
+}
+
+// askSpace runs a read of one space. The headers say when it was true, whatever it found.
+func askSpace[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], q reads.Question) (reads.Answer[T], error) {
+	answer, err := ask(c.ctx, s, s.Shards.Of(q.Space), read, q)
+	if err != nil {
+		return answer, err
+	}
+	if !c.streaming {
+		c.w.Header().Set(model.CursorHeader, model.Cursor{Position: answer.Head, Epoch: q.Epoch}.String())
+		c.w.Header().Set(model.RevisionHeader, strconv.FormatUint(answer.Revision, 10))
+	}
+	if answer.Problem != nil {
+		return answer, answer.Problem
+	}
+	return answer, nil
+}
+
+// relay serves a read whose answer is the body.
+func relay[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], form form) error {
+	q, err := s.question(c, form)
+	if err != nil {
+		return err
+	}
+	answer, err := askSpace(s, c, read, q)
+	if err != nil {
+		return err
+	}
+	return c.reply(answer.Body)
+}
+
+func (s *Server) records(c *call) error    { return relay(s, c, reads.Records, atVersion|afterKey) }
+func (s *Server) history(c *call) error    { return relay(s, c, reads.History, atVersion|afterCursor) }
+func (s *Server) conflicts(c *call) error  { return relay(s, c, reads.Conflicts, atVersion|afterCursor) }
+func (s *Server) rejections(c *call) error { return relay(s, c, reads.Rejections, afterKey) }
+func (s *Server) log(c *call) error        { return relay(s, c, reads.Log, afterCursor) }
+
+// maxUntranslatedNamed keeps the header that names untranslated fields within what proxies pass.
+const maxUntranslatedNamed = 16
+
+// record answers with the record alone, so that no name of ours can clash with a field's.
+func (s *Server) record(c *call) error {
+	q, err := s.question(c, atVersion)
+	if err != nil {
+		return err
+	}
+	answer, err := askSpace(s, c, reads.Record, q)
+	if err != nil {
+		return err
+	}
+	var fields []string
+	for _, u := range answer.Body.Untranslated {
+		fields = append(fields, u.Field)
+	}
+	if len(fields) > 0 {
+		c.w.Header().Set(model.UntranslatedHeader, strings.Join(fields[:min(len(fields), maxUntranslatedNamed)], ", "))
+	}
+	return c.reply(answer.Body.Document)
+}

@@ -1,0 +1,107 @@
+// Package cli holds the commands of the shapeshift binary, one family to a file.
+//
+// A command reads flags, calls another package and prints. Its results go to standard output, and
+// progress to standard error. It fails by returning an error, which [Main] prints. Its context ends
+// on SIGINT or SIGTERM. docs/cli.md is the reference for users.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+)
+
+// Main runs the command line, and returns the exit code. The shapeshift binary passes nothing; the
+// fault suite's binary adjusts the node that `serve` runs, to give it a faulty disk and network.
+func Main(adjust ...func(*node.Config)) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := newRootCommand(adjust...).ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "shapeshift:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand(adjust ...func(*node.Config)) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "shapeshift",
+		Short:         "Offline-first sync for data that changes shape",
+		Version:       buildVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			return readEnvironment(cmd.Flags())
+		},
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	root.AddCommand(
+		newDevCommand(),
+		newServeCommand(adjust...),
+		newMigrateCommand(),
+		newGenCommand(),
+		newLogCommand(),
+		newExportCommand(),
+		newTokenCommand(),
+		newFleetCommand(),
+		newClusterCommand(),
+	)
+	return root
+}
+
+// newGroup returns a command that only holds others. Unlike cobra's default, it fails on a
+// subcommand that it does not have.
+func newGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+// variableKey is the annotation that names a flag's environment variable.
+const variableKey = "variable"
+
+// bindEnvironment lets each named flag be given as a variable too: --peer-listen as
+// SHAPESHIFT_PEER_LISTEN. The flag wins.
+func bindEnvironment(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		variable := "SHAPESHIFT_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		flags.Lookup(name).Annotations = map[string][]string{variableKey: {variable}}
+	}
+}
+
+func readEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		for _, variable := range flag.Annotations[variableKey] {
+			if text := os.Getenv(variable); text != "" && !flag.Changed {
+				if setErr := flags.Set(flag.Name, text); setErr != nil {
+					err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
+				}
+			}
+		}
+	})
+	return err
+}

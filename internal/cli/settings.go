@@ -1,0 +1,231 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/shapeshift-sync/shapeshift/internal/api"
+	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/gateway"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/space"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+)
+
+const defaultPeerPort = 7500
+
+// settings are the flags of serve. Each error that they cause names the flag, and the fix.
+type settings struct {
+	node node.Config
+	auth auth.Config
+
+	listen, publicBase, seeds, migrations, pidFile string
+	noAuth                                         bool
+	tlsCert, tlsKey                                string
+	peerCA, peerCert, peerKey                      string
+	logLevel, logFormat                            string
+}
+
+func (s *settings) bind(f *pflag.FlagSet) {
+	c := &s.node.Cluster
+	f.SortFlags = false
+	f.StringVar(&c.Dir, "data", "shapeshift-data", "the data `directory`")
+	f.StringVar(&s.listen, "listen", fmt.Sprintf(":%d", defaultPort), "the `address` for devices and the HTTP API")
+	f.StringVar(&s.publicBase, "public-url", "", "the `URL` at which clients reach this very node (default from --listen)")
+	f.StringVar(&s.migrations, "migrations", "", "a `directory` of migrations to publish before the node is ready")
+
+	f.StringVar(&s.auth.KeyFile, "auth-key", "", "trust tokens signed by a key in this `file` (PEM, JWK or JWK set)")
+	f.StringVar(&s.auth.JWKSURL, "auth-jwks", "", "trust tokens signed by a key at this `URL`")
+	f.StringVar(&s.auth.Issuer, "auth-issuer", "", "the iss that tokens must have")
+	f.StringVar(&s.auth.Audience, "auth-audience", "", "the aud that tokens must have")
+	f.BoolVar(&s.noAuth, "no-auth", false, "let anyone who can connect do anything")
+	f.StringSliceVar(&s.node.API.Origins, "cors-origins", nil, "web `origins` that may call the HTTP API (default any; with --no-auth, loopback)")
+	f.StringVar(&s.tlsCert, "tls-cert", "", "serve https with the certificate in this `file`, which may be renewed in place")
+	f.StringVar(&s.tlsKey, "tls-key", "", "the `file` of its key")
+
+	f.StringVar(&s.seeds, "seeds", "", "the founding nodes' peer `addresses`, with commas between; the same on every node")
+	f.StringVar(&c.Listen, "peer-listen", fmt.Sprintf(":%d", defaultPeerPort), "the `address` for other nodes; unused without --seeds")
+	f.StringVar(&c.Advertise, "advertise", "", "the `address` that other nodes dial, which names this node (default --peer-listen)")
+	f.StringVar(&c.Zone, "zone", "", "this node's failure domain; a shard's copies are spread over zones")
+	f.IntVar(&c.Shards, "shards", 0, "how many shards a new cluster has, for good (default 4 a founder, and at least 8)")
+	f.IntVar(&c.Replicas, "replicas", 0, "how many copies of each shard a new cluster keeps (default 3, or one a node)")
+	f.DurationVar(&c.DeadAfter, "dead-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (default 30s)")
+	f.StringVar(&s.peerCA, "peer-ca", "", "the `file` of the cluster's authority, for mutual TLS between nodes")
+	f.StringVar(&s.peerCert, "peer-cert", "", "the `file` of this node's certificate")
+	f.StringVar(&s.peerKey, "peer-key", "", "the `file` of its key")
+	f.BoolVar(&s.node.Steer, "steer", false, "send each device to a node that holds its spaces; needs every --public-url to be reachable")
+
+	f.IntVar(&s.node.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "how many devices this node takes")
+	f.IntVar(&s.node.API.RequestsPerSecond, "http-rate", api.DefaultRequestsPerSecond, "HTTP requests a second that one subject may send this node")
+	f.DurationVar(&s.node.API.Wait, "http-wait", api.DefaultWait, "how long an HTTP request waits for a shard before it gets 503")
+	f.Int64Var(&s.node.LogBytes, "log-bytes", space.DefaultLogBytes, "how much of each space's log is kept")
+	f.Int64Var(&s.node.CacheBytes, "cache-bytes", space.DefaultCacheBytes, "the size of the cache of disk blocks")
+	f.Int64Var(&s.node.IndexedIDs, "indexed-ids", space.DefaultIndexedIDs, "how many record ids are kept in memory, at about 30 bytes each")
+
+	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	f.StringVar(&s.pidFile, "pid-file", "", "write the process's id to this `file`")
+	f.VisitAll(func(flag *pflag.Flag) { bindEnvironment(f, flag.Name) })
+}
+
+// nodeConfig checks the settings and reads the files that they name. It changes nothing on disk.
+func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
+	config := &s.node
+	if config.Cluster.Logger, err = s.logger(logs); err != nil {
+		return *config, err
+	}
+	if config.Verifier, err = s.verifier(); err != nil {
+		return *config, err
+	}
+	if err := cmp.Or(s.checkNumbers(), s.checkPeers(), s.checkReplicas(), s.checkPublicURL()); err != nil {
+		return *config, err
+	}
+	if config.Cluster.TLS, err = s.peerTLS(); err != nil {
+		return *config, err
+	}
+	if s.migrations != "" {
+		if config.Migrations, err = migration.Load(s.migrations); err != nil {
+			return *config, fmt.Errorf("--migrations: %w", err)
+		}
+	}
+	s.warn(config.Cluster.Logger)
+	return *config, nil
+}
+
+func (s *settings) logger(out io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(s.logLevel)) != nil {
+		return nil, fmt.Errorf("--log-level: %q is not one of debug, info, warn and error", s.logLevel)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); s.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(out, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(out, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format: %q is neither text nor json", s.logFormat)
+}
+
+func (s *settings) verifier() (auth.Verifier, error) {
+	switch key, jwks := s.auth.KeyFile != "", s.auth.JWKSURL != ""; {
+	case s.noAuth && s.auth != (auth.Config{}):
+		return nil, errors.New("--no-auth contradicts the --auth settings: give one or the other")
+	case s.noAuth:
+		return auth.Open{}, nil
+	case key && jwks:
+		return nil, errors.New("--auth-key and --auth-jwks are alternatives: give one")
+	case !key && !jwks:
+		return nil, errors.New("no auth is configured. Give --auth-jwks URL, or --auth-key FILE " +
+			"(`shapeshift token keygen` makes one), or --no-auth to let anyone do anything")
+	}
+	verifier, err := auth.NewVerifier(s.auth)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cmp.Or(when(s.auth.KeyFile != "", "--auth-key"), "--auth-jwks"), err)
+	}
+	return verifier, nil
+}
+
+func (s *settings) checkNumbers() error {
+	for _, setting := range []struct {
+		flag         string
+		value, least int64
+	}{
+		{"--shards", int64(s.node.Cluster.Shards), 0},
+		{"--replicas", int64(s.node.Cluster.Replicas), 0},
+		{"--dead-after", int64(s.node.Cluster.DeadAfter), 0},
+		{"--max-connections", int64(s.node.MaxConnections), 1},
+		{"--http-rate", int64(s.node.API.RequestsPerSecond), 1},
+		{"--http-wait", int64(s.node.API.Wait), 1},
+		{"--log-bytes", s.node.LogBytes, 1},
+		{"--cache-bytes", s.node.CacheBytes, 1},
+		{"--indexed-ids", s.node.IndexedIDs, 1},
+	} {
+		if setting.value < setting.least {
+			return fmt.Errorf("%s must be positive: leave it out for the default", setting.flag)
+		}
+	}
+	return nil
+}
+
+// checkPeers also completes the addresses. A node with no seeds opens no peer port.
+func (s *settings) checkPeers() error {
+	c := &s.node.Cluster
+	if s.seeds == "" {
+		if c.Listen = ""; c.Advertise != "" {
+			return errors.New("--advertise is for a node of a cluster: give --seeds too, or leave it out")
+		}
+		return nil
+	}
+	for seed := range strings.SplitSeq(s.seeds, ",") {
+		if seed = strings.TrimSpace(seed); !isDialable(seed) {
+			return fmt.Errorf("--seeds: %q is not a peer address such as node1:%d", seed, defaultPeerPort)
+		} else if slices.Contains(c.Seeds, seed) {
+			return fmt.Errorf("--seeds: %s is there twice; name each founding node once", seed)
+		}
+		c.Seeds = append(c.Seeds, seed)
+	}
+	if c.Advertise = cmp.Or(c.Advertise, c.Listen); !isDialable(c.Advertise) {
+		return fmt.Errorf("--advertise: other nodes cannot dial %q; give this node's host and peer port, as --seeds would", c.Advertise)
+	}
+	return nil
+}
+
+// checkReplicas passes over a node that joins, which takes the number from its cluster.
+func (s *settings) checkReplicas() error {
+	c := &s.node.Cluster
+	joins, founders := len(c.Seeds) > 0 && !slices.Contains(c.Seeds, c.Advertise), max(len(c.Seeds), 1)
+	if c.Replicas > founders && !joins {
+		return fmt.Errorf("--replicas: %d copies do not fit on %d founding nodes; ask for fewer, or give more --seeds", c.Replicas, founders)
+	}
+	return nil
+}
+
+func isDialable(address string) bool {
+	host, port, err := net.SplitHostPort(address)
+	number, _ := strconv.ParseUint(port, 10, 16)
+	return err == nil && host != "" && !net.ParseIP(host).IsUnspecified() && number != 0
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+func (s *settings) checkPublicURL() error {
+	if s.publicBase == "" {
+		return nil
+	}
+	return checkURL("--public-url", s.publicBase)
+}
+
+// publicURL returns where clients reach the node, given where it listens.
+func (s *settings) publicURL(listening *net.TCPAddr) string {
+	host := listening.IP.String()
+	if listening.IP.IsUnspecified() {
+		advertised, _, _ := net.SplitHostPort(s.node.Cluster.Advertise)
+		hostname, _ := os.Hostname()
+		host = cmp.Or(advertised, hostname, "localhost")
+	}
+	derived := "http" + when(s.tlsCert != "", "s") + "://" + net.JoinHostPort(host, strconv.Itoa(listening.Port))
+	return cmp.Or(strings.TrimSuffix(s.publicBase, "/"), derived)
+}
+
+// warn speaks of settings that are safe only on a network that nobody else can reach.
+func (s *settings) warn(logger *slog.Logger) {
+	if s.noAuth && !isLoopback(s.listen) {
+		logger.Warn("--no-auth: anyone who can reach this address can read and change everything", "listen", s.listen)
+	}
+	if c := &s.node.Cluster; len(c.Seeds) > 0 && c.TLS == nil && !isLoopback(c.Listen) {
+		logger.Warn("no --peer-cert: anyone who can reach this address can act as a node", "peer_listen", c.Listen)
+	}
+}

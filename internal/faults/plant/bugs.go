@@ -1,0 +1,88 @@
+package main
+
+import (
+	"github.com/shapeshift-sync/shapeshift/internal/faults/overlay"
+	"github.com/shapeshift-sync/shapeshift/internal/history"
+)
+
+// A bug is a change to the server that the checker must catch.
+type bug struct {
+	name    string
+	changes []overlay.Change
+	faults  []string        // the kinds of fault that bring it out
+	breaks  history.Promise // what the checker must report, among whatever else
+}
+
+var bugs = []bug{
+	{
+		name: "ack-before-fsync", faults: []string{"power-loss-all"}, breaks: history.Durable,
+		changes: []overlay.Change{{
+			File: "internal/cluster/raftlog/store.go",
+			Old:  "err = b.SyncWait()",
+			New:  "_ = b.SyncWait",
+		}, {
+			File: "internal/cluster/raftlog/store.go",
+			Old:  "err := s.db.ApplyNoSyncWait(b, pebble.Sync)",
+			New:  "err := s.db.Apply(b, pebble.NoSync); go s.db.LogData(nil, pebble.Sync)",
+		}},
+	},
+	{
+		name: "no-fence", faults: []string{"old-disk-worst-case"}, breaks: history.Durable,
+		changes: []overlay.Change{{
+			File: "internal/cluster/admit.go",
+			Old:  "if fresh && !r.damaged.Load() {",
+			New:  "if !r.damaged.Load() {",
+		}},
+	},
+	{
+		name: "no-deduplication", faults: []string{"kill-leader"}, breaks: history.OneVerdict,
+		changes: []overlay.Change{{
+			File: "internal/space/decide.go",
+			Old:  "\tif end <= next {\n\t\treturn NotRefused, nil\n\t}\n",
+			New:  "\tif end == next {\n\t\tnext, d.outcome.Rejections = d.run.Seq, nil\n\t} else if end < next {\n\t\treturn NotRefused, nil\n\t}\n",
+		}},
+	},
+	{
+		// Devices notice a gap, so this feed sends a change's places with nothing in them.
+		name: "skipped-change", faults: []string{"slow-links"}, breaks: history.Visible,
+		changes: []overlay.Change{{
+			File: "internal/gateway/follow.go",
+			Old:  "c.enqueue(u.Frame)",
+			New: `var change wire.Change
+				if _, err := wire.DecodeChange(u.Frame, &change); err == nil && u.First%50 == 0 && change.Author != c.hello.Author {
+					change.Edits.Data = strings.Repeat("\x00", change.Edits.Count)
+					u.Frame = encode(&change)
+				}
+				c.enqueue(u.Frame)`,
+		}},
+	},
+	{
+		name: "stale-read", faults: []string{"partition-leader", "slow-links"}, breaks: history.Visible,
+		changes: []overlay.Change{{
+			File: "internal/cluster/request.go",
+			Old:  "answer, err := r.query(ctx, req);",
+			New:  "answer, err := r.peek(ctx, req);",
+		}},
+	},
+	{
+		// A push's runs for the first shard are decided after those for the second.
+		name: "reordered-shards", faults: []string{"slow-links"}, breaks: history.Ordered,
+		changes: []overlay.Change{{
+			File: "internal/shards/submit.go",
+			Old:  "decided, err := c.decide(ctx, shard, &batch)",
+			New: `if later := s; len(rest) > len(batch.Runs) {
+					later.Runs = rest[len(batch.Runs) : len(batch.Runs)+1]
+					_, _ = c.Submit(ctx, later)
+				}
+				decided, err := c.decide(ctx, shard, &batch)`,
+		}},
+	},
+	{
+		name: "quiet-overwrite", faults: []string{"kill-leader"}, breaks: history.NoQuietOverwrite,
+		changes: []overlay.Change{{
+			File: "internal/space/fold.go",
+			Old:  "f.writeRecord); len(conflicts) > 0 {",
+			New:  "f.writeRecord); len(conflicts) > 0 && ts.through%2 == 0 {",
+		}},
+	},
+}

@@ -1,0 +1,178 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A Promise is one of the things that Shapeshift promises. docs/testing.md states each in full.
+type Promise string
+
+// The promises.
+const (
+	Durable          Promise = "P1 Durable"
+	Visible          Promise = "P2 Visible"
+	OneVerdict       Promise = "P3 One verdict"
+	Preserved        Promise = "P4 Preserved"
+	Ordered          Promise = "P5 Ordered"
+	OwnReads         Promise = "P6 Own reads"
+	Converged        Promise = "P7 Converged"
+	OneState         Promise = "P8 One state"
+	Window           Promise = "P9 Window"
+	Rollback         Promise = "P10 Rollback"
+	Log              Promise = "P11 Log"
+	NoQuietOverwrite Promise = "P12 No quiet overwrite"
+
+	// Incomplete stands in for a promise when the history lacks what a check needs. Such a history
+	// does not pass.
+	Incomplete Promise = "Incomplete history"
+)
+
+const (
+	// shownPerPromise is how many violations of one promise a report spells out. One bug often
+	// breaks a promise thousands of times.
+	shownPerPromise = 2
+	// shownEventBytes is where the text of one event is cut.
+	shownEventBytes = 700
+)
+
+// A Violation is one broken promise, with the few events that show it.
+type Violation struct {
+	Promise Promise  `json:"promise"`
+	Summary string   `json:"summary"`
+	Events  []string `json:"events"`
+}
+
+func (v Violation) String() string {
+	return strings.Join(append([]string{fmt.Sprintf("%s: %s", v.Promise, v.Summary)}, v.Events...), "\n    ")
+}
+
+// A Report is what [Check] found.
+type Report struct {
+	Spaces int `json:"spaces"`
+	// Edits counts those that a client recorded, and that were found in a log and replayed.
+	Edits    int `json:"edits"`
+	Rejected int `json:"rejected"`
+	Reads    int `json:"reads"`
+	// Conflicts counts the overwrites of unseen writes that the replay found.
+	Conflicts int `json:"conflicts"`
+	Faults    int `json:"faults"`
+
+	// Broken counts all violations, and Violations spells out the first few of each promise.
+	Broken     map[Promise]int `json:"broken"`
+	Violations []Violation     `json:"violations"`
+}
+
+// OK reports whether the history is complete and keeps every promise.
+func (r *Report) OK() bool { return len(r.Broken) == 0 }
+
+// String is the report for people.
+func (r *Report) String() string {
+	var b strings.Builder
+	for _, v := range r.Violations {
+		fmt.Fprintln(&b, v)
+	}
+	fmt.Fprintf(&b, "%d edits (%d rejected), %d reads and %d conflicts in %d spaces, under %d faults: ",
+		r.Edits, r.Rejected, r.Reads, r.Conflicts, r.Spaces, r.Faults)
+	if r.OK() {
+		return b.String() + "P1 to P12 hold"
+	}
+	var counts []string
+	for _, p := range slices.Sorted(maps.Keys(r.Broken)) {
+		counts = append(counts, fmt.Sprintf("%s (%d)", p, r.Broken[p]))
+	}
+	return b.String() + "FAILED " + strings.Join(counts, ", ")
+}
+
+type checker struct {
+	*History
+	versions *versions
+
+	mu     sync.Mutex
+	report Report
+}
+
+// Check checks h against every promise. It may be called once for a history.
+func Check(h *History) *Report {
+	c := &checker{History: h, report: Report{Spaces: len(h.spaces), Faults: h.faults, Broken: map[Promise]int{}}}
+	if len(h.spaces) == 0 {
+		c.fail(Incomplete, "it has no edits and no reads")
+	}
+	if !c.checkCatalog() {
+		return &c.report
+	}
+	var spaces errgroup.Group
+	spaces.SetLimit(runtime.GOMAXPROCS(0))
+	for _, s := range h.spaces {
+		spaces.Go(func() error {
+			if c.checkLog(s) {
+				c.checkVerdicts(s)
+				c.checkTiming(s)
+				c.replay(s)
+			}
+			return nil
+		})
+	}
+	_ = spaces.Wait() // no check returns an error
+	for _, name := range slices.Sorted(maps.Keys(h.authors)) {
+		c.checkAuthor(h.authors[name])
+	}
+	c.checkRefusals()
+	slices.SortStableFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
+	return &c.report
+}
+
+// fail notes a violation. Each piece of evidence is an event, or a line of text.
+func (c *checker) fail(p Promise, summary string, evidence ...any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.report.Broken[p]++; c.report.Broken[p] > shownPerPromise {
+		return
+	}
+	v := Violation{Promise: p, Summary: summary}
+	for _, e := range evidence {
+		if text := show(e); text != "" {
+			v.Events = append(v.Events, text)
+		}
+	}
+	c.report.Violations = append(c.report.Violations, v)
+}
+
+func show(event any) string {
+	var kind string
+	switch e := event.(type) {
+	case string:
+		return e
+	case *edit:
+		kind = "edit"
+	case *place:
+		kind = "logged"
+	case *read:
+		kind = "read"
+	default:
+		_, kind, _ = strings.Cut(strings.ToLower(fmt.Sprintf("%T", e)), ".")
+	}
+	if text := compact(event); text != "null" {
+		return fmt.Sprintf("%-8s %s", kind, text)
+	}
+	return ""
+}
+
+func compact(v any) string {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err.Error()
+	}
+	if len(text) > shownEventBytes {
+		return strings.ToValidUTF8(string(text[:shownEventBytes]), "") + "..."
+	}
+	return string(text)
+}

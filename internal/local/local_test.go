@@ -1,0 +1,77 @@
+package local_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNodesKeepTheirPeerAddresses(t *testing.T) {
+	dir := t.TempDir()
+	peers := make([][]string, 8)
+	var runs sync.WaitGroup
+	for i := range peers {
+		runs.Go(func() {
+			cluster, err := local.New(local.Config{Dir: dir, Nodes: 3, Port: 4000 + i})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			if got, want := cluster.URLs()[2], "http://127.0.0.1:"+strconv.Itoa(4002+i); got != want {
+				t.Errorf("got %s, want %s", got, want)
+			}
+			for _, n := range cluster.Nodes {
+				peers[i] = append(peers[i], n.Peer)
+			}
+		})
+	}
+	runs.Wait()
+	if len(slices.CompactFunc(slices.Clone(peers), slices.Equal)) != 1 {
+		t.Errorf("runs on one directory disagree: %v", peers)
+	}
+}
+
+func TestANodeIsFoundByItsPidFileOnlyWhileItLives(t *testing.T) {
+	dir := t.TempDir()
+	node := localtest.Start(t, local.Config{Dir: dir, Shards: 1}).Nodes[0]
+	again, err := local.New(local.Config{Dir: dir, Binary: localtest.Binary(t)})
+	check(t, err)
+	adopted, pid := again.Nodes[0], node.Pid()
+	check(t, again.Start())
+	written, err := os.ReadFile(filepath.Join(dir, "node-0.pid"))
+	check(t, err)
+	if adopted.Pid() != pid || strings.TrimSpace(string(written)) != strconv.Itoa(pid) {
+		t.Fatalf("the node is process %d, but was found as %d, and its file says %q", pid, adopted.Pid(), written)
+	}
+
+	check(t, node.Pause())
+	check(t, adopted.Stop())
+	check(t, node.Kill())
+	if adopted.Pid() != 0 || node.Failed() {
+		t.Fatalf("after a stop the pid is %d, and Failed is %v", adopted.Pid(), node.Failed())
+	}
+
+	// The id in a stale file may be anybody's by now.
+	check(t, os.WriteFile(filepath.Join(dir, "node-0.pid"), []byte(strconv.Itoa(os.Getpid())), 0o644))
+	check(t, adopted.Kill())
+
+	node.Args = append(node.Args, "--log-level", "loud")
+	check(t, node.Start())
+	if err := node.WaitReady(t.Context()); err == nil || !strings.Contains(err.Error(), "--log-level") || !node.Failed() {
+		t.Errorf("got %v, want the node's own reason", err)
+	}
+}

@@ -1,0 +1,230 @@
+// Package node wires one node together: the store, the cluster, the feed, the gateway and the API.
+// A single node runs the same code as one of a thousand.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/shapeshift-sync/shapeshift/internal/api"
+	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/check"
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/gateway"
+	"github.com/shapeshift-sync/shapeshift/internal/presence"
+	"github.com/shapeshift-sync/shapeshift/internal/pulse"
+	"github.com/shapeshift-sync/shapeshift/internal/reads"
+	"github.com/shapeshift-sync/shapeshift/internal/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/shards"
+	"github.com/shapeshift-sync/shapeshift/internal/space"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// Config describes a node. Its logger and its file system are those in Cluster.
+type Config struct {
+	Cluster  cluster.Config
+	Verifier auth.Verifier
+	API      api.Options
+	// Migrations are published, if they are not yet, before the node is ready.
+	Migrations []migration.File
+
+	// See [space.Config].
+	LogBytes, CacheBytes, IndexedIDs int64
+	// See [gateway.Config].
+	MaxConnections int
+	Steer          bool
+}
+
+// A Node is a running node. It serves devices and the HTTP API as an [http.Handler].
+type Node struct {
+	http.Handler
+	Cluster *cluster.Node
+	Shards  *shards.Client
+
+	store   *space.Store
+	gateway *gateway.Gateway
+	api     *api.Server
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	published, draining atomic.Bool
+	failed              chan error
+}
+
+// Start opens the node's data and returns at once. [Node.Ready] says when it can serve.
+func Start(config Config) (*Node, error) {
+	if config.Cluster.Logger == nil {
+		config.Cluster.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Cluster.FS == nil {
+		config.Cluster.FS = vfs.Default
+	}
+	registry := prometheus.NewRegistry()
+	config.Cluster.Metrics = registry
+	if err := cluster.Check(config.Cluster); err != nil {
+		return nil, err
+	}
+	catalog, err := shards.NewCatalog()
+	if err != nil {
+		return nil, err
+	}
+	events := &observer{Source: feed.NewSource(), catalog: catalog, corrupt: make(chan uint32, maxCorruptReports)}
+	store, err := openStore(config, events)
+	if err != nil {
+		return nil, err
+	}
+	member, err := cluster.Start(config.Cluster, store)
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+
+	n := &Node{Cluster: member, Shards: shards.New(member, catalog), store: store, failed: make(chan error, 1)}
+	hub := feed.NewHub(member, n.Shards.Of)
+	sightings := presence.New(member)
+	n.gateway = gateway.New(gateway.Config{
+		Cluster: member, Shards: n.Shards, Hub: hub, Presence: sightings, Verifier: config.Verifier,
+		MaxConnections: config.MaxConnections, Steer: config.Steer,
+		Logger: config.Cluster.Logger, Metrics: registry,
+	})
+	n.api = api.New(api.Config{
+		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: config.Verifier,
+		Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+	})
+	n.registerMetrics(registry)
+	pulse.Serve(member, registry)
+	mux := http.NewServeMux()
+	mux.Handle("GET "+wire.Path, n.gateway)
+	mux.Handle("/", n.api)
+	n.Handler = mux
+
+	scrubber := scrub.New(member, config.Cluster.Logger, registry)
+	n.run(
+		n.gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain,
+		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
+		func(ctx context.Context) { scrubber.Run(ctx, n.Shards.Count()) },
+		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, store}) },
+		func(ctx context.Context) { events.rebuildCorrupt(ctx, member, config.Cluster.Logger) },
+	)
+	return n, nil
+}
+
+// run starts the node's background work, once the cluster has formed.
+func (n *Node) run(workers ...func(context.Context)) {
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	n.workers.Go(func() { n.watchCluster(ctx) })
+	for _, work := range workers {
+		n.workers.Go(func() {
+			select {
+			case <-n.Cluster.Formed():
+				work(ctx)
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+// openStore opens the state store. One that is damaged is thrown away, if there are other nodes to
+// fill it again.
+func openStore(config Config, events space.Observer) (*space.Store, error) {
+	fs, logger := config.Cluster.FS, config.Cluster.Logger
+	settings := space.Config{
+		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
+		LogBytes: config.LogBytes, CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs,
+		Reads: slices.Concat(shards.Reads, scrub.Reads, check.Reads, presence.Reads, reads.All()), Observer: events, Logger: logger,
+	}
+	store, err := space.Open(settings)
+	if !errors.Is(err, cluster.ErrCorrupt) {
+		return store, err
+	}
+	if len(config.Cluster.Seeds) == 0 {
+		return nil, fmt.Errorf("%s is damaged, and a single node has no other copy; restore from a backup: %w", settings.Dir, err)
+	}
+	logger.Error("the state store is damaged; refilling it from the other nodes", "error", err)
+	if err := fs.RemoveAll(settings.Dir); err != nil {
+		return nil, err
+	}
+	return space.Open(settings)
+}
+
+func (n *Node) registerMetrics(registry *prometheus.Registry) {
+	gauge := func(name, help string, read func() float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		gauge("shapeshift_fold_debt_edits", "Edits in this node's replicas that are not yet folded into records.",
+			func() float64 { return float64(n.store.FoldDebt()) }),
+		gauge("shapeshift_catalog_revision", "Catalog entries that this node knows of.",
+			func() float64 { return float64(n.Shards.Revision()) }),
+	)
+}
+
+// Drain sends devices to other nodes and hands over the shards that this one leads.
+func (n *Node) Drain(ctx context.Context) error {
+	n.draining.Store(true)
+	n.api.Drain()
+	n.gateway.Drain()
+	return n.Cluster.Drain(ctx)
+}
+
+// Close stops the node.
+func (n *Node) Close() error {
+	n.api.Drain()
+	n.gateway.Drain()
+	n.stop()
+	n.workers.Wait()
+	return errors.Join(n.Cluster.Close(), n.store.Close())
+}
+
+type replicas struct {
+	*cluster.Node
+	*space.Store
+}
+
+// maxCorruptReports bounds the reports of damage that wait to be acted on. One that is dropped
+// comes again the next time that the block is read.
+const maxCorruptReports = 1024
+
+// An observer passes on what happens in the store. It implements [space.Observer].
+type observer struct {
+	*feed.Source
+	catalog *shards.Catalog
+	corrupt chan uint32
+}
+
+func (o *observer) Evolved(t *lens.Translator) { o.catalog.Offer(t) }
+
+func (o *observer) Corrupt(shard uint32) {
+	select {
+	case o.corrupt <- shard:
+	default:
+	}
+}
+
+func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, logger *slog.Logger) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case shard := <-o.corrupt:
+			if err := member.Rebuild(shard); err != nil {
+				logger.Error("a damaged replica cannot be rebuilt", "shard", shard, "error", err)
+			}
+		}
+	}
+}
