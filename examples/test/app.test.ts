@@ -95,6 +95,7 @@ test("rejections and conflicts are shown, and a bad migration is rolled back", a
   await ben.type("Notes", "Gasket ordered");
   await ana.type("Notes", "Gasket replaced");
   await ana.press("Kirkgate valve 9");
+  await cleo.shows({ Title: "Kirkgate valve 9" });
   await ana.type("Notes", "Seized");
   await cleo.press("Delete");
   await ben.screen.getByText("was deleted").waitFor();
@@ -106,8 +107,10 @@ test("rejections and conflicts are shown, and a bad migration is rolled back", a
 
   await page.reload();
   await ana.holds("rejected", "Seized");
-  await page.getByRole("button", { name: "Ship the bad v6" }).click();
   await cleo.press("Upgrade to v6");
+  await cleo.is("Held");
+  await page.getByRole("button", { name: "Ship the bad v6" }).click();
+  await cleo.is("Synced");
   await cleo.shows({ Depth: "12", Lat: "-1.08", Lon: "53.96" });
   await cleo.type("Depth", "1.5");
   await ana.shows({ Depth: "15" });
@@ -126,6 +129,21 @@ test("rejections and conflicts are shown, and a bad migration is rolled back", a
   await ben.shows({ Title: "New inspection" });
   await ben.type("Title", "Hydrant 4");
   await cleo.shows({ Title: "Hydrant 4" });
+});
+
+test("a rejected edit can be retried once its record is restored", async () => {
+  const { visit } = await start();
+  const [ana, ben, cleo] = await crew(await visit());
+  await ana.setOnline(false);
+  await ana.type("Notes", "Seized");
+  await ben.press("Delete");
+  await cleo.screen.getByText("was deleted").waitFor();
+  await ana.setOnline(true);
+  await ana.holds("rejected", "Seized");
+  await ana.press("Restore it");
+  await ana.press("Retry");
+  await cleo.shows({ Notes: "Seized" });
+  await ana.holds("rejected");
 });
 
 test("a retired tablet keeps its edits, and delivers them once it is upgraded", async () => {

@@ -3,6 +3,10 @@
 import { serve } from "./serve";
 
 const { url, cluster, dir, stop } = await serve({ port: 7380, open: true });
+// Vite's own listener would exit before the nodes have stopped and their directory is gone.
+process.removeAllListeners("SIGTERM");
+for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, stop);
+
 console.log(`
   Fernhollow is at ${url}
 
@@ -12,4 +16,3 @@ console.log(`
 
   Ctrl-C stops it all, and the next run starts afresh.
 `);
-for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, stop);

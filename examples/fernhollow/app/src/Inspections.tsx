@@ -28,7 +28,7 @@ export function Inspections(props: Selection & { Form: ComponentType<{ id: strin
         {all.map(({ id, title, status }) => (
           <button key={id} aria-current={id === selected} onClick={() => select(id)}>
             {title}
-            {status && <code>{status}</code>}
+            {status && <code data-status={status}>{status}</code>}
           </button>
         ))}
       </nav>

@@ -51,9 +51,11 @@ function Clash({ conflict }: { conflict: Conflict }) {
       <GitMerge />
       <p>
         <b>
-          {outcome === "won" ? "You overwrote an edit you had not seen" : "Yours was overwritten"}
+          {outcome === "won"
+            ? "You overwrote an edit you had not seen"
+            : "Your edit was overwritten"}
         </b>
-        {won.field} {JSON.stringify(won.value)} replaced {JSON.stringify(lost.value)}
+        {won.field}: {JSON.stringify(won.value)} replaced {JSON.stringify(lost.value)}
       </p>
       <button onClick={() => conflict.dismiss()}>Dismiss</button>
     </li>

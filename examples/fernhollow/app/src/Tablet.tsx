@@ -20,7 +20,7 @@ const LABELS: Record<Status, string> = {
 
 const ADVICE: Partial<Record<Status, string>> = {
   held: "This version is not published yet. Its edits wait here until it is.",
-  withdrawn: "This version was rolled back. It keeps syncing, through the mended lenses.",
+  withdrawn: "This version was rolled back. It keeps syncing until it is retired.",
   "upgrade-required": "This version is retired. Edits are kept, and sent after an upgrade.",
 };
 
@@ -44,7 +44,7 @@ export function Tablet({ cluster, name, version: firstVersion, ...selection }: P
               {next > version ? "Upgrade" : "Back"} to v{next}
             </button>
             <label className="switch">
-              Online
+              Signal
               <input
                 type="checkbox"
                 role="switch"
@@ -53,8 +53,8 @@ export function Tablet({ cluster, name, version: firstVersion, ...selection }: P
               />
             </label>
           </header>
-          <Advice />
           <Inspections Form={Form} {...selection} />
+          <Advice />
           <Outbox />
         </ShapeshiftProvider>
       )}
