@@ -24,8 +24,8 @@ migrations, which is what makes it dangerous. With a lens from `a, b` to `sum, g
 | v1 `a` = 1 | 1, 7 | 8, -6 |
 
 `b` is 7 because `a` was once 10. Drop that cell and `b` is lost. Two plain splits of one field on
-either side of a rollback do the same. `TestPlantedBugsAreCaught` plants this pruning: 7 vectors fail,
-and so does the second random history.
+either side of a rollback do the same. `TestPlantedBugsAreCaught` plants this pruning: 5 vectors fail,
+and so does the first random history.
 
 **Carry sets of cells forwards**, as first designed. It is right, and it stays as the definition and as
 the model in `lens/model_test.go`. But it needs a set for every slot, and as the last section shows,
@@ -49,7 +49,7 @@ the lenses that a write goes down are those that made its slot, whoever writes i
 `restore` keeps every other lens of the ancestry away. So there is one route a slot. The model still
 goes by ancestry, and the two agree on trees with forks and restores.
 
-## What the design left open
+## What the design left open (reasoned, then pinned by tests)
 
 - **Which value an untranslated field offers.** "The cell being carried when it failed" blames an
   innocent write: after `location` = "1.5,north", editing `lat` fails too. Remembering the first
@@ -81,5 +81,5 @@ Repeated edits from one end add nothing, and the chain goes as soon as one side 
 is not fixed, because it cannot be while any lens may be amended into any other: some amendment reads
 every one of those cells (the vector *a cell that this lens ignores is there for the next*). Folding old
 cells into a computed value would bound it, at the price of an amendment that repairs only part of the
-past. A record needs a thousand changes of version on one field before a read costs a millisecond, so
-the promise was kept.
+past. A record needs more than a thousand such turns before a read costs a millisecond, so the
+exact amendment was kept.

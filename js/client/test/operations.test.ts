@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
-import { launch, scratchDir, SPACE, until } from "./support/device.js";
+import { backUp, launch, scratchDir, SPACE, until } from "./support/device.js";
 import { generate, INCIDENT, MIGRATIONS } from "./support/schemas.js";
 
 async function start(...flags: string[]) {
@@ -105,4 +105,36 @@ test("pending edits reach a cluster of another epoch, whose records replace the 
   expect(db.details.restores).toBe(1);
   expect(inspections.list()).toMatchObject([{ id: "b" }]);
   expect(await restored.log(SPACE)).toHaveLength(1);
+});
+
+test("a device ahead of a backup is told, converges and keeps its pending edits", async () => {
+  const [former, restored] = await Promise.all([start(), startCluster("--shards", "3")]);
+  onTestFinished(() => restored.stop());
+  const [storage, dir] = [memory(), scratchDir()];
+  const before = await launch(1, { url: former.url, storage });
+  await before.inspections.create({ id: "a", title: "Backed up" });
+  await before.db.synced();
+  await shapeshift("backup", dir, "--url", former.url);
+  await before.inspections.create({ id: "b", title: "Acknowledged too late" });
+  await before.db.synced();
+  before.db.disconnect();
+  await before.inspections.update("a", { title: "Changed offline" });
+  await before.inspections.create({ id: "c", title: "Pending" });
+  await before.db.close();
+  const copy = await backUp(storage);
+
+  const { db, inspections } = await launch(1, { url: restored.url, storage });
+  await until(db, () => db.details.restores === 1);
+  expect([db.pending.length, inspections.list().length]).toEqual([2, 3]);
+  await shapeshift("restore", dir, "--url", restored.url);
+  await db.synced();
+  await inspections.update("c", { title: "Finished" });
+  await db.synced();
+
+  // A copy of the device from before it renumbered repeats its edits, and undoes nothing.
+  const twin = await launch(1, { url: restored.url, storage: copy });
+  await twin.db.synced();
+  const titles = [{ title: "Changed offline" }, { title: "Finished" }];
+  expect([inspections.list(), twin.inspections.list()]).toMatchObject([titles, titles]);
+  expect(await restored.log(SPACE)).toHaveLength(4);
 });

@@ -28,11 +28,11 @@ vectors:
     - v3 writes: {d: x}
     - v2 writes: {b: w}
     - v1 reads: {s: x/q-w}
-  a part's older cell can outlive a newer one:
-    - v2 writes: {a: p, b: q/r}
+  an overwritten part lives on in its neighbour:
+    - v2 writes: {a: p-q, b: r}
     - v3 writes: {e: z}
     - v2 writes: {a: x}
-    - v2 reads: {a: x, b: q/z}
+    - v2 reads: {a: x, b: q-r/z}
     - v1 keeps: [v2 a, v2 b, v3 e, v2 a]
   a restored field is shared:
     - v2 writes: {k: 1}

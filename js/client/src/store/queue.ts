@@ -52,12 +52,19 @@ export function dropApplied(tx: Transaction): void {
   }
 }
 
-/** Moves a launch's undecided edits to one space to a fresh launch, numbered from 1. */
-export function renumber(tx: Transaction, stuck: QueuedEdit, launch: number): void {
-  let seq = 0;
+/**
+ * Moves the run of edits that met a gap to another launch, numbered from 1. Each keeps the sum of
+ * its launch and its number. So a copy of the device that renumbers the same edits repeats them, and
+ * no two edits ever share a launch and a number.
+ */
+export function renumber(tx: Transaction, stuck: QueuedEdit): void {
+  const shift = stuck.seq - 1;
+  const room = Number.MAX_SAFE_INTEGER - shift;
+  const launch = stuck.launch > room ? stuck.launch - room : stuck.launch + shift;
+  let seq = 1;
   for (const [key, edit] of undecided(tx, stuck.user)) {
     if (edit.launch !== stuck.launch || edit.space !== stuck.space) continue;
-    tx.put(QUEUE, key, { ...edit, launch, seq: ++seq });
+    if (edit.seq === seq + shift) tx.put(QUEUE, key, { ...edit, launch, seq: seq++ });
   }
 }
 

@@ -1,6 +1,5 @@
 // The front of the queue as a Push, and what its Verdicts do to the queue.
 
-import { randomNumber } from "../random.js";
 import { QUEUE, type QueuedEdit } from "../store/layout.js";
 import { reject, renumber, undecided } from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
@@ -53,7 +52,7 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     const edit = tx.get(QUEUE, key);
     // The feed, or another process, may have dealt with it since it was sent.
     if (edit?.launch !== run.launch || edit.through !== undefined) continue;
-    if (outcome.status === GAP) return renumber(tx, edit, randomNumber());
+    if (outcome.status === GAP) return renumber(tx, edit);
     if (outcome.status !== DECIDED) return;
     const seq = run.seq + i;
     const rejection = outcome.rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);

@@ -1,0 +1,34 @@
+# From drafts to ops
+
+**The problem.** Apps assign whole forms and whole lists. Written as given, these destroy what the writer's
+version cannot see. In Cambria, an old client that rewrites a photo list blanks the captions. Nothing here was
+decided by a measurement.
+
+## Why not Immer
+
+It was the plan. But Immer does not record an assignment of the value that is already there, and sometimes that
+assignment is a write: over a pending edit that may yet be rejected, or over the zero that stands in for a
+required value. Its patches also address arrays by index, which says nothing about which item is which. A draft
+is instead a copy that notes which keys were assigned, in about 20 lines, and ops come from comparing it with
+what the device saw.
+
+## Which item is which
+
+By id where there is one. Apps also write `photos.map(({ url }) => ({ url }))`, so an item without an id matches
+one that agrees with every field that it gives. Matching the most similar item, or the one at the same index,
+was rejected: replacing a photo and keeping its caption would give the new photo the old one's hidden `taken_at`.
+A missed match only hides data, since a deleted item can be restored. A wrong match makes up data.
+
+Creating a live id is an update, so `create({ ...record, id })` would have *moved* the original's photos to the
+copy. An item that is still in another list now gets a new id.
+
+## Positions
+
+An item that nobody has placed stands by its place in the log. So an append writes no position, and concurrent
+appends from any version end in the order that they arrived. Other items get a fractional index, and a longest
+increasing subsequence picks the most that can stay.
+
+The trap is an append that is still pending. Its place in the log is not known, so an index made next to it could
+end up on the wrong side once it is confirmed. Such items are never used as neighbours: if something has to go
+between them they get positions too, below any that the log can still give out. A property test rewrites lists
+offline, and checks the order both before and after the server confirms it.
