@@ -197,8 +197,13 @@ func (r *replica) begin(v fence.Verdict) error {
 			return err
 		}
 	}
+	// Dragonboat sends no snapshot until its commit index has reached the state's, and may need a
+	// follower that has had one to get there. A log at the floor holds the committed entries, so it
+	// can be told. One below the floor may hold others at the same indexes.
 	if r.disk().Last.Less(v.Floor) {
 		r.gate.SetFloor(v.Floor)
+	} else if err := n.log.NoteCommitted(r.group, r.opened.Load().applied.Load()); err != nil {
+		return err
 	}
 	if v.Wipe {
 		r.damaged.Store(false)

@@ -117,6 +117,11 @@ func (s *storm) round() {
 	if s.random.IntN(4) == 0 {
 		crashed = append(crashed, lagging)
 	}
+	for _, i := range crashed {
+		if i%2 == 0 {
+			must(s.t, s.toys[i].flush())
+		}
+	}
 	s.crash(crashed...)
 	s.crashes += len(crashed)
 	s.wires.isolate(address(lagging), false)

@@ -23,7 +23,9 @@ import (
 var errBadQuery = errors.New("the toy does not know that query")
 
 type toys struct {
-	files vfs.FS
+	files             vfs.FS
+	open              sync.Map // of *toy
+	flushing, writing sync.Mutex
 	// rotten makes every Apply report corruption, until the state is discarded.
 	rotten   atomic.Bool
 	discards atomic.Int64
@@ -34,6 +36,16 @@ type toys struct {
 func toyPath(shard uint32) string { return fmt.Sprintf("/data/state/%d", shard) }
 
 func (t *toys) Machine(shard uint32) cluster.Machine { return &toy{toys: t, path: toyPath(shard)} }
+
+// flush makes the open toys durable unasked, as a real store may at any moment.
+func (t *toys) flush() (err error) {
+	t.flushing.Lock()
+	defer t.flushing.Unlock()
+	for toy := range t.open.Range {
+		err = errors.Join(err, toy.(cluster.Machine).Sync())
+	}
+	return err
+}
 
 func (t *toys) Discard(shard uint32) error {
 	t.rotten.Store(false)
@@ -55,14 +67,13 @@ type toy struct {
 
 func (t *toy) Open() (uint64, error) {
 	content, err := readFile(t.files, t.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	if json.Unmarshal(content, &t.state) != nil {
+	if err == nil && json.Unmarshal(content, &t.state) != nil {
 		return 0, cluster.ErrCorrupt
 	}
+	t.open.Store(t, nil)
 	return t.state.Applied, nil
 }
 
@@ -108,8 +119,18 @@ func (t *toy) encode() []byte {
 	return encoded
 }
 
-func (t *toy) Sync() error  { return writeFile(t.files, t.path, t.encode()) }
-func (t *toy) Close() error { return nil }
+func (t *toy) Sync() error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	return writeFile(t.files, t.path, t.encode())
+}
+
+func (t *toy) Close() error {
+	t.flushing.Lock()
+	defer t.flushing.Unlock()
+	t.open.Delete(t)
+	return nil
+}
 
 type toySnapshot struct{ *bytes.Reader }
 

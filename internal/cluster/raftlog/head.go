@@ -134,6 +134,7 @@ func (c *change) setEntry(group uint64, h *Head, e *raftpb.Entry) {
 }
 
 func (c *change) dropEntries(group uint64) {
+	c.store.trimmed = true
 	_ = c.batch.DeleteRange(entryKey(group, 0), entryKey(group, math.MaxUint64), nil)
 }
 
@@ -189,5 +190,14 @@ func (s *Store) ForgetSnapshotFile(group uint64) error {
 			h.Snapshot.Dummy = true
 			c.heads[group] = h
 		}
+	})
+}
+
+// NoteCommitted raises a stopped replica's commit index, which may have been stored out of date.
+func (s *Store) NoteCommitted(group, index uint64) error {
+	return s.change(func(c *change) {
+		h := s.Head(group)
+		h.Commit = max(h.Commit, min(index, h.Last.Index))
+		c.heads[group] = h
 	})
 }

@@ -127,6 +127,7 @@ func (l logDB) RemoveEntriesTo(group, _, index uint64) error {
 	l.store.writing.Lock()
 	err := l.store.Err()
 	if err == nil {
+		l.store.trimmed = true
 		err = l.store.db.DeleteRange(entryKey(group, 0), entryKey(group, index), pebble.NoSync)
 	}
 	l.store.writing.Unlock()

@@ -39,8 +39,8 @@ const (
 	baseLevelBytes     = 256 << 20
 	cacheBytes         = 8 << 20
 	blockBytes         = 32 << 10
-	// reclaimDelay is how long after a trim an idle store starts to give the space back.
-	reclaimDelay = 30 * time.Second
+	// reclaimInterval is how often a store that has been trimmed is made to give the space back.
+	reclaimInterval = 30 * time.Second
 
 	// maxStuckSeconds is how long one sync may take before the disk is given up on.
 	maxStuckSeconds = 60
@@ -70,6 +70,7 @@ type Store struct {
 
 	writing sync.Mutex // held from reading a head until its successor is published
 	buffer  []byte     // for marshalling entries; writing guards it
+	trimmed bool       // entries have been deleted since the last reclaim; writing guards it
 
 	mu    sync.RWMutex
 	heads map[uint64]Head
@@ -94,6 +95,7 @@ func Open(files vfs.FS, dir string) (*Store, error) {
 		return nil, err
 	}
 	go s.watch()
+	go s.reclaim()
 	return s, nil
 }
 
@@ -117,6 +119,26 @@ func (s *Store) watch() {
 	}
 }
 
+// reclaim flushes deletions, which would otherwise free nothing until more was written. Pebble has
+// an option for this, but it would go on writing after the store had failed.
+func (s *Store) reclaim() {
+	for {
+		select {
+		case <-s.closed:
+			return
+		case <-time.After(reclaimInterval):
+		}
+		s.writing.Lock()
+		if s.trimmed && s.Err() == nil {
+			s.trimmed = false
+			if _, err := s.db.AsyncFlush(); err != nil {
+				_ = s.fail(err)
+			}
+		}
+		s.writing.Unlock()
+	}
+}
+
 func (s *Store) open(files vfs.FS, dir string) (err error) {
 	options := &pebble.Options{
 		FS:                          files,
@@ -127,7 +149,6 @@ func (s *Store) open(files vfs.FS, dir string) (err error) {
 		MemTableStopWritesThreshold: maxMemTables,
 		L0CompactionThreshold:       compactAtSublevels,
 		L0StopWritesThreshold:       stallAtSublevels,
-		FlushDelayDeleteRange:       reclaimDelay,
 		LBaseMaxBytes:               baseLevelBytes,
 		// Corruption reaches the reader as an error. Pebble's default is to end the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
@@ -149,6 +170,9 @@ func (s *Store) Close() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.trimmed = false
 	return s.db.Close()
 }
 

@@ -1,0 +1,136 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+)
+
+// loseQuorumOfAWrite leaves some acknowledged words on the leader alone, and the leader down: one
+// follower never had them, and the other has come back with a harmed disk.
+func loseQuorumOfAWrite(t *testing.T, harm harm) (f *fleet, leader, harmed int) {
+	f = newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, harmed, lagging := f.roles(0)
+	f.write(leader, 10)
+	old := f.disks[harmed].synced()
+	f.wires.isolate(address(lagging), true)
+	f.write(leader, 10)
+	f.crash(leader, harmed)
+	f.disks[harmed] = harm(t, f.disks[harmed], old)
+	f.wires.isolate(address(lagging), false)
+	f.start(harmed)
+	f.awaitUnready(harmed, address(leader))
+	return f, leader, harmed
+}
+
+// refusesFor checks that no query and no proposal succeeds for a while.
+func (f *fleet) refusesFor(d time.Duration, via int) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), d)
+	defer cancel()
+	var query sync.WaitGroup
+	query.Go(func() {
+		if answer, err := f.node(via).Query(ctx, 0, nil); err == nil {
+			f.t.Errorf("node %d answered %s", via, answer)
+		}
+	})
+	if _, err := f.put(ctx, f.node(via), 0, 0); !errors.Is(err, context.DeadlineExceeded) {
+		f.t.Errorf("a proposal at node %d gave %v", via, err)
+	}
+	query.Wait()
+}
+
+func TestHarmedReplicaWaitsForTheOnlyFullCopy(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"old disk", "empty disk"} {
+		t.Run(name, func(t *testing.T) {
+			f, leader, harmed := loseQuorumOfAWrite(t, harms[name])
+			f.refusesFor(3*time.Second, harmed)
+			f.start(leader)
+			f.verify()
+			f.verifyReplicas()
+		})
+	}
+}
+
+// The only full copy answers the fence, but cannot be elected or heard after that. The harmed
+// replica is running, and must still not help the lagging one to win.
+func TestFloorHoldsWhenTheOnlyFullCopyLeavesAgain(t *testing.T) {
+	f, leader, harmed := loseQuorumOfAWrite(t, harms["old disk"])
+	lagging := 0 + 1 + 2 - leader - harmed
+	f.wires.sever(address(leader), address(lagging), true) // so the leader stays at its own fence
+	f.start(leader)
+	f.eventually(func() error {
+		_, err := f.node(harmed).QueryReplica(context.Background(), address(harmed), 0, nil)
+		return err
+	})
+	f.refusesFor(5*time.Second, lagging)
+	f.wires.sever(address(leader), address(lagging), false)
+	f.verify()
+}
+
+func TestAbandonGoesOnWithoutWhatIsLost(t *testing.T) {
+	f, leader, harmed := loseQuorumOfAWrite(t, harms["old disk"])
+	must(t, f.node(harmed).Abandon(f.context(), []string{address(leader)}))
+	err := f.complete(0, func() ([]byte, error) { return f.node(harmed).Query(f.context(), 0, nil) })
+	must(t, wantError(err, "lacks the acknowledged"))
+	clear(f.acked)
+	f.write(harmed, 1)
+	f.verify()
+}
+
+func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.write(0, 5)
+	must(t, f.node(0).Append(f.context(), "catalog", 0, []byte("a")))
+	f.verifyReplicas()
+	f.crash(0, 1)
+	f.disks[0], f.disks[1] = emptyDisk(), emptyDisk()
+	f.start(0, 1)
+	f.awaitUnready(0, "have lost their data")
+	f.awaitUnready(1, "have lost their data")
+	f.refusesFor(time.Second, 0)
+	must(t, f.node(1).Abandon(f.context(), nil))
+	f.settle()
+	f.verifyReplicas()
+}
+
+func TestShardWithNoCopyLeftBeginsAgainOnlyWhenAllowed(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, TrimBytes: 100})
+	f.write(0, 5)
+	f.crash(0, 1, 2)
+	for i := range 3 {
+		must(t, writeFile(f.disks[i], toyPath(0), []byte("?")))
+	}
+	f.start(0, 1, 2)
+	f.awaitUnready(0, "have lost their data")
+	clear(f.acked)
+	f.eventually(func() error {
+		must(t, f.node(0).Abandon(f.context(), nil))
+		return errors.Join(f.node(0).Ready(), f.node(1).Ready(), f.node(2).Ready())
+	})
+	f.write(2, 1)
+	f.verifyReplicas()
+}
+
+// Both followers need a snapshot from a leader that has restarted, and whose state is ahead of the
+// commit index in its log. It cannot commit anything until one of them has that snapshot.
+func TestRestartedLeaderRefillsBothFollowers(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, TrimBytes: 4 << 10})
+	leader, emptied, lagging := f.roles(0)
+	f.crash(lagging)
+	_, err := f.put(f.context(), f.node(leader), 0, 8<<10)
+	must(t, err)
+	f.eventually(func() error { return f.trimmed(leader) })
+	f.write(leader, 3)
+	must(t, f.toys[leader].flush())
+	f.crash(leader, emptied)
+	f.disks[emptied] = emptyDisk()
+	f.start(0, 1, 2)
+	f.verify()
+	f.verifyReplicas()
+}

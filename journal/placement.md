@@ -1,0 +1,57 @@
+# Placement
+
+Figures are from a shared machine that others kept busy, one run each.
+
+## The problem
+
+Replicas must be spread over zones and nodes, leaders over nodes, and a dead node's replicas rebuilt with no operator,
+without the directory ever standing in an edit's way.
+
+## Options
+
+These were reasoned about. Only the last was built.
+
+- **Rendezvous hashing** needs no stored placement, but with 13 replicas a node it is uneven, and the fence needs a
+  record of who may have voted in any case.
+- **A controller that commands each step** must remember what it has sent, across its own failover.
+- **A map of what should be, which each group's leader makes true.** The planner is a pure function from a map and the
+  last heartbeats to the next map. A new directory leader starts from nothing. Every step is safe to repeat, or to take
+  from an old map, because a decision is never undone: a member marked as leaving stays so, and an id is never reused.
+
+Smaller choices:
+
+- The preferred leader ignores who is alive, so a restart changes no map. The cost is that leaders may be uneven while a
+  node is down.
+- Moving one leadership at a time can stop with counts of 3, 4 and 5 along a chain of nodes. The planner follows chains.
+- When the best node for a copy is busy, the planner waits rather than take the second best and move it again later. In
+  the planner's test, replacing a dead node's 13 or so replicas takes at most 15 moves.
+- Silence is counted in the planner's own steps, so a directory leader that was paused does not find every node dead.
+- A node is dead after 30 s. Shorter would rebuild at every reboot; longer widens the time in which the fence makes a
+  second restart stop a shard. The number is a guess.
+
+## 150 nodes
+
+`go test ./internal/cluster -v -run FormBalance -cluster.nodes 150`: one process on 6 cores, disks and network in
+memory, 300 shards of 3 replicas that are nearly empty, 3 zones. Each stage ends when every replica is current, no shard
+has two in a zone, and every shard has its preferred leader.
+
+| Stage | Time | Replicas a node | Leaders a node |
+|---|---|---|---|
+| 120 nodes found the cluster | 4.1 s | 6-8 | 2-3 |
+| 30 more join | 13.8 s | 5-7 | 2 |
+| 5 die, 3 s of grace included | 6.5 s | 5-7 | 2-3 |
+
+These are not separate processes, and no real data was copied: a 400 MB shard takes at least 6 s more at the throttle.
+
+## What does not scale
+
+Nearly a third of that run's CPU went on decoding JSON, most of it maps. `BenchmarkStep` times one planning step:
+
+| Nodes | Shards | Step |
+|---|---|---|
+| 30 | 128 | 3.6 ms |
+| 150 | 300 | 44 ms |
+| 1,000 | 4,096 | 3.6 s |
+
+The planner first ran five times a second whatever happened, which at 150 nodes is a fifth of a core. It now rests until
+the map or the heartbeats change. `docs/cluster.md` lists what else would stop 1,000 nodes.
