@@ -1,0 +1,145 @@
+// As much of the HTTP API's bodies as the console reads. internal/api/openapi.yaml defines them.
+
+declare namespace Api {
+  type Fields = Record<string, unknown>;
+  type Page = { next: string | null };
+  type File = { name: string; source: string };
+
+  type Version = {
+    version: number;
+    parent: number;
+    description: string;
+    fingerprint: string;
+    amended: boolean;
+    withdrawn: boolean;
+    retired: boolean;
+  };
+  type Table = {
+    slot: number;
+    name: string;
+    fields: { path: string; slot: number }[];
+    link?: { table: number };
+    list?: { path: string };
+  };
+  type Shape = {
+    slots: { required?: boolean }[];
+    tables: Table[];
+    lenses: { consumes: number[]; introduces: number[] }[];
+  };
+  type Entry = {
+    revision: number;
+    kind: "publish" | "amend" | "rollback" | "retire";
+    number: number;
+    version?: Shape;
+    time?: number;
+    source?: string;
+    by?: string;
+  };
+  type Catalog = { revision: number; head: number; versions: Version[]; entries?: Entry[] };
+  type Evolved = { results: { version: number; note: string }[] };
+
+  type Cohort = {
+    version: number;
+    devices: number;
+    refused: number;
+    lastSeen: string;
+    day: number;
+  };
+  type Census = { versions: Cohort[] };
+  type Device = { author: string; subject?: string; lastSeen: string; refused?: string };
+  type Impact = {
+    versions: { version: number; edits: number; devices: number }[];
+    only: { field: string; values: number }[];
+    records: number;
+    sampled: boolean;
+    complete: boolean;
+  };
+
+  type Outcome = "exact" | "fell_back" | "failed" | "inexact" | "changed";
+  type Example = { outcome: Outcome; before: Fields; after: Fields; back?: Fields };
+  type Tally = {
+    values: number;
+    fellBack: number;
+    failed: number;
+    inexact: number;
+    changed: number;
+    examples?: Example[];
+  };
+  type CheckedLens = {
+    kind: string;
+    collection: string;
+    from: string[];
+    to: string[];
+    mistake?: string;
+    warnings?: string[];
+    generated: Tally;
+    real: Tally;
+  };
+  type Preview = { space: string; collection: string; id: string; before: Fields; after: Fields };
+  type CheckedVersion = {
+    version: number;
+    parent: number;
+    amendment: boolean;
+    lenses: CheckedLens[];
+    unseen?: { version: number; fields: string[] }[];
+    previews?: Preview[];
+  };
+  type Checked = Page & {
+    versions: CheckedVersion[];
+    records: number;
+    complete: boolean;
+    progress: number;
+  };
+
+  type Space = { name: string; shard: number; head: number; records: number };
+  type Op = { op: string; collection: string; id: string; set?: Fields };
+  type Origin = { time: string; version: number; author: string; subject?: string };
+  type Event = Origin & { position: number; written: Op; translated: Op | null };
+  type Written = { position: number; version: number; author: string; written: Op };
+  type History = Page & { history: Event[]; complete: boolean; earlier?: Written[] };
+  type Suspect = Origin & {
+    space: string;
+    ops: Op[];
+    why: "wrote" | "saw" | "older";
+    late: boolean;
+  };
+  type Rejection = Origin & { seq: number; count: number; code: string; reason: string };
+  type Write = { version: number; author?: string; field: string; value: unknown };
+  type Conflict = { collection: string; id: string; lost: Write; won: Write };
+  type Untranslated = {
+    collection: string;
+    id: string;
+    fields: { field: string; written: Write[] }[];
+  };
+
+  type Pulse = {
+    connections: number;
+    catchingUp: number;
+    editsPerSecond: number;
+    rejectedPerSecond: number;
+    ackP50Ms: number;
+    ackP99Ms: number;
+  };
+  type Live = { total: Pulse; nodes: (Pulse & { address: string; answered: boolean })[] };
+
+  type Replica = { address: string; voter: boolean; current: boolean; waiting?: string };
+  type Shard = { shard: number; leader: string; replicas: Replica[] };
+  type Member = {
+    address: string;
+    url: string;
+    zone: string;
+    live: boolean;
+    leaving?: boolean;
+    replicas: number;
+    leaders: number;
+    problem?: string;
+  };
+  type Cluster = {
+    shards: number;
+    replicas: number;
+    settled: boolean;
+    nodes: Member[];
+    directory: Shard;
+    placement: Shard[];
+  };
+}

@@ -1,0 +1,237 @@
+// One record in every version, side by side, and the edits that made it.
+//
+// A column is a version. A row is a lineage: the fields that lenses join, whatever each version
+// calls them. A cell is tinted where it differs from the parent version's.
+
+import { at, call, inSpace, Problem, readCatalog } from "../lib/api.js";
+import { lineages, tablesOf } from "../lib/catalog.js";
+import { fill, h } from "../lib/dom.js";
+import { valueAt } from "../lib/format.js";
+import { href } from "../lib/route.js";
+import { paged } from "../ui/loading.js";
+import { badge, card, empty, heading, when } from "../ui/parts.js";
+import {
+  chip,
+  field,
+  fields,
+  spaceLink,
+  standing,
+  tint,
+  versionMenu,
+  writer,
+} from "../ui/values.js";
+
+/** @import { Visit } from "../lib/route.js" */
+
+/**
+ * @typedef {{ space: string, table: number, id: string }} Key a table's slot outlasts its names
+ * @typedef {{ path: string, value?: unknown, untranslated?: boolean, collection?: string }} Item
+ * @typedef {{ version: Api.Version, name?: string, cells: Map<number, Item[]> }} Column
+ */
+
+/** @param {Visit} visit */
+export async function recordPage({ params }) {
+  const catalog = await readCatalog();
+  const [space, collection, id] = ["space", "collection", "id"].map(
+    (name) => params.get(name) ?? "",
+  );
+  // A link from a conflict may name a collection that its version no longer has.
+  const versions = [
+    Number(params.get("version")),
+    ...catalog.versions.map((v) => v.version).toReversed(),
+  ];
+  const tableAt = (/** @type {number} */ version) =>
+    tablesOf(catalog, version).find(({ name }) => name === collection);
+  const reader = versions.find(tableAt) ?? 0;
+  const table = tableAt(reader);
+  if (!table) return empty("No version has this collection");
+
+  const key = { space, table: table.slot, id };
+  const lineage = lineages(catalog);
+  const columns = await Promise.all(
+    catalog.versions.map((version) => read(catalog, version, key, lineage)),
+  );
+  const exists = columns.some(({ cells }) => cells.size > 0);
+  return [
+    heading(id, [spaceLink(space), ` / ${collection}`]),
+    card(
+      "In every version",
+      exists && "Tinted where a version differs from its parent",
+      exists
+        ? comparison(catalog, space, columns)
+        : empty("No version shows this record", "It is deleted, or it never existed."),
+    ),
+    historyCard(catalog, key, reader),
+  ];
+}
+
+/**
+ * @param {Api.Catalog} catalog
+ * @param {Api.Version} version
+ * @param {Key} key
+ * @param {(slot: number) => number} lineage
+ * @returns {Promise<Column>}
+ */
+async function read(catalog, version, key, lineage) {
+  const tables = tablesOf(catalog, version.version);
+  const table = tables.find(({ slot }) => slot === key.table);
+  /** @type {Column["cells"]} */
+  const cells = new Map();
+  const response =
+    table &&
+    (await call(inSpace(key.space, "records", table.name, key.id), at(version.version)).catch(
+      unlessMissing,
+    ));
+  if (!response) return { version, name: table?.name, cells };
+
+  const record = await response.json();
+  const untranslated = response.headers.get("Shapeshift-Untranslated")?.split(", ") ?? [];
+  for (const { path, slot } of table.fields) {
+    const item = { path, value: valueAt(record, path), untranslated: untranslated.includes(path) };
+    cells.set(lineage(slot), [...(cells.get(lineage(slot)) ?? []), item]);
+  }
+  for (const { slot, name, list } of tables.filter(({ link }) => link?.table === key.table)) {
+    cells.set(slot, [
+      list
+        ? { path: list.path, value: valueAt(record, list.path) }
+        : { path: name, collection: name },
+    ]);
+  }
+  return { version, name: table.name, cells };
+}
+
+/** @param {unknown} error */
+function unlessMissing(error) {
+  if (error instanceof Problem && error.code === "no_record") return undefined;
+  throw error;
+}
+
+/**
+ * @param {Api.Catalog} catalog
+ * @param {string} space
+ * @param {Column[]} columns
+ */
+function comparison(catalog, space, columns) {
+  /** @type {(column: Column, row: number) => boolean} */
+  const differs = ({ version, cells }, row) => {
+    const parent = columns.find((column) => column.version.version === version.parent);
+    return !!parent && JSON.stringify(parent.cells.get(row)) !== JSON.stringify(cells.get(row));
+  };
+  const changes = (/** @type {number} */ row) =>
+    columns.filter((column) => differs(column, row)).length;
+  const rows = [...new Set(columns.flatMap(({ cells }) => [...cells.keys()]))].toSorted(
+    (a, b) => changes(b) - changes(a),
+  );
+
+  const head = columns.map(({ version, name }) =>
+    h(
+      "th",
+      tint(version.version),
+      h("div.row", chip(version.version), name ?? "none"),
+      h("div.row", standing(catalog, version)),
+    ),
+  );
+  const body = rows.map((row) =>
+    h(
+      "tr",
+      columns.map((column) => {
+        const items = column.cells
+          .get(row)
+          ?.map((item) => show(item, space, column.version.version));
+        return h(
+          differs(column, row) ? "td.differs" : "td",
+          tint(column.version.version),
+          items ?? h("span.muted", "–"),
+        );
+      }),
+    ),
+  );
+  return h(
+    "div.scroll",
+    h(
+      "table.comparison",
+      { "--columns": columns.length },
+      h("thead", h("tr", head)),
+      h("tbody", body),
+    ),
+  );
+}
+
+/**
+ * @param {Item} item
+ * @param {string} space
+ * @param {number} version
+ */
+function show({ path, value, untranslated, collection }, space, version) {
+  if (collection) {
+    const link = h(
+      "a",
+      { href: href("spaces/space", { space, version, collection }) },
+      "its own collection",
+    );
+    return h("div.field", h("code", path), link);
+  }
+  return untranslated
+    ? h("div.field", h("code", path), badge("warn", "untranslated"))
+    : field(path, value);
+}
+
+/**
+ * @param {Api.Catalog} catalog
+ * @param {Key} key
+ * @param {number} first the version to start with
+ */
+function historyCard(catalog, key, first) {
+  const list = h("div.history");
+  /** @param {number} version */
+  function choose(version) {
+    const table = tablesOf(catalog, version).find(({ slot }) => slot === key.table);
+    fill(
+      list,
+      table
+        ? events(key, table.name, version)
+        : empty(`Version ${version} does not have this collection`),
+    );
+  }
+  choose(first);
+  return card("History", versionMenu(catalog, first, choose), list);
+}
+
+/**
+ * @param {Key} key
+ * @param {string} collection
+ * @param {number} version
+ */
+function events({ space, id }, collection, version) {
+  /** @param {Api.Op} op */
+  const change = (op) => [
+    (op.op !== "update" || op.id !== id) &&
+      h(
+        "div.op",
+        badge(op.op === "delete" ? "bad" : "accent", op.op),
+        op.id !== id && h("code", `${op.collection} ${op.id}`),
+      ),
+    fields(op.set),
+  ];
+  let pages = 0; // writes that are older than the log belong at the top only
+  return paged({
+    path: inSpace(space, "records", collection, id, "history"),
+    query: at(version),
+    columns: ["Edit", "Writer", "As written", `As version ${version} reads it`],
+    rows: (/** @type {Api.History} */ { history, earlier = [] }) => [
+      ...(pages++ === 0 ? earlier : []).map((write) => [
+        `#${write.position}`,
+        writer(write),
+        change(write.written),
+        h("span.muted", "Trimmed from the log"),
+      ]),
+      ...history.map((event) => [
+        `#${event.position}`,
+        [writer(event), h("small", when(event.time))],
+        change(event.written),
+        event.translated ? change(event.translated) : h("span.muted", "It sees nothing of this"),
+      ]),
+    ],
+    none: empty("The log has no edits to this record"),
+  });
+}

@@ -1,0 +1,145 @@
+// One space: its records, and whatever in it needs a person's attention.
+
+import { at, inSpace, readCatalog } from "../lib/api.js";
+import { chosen, isRequired, tablesOf } from "../lib/catalog.js";
+import { h } from "../lib/dom.js";
+import { valueAt } from "../lib/format.js";
+import { go, here, href } from "../lib/route.js";
+import { paged } from "../ui/loading.js";
+import { badge, empty, heading, select, tabs, when } from "../ui/parts.js";
+import { field, recordLink, value, versionMenu, writer } from "../ui/values.js";
+
+/** @import { Visit } from "../lib/route.js" */
+
+/** @param {Visit} visit */
+export async function spacePage({ params }) {
+  const catalog = await readCatalog();
+  const space = params.get("space") ?? "";
+  const version = chosen(catalog, params.get("version"))?.version;
+  if (!version) return empty("Nothing is published yet");
+  const panels = {
+    Records: () => records(space, version, catalog, params.get("collection")),
+    Rejections: () => rejections(space),
+    Conflicts: () => conflicts(space, version),
+    Untranslated: () => untranslated(space, version),
+  };
+  return [
+    heading(space, h("a", { href: href("spaces") }, "All spaces"), versionMenu(catalog, version)),
+    h(
+      "section.card",
+      tabs(panels, (tab) => history.replaceState(null, "", here({ tab })), params.get("tab")),
+    ),
+  ];
+}
+
+/**
+ * @param {string} space
+ * @param {number} version
+ * @param {Api.Catalog} catalog
+ * @param {string | null} wanted
+ */
+function records(space, version, catalog, wanted) {
+  const collections = tablesOf(catalog, version).filter((table) => !table.list);
+  const table = collections.find(({ name }) => name === wanted) ?? collections[0];
+  if (!table) return empty("This version has no collections");
+  const collection = table.name;
+  // Required fields go first, since they are the likeliest to say which record this is.
+  const rank = (/** @type {number} */ slot) => (isRequired(catalog, slot) ? 0 : 1);
+  const paths = table.fields
+    .toSorted((a, b) => rank(a.slot) - rank(b.slot))
+    .map(({ path }) => path);
+
+  const id = h("input", {
+    type: "search",
+    "aria-label": "Open a record by id",
+    placeholder: "Open a record by id",
+  });
+  id.onkeydown = ({ key }) => {
+    if (key === "Enter" && id.value)
+      go(href("spaces/record", { space, collection, id: id.value, version }));
+  };
+  const menu = select(
+    "Collection",
+    collections.map(({ name }) => [name, name]),
+    collection,
+    (name) => go(here({ collection: name })),
+  );
+  const list = paged({
+    path: inSpace(space, "records", collection),
+    query: at(version),
+    columns: ["id", ...paths],
+    rows: (/** @type {Api.Page & { records: (Api.Fields & { id: string })[] }} */ page) =>
+      page.records.map((record) => [
+        recordLink(space, { collection, id: record.id }, version),
+        ...paths.map((path) => value(valueAt(record, path))),
+      ]),
+    none: empty(`No ${collection} in this space`),
+  });
+  return [h("div.toolbar", menu, id), h("div.records", list)];
+}
+
+/** @param {string} space */
+function rejections(space) {
+  return paged({
+    path: inSpace(space, "rejections"),
+    columns: ["Writer", "Edit", "Verdict", "Reason", "When"],
+    rows: (/** @type {Api.Page & { rejections: Api.Rejection[] }} */ page) =>
+      page.rejections.map((rejection) => {
+        const { seq, count, code, reason, time } = rejection;
+        return [
+          writer(rejection),
+          count > 1 ? `${seq} to ${seq + count - 1}` : seq,
+          badge("bad", code),
+          reason,
+          when(time),
+        ];
+      }),
+    none: empty("No rejections", "Every edit to this space was applied."),
+  });
+}
+
+/** @param {Api.Write} write */
+const written = (write) => h("div.row", writer(write), field(write.field, write.value));
+
+/**
+ * @param {string} space
+ * @param {number} version
+ */
+function conflicts(space, version) {
+  return paged({
+    path: inSpace(space, "conflicts"),
+    query: at(version),
+    columns: ["Record", "Overwritten", "By"],
+    rows: (/** @type {Api.Page & { conflicts: Api.Conflict[] }} */ page) =>
+      page.conflicts.map((conflict) => [
+        recordLink(space, conflict, version),
+        written(conflict.lost),
+        written(conflict.won),
+      ]),
+    none: empty("No conflicts", "Nobody overwrote a value that they had not seen."),
+  });
+}
+
+/**
+ * @param {string} space
+ * @param {number} version
+ */
+function untranslated(space, version) {
+  return paged({
+    path: inSpace(space, "untranslated"),
+    query: at(version),
+    columns: ["Record", `Field at version ${version}`, "What was written"],
+    rows: (/** @type {Api.Page & { records?: Api.Untranslated[] }} */ page) =>
+      (page.records ?? []).flatMap((record) =>
+        record.fields.map((each) => [
+          recordLink(space, record, version),
+          h("code", each.field),
+          each.written.map(written),
+        ]),
+      ),
+    none: empty(
+      "Nothing is untranslated",
+      `Version ${version} can show every value in this space.`,
+    ),
+  });
+}

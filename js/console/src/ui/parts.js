@@ -1,0 +1,125 @@
+// The pieces that every page is made of.
+
+import { h } from "../lib/dom.js";
+import { ago } from "../lib/format.js";
+
+/** @import { Child } from "../lib/dom.js" */
+/** @typedef {"plain" | "accent" | "good" | "warn" | "bad"} Tone */
+
+/**
+ * @param {string} title
+ * @param {Child} [summary]
+ * @param {Child} [controls]
+ */
+export function heading(title, summary, controls) {
+  document.title = `${title} · Shapeshift`;
+  return h("header.heading", h("div", h("h1", title), h("p", summary)), h("div.row", controls));
+}
+
+/**
+ * @param {string} title
+ * @param {Child} aside what stands opposite the title
+ * @param {Child[]} contents
+ */
+export const card = (title, aside, ...contents) =>
+  h(
+    "section.card",
+    { "aria-label": title },
+    h("header", h("h2", title), h("div.row.muted", aside)),
+    contents,
+  );
+
+/**
+ * @param {Tone} tone
+ * @param {string} text
+ */
+export const badge = (tone, text) => h(`span.badge.${tone}`, text);
+
+/**
+ * @param {Tone} tone
+ * @param {Child[]} contents
+ */
+export const notice = (tone, ...contents) =>
+  h(`div.notice.${tone}`, { role: tone === "bad" && "alert" }, contents);
+
+/** @param {unknown} error */
+export const failure = (error) =>
+  notice("bad", error instanceof Error ? error.message : String(error));
+
+/**
+ * @param {string} title
+ * @param {Child} [hint]
+ */
+export const empty = (title, hint) => h("div.empty", h("strong", title), hint && h("p", hint));
+
+/**
+ * @param {string} label
+ * @param {Child} figure
+ * @param {Child} [detail]
+ */
+export const stat = (label, figure, detail) =>
+  h("div.stat", h("span", label), h("strong", figure), detail && h("small", detail));
+
+/** @param {string | number} time */
+export function when(time) {
+  const date = new Date(time);
+  return h("time", { datetime: date.toISOString(), title: date.toLocaleString() }, ago(date));
+}
+
+/** @param {Child[]} cells */
+export const row = (cells) =>
+  h(
+    "tr",
+    cells.map((cell) => h("td", cell)),
+  );
+
+/**
+ * @param {string[]} columns
+ * @param {Child[][]} rows
+ */
+export function table(columns, rows) {
+  const head = h(
+    "thead",
+    h(
+      "tr",
+      columns.map((column) => h("th", column)),
+    ),
+  );
+  return h("div.scroll", h("table", head, h("tbody", rows.map(row))));
+}
+
+/**
+ * Makes tabs, each of whose panels is built when it is chosen.
+ * @param {Record<string, () => Child>} panels
+ * @param {(label: string) => void} [onChoose]
+ * @param {string | null} [first]
+ */
+export function tabs(panels, onChoose, first) {
+  const labels = Object.keys(panels);
+  const panel = h("div", { role: "tabpanel" });
+  const buttons = labels.map((label) =>
+    h("button", { role: "tab", onclick: () => choose(label) }, label),
+  );
+  /** @param {string} label */
+  function choose(label) {
+    buttons.forEach((button, i) => (button.ariaSelected = String(labels[i] === label)));
+    panel.replaceChildren(h("div", panels[label]()));
+    onChoose?.(label);
+  }
+  choose(labels.find((label) => label === first) ?? labels[0]);
+  return [h("div.tabs", { role: "tablist" }, buttons), panel];
+}
+
+/**
+ * @param {string} label
+ * @param {[value: string | number, text: string][]} options
+ * @param {string | number} selected
+ * @param {(value: string) => void} onChange
+ */
+export function select(label, options, selected, onChange) {
+  const items = options.map(([value, text]) =>
+    h("option", { value, selected: value === selected }, text),
+  );
+  const menu = h("select", { "aria-label": label, onchange: () => onChange(menu.value) }, items);
+  return h("label.row.muted", label, menu);
+}

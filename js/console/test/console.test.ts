@@ -1,0 +1,306 @@
+// Fernhollow's incident, handled from the console. Each test goes on from the one before.
+
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import type { Locator, Page } from "@shapeshift-sync/browser";
+import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
+import { INCIDENT } from "../../client/test/support/schemas.js";
+import { RECORD, setStage, SPACE, workADay, type Stage } from "./stage.js";
+
+const [BAD, AMENDED, SECOND_TRY] = ["006-bad", "006-amended", "007-second-try"].map((name) =>
+  join(INCIDENT, `${name}.yaml`),
+);
+const PATIENTLY = { timeout: 60_000 };
+
+let stage: Stage;
+let page: Page;
+
+beforeAll(async () => {
+  stage = await setStage();
+  page = stage.page;
+  await workADay(stage);
+});
+afterEach(() => expect(stage.complaints.splice(0)).toEqual([]));
+afterAll(() => stage.strike());
+
+const region = (name: string) => page.getByRole("region", { name, exact: true });
+const button = (name: string) => page.getByRole("button", { name, exact: true });
+const dialog = () => page.getByRole("dialog");
+const tab = (name: string) => page.getByRole("tab", { name }).click();
+const pick = (file: string) => page.locator("input[type=file]").setInputFiles(file);
+const textOf = async (part: Locator) => (await part.allInnerTexts()).join(" ").replace(/\s+/g, " ");
+const shows = (part: Locator, text: string | RegExp) =>
+  expect.poll(() => textOf(part), PATIENTLY).toMatch(text);
+
+/** Goes to an address, and waits until the page that was there has gone. */
+const visit = (address: string) =>
+  page.evaluate(
+    (hash) =>
+      new Promise((resolve) => {
+        addEventListener("hashchange", () => resolve(null), { once: true });
+        if (location.hash === hash) dispatchEvent(new Event("hashchange"));
+        else location.hash = hash;
+      }),
+    `#/${address}`,
+  );
+
+const visitRecord = (id: string) =>
+  visit(
+    `spaces/record?space=${SPACE}&collection=inspections&id=${encodeURIComponent(id)}&version=5`,
+  );
+
+async function signIn(token: string) {
+  await page.getByLabel("Admin token").fill(token);
+  await button("Sign in").click();
+}
+
+async function confirm(action: string) {
+  await button(action).click();
+  await dialog().waitFor({ state: "detached" });
+}
+
+test("only an admin's token gets in", async () => {
+  await page.goto(stage.cluster.urls[1]);
+  expect(new URL(page.url()).pathname).toBe("/console/");
+  await signIn("letmein");
+  await page.getByRole("alert").waitFor();
+  await signIn(await stage.sign("ana", "--write", SPACE));
+  await shows(page.getByRole("alert"), "needs the scope");
+  await stage.picture("sign-in");
+  await signIn(stage.admin);
+  await shows(region("Devices by version"), /v3 1 v1 2/);
+});
+
+test("a migration is previewed on real records, and then published", async () => {
+  await visit("preview");
+  await page
+    .getByLabel("Migration file")
+    .fill("version: 6\nsteps:\n  - remove: inspections.nothing\n");
+  await button("Check a sample").click();
+  await shows(page.getByRole("alert"), "nothing");
+
+  await pick(BAD);
+  await page.getByText("Nothing is checked yet").waitFor();
+  await button("Check every record").click();
+  await shows(region("Version 6"), "Tried on all 6 records. 1 value cannot be translated");
+  await shows(region("depth_cm → depth_m"), "depth_cm 120 depth_m 12 depth_cm 120");
+  await stage.picture("preview", 1170);
+
+  await button("Publish…").click();
+  expect((await stage.api("catalog")).head).toBe(5);
+  await confirm("Publish version 6");
+  await shows(region("Version tree"), "Version 6 head");
+});
+
+test("a space shows its rejections, conflicts and untranslated values", async () => {
+  await visit("spaces");
+  await page.getByRole("link", { name: SPACE }).click();
+  await shows(page.getByRole("tabpanel"), "Foss Bank pump 7");
+  await stage.picture("space");
+  await tab("Rejections");
+  await shows(page.getByRole("tabpanel"), /v3 ben 3 invalid .*priority/);
+  await tab("Conflicts");
+  await shows(page.getByRole("tabpanel"), "ben notes Weep at the flange v1 ana notes Resealed");
+  await stage.picture("conflicts");
+  await tab("Untranslated");
+  await shows(page.getByRole("tabpanel"), /kirkgate-9 lat .*by the old oak/);
+  await page.getByRole("link", { name: "kirkgate-9" }).first().click();
+  await shows(region("In every version"), "lat untranslated");
+});
+
+test("a rollback says what it touches, and does nothing until it is confirmed", async () => {
+  await stage.device("gus", 6, "Sluice 3");
+  await stage.write("cleo", 6, { op: "update", id: RECORD, set: { depth_m: 1.5, risk: 40 } });
+  await visitRecord(RECORD);
+  await shows(region("In every version"), /depth_cm 15 depth_m 1.5/);
+  await expect
+    .poll(
+      async () => (await stage.api("admin/catalog/impact?version=6")).versions[0].devices,
+      PATIENTLY,
+    )
+    .toBe(1);
+
+  await visit("versions?version=6");
+  await button("Roll back").click();
+  await shows(dialog(), /Edits written 2 Devices 1 .*inspections.risk \(1 value\)/);
+  await button("Cancel").click();
+  expect((await stage.api("catalog")).revision).toBe(6);
+
+  await button("Roll back").click();
+  await page.getByLabel("Amend its lenses too").check();
+  await pick(SECOND_TRY);
+  await dialog().getByRole("alert").waitFor();
+  expect(await button("Roll back version 6").isDisabled()).toBe(true);
+  await pick(AMENDED);
+  await shows(dialog(), /depth_m 24 .*depth_m 2.4/);
+  await stage.picture("rollback");
+  await confirm("Roll back version 6");
+  await shows(region("Version tree"), /Version 6 withdrawn amended .* Version 5 head/);
+  await tab("Edits to review");
+  await shows(page.getByRole("tabpanel"), /cleo .*depth_m 1.5/);
+  await stage.picture("review");
+});
+
+test("a second try forks the tree, and an old version is retired", async () => {
+  await visit("preview");
+  await pick(SECOND_TRY);
+  await button("Check a sample").click();
+  await button("Publish…").click();
+  await confirm("Publish version 7");
+  await shows(region("Version 7"), "Parent v5");
+
+  await region("Version tree").getByRole("link", { name: "Version 1" }).click();
+  await region("Version 1").getByRole("button", { name: "Retire" }).click();
+  await shows(dialog(), "Devices shut out 2");
+  await stage.picture("retire");
+  await confirm("Retire version 1");
+  await shows(region("Version tree"), /Version 7 head .* Version 1 retired .* 2 devices/);
+  await visit("versions?version=6");
+  await shows(region("Version 6"), /As amended .*depth_cm \/ 100.0/);
+});
+
+test("a record stands side by side in every version, above its history as written", async () => {
+  await visitRecord(RECORD);
+  const lineage = (text: string) =>
+    region("In every version").getByRole("row").filter({ hasText: text });
+  await shows(lineage("depth_cm"), `${"depth_cm 150 ".repeat(5)}depth_m 1.5 depth_mm 1500`);
+  await shows(
+    lineage("address"),
+    /^ ?address 9 Foss Bank, York, YO31 7PL .*site.street 9 Foss Bank/,
+  );
+  await shows(lineage("risk"), `${"– ".repeat(5)}risk 40 risk 40`);
+  await shows(region("History"), /v6 cleo .*depth_m 1.5 risk 40 depth_cm 150/);
+  await stage.picture("record", 1210);
+  await page.getByLabel("Read at").selectOption("7");
+  await shows(region("History"), "depth_mm 1500");
+});
+
+test("an amendment that loses data needs a second yes", async () => {
+  await visit("versions?version=7");
+  await button("Amend").click();
+  const lossy = readFileSync(SECOND_TRY, "utf8").replace("depth_cm * 10.0", "0.0");
+  await dialog().getByLabel("Migration file").fill(lossy);
+  const consent = page.getByLabel("The loss of data is intended");
+  await consent.waitFor();
+  expect(await button("Amend version 7").isDisabled()).toBe(true);
+  await consent.check();
+  await confirm("Amend version 7");
+  await shows(region("Version tree"), "Version 7 head amended");
+});
+
+test("what devices write is only ever text", async () => {
+  const hostile = `<img src=x onerror="alert(1)">/?#%&`;
+  await stage.write("mal", 5, { op: "create", id: hostile, set: { title: hostile } });
+  await visit(`spaces/space?space=${SPACE}`);
+  await page.getByRole("link", { name: hostile }).click();
+  await shows(region("In every version"), `title ${hostile}`);
+  await shows(region("History"), `title ${hostile}`);
+  expect(await page.locator("main img").count()).toBe(0);
+
+  const injection = page.evaluate((html) => void (document.body.innerHTML = html), hostile);
+  await expect(injection).rejects.toThrow("TrustedHTML");
+  stage.complaints.length = 0;
+});
+
+test("the plots show edits as they happen", async () => {
+  await visit("overview");
+  const device = await stage.device("hal", 5, "Meter 8");
+  const afterAnEdit = async () => {
+    await device.create();
+    return textOf(page.locator(".plots"));
+  };
+  await expect
+    .poll(afterAnEdit, PATIENTLY)
+    .toMatch(/Edits a second [1-9].* Ack latency [\d.K]+ ?ms/);
+  expect(await region("Edits a second").locator("path.line").count()).toBeGreaterThan(0);
+});
+
+test("a failure is shown, and can be tried again", async () => {
+  await page.route("**/v1/catalog", (route) => route.abort(), { times: 1 });
+  await visitRecord("nobody");
+  await shows(page.getByRole("alert"), "does not answer");
+  await button("Try again").click();
+  await shows(page.locator("main"), "No version shows this record");
+});
+
+// The test's cluster is small, so the browser is given the answers that a large one would send.
+test("18,000 spaces, 128 shards and 30 nodes fit", async () => {
+  const spaces = Array.from({ length: 18_000 }, (_, i) => ({
+    name: `north:crew-${i}`,
+    shard: i % 128,
+    head: i,
+    records: 5000,
+  }));
+  await page.route("**/v1/admin/spaces?*", (route) => {
+    const first = !route.request().url().includes("after=");
+    const json = first
+      ? { spaces: spaces.slice(0, 10_000), next: "north:crew-9999" }
+      : { spaces: spaces.slice(10_000), next: null };
+    return route.fulfill({ json });
+  });
+  await visit("spaces");
+  await region("18,000 spaces").waitFor();
+  expect(await page.locator("tbody tr").count()).toBe(100);
+  await page.getByLabel("Find a space").fill("crew-17999");
+  await shows(region("1 space"), "north:crew-17999");
+
+  const nodes = Array.from({ length: 30 }, (_, i) => ({
+    address: `10.0.0.${i + 1}:7500`,
+    url: "",
+    zone: "",
+    live: true,
+    replicas: 13,
+    leaders: 4,
+  }));
+  const placement = Array.from({ length: 128 }, (_, shard) => {
+    const replicas = [0, 10, 20].map((i) => ({
+      address: nodes[(shard + i) % 30].address,
+      voter: true,
+      current: true,
+    }));
+    return { shard, leader: replicas[0].address, replicas };
+  });
+  const json = {
+    shards: 128,
+    replicas: 3,
+    settled: true,
+    nodes,
+    placement,
+    directory: placement[0],
+  };
+  await page.route("**/v1/admin/cluster", (route) => route.fulfill({ json }));
+  await visit("cluster");
+  await shows(page.locator(".stats"), "30 of 30 Shards with a leader 128 of 128");
+  expect(await page.locator(".map .leader").count()).toBe(128);
+  expect(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth)).toBe(true);
+  await stage.picture("large-cluster");
+  await page.unrouteAll();
+});
+
+test("the cluster page notices a node die", async () => {
+  await visit("cluster");
+  await shows(page.locator(".stats"), "Nodes up 3 of 3 Shards with a leader 2 of 2");
+  stage.cluster.kill(2);
+  await shows(page.locator(".stats"), "Nodes up 2 of 3 Shards with a leader 2 of 2");
+  await shows(region("Nodes"), "down");
+  await stage.picture("node-down");
+});
+
+test("the cluster page does not wait for the catalog", async () => {
+  await page.route("**/v1/catalog", () => {});
+  await visit("cluster");
+  await region("Nodes").waitFor();
+});
+
+test("the theme follows the system until it is switched, and signing out forgets the token", async () => {
+  const background = () =>
+    page.evaluate(() => getComputedStyle(document.documentElement).backgroundColor);
+  const light = await background();
+  await page.emulateMedia({ colorScheme: "dark" });
+  expect(await background()).not.toBe(light);
+  await button("Switch theme").click();
+  await button("Sign out").click();
+  await page.reload();
+  await page.getByLabel("Admin token").waitFor();
+  expect(await background()).toBe(light);
+});
