@@ -1,29 +1,66 @@
-# Needs Go 1.26, and for everything but `make build`, Node 20.
+# Needs Go 1.26. All but `make build`, `make demo` and the fault suite also need Node 20.19.
 
 BIN := bin/shapeshift
-NODE_MODULES := js/node_modules/.package-lock.json
 
-.PHONY: demo app faultnode faults planted-bugs build test test-go test-js lint lint-go lint-js clean
+# Files that stand for a step of the set-up.
+NODE_MODULES := js/node_modules/.package-lock.json
+EXAMPLE_MODULES := examples/node_modules/.package-lock.json
+SQLITE := js/node_modules/better-sqlite3/build/Release/better_sqlite3.node
+SDK := js/react/dist/index.js
+
+# Every Go command has the same settings, so that each package is compiled once.
+export CGO_ENABLED := 0
+export GOFLAGS := $(shell go env GOFLAGS) -trimpath
+
+# Runs targets side by side, to their end, and prints the output of each in one piece.
+JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
+	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
+
+.PHONY: build demo app sdk packages examples clean
+.PHONY: test test-go test-js test-examples faultnode faults planted-bugs fuzz
+.PHONY: lint lint-go lint-js lint-examples
 
 # One static binary. Go's own cache decides what to rebuild.
 build:
-	CGO_ENABLED=0 go build -trimpath -o $(BIN) ./cmd/shapeshift
+	go build -o $(BIN) ./cmd/shapeshift
 
 # The Fernhollow story, on three nodes that last as long as it does.
 demo: build
-	@CGO_ENABLED=0 go run -trimpath ./examples/fernhollow/demo -binary $(BIN)
+	@go run ./examples/fernhollow/demo -binary $(BIN)
 
-test: test-go test-js lint
+# The Fernhollow tablet app in a browser, until Ctrl-C.
+app: examples
+	@cd examples/fernhollow/app && exec node --import tsx server/main.ts
+
+sdk: $(SDK)
+
+# The SDK as a registry would serve it, in bin/.
+packages: $(SDK)
+	mkdir -p bin && cd js && npm pack -w client -w react --ignore-scripts --pack-destination ../bin --loglevel warn
+
+examples: build $(SDK) $(EXAMPLE_MODULES)
+	cd examples && npm run build
+
+test:
+	@$(MAKE) $(TOGETHER) test-go test-js test-examples lint-go lint-js lint-examples
+	@echo "All tests and linters passed."
 
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
 test-go test-js: export SHAPESHIFT_BIN := $(abspath $(BIN))
 
-# -trimpath lets the tests share compiled packages with the build.
-test-go: build $(NODE_MODULES)
-	CGO_ENABLED=0 go test -trimpath ./...
+# lint-go runs all of vet.
+test-go: build $(SDK)
+	go test -vet=off ./...
 
-test-js: build $(NODE_MODULES)
+# The last line compiles an app against the types that `shapeshift gen` writes.
+test-js: build $(SQLITE)
 	cd js && npm test
+	cd js && npx tsc -p ../schema/codegen/testdata
+
+# The app and the tutorial, in Chromium. The tutorial runs make as its reader would.
+test-examples: examples
+	cd examples && MAKEFLAGS= npm test
 
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:
@@ -37,19 +74,50 @@ faults: build faultnode
 planted-bugs:
 	go run ./internal/faults/plant
 
-lint: lint-go lint-js
+# Each target as package:name:inputs, over ten million inputs in all. docs/security.md has the times.
+FUZZ := wire:FuzzDecode:3000000 schema:FuzzApply:500000 schema/migration:FuzzPublish:500000 \
+	expr/cel:FuzzCompile:300000 internal/peer:FuzzReaderSurvivesAnyFrames:1000000 \
+	internal/cluster/raftlog:FuzzLoad:1000000 internal/backup:FuzzFiles:500000 \
+	internal/space:FuzzCommands:300000 internal/space:FuzzStored:1500000 \
+	internal/space:FuzzPull:500000 internal/space:FuzzTransfer:1000000 \
+	internal/gateway:FuzzConnection:200000 internal/api:FuzzRequests:150000 internal/api:FuzzEdits:50000
 
-lint-go:
+# Where a node runs, its own work changes the coverage, and minimizing an input would never end.
+# Coverage is counted in our packages alone: reading the libraries' counters costs more than an input.
+fuzz:
+	@set -e; for target in $(FUZZ); do \
+		set -- $$(echo $$target | tr : ' '); echo "$$2 in $$1"; \
+		go test ./$$1 -run '^$$' -fuzz "^$$2$$" -fuzztime $$3x -fuzzminimizetime 0 \
+			-gcflags=all=-d=libfuzzer=0 -gcflags=./...=-d=libfuzzer=1 $(FUZZFLAGS); \
+	done
+
+lint:
+	@$(MAKE) $(TOGETHER) lint-go lint-js lint-examples
+
+# It waits for the build so as not to compile the same packages at the same time, and gives way to
+# the tests, which have clusters to keep alive.
+lint-go: build
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }
-	CGO_ENABLED=0 go vet -trimpath ./...
-	CGO_ENABLED=0 GOFLAGS="$$(go env GOFLAGS) -trimpath" go tool staticcheck ./...
+	nice go vet ./...
+	nice go tool staticcheck ./...
 
 lint-js: $(NODE_MODULES)
 	cd js && npm run lint
 
-$(NODE_MODULES): js/package-lock.json
-	cd js && npm ci
+lint-examples: examples
+	cd examples && npm run lint
+
+$(NODE_MODULES) $(EXAMPLE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json
+	cd $* && npm ci --ignore-scripts
+
+# Only tests need it. Where there is no prebuilt one, it is compiled without optimization, which is
+# several times quicker. Run `npm ci` in js/ before a benchmark.
+$(SQLITE): | $(NODE_MODULES)
+	cd js && CFLAGS=-O0 CXXFLAGS=-O0 MAKEFLAGS= npm rebuild better-sqlite3
+
+$(SDK): $(NODE_MODULES) $(shell find js/client/src js/react/src -type f)
+	cd js && npm run build -w client -w react
 
 clean:
-	rm -rf bin
+	rm -rf bin js/client/dist js/react/dist

@@ -193,7 +193,7 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 		s := c.space(run.Space)
 		switch outcome.Status {
 		case wire.Gap:
-			c.renumber(s, run.Launch)
+			c.renumber(s, run.Launch, run.Seq)
 		case wire.Decided:
 			for e := range c.writtenBy(run.Space, run.Launch) {
 				if e.entry.Seq-run.Seq < uint64(run.Edits.Count) {

@@ -183,7 +183,7 @@ func (c *Client) settle(s *Space) {
 		case !e.entry.Verdict.Applied():
 			c.rejected = append(c.rejected, e)
 			return true
-		case e.entry.Logged || !s.followed || s.denied != "" || s.replica.Cursor >= e.entry.Through:
+		case e.entry.Logged || !s.followed || s.replica.Cursor >= e.entry.Through:
 			c.unsaved[editKey(e.id)] = nil
 			return true
 		}
@@ -191,17 +191,18 @@ func (c *Client) settle(s *Space) {
 	})
 }
 
-// renumber moves a launch's undecided edits to a fresh one, after the shard has met a gap.
-func (c *Client) renumber(s *Space, launch uint64) {
-	fresh, seq := session.NewLaunch(), uint64(0)
+// renumber moves the run of edits that met a gap to another launch, numbered from 1. It stops at a
+// missing number, so that the edits keep their distances: see [session.Relaunch].
+func (c *Client) renumber(s *Space, launch, first uint64) {
+	next := first
 	for e := range c.writtenBy(s.name, launch) {
-		if e.entry.Verdict == nil {
-			seq++
-			e.entry.Launch, e.entry.Seq, e.entry.Logged = fresh, seq, false
+		if e.entry.Verdict == nil && e.entry.Seq == next {
+			e.entry.Launch, e.entry.Seq, e.entry.Logged = session.Relaunch(launch, first), next-first+1, false
 			c.saveEdit(e)
+			next++
 		}
 	}
 	if s.launch == launch {
-		s.launch, s.seq = fresh, seq
+		s.launch, s.seq = session.NewLaunch(), 0
 	}
 }

@@ -46,7 +46,7 @@ Four things had to be settled beyond the prototype. They were reasoned, not meas
   `TestNoReaderCanTellHowAReplicaKeepsItsData` folds, trims, evicts, crashes and copies a replica at
   random beside a plain space in memory, and compares them after every step.
 
-## Where the design was changed
+## Where the plan was changed
 
-The design had apply write one key a batch. It writes two: the change and the writer's progress. Deriving
+The first plan had apply write one key a batch. It writes two: the change and the writer's progress. Deriving
 progress from the tail fails for forbidden edits, which are not in it, and the second key is a few bytes.

@@ -73,7 +73,7 @@ it as a repeat, with `applied`. After any failed commit the device therefore tak
 after, full storage, and that false error. Its first loop stopped after one commit, which its own check on
 the number of rounds caught. `nodes.test.ts` also kills a real process on SQLite. Nothing here cuts the power.
 
-## A hole in the design, as first written
+## A hole in the protocol, as first written
 
 "An applied edit leaves the queue at once if the device does not follow the space" breaks reading one's own
 writes. Edit offline; relaunch following other spaces; the edit is acknowledged and dropped; relaunch offline

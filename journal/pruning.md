@@ -44,12 +44,12 @@ for an untranslated field.
 
 ## Routes do not depend on the writer
 
-The design defined a route by the writer's ancestry, which suggests one for each version and slot. But
+We first defined a route by the writer's ancestry, which suggests one for each version and slot. But
 the lenses that a write goes down are those that made its slot, whoever writes it, and the rule on
 `restore` keeps every other lens of the ancestry away. So there is one route a slot. The model still
 goes by ancestry, and the two agree on trees with forks and restores.
 
-## What the design left open (reasoned, then pinned by tests)
+## What the first plan left open (reasoned, then pinned by tests)
 
 - **Which value an untranslated field offers.** "The cell being carried when it failed" blames an
   innocent write: after `location` = "1.5,north", editing `lat` fails too. Remembering the first
@@ -65,7 +65,7 @@ goes by ancestry, and the two agree on trees with forks and restores.
 
 ## What pruning cannot bound
 
-The design implied that records stay small. Usually they do: under 10,000 random edits from all six
+We had assumed that records stay small. Usually they do: under 10,000 random edits from all six
 Fernhollow versions a record kept a median of 14 cells, and at most 15 (`Example_survivingCells`).
 
 But if *both* ends of a path of lenses have several slots, and the two ends take turns writing only some

@@ -2,6 +2,7 @@
 # in a space of its own. The figure is edits for each second of the server's CPU, folding included.
 extends: fernhollow.yaml
 nodes: 1
+settle: 10s # compactions follow the fold, and are a third of the cost
 fleet: {devices: 1000, depots: 1000, crew_size: 1, roamers: 0}
 data: {crew_records: 500, depot_records: 0}
 edits: {in_turn: true, depot: 0, create: 0, delete: 0}

@@ -64,7 +64,14 @@ type Push struct{ Runs []Run }
 
 func (*Push) kind() byte               { return kindPush }
 func (f *Push) append(b []byte) []byte { return AppendList(b, f.Runs, (*Run).append) }
-func (f *Push) read(r *Reader)         { f.Runs = ReadList(r, (*Run).read) }
+
+// read looks at the count first, since a run takes far more memory than bytes.
+func (f *Push) read(r *Reader) {
+	if ahead := *r; ahead.Count() > MaxPushRuns {
+		r.Fail()
+	}
+	f.Runs = ReadList(r, (*Run).read)
+}
 
 // A Run is consecutive edits that one launch made to one space under one version.
 type Run struct {

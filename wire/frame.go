@@ -105,6 +105,15 @@ func NextFrame(message string) (f Frame, rest string, err error) {
 	return f, outer.rest, nil
 }
 
+// NextDeviceFrame is NextFrame for a server. It does not decode the frames that only a server sends,
+// whose lists have no limits.
+func NextDeviceFrame(message string) (f Frame, rest string, err error) {
+	if message != "" && message[0] >= kindWelcome {
+		return nil, "", fmt.Errorf("%w: a device may not send a frame of kind %d", ErrMalformed, message[0])
+	}
+	return NextFrame(message)
+}
+
 // DecodeChange is NextFrame for a frame that must be a change. It allocates nothing.
 func DecodeChange(message string, c *Change) (rest string, err error) {
 	outer := NewReader(message)

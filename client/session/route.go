@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/wire"
@@ -42,6 +43,11 @@ func (s *Session) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		if timedOut := errors.Is(err, errSilent) || errors.Is(err, os.ErrDeadlineExceeded); !timedOut {
+			s.route.silences = 0
+		} else if !welcomed.IsZero() {
+			s.route.silences = min(s.route.silences+1, maxSilences)
+		}
 		closed := new(wire.Close)
 		if errors.As(err, &closed) && closed.Cause == wire.Restored {
 			err = errors.Join(err, s.device.Restored(closed.Epoch))
@@ -74,6 +80,7 @@ type route struct {
 	movedTo   string    // used in its place, for one connection
 	stayUntil time.Time // no offer to move before then
 	failures  int       // connections in a row that came to nothing
+	silences  int       // connections in a row that were welcomed, and then timed out
 }
 
 func (r *route) next() (url, home string) {

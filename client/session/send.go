@@ -15,7 +15,10 @@ import (
 const (
 	idlePing    = 30 * time.Second // of sending nothing
 	waitingPing = 2 * time.Second  // of silence while an answer is due
+	// pingTimeout doubles, up to maxSilences times, while connections end in silence: on a slow
+	// link a Ping may be waiting behind a large push.
 	pingTimeout = 10 * time.Second
+	maxSilences = 4
 	minRenewal  = time.Second // between two calls for a new token
 )
 
@@ -55,7 +58,7 @@ func (c *connection) queue(f wire.Frame) {
 }
 
 func (c *connection) flush() error {
-	err := c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
+	err := c.raw.SetWriteDeadline(time.Now().Add(writeTimeout << c.route.silences))
 	if err == nil {
 		err = c.socket.Write(context.Background(), websocket.MessageBinary, c.out)
 	}
@@ -140,7 +143,7 @@ func (c *connection) planPing(now time.Time) (time.Time, error) {
 	heard := c.opened.Add(time.Duration(c.heard.Load()))
 	due := c.sent.Add(idlePing)
 	switch {
-	case c.pinged.After(heard) && now.Sub(c.pinged) >= pingTimeout:
+	case c.pinged.After(heard) && now.Sub(c.pinged) >= pingTimeout<<c.route.silences:
 		return now, errSilent
 	case c.pinged.After(heard):
 		return now.Add(waitingPing), nil

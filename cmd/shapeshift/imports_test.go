@@ -14,20 +14,21 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // layers is the design, from the bottom. A package may import only those of lower layers. One that
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
-	{"value"},
+	{"value", "js/console"},
 	{"expr"},
 	{"schema"},
 	{"lens"},
 	{"wire"},
-	{"client", "internal/api/model", "internal/auth", "internal/manifest", "internal/peer"},
+	{"client", "internal/api/model", "internal/auth", "internal/console", "internal/manifest", "internal/peer"},
 	{"internal/cluster", "internal/local"},
 	{"internal/admin", "internal/space"},
-	{"internal/feed", "internal/reads", "internal/scrub", "internal/shards"},
+	{"internal/feed", "internal/pulse", "internal/reads", "internal/scrub", "internal/shards"},
+	{"internal/backup", "internal/check", "internal/presence"},
 	{"internal/api", "internal/gateway"},
 	{"internal/history", "internal/node"},
 	{"internal/faults", "internal/fleet"},
 	{"internal/cli"},
-	{"cmd", "examples", "internal/faults/faultnode"},
+	{"bench", "cmd", "examples", "internal/faults/faultnode"},
 }
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors

@@ -65,7 +65,7 @@ func (c *Client) Do(ctx context.Context, method, path string, body any) (*http.R
 	deadline := time.Now().Add(c.Patience)
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		node := c.node.Load()
-		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, data)
+		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, "application/json", bytes.NewReader(data))
 		if !mayPass(err) {
 			return response, err
 		}
@@ -88,14 +88,14 @@ func mayPass(err error) bool {
 		Is(err, model.Unavailable) || Is(err, model.RateLimited)
 }
 
-func (c *Client) try(ctx context.Context, base, method, path string, body []byte) (*http.Response, error) {
+func (c *Client) try(ctx context.Context, base, method, path, contentType string, body io.Reader) (*http.Response, error) {
 	address := strings.TrimSuffix(base, "/") + path
-	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, address, body)
 	if err != nil {
 		return nil, err
 	}
-	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
+	if method == http.MethodPost {
+		request.Header.Set("Content-Type", contentType)
 	}
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)

@@ -82,7 +82,7 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 		"scraper":   s.as(auth.Grant{Subject: "d", Metrics: true}),
 	}
 	bad := badTokens(s)
-	fill := strings.NewReplacer("{space}", "north:crew", "{collection}", "inspections", "{id}", "i1", "{profile}", "heap")
+	fill := strings.NewReplacer("{space}", "north:crew", "{collection}", "inspections", "{id}", "i1", "{profile}", "heap", "{shard}", "0")
 
 	for _, endpoint := range api.Endpoints() {
 		method, path, _ := strings.Cut(endpoint, " ")
@@ -114,6 +114,19 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 		callers[name].get("/v1/catalog").has(`{"entries": [{"source": null}, {}, {}, {}, {}]}`)
 	}
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"title": "` + secret + `"}`)
+}
+
+func TestOnlyAnAdminWhoAsksReadsAtARetiredVersion(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "w", 1, create("i1", `{"title": "Valve"}`)).verdicts("applied")
+	s.do("POST", "/v1/admin/catalog/retire", `{"version": 1}`).has(`{}`)
+	reader := s.as(auth.Grant{Subject: "a", Read: []string{"north:*"}})
+	for _, path := range []string{"/records/inspections", "/records/inspections/i1", "/records/inspections/i1/history", "/conflicts", "/untranslated"} {
+		s.get(crew + path + "?version=1").fails(model.UpgradeRequired)
+		s.get(crew + path + "?version=1&retired=true").has(`{}`)
+		reader.get(crew + path + "?version=1&retired=true").fails(model.UpgradeRequired)
+	}
 }
 
 type keysDown struct{}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -103,18 +104,21 @@ func (f *follower) follow() error {
 	}
 }
 
-// catchUp sends the changes that were in the log when it began.
+// catchUp sends the changes that were in the log when it began. A page may have to replay the log
+// before it, so all but the first, for which the reader is waiting, are as large as can be.
 func (f *follower) catchUp() error {
-	for end := uint64(0); f.left != 0; {
-		f.question.Limit = min(f.left, reads.DefaultPageItems)
+	for end, page := uint64(0), reads.DefaultPageItems; f.left != 0; page = reads.MaxPageItems {
+		if f.question.Limit = page; f.left > 0 {
+			f.question.Limit = min(f.left, page)
+		}
 		answer, err := askSpace(f.Server, f.call, reads.Changes, f.question)
 		if err == nil {
-			err = f.send(answer.Body.Changes)
+			err = f.send(answer.Bytes, answer.Body.Positions)
 		}
 		if err != nil {
 			return err
 		}
-		f.question.After, f.left = answer.Body.Through, f.left-len(answer.Body.Changes)
+		f.question.After, f.left = answer.Body.Through, f.left-len(answer.Body.Positions)
 		f.revision = answer.Revision
 		if end = cmp.Or(end, answer.Head); f.question.After >= end {
 			break
@@ -123,18 +127,15 @@ func (f *follower) catchUp() error {
 	return nil
 }
 
-func (f *follower) send(changes []model.Change) (err error) {
-	var data []byte
-	for _, change := range changes {
-		if f.format == eventStream {
-			data = fmt.Appendf(data, "id: %s\ndata: ", change.Cursor)
-		}
-		if data, err = appendJSON(data, change); err != nil {
-			return err
-		}
-		if f.format == eventStream {
-			data = append(data, '\n')
-		}
+// send passes on lines of changes, which are at these positions.
+func (f *follower) send(lines []byte, positions []uint64) error {
+	if f.format == ndjson {
+		return f.call.stream(f.format, lines)
 	}
-	return f.call.stream(f.format, data)
+	var events []byte
+	for line := range bytes.Lines(lines) {
+		cursor := model.Cursor{Position: positions[0], Epoch: f.question.Epoch}
+		events, positions = fmt.Appendf(events, "id: %s\ndata: %s\n", cursor, line), positions[1:]
+	}
+	return f.call.stream(f.format, events)
 }

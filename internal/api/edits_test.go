@@ -174,7 +174,8 @@ func TestWritersBelongToSubjects(t *testing.T) {
 	ana.get(crew + "/rejections").has(`{"rejections": [{"subject": "ana", "author": "office", "seq": 2, "code": "forbidden"}]}`)
 }
 
-// FuzzEdits checks that no body gets anything but verdicts or a 4xx problem, or spoils a read.
+// FuzzEdits checks that no body gets anything but verdicts or a 4xx problem, or spoils a read. Run
+// it with -fuzzminimizetime 0: the node's own work changes the coverage, so minimizing never ends.
 func FuzzEdits(f *testing.F) {
 	for _, ops := range []string{
 		create("i1", `{"title": "a", "address": "a, b", "photos": [{"url": "u"}]}`),

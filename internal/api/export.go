@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"math"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
@@ -93,11 +95,18 @@ func (s *Server) exportSpace(c *call, space string, version *schema.Version) err
 			continue // its items are inside their parents
 		}
 		q := reads.Question{Space: space, Version: version.Number, EvenIfRetired: true, Collection: table.Name}
+		q.Epoch = s.Cluster.Identity().Epoch
 		if err := s.exportCollection(c, q); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// exported is a line of an export whose record is already encoded.
+type exported struct {
+	model.Exported
+	Record json.RawMessage `json:"record"`
 }
 
 func (s *Server) exportCollection(c *call, q reads.Question) error {
@@ -108,8 +117,8 @@ func (s *Server) exportCollection(c *call, q reads.Question) error {
 			return err
 		}
 		var data []byte
-		for _, record := range answer.Body.Records {
-			line := model.Exported{Space: q.Space, Collection: q.Collection, Version: q.Version, Record: record}
+		for record := range bytes.Lines(answer.Bytes) {
+			line := exported{model.Exported{Space: q.Space, Collection: q.Collection, Version: q.Version}, record}
 			if data, err = appendJSON(data, line); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"maps"
+	"net/http"
 	"sync"
 	"time"
 
@@ -21,8 +22,9 @@ const (
 	// operatorWaits is how many times longer a change to the catalog or the cluster may take.
 	operatorWaits = 3
 
-	bodyTimeout  = 2 * time.Minute // for a request's body to arrive
-	writeTimeout = time.Minute     // for an answer, or a page of a stream, to leave
+	bodyTimeout       = 2 * time.Minute  // for a request's body to arrive
+	unreadBodyTimeout = 10 * time.Second // for the body of a request that was refused
+	writeTimeout      = time.Minute      // for an answer, or a page of a stream, to leave
 )
 
 // Limits on one node, and on what one subject may use of it. Admins have no limits of their own,
@@ -37,6 +39,17 @@ const (
 	// forgetEvery is how often idle subjects are dropped.
 	forgetEvery = time.Minute
 )
+
+// LimitUnreadBodies bounds the wait for a body that next does not read. Package http reads such a
+// body before it answers, and would wait for ever on a caller that needs no token to hold it back.
+func LimitUnreadBodies(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(unreadBodyTimeout))
+		}
+		next.ServeHTTP(w, r)
+	})
+}
 
 // limits counts what the requests in progress hold.
 type limits struct {

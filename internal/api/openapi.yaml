@@ -6,6 +6,7 @@ info:
     Any node answers, and translates to the version that the caller names. Reads are linearizable
     for each space. Every error is an RFC 9457 problem document, and every request is safe to send
     again. Devices use the WebSocket at /v1/sync instead, which docs/protocol.md defines.
+    People use the web console at /console/, whose files need no token and hold no data.
   license: { name: Apache-2.0 }
 security: [{ token: [] }]
 
@@ -42,6 +43,7 @@ paths:
         - $ref: "#/components/parameters/space"
         - $ref: "#/components/parameters/collection"
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/retired"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
@@ -75,6 +77,7 @@ paths:
         - $ref: "#/components/parameters/collection"
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/retired"
       responses:
         "200":
           description: The record.
@@ -95,6 +98,7 @@ paths:
         - $ref: "#/components/parameters/collection"
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/retired"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
@@ -116,6 +120,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/space"
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/retired"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - { name: Last-Event-ID, in: header, description: Replaces `after`., schema: { type: string } }
@@ -143,6 +148,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/space"
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/retired"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
@@ -221,6 +227,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/space"
         - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/retired"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -420,6 +427,80 @@ paths:
                   record: { $ref: "#/components/schemas/Record" }
         default: *problem
 
+  /v1/admin/backup:
+    get:
+      operationId: getBackupInfo
+      summary: What a backup needs besides the shards; read it again after them
+      responses:
+        "200":
+          description: The cluster's epoch, its number of shards and its catalog.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, shards, catalog]
+                properties:
+                  epoch: { type: integer }
+                  shards: { type: integer }
+                  catalog: &entries { type: array, items: { type: object } }
+        default: *problem
+
+  /v1/admin/backup/{shard}:
+    get:
+      operationId: backUpShard
+      summary: Stream one shard at one moment, with every edit that it has acknowledged
+      description: A copy that fails part of the way breaks its connection.
+      parameters:
+        - { name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }
+      responses:
+        "200": { description: One part of a backup., content: { application/zstd: {} } }
+        default: *problem
+
+  /v1/admin/restore/begin:
+    post:
+      operationId: beginRestore
+      summary: Claim an empty cluster for a backup, or ask how far that backup has got
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: &restore
+              type: object
+              required: [backup, parts]
+              properties:
+                backup: &backup { type: string, minLength: 1, maxLength: 128 }
+                parts: { type: integer, minimum: 1 }
+                imported: { type: array, readOnly: true, items: { type: integer } }
+                finished: { type: boolean, readOnly: true }
+      responses:
+        "200":
+          description: Until the restore is finished, edits and reads get 503.
+          content: { application/json: { schema: *restore } }
+        default: *problem
+
+  /v1/admin/restore/part:
+    post:
+      operationId: restorePart
+      summary: Import one part of the backup
+      parameters:
+        - { name: backup, in: query, required: true, schema: *backup }
+        - { name: part, in: query, required: true, schema: { type: integer, minimum: 0 } }
+      requestBody: { required: true, content: { application/zstd: {} } }
+      responses: &restored
+        "200": { description: It is done., content: { application/json: { schema: { type: object } } } }
+        default: *problem
+
+  /v1/admin/restore/finish:
+    post:
+      operationId: finishRestore
+      summary: Bring in the backup's catalog, once every part is in, and start serving
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [backup], properties: { backup: *backup, catalog: *entries } }
+      responses: *restored
+
   /v1/admin/cluster:
     get:
       operationId: getCluster
@@ -534,6 +615,11 @@ components:
     id: { name: id, in: path, required: true, schema: { type: string } }
     version:
       { name: version, in: query, required: true, description: The reader's., schema: *version }
+    retired:
+      name: retired
+      in: query
+      description: Lets an admin read at a retired version. Anyone else still gets 426.
+      schema: { type: boolean, default: false }
     after:
       name: after
       in: query

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
+	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -40,6 +43,7 @@ func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 		if q.Version, err = c.version(); err != nil {
 			return q, err
 		}
+		q.EvenIfRetired = c.grant.Admin && c.query.Get("retired") == "true"
 	}
 	if form&afterKey != 0 {
 		q.AfterKey = c.after()
@@ -56,9 +60,13 @@ func positionOf(text string, epoch uint64) (uint64, error) {
 	case err != nil:
 		return 0, model.BadRequest.With("%v", err)
 	case cursor.Epoch != 0 && cursor.Epoch != epoch:
-		return 0, model.Restored.With("the cluster has been restored from a backup since this cursor: read the records again")
+		return 0, pastEpoch()
 	}
 	return cursor.Position, nil
+}
+
+func pastEpoch() error {
+	return model.Restored.With("the cluster has since been restored from a backup, or gone on without lost disks: read the records again")
 }
 
 // ask runs a read on a shard, for no longer than a request may wait.
@@ -73,6 +81,9 @@ func askSpace[T any](s *Server, c *call, read space.Read[reads.Question, reads.A
 	answer, err := ask(c.ctx, s, s.Shards.Of(q.Space), read, q)
 	if err != nil {
 		return answer, err
+	}
+	if s.Cluster.Identity().Epoch != q.Epoch {
+		return answer, pastEpoch()
 	}
 	if !c.streaming {
 		c.w.Header().Set(model.CursorHeader, model.Cursor{Position: answer.Head, Epoch: q.Epoch}.String())
@@ -97,11 +108,30 @@ func relay[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answ
 	return c.reply(answer.Body)
 }
 
-func (s *Server) records(c *call) error    { return relay(s, c, reads.Records, atVersion|afterKey) }
 func (s *Server) history(c *call) error    { return relay(s, c, reads.History, atVersion|afterCursor) }
 func (s *Server) conflicts(c *call) error  { return relay(s, c, reads.Conflicts, atVersion|afterCursor) }
 func (s *Server) rejections(c *call) error { return relay(s, c, reads.Rejections, afterKey) }
 func (s *Server) log(c *call) error        { return relay(s, c, reads.Log, afterCursor) }
+
+// records puts the shard's lines into the page's first field, which is an empty list until then.
+func (s *Server) records(c *call) error {
+	q, err := s.question(c, atVersion|afterKey)
+	if err != nil {
+		return err
+	}
+	answer, err := askSpace(s, c, reads.Records, q)
+	if err != nil {
+		return err
+	}
+	page, err := appendJSON(nil, answer.Body)
+	if err != nil {
+		return err
+	}
+	inside := bytes.IndexByte(page, '[') + 1
+	items := bytes.ReplaceAll(bytes.TrimSpace(answer.Bytes), []byte("\n"), []byte(","))
+	writeBody(c.w, http.StatusOK, "application/json", slices.Insert(page, inside, items...))
+	return nil
+}
 
 // maxUntranslatedNamed keeps the header that names untranslated fields within what proxies pass.
 const maxUntranslatedNamed = 16
@@ -117,11 +147,12 @@ func (s *Server) record(c *call) error {
 		return err
 	}
 	var fields []string
-	for _, u := range answer.Body.Untranslated {
+	for _, u := range answer.Body {
 		fields = append(fields, u.Field)
 	}
 	if len(fields) > 0 {
 		c.w.Header().Set(model.UntranslatedHeader, strings.Join(fields[:min(len(fields), maxUntranslatedNamed)], ", "))
 	}
-	return c.reply(answer.Body.Document)
+	writeBody(c.w, http.StatusOK, "application/json", answer.Bytes)
+	return nil
 }

@@ -9,7 +9,8 @@
 //   - a 4xx problem, when the request as a whole is wrong or not allowed;
 //   - a delay, 429 or 503, after which the same request is safe to send again.
 //
-// Every endpoint is a line of [Server.routes], which says who may call it.
+// Every endpoint is a line of [Server.routes], which says who may call it. Beside them are only the
+// files of the web console, which hold no data.
 package api
 
 import (
@@ -28,6 +29,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/console"
 	"github.com/shapeshift-sync/shapeshift/internal/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shards"
 )
@@ -79,6 +81,8 @@ func New(config Config) *Server {
 	s.verdicts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "shapeshift_http_edits_total", Help: "Verdicts sent to HTTP writers, repeats included.",
 	}, []string{"status"})
+	s.verdicts.WithLabelValues(model.Applied) // a counter that starts at zero has a rate from its first count
+	s.verdicts.WithLabelValues(model.Rejected)
 	durations := promauto.With(config.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "shapeshift_http_request_seconds",
 		Help:    "How long HTTP requests took, by route and status.",
@@ -90,6 +94,7 @@ func New(config Config) *Server {
 		timed := durations.MustCurryWith(prometheus.Labels{"route": route.path})
 		mux.Handle(route.path, promhttp.InstrumentHandlerDuration(timed, s.serve(route)))
 	}
+	console.Mount(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeProblem(w, model.NoRoute.With("see /v1/openapi.yaml for the endpoints"))
 	})
@@ -142,6 +147,11 @@ func (s *Server) routes() []route {
 		{get, "/v1/admin/live", operator, s.formed(s.live)},
 		{get, "/v1/admin/spaces", operator, s.formed(s.spaces)},
 		{get, "/v1/admin/export", operator, s.formed(s.export)},
+		{get, "/v1/admin/backup", operator, s.formed(s.backupInfo)},
+		{get, "/v1/admin/backup/{shard}", operator, s.formed(s.backupShard)},
+		{post, "/v1/admin/restore/begin", operator, s.formed(s.beginRestore)},
+		{post, "/v1/admin/restore/part", operator, s.formed(s.restorePart)},
+		{post, "/v1/admin/restore/finish", operator, s.formed(s.finishRestore)},
 		{get, "/v1/admin/cluster", operator, s.formed(s.clusterStatus)},
 		{post, "/v1/admin/cluster/add", operator, s.formed(s.addNodes)},
 		{post, "/v1/admin/cluster/remove", operator, s.formed(s.removeNodes)},

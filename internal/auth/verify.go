@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -43,8 +44,9 @@ type keySource interface {
 }
 
 type verifier struct {
-	config Config
-	keys   keySource
+	config     Config
+	keys       keySource
+	signatures signatures
 }
 
 // NewVerifier returns a verifier of JWTs.
@@ -84,6 +86,24 @@ func (v *verifier) Verify(ctx context.Context, token string) (*Grant, error) {
 	case len(token) > MaxTokenBytes:
 		return nil, invalid("it is too long")
 	}
+	signed := v.signatures.find(token)
+	if signed == nil || !v.trusts(ctx, signed) {
+		var err error
+		if signed, err = v.checkSignature(ctx, token); err != nil {
+			return nil, err
+		}
+		v.signatures.remember(token, signed)
+	}
+	return v.grant(&signed.claims, time.Now())
+}
+
+// trusts reports whether the key that made a signature is still among the keys.
+func (v *verifier) trusts(ctx context.Context, signed *signature) bool {
+	keys, _ := v.keys.find(ctx, signed.keyID) // checkSignature reports why there are none
+	return slices.ContainsFunc(keys, func(key jose.JSONWebKey) bool { return reflect.DeepEqual(key.Key, signed.key) })
+}
+
+func (v *verifier) checkSignature(ctx context.Context, token string) (*signature, error) {
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	if err != nil {
 		return nil, invalid("it is not a signed JWT")
@@ -96,7 +116,7 @@ func (v *verifier) Verify(ctx context.Context, token string) (*Grant, error) {
 		var claims payload
 		switch err := parsed.Claims(key.Key, &claims); {
 		case err == nil:
-			return v.grant(&claims, time.Now())
+			return &signature{parsed.Headers[0].KeyID, key.Key, claims}, nil
 		case parsed.Claims(key.Key) == nil:
 			return nil, invalid("its claims have the wrong types")
 		}

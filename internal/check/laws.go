@@ -77,9 +77,10 @@ func (f *findings) note(t trip) {
 	if t.outcome == model.Inexact && f.inexact == nil {
 		f.inexact = &t
 	}
-	telling := slices.ContainsFunc(f.judged, func(i int) bool { return t.before[i] != nil && t.before[i] != any(0.0) })
-	strayed := slices.ContainsFunc(f.judged, func(i int) bool { return !near(t.before[i], t.back[i]) })
-	f.returned = f.returned || telling && !strayed
+	isSet := func(i int) bool { return t.before[i] != nil }
+	// Zero survives any scale, right or wrong, so it shows nothing.
+	spoils := func(i int) bool { return t.before[i] == any(0.0) || !near(t.before[i], t.back[i]) }
+	f.returned = f.returned || slices.ContainsFunc(f.judged, isSet) && !slices.ContainsFunc(f.judged, spoils)
 }
 
 // tryNulls sends values that got across again, with one of them null.

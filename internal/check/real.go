@@ -1,10 +1,12 @@
 package check
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
+	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 )
 
@@ -96,15 +98,20 @@ func (t *Trial) compare(l *subject, record found, tally *model.Tally) (changed b
 	return changed
 }
 
-// preview returns a record before and after v, unless one of them does not show it.
+// preview returns a record before and after v, unless one of them does not show it. An amendment
+// leaves a value as it was for the side that wrote it, so the parent may be where it shows.
 func (t *Trial) preview(v *schema.Version, record found) []model.Preview {
-	p := model.Preview{Space: record.space, ID: record.id}
-	if t.amends(v) {
-		p.Before, _ = t.present.View(v.Number, record.table, record.id, record.Record)
-	} else {
-		p.Before, _ = t.proposed.View(v.Parent, record.table, record.id, record.Record)
+	view := func(t *lens.Translator, version uint32) model.Document {
+		document, _ := t.View(version, record.table, record.id, record.Record)
+		return document
 	}
-	if p.After, _ = t.proposed.View(v.Number, record.table, record.id, record.Record); p.Before == nil || p.After == nil {
+	p := model.Preview{Space: record.space, ID: record.id, Before: view(t.proposed, v.Parent), After: view(t.proposed, v.Number)}
+	if t.amends(v) {
+		if p.Before = view(t.present, v.Number); reflect.DeepEqual(p.Before, p.After) {
+			p.Before, p.After = view(t.present, v.Parent), view(t.proposed, v.Parent)
+		}
+	}
+	if p.Before == nil || p.After == nil || v.TableBySlot(record.table) == nil {
 		return nil
 	}
 	p.Collection = v.TableBySlot(record.table).Name

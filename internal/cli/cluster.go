@@ -141,7 +141,10 @@ func newClusterAbandonCommand(r *remote) *cobra.Command {
 		Short: "Stop waiting for data that is gone for good; may lose acknowledged edits",
 		Long: `Start the replicas that are waiting to hear from the nodes named, or for a quorum of disks that
 have been emptied. Acknowledged edits that only those held are lost. Where a quorum of a shard's
-nodes are gone, first start empty nodes at their addresses.`,
+nodes are gone, first start empty nodes at their addresses.
+
+It begins a new epoch, so every device downloads its spaces again. A node that is named may come
+back only with an empty data directory.`,
 	})
 	cmd.Args = cobra.ArbitraryArgs
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged edits may be lost")

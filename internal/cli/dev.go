@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/console"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
@@ -163,7 +164,7 @@ func (o *devOptions) announce(out io.Writer, cluster *local.Cluster) {
 	for _, n := range cluster.Nodes {
 		fmt.Fprintf(out, "%s  %s  log %s\n", n.Name, n.URL, n.LogFile())
 	}
-	fmt.Fprintln(out, "Ready. Ctrl-C stops every node.")
+	fmt.Fprintf(out, "Ready. The console is at %s%s\nCtrl-C stops every node.\n", cluster.Nodes[0].URL, console.Path)
 }
 
 // watch reports each node that goes down or comes back, until ctx ends.

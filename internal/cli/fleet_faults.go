@@ -45,6 +45,7 @@ func newFleetFaultsCommand() *cobra.Command {
 	flags.Uint64Var(&suite.Seed, "seed", 1, "the first run's seed")
 	flags.IntVar(&suite.Runs, "runs", 1, "how many runs to make, with consecutive seeds")
 	flags.IntVar(&suite.Parallel, "parallel", runtime.GOMAXPROCS(0), "how many runs to make at once")
+	flags.IntVar(&suite.Nodes, "nodes", 0, "nodes in each cluster (default: 3, 4 or 5, by the seed)")
 	flags.IntVar(&suite.Faults, "faults", 25, "faults on nodes in each run")
 	flags.StringSliceVar(&suite.Kinds, "kinds", nil, "the kinds of fault (default: all)")
 	flags.IntVar(&suite.Rate, "rate", 6000, "edits a second that each run's devices try to make")
@@ -55,6 +56,9 @@ func newFleetFaultsCommand() *cobra.Command {
 func prepareSuite(suite *faults.Suite) (err error) {
 	if min(suite.Runs, suite.Parallel, suite.Faults, suite.Rate) < 1 {
 		return errors.New("--runs, --parallel, --faults and --rate must be at least 1")
+	}
+	if suite.Nodes != 0 && suite.Nodes < 3 {
+		return errors.New("--nodes must be at least 3")
 	}
 	if suite.Node == "" {
 		self, err := os.Executable()

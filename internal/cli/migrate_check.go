@@ -177,7 +177,9 @@ func printLens(out io.Writer, l model.CheckedLens) {
 		fmt.Fprintf(out, "    %s\n", tallyText(l.Real, "real"))
 	} else {
 		fmt.Fprintf(out, "    %s\n", tallyText(l.Generated, "generated"))
-		examples = l.Generated.Examples[:1] // the warnings have the others that matter
+		// One that worked is enough, since the warnings have the others that matter.
+		first := max(slices.IndexFunc(l.Generated.Examples, func(e model.Example) bool { return e.Outcome == model.Exact }), 0)
+		examples = l.Generated.Examples[first : first+1]
 	}
 	for _, e := range examples {
 		fmt.Fprintf(out, "    %-9s  %s -> %s%s%s\n", strings.ReplaceAll(string(e.Outcome), "_", " "), compact(e.Before), compact(e.After),

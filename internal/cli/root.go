@@ -54,6 +54,8 @@ func newRootCommand(adjust ...func(*node.Config)) *cobra.Command {
 		newGenCommand(),
 		newLogCommand(),
 		newExportCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newTokenCommand(),
 		newFleetCommand(),
 		newClusterCommand(),

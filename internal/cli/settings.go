@@ -5,17 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
@@ -87,7 +93,7 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 	if config.Verifier, err = s.verifier(); err != nil {
 		return *config, err
 	}
-	if err := cmp.Or(s.checkNumbers(), s.checkPeers(), s.checkReplicas(), s.checkPublicURL()); err != nil {
+	if err := cmp.Or(s.checkNumbers(), s.checkData(), s.checkOrigins(), s.checkPeers(), s.checkReplicas(), s.checkPublicURL()); err != nil {
 		return *config, err
 	}
 	if config.Cluster.TLS, err = s.peerTLS(); err != nil {
@@ -154,6 +160,38 @@ func (s *settings) checkNumbers() error {
 			return fmt.Errorf("%s must be positive: leave it out for the default", setting.flag)
 		}
 	}
+	switch c := &s.node.Cluster; {
+	case c.Shards > cluster.MaxShards:
+		return fmt.Errorf("--shards: a cluster has at most %d; leave it out for the default", cluster.MaxShards)
+	case c.DeadAfter != 0 && c.DeadAfter < time.Second:
+		return errors.New("--dead-after: live nodes would be taken for dead; give a second or more")
+	}
+	return nil
+}
+
+// checkData makes sure that the data directory can be written, or else made.
+func (s *settings) checkData() error {
+	const writable = 0x2 // W_OK
+	dir := s.node.Cluster.Dir
+	info, err := os.Stat(dir)
+	for ; errors.Is(err, fs.ErrNotExist) && dir != filepath.Dir(dir); info, err = os.Stat(dir) {
+		dir = filepath.Dir(dir)
+	}
+	if err == nil && !info.IsDir() {
+		err = syscall.ENOTDIR
+	}
+	if err = cmp.Or(err, syscall.Access(dir, writable)); err != nil {
+		return fmt.Errorf("--data: %s: %w; give a directory that this user may write to", dir, err)
+	}
+	return nil
+}
+
+func (s *settings) checkOrigins() error {
+	for _, origin := range s.node.API.Origins {
+		if _, host, found := strings.Cut(origin, "://"); origin != "*" && (!found || strings.Contains(host, "/")) {
+			return fmt.Errorf("--cors-origins: %q is not an origin such as https://office.example.com", origin)
+		}
+	}
 	return nil
 }
 
@@ -173,6 +211,9 @@ func (s *settings) checkPeers() error {
 			return fmt.Errorf("--seeds: %s is there twice; name each founding node once", seed)
 		}
 		c.Seeds = append(c.Seeds, seed)
+	}
+	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+		return fmt.Errorf("--peer-listen: %q is not an address such as :%d", c.Listen, defaultPeerPort)
 	}
 	if c.Advertise = cmp.Or(c.Advertise, c.Listen); !isDialable(c.Advertise) {
 		return fmt.Errorf("--advertise: other nodes cannot dial %q; give this node's host and peer port, as --seeds would", c.Advertise)
@@ -224,6 +265,9 @@ func (s *settings) publicURL(listening *net.TCPAddr) string {
 func (s *settings) warn(logger *slog.Logger) {
 	if s.noAuth && !isLoopback(s.listen) {
 		logger.Warn("--no-auth: anyone who can reach this address can read and change everything", "listen", s.listen)
+	}
+	if u, err := url.Parse(s.auth.JWKSURL); err == nil && u.Scheme == "http" && !isLoopback(net.JoinHostPort(u.Hostname(), "80")) {
+		logger.Warn("--auth-jwks is not https: anyone on the way to it can make tokens", "url", s.auth.JWKSURL)
 	}
 	if c := &s.node.Cluster; len(c.Seeds) > 0 && c.TLS == nil && !isLoopback(c.Listen) {
 		logger.Warn("no --peer-cert: anyone who can reach this address can act as a node", "peer_listen", c.Listen)

@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// waiverLifetime is how long a call of Abandon holds. It is short, and is not stored, so that
-	// it cannot excuse some later loss that the operator knows nothing of.
-	waiverLifetime = 10 * time.Second
-
 	// drainInterval is how often Drain looks at what is left, and drainPatience how long it goes
 	// on while nothing moves.
 	drainInterval = 20 * time.Millisecond
@@ -101,49 +97,6 @@ func (n *Node) Rebuild(shard uint32) error {
 	}
 	r.condemn(errors.New("a rebuild was asked for"))
 	return nil
-}
-
-// A waiver relaxes the fence for a short while.
-type waiver struct {
-	excused []string
-	until   time.Time
-}
-
-// terms returns the nodes that need not answer, and whether there is a waiver at all.
-func (w *waiver) terms() (excused []string, waived bool) {
-	if w == nil || time.Now().After(w.until) {
-		return nil, false
-	}
-	return w.excused, true
-}
-
-// Abandon is the override for a cluster that is waiting for data that is gone. It tells every node
-// that can be reached to start its fenced replicas without hearing from the nodes at addrs, and
-// even where a quorum of a group's disks are empty.
-//
-// It can lose acknowledged writes: those that only the abandoned nodes, or the emptied disks, had.
-// A shard of which no copy is left begins again empty.
-//
-// It does not shrink a group. Where a quorum of a group's nodes are gone, first start empty nodes
-// at their addresses. It needs no directory, and holds for ten seconds.
-func (n *Node) Abandon(ctx context.Context, addrs []string) error {
-	if err := n.await(ctx); err != nil {
-		return err
-	}
-	known := n.addresses()
-	for _, addr := range addrs {
-		if !slices.Contains(known, addr) {
-			return fmt.Errorf("%w: there is no node %s", ErrRefused, addr)
-		}
-	}
-	callAll[struct{}](ctx, n.peers, known, methodWaive, addrs)
-	return ctx.Err()
-}
-
-func (n *Node) answerWaiver(_ context.Context, excused []string) (struct{}, error) {
-	n.logger.Warn("the operator has waived the fence: acknowledged writes may be lost", "abandoned", excused)
-	n.waiver.Store(&waiver{excused, time.Now().Add(waiverLifetime)})
-	return struct{}{}, nil
 }
 
 // Drain hands the leadership of every group to other nodes, and takes none back. The node goes on

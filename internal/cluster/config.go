@@ -19,11 +19,13 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 )
 
+// MaxShards is the most shards that a cluster can have.
+const MaxShards = 1 << 12
+
 const (
 	defaultReplicas  = 3
 	shardsPerFounder = 4
 	minDefaultShards = 8
-	maxShards        = 1 << 12
 	defaultDeadAfter = 30 * time.Second
 	defaultTrimBytes = 32 << 20
 )
@@ -88,8 +90,8 @@ func (c Config) complete() (_ Config, err error) {
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
-	case c.Shards < 1 || c.Shards > maxShards:
-		return c, fmt.Errorf("the number of shards must be from 1 to %d", maxShards)
+	case c.Shards < 1 || c.Shards > MaxShards:
+		return c, fmt.Errorf("the number of shards must be from 1 to %d", MaxShards)
 	case c.Replicas < 1 || c.Replicas > founders && c.founder():
 		return c, fmt.Errorf("%d replicas cannot be placed on %d founding nodes", c.Replicas, founders)
 	}

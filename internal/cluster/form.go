@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -41,17 +40,20 @@ func (f *founding) get() label {
 	return f.label
 }
 
-// A hello asks a node what cluster it belongs to, and for its map if that is newer.
+// A hello asks a node what cluster it belongs to, and for its map if that is newer. The two
+// also exchange their overrides.
 type hello struct {
 	Epoch, Revision uint64
 	WantsMap        bool
+	Overrides       overrides
 	// Founder is the asker's process, if it will found a cluster when all say they are empty.
 	Founder uint64
 }
 
 type greeting struct {
-	Epoch uint64
-	Map   *placement.Map
+	Epoch     uint64
+	Map       *placement.Map
+	Overrides overrides
 	// Empty says that the node has never been part of a cluster, as far as its disk knows.
 	Empty bool
 	Seeds []string
@@ -59,10 +61,13 @@ type greeting struct {
 }
 
 func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
+	if m := n.layout.Load(); m != nil && m.Epoch == h.Epoch {
+		n.learn(h.Overrides)
+	}
 	f := &n.founding
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	g := greeting{Epoch: f.label.Epoch}
+	g := greeting{Epoch: f.label.Epoch, Overrides: n.overridden()}
 	if m := n.layout.Load(); m != nil {
 		if h.WantsMap && (h.Epoch == 0 || h.Epoch == m.Epoch) && h.Revision < m.Revision {
 			g.Map = m
@@ -110,6 +115,9 @@ func refuseForeign(ctx context.Context, c Config, via *peer.Network, epoch uint6
 
 // form returns once the node has a map: from its disk, from another node, or by founding.
 func (n *Node) form() error {
+	if err := n.loadOverrides(); err != nil {
+		return err
+	}
 	stored, err := n.log.Value(mapValue)
 	if err != nil {
 		return err
@@ -161,7 +169,7 @@ func (n *Node) tryToForm() error {
 			return err
 		}
 	}
-	if err := n.beginLogs(m); err != nil {
+	if err := errors.Join(n.inheritOverrides(m, greetings), n.beginLogs(m)); err != nil {
 		return err
 	}
 	if err := n.storeMap(m); err != nil {
@@ -196,7 +204,7 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool) (newest *pl
 	if !founds {
 		return nil, n.config.Seeds[0] + " to found the cluster"
 	}
-	return placement.Found(rand.Uint64N(1<<53-1)+1, n.config.Shards, n.config.Replicas, founders), ""
+	return placement.Found(randomID(), n.config.Shards, n.config.Replicas, founders), ""
 }
 
 // discardStrays deletes the state of shards that moved away while the node was down. The log that
@@ -278,11 +286,14 @@ func (n *Node) adopt(m *placement.Map) {
 	n.remap.raise()
 }
 
-// pullMap adopts the newest map that any of the nodes has.
+// pullMap adopts the newest map that any of the nodes has, and exchanges overrides with them.
 func (n *Node) pullMap(ctx context.Context, addrs ...string) {
 	m := n.layout.Load()
-	h := hello{Epoch: m.Epoch, Revision: m.Revision, WantsMap: true}
+	h := hello{Epoch: m.Epoch, Revision: m.Revision, WantsMap: true, Overrides: n.overridden()}
 	for _, g := range callAll[greeting](ctx, n.peers, addrs, methodHello, h) {
+		if g.Epoch == m.Epoch {
+			n.learn(g.Overrides)
+		}
 		n.adopt(g.Map)
 	}
 }

@@ -145,8 +145,8 @@ func (n *Node) absorb(d *digest) {
 	}
 }
 
-// askAround looks for a newer map among a few seeds and nodes, and stops the node if it turns out
-// that the seeds are another cluster.
+// askAround looks for a newer map or era among a few seeds and nodes, and stops the node if it
+// turns out that the seeds are another cluster.
 func (n *Node) askAround() {
 	m := n.layout.Load()
 	addrs := slices.Clone(n.config.Seeds)

@@ -18,7 +18,8 @@
 // A guide to the files: form.go founds or joins a cluster; replica.go and admit.go take one
 // replica through the fence and into the engine; lead.go and reshape.go are what a group's leader
 // does; heartbeat.go and coordinator.go feed package placement; routes.go and request.go carry a
-// request to a leader; engine.go, transport.go and adapter.go fit Dragonboat to the rest.
+// request to a leader; engine.go, transport.go and adapter.go fit Dragonboat to the rest;
+// override.go is for when the guarantees cannot be kept.
 //
 // It leaves out splitting shards, and changing the number of replicas.
 package cluster
@@ -29,7 +30,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,9 +44,10 @@ import (
 // ErrClosed reports that the node has been closed, or has stopped itself.
 var ErrClosed = errors.New("the node has stopped")
 
-// Identity is what is fixed when a cluster is founded.
+// Identity is what a client must know of a cluster. Only the epoch ever changes.
 type Identity struct {
-	// Epoch is random, not zero, and below 2^53.
+	// Epoch is random, not zero, and below 2^53. It changes when acknowledged writes may have been
+	// lost, before any answer can show that.
 	Epoch    uint64 `json:"epoch"`
 	Shards   int    `json:"shards"`
 	Replicas int    `json:"replicas"`
@@ -78,7 +79,7 @@ type Node struct {
 	groups    []group
 
 	founding founding
-	adopting sync.Mutex // orders the storing of maps
+	adopting sync.Mutex // orders the storing of maps, and of overrides
 	layout   atomic.Pointer[placement.Map]
 	remap    signal // the map has changed
 	news     signal // the directory's leader should hear from this node soon
@@ -88,6 +89,7 @@ type Node struct {
 	room        atomic.Int32             // on the disk: roomy, low or full
 	draining    atomic.Bool
 	waiver      atomic.Pointer[waiver]
+	overrides   atomic.Pointer[overrides]
 }
 
 // group is what a node has for each Raft group, whether or not it holds a replica.
@@ -108,7 +110,7 @@ func Start(config Config, machines Machines) (*Node, error) {
 	}
 	n := &Node{
 		config: config, machines: machines, logger: config.Logger,
-		process: rand.Uint64N(1<<53-1) + 1,
+		process: randomID(),
 		opened:  make(chan struct{}), formed: make(chan struct{}),
 		remap: newSignal(), news: newSignal(),
 	}
@@ -195,7 +197,7 @@ func (n *Node) serve() {
 	n.peers.Handle(methodAsk, serveJSON(n.answerQuestion))
 	n.peers.Handle(methodHeartbeat, serveJSON(n.answerHeartbeat))
 	n.peers.Handle(methodState, serveJSON(n.answerState))
-	n.peers.Handle(methodWaive, serveJSON(n.answerWaiver))
+	n.peers.HandleGuest(methodWaive, serveJSON(n.answerWaiver))
 }
 
 // fail stops the node, and cuts it off at once so that it promises nothing more.
@@ -225,7 +227,7 @@ func (n *Node) Identity() Identity {
 	if m == nil {
 		return Identity{}
 	}
-	return Identity{Epoch: m.Epoch, Shards: len(m.Groups) - 1, Replicas: m.Replicas}
+	return Identity{Epoch: m.Epoch ^ n.peers.Era(), Shards: len(m.Groups) - 1, Replicas: m.Replicas}
 }
 
 // Close stops the node and closes its Machines. Call Drain first to spare the cluster elections.

@@ -18,6 +18,10 @@ import (
 // tendInterval is how often a running replica looks for work when nothing wakes it.
 const tendInterval = 200 * time.Millisecond
 
+// recheckInterval is how often a follower that has caught up makes sure that it still keeps up. One
+// that stores or applies nothing, as with a full disk, hears its leader all the same.
+const recheckInterval = 2 * time.Second
+
 // A replica is this node's member of one group, from when the map lists it until it does not.
 // One goroutine takes it through its lives: inspect the disk, pass the fence, run in the engine.
 // A life ends, and another begins, when its state is found to be corrupt.
@@ -36,7 +40,7 @@ type replica struct {
 	engine atomic.Pointer[adapter] // the same, while the engine runs it
 	tenure atomic.Pointer[tenure]
 
-	nextHandover time.Time // only its own goroutine uses this
+	nextHandover, nextRecheck time.Time // only its own goroutine uses these
 
 	inspected atomic.Bool // the disk has been looked at, so the replica can report on it
 	damaged   atomic.Bool // the state is not to be trusted
@@ -286,6 +290,10 @@ func (r *replica) wait(what string) {
 func (r *replica) catchUp() {
 	switch {
 	case r.current():
+		if !r.leads() && time.Now().After(r.nextRecheck) {
+			_ = r.barrier(r.ctx) // one that times out clears caughtUp
+			r.nextRecheck = time.Now().Add(recheckInterval)
+		}
 	case r.tenure.Load().leader == 0:
 		r.wait("a leader")
 	case r.gate.Floor() != fence.Position{} || r.barrier(r.ctx) != nil:

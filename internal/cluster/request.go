@@ -50,7 +50,7 @@ var (
 type service func(r *replica, ctx context.Context, body []byte) ([]byte, error)
 
 // Propose has a shard apply cmd, and returns the result. It goes on through failures until ctx
-// ends, so cmd may be applied more than once, and may be applied even if Propose fails.
+// ends or the epoch changes, so cmd may be applied more than once, and even if Propose fails.
 func (n *Node) Propose(ctx context.Context, shard uint32, cmd []byte) ([]byte, error) {
 	group, err := n.awaitShard(ctx, shard)
 	if err != nil {
@@ -115,9 +115,11 @@ func (n *Node) awaitShard(ctx context.Context, shard uint32) (uint64, error) {
 func (n *Node) atLeader(ctx context.Context, group uint64, method string, serve service, body []byte) ([]byte, error) {
 	defer n.suspect(group)()
 	route, delay, why := &n.groups[group].route, minRetryDelay, errNoLeader
-	for ctx.Err() == nil {
+	for era := n.peers.Era(); ctx.Err() == nil; {
 		if n.ctx.Err() != nil {
 			return nil, ErrClosed
+		} else if method == methodPropose && era != n.peers.Era() {
+			return nil, errNewEpoch
 		}
 		h := route.hop.Load()
 		if h.leader == "" {

@@ -216,13 +216,15 @@ func (d *device) read(read history.Read) {
 	if read.Local {
 		read.Start = d.recorder.Now()
 	}
-	read.Author, read.Version, read.Cursor = d.client.Author(), d.version, space.Cursor()
-	if read.ID == "" {
-		read.Records = space.List(read.Collection)
-	} else if doc, _ := space.Get(read.Collection, read.ID); doc != nil {
-		read.Records = append(read.Records, doc)
+	for moved := true; moved; moved = space.Cursor() != read.Cursor {
+		read.Cursor, read.Records = space.Cursor(), nil
+		if read.ID == "" {
+			read.Records = space.List(read.Collection)
+		} else if doc, _ := space.Get(read.Collection, read.ID); doc != nil {
+			read.Records = append(read.Records, doc)
+		}
 	}
-	read.CursorAfter, read.End = space.Cursor(), d.recorder.Now()
+	read.Author, read.Version, read.End = d.client.Author(), d.version, d.recorder.Now()
 	if d.flash.alive() { // the dead show nothing
 		d.recorder.Record(history.Event{Read: &read})
 	}
@@ -245,7 +247,8 @@ func (d *device) drain(ctx context.Context) error {
 			}
 		}
 	}
-	return fmt.Errorf("%s, at version %d, still has %d edits pending: %+v", d.name, d.version, len(d.client.Pending()), d.client.Status())
+	return fmt.Errorf("%s, at version %d, still has %d edits pending: %+v",
+		d.name, d.version, len(d.client.Pending()), d.client.Status())
 }
 
 // settle records all that the device holds, once every device has drained.

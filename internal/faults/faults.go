@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -18,7 +19,8 @@ const longestClockJump = 10 * 365 * 24 * time.Hour
 type fault struct {
 	kind    string
 	inflict func(*nemesis, context.Context)
-	// needsWhole is set for a fault that loses data, and so must wait for full redundancy.
+	// needsWhole is set for a fault that takes away a copy. The fault model allows that only
+	// with every other copy in place, so the nemesis waits for them before and after.
 	needsWhole bool
 }
 
@@ -43,8 +45,8 @@ var faults = []fault{
 	{"replace-node", (*nemesis).replaceNode, true},
 	{"failed-fsync", (*nemesis).failSync, true},
 	{"full-disk", (*nemesis).fillDisk, true},
-	{"empty-disk", onDisk(emptyDisk), true},
-	{"flipped-bits", onDisk(flipBits), true},
+	{"empty-disk", (*nemesis).emptyDisk, true},
+	{"flipped-bits", (*nemesis).corruptDisk, true},
 	{"old-disk", (*nemesis).putBackOldDisk, true},
 	{"old-disk-worst-case", (*nemesis).loseOnlyOtherCopy, true},
 }
@@ -58,7 +60,10 @@ func Kinds() (kinds []string) {
 }
 
 // onNodes makes a fault out of a choice of victims and what is done to them.
-func onNodes(choose func(*nemesis, context.Context) []*local.Node, act func(*nemesis, context.Context, []*local.Node)) func(*nemesis, context.Context) {
+func onNodes(
+	choose func(*nemesis, context.Context) []*local.Node,
+	act func(*nemesis, context.Context, []*local.Node),
+) func(*nemesis, context.Context) {
 	return func(n *nemesis, ctx context.Context) {
 		act(n, ctx, choose(n, ctx))
 		n.hold(ctx)
@@ -185,7 +190,7 @@ func (n *nemesis) restartInTurn(ctx context.Context) {
 func (n *nemesis) replaceNode(ctx context.Context) {
 	order, joiner, operator := shuffled(n.dice, n.members), n.spare, n.operator()
 	leaver := order[0]
-	n.strike([]*local.Node{joiner}, func(node *local.Node) error { return errors.Join(emptyDisk(n.dice, node.Dir), node.Start()) })
+	n.strike([]*local.Node{joiner}, func(node *local.Node) error { return errors.Join(os.RemoveAll(node.Dir), node.Start()) })
 	n.members = append(n.members, joiner)
 	n.must(n.await(ctx, joiner.Name+" to join", func(ctx context.Context) error { return operator.AddNodes(ctx, joiner.Peer) }))
 	n.must(operator.RemoveNodes(ctx, leaver.Peer))

@@ -30,17 +30,18 @@ func (n *nemesis) fillDisk(ctx context.Context) {
 	n.hold(ctx)
 }
 
-// onDisk makes a fault that damages a node's disk while the node is down.
-func onDisk(damage func(d dice, dir string) error) func(*nemesis, context.Context) {
-	return func(n *nemesis, ctx context.Context) {
-		victim := n.leader(ctx)
-		n.fragile = victim[0]
-		kill(n, ctx, victim)
-		n.must(damage(n.dice, victim[0].Dir))
-	}
+func (n *nemesis) emptyDisk(ctx context.Context) {
+	victim := n.leader(ctx)
+	kill(n, ctx, victim)
+	n.must(os.RemoveAll(victim[0].Dir))
 }
 
-func emptyDisk(_ dice, dir string) error { return os.RemoveAll(dir) }
+func (n *nemesis) corruptDisk(ctx context.Context) {
+	victim := n.leader(ctx)
+	n.fragile = victim[0]
+	kill(n, ctx, victim)
+	n.must(flipBits(n.dice, victim[0].Dir))
+}
 
 // flipBits flips one bit in each of about a third of the files.
 func flipBits(d dice, dir string) error {
@@ -79,7 +80,6 @@ func (n *nemesis) putBackOldDisk(ctx context.Context) {
 		n.strike(victim, copyDisk)
 		n.hold(ctx)
 	}
-	n.fragile = victim[0]
 	kill(n, ctx, victim)
 	n.strike(victim, swapDisk)
 }
@@ -93,7 +93,6 @@ func (n *nemesis) loseOnlyOtherCopy(ctx context.Context) {
 	n.strike(replicas[1:2], copyDisk)
 	isolate(n, ctx, replicas[2:3])
 	sleep(ctx, time.Second)
-	n.fragile = follower
 	kill(n, ctx, []*local.Node{leader, follower, lagging})
 	n.strike(replicas[1:2], swapDisk)
 	for node := range n.conditions {

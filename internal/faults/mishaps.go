@@ -30,7 +30,8 @@ func (d *device) suffer(ctx context.Context, m mishap) error {
 	if err := m.happen(d, ctx); err != nil {
 		return err
 	}
-	d.recorder.Record(history.Event{Fault: &history.Fault{Kind: m.kind, Target: d.client.Author(), Start: start, End: d.recorder.Now()}})
+	d.recorder.Record(history.Event{Fault: &history.Fault{
+		Kind: m.kind, Target: d.client.Author(), Start: start, End: d.recorder.Now()}})
 	d.mishaps.Add(1)
 	if d.client.Status().State == session.UpgradeRequired || d.dice.oneIn(12) {
 		return d.upgrade(ctx)
@@ -118,7 +119,7 @@ func (d *device) restore(ctx context.Context) error {
 // that was told to upgrade first shows that its queue outlasts a restart of the old one.
 func (d *device) upgrade(ctx context.Context) error {
 	if d.client.Status().State == session.UpgradeRequired {
-		d.recorder.Record(history.Event{Refusal: &history.Refusal{Author: d.client.Author(), Version: d.version, Time: d.recorder.Now()}})
+		d.refused(d.client.Author(), d.version)
 		if err := d.relaunch(); err != nil {
 			return err
 		}

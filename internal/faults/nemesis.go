@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -40,8 +42,8 @@ type nemesis struct {
 	outcomes []Outcome
 
 	conditions map[*local.Node]rig.Conditions
-	// fragile is the node whose disk is failing. It may exit, and is then started again, as an init
-	// system would. Any other node that exits fails the run.
+	// fragile is the node whose disk gives errors or bad bytes. It may exit, and is then started again,
+	// as an init system would. Any other node that exits fails the run.
 	fragile *local.Node
 	victims []string // of the present fault, for the record
 	err     error    // the first thing that went wrong during it
@@ -112,11 +114,10 @@ func (n *nemesis) inflict(ctx context.Context, f fault) error {
 	for _, o := range n.offices {
 		outcome.Stall = max(outcome.Stall, o.stall())
 	}
-	if n.fragile != nil {
-		// The fault model allows no second bad disk until the first is made good.
-		n.must(n.await(ctx, "the bad disk to be refilled", n.whole))
-		n.fragile = nil
+	if f.needsWhole {
+		n.must(n.await(ctx, "every replica to catch up", n.whole))
 	}
+	n.fragile = nil
 	n.outcomes = append(n.outcomes, outcome)
 	return n.err
 }
@@ -218,6 +219,15 @@ func (n *nemesis) status(ctx context.Context) (status cluster.Status, err error)
 	return status, err
 }
 
+// keepStatus writes down the state of the cluster, which is the first thing to look at after a failure.
+func (n *nemesis) keepStatus(ctx context.Context) error {
+	status, err := n.status(ctx)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(n.config.Dir, "status.txt"), fmt.Appendf(nil, "%+v\n", status), 0o644)
+}
+
 // whole returns nil if every member is ready, and every replica has caught up.
 func (n *nemesis) whole(ctx context.Context) error {
 	for _, node := range n.members {
@@ -258,7 +268,8 @@ func (n *nemesis) replicas(ctx context.Context) (nodes []*local.Node) {
 		placed := status.Placement[shard]
 		nodes = []*local.Node{n.member(placed.Leader)}
 		for _, node := range order {
-			if node != nodes[0] && slices.ContainsFunc(placed.Replicas, func(r cluster.ReplicaStatus) bool { return r.Address == node.Peer }) {
+			isHere := func(r cluster.ReplicaStatus) bool { return r.Address == node.Peer }
+			if node != nodes[0] && slices.ContainsFunc(placed.Replicas, isHere) {
 				nodes = append(nodes, node)
 			}
 		}

@@ -43,7 +43,8 @@ func (r *run) newOffice(index int, space string) *office {
 
 // nodeAt returns a client that tries one node once.
 func (r *run) nodeAt(url string) *admin.Client {
-	return &admin.Client{URLs: []string{url}, Token: r.adminToken, HTTP: &http.Client{Timeout: requestTimeout, Transport: r.transport}}
+	return &admin.Client{URLs: []string{url}, Token: r.adminToken,
+		HTTP: &http.Client{Timeout: requestTimeout, Transport: r.transport}}
 }
 
 // write sends requests until load ends. The last one may take until ctx ends.
@@ -100,13 +101,18 @@ func (o *office) send(ctx context.Context, request model.Edits) error {
 			o.acked(verdicts)
 			return nil
 		case admin.Is(err, model.UpgradeRequired):
-			o.recorder.Record(history.Event{Refusal: &history.Refusal{Author: o.writer, Version: request.Version, Time: o.recorder.Now()}})
+			o.refused(o.writer, request.Version)
 			request.Version++
 		case ctx.Err() != nil || !isDelay(err):
 			return err
 		}
 		sleep(ctx, writeInterval/10)
 	}
+}
+
+// refused records that a client was told to upgrade.
+func (r *run) refused(author string, version uint32) {
+	r.recorder.Record(history.Event{Refusal: &history.Refusal{Author: author, Version: version, Time: r.recorder.Now()}})
 }
 
 // isDelay reports whether err only says to try again. Any other answer to a good request is wrong.
@@ -153,7 +159,7 @@ func (r *run) browse(ctx context.Context, d dice) error {
 		case err == nil:
 			r.recorder.Record(history.Event{Read: &read})
 		case admin.Is(err, model.UpgradeRequired):
-			r.recorder.Record(history.Event{Refusal: &history.Refusal{Version: read.Version, Time: read.End}})
+			r.refused("", read.Version)
 		case !isDelay(err):
 			return fmt.Errorf("reading %s at version %d: %w", read.Space, read.Version, err)
 		}

@@ -14,6 +14,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,8 @@ type Config struct {
 	Node string // the faultnode binary
 	Dir  string // where the cluster and the history go; it must not hold an earlier run
 	Seed uint64
+	// Nodes is the size of the cluster. The default is 3, 4 or 5, by the seed.
+	Nodes int
 	// Faults is how many faults the nodes suffer. Devices have their own on top.
 	Faults int
 	// Kinds are the kinds of fault to draw from. The default is all of [Kinds].
@@ -114,7 +117,7 @@ func Run(ctx context.Context, config Config) *Result {
 	r := &run{config: config, spaces: spaceInEachShard(), transport: &http.Transport{}}
 	err := r.run(ctx, result)
 	err = errors.Join(err, r.close())
-	if r.witness != nil {
+	if r.witness != nil && ctx.Err() == nil {
 		h, loadErr := history.Load(filepath.Join(config.Dir, historyFile))
 		if err = errors.Join(err, loadErr); loadErr == nil {
 			result.Report = history.Check(h)
@@ -157,6 +160,7 @@ func (r *run) run(ctx context.Context, result *Result) error {
 	limit := recoveryLimit
 	if err != nil {
 		limit /= 10
+		err = errors.Join(err, n.keepStatus(ctx))
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
@@ -165,7 +169,7 @@ func (r *run) run(ctx context.Context, result *Result) error {
 
 func (r *run) start(ctx context.Context) (n *nemesis, err error) {
 	d := newDice(r.config.Seed, faultStream)
-	size, key := pick(d, []int{3, 4, 5}), filepath.Join(r.config.Dir, "token.key")
+	size, key := cmp.Or(r.config.Nodes, pick(d, []int{3, 4, 5})), filepath.Join(r.config.Dir, "token.key")
 	r.cluster, err = local.New(local.Config{
 		Binary: r.config.Node, Dir: r.config.Dir, Nodes: size, Shards: shardCount, Replicas: 3, AuthKey: key,
 		Args: []string{"--log-bytes", strconv.Itoa(logBytes), "--dead-after", deadAfter.String(), "--steer"},

@@ -12,7 +12,8 @@ import (
 func TestShortRun(t *testing.T) {
 	node := filepath.Join(t.TempDir(), "faultnode")
 	must(t, overlay.Build(t.Context(), node, nil))
-	kinds := []string{"kill-leader", "power-loss-all", "pause-leader", "partition-one-way", "old-disk-worst-case", "empty-disk", "flipped-bits"}
+	kinds := []string{"kill-leader", "power-loss-all", "pause-leader", "partition-one-way",
+		"old-disk-worst-case", "empty-disk", "flipped-bits"}
 	result := Run(t.Context(), Config{Node: node, Dir: t.TempDir(), Seed: 1, Faults: len(kinds), Kinds: kinds, Rate: 1000})
 	t.Log(result)
 	if r := result.Report; !result.OK() || r.Edits == 0 || r.Rejected == 0 || r.Reads == 0 || r.Conflicts == 0 {

@@ -160,7 +160,7 @@ func (s *Source) Appended(shard uint32, space string, frame []byte) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for stream := range s.shards[shard][space] {
-		_ = stream.Send(frame) // a stream that overflows breaks, and its hub starts again
+		_ = stream.SendSoon(frame) // a stream that overflows breaks, and its hub starts again
 	}
 }
 

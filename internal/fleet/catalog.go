@@ -60,7 +60,8 @@ func (r *run) publish(ctx context.Context) (*catalogs, error) {
 			return nil, fmt.Errorf("the event at %v: %w", e.At, err)
 		}
 		c.events = append(c.events, planned)
-		r.report.Events = append(r.report.Events, report.Event{Name: planned.name, At: e.At.Seconds(), Changed: planned.revision != 0})
+		r.report.Events = append(r.report.Events,
+			report.Event{Name: planned.name, At: e.At.Seconds(), Changed: planned.revision != 0})
 	}
 	c.translator, err = lens.New(c.last)
 	return c, err

@@ -82,6 +82,7 @@ type loader struct {
 	editor  *workload.Editor
 	written *atomic.Int64
 	session *session.Session
+	ctx     context.Context
 	end     context.CancelCauseFunc
 	stalled *time.Timer
 
@@ -99,6 +100,7 @@ var errLoaded = errors.New("loaded")
 
 func (l *loader) load(ctx context.Context, urls []string) error {
 	ctx, l.end = context.WithCancelCause(ctx)
+	l.ctx = ctx
 	l.stalled = time.AfterFunc(patience, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -161,6 +163,12 @@ func (l *loader) Fill(batch *session.Batch) {
 }
 
 func (l *loader) Outcome(run *wire.Run, outcome *wire.Outcome) error {
+	// A server that keeps little of the log would trim these edits before the witness next looked.
+	if l.space.recorder != nil {
+		if err := l.run.witness.Copy(l.ctx, l.space.name); err != nil {
+			l.end(err)
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch m := l.space.model; {

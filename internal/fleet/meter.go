@@ -70,9 +70,9 @@ func (m *meter) started(due time.Duration) {
 func (m *meter) decided(g *group, edits []queued, run *wire.Run, outcome *wire.Outcome, backlog bool) {
 	waiting := g.waitingSince.Swap(0)
 	m.update(func(p *report.Report) {
-		now := time.Now()
-		if since := time.Unix(0, waiting); waiting != 0 && now.After(m.origin) && millis(now.Sub(since)) > p.LongestStall.Millis {
-			p.LongestStall = report.Stall{Group: g.name, At: since.Sub(m.origin).Seconds(), Millis: millis(now.Sub(since))}
+		now, since := time.Now(), time.Unix(0, waiting)
+		if stall := millis(now.Sub(since)); waiting != 0 && now.After(m.origin) && stall > p.LongestStall.Millis {
+			p.LongestStall = report.Stall{Group: g.name, At: since.Sub(m.origin).Seconds(), Millis: stall}
 		}
 		m.timeAcks(edits, backlog)
 		for i, q := range edits {

@@ -42,7 +42,7 @@ type node struct {
 	peak     float64
 	debt     float64
 
-	cores     float64 // since the reading before ratedAt
+	cores     float64 // at the last call of usage
 	ratedAt   time.Time
 	ratedFrom float64
 }
@@ -86,9 +86,6 @@ func (n *node) scrape(ctx context.Context) {
 		n.total -= n.counter
 	}
 	n.answered, n.counter, n.bytes, n.peak, n.debt = time.Now(), counter, bytes, max(n.peak, bytes), debt
-	if elapsed := time.Since(n.ratedAt); elapsed > time.Second/2 {
-		n.cores, n.ratedAt, n.ratedFrom = (n.total-n.ratedFrom)/elapsed.Seconds(), n.answered, n.total
-	}
 }
 
 // metric sums the samples of one metric in Prometheus's text format.
@@ -97,7 +94,8 @@ func metric(text, name string) (sum float64, err error) {
 	for line := range strings.Lines(text) {
 		if rest, ok := strings.CutPrefix(line, name); ok && strings.IndexAny(rest, " {") == 0 {
 			var sample float64
-			if sample, err = strconv.ParseFloat(strings.TrimSpace(rest[strings.LastIndexByte(rest, ' ')+1:]), 64); err != nil {
+			number := strings.TrimSpace(rest[strings.LastIndexByte(rest, ' ')+1:])
+			if sample, err = strconv.ParseFloat(number, 64); err != nil {
 				return 0, err
 			}
 			sum += sample
@@ -130,12 +128,18 @@ func (m *monitor) visit(do func(*node)) {
 
 // begin starts counting CPU.
 func (m *monitor) begin(ctx context.Context) {
-	m.scrape(ctx, func(n *node) { n.before, n.peak = n.total, n.bytes })
+	m.scrape(ctx, func(n *node) {
+		n.before, n.peak = n.total, n.bytes
+		n.ratedAt, n.ratedFrom = n.answered, n.total
+	})
 }
 
-// usage returns the readings that are fresh.
+// usage returns what the nodes that answer have used since the last call.
 func (m *monitor) usage() (usage report.Usage, debt float64) {
 	m.visit(func(n *node) {
+		if elapsed := n.answered.Sub(n.ratedAt); elapsed > 0 {
+			n.cores, n.ratedAt, n.ratedFrom = (n.total-n.ratedFrom)/elapsed.Seconds(), n.answered, n.total
+		}
 		if time.Since(n.answered) < scrapeTimeout {
 			usage.Add(report.UsageOf(n.cores, n.bytes))
 			debt += n.debt

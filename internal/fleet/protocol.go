@@ -53,7 +53,8 @@ func (d *device) Fill(batch *session.Batch) {
 
 func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 	if outcome.Status == wire.Gap {
-		return fmt.Errorf("%w: %s expects edit %d, and has acknowledged %d", session.ErrProtocol, run.Space, outcome.Next, run.Seq-1)
+		return fmt.Errorf("%w: %s expects edit %d, and has acknowledged %d",
+			session.ErrProtocol, run.Space, outcome.Next, run.Seq-1)
 	} else if outcome.Status != wire.Decided {
 		return nil
 	}

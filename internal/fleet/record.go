@@ -49,6 +49,7 @@ func (r *run) record(ctx context.Context) (_ *recording, err error) {
 	}
 	target := history.Target{URLs: r.api.URLs, Token: r.api.Token, Transport: r.http.Transport}
 	rec.witness = history.NewWitness(rec.recorder, target, names)
+	r.witness = rec.witness
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	go func() {

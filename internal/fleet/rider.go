@@ -79,7 +79,8 @@ func (r *run) board(ctx context.Context) (all riders, err error) {
 }
 
 func (rd *rider) start(ctx context.Context) (err error) {
-	rd.process = exec.CommandContext(ctx, "node", "--experimental-websocket", "--no-warnings", "--input-type=module", "--eval", riderScript)
+	rd.process = exec.CommandContext(ctx, "node",
+		"--experimental-websocket", "--no-warnings", "--input-type=module", "--eval", riderScript)
 	rd.process.Stderr = rd.run.Progress
 	if ca := rd.run.AuthorityFile; ca != "" {
 		rd.process.Env = append(os.Environ(), "NODE_EXTRA_CA_CERTS="+ca)

@@ -28,6 +28,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/internal/history"
 )
 
 const (
@@ -81,7 +82,8 @@ type run struct {
 	origin  time.Time // the start of the timed phase
 	meter   *meter
 	servers *monitor
-	report  *report.Report // guarded by meter.mu while devices run
+	witness *history.Witness // of the spaces that are recorded, if any are
+	report  *report.Report   // guarded by meter.mu while devices run
 }
 
 func newRun(ctx context.Context, s *scenario.Scenario, options Options) (*run, error) {
@@ -182,7 +184,9 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	r.say("waiting for the servers to fold what was loaded")
-	_, err = r.servers.awaitFold(ctx, r.Workers)
+	if _, err = r.servers.awaitFold(ctx, r.Workers); err == nil {
+		sleep(ctx, r.scenario.Settle)
+	}
 	return err
 }
 
@@ -228,17 +232,25 @@ func (r *run) play(ctx context.Context, riders riders, recording *recording) err
 	for _, d := range r.devices {
 		d.giveUp()
 	}
-	ended := r.now()
-
-	paid, foldErr := r.servers.awaitFold(ctx, r.Workers)
-	r.meter.update(func(p *report.Report) {
-		p.Start, p.Seconds, p.GeneratorCPUSeconds = r.origin, ended.Seconds(), cpuSeconds()-cpu
-		p.Servers, p.ServerCPUSeconds, p.FoldSeconds = paid.servers, paid.cpuSeconds, (paid.at.Sub(r.origin) - ended).Seconds()
-	})
-	if foldErr != nil {
-		r.meter.fail("fold", "%v", foldErr)
-	}
+	r.pay(ctx, cpu)
 	return ctx.Err()
+}
+
+// pay ends the timed phase, and waits for the work that the servers have put off.
+func (r *run) pay(ctx context.Context, cpuBefore float64) {
+	ended, cpu := time.Now(), cpuSeconds()-cpuBefore
+	paid, err := r.servers.awaitFold(ctx, r.Workers)
+	folded := paid.at
+	if err == nil && r.scenario.Settle > 0 && sleep(ctx, r.scenario.Settle) {
+		paid, err = r.servers.awaitFold(ctx, r.Workers)
+	}
+	if err != nil {
+		r.meter.fail("fold", "%v", err)
+	}
+	r.meter.update(func(p *report.Report) {
+		p.Start, p.Seconds, p.GeneratorCPUSeconds = r.origin, ended.Sub(r.origin).Seconds(), cpu
+		p.Servers, p.ServerCPUSeconds, p.FoldSeconds = paid.servers, paid.cpuSeconds, folded.Sub(ended).Seconds()
+	})
 }
 
 func (r *run) disconnect() {

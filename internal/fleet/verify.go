@@ -78,7 +78,8 @@ func (r *run) converge(ctx context.Context) error {
 		d.mu.Lock()
 		for _, l := range d.lanes {
 			if l.cursor != l.space.head {
-				r.meter.fail("P7", "%s: device %d synced at %d, and another at %d", l.space.name, d.index, l.cursor, l.space.head)
+				r.meter.fail("P7", "%s: device %d synced at %d, and another at %d",
+					l.space.name, d.index, l.cursor, l.space.head)
 			}
 		}
 		if d.revision != r.last.Revision() {
@@ -162,7 +163,8 @@ func (r *run) compare(ctx context.Context, api *admin.Client, who string, s *spa
 			return fmt.Errorf("read %s of %s: %w", table.Name, s.name, err)
 		}
 		if err := difference(list(table.Name), served); err != nil {
-			r.meter.fail("P7", "%s: %s differs from the server in %s at version %d: %v", s.name, who, table.Name, version.Number, err)
+			r.meter.fail("P7", "%s: %s differs from the server in %s at version %d: %v",
+				s.name, who, table.Name, version.Number, err)
 		}
 		r.meter.update(func(p *report.Report) { p.RecordsCompared += int64(len(served)) })
 	}
@@ -211,7 +213,8 @@ func (r *run) tidy(ctx context.Context, api *admin.Client, s *space, audit *ledg
 	for keys := range slices.Chunk(slices.Compact(audit.Deleted), lens.MaxOps) {
 		edit := model.Edit{Seq: uint64(len(edits.Edits) + 1), Version: seeder.Number}
 		for _, key := range keys {
-			edit.Ops = append(edit.Ops, lens.NamedOp{Op: lens.Restore.String(), Collection: seeder.TableBySlot(key.Table).Name, ID: key.ID})
+			collection := seeder.TableBySlot(key.Table).Name
+			edit.Ops = append(edit.Ops, lens.NamedOp{Op: lens.Restore.String(), Collection: collection, ID: key.ID})
 		}
 		edits.Edits = append(edits.Edits, edit)
 	}

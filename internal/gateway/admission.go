@@ -87,6 +87,7 @@ type subject struct {
 	name        string
 	connections int           // guarded by subjects.mu
 	edits       *rate.Limiter // nil for no limit
+	budget      *budget
 }
 
 // acquire counts a connection, or returns nil if its subject has too many. Admins have no limits,
@@ -99,7 +100,7 @@ func (ss *subjects) acquire(grant *auth.Grant) *subject {
 	defer ss.mu.Unlock()
 	s := ss.all[grant.Subject]
 	if s == nil {
-		s = &subject{name: grant.Subject, edits: rate.NewLimiter(editsPerSecond, editBurst)}
+		s = &subject{name: grant.Subject, edits: rate.NewLimiter(editsPerSecond, editBurst), budget: newBudget()}
 		if ss.all == nil {
 			ss.all = map[string]*subject{}
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,10 @@ const (
 type conn struct {
 	gateway *Gateway
 	socket  *websocket.Conn
+	epoch   uint64          // the cluster's, when the connection was made
 	ctx     context.Context // ends when the connection starts to close
 	cancel  context.CancelFunc
+	arrival *list.Element // its place among the strangers; guarded by Gateway.mu
 
 	// These are set by Hello, before any other goroutine has reason to read them.
 	hello   wire.Hello
@@ -46,7 +49,7 @@ type conn struct {
 }
 
 func newConn(g *Gateway, socket *websocket.Conn) *conn {
-	c := &conn{gateway: g, socket: socket, heard: time.Now()}
+	c := &conn{gateway: g, socket: socket, epoch: g.Cluster.Identity().Epoch, heard: time.Now()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.roomy.L = &c.mu
 	return c
@@ -71,12 +74,13 @@ func (c *conn) readAll() error {
 	for ; err == nil; message, err = c.readNext() {
 		for message != "" {
 			var frame wire.Frame
-			if frame, message, err = wire.NextFrame(message); err != nil {
+			if frame, message, err = wire.NextDeviceFrame(message); err != nil {
 				return malformed("%v", err)
 			}
 			if !limiter.Allow() {
 				_ = limiter.Wait(c.ctx)
 			}
+			c.subject.budget.pace(c.ctx, frame)
 			if err := errors.Join(c.ctx.Err(), c.handle(frame)); err != nil {
 				return err
 			}
@@ -95,7 +99,7 @@ func (c *conn) readFirst() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	frame, rest, err := wire.NextFrame(front)
+	frame, rest, err := wire.NextDeviceFrame(front)
 	hello, ok := frame.(*wire.Hello)
 	if err != nil || !ok {
 		return "", malformed("the first frame must be a Hello")
@@ -103,7 +107,7 @@ func (c *conn) readFirst() (string, error) {
 	if err := c.greet(hello); err != nil || len(front) < maxHelloBytes {
 		return rest, err
 	}
-	back, err := readWhole(r, wire.MaxDeviceMessageBytes-len(front))
+	back, err := c.subject.budget.read(c.ctx, r, wire.MaxDeviceMessageBytes-len(front))
 	return rest + back, err
 }
 
@@ -112,7 +116,7 @@ func (c *conn) readNext() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return readWhole(r, wire.MaxDeviceMessageBytes)
+	return c.subject.budget.read(c.ctx, r, wire.MaxDeviceMessageBytes)
 }
 
 func (c *conn) nextMessage() (io.Reader, error) {
@@ -190,6 +194,8 @@ func (c *conn) checkTimeouts(now time.Time) {
 		c.abort()
 	case grant != nil && expired(grant, now):
 		c.close(tokenExpired)
+	case grant != nil && c.outdated() != nil:
+		c.close(c.outdated())
 	}
 }
 

@@ -89,6 +89,7 @@ func (c *conn) leave(space string) {
 	f := c.follows[space]
 	if f != nil {
 		f.left = true
+		c.roomy.Broadcast() // its goroutine must not wait for a device that never reads
 		delete(c.follows, space)
 		c.answerSync()
 	}
@@ -202,7 +203,7 @@ func (f *follow) catchUp() {
 func (f *follow) pull() (head uint64, ok bool) {
 	c := f.conn
 	for {
-		for (c.queued >= roomyBytes || c.pulls >= pullsPerConnection) && !c.closing {
+		for (c.queued >= roomyBytes || c.pulls >= pullsPerConnection) && !c.closing && !f.left {
 			c.roomy.Wait()
 		}
 		if c.closing || f.left {
@@ -214,8 +215,17 @@ func (f *follow) pull() (head uint64, ok bool) {
 		c.mu.Lock()
 		c.pulls--
 		c.roomy.Broadcast()
+		if err != nil {
+			// The pause is outside the limit, so that feeds whose shards work get their turn.
+			c.mu.Unlock()
+			time.Sleep(pullRetry)
+			c.mu.Lock()
+		}
 		if err != nil || f.left {
 			continue
+		}
+		if page.Head < f.next.Cursor && c.outdated() == nil {
+			c.pastHead()
 		}
 		c.evolveLocked()
 		c.enqueue(page.Frames)
@@ -225,18 +235,29 @@ func (f *follow) pull() (head uint64, ok bool) {
 	}
 }
 
+// pastHead deals with a device that has seen more than a log holds. With one replica, that is what
+// an older copy of the data directory looks like, and the device must start over. It is no ground
+// for a new epoch, since a device may lie. The caller holds c.mu.
+func (c *conn) pastHead() {
+	c.gateway.metrics.ahead.Inc()
+	if c.gateway.Cluster.Identity().Replicas == 1 {
+		c.closeLocked(restored(c.epoch))
+	}
+}
+
 // fetch reads f.next without the lock: nothing else writes it while the follow is pulling.
 func (f *follow) fetch() (page space.Page, err error) {
 	g := f.conn.gateway
 	ctx, cancel := context.WithTimeout(f.conn.ctx, shardTimeout)
 	defer cancel()
-	err = g.admission.pull(ctx, g.Shards.Of(f.next.Space), func() (err error) {
-		page, err = g.Shards.Pull(ctx, &f.next)
-		return err
+	err = f.conn.subject.budget.pull(ctx, g.Shards.Of(f.next.Space), func() error {
+		return g.admission.pull(ctx, g.Shards.Of(f.next.Space), func() (err error) {
+			page, err = g.Shards.Pull(ctx, &f.next)
+			return err
+		})
 	})
 	if err != nil && f.conn.ctx.Err() == nil {
 		g.Logger.Debug("a pull failed", "space", f.next.Space, "error", err)
-		time.Sleep(pullRetry)
 	}
 	return page, err
 }

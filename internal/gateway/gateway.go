@@ -9,6 +9,7 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"log/slog"
 	"maps"
@@ -69,9 +70,10 @@ type Gateway struct {
 	subjects  subjects
 	catalog   catalogFrames
 
-	mu       sync.Mutex
-	conns    map[*conn]struct{}
-	draining bool
+	mu        sync.Mutex
+	conns     map[*conn]struct{}
+	strangers list.List // of *conn, oldest first
+	draining  bool
 }
 
 // New returns a gateway. It needs [Gateway.Run].
@@ -112,10 +114,10 @@ func (g *Gateway) add(c *conn) *wire.Close {
 	switch {
 	case g.draining:
 		return busy("the node is stopping")
-	case len(g.conns) >= g.MaxConnections:
+	case len(g.conns) >= g.MaxConnections && !g.evictStranger():
 		return busy("the node has all the connections that it takes")
 	}
-	g.conns[c] = struct{}{}
+	g.conns[c], c.arrival = struct{}{}, g.strangers.PushBack(c)
 	g.metrics.connections.Inc()
 	return nil
 }
@@ -124,6 +126,7 @@ func (g *Gateway) remove(c *conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.conns, c)
+	g.strangers.Remove(c.arrival)
 	g.metrics.connections.Dec()
 }
 

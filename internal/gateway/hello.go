@@ -38,12 +38,13 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if url, ok := g.homeOf(hello); ok {
 		return &wire.Close{Cause: wire.Moved, Reason: "another node holds " + hello.Home, URL: url}
 	}
-	if epoch := g.Cluster.Identity().Epoch; hello.Epoch != 0 && hello.Epoch != epoch {
-		return &wire.Close{Cause: wire.Restored, Reason: "the cluster is not the one that this device last synced with", Epoch: epoch}
+	if hello.Epoch != 0 && hello.Epoch != c.epoch {
+		return restored(c.epoch)
 	}
 	if c.subject = g.subjects.acquire(grant); c.subject == nil {
 		return busy("this subject has too many connections")
 	}
+	g.know(c)
 	// The message that the Hello came in is not kept, and neither is the token.
 	c.hello = wire.Hello{
 		Author: strings.Clone(hello.Author), Version: hello.Version,
@@ -108,7 +109,7 @@ func (c *conn) learnCatalog() error {
 // welcome takes a grant into use. The caller holds c.mu.
 func (c *conn) welcome(grant *auth.Grant) {
 	c.grant, c.heard = grant, time.Now()
-	welcome := &wire.Welcome{Epoch: c.gateway.Cluster.Identity().Epoch, Subject: grant.Subject}
+	welcome := &wire.Welcome{Epoch: c.epoch, Subject: grant.Subject}
 	if !grant.Expires.IsZero() {
 		welcome.ExpiresIn = uint64(max(time.Until(grant.Expires).Milliseconds(), 1))
 	}
@@ -135,12 +136,15 @@ func (c *conn) renew(token string) error {
 	return nil
 }
 
-// currentGrant returns the grant, or the Close for one that has expired.
+// currentGrant returns the grant, or the Close for one that has expired or is of a past epoch.
 func (c *conn) currentGrant() (*auth.Grant, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if expired(c.grant, time.Now()) {
 		return nil, tokenExpired
+	}
+	if refusal := c.outdated(); refusal != nil {
+		return nil, refusal
 	}
 	return c.grant, nil
 }
@@ -160,6 +164,18 @@ func (c *conn) refusal(catalog *schema.Catalog) *wire.Close {
 		if version.Level > int(c.hello.Level) {
 			return upgradeRequired("version %d needs a newer SDK", version.Number)
 		}
+	}
+	return nil
+}
+
+func restored(epoch uint64) *wire.Close {
+	return &wire.Close{Cause: wire.Restored, Reason: "the cluster may lack edits that this device has seen", Epoch: epoch}
+}
+
+// outdated returns the Close for a connection that has outlived its epoch, or else nil.
+func (c *conn) outdated() *wire.Close {
+	if epoch := c.gateway.Cluster.Identity().Epoch; epoch != c.epoch {
+		return restored(epoch)
 	}
 	return nil
 }

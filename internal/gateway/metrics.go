@@ -13,7 +13,7 @@ type metrics struct {
 	connections, catchingUp prometheus.Gauge
 	closes                  *prometheus.CounterVec
 	applied, rejected       prometheus.Counter
-	waits                   prometheus.Counter
+	waits, ahead            prometheus.Counter
 	liveAck, backlogAck     prometheus.Observer
 }
 
@@ -26,7 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "shapeshift_ack_seconds", Help: "Time from the arrival of a push to its verdicts.",
 		Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .25, .5, 1, 2.5, 5, 10},
 	}, []string{"push"})
-	return &metrics{
+	m := &metrics{
 		connections: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shapeshift_connections", Help: "Devices connected to this node.",
 		}),
@@ -39,9 +39,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		waits: with.NewCounter(prometheus.CounterOpts{
 			Name: "shapeshift_pushes_delayed_total", Help: "Pushes whose device was told to wait and send again.",
 		}),
+		ahead: with.NewCounter(prometheus.CounterOpts{
+			Name: "shapeshift_cursors_past_head_total",
+			Help: "Devices found with a cursor past the end of a log: a sign of an old copy of the data.",
+		}),
 		applied: edits.WithLabelValues("applied"), rejected: edits.WithLabelValues("rejected"),
 		liveAck: ack.WithLabelValues("live"), backlogAck: ack.WithLabelValues("backlog"),
 	}
+	for _, cause := range []wire.Cause{wire.Busy, wire.Moved, wire.NeedsAuth, wire.Held, wire.UpgradeRequired, wire.Restored, wire.Malformed} {
+		m.closes.WithLabelValues(string(cause))
+	}
+	return m
 }
 
 func (m *metrics) answered(p *push, verdicts *wire.Verdicts, took time.Duration) {

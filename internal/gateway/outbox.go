@@ -41,8 +41,16 @@ func (c *conn) send(frame wire.Frame) {
 	c.enqueue(encode(frame))
 }
 
-// enqueue never blocks. The caller holds c.mu.
+// enqueue never blocks. Frames that were made after the epoch changed may tell of another history
+// than the device's, so it checks that last of all. The caller holds c.mu.
 func (c *conn) enqueue(frames string) {
+	if refusal := c.outdated(); refusal != nil {
+		c.closeLocked(refusal)
+	}
+	c.post(frames)
+}
+
+func (c *conn) post(frames string) {
 	if c.closing || frames == "" {
 		return
 	}
@@ -106,7 +114,7 @@ func (c *conn) closeLocked(reason *wire.Close) {
 		return
 	}
 	c.gateway.metrics.closes.WithLabelValues(string(reason.Cause)).Inc()
-	c.enqueue(encode(reason))
+	c.post(encode(reason))
 	c.stop()
 	// The connection may leave the gateway's sweep now, and the device may never read.
 	time.AfterFunc(closeTimeout, c.abort)

@@ -24,8 +24,8 @@ func (c *conn) push(frame *wire.Push) error {
 	if err != nil {
 		return err
 	}
-	if len(frame.Runs) == 0 || len(frame.Runs) > wire.MaxPushRuns {
-		return malformed("a push has from 1 to %d runs", wire.MaxPushRuns)
+	if len(frame.Runs) == 0 {
+		return malformed("a push has at least one run")
 	}
 	p := &push{Submission: shards.Submission{Subject: grant.Subject, Author: c.hello.Author, Caller: c.hello.Version}}
 	for _, run := range frame.Runs {
@@ -97,9 +97,11 @@ func (c *conn) submit(p *push) (outcomes []wire.Outcome, err error) {
 	if p.isLive() {
 		return g.Shards.Submit(ctx, p.Submission)
 	}
-	err = g.admission.backlog(ctx, g.Shards.Of(p.Runs[0].Space), p.bytes, func() (err error) {
-		outcomes, err = g.Shards.Submit(ctx, p.Submission)
-		return err
+	err = c.subject.budget.hold(p.bytes, func() error {
+		return g.admission.backlog(ctx, g.Shards.Of(p.Runs[0].Space), p.bytes, func() (err error) {
+			outcomes, err = g.Shards.Submit(ctx, p.Submission)
+			return err
+		})
 	})
 	return outcomes, err
 }

@@ -58,7 +58,7 @@ type server struct {
 	url string
 }
 
-func startNodes(t *testing.T, count int, adjust func(*node.Config)) (servers []server) {
+func startNodes(t testing.TB, count int, adjust func(*node.Config)) (servers []server) {
 	var seeds []string
 	var listeners []net.Listener
 	for i := 0; i < count && count > 1; i++ {
@@ -141,16 +141,21 @@ func (d *device) write(message []byte) {
 	}
 }
 
+func (d *device) receive() {
+	d.t.Helper()
+	ctx, cancel := context.WithTimeout(d.t.Context(), patience)
+	defer cancel()
+	_, message, err := d.socket.Read(ctx)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	d.unread = string(message)
+}
+
 func (d *device) next() wire.Frame {
 	d.t.Helper()
 	if d.unread == "" {
-		ctx, cancel := context.WithTimeout(d.t.Context(), patience)
-		defer cancel()
-		_, message, err := d.socket.Read(ctx)
-		if err != nil {
-			d.t.Fatal(err)
-		}
-		d.unread = string(message)
+		d.receive()
 	}
 	frame, rest, err := wire.NextFrame(d.unread)
 	if d.unread = rest; err != nil {

@@ -21,7 +21,10 @@ var badHistories = []struct {
 	}},
 
 	{Visible, "a read is stale", func(s *story) { r := s.events["first read"].Read; r.Start, r.End = 55, 58 }},
-	{Visible, "a read sees an edit before it is made", func(s *story) { r := s.events["second read"].Read; r.Start, r.End = 36, 38 }},
+	{Visible, "a read sees an edit before it is made", func(s *story) {
+		r := s.events["second read"].Read
+		r.Start, r.End = 36, 38
+	}},
 	{Visible, "a read goes back on an earlier read", func(s *story) {
 		s.drop("city verdict")
 		r := s.events["first read"].Read
@@ -46,7 +49,9 @@ var badHistories = []struct {
 	{OneVerdict, "a rejection has no ground", func(s *story) { s.events["missing"].Edit.Ops[0].ID = "i1" }},
 	{OneVerdict, "a rejection has the wrong code", func(s *story) { s.events["missing verdict"].Verdict.Code = "invalid" }},
 	{OneVerdict, "a rejection has no reason", func(s *story) { s.events["missing verdict"].Verdict.Reason = "" }},
-	{OneVerdict, "a rejected edit takes effect", func(s *story) { s.events["missing logged"].Logged.Ops = s.events["missing"].Edit.Ops }},
+	{OneVerdict, "a rejected edit takes effect", func(s *story) {
+		s.events["missing logged"].Logged.Ops = s.events["missing"].Edit.Ops
+	}},
 	{OneVerdict, "a forbidden edit is applied", func(s *story) { s.events["city"].Edit.Expect = "forbidden" }},
 	{OneVerdict, "a device forgets a rejected edit", func(s *story) { s.events["bo settled"].Settled.Kept.Rejected = nil }},
 	{OneVerdict, "the log has an edit that nobody made", func(s *story) { s.drop("offline", "offline verdict") }},
@@ -96,7 +101,9 @@ var badHistories = []struct {
 
 	{NoQuietOverwrite, "the loser is not told", func(s *story) { s.events["bo settled"].Settled.Kept.Conflicts = nil }},
 	{NoQuietOverwrite, "the winner is not told", func(s *story) { s.events["ana settled"].Settled.Kept.Conflicts = nil }},
-	{NoQuietOverwrite, "the history has another value", func(s *story) { s.events["north audit"].Audit.Conflicts[0].Value = "Hull" }},
+	{NoQuietOverwrite, "the history has another value", func(s *story) {
+		s.events["north audit"].Audit.Conflicts[0].Value = "Hull"
+	}},
 	{NoQuietOverwrite, "a seen write is called a conflict", func(s *story) { s.events["address logged"].Logged.Seen = 2 }},
 
 	{Incomplete, "the witness missed a position", func(s *story) { s.drop("city logged") }},

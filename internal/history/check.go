@@ -97,17 +97,17 @@ type checker struct {
 	versions *versions
 
 	mu     sync.Mutex
-	report Report
+	report *Report // apart from the checker, so that keeping it does not keep the history
 }
 
 // Check checks h against every promise. It may be called once for a history.
 func Check(h *History) *Report {
-	c := &checker{History: h, report: Report{Spaces: len(h.spaces), Faults: h.faults, Broken: map[Promise]int{}}}
+	c := &checker{History: h, report: &Report{Spaces: len(h.spaces), Faults: h.faults, Broken: map[Promise]int{}}}
 	if len(h.spaces) == 0 {
 		c.fail(Incomplete, "it has no edits and no reads")
 	}
 	if !c.checkCatalog() {
-		return &c.report
+		return c.report
 	}
 	var spaces errgroup.Group
 	spaces.SetLimit(runtime.GOMAXPROCS(0))
@@ -127,7 +127,7 @@ func Check(h *History) *Report {
 	}
 	c.checkRefusals()
 	slices.SortStableFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
-	return &c.report
+	return c.report
 }
 
 // fail notes a violation. Each piece of evidence is an event, or a line of text.

@@ -123,7 +123,8 @@ func (c *checker) checkAuthor(a *author) {
 		case e.place == nil:
 			c.fail(OneVerdict, "an edit never got a verdict, though its client has nothing pending", e, a.settled.brief())
 		case a.settled.Kept != nil && kept[e.EditID] != e.rejected():
-			c.fail(OneVerdict, "the rejected edits that a device keeps are not those that were rejected", e, e.place, a.settled.brief())
+			c.fail(OneVerdict, "the rejected edits that a device keeps are not those that were rejected",
+				e, e.place, a.settled.brief())
 		}
 	}
 }

@@ -16,29 +16,30 @@ import (
 // documents are the records of one collection, by id.
 type documents = map[string]reference.Document
 
-// checkRead compares a read with the view at the replay's position, and reports whether the read
-// is dealt with. One that does not match stays open if it may be of a later position.
-func (r *replay) checkRead(rd *read) bool {
-	if rd.Collection == "" {
-		return true
+// checkRead compares a read with the view at the replay's position.
+func (r *replay) checkRead(rd *read) {
+	// A held app reads through lenses that the catalog may never have had.
+	if rd.Collection == "" || rd.Local && r.versions.latest().Version(rd.Version) == nil {
+		return
 	}
 	got, err := r.decode(rd)
 	if err != nil {
 		r.fail(Visible, "a read makes no sense: "+err.Error(), rd)
-		return true
+		return
 	}
 	eras := r.erasOf(rd)
 	for state := range r.statesOf(rd) {
-		if slices.ContainsFunc(eras, func(t *reference.Translator) bool { return reflect.DeepEqual(got, view(state, t, rd)) }) {
+		if matches(got, state, eras, rd) {
 			r.checkWindow(rd)
-			return true
+			return
 		}
 	}
-	if r.position < rd.CursorAfter {
-		return false
-	}
 	r.explain(rd, got, eras[len(eras)-1])
-	return true
+}
+
+// matches reports whether got is the view of state in any of the eras.
+func matches(got documents, state *reference.Space, eras []*reference.Translator, rd *read) bool {
+	return slices.ContainsFunc(eras, func(t *reference.Translator) bool { return reflect.DeepEqual(got, view(state, t, rd)) })
 }
 
 func view(state *reference.Space, t *reference.Translator, rd *read) documents {
@@ -95,28 +96,36 @@ func (r *replay) statesOf(rd *read) iter.Seq[*reference.Space] {
 }
 
 func (r *replay) pendingOf(rd *read) (pending []*edit) {
-	a := r.authors[rd.Author]
+	a, table := r.authors[rd.Author], r.versions.latest().Version(rd.Version).Table(rd.Collection)
+	// No record shows anything of another in its own table.
+	mayShow := func(op reference.Op) bool { return rd.ID == "" || op.Table != table.Slot || op.ID == rd.ID }
 	for _, e := range r.byAuthor[rd.Author][:rd.made] {
 		switch v := e.verdict; {
 		case e.place != nil && e.place.Position <= r.position:
 		case e.place == nil && e.Unsure, a.forgot(e.Start, rd.launches):
 		case v != nil && v.Code != "" && v.Time < rd.Start && !a.forgot(v.Time, rd.launches):
-		default:
+		case slices.ContainsFunc(r.opsOf(e), mayShow):
 			pending = append(pending, e)
 		}
 	}
 	return pending
 }
 
+// opsOf returns the ops of a pending edit. One that is invalid has none, and shows nothing.
+func (r *replay) opsOf(e *edit) []reference.Op {
+	ops, ok := r.pending[e]
+	if !ok {
+		ops, _ = r.resolve(e.Version, e.Ops)
+		r.pending[e] = ops
+	}
+	return ops
+}
+
 func (r *replay) overlay(pending []*edit) *reference.Space {
 	state, t := r.state.Layer(), r.versions.latest()
 	for i, e := range pending {
-		ops, ok := r.pending[e]
-		if !ok {
-			ops, _ = r.resolve(e.Version, e.Ops) // an invalid edit has no ops, and shows nothing
-			r.pending[e] = ops
-		}
-		state.Apply(t, ops, reference.Stamp{Position: r.position + uint64(i) + 1, Version: e.Version, Author: e.Author}, 0)
+		at := reference.Stamp{Position: r.position + uint64(i) + 1, Version: e.Version, Author: e.Author}
+		state.Apply(t, r.opsOf(e), at, 0)
 	}
 	return state
 }
@@ -128,7 +137,8 @@ func (r *replay) explain(rd *read, got documents, t *reference.Translator) {
 	want := view(state, t, rd)
 	id := firstDifference(got, want)
 	field := firstDifference(got[id], want[id])
-	detail := fmt.Sprintf("%s of %q reads as %s, and should read as %s", field, id, compact(got[id][field]), compact(want[id][field]))
+	detail := fmt.Sprintf("%s of %q reads as %s, and should read as %s",
+		field, id, compact(got[id][field]), compact(want[id][field]))
 	if got[id] == nil || want[id] == nil {
 		detail = fmt.Sprintf("%q reads as %s, and should read as %s", id, compact(got[id]), compact(want[id]))
 	}
@@ -145,7 +155,7 @@ func (r *replay) explain(rd *read, got documents, t *reference.Translator) {
 	if last != nil && last.Author == rd.Author || !reflect.DeepEqual(want[id], view(r.state, t, rd)[id]) {
 		r.fail(OwnReads, "a device does not read its own edit", evidence...)
 	}
-	if slices.ContainsFunc(r.versions.eras, func(other *reference.Translator) bool { return reflect.DeepEqual(got, view(state, other, rd)) }) {
+	if matches(got, state, r.versions.eras, rd) {
 		r.fail(Rollback, "a read went through lenses that were not in force", evidence...)
 	}
 	if r.position == r.audit.Head && len(pending) == 0 && !rd.Local {
@@ -157,8 +167,8 @@ func (r *replay) explain(rd *read, got documents, t *reference.Translator) {
 // wrong as a whole.
 func (r *replay) explainFinal(rd *read, got documents, evidence []any) {
 	for _, other := range r.reads {
-		if other.Cursor != r.audit.Head || other.Version != rd.Version || other.Collection != rd.Collection || other.ID != rd.ID ||
-			!slices.Equal(r.erasOf(other), r.erasOf(rd)) {
+		if other.Cursor != r.audit.Head || other.Version != rd.Version || other.Collection != rd.Collection ||
+			other.ID != rd.ID || !slices.Equal(r.erasOf(other), r.erasOf(rd)) {
 			continue
 		}
 		if theirs, err := r.decode(other); err == nil && !reflect.DeepEqual(got, theirs) {

@@ -34,13 +34,11 @@ func (c *checker) replay(s *space) {
 	r := &replay{checker: c, space: s, state: reference.NewSpace(),
 		pending: map[*edit][]reference.Op{}, touched: map[string][]*place{}}
 	unread := slices.SortedStableFunc(slices.Values(s.reads), func(a, b *read) int { return cmp.Compare(a.Cursor, b.Cursor) })
-	var open []*read // those that claim this position, and that no earlier one explained
 	var edits, rejected int
 	for ; ; r.position++ {
-		for len(unread) > 0 && unread[0].Cursor == r.position {
-			open, unread = append(open, unread[0]), unread[1:]
+		for ; len(unread) > 0 && unread[0].Cursor == r.position; unread = unread[1:] {
+			r.checkRead(unread[0])
 		}
-		open = slices.DeleteFunc(open, r.checkRead)
 		if r.position == s.audit.Head {
 			break
 		}
@@ -67,8 +65,8 @@ func (c *checker) replay(s *space) {
 func (r *replay) step(p *place) {
 	t := r.versions.latest()
 	logged, invalid := r.resolve(p.Version, p.Ops)
+	delete(r.pending, p.edit)
 	if e := p.edit; e != nil && !bytes.Equal(e.Ops, p.Ops) {
-		delete(r.pending, e)
 		made, err := r.resolve(e.Version, e.Ops)
 		if !p.applied() {
 			r.checkRejection(e, made, err)
@@ -188,7 +186,6 @@ func (r *replay) happened(c Conflict) bool {
 		return false
 	}
 	ops, _ := r.resolve(lost.Version, lost.Ops) // the replay has reported any that are invalid
-	return slices.ContainsFunc(ops, func(op reference.Op) bool {
-		return op.ID == c.ID && slices.ContainsFunc(op.Sets, func(s reference.Set) bool { return reflect.DeepEqual(s.Value, c.Value) })
-	})
+	wrote := func(s reference.Set) bool { return reflect.DeepEqual(s.Value, c.Value) }
+	return slices.ContainsFunc(ops, func(op reference.Op) bool { return op.ID == c.ID && slices.ContainsFunc(op.Sets, wrote) })
 }

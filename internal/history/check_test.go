@@ -86,7 +86,8 @@ func newStory(t *testing.T) *story {
 	update := func(set fields) Op { return Op{Op: "update", ID: "i1", Set: set} }
 
 	s.add("ana launch", Event{Launch: &Launch{Author: "ana", Version: 1, Time: 5}})
-	s.edit("create", ana(north, 1), 1, Op{Op: "create", ID: "i1", Set: fields{"title": "Valve", "depth_cm": 250, "address": "5 High St, Leeds"}}, 1, 0, 10, 20)
+	valve := fields{"title": "Valve", "depth_cm": 250, "address": "5 High St, Leeds"}
+	s.edit("create", ana(north, 1), 1, Op{Op: "create", ID: "i1", Set: valve}, 1, 0, 10, 20)
 	s.read("first read", "", 1, 1, 30, atVersion1("5 High St, Leeds"))
 	s.edit("city", bo(1), 2, update(fields{"city": "York", "priority": 1}), 2, 1, 40, 50)
 	s.edit("address", ana(north, 2), 1, update(fields{"address": "9 Low Rd, Hull"}), 3, 1, 60, 120)
@@ -109,7 +110,8 @@ func newStory(t *testing.T) *story {
 	s.read("ana final", "ana", 2, 4, 610, atVersion2("9 Low Rd", "Hull"))
 	s.read("bo final", "bo", 2, 4, 610, atVersion2("9 Low Rd", "Hull"))
 	inspected := []reference.Key{{Table: incident(t)[0].Version.Tables[0].Slot, ID: "i1"}}
-	s.add("north audit", Event{Audit: &Audit{Space: north, Head: 4, Revision: 8, Inspected: inspected, Conflicts: []Conflict{conflict}}})
+	s.add("north audit", Event{Audit: &Audit{Space: north, Head: 4, Revision: 8,
+		Inspected: inspected, Conflicts: []Conflict{conflict}}})
 	s.add("east audit", Event{Audit: &Audit{Space: east, Head: 2, Revision: 8}})
 	return s
 }
@@ -216,7 +218,9 @@ func TestAViolationShowsItsEvents(t *testing.T) {
 	s := newStory(t)
 	s.doc("second read")["city"] = "Leeds"
 	text := s.check(t, 1).String()
-	for _, want := range []string{`"author":"bo"`, `city of "i1" reads as "Leeds", and should read as "York"`, "FAILED P2 Visible (1)"} {
+	for _, want := range []string{
+		`"author":"bo"`, `city of "i1" reads as "Leeds", and should read as "York"`, "FAILED P2 Visible (1)",
+	} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the report lacks %s:\n%s", want, text)
 		}

@@ -58,10 +58,10 @@ func (b *bounds) spread() uint64 {
 // checkTiming checks that a space's edits and reads are linearizable, and that no device's view went back.
 func (c *checker) checkTiming(s *space) {
 	s.reads = slices.DeleteFunc(s.reads, func(r *read) bool {
-		if r.CursorAfter > s.audit.Head {
+		if r.Cursor > s.audit.Head {
 			c.fail(Durable, "a read saw more of the log than there was at the end", r, s.audit)
 		}
-		return r.CursorAfter > s.audit.Head
+		return r.Cursor > s.audit.Head
 	})
 	c.checkCursors(s)
 	s.boundByEdits()
@@ -75,7 +75,7 @@ func (c *checker) checkTiming(s *space) {
 		linearizable := porcupine.CheckOperations(logModel, b.operations(reads))
 		// Porcupine judges. The bounds, narrowed by the reads, find the two events to show.
 		for _, r := range reads {
-			b.wasPresent(r.CursorAfter, sighting{r.End, r})
+			b.wasPresent(r.Cursor, sighting{r.End, r})
 			if !r.Local {
 				b.wasAbsent(r.Cursor+1, sighting{r.Start, r})
 			}
@@ -171,7 +171,7 @@ func (c *checker) checkCursors(s *space) {
 			continue
 		}
 		before := last[r.Author]
-		if before != nil && r.Cursor < before.CursorAfter && !c.authors[r.Author].forgot(before.End, r.launches) {
+		if before != nil && r.Cursor < before.Cursor && !c.authors[r.Author].forgot(before.End, r.launches) {
 			c.fail(Visible, "a device's view went back", before, r)
 		}
 		last[r.Author] = r

@@ -78,10 +78,9 @@ type Read struct {
 	// Records are documents with their "id", in any order. A record that was not found is left out.
 	Records []map[string]any `json:"records"`
 
-	// The answer claims to be as of some position from Cursor to CursorAfter: a device's cursor
-	// before and after the read, or the cursor that came with an HTTP answer.
-	Cursor      uint64 `json:"cursor"`
-	CursorAfter uint64 `json:"cursorAfter,omitempty"` // 0 means Cursor
+	// Cursor is the position that the answer claims to be as of: the one that came with it over
+	// HTTP, or a device's cursor, which must be the same before and after the read.
+	Cursor uint64 `json:"cursor"`
 
 	// Local is set for a device's read that follows no sync of its own, and so may be stale.
 	// Otherwise Start is from before the request, or the sync, began.

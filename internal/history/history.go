@@ -189,7 +189,7 @@ func (h *History) addEdit(e *edit, part int) error {
 
 func (h *History) addRead(r *read, part int) {
 	s := h.space(r.Space)
-	r.part, r.CursorAfter = part, max(r.Cursor, r.CursorAfter)
+	r.part = part
 	if r.Author != "" {
 		r.made, r.launches = len(s.byAuthor[r.Author]), len(h.author(r.Author).launches)
 	}

@@ -66,7 +66,8 @@ func NewWitness(recorder *Recorder, target Target, spaces []string) *Witness {
 }
 
 func (w *Witness) client(timeout time.Duration) *admin.Client {
-	return &admin.Client{URLs: w.target.URLs, Token: w.target.Token, Patience: patience, HTTP: &http.Client{Transport: w.target.Transport, Timeout: timeout}}
+	client := &http.Client{Transport: w.target.Transport, Timeout: timeout}
+	return &admin.Client{URLs: w.target.URLs, Token: w.target.Token, Patience: patience, HTTP: client}
 }
 
 // Follow copies the logs as they grow, ahead of trimming, until ctx ends. It outlasts any failure:
@@ -87,6 +88,17 @@ func (w *Witness) Follow(ctx context.Context) {
 	group.Wait()
 }
 
+// Copy records one space's log up to its end, now. A writer that calls it between its writes cannot
+// outrun the witness.
+func (w *Witness) Copy(ctx context.Context, space string) (err error) {
+	for _, log := range w.logs {
+		if log.space == space {
+			_, err = w.copy(ctx, w.client(finishTimeout), log)
+		}
+	}
+	return err
+}
+
 // Saw reports whether the witness has found an edit in the log. A workload that waits for this
 // cannot outrun the witness, however little of the log is kept.
 func (w *Witness) Saw(id EditID) bool {
@@ -105,7 +117,10 @@ func (w *Witness) copy(ctx context.Context, api *admin.Client, log *copiedLog) (
 		// Each page overlaps the last by one edit, so that a log that was rewritten shows it.
 		start := w.recorder.Now()
 		page, err := api.Log(ctx, log.space, max(log.position, 1)-1)
-		if err != nil {
+		if admin.Is(err, model.BadRequest) && log.position > 0 {
+			log.position = 0 // the log has shrunk, so copy what it has become
+			continue
+		} else if err != nil {
 			return 0, err
 		}
 		end := w.recorder.Now()
@@ -191,7 +206,8 @@ func (w *Witness) readAll(ctx context.Context, api *admin.Client, read *Read) (r
 		if err != nil {
 			return 0, err
 		}
-		read.Records, read.Cursor, revision, after = append(read.Records, page.Records...), at.Cursor.Position, at.Revision, page.Next
+		read.Records, read.Cursor = append(read.Records, page.Records...), at.Cursor.Position
+		revision, after = at.Revision, page.Next
 	}
 	read.End = w.recorder.Now()
 	w.recorder.Record(Event{Read: read})

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/check"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/feed"
@@ -104,11 +105,12 @@ func Start(config Config) (*Node, error) {
 		Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.registerMetrics(registry)
+	backup.Serve(member.Peers(), store)
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
 	mux.Handle("GET "+wire.Path, n.gateway)
 	mux.Handle("/", n.api)
-	n.Handler = mux
+	n.Handler = api.LimitUnreadBodies(mux)
 
 	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	n.run(
@@ -144,7 +146,7 @@ func openStore(config Config, events space.Observer) (*space.Store, error) {
 	settings := space.Config{
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs,
-		Reads: slices.Concat(shards.Reads, scrub.Reads, check.Reads, presence.Reads, reads.All()), Observer: events, Logger: logger,
+		Reads: slices.Concat(shards.Reads, backup.Reads, scrub.Reads, check.Reads, presence.Reads, reads.All()), Observer: events, Logger: logger,
 	}
 	store, err := space.Open(settings)
 	if !errors.Is(err, cluster.ErrCorrupt) {

@@ -31,7 +31,8 @@ type handler struct {
 // Handle registers the handler of a method. Each call runs in a goroutine of its own.
 func (n *Network) Handle(method string, h Handler) { n.handlers.Store(method, handler{call: h}) }
 
-// HandleGuest is Handle for a method that also serves, or is served by, a node with no cluster.
+// HandleGuest is Handle for a method that also serves, or is served by, a node with no cluster,
+// or of another era.
 func (n *Network) HandleGuest(method string, h Handler) {
 	n.handlers.Store(method, handler{call: h, guests: true})
 }
@@ -116,7 +117,7 @@ func (l *link) call(ctx context.Context, method string, req []byte) ([]byte, err
 	}()
 
 	order := flow{stream: true, id: id} // a cancellation must not pass its request
-	if err := l.send(message{kindCall, id, method, req}, order); err == ErrOverflow {
+	if err := l.send(message{kind: kindCall, id: id, method: method, body: req}, order); err == ErrOverflow {
 		return nil, unreachable(l.addr, err)
 	} else if err != nil {
 		return nil, err

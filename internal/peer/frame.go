@@ -52,6 +52,8 @@ type message struct {
 	id     uint64 // of the call or stream
 	method string
 	body   []byte
+	// unhurried is not sent. It lets a small message wait for company.
+	unhurried bool
 }
 
 func appendFrame(b []byte, m message) []byte {
@@ -107,7 +109,7 @@ func (r *frameReader) readFrame() (message, error) {
 	if n <= 0 || length > uint64(len(rest)-n) {
 		return message{}, errMalformed
 	}
-	return message{content[0], id, string(rest[n:][:length]), rest[n:][length:]}, nil
+	return message{kind: content[0], id: id, method: string(rest[n:][:length]), body: rest[n:][length:]}, nil
 }
 
 // readMessage returns one whole message. The caller owns its body, unless it is a post.
@@ -126,7 +128,7 @@ func (r *frameReader) readMessage() (message, error) {
 			if n <= 0 || size > MaxMessageBytes {
 				return m, errMalformed
 			}
-			r.large = message{m.body[0], m.id, m.method, make([]byte, 0, size)}
+			r.large = message{kind: m.body[0], id: m.id, method: m.method, body: make([]byte, 0, size)}
 		case kindPiece:
 			if len(m.body) == 0 || len(m.body) > cap(r.large.body)-len(r.large.body) {
 				return m, errMalformed

@@ -22,7 +22,7 @@ func methodsIn(frames io.Reader) (methods []string) {
 
 func TestFramesChangeOnlyWithTheProtocolVersion(t *testing.T) {
 	frames := hello{cluster: 1, process: 2, addr: "a:1"}.frame()
-	frames = appendAnnouncement(frames, message{kindCall, 300, "m", make([]byte, 40000)})
+	frames = appendAnnouncement(frames, message{kind: kindCall, id: 300, method: "m", body: make([]byte, 40000)})
 	frames = appendFrame(frames, message{kind: kindGoodbye})
 	const want = "000000162317d544010103613a3100000000000000010000000000000002" +
 		"00000009794087ec0cac02016d04c0b802" + "0000000389846ba80e0000"
@@ -32,7 +32,7 @@ func TestFramesChangeOnlyWithTheProtocolVersion(t *testing.T) {
 }
 
 func TestEveryFlippedBitIsCaught(t *testing.T) {
-	frame := appendFrame(nil, message{kindCall, 7, "method", []byte("body")})
+	frame := appendFrame(nil, message{kind: kindCall, id: 7, method: "method", body: []byte("body")})
 	for bit := range 8 * len(frame) {
 		damaged := bytes.Clone(frame)
 		damaged[bit/8] ^= 1 << (bit % 8)

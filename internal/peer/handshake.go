@@ -31,12 +31,14 @@ var (
 // hello is the first frame in each direction. The dialler speaks first.
 type hello struct {
 	cluster uint64 // zero for a guest
+	era     uint64
 	process uint64
 	addr    string
 }
 
 func (h hello) frame() []byte {
 	body := binary.BigEndian.AppendUint64(nil, h.cluster)
+	body = binary.BigEndian.AppendUint64(body, h.era)
 	body = binary.BigEndian.AppendUint64(body, h.process)
 	return appendFrame(nil, message{kind: kindHello, id: protocolVersion, method: h.addr, body: body})
 }
@@ -46,12 +48,13 @@ func readHello(r *frameReader) (hello, error) {
 	switch {
 	case err != nil:
 		return hello{}, err
-	case m.kind != kindHello || len(m.body) != 16:
+	case m.kind != kindHello || len(m.body) != 24:
 		return hello{}, errMalformed
 	case m.id != protocolVersion:
 		return hello{}, fmt.Errorf("peer speaks protocol %d, not %d", m.id, protocolVersion)
 	}
-	return hello{binary.BigEndian.Uint64(m.body), binary.BigEndian.Uint64(m.body[8:]), m.method}, nil
+	number := binary.BigEndian.Uint64
+	return hello{number(m.body), number(m.body[8:]), number(m.body[16:]), m.method}, nil
 }
 
 func (n *Network) acceptLinks() {
@@ -127,7 +130,7 @@ func (l *link) secure(raw net.Conn) net.Conn {
 
 func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello, err error) {
 	n := l.network
-	ours := hello{n.cluster.Load(), n.process, n.Address()}
+	ours := hello{n.cluster.Load(), n.Era(), n.process, n.Address()}
 	if l.dialled {
 		if _, err = conn.Write(ours.frame()); err == nil {
 			theirs, err = readHello(reader)
@@ -142,6 +145,7 @@ func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello,
 	if !l.guest && ours.cluster != theirs.cluster {
 		return theirs, OtherClusterError{theirs.cluster}
 	}
+	l.guest = l.guest || ours.era != theirs.era
 	return theirs, nil
 }
 

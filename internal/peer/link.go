@@ -34,7 +34,7 @@ type link struct {
 	network *Network
 	dialled bool
 	born    uint64 // Network.clock when the link was made
-	guest   bool   // set by the handshake: one of the ends has no cluster
+	guest   bool   // set by the handshake: one end has no cluster, or their eras differ
 
 	// Network.mu guards these until the handshake ends; after that they do not change.
 	addr    string
@@ -66,6 +66,7 @@ func (n *Network) newLinkLocked(addr string, dialled bool) *link {
 		serving: map[uint64]context.CancelFunc{},
 		streams: map[uint64]*Stream{},
 	}
+	l.outbox.ride = time.AfterFunc(rideWait, l.outbox.signal)
 	if dialled {
 		l.nextID = 1
 	}

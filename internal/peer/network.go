@@ -10,8 +10,8 @@
 //   - No sender ever blocks. Queues have byte limits, and overflow is an error.
 //   - Large messages are cut into pieces, and small ones pass between the pieces.
 //   - A link that hears nothing for about 1.5 s is closed, and its calls and streams fail.
-//   - Nodes of different clusters never talk. A node that has no cluster yet can reach only the
-//     methods registered with HandleGuest.
+//   - Nodes of different clusters never talk. A node that has no cluster yet, or is in another
+//     era of it, can reach only the methods registered with HandleGuest.
 //   - Once anything from a restarted peer has been delivered, no post from its earlier process
 //     ever is. The fence in package cluster relies on this.
 //
@@ -85,6 +85,7 @@ type Network struct {
 	listener net.Listener
 	process  uint64 // random: tells this process from earlier ones at the same address
 	cluster  atomic.Uint64
+	era      atomic.Uint64
 	handlers sync.Map // method name -> handler
 	traffic  traffic
 
@@ -163,6 +164,17 @@ func (n *Network) SetCluster(id uint64) {
 		n.closeLinks(errRenewed)
 	}
 }
+
+// SetEra names the stretch of its cluster's history that this node is in. Links made before it are
+// closed, so nothing that is sent after it reaches a node of another era, but as a guest.
+func (n *Network) SetEra(era uint64) {
+	if n.era.Swap(era) != era {
+		n.closeLinks(errRenewed)
+	}
+}
+
+// Era returns what SetEra was last given, or zero.
+func (n *Network) Era() uint64 { return n.era.Load() }
 
 // Down reports whether the last link to addr failed and none has been made since.
 func (n *Network) Down(addr string) bool { return n.failure(addr) != nil }

@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"sync"
+	"time"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// slowBytesPerWrite bounds how much of the slow queue one write takes, and so how long a
 	// small message waits behind large ones.
 	slowBytesPerWrite = 256 << 10
+	// rideWait is how long an unhurried message waits for another to share a write with.
+	rideWait = 20 * time.Millisecond
 )
 
 // A flow is a sequence of messages that must stay in order. The zero flow has no order.
@@ -26,12 +29,14 @@ type flow struct {
 type outbox struct {
 	wake chan struct{}
 
-	mu        sync.Mutex
-	fast      []byte
-	slow      []waiting
-	slowBytes int
-	sent      int          // bytes of slow[0]'s body already taken
-	flowBytes map[flow]int // what each flow has in the slow queue
+	mu           sync.Mutex
+	fast         []byte
+	slow         []waiting
+	slowBytes    int
+	sent         int          // bytes of slow[0]'s body already taken
+	flowBytes    map[flow]int // what each flow has in the slow queue
+	ride         *time.Timer  // wakes the writer for the unhurried messages in fast
+	waitsForRide bool
 }
 
 type waiting struct {
@@ -70,11 +75,20 @@ func (o *outbox) put(m message, f flow) error {
 			o.flowBytes[f] += w.cost()
 		}
 	}
+	if !m.unhurried || len(o.slow) > 0 || len(o.fast) > pieceBytes {
+		o.signal()
+	} else if !o.waitsForRide {
+		o.waitsForRide = true
+		o.ride.Reset(rideWait)
+	}
+	return nil
+}
+
+func (o *outbox) signal() {
 	select {
 	case o.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 // take returns the bytes of the next write, and whether more are waiting. It keeps spare.
@@ -82,6 +96,10 @@ func (o *outbox) take(spare []byte) (b []byte, more bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	b, o.fast = o.fast, spare[:0]
+	if o.waitsForRide {
+		o.waitsForRide = false
+		o.ride.Stop()
+	}
 	for limit := len(b) + slowBytesPerWrite; len(o.slow) > 0 && len(b) < limit; {
 		b = o.appendSlow(b)
 	}

@@ -267,3 +267,20 @@ func BenchmarkPosts(b *testing.B) {
 		})
 	}
 }
+
+func TestAnUnhurriedMessageGoesWithTheNextOrAlone(t *testing.T) {
+	o := outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}}
+	fired := make(chan struct{}, 1)
+	o.ride = time.AfterFunc(time.Hour, func() { fired <- struct{}{} })
+	if err := o.put(message{kind: kindData, body: []byte("a"), unhurried: true}, flow{}); err != nil || len(o.wake) != 0 {
+		t.Fatalf("the writer was woken for it, or %v", err)
+	}
+	<-fired
+	if err := o.put(message{kind: kindData, body: []byte("b")}, flow{}); err != nil || len(o.wake) != 1 {
+		t.Fatalf("the writer was not woken, or %v", err)
+	}
+	want := appendFrame(appendFrame(nil, message{kind: kindData, body: []byte("a")}), message{kind: kindData, body: []byte("b")})
+	if got, _ := o.take(nil); !bytes.Equal(got, want) {
+		t.Errorf("wrote %q, want %q", got, want)
+	}
+}

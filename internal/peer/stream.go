@@ -102,13 +102,18 @@ func (s *Stream) run(h handler) {
 func (s *Stream) flow() flow { return flow{stream: true, id: s.id} }
 
 // Send queues a copy of msg and never blocks. If the queue is over its limit, the stream breaks.
-func (s *Stream) Send(msg []byte) error {
+func (s *Stream) Send(msg []byte) error { return s.send(msg, false) }
+
+// SendSoon is Send for a message that can wait up to 20 ms to share a packet with another.
+func (s *Stream) SendSoon(msg []byte) error { return s.send(msg, true) }
+
+func (s *Stream) send(msg []byte, unhurried bool) error {
 	if s.ctx.Err() != nil {
 		return s.failure()
 	}
 	if s.twin != nil {
 		s.twin.deliver(bytes.Clone(msg))
-	} else if err := s.link.send(message{kind: kindData, id: s.id, body: msg}, s.flow()); err != nil {
+	} else if err := s.link.send(message{kind: kindData, id: s.id, body: msg, unhurried: unhurried}, s.flow()); err != nil {
 		s.end(err)
 		return err
 	}

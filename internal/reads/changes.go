@@ -8,8 +8,8 @@ import (
 
 // A Stretch is the applied edits of a log up to a position.
 type Stretch struct {
-	Changes []model.Change
-	Through uint64
+	Positions []uint64 // of the answer's lines, each a model.Change
+	Through   uint64
 }
 
 // Changes reads the applied edits after After, as the reader's version sees them.
@@ -32,16 +32,15 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 			continue
 		}
 		change := model.Change{Cursor: *s.cursor(edit.position()), Origin: edit.origin(), Ops: []model.Translated{}}
-		size := 0
 		for i := range edit.ops {
 			op := &edit.ops[i]
 			if translated := s.translate(records[keyOf(op)], op, edit.place); translated != nil {
-				change.Ops, size = append(change.Ops, *translated), size+weigh(translated.Set)
+				change.Ops = append(change.Ops, *translated)
 			}
 			s.advance(records[keyOf(op)], op, i, edit.place)
 		}
-		room.take(size)
-		stretch.Changes = append(stretch.Changes, change)
+		room.take(s.write(&change))
+		stretch.Positions = append(stretch.Positions, edit.position())
 	}
 	return stretch, nil
 })

@@ -10,7 +10,10 @@
 package reads
 
 import (
+	"cmp"
 	"strings"
+
+	"github.com/segmentio/encoding/json"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
@@ -44,6 +47,9 @@ type Answer[T any] struct {
 	Head, Revision uint64
 	Problem        *model.Problem
 	Body           T
+	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
+	// once, here, as the API will send them.
+	space.Verbatim
 }
 
 // A scene is a question, with the space and the catalog that it is about.
@@ -52,6 +58,8 @@ type scene struct {
 	*space.View
 	t     *lens.Translator
 	table *schema.Table // of Collection, if the question names one
+	lines []byte
+	err   error // from writing lines
 }
 
 // define makes a read of one space, which runs only if the version and the collection exist.
@@ -62,9 +70,18 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read
 		if a.Problem == nil {
 			a.Body, a.Problem = run(s)
 		}
-		return a, nil
+		a.Bytes = s.lines
+		return a, s.err
 	}
 	return space.Read[Question, Answer[T]]{Name: name, Run: answer}
+}
+
+// write adds an item to the answer's lines, and returns its size.
+func (s *scene) write(item any) int {
+	before := len(s.lines)
+	lines, err := json.Append(s.lines, item, json.SortMapKeys)
+	s.lines, s.err = append(lines, '\n'), cmp.Or(s.err, err)
+	return len(s.lines) - before
 }
 
 func (s *scene) resolve() *model.Problem {

@@ -6,19 +6,15 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
-// Found is a record, and the fields of it on which a lens failed.
-type Found struct {
-	Document     model.Document
-	Untranslated []lens.Untranslated
-}
-
-// Record reads the record ID of Collection.
-var Record = define("record", func(s *scene) (found Found, _ *model.Problem) {
+// Record reads the record ID of Collection, as one line. The body is the fields on which a lens failed.
+var Record = define("record", func(s *scene) ([]lens.Untranslated, *model.Problem) {
 	record := s.Record(s.table.Slot, s.ID)
-	if found.Document, found.Untranslated = s.document(s.ID, record); found.Document != nil {
-		return found, nil
+	document, untranslated := s.document(s.ID, record)
+	if document == nil {
+		return nil, s.noRecord(record)
 	}
-	return found, s.noRecord(record)
+	s.write(document)
+	return untranslated, nil
 })
 
 func (s *scene) document(id string, record *lens.Record) (model.Document, []lens.Untranslated) {
@@ -36,7 +32,8 @@ func (s *scene) noRecord(record *lens.Record) *model.Problem {
 	return model.NoRecord.With("%s %.80q %s", s.Collection, s.ID, why)
 }
 
-// Records reads the records of Collection whose ids follow AfterKey.
+// Records reads the records of Collection whose ids follow AfterKey, as lines. The body is the rest
+// of the page.
 var Records = define("records", func(s *scene) (model.Records, *model.Problem) {
 	page := model.Records{Records: []model.Document{}, Untranslated: map[string][]lens.Untranslated{}}
 	room, last := s.budget(), ""
@@ -49,8 +46,8 @@ var Records = define("records", func(s *scene) (model.Records, *model.Problem) {
 			page.Next = &last
 			break
 		}
-		room.take(weigh(document))
-		page.Records, last = append(page.Records, document), id
+		room.take(s.write(document))
+		last = id
 		if len(untranslated) > 0 {
 			page.Untranslated[id] = untranslated
 		}

@@ -170,5 +170,5 @@ func ask[A any](ctx context.Context, c Cluster, address string, shard uint32, re
 	if err != nil {
 		return answer, err
 	}
-	return answer, json.Unmarshal(encoded, &answer)
+	return read.Answer(encoded)
 }

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
 	"github.com/shapeshift-sync/shapeshift/lens"
@@ -148,16 +146,14 @@ func (c *Client) Evolve(ctx context.Context, next func(*schema.Catalog) (schema.
 		return err
 	}
 	revision := c.Revision()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(informAtOnce)
-	for shard := range uint32(c.Count()) {
-		group.Go(func() error { return c.inform(ctx, shard, revision) })
-	}
-	return group.Wait()
+	return c.everyShard(ctx, func(ctx context.Context, shard uint32) error { return c.inform(ctx, shard, revision) })
 }
 
 func (c *Client) tryAppend(ctx context.Context, next func(*schema.Catalog) (schema.Entry, bool, error)) error {
-	if err := c.Refresh(ctx); err != nil {
+	if err := c.refuseWhileRestoring(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(c.gather(ctx), c.Refresh(ctx)); err != nil {
 		return err
 	}
 	catalog := c.Translator().Catalog()
@@ -190,10 +186,41 @@ func (c *Client) tryAppend(ctx context.Context, next func(*schema.Catalog) (sche
 	return nil
 }
 
+// gather gives the directory back the entries that an override has lost it and some shard still
+// has. Otherwise the next entry would take a revision that is in use.
+func (c *Client) gather(ctx context.Context) error {
+	epoch := c.node.Identity().Epoch
+	if !c.node.Overridden() || c.gathered.Load() == epoch {
+		return nil
+	}
+	if err := c.everyShard(ctx, c.Learn); err != nil {
+		return err
+	}
+	for after, entry := range c.Translator().Catalog().Entries() {
+		item, err := json.Marshal(entry)
+		if err == nil {
+			err = c.node.Append(ctx, catalogList, uint64(after), item)
+		}
+		if err != nil && !errors.Is(err, cluster.ErrConflict) { // which says that the place is filled
+			return err
+		}
+	}
+	c.gathered.Store(epoch)
+	return nil
+}
+
+// A shardInEpoch is a shard for as long as it forgets nothing.
+type shardInEpoch struct {
+	shard uint32
+	epoch uint64
+}
+
+func (c *Client) now(shard uint32) shardInEpoch { return shardInEpoch{shard, c.node.Identity().Epoch} }
+
 // inform returns once a shard has the catalog through a revision that this node has.
 func (c *Client) inform(ctx context.Context, shard uint32, revision uint64) error {
 	for {
-		if known, _ := c.informed.Load(shard); revision == 0 || known != nil && known.(uint64) >= revision {
+		if known, _ := c.informed.Load(c.now(shard)); revision == 0 || known != nil && known.(uint64) >= revision {
 			return nil
 		}
 		// Many edits may find the same shard behind at once. One of them tells it.
@@ -214,6 +241,7 @@ func (c *Client) inform(ctx context.Context, shard uint32, revision uint64) erro
 }
 
 func (c *Client) sendEntries(ctx context.Context, shard uint32) error {
+	informed := c.now(shard)
 	revision, err := c.learn(ctx, shard)
 	if err != nil {
 		return err
@@ -228,7 +256,7 @@ func (c *Client) sendEntries(ctx context.Context, shard uint32) error {
 		}
 		revision = entry.Revision
 	}
-	c.informed.Store(shard, revision)
+	c.informed.Store(informed, revision)
 	return nil
 }
 
@@ -243,6 +271,7 @@ func (c *Client) Maintain(ctx context.Context) {
 				_ = c.inform(round, shard, c.Revision())
 			}
 		}
+		_ = c.gather(round)
 		cancel()
 		select {
 		case <-ctx.Done():

@@ -8,8 +8,8 @@ package shards
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
@@ -26,7 +26,8 @@ type Client struct {
 	node *cluster.Node
 
 	informing singleflight.Group
-	informed  sync.Map // shard -> a revision that it is known to have
+	informed  sync.Map      // shardInEpoch -> a revision that it is known to have
+	gathered  atomic.Uint64 // the last epoch in which the directory was given the shards' catalog
 }
 
 // New returns a client that keeps catalog up to date with what it hears.
@@ -53,7 +54,7 @@ func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read space.Read
 	if err != nil {
 		return answer, err
 	}
-	return answer, json.Unmarshal(encoded, &answer)
+	return read.Answer(encoded)
 }
 
 // Pull returns the next page of what a device has missed. By then the node has the catalog that

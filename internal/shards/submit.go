@@ -89,6 +89,8 @@ func (c *Client) decide(ctx context.Context, shard uint32, batch *space.Batch) (
 	switch result.Refusal {
 	case space.NotRefused:
 		return result.Outcomes, nil
+	case space.Restoring:
+		return nil, space.ErrRestoring
 	case space.Retired:
 		return nil, ErrRetired
 	case space.WriterTaken:

@@ -12,6 +12,7 @@ const (
 	commandBatch = iota + 1
 	commandCatalog
 	commandSightings
+	commandImport
 )
 
 // A Writer numbers its edits to each space. The subject is part of it, so no subject can use up
@@ -75,6 +76,9 @@ func (run *Run) read(r *wire.Reader) {
 	run.Edits.Read(r)
 	run.Refused, run.Forbidden = wire.ReadList(r, (*wire.Rejection).Read), r.Bool()
 	run.Digests = wire.ReadList(r, readDigest)
+	if n := len(run.Digests); run.Edits.Count == 0 || run.Seq == 0 || n != 0 && n != run.Edits.Count {
+		r.Fail()
+	}
 }
 
 // A digest takes two numbers, since one holds only 53 bits.
@@ -101,6 +105,8 @@ const (
 	Retired              // the caller's version is retired
 	WriterTaken          // another subject's HTTP writer has this name
 	OtherContent         // a number was used before, for a different edit
+	Restoring            // the shard is taking in a backup
+	Occupied             // an import met other data
 )
 
 // A Result is what became of a command.

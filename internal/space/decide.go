@@ -7,6 +7,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
+// changeBytes is about the most that one change holds. A seek in the store reads a block at each
+// level, whoever's it is, so one huge value would slow down the reading of all its neighbours.
+const changeBytes = 16 << 10
+
+// receiptRejections is how many rejections are stored together, and so how many more than its own
+// a repeat makes every replica decode.
+const receiptRejections = 16
+
 // keptDigests is the least number of an HTTP writer's latest edits whose content is remembered. An
 // older number still gets its first verdict, whatever is sent under it.
 const keptDigests = 1 << 16
@@ -15,6 +23,8 @@ const keptDigests = 1 << 16
 // is ever decided before an earlier one.
 func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	switch catalog := m.catalog(); {
+	case m.imported.unfinished:
+		return Result{Refusal: Restoring}, nil
 	case slices.ContainsFunc(b.Runs, func(run Run) bool { return catalog.Version(run.Version) == nil }):
 		return Result{Refusal: Behind}, nil
 	case catalog.Retired(b.Caller):
@@ -76,7 +86,7 @@ func (d *decision) decide() (_ Refusal, err error) {
 		// These take no place in the log, which a subject with no access must not be able to flood.
 		d.reject(next, end-next, lens.Forbidden, "the token does not allow writing to "+d.run.Space)
 	} else {
-		d.appendChange(next, d.judge(next))
+		d.judge(next)
 	}
 	d.progress.decided = end - 1
 	d.space.setProgress(d.writer, d.progress)
@@ -106,12 +116,11 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 	return refusal, err
 }
 
-// judge decides the edits numbered from next, and returns them as the log will hold them: a
-// rejected edit keeps its place, with an empty body.
-func (d *decision) judge(next uint64) wire.Edits {
+// judge decides the edits numbered from next, and appends them to the log. A rejected edit keeps
+// its place, with an empty body.
+func (d *decision) judge(next uint64) {
 	version, refused := d.catalog().Version(d.run.Version), d.run.Refused
-	data := make([]byte, 0, len(d.run.Edits.Data))
-	count := 0
+	d.bodies = d.bodies[:0]
 	for i, body := range d.run.Edits.All {
 		seq := d.run.Seq + uint64(i)
 		if seq < next {
@@ -136,10 +145,11 @@ func (d *decision) judge(next uint64) wire.Edits {
 			d.reject(seq, 1, code, reason)
 			body = ""
 		}
-		data = wire.AppendString(data, body)
-		count++
+		if d.bodies = wire.AppendString(d.bodies, body); len(d.bodies) >= changeBytes || i == d.run.Edits.Count-1 {
+			d.appendChange(next, wire.Edits{Count: int(seq + 1 - next), Data: wire.Freeze(d.bodies)})
+			d.bodies, next = d.bodies[:0], seq+1
+		}
 	}
-	return wire.Edits{Count: count, Data: wire.Freeze(data)}
 }
 
 func (d *decision) reject(seq, count uint64, code lens.Code, reason string) {
@@ -168,10 +178,11 @@ func (d *decision) appendChange(seq uint64, edits wire.Edits) {
 // needs no receipt: its number is below the writer's next, and it is not among the rejections.
 func (d *decision) keepReceipts(first uint64, rejections []wire.Rejection) {
 	last := d.progress.decided
-	if len(rejections) > 0 {
+	for some := range slices.Chunk(rejections, receiptRejections) {
 		stored := wire.AppendUint(wire.AppendUint(nil, d.time), d.run.Version)
-		stored = wire.AppendList(stored, rejections, (*wire.Rejection).Append)
-		d.set(d.space.key(kindRejections).writer(d.writer).number(last), stored)
+		stored = wire.AppendList(stored, some, (*wire.Rejection).Append)
+		end := some[len(some)-1]
+		d.set(d.space.key(kindRejections).writer(d.writer).number(end.Seq+end.Count-1), stored)
 	}
 	if len(d.run.Digests) > 0 {
 		prefix := d.space.key(kindDigests).writer(d.writer)

@@ -2,6 +2,8 @@ package space
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,8 +14,12 @@ import (
 )
 
 const (
-	// foldStepBytes is about how much of a tail one fold takes, which bounds its memory.
-	foldStepBytes = 2 << 20
+	// foldStepBytes is about how much of a tail one fold takes, which bounds its memory, and
+	// how long its commit can hold up that of an edit.
+	foldStepBytes = 512 << 10
+	// foldRecordBytes is how much of the records one fold may rewrite. Small edits can touch large
+	// records, so a fold that gets this far starts again, and stops within a change or an edit.
+	foldRecordBytes = 64 << 20
 
 	// A conflict is kept until both of these have passed since it: the count is there so that no
 	// wrong clock can drop one early.
@@ -36,50 +42,94 @@ func (k *keptConflicts) read(r *wire.Reader) {
 }
 
 // fold merges the front of a space's tail into its records, trims its log, and returns how far the
-// records now go. It is one atomic write, to keys that Apply never writes once the space exists.
-func (m *machine) fold(name string) (folded uint64, err error) {
+// records now go.
+func (m *machine) fold(name string) (uint64, error) {
+	for {
+		if next, err := m.foldOnce(name); err != nil || next.early.position <= next.folded {
+			return next.folded, err
+		}
+	}
+}
+
+// foldOnce is one atomic write, to keys that Apply never writes once the space exists.
+func (m *machine) foldOnce(name string) (next header, err error) {
 	m.folding.Lock()
 	defer m.folding.Unlock()
 	batch := m.store.db.NewBatch()
 	defer batch.Close()
 	err = m.read(func(r *Reader) error {
-		f := folding{View: r.Space(name), batch: batch}
+		f := folding{View: r.Space(name), batch: batch, maxRewrite: m.store.config.rewriteBytes}
 		f.run(uint64(m.store.config.LogBytes))
-		folded = f.next.folded
+		next = f.next
 		return nil
 	})
 	if errors.Is(err, cluster.ErrCorrupt) {
 		m.store.config.Observer.Corrupt(m.shard)
 	}
 	if err != nil || batch.Empty() {
-		return folded, err
+		return next, err
 	}
-	return folded, batch.Commit(pebble.NoSync)
+	return next, batch.Commit(pebble.NoSync)
 }
 
 // folding is the work of one fold.
 type folding struct {
 	*View
-	batch *pebble.Batch
-	next  header
-	body  []byte // scratch
+	batch      *pebble.Batch
+	maxRewrite int // bytes of stored records
+	next       header
+	body       []byte // scratch
 }
 
 func (f *folding) run(keepLogBytes uint64) {
 	f.next = f.header
-	ts := f.touched(f.folded, foldStepBytes)
+	ts := f.unfolded(foldStepBytes)
 	if ts.through == f.folded {
 		return
 	}
-	f.next.folded, f.next.usage = ts.through, ts.usage
-	f.next.logBytes += uint64(ts.bytes)
-	if conflicts := f.mergeAll(ts, f.writeRecord); len(conflicts) > 0 {
-		kept := keptConflicts{ts.time, conflicts}
-		f.set(f.key(kindConflicts).number(ts.through), kept.append(nil))
+	if f.writeRecords(ts, f.maxRewrite) {
+		f.next.folded, f.next.usage = ts.through, ts.usage
+		f.next.logBytes += uint64(ts.bytes)
+		f.trimLog(keepLogBytes)
+		f.trimConflicts(ts.time)
+	} else {
+		f.batch.Reset()
+		f.next = f.header
+		f.next.early = f.reach(ts)
+		ts.sorted = slices.DeleteFunc(ts.sorted, func(t *touch) bool { return t.place().compare(f.next.early) > 0 })
+		f.writeRecords(ts, math.MaxInt)
 	}
-	f.trimLog(keepLogBytes)
-	f.trimConflicts(ts.time)
 	f.set(f.key(kindHeader), f.next.append(nil))
+}
+
+// writeRecords writes the touched records and their conflicts. It gives up, and reports that, once
+// it has rewritten more than maxBytes.
+func (f *folding) writeRecords(ts *touches, maxBytes int) bool {
+	conflicts := f.mergeAll(ts, func(m *merged) bool {
+		f.writeRecord(m)
+		maxBytes -= m.oldBytes
+		return maxBytes >= 0
+	})
+	if len(conflicts) > 0 && maxBytes >= 0 {
+		kept := keptConflicts{ts.time, conflicts}
+		f.set(f.key(kindConflicts).place(placeOf(&conflicts[len(conflicts)-1])), kept.append(nil))
+	}
+	return maxBytes >= 0
+}
+
+// reach returns the place by which ts has touched as much as one fold may rewrite.
+func (f *folding) reach(ts *touches) (last place) {
+	room, counted := f.maxRewrite, map[recordID]bool{}
+	for _, t := range slices.SortedFunc(slices.Values(ts.sorted), func(a, b *touch) int { return a.place().compare(b.place()) }) {
+		if last = t.place(); !counted[last.recordID] {
+			stored, _ := f.reader.get(f.key(kindRecord).record(last.recordID))
+			counted[last.recordID], room = true, room-len(stored)
+		}
+		if room < 0 {
+			break
+		}
+	}
+	return last
 }
 
 func (f *folding) writeRecord(m *merged) {
@@ -105,7 +155,7 @@ func (f *folding) writeRecord(m *merged) {
 }
 
 func (f *folding) trimLog(keepBytes uint64) {
-	if f.next.logBytes <= keepBytes {
+	if f.next.logBytes <= keepBytes+keepBytes/8 { // so that few folds have to seek the old end
 		return
 	}
 	for k, frame := range f.frames(f.floor) {
@@ -122,9 +172,10 @@ func (f *folding) trimConflicts(now uint64) {
 	if f.folded <= conflictRetentionEdits {
 		return
 	}
-	for k, stored := range f.reader.scan(f.key(kindConflicts), nil) {
+	prefix := f.key(kindConflicts)
+	for k, stored := range f.reader.scan(prefix, nil) {
 		r := wire.NewReader(wire.Freeze(stored))
-		if k.lastNumber() > f.folded-conflictRetentionEdits || r.Uint()+uint64(conflictRetention.Milliseconds()) > now {
+		if k[:len(prefix)+8].lastNumber() > f.folded-conflictRetentionEdits || r.Uint()+uint64(conflictRetention.Milliseconds()) > now {
 			return
 		}
 		f.delete(k)

@@ -1,32 +1,54 @@
 package space
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
+// When to fold. Waiting lets one rewrite of a record pay for many edits, and keeps the cores free
+// when devices are waiting. Folding keeps tails short for readers. journal/when-to-fold.md has the
+// measurements.
 const (
-	// A tail is folded once it has foldEdits edits, or has waited for about foldAfter. Waiting lets
-	// one rewrite of a record pay for several edits; folding keeps reads of the tail short.
-	foldEdits = 4096
-	foldAfter = 10 * time.Second
-	// foldTick is how often the folder looks for tails that are due.
-	foldTick = 100 * time.Millisecond
+	// foldAfter is about how long a tail waits on an ordinary day.
+	foldAfter = 45 * time.Second
+	// In a storm a tail waits up to stormDelay longer. A storm is stormEdits edits a second, or
+	// more, arriving in changes of backlogEdits or more.
+	stormDelay   = 5 * time.Minute
+	stormEdits   = 2000
+	backlogEdits = 32
+	// Nothing waits once the store has had no edit for quietAfter.
+	quietAfter = 250 * time.Millisecond
+	// Nor does a tail of maxTailBytes, or one of readTailEdits that a reader has had to merge.
+	maxTailBytes  = 2 << 20
+	readTailEdits = 128
+
+	// The folder looks for work every foldTick, and takes up to foldRound tails at a look.
+	foldTick  = 50 * time.Millisecond
+	foldRound = 32
 )
 
 // A folder folds the tails of all the spaces in a store, in the background.
 type folder struct {
 	logger *slog.Logger
 	debt   atomic.Int64 // edits in all tails
+	wake   chan struct{}
 	quit   chan struct{}
 	done   chan struct{}
 
-	mu    sync.Mutex
-	tails map[tailID]*tail
+	mu       sync.Mutex
+	tails    map[tailID]*tail
+	lastEdit time.Time
+	// calm is when the backlogs so far would be over, had they come at the least rate of a storm.
+	calm time.Time
 }
 
 type tailID struct {
@@ -36,14 +58,21 @@ type tailID struct {
 
 // A tail is the positions of a space after folded, through head.
 type tail struct {
+	tailID
 	folded, head uint64
+	bytes        int // roughly
 	due          time.Time
+	read         bool
 }
 
 func (t *tail) edits() int64 { return int64(t.head - t.folded) }
+func (t *tail) urgent() bool { return t.read || t.bytes >= maxTailBytes }
 
 func startFolder(logger *slog.Logger) *folder {
-	f := &folder{logger: logger, tails: map[tailID]*tail{}, quit: make(chan struct{}), done: make(chan struct{})}
+	f := &folder{
+		logger: logger, tails: map[tailID]*tail{},
+		wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
+	}
 	go f.run()
 	return f
 }
@@ -54,83 +83,127 @@ func (f *folder) stop() {
 }
 
 // owe notes that positions first through last of a space are in its tail.
-func (f *folder) owe(m *machine, space string, first, last uint64) {
+func (f *folder) owe(id tailID, first, last uint64, bytes int, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	id := tailID{m, space}
 	t := f.tails[id]
 	if t == nil {
-		t = &tail{folded: first - 1, head: first - 1, due: nextDue()}
+		t = &tail{tailID: id, folded: first - 1, head: first - 1, due: nextDue(now)}
 		f.tails[id] = t
+		select {
+		case f.wake <- struct{}{}:
+		default:
+		}
 	}
 	if last > t.head {
 		f.debt.Add(int64(last - t.head))
-		t.head = last
+		t.head, t.bytes = last, t.bytes+bytes
+	}
+	f.lastEdit = now
+	if edits := last - first + 1; edits >= backlogEdits {
+		ahead := max(f.calm.Sub(now), 0) + time.Duration(edits)*time.Second/stormEdits
+		f.calm = now.Add(min(ahead, 3*time.Second))
 	}
 }
 
 // nextDue is jittered, so that spaces that were written together are not folded together.
-func nextDue() time.Time { return time.Now().Add(foldAfter/2 + rand.N(foldAfter/2)) }
+func nextDue(now time.Time) time.Time { return now.Add(foldAfter/3 + rand.N(foldAfter*4/3)) }
+
+// merged notes that a reader has had to merge a tail, and may well be back.
+func (f *folder) merged(id tailID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t := f.tails[id]; t != nil && t.edits() >= readTailEdits {
+		t.read = true
+	}
+}
 
 func (f *folder) run() {
 	defer close(f.done)
 	for {
-		due := f.due(time.Now())
-		wait := foldTick
-		for _, id := range due {
-			select {
-			case <-f.quit:
-				return
-			default:
-			}
-			if f.fold(id) {
-				wait = 0
-			}
+		due, workers := f.due(time.Now())
+		var round errgroup.Group
+		round.SetLimit(workers)
+		for _, t := range due {
+			round.Go(func() error { return f.fold(t) })
+		}
+		pause, wake := time.After(0), (chan struct{})(nil)
+		if err := round.Wait(); err != nil {
+			f.logger.Error("a fold failed", "error", err)
+			pause = time.After(time.Second)
+		} else if f.debt.Load() == 0 {
+			pause, wake = nil, f.wake
+		} else if len(due) == 0 {
+			pause = time.After(foldTick)
 		}
 		select {
 		case <-f.quit:
 			return
-		case <-time.After(wait):
+		case <-pause:
+		case <-wake:
 		}
 	}
 }
 
-func (f *folder) due(now time.Time) (due []tailID) {
+// due returns the next tails to fold, and how many to fold at once: one, unless nothing else is
+// going on or the tails are getting out of hand.
+func (f *folder) due(now time.Time) (due []*tail, workers int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for id, t := range f.tails {
-		if t.edits() >= foldEdits || now.After(t.due) {
-			due = append(due, id)
+	quiet, cutoff := now.Sub(f.lastEdit) >= quietAfter, now
+	if f.calm.Sub(now) > time.Second {
+		cutoff = now.Add(-stormDelay)
+	}
+	var urgent []*tail
+	for _, t := range f.tails {
+		if t.urgent() {
+			urgent = append(urgent, t)
+		} else if len(due) < foldRound && (quiet || t.due.Before(cutoff)) {
+			due = append(due, t)
 		}
 	}
-	return due
+	slices.SortFunc(urgent, func(a, b *tail) int { return cmp.Compare(b.bytes, a.bytes) })
+	if workers = 1; quiet || len(urgent) > foldRound {
+		workers = max(runtime.GOMAXPROCS(0)/2, 1)
+	}
+	due = append(urgent, due...)
+	return due[:min(len(due), foldRound)], workers
 }
 
-// fold folds one step of a tail, and reports whether another is due at once.
-func (f *folder) fold(id tailID) (again bool) {
+// fold folds a tail as far as it went when this was called.
+func (f *folder) fold(t *tail) error {
 	f.mu.Lock()
-	t := f.tails[id]
 	goal := t.head
 	f.mu.Unlock()
+	for {
+		folded, err := t.machine.fold(t.space)
+		if errors.Is(err, errClosed) {
+			folded = goal
+		} else if err != nil {
+			return err
+		}
+		if !f.pay(t, folded) || folded >= goal {
+			return nil
+		}
+		select {
+		case <-f.quit:
+			return nil
+		default:
+		}
+	}
+}
 
-	folded, err := id.machine.fold(id.space)
-
+// pay notes that a tail is folded through a position, and reports whether that is any further.
+func (f *folder) pay(t *tail, folded uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if errors.Is(err, errClosed) {
-		folded = t.head
-	} else if err != nil {
-		f.logger.Error("a fold failed", "space", id.space, "error", err)
-		t.due = nextDue()
-		return false
-	}
-	folded = min(max(folded, t.folded), t.head)
-	f.debt.Add(-int64(folded - t.folded))
-	t.folded = folded
+	before := t.edits()
+	t.folded = min(max(folded, t.folded), t.head)
+	f.debt.Add(t.edits() - before)
 	if t.edits() == 0 {
-		delete(f.tails, id)
-	} else if folded >= goal {
-		t.due = nextDue()
+		delete(f.tails, t.tailID)
+		return true
 	}
-	return folded < goal
+	t.bytes, t.due, t.read = int(int64(t.bytes)*t.edits()/before), nextDue(time.Now()), false
+	return t.edits() < before
 }

@@ -15,16 +15,18 @@ import (
 // the time, are not compacted together with records, which are large and mostly at rest.
 type key []byte
 
-// The kinds of key: what follows the kind, and what the value is.
+// The kinds of key: what follows the kind, and what the value is. Backups hold them too: see
+// [BackupFormat].
 const (
 	kindApplied    = 'a' // -> the index of the last entry applied
 	kindCatalog    = 'b' // revision -> schema.Entry as JSON
-	kindConflicts  = 'c' // space, last position -> time, conflicts
+	kindConflicts  = 'c' // space, last place -> time, conflicts
 	kindDigests    = 'd' // space, writer, last number -> first number, digests
 	kindHeader     = 'h' // space -> header
 	kindIndex      = 'i' // space, table, id -> whether the record is deleted
 	kindChild      = 'k' // space, link slot, parent id, child id -> nothing
 	kindLog        = 'l' // space, last position -> a wire.Change frame
+	kindImport     = 'm' // -> importState
 	kindRecord     = 'r' // space, table, id -> record body
 	kindDevice     = 'v' // author, subject -> its last Sighting
 	kindWriter     = 'w' // space, writer -> progress
@@ -54,6 +56,7 @@ func (k key) slot(s schema.Slot) key { return binary.BigEndian.AppendUint32(k, u
 func (k key) text(s string) key      { return wire.AppendString(k, s) }
 func (k key) rest(s string) key      { return append(k, s...) }
 func (k key) record(id recordID) key { return k.slot(id.table).rest(id.id) }
+func (k key) place(p place) key      { return k.number(p.position).record(p.recordID) }
 func (k key) writer(w Writer) key    { return k.text(w.Author).number(w.Launch).text(w.Subject) }
 func (k key) clone() key             { return append(make(key, 0, len(k)+64), k...) }
 func (k key) lastNumber() uint64     { return binary.BigEndian.Uint64(k[len(k)-8:]) }
@@ -97,18 +100,26 @@ type header struct {
 	records     uint64 // deleted ones included
 	recordBytes uint64
 	usage       []Usage // through folded
+	early       place   // if past folded, the records hold the log through here too
 }
 
 func (h *header) append(b []byte) []byte {
 	for _, n := range []uint64{h.folded, h.floor, h.logBytes, h.records, h.recordBytes} {
 		b = wire.AppendUint(b, n)
 	}
-	return wire.AppendList(b, h.usage, (*Usage).append)
+	b = wire.AppendList(b, h.usage, (*Usage).append)
+	if h.early.position <= h.folded {
+		return b
+	}
+	return wire.AppendString(wire.AppendUint(wire.AppendUint(b, h.early.position), h.early.table), h.early.id)
 }
 
 func (h *header) read(r *wire.Reader) {
 	h.folded, h.floor, h.logBytes, h.records, h.recordBytes = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	h.usage = wire.ReadList(r, (*Usage).read)
+	if r.More() {
+		h.early = place{r.Uint(), recordID{schema.Slot(r.Uint32()), r.Text()}}
+	}
 }
 
 // progress is how far a writer has got in one space.

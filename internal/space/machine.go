@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,6 +30,7 @@ type machine struct {
 	folding  sync.Mutex
 	swapping sync.RWMutex
 	live     bool // open, and not yet closed
+	imported importState
 
 	// The rest belongs to Apply.
 	applied  uint64
@@ -36,6 +38,7 @@ type machine struct {
 	batch    *pebble.Batch
 	appended []appended // the changes in batch
 	edit     wire.Edit  // scratch
+	bodies   []byte     // scratch
 }
 
 // appended is a change that its followers have yet to hear of.
@@ -82,8 +85,8 @@ func (m *machine) load() error {
 	if err != nil {
 		return err
 	}
-	m.applied = 0
-	r.decode(shardKey(m.shard, kindApplied), func(r *wire.Reader) { m.applied = r.Uint() })
+	m.applied, m.imported = r.applied(), importState{}
+	r.decode(shardKey(m.shard, kindImport), m.imported.read)
 	var entries []schema.Entry
 	for _, stored := range r.scan(shardKey(m.shard, kindCatalog), nil) {
 		entries = append(entries, schema.Entry{})
@@ -92,8 +95,11 @@ func (m *machine) load() error {
 		}
 	}
 	for name := range r.Spaces("") {
+		if m.imported.unfinished {
+			break
+		}
 		if v := r.Space(name); v.head > v.folded {
-			m.store.folder.owe(m, name, v.folded+1, v.head)
+			m.store.folder.owe(tailID{m, name}, v.folded+1, v.head, 0, time.Now())
 		}
 	}
 	if err := r.close(); err != nil {
@@ -154,6 +160,8 @@ func (m *machine) execute(command []byte) (Result, error) {
 		return Result{}, m.evolve(command[1:])
 	case len(command) > 0 && command[0] == commandSightings:
 		return Result{}, m.sight(command[1:])
+	case len(command) > 0 && command[0] == commandImport:
+		return m.takeIn(command[1:])
 	}
 	return Result{}, errors.New("unknown command: a newer release wrote it")
 }
@@ -167,9 +175,10 @@ func (m *machine) commit() error {
 		return err
 	}
 	m.batch.Reset()
+	now := time.Now()
 	for _, a := range m.appended {
 		m.store.config.Observer.Appended(m.shard, a.space, a.frame)
-		m.store.folder.owe(m, a.space, a.first, a.last)
+		m.store.folder.owe(tailID{m, a.space}, a.first, a.last, len(a.frame), now)
 	}
 	clear(m.appended)
 	m.appended = m.appended[:0]

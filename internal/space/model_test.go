@@ -23,6 +23,7 @@ func TestNoReaderCanTellHowAReplicaKeepsItsData(t *testing.T) {
 	translator := must(lens.New(catalog))
 	rapid.Check(t, func(t *rapid.T) {
 		config := Config{LogBytes: rapid.SampledFrom([]int64{1, 400_000, 1 << 30}).Draw(t, "log"), IndexedIDs: 1}
+		config.rewriteBytes = rapid.SampledFrom([]int{1, foldRecordBytes}).Draw(t, "rewrite")
 		m := &model{rig: newRig(t, catalog, config), plain: lens.NewState(translator), next: map[string]uint64{}}
 		defer func() { m.close() }()
 		m.device = device{state: lens.NewState(translator), pull: Pull{Space: crew, Author: "ana", Snapshot: true}}
@@ -124,7 +125,7 @@ func (m *model) repeat(t *rapid.T) {
 func (m *model) foldUnnoticed(t *rapid.T) {
 	var before, after uint64
 	m.view(crew, func(v *View) { before = v.Digest() })
-	must(m.fold(crew))
+	must(m.foldOnce(crew))
 	if m.view(crew, func(v *View) { after = v.Digest() }); after != before {
 		t.Fatalf("a fold changed the digest")
 	}

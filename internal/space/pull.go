@@ -102,7 +102,8 @@ func (v *View) logSuits(cursor uint64) bool {
 type resume struct {
 	phase     uint64
 	exact     uint64   // the pages so far hold every change through this position
-	after     recordID // the last record of phase 1
+	after     recordID // the last record of what a page ended within: phase 1, a stretch, an edit's conflicts
+	until     uint64   // the end of the stretch of the log that phase 3 is part way through, or 0
 	conflicts uint64   // conflicts through this position have been sent
 }
 
@@ -114,12 +115,12 @@ const (
 
 func (s *resume) String() string {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, s.phase), s.exact), s.conflicts)
-	return wire.Freeze(wire.AppendString(wire.AppendUint(b, s.after.table), s.after.id))
+	return wire.Freeze(wire.AppendString(wire.AppendUint(wire.AppendUint(b, s.until), s.after.table), s.after.id))
 }
 
 func parseResume(token string) (s resume, ok bool) {
 	r := wire.NewReader(token)
-	s.phase, s.exact, s.conflicts = r.Uint(), r.Uint(), r.Uint()
+	s.phase, s.exact, s.conflicts, s.until = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	s.after = recordID{schema.Slot(r.Uint32()), r.Text()}
 	return s, r.Done() == nil && phaseRecords <= s.phase && s.phase <= phaseChanged
 }
@@ -137,11 +138,11 @@ type pager struct {
 func (v *View) snapshotPage(pull *Pull) *wire.Snapshot {
 	p := &pager{View: v, pull: pull, room: pageBytes, page: wire.Snapshot{Space: v.name, Total: v.records}}
 	var ok bool
-	if p.resume, ok = parseResume(pull.Resume); !ok || p.exact < v.floor || p.exact > v.head {
+	if p.resume, ok = parseResume(pull.Resume); !ok || p.exact < v.floor || max(p.exact, p.until) > v.head {
 		p.resume, p.page.First = resume{phase: phaseRecords, exact: v.head, conflicts: pull.Cursor}, true
 	}
 	if p.phase == phaseRecords && p.addRecords() {
-		p.phase = phaseConflicts
+		p.phase, p.after = phaseConflicts, recordID{}
 	}
 	if p.phase == phaseConflicts && p.addConflicts() {
 		p.phase = phaseChanged
@@ -180,20 +181,22 @@ func (p *pager) addConflicts() bool {
 	if p.conflicts >= p.exact {
 		return true
 	}
-	for c := range p.Conflicts(p.conflicts) {
+	sent := place{p.conflicts + 1, p.after}
+	for c := range p.conflictsAfter(sent) {
 		if c.Won.Position > p.exact {
 			break
 		}
-		if p.room <= 0 && c.Won.Position > p.conflicts {
+		if p.room <= 0 && placeOf(&c) != sent {
+			p.conflicts, p.after = sent.position-1, sent.recordID
 			return false
 		}
-		p.conflicts, p.room = c.Won.Position, p.room-conflictScanBytes
+		sent, p.room = placeOf(&c), p.room-conflictScanBytes
 		if c.Won.Author == p.pull.Author || c.Lost.Author == p.pull.Author {
 			p.page.Conflicts = append(p.page.Conflicts, c)
 			p.room -= len(c.ID) + len(c.Won.Value) + len(c.Lost.Value)
 		}
 	}
-	p.conflicts = p.exact
+	p.conflicts, p.after = p.exact, recordID{}
 	return true
 }
 
@@ -214,11 +217,21 @@ func (p *pager) addChanged() bool {
 		}
 		// An edit is much smaller than the record that it makes this page repeat.
 		changed := p.touched(p.exact, pageBytes/8)
+		if p.until <= p.exact || p.until > changed.through {
+			p.until, p.after = changed.through, recordID{}
+		}
 		for id := range changed.records {
+			if id.compare(p.after) <= 0 {
+				continue
+			}
+			if p.room <= 0 {
+				return false
+			}
 			stored, _ := p.reader.get(p.key(kindRecord).record(id))
 			p.add(unmerged{id, stored, p.touchedByTail().of(id)})
+			p.after = id
 		}
-		p.exact = changed.through
+		p.exact, p.until, p.after = p.until, 0, recordID{}
 	}
 	return false
 }

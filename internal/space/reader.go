@@ -1,10 +1,12 @@
 package space
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -25,16 +27,39 @@ type Read[Q, A any] struct {
 	Run  func(*Reader, Q) (A, error)
 }
 
+// Verbatim, embedded in an answer, holds bytes that reach the asker as they are. It is for a part
+// that the asker only passes on, and so need not decode and encode again.
+type Verbatim struct {
+	Bytes []byte `json:"-"`
+}
+
+func (v *Verbatim) verbatim() *Verbatim { return v }
+
+// verbatimOf returns the Verbatim in an answer, or else an empty one.
+func verbatimOf(answer any) *Verbatim {
+	if a, ok := answer.(interface{ verbatim() *Verbatim }); ok {
+		return a.verbatim()
+	}
+	return new(Verbatim)
+}
+
 // A Runner is a [Read] of any types.
 type Runner interface {
 	name() string
 	run(r *Reader, question string) ([]byte, error)
 }
 
-// Query encodes a question for a shard. The answer is an A, as JSON.
+// Query encodes a question for a shard.
 func (read Read[Q, A]) Query(question Q) ([]byte, error) {
 	encoded, err := json.Marshal(question)
 	return append(wire.AppendString([]byte{queryRead}, read.Name), encoded...), err
+}
+
+// Answer decodes what a shard said to a query: a line of JSON, and then any verbatim bytes.
+func (Read[Q, A]) Answer(encoded []byte) (answer A, err error) {
+	encoded, verbatimOf(&answer).Bytes, _ = bytes.Cut(encoded, []byte("\n"))
+	err = json.Unmarshal(encoded, &answer)
+	return answer, err
 }
 
 func (read Read[Q, A]) name() string { return read.Name }
@@ -48,12 +73,16 @@ func (read Read[Q, A]) run(r *Reader, encoded string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(answer)
+	line, err := json.Marshal(answer)
+	return slices.Concat(line, []byte("\n"), verbatimOf(&answer).Bytes), err
 }
 
 func (m *machine) Query(query []byte) (answer []byte, err error) {
 	in := wire.NewReader(string(query))
 	err = m.read(func(r *Reader) (err error) {
+		if r.restoring {
+			return ErrRestoring
+		}
 		switch kind := in.Uint(); kind {
 		case queryPull:
 			var pull Pull
@@ -81,10 +110,13 @@ func (m *machine) Query(query []byte) (answer []byte, err error) {
 // Its methods, and those of its views, return no errors. After a failure they find nothing, and
 // the read as a whole fails, whatever it made of that.
 type Reader struct {
+	machine    *machine
 	shard      uint32
 	translator *lens.Translator
 	links      *links
 	iterator   *pebble.Iterator
+	spares     []*pebble.Iterator // clones that are not lent out
+	restoring  bool
 	err        error
 }
 
@@ -97,6 +129,7 @@ func (m *machine) read(f func(*Reader) error) error {
 	m.store.reading.Add(1)
 	defer m.store.reading.Done()
 	r, err := m.newReader()
+	r.restoring = m.imported.unfinished
 	m.swapping.RUnlock()
 	if err != nil {
 		return err
@@ -111,10 +144,15 @@ func (m *machine) read(f func(*Reader) error) error {
 func (m *machine) newReader() (*Reader, error) {
 	span := shardSpan(m.shard)
 	iterator, err := m.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	return &Reader{shard: m.shard, iterator: iterator, translator: m.translator.Load(), links: m.links.Load()}, err
+	return &Reader{machine: m, shard: m.shard, iterator: iterator, translator: m.translator.Load(), links: m.links.Load()}, err
 }
 
-func (r *Reader) close() error { return classify(errors.Join(r.err, r.iterator.Close())) }
+func (r *Reader) close() error {
+	for _, it := range r.spares {
+		r.fail(it.Close())
+	}
+	return classify(errors.Join(r.err, r.iterator.Close()))
+}
 
 // Translator returns the shard's catalog, compiled.
 func (r *Reader) Translator() *lens.Translator { return r.translator }
@@ -180,9 +218,21 @@ func (r *Reader) scan(prefix, from key) iter.Seq2[key, []byte] {
 
 // within lends f an iterator of its own over a span, so that scans can nest.
 func (r *Reader) within(from, to key, f func(*pebble.Iterator)) {
-	it, err := r.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
+	it, err := r.spare()
 	if r.fail(err); err == nil {
+		it.SetBounds(from, to)
 		f(it)
-		r.fail(it.Close())
+		r.fail(it.Error())
+		r.spares = append(r.spares, it)
 	}
+}
+
+// spare prefers the iterator that was last used, which is often already at the right block.
+func (r *Reader) spare() (it *pebble.Iterator, _ error) {
+	last := len(r.spares) - 1
+	if last < 0 {
+		return r.iterator.Clone(pebble.CloneOptions{})
+	}
+	it, r.spares = r.spares[last], r.spares[:last]
+	return it, nil
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
+// maxPresizedIDs bounds the memory that an index takes on the word of a stored count.
+const maxPresizedIDs = 1 << 14
+
 // What things in a state weigh, in indexed ids.
 const (
 	stateWeight  = 64
@@ -58,6 +61,7 @@ func (m *machine) state(name string) (*state, error) {
 			return nil, err
 		}
 		m.spaces[s.name] = s
+		s.weigh()
 	}
 	s.used = m.applied
 	return s, nil
@@ -66,7 +70,7 @@ func (m *machine) state(name string) (*state, error) {
 func (s *state) load(r *Reader) error {
 	v := r.Space(s.name)
 	s.head = v.head
-	s.exists, s.deleted = make(map[xxh3.Uint128]struct{}, v.records), map[xxh3.Uint128]struct{}{}
+	s.exists, s.deleted = make(map[xxh3.Uint128]struct{}, min(v.records, maxPresizedIDs)), map[xxh3.Uint128]struct{}{}
 	s.parents, s.writers = map[xxh3.Uint128]string{}, map[Writer]progress{}
 	if s.head == 0 {
 		return nil
@@ -153,6 +157,11 @@ func (s *state) setProgress(w Writer, p progress) {
 	// Assigning to a map replaces its key too, and the key must not pin the command.
 	s.writers[Writer{strings.Clone(w.Subject), strings.Clone(w.Author), w.Launch}] = p
 	s.machine.set(s.key(kindWriter).writer(w), p.append(nil))
+	s.weigh()
+}
+
+// weigh brings the state's part of Store.indexed up to date.
+func (s *state) weigh() {
 	weight := int64(stateWeight + len(s.exists) + len(s.deleted) + parentWeight*len(s.parents) + writerWeight*len(s.writers))
 	s.machine.store.indexed.Add(weight - s.weighed)
 	s.weighed = weight

@@ -56,6 +56,8 @@ type Config struct {
 	Reads    []Runner
 	Observer Observer
 	Logger   *slog.Logger
+
+	rewriteBytes int // foldRecordBytes, unless a test sets it
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -118,6 +120,9 @@ func (c *Config) setDefaults() {
 	if c.IndexedIDs == 0 {
 		c.IndexedIDs = DefaultIndexedIDs
 	}
+	if c.rewriteBytes == 0 {
+		c.rewriteBytes = foldRecordBytes
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -131,12 +136,17 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       1000, // a stall here would stall every ack
-		MaxOpenFiles:                8000,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		Logger:                      pebbleLogger{s.config.Logger},
-		EventListener:               &pebble.EventListener{DataCorruption: s.reportCorruption},
+		// Two levels below the first, rather than four, so that a record is rewritten less often.
+		L0CompactionThreshold:      8,
+		LBaseMaxBytes:              1 << 30,
+		MaxOpenFiles:               8000,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		Logger:                     pebbleLogger{s.config.Logger},
+		EventListener:              &pebble.EventListener{DataCorruption: s.reportCorruption},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.TargetFileSizes[0] = 8 << 20
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	return options
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
+// typicalEditBytes is used only to guess how much room a stretch of a log will need.
+const typicalEditBytes = 64
+
 // A touch is one op from the log, with what it takes to apply it.
 type touch struct {
 	op    lens.Op
@@ -27,6 +30,20 @@ func (a recordID) compare(b recordID) int {
 		return cmp.Compare(a.table, b.table)
 	}
 	return strings.Compare(a.id, b.id)
+}
+
+// A place is what one edit does to one record. Conflicts are in order of place, and whatever is
+// too large to do for a whole edit at once can stop after any.
+type place struct {
+	position uint64
+	recordID
+}
+
+func (t *touch) place() place        { return place{t.stamp.Position, t.record()} }
+func placeOf(c *lens.Conflict) place { return place{c.Won.Position, recordID{c.Table, c.ID}} }
+
+func (a place) compare(b place) int {
+	return cmp.Or(cmp.Compare(a.position, b.position), a.recordID.compare(b.recordID))
 }
 
 // touches is a stretch of a log, sorted by record and then by place in the log.
@@ -46,7 +63,7 @@ func (v *View) touched(after uint64, maxBytes int) *touches {
 	if after >= v.head {
 		return ts
 	}
-	expected := min(v.head-after, foldEdits)
+	expected := min(v.head-after, uint64(maxBytes/typicalEditBytes))
 	all, sets := make([]touch, 0, expected), make([]lens.Set, 0, expected)
 	for _, frame := range v.frames(after) {
 		change := v.decodeChange(frame)
@@ -72,6 +89,15 @@ func (v *View) touched(after uint64, maxBytes int) *touches {
 		}
 		return cmp.Or(cmp.Compare(a.stamp.Position, b.stamp.Position), cmp.Compare(a.index, b.index))
 	})
+	return ts
+}
+
+// unfolded is touched for the front of the tail, without what the records already hold.
+func (v *View) unfolded(maxBytes int) *touches {
+	ts := v.touched(v.folded, maxBytes)
+	if v.early.position > v.folded {
+		ts.sorted = slices.DeleteFunc(ts.sorted, func(t *touch) bool { return t.place().compare(v.early) <= 0 })
+	}
 	return ts
 }
 
@@ -159,9 +185,9 @@ type merged struct {
 	oldParent  string // in the table's native link, if it has one
 }
 
-// mergeAll calls f with each touched record, which is valid until the next, and returns the
-// conflicts in log order.
-func (v *View) mergeAll(ts *touches, f func(*merged)) (conflicts []lens.Conflict) {
+// mergeAll calls f with each touched record, which is valid until the next, for as long as f returns
+// true. It returns the conflicts in log order.
+func (v *View) mergeAll(ts *touches, f func(*merged) bool) (conflicts []lens.Conflict) {
 	prefix := v.key(kindRecord)
 	var m merged
 	for id, own := range ts.records {
@@ -175,7 +201,9 @@ func (v *View) mergeAll(ts *touches, f func(*merged)) (conflicts []lens.Conflict
 			m.oldParent = m.Text(link)
 		}
 		conflicts = v.apply(own, &m.Record, conflicts)
-		f(&m)
+		if !f(&m) {
+			break
+		}
 	}
 	slices.SortStableFunc(conflicts, func(a, b lens.Conflict) int { return cmp.Compare(a.Won.Position, b.Won.Position) })
 	return conflicts

@@ -2,6 +2,7 @@ package space
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -62,7 +63,7 @@ func (t transfer) WriteTo(w io.Writer) (written int64, err error) {
 // Restore writes the stream to table files, and swaps them for the shard's keys in one step.
 func (m *machine) Restore(r io.Reader) error {
 	s := m.store
-	in := incoming{store: s, dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard))}
+	in := incoming{store: s, prefix: shardKey(m.shard, 0)[:4], dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard))}
 	defer s.config.FS.RemoveAll(in.dir)
 	if err := errors.Join(in.receive(bufio.NewReaderSize(r, transferBufferBytes)), in.closeFile()); err != nil {
 		return err
@@ -85,29 +86,40 @@ func (s *Store) incomingDir() string { return s.config.FS.PathJoin(s.config.Dir,
 // incoming is a shard on its way into table files.
 type incoming struct {
 	store     *Store
+	prefix    key // of every key of the shard
 	dir       string
 	paths     []string
 	file      *sstable.Writer
 	fileBytes int
-	sum       uint32
 }
 
-func (in *incoming) receive(r *bufio.Reader) (err error) {
+func (in *incoming) receive(r *bufio.Reader) error {
 	if err := in.store.config.FS.MkdirAll(in.dir, 0o755); err != nil {
 		return err
 	}
+	return readTransfer(r, func(k, stored []byte) error {
+		if !bytes.HasPrefix(k, in.prefix) {
+			return fmt.Errorf("%w: an incoming key is of another shard", wire.ErrMalformed)
+		}
+		return in.add(k, stored)
+	})
+}
+
+// readTransfer calls f with each key and value of a stream, which are valid until the next.
+func readTransfer(r *bufio.Reader, f func(k, stored []byte) error) (err error) {
+	in := transferReader{Reader: r}
 	var k, stored []byte
 	for {
-		if k, err = in.readItem(r, k); err != nil {
+		if k, err = in.item(k); err != nil {
 			return err
 		}
 		if len(k) == 0 {
 			break
 		}
-		if stored, err = in.readItem(r, stored); err != nil {
+		if stored, err = in.item(stored); err != nil {
 			return err
 		}
-		if err := in.add(k, stored); err != nil {
+		if err := f(k, stored); err != nil {
 			return err
 		}
 	}
@@ -116,13 +128,19 @@ func (in *incoming) receive(r *bufio.Reader) (err error) {
 		return err
 	}
 	if sum != in.sum {
-		return errors.New("the checksum of an incoming shard is wrong")
+		return fmt.Errorf("%w: the checksum of a shard is wrong", wire.ErrMalformed)
 	}
 	return nil
 }
 
-func (in *incoming) readItem(r *bufio.Reader, buffer []byte) ([]byte, error) {
-	n, err := binary.ReadUvarint(r)
+type transferReader struct {
+	*bufio.Reader
+	sum uint32
+}
+
+// item takes memory as the bytes arrive, and not on the word of their length.
+func (in *transferReader) item(buffer []byte) ([]byte, error) {
+	n, err := binary.ReadUvarint(in)
 	if err != nil {
 		return nil, err
 	}
@@ -131,8 +149,12 @@ func (in *incoming) readItem(r *bufio.Reader, buffer []byte) ([]byte, error) {
 	}
 	buffer = wire.AppendUint(buffer[:0], n)
 	in.sum = crc32.Update(in.sum, castagnoli, buffer)
-	buffer = slices.Grow(buffer[:0], int(n))[:n]
-	_, err = io.ReadFull(r, buffer)
+	for buffer = buffer[:0]; len(buffer) < int(n) && err == nil; {
+		have := len(buffer)
+		more := min(int(n)-have, transferBufferBytes)
+		buffer = slices.Grow(buffer, more)[:have+more]
+		_, err = io.ReadFull(in, buffer[have:])
+	}
 	in.sum = crc32.Update(in.sum, castagnoli, buffer)
 	return buffer, err
 }

@@ -17,9 +17,10 @@ import (
 type View struct {
 	spaceKeys
 	header
-	reader *Reader
-	head   uint64
-	tail   *touches // read when first needed
+	reader  *Reader
+	head    uint64
+	tail    *touches // read when first needed
+	scratch lens.Record
 }
 
 // Space returns a view of the named space, which is empty if nobody has written to it.
@@ -92,33 +93,41 @@ func (v *View) edits(change *wire.Change) iter.Seq2[int, *wire.Edit] {
 
 func (v *View) touchedByTail() *touches {
 	if v.tail == nil {
-		v.tail = v.touched(v.folded, math.MaxInt)
+		v.tail = v.unfolded(math.MaxInt32)
 	}
 	return v.tail
 }
 
+// askForFold is for reads that tend to be repeated, and would merge the same tail each time.
+func (v *View) askForFold() {
+	if m := v.reader.machine; v.tail == nil && v.head > v.folded {
+		m.store.folder.merged(tailID{m, v.name})
+	}
+}
+
 // Record returns a record, deleted or not, or nil if it was never created.
 func (v *View) Record(table schema.Slot, id string) *lens.Record {
+	v.askForFold()
 	name := recordID{table, id}
 	stored, _ := v.reader.get(v.key(kindRecord).record(name))
-	record := new(lens.Record)
-	v.merge(stored, v.touchedByTail().of(name), record, nil)
-	if record.Born == 0 {
-		return nil
+	if record := v.whole(stored, v.touchedByTail().of(name)); record.Born != 0 {
+		return record
 	}
-	return record
+	return nil
+}
+
+// whole merges a record in scratch space, and returns a copy of just the right size.
+func (v *View) whole(stored string, own []*touch) *lens.Record {
+	v.merge(stored, own, &v.scratch, nil)
+	return v.scratch.Clone()
 }
 
 // Scan ranges over the records of a table, deleted or not, whose ids follow after, in order of id.
 func (v *View) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
+	v.askForFold()
 	return func(yield func(string, *lens.Record) bool) {
 		for found := range v.walk(recordID{table, after}) {
-			if found.table != table {
-				return
-			}
-			record := new(lens.Record)
-			v.merge(found.stored, found.touches, record, nil)
-			if !yield(found.id, record) {
+			if found.table != table || !yield(found.id, v.whole(found.stored, found.touches)) {
 				return
 			}
 		}
@@ -162,27 +171,31 @@ func (v *View) indexedChildren(table, link schema.Slot, parent string) iter.Seq2
 
 // Conflicts ranges over the conflicts whose winning write is after a position, in log order.
 func (v *View) Conflicts(after uint64) iter.Seq[lens.Conflict] {
+	return v.conflictsAfter(place{position: min(after, v.head) + 1})
+}
+
+func (v *View) conflictsAfter(after place) iter.Seq[lens.Conflict] {
 	return func(yield func(lens.Conflict) bool) {
 		each := func(conflicts []lens.Conflict) bool {
 			for _, c := range conflicts {
-				if c.Won.Position > after && !yield(c) {
+				if placeOf(&c).compare(after) > 0 && !yield(c) {
 					return false
 				}
 			}
 			return true
 		}
-		if after >= v.head {
+		if after.position > v.head {
 			return
 		}
 		prefix := v.key(kindConflicts)
-		for _, stored := range v.reader.scan(prefix, prefix.clone().number(after+1)) {
+		for _, stored := range v.reader.scan(prefix, prefix.clone().place(after)) {
 			var kept keptConflicts
 			v.reader.fail(decode(string(stored), kept.read))
 			if !each(kept.conflicts) {
 				return
 			}
 		}
-		each(v.mergeAll(v.touchedByTail(), func(*merged) {}))
+		each(v.mergeAll(v.touchedByTail(), func(*merged) bool { return true }))
 	}
 }
 

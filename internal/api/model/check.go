@@ -51,7 +51,8 @@ type Unseen struct {
 	Fields  []string `json:"fields"`
 }
 
-// A Preview is a real record at the parent version, or before an amendment, and then after.
+// A Preview is a real record at the parent version and at the new one. For an amendment it is the
+// record before and after, at the amended version or, if nothing changes there, at its parent.
 type Preview struct {
 	Space      string   `json:"space"`
 	Collection string   `json:"collection"`

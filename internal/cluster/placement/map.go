@@ -19,6 +19,7 @@ const Directory = 0
 
 // A Map is the layout of a cluster. Once shared, it is never changed.
 type Map struct {
+	// Epoch is the one that the cluster was founded with. It tells clusters apart.
 	Epoch    uint64 `json:"epoch"`
 	Revision uint64 `json:"revision"`
 	Replicas int    `json:"replicas"`

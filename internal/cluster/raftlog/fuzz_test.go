@@ -21,7 +21,11 @@ func FuzzLoad(f *testing.F) {
 	head, _ := store.get(headKey)
 	snapshot, _ := store.get(snapshotKey)
 	f.Add(head, snapshot)
+	inputs := 0
 	f.Fuzz(func(_ *testing.T, head, snapshot []byte) {
+		if inputs++; inputs%500 == 0 {
+			_ = store.db.Flush() // or each read would step over every earlier input
+		}
 		_ = store.db.Set(headKey, head, pebble.NoSync)
 		_ = store.db.Set(snapshotKey, snapshot, pebble.NoSync)
 		_ = store.load()

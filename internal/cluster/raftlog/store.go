@@ -191,7 +191,7 @@ func (s *Store) Err() error {
 
 func (s *Store) fail(err error) error {
 	s.failOnce.Do(func() {
-		s.failure = fmt.Errorf("Raft log: %w", err)
+		s.failure = fmt.Errorf("the Raft log: %w", err)
 		close(s.failed)
 	})
 	return s.failure

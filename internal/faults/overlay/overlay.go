@@ -25,7 +25,8 @@ type Change struct {
 var Clock = []Change{
 	{"$GOROOT/src/time/time.go", "\t\"errors\"\n", "\t\"errors\"\n\t\"sync/atomic\"\n"},
 	{"$GOROOT/src/time/time.go", "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n",
-		"\n//go:linkname clockOffset\nvar clockOffset atomic.Int64\n\nfunc Now() Time {\n\tsec, nsec, mono := runtimeNow()\n\tsec += clockOffset.Load()\n"},
+		"\n//go:linkname clockOffset\nvar clockOffset atomic.Int64\n\n" +
+			"func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n\tsec += clockOffset.Load()\n"},
 }
 
 // Apply returns the changed text of each file, by its path.

@@ -39,7 +39,8 @@ var bugs = []bug{
 		changes: []overlay.Change{{
 			File: "internal/space/decide.go",
 			Old:  "\tif end <= next {\n\t\treturn NotRefused, nil\n\t}\n",
-			New:  "\tif end == next {\n\t\tnext, d.outcome.Rejections = d.run.Seq, nil\n\t} else if end < next {\n\t\treturn NotRefused, nil\n\t}\n",
+			New: "\tif end == next {\n\t\tnext, d.outcome.Rejections = d.run.Seq, nil\n\t}" +
+				" else if end < next {\n\t\treturn NotRefused, nil\n\t}\n",
 		}},
 	},
 	{
@@ -49,7 +50,8 @@ var bugs = []bug{
 			File: "internal/gateway/follow.go",
 			Old:  "c.enqueue(u.Frame)",
 			New: `var change wire.Change
-				if _, err := wire.DecodeChange(u.Frame, &change); err == nil && u.First%50 == 0 && change.Author != c.hello.Author {
+				_, err := wire.DecodeChange(u.Frame, &change)
+				if err == nil && u.First%50 == 0 && change.Author != c.hello.Author {
 					change.Edits.Data = strings.Repeat("\x00", change.Edits.Count)
 					u.Frame = encode(&change)
 				}

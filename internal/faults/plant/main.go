@@ -20,8 +20,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/faults/overlay"
 )
 
-// Each bug gets one run.
+// Each bug gets one run. With three nodes every node holds every shard, so a fault that is aimed
+// at one shard's replicas is not cut short by a crash that the bug causes in another's.
 const (
+	nodes      = 3
 	seed       = 1
 	faultCount = 6
 	rate       = 2000
@@ -67,7 +69,9 @@ func (b bug) plant(ctx context.Context) error {
 	if err := overlay.Build(ctx, node, b.changes); err != nil {
 		return fmt.Errorf("%s: %w", b.name, err)
 	}
-	result := faults.Run(ctx, faults.Config{Node: node, Dir: dir, Seed: seed, Faults: faultCount, Kinds: b.faults, Rate: rate})
+	result := faults.Run(ctx, faults.Config{
+		Node: node, Dir: dir, Seed: seed, Nodes: nodes, Faults: faultCount, Kinds: b.faults, Rate: rate,
+	})
 	for _, v := range result.Report.Violations {
 		if v.Promise == b.breaks {
 			fmt.Printf("%s was caught in %.0f s, %d times:\n%s\n", b.name, result.Seconds, result.Report.Broken[b.breaks], v)

@@ -43,7 +43,8 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 
 	check(disk.LosePower())
 
-	if text := string(must(os.ReadFile(filepath.Join(dir, "log")))); !strings.HasPrefix(text, "synced") || text == "synced and not" {
+	text := string(must(os.ReadFile(filepath.Join(dir, "log"))))
+	if !strings.HasPrefix(text, "synced") || text == "synced and not" {
 		t.Errorf("the log holds %q", text)
 	}
 	if entries := must(os.ReadDir(dir)); len(entries) != 2 || entries[0].Name() != "draft" {

@@ -32,6 +32,9 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	// Timeout is how long after Duration a device that has not synced is given up on.
 	Timeout time.Duration `yaml:"timeout"`
+	// Settle is a wait after folding, for the compactions that it sets off. The wait after loading
+	// is left out of the servers' CPU, and the wait after the timed phase is counted in.
+	Settle time.Duration `yaml:"settle"`
 }
 
 // Fleet is the devices, and what they share.

@@ -126,7 +126,7 @@ func appendHex(b []byte, n uint64, digits int) []byte {
 	return b
 }
 
-// vocabularyWords is enough that text compresses no better than prose does. A short list of real
+// vocabularyWords is enough that text compresses about as well as prose. A short list of real
 // words would flatter any disk or network that compresses.
 const vocabularyWords = 8192
 

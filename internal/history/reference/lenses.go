@@ -58,8 +58,9 @@ func unwrap(array []any) (head, tail any) {
 }
 
 func enumValue(l *schema.EnumLens, older string) any {
+	spells := func(s string) bool { return s == older || l.Loose && loosen(s) == loosen(older) }
 	for _, c := range l.Cases {
-		if slices.ContainsFunc(c.Spellings, func(s string) bool { return s == older || l.Loose && loosen(s) == loosen(older) }) {
+		if slices.ContainsFunc(c.Spellings, spells) {
 			return c.Value
 		}
 	}

@@ -45,8 +45,8 @@ type Op struct {
 
 // A Key names a record.
 type Key struct {
-	Table schema.Slot
-	ID    string
+	Table schema.Slot `json:"table"`
+	ID    string      `json:"id"`
 }
 
 // A Set writes one slot.

@@ -186,19 +186,20 @@ describe("snapshots and spaces", () => {
 
   test("after a restore the device keeps its records, starts again and renumbers", async () => {
     const { db, line, server, inspections, run } = await editing();
-    await line.say(verdicts([{ through: 2 }]), close("restored", { epoch: 2 }));
+    await line.say(verdicts([{ through: 2 }]), line.echo(run, 2));
+    await inspections.update("a", { title: "New", notes: "The edit after one that is lost" });
+    await line.say(verdicts([{ through: 3 }]), close("restored", { epoch: 2 }));
     expect([db.details.restores, db.pending.length]).toEqual([1, 1]);
     expect(inspections.get("a").title).toBe("New");
 
     const next = await server.accept();
     expect(next.hello).toMatchObject({ epoch: 2, revision: 0 });
     expect(next.sent("follow")).toMatchObject([{ cursor: 0 }]);
-    expect(next.runs[0].launch).toBe(run.launch);
+    expect(next.runs).toMatchObject([{ launch: run.launch, seq: 2 }]);
     expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
     await next.welcome({ epoch: 2 });
     await next.say(verdicts([{ status: GAP, next: 1 }]));
-    expect(next.runs).toMatchObject([{ seq: 1 }]);
-    expect(next.runs[0].launch).not.toBe(run.launch);
+    expect(next.runs).toMatchObject([{ launch: run.launch + 1, seq: 1 }]);
   });
 });
 

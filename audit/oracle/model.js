@@ -1,0 +1,100 @@
+import { setPath } from "../harness/basics.js";
+import { KINDS, blankFacts, fieldsOf, homeOf, worksAt, writeFact } from "./museum.js";
+
+/**
+ * One space, as it should be after some edits.
+ *
+ * An edit here is `{version, tag, op}`. Its one op is `{op, kind, id, parent, set}`, with `set` by
+ * path in the writer's version. In the same transaction each real edit writes its tag, "launch#n",
+ * to a work that is its launch's *mark*. So every view says which edits it has.
+ */
+export class Model {
+  constructor(mmPerCm, records = new Map(), marks = new Map()) {
+    Object.assign(this, { mmPerCm, records, marks });
+  }
+
+  fork() {
+    return new Model(this.mmPerCm, new Map(this.records), new Map(this.marks));
+  }
+
+  /** The code with which the edit must be rejected, if any. */
+  objection({ version, op, idle }) {
+    if (idle) return undefined;
+    const record = this.records.get(op.id);
+    if (!record && op.op !== "create") return "record_missing";
+    if (record?.deleted && op.op !== "restore") return "record_deleted";
+    if (!homeOf(version, op.kind).linked) return undefined;
+    const parent = this.records.get(op.parent);
+    if (!parent) return "record_missing";
+    return parent.deleted ? "record_deleted" : undefined;
+  }
+
+  apply({ version, tag, op, idle }) {
+    this.marks.set(tag.split("#")[0], tag);
+    if (idle) return;
+    const facts = { ...(this.records.get(op.id)?.facts ?? blankFacts(op.kind)) };
+    for (const [path, value] of Object.entries(op.set ?? {})) {
+      writeFact(facts, fieldsOf(version, op.kind)[path], value, this.mmPerCm);
+    }
+    const { id, kind, parent } = op;
+    this.records.set(id, { id, kind, parent, facts, deleted: op.op === "delete" });
+  }
+
+  /** Every collection of a version, and the marks. */
+  view(version) {
+    const live = [...this.records.values()].filter((record) => !record.deleted);
+    const view = { marks: [...this.marks.values()] };
+    for (const kind of KINDS) {
+      const home = homeOf(version, kind);
+      if (!home) continue;
+      const visible = live.filter(
+        (record) => record.kind === kind && !(home.linked && this.records.get(record.parent)?.deleted),
+      );
+      const show = (record) => document(version, home, record);
+      if (!home.list) view[home.collection] = visible.map(show);
+      for (const work of home.list ? view[worksAt(version)] : []) {
+        work[home.list] = visible.filter((item) => item.parent === work.id).map(show);
+      }
+    }
+    return view;
+  }
+}
+
+function document(version, home, { id, kind, parent, facts }) {
+  if (kind === "keyword") return id;
+  const shown = home.via ? { id, [home.via]: parent } : { id };
+  for (const [path, fact] of Object.entries(fieldsOf(version, kind))) setPath(shown, path, facts[fact]);
+  return shown;
+}
+
+const MERGED_ITEM_BY_ITEM = ["keywords", "loans", "labels"];
+
+/** One line for each record of a view. The order of keys, records and list items does not count. */
+export function lines(view, parts) {
+  const text = (value, key) => {
+    if (value === null || typeof value !== "object") return JSON.stringify(value);
+    if (!Array.isArray(value)) {
+      return `{${Object.keys(value).sort().map((name) => `${name}:${text(value[name], name)}`)}}`;
+    }
+    const items = value.map((item) => text(item));
+    return `[${MERGED_ITEM_BY_ITEM.includes(key) ? items.sort() : items}]`;
+  };
+  return new Set(parts.flatMap((part) => view[part].map((record) => `${part} ${text(record)}`)));
+}
+
+/** Takes the marks out of the works that were read. */
+export function liftMarks(version, view) {
+  const works = view[worksAt(version)];
+  if (!works) return view;
+  const isMark = (work) => work.id.startsWith("mark-");
+  return {
+    ...view,
+    [worksAt(version)]: works.filter((work) => !isMark(work)),
+    marks: works.filter(isMark).map((work) => work.title),
+  };
+}
+
+export const markOf = (tag) => ({ id: `mark-${tag.split("#")[0]}`, title: tag });
+
+/** The tag among the ops of an edit, as the log or the SDK shows them. */
+export const tagIn = (ops) => ops.find((op) => op.id.startsWith("mark-"))?.set?.title;

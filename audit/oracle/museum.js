@@ -1,0 +1,197 @@
+// What the migrations in ../museum mean, written out by hand from docs/migrations.md and spec/.
+// Nothing here reads those files. A record is a bag of facts; each version shows some of them, and
+// writing one fact changes those that say the same thing in another way.
+
+export const VERSIONS = [1, 2, 3, 4, 5, 6];
+
+// Rows of: a fact, its path, and the versions that show it there.
+const FIELDS = {
+  work: [
+    ["title", "title", "123456"],
+    ["acquired", "acquired", "123456"],
+    ["notes", "notes", "123456"],
+    ["wing", "wing", "123456"],
+    ["shelf", "case.shelf", "123456"],
+    ["room", "case.room", "1"],
+    ["room", "room", "23456"],
+    ["telex", "telex", "1"],
+    ["telex", "wire", "456"],
+    ["weight", "weight", "123"],
+    ["weight", "size.weight", "456"],
+    ["maker", "maker", "1"],
+    ["studio", "studio", "23456"],
+    ["town", "town", "23456"],
+    ["country", "country", "23456"],
+    ["accession", "accession", "1"],
+    ["fund", "fund", "23456"],
+    ["serial", "serial", "23456"],
+    ["remark", "condition", "12"],
+    ["state", "condition", "3"],
+    ["grade", "condition", "456"],
+    ["given", "given", "12"],
+    ["family", "family", "12"],
+    ["donor", "donor", "3456"],
+    ["curator", "curator", "12"],
+    ["curators", "curators", "3456"],
+    ["materials", "materials", "123"],
+    ["material", "material", "456"],
+    ["fragile", "fragile", "123"],
+    ["handling", "handling", "456"],
+    ["dated", "year", "123"],
+    ["year", "year", "456"],
+    ["mm", "height_mm", "1234"],
+    ["cm", "height_cm", "5"],
+    ["um", "height_um", "6"],
+    ["valuation", "valuation", "56"],
+  ],
+  loan: [
+    ["borrower", "borrower", "123456"],
+    ["insured", "insured", "23456"],
+    ["days", "days", "123"],
+    ["hours", "hours", "456"],
+  ],
+  label: [["text", "text", "123456"]],
+  draft: [["text", "text", "1456"]],
+  keyword: [],
+};
+
+export const KINDS = Object.keys(FIELDS);
+export const DEFAULTS = { wing: "east", insured: false };
+
+const shown = new Map();
+
+/** The facts that a version shows of a kind of record, by path. */
+export function fieldsOf(version, kind) {
+  const key = version + kind;
+  if (!shown.has(key)) {
+    const rows = FIELDS[kind].filter(([, , versions]) => versions.includes(version));
+    shown.set(key, Object.fromEntries(rows.map(([fact, path]) => [path, fact])));
+  }
+  return shown.get(key);
+}
+
+export const worksAt = (version) => (version < 3 ? "exhibits" : "works");
+
+/**
+ * Where a version keeps a kind of record: in a `list` of a work, or in a `collection`, perhaps with
+ * the work's id in a field `via`. A `linked` record is hidden with its work.
+ */
+export function homeOf(version, kind) {
+  const list = (name) => ({ list: name, collection: `${worksAt(version)}.${name}`, linked: true });
+  switch (kind) {
+    case "work":
+      return { collection: worksAt(version) };
+    case "keyword":
+      return list("keywords");
+    case "loan":
+      return version < 3 ? list("loans") : { collection: "loans", via: "work_id", linked: true };
+    case "label":
+      return version < 4 ? { collection: "labels", via: "exhibit_id" } : list("labels");
+    default:
+      return version === 2 || version === 3 ? undefined : { collection: "drafts" };
+  }
+}
+
+/** The collections that can be read on their own. */
+export const collectionsAt = (version) =>
+  KINDS.map((kind) => homeOf(version, kind)).filter((home) => home && !home.list).map((home) => home.collection);
+
+const unlessNull = (value, change) => (value === null ? null : change(value));
+
+/** Cuts text into `count` parts. Part `rest` takes the surplus. */
+function cut(text, separator, count, rest) {
+  const pieces = text === null ? [] : text.split(separator);
+  const surplus = pieces.length - count;
+  if (surplus > 0) pieces.splice(rest, 0, pieces.splice(rest, surplus + 1).join(separator));
+  const part = (i) => (pieces[i] === "" && i < pieces.length - 1 ? null : (pieces[i] ?? null));
+  return Array.from({ length: count }, (_, i) => part(i));
+}
+
+function join(parts, separator) {
+  const kept = parts.slice(0, parts.findLastIndex((part) => part !== null) + 1);
+  return kept.length === 0 ? null : kept.join(separator);
+}
+
+const cutAccession = (text) => /^([A-Z]+)-(\d+)$/.exec(text ?? "")?.slice(1) ?? [null, text];
+
+function joinAccession(fund, serial) {
+  if (fund === null && cutAccession(serial)[0] === null) return serial;
+  return `${fund ?? ""}-${serial ?? ""}`;
+}
+
+const behead = (array) => (array === null ? [null, null] : [array[0] ?? null, array.slice(1)]);
+const rehead = (head, tail) => (head === null ? tail : [head, ...(tail ?? [])]);
+
+const STATE_OF_REMARK = { good: "good", fine: "good", "a bit worn": "worn", scuffed: "worn", broken: "broken" };
+const REMARK_OF_STATE = { good: "good", worn: "a bit worn", broken: "broken", unknown: "?" };
+const GRADE_OF_STATE = { good: "good", worn: "damaged", broken: "damaged", unknown: "unknown" };
+const STATE_OF_GRADE = { good: "good", mint: "good", damaged: "worn", unknown: "unknown" };
+
+const remakeMaker = (r) => (r.maker = join([r.studio, r.town, r.country], " / "));
+const remakeAccession = (r) => (r.accession = joinAccession(r.fund, r.serial));
+const remakeDonor = (r) => (r.donor = join([r.given, r.family], " "));
+const remakeRemark = (r) => (r.remark = REMARK_OF_STATE[r.state] ?? null);
+const remakeGrade = (r) => (r.grade = GRADE_OF_STATE[r.state] ?? null);
+const remakeCm = (r, mmPerCm) => (r.cm = unlessNull(r.mm, (mm) => mm / mmPerCm));
+const remakeUm = (r) => (r.um = unlessNull(r.mm, (mm) => mm * 1000));
+
+/** Version 5 is first published with the wrong number of millimetres in a centimetre. */
+export const MM_PER_CM = { wrong: 100, right: 10 };
+
+// What else changes when a fact is written.
+const EFFECTS = {
+  maker: (r) => ([r.studio, r.town, r.country] = cut(r.maker, " / ", 3, 1)),
+  studio: remakeMaker,
+  town: remakeMaker,
+  country: remakeMaker,
+  accession: (r) => ([r.fund, r.serial] = cutAccession(r.accession)),
+  fund: remakeAccession,
+  serial: remakeAccession,
+  given: remakeDonor,
+  family: remakeDonor,
+  donor: (r) => ([r.given, r.family] = cut(r.donor, " ", 2, 0)),
+  remark(r) {
+    r.state = unlessNull(r.remark, (text) => STATE_OF_REMARK[text.trim().toLowerCase()] ?? "unknown");
+    remakeGrade(r);
+  },
+  state(r) {
+    remakeRemark(r);
+    remakeGrade(r);
+  },
+  grade(r) {
+    r.state = STATE_OF_GRADE[r.grade] ?? null;
+    remakeRemark(r);
+  },
+  curator: (r) => (r.curators = rehead(r.curator, r.otherCurators)),
+  curators: (r) => ([r.curator, r.otherCurators] = behead(r.curators)),
+  material: (r) => (r.materials = rehead(r.material, r.otherMaterials)),
+  materials: (r) => ([r.material, r.otherMaterials] = behead(r.materials)),
+  fragile: (r) => (r.handling = unlessNull(r.fragile, (is) => (is ? "gloves" : "normal"))),
+  handling: (r) => (r.fragile = unlessNull(r.handling, (how) => how !== "normal")),
+  dated: (r) => (r.year = /^-?\d+$/.test(r.dated ?? "") ? Number(r.dated) : null),
+  year: (r) => (r.dated = unlessNull(r.year, String)),
+  days: (r) => (r.hours = unlessNull(r.days, (days) => days * 24)),
+  hours: (r) => (r.days = unlessNull(r.hours, (hours) => Math.trunc(hours / 24))),
+  mm(r, mmPerCm) {
+    remakeCm(r, mmPerCm);
+    remakeUm(r);
+  },
+  cm(r, mmPerCm) {
+    r.mm = unlessNull(r.cm, (cm) => Math.trunc(cm * mmPerCm));
+    remakeUm(r);
+  },
+  um(r, mmPerCm) {
+    r.mm = unlessNull(r.um, (um) => Math.trunc(um / 1000));
+    remakeCm(r, mmPerCm);
+  },
+};
+
+export function blankFacts(kind) {
+  const facts = FIELDS[kind].map(([fact]) => [fact, DEFAULTS[fact] ?? null]);
+  return { ...Object.fromEntries(facts), otherCurators: null, otherMaterials: null };
+}
+
+export function writeFact(facts, fact, value, mmPerCm) {
+  facts[fact] = value;
+  EFFECTS[fact]?.(facts, mmPerCm);
+}

@@ -1,0 +1,64 @@
+// Jazz 2: its server on SQLite, which calls fsync, and clients in memory. It needs Node 22.
+
+import { createServer } from "node:http";
+import { acceptDeviceAccounts, createJazz, createJazzClient, sqlite } from "jazz-tools/backend";
+import { testApp } from "jazz-tools/testing";
+import { EDITS, records } from "../workload.mjs";
+
+const text = "string";
+const columns = { owner: text, status: text, address: text, inspector: text, asset: text };
+const app = testApp({
+  tables: { rec: { columns: { ...columns, score: "int", updated: "float", notes: text } } },
+});
+const permissions = {
+  $schema: "https://jazz.tools/schemas/jazz.permissions.v1.json",
+  format: 1,
+  tables: { rec: { read: "true", insert: "true", update: "true" } },
+};
+
+async function connect({ port }) {
+  const serverUrl = `http://127.0.0.1:${port}/jazz`;
+  const options = { app, permissions, serverUrl, driver: { type: "memory" }, initial: "device" };
+  return (await createJazzClient(options)).db;
+}
+
+async function insert(db, owner, count) {
+  const ids = [];
+  for (const { id: _, ...fields } of records(owner, count)) {
+    if (ids.push(db.insert(app.rec, fields).value.id) % EDITS === 0) await db.waitForSync();
+  }
+  return ids;
+}
+
+export async function serve({ dir, port }) {
+  const store = sqlite({ path: `${dir}/data` });
+  const options = { app, permissions, store, authenticate: acceptDeviceAccounts };
+  const jazz = await createJazz(options).ready();
+  const http = createServer((request, response) =>
+    jazz.nodeHandler(request, response, () => response.writeHead(404).end()),
+  );
+  await jazz.attach(http);
+  http.listen(port, "127.0.0.1");
+}
+
+export async function awayDevice(server, owner) {
+  const db = await connect(server);
+  const ids = await insert(db, owner, EDITS);
+  await db.disconnect();
+  for (const id of ids) db.update(app.rec, id, { status: "done" });
+  return async () => {
+    await db.reconnect();
+    await db.waitForSync();
+  };
+}
+
+let reader;
+
+async function count(server, where) {
+  reader ??= await connect(server);
+  return (await reader.all(app.rec.where(where), { tier: "remote" })).length;
+}
+
+export const countEdited = (server, owner) => count(server, { owner, status: "done" });
+export const upload = async (server, owner, count) => insert(await connect(server), owner, count);
+export const download = (server, owner) => count(server, { owner });

@@ -1,0 +1,45 @@
+// PouchDB: express-pouchdb on LevelDB, a database for each device, and clients in memory.
+// The server checks no token and never calls fsync.
+
+import expressPouchDB from "express-pouchdb";
+import PouchDB from "pouchdb";
+import memory from "pouchdb-adapter-memory";
+import { EDITS, records } from "../workload.mjs";
+
+// A whole backlog in one request, which is cheaper for the server than the default of 100.
+const batches = { batch_size: EDITS };
+const LISTEN_BACKLOG = 4096;
+
+PouchDB.plugin(memory);
+process.setMaxListeners(0);
+
+const local = (owner) => new PouchDB(owner, { adapter: "memory" });
+const remote = ({ port }, owner) => new PouchDB(`http://127.0.0.1:${port}/${owner}`);
+const documents = (owner, count) => records(owner, count).map((r) => ({ _id: r.id, ...r }));
+
+export function serve({ dir, port }) {
+  process.chdir(dir);
+  const app = expressPouchDB(PouchDB.defaults({ prefix: "./" }), { mode: "minimumForPouchDB" });
+  app.listen(port, "127.0.0.1", LISTEN_BACKLOG);
+}
+
+export async function awayDevice(server, owner) {
+  const [device, target, docs] = [local(owner), remote(server, owner), documents(owner, EDITS)];
+  const saved = await device.bulkDocs(docs);
+  await device.replicate.to(target, batches);
+  await device.bulkDocs(docs.map((doc, i) => ({ ...doc, _rev: saved[i].rev, status: "done" })));
+  return () => device.replicate.to(target, batches);
+}
+
+export async function countEdited(server, owner) {
+  const { rows } = await remote(server, owner).allDocs({ include_docs: true });
+  return rows.filter((row) => row.doc.status === "done").length;
+}
+
+export function upload(server, owner, count) {
+  return remote(server, owner).bulkDocs(documents(owner, count));
+}
+
+export async function download(server, owner) {
+  return (await local(owner).replicate.from(remote(server, owner), batches)).docs_written;
+}

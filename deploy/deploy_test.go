@@ -1,0 +1,59 @@
+// Package deploy_test keeps the files in this folder true of the binary.
+package deploy_test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+)
+
+// named returns the first group of each match in a file, which must have some.
+func named(t *testing.T, path, pattern string) (names []string) {
+	text, err := os.ReadFile(path)
+	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+		names = append(names, string(match[1]))
+	}
+	if len(names) == 0 {
+		t.Fatalf("%s has no %s: %v", path, pattern, err)
+	}
+	return names
+}
+
+func TestEveryMetricThatIsNamedExists(t *testing.T) {
+	node := admin.New(localtest.Start(t, local.Config{Shards: 1}).URLs()[0], "")
+	served, err := node.Metrics(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{"monitoring/alerts.yml", "monitoring/dashboard.json"} {
+		for _, metric := range named(t, path, `\b((?:shapeshift|process|go)_\w+)`) {
+			if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).MatchString(served) {
+				t.Errorf("%s names %s, which a new node does not serve", path, metric)
+			}
+		}
+	}
+}
+
+func TestEverySettingThatIsNamedExists(t *testing.T) {
+	help, err := exec.Command(localtest.Binary(t), "serve", "--help").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	const variable, flag = `SHAPESHIFT_(\w+)=`, `- --([a-z-]+)=`
+	for path, pattern := range map[string]string{
+		"Dockerfile": variable, "systemd/shapeshift.service": variable, "systemd/shapeshift.env": variable,
+		"kubernetes/shapeshift.yaml": flag,
+	} {
+		for _, name := range named(t, path, pattern) {
+			if !strings.Contains(string(help), " --"+strings.ReplaceAll(strings.ToLower(name), "_", "-")+" ") {
+				t.Errorf("%s sets %s, which serve does not have", path, name)
+			}
+		}
+	}
+}

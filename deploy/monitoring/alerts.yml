@@ -1,0 +1,99 @@
+# The thresholds are starting points. docs/operations.md is the guide.
+groups:
+  - name: shapeshift
+    rules:
+      - alert: ShapeshiftNodeDown
+        expr: up{job="shapeshift"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or Prometheus's token has expired. Restart no other node until it is back."
+
+      - alert: ShapeshiftReplicasFenced
+        expr: shapeshift_cluster_replicas_fenced > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is waiting for another node. `shapeshift cluster status` says which."
+
+      - alert: ShapeshiftReplicasBehind
+        expr: shapeshift_cluster_replicas - shapeshift_cluster_replicas_current > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that are behind or know no leader."
+
+      - alert: ShapeshiftDiskLow
+        expr: shapeshift_cluster_disk_pressure > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is nearly out of disk, and will soon store no more edits."
+
+      - alert: ShapeshiftReplicasDiffer
+        expr: increase(shapeshift_scrub_mismatches_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Two replicas held different records at one position. Read the log of {{ $labels.instance }}, and suspect bad memory or a bug."
+
+      - alert: ShapeshiftReplicaRebuilt
+        expr: increase(shapeshift_cluster_rebuilds_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} threw away a replica that it could not trust. Check its disk."
+
+      - alert: ShapeshiftSlowAcks
+        expr: histogram_quantile(0.99, sum by (le) (rate(shapeshift_ack_seconds_bucket{push="live"}[5m]))) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One live edit in a hundred waits over half a second for its verdict."
+
+      - alert: ShapeshiftPushesDelayed
+        expr: sum(rate(shapeshift_pushes_delayed_total[5m])) > 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Devices keep being told to wait. The cluster is overloaded, a shard has no quorum, or an app's version is unpublished."
+
+      - alert: ShapeshiftHTTPUnavailable
+        expr: sum(rate(shapeshift_http_request_seconds_count{code="503",route!="/readyz"}[5m])) > 0.1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "HTTP callers keep getting 503."
+
+      - alert: ShapeshiftManyRejections
+        expr: sum(rate(shapeshift_device_edits_total{status="rejected"}[15m])) / sum(rate(shapeshift_device_edits_total[15m])) > 0.05
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over 5% of edits from devices are rejected. Suspect a new app or changed tokens."
+
+      - alert: ShapeshiftFoldBehind
+        expr: shapeshift_fold_debt_edits > 1000000
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} takes edits faster than it folds them, so its reads are slowing."
+
+      - alert: ShapeshiftCatalogBehind
+        expr: max(shapeshift_catalog_revision) - min(shapeshift_catalog_revision) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some node has not heard of the latest migration."
+
+      - alert: ShapeshiftLeadersFlapping
+        expr: increase(shapeshift_cluster_leader_changes_total[10m]) > 3 * shapeshift_cluster_replicas
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The shards on {{ $labels.instance }} keep electing leaders. Check its network and disk."
+
+      - alert: ShapeshiftFewDescriptors
+        expr: process_open_fds{job="shapeshift"} / process_max_fds > 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has used four fifths of its file descriptors."

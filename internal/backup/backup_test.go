@@ -1,0 +1,357 @@
+package backup_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+)
+
+const (
+	migrations = "../../examples/fernhollow/migrations"
+	crew       = "north:crew"
+	patience   = 2 * time.Minute
+)
+
+type fields = map[string]any
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func quiet(backup.Progress) {}
+
+// A site is a cluster of real processes, and its operator.
+type site struct {
+	*admin.Client
+	t       *testing.T
+	ctx     context.Context
+	cluster *local.Cluster
+}
+
+func start(t *testing.T, config local.Config) *site {
+	cluster := localtest.Start(t, config)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return &site{&admin.Client{URLs: cluster.URLs(), Patience: patience}, t, ctx, cluster}
+}
+
+func (s *site) backUp() *backup.Backup {
+	dir := s.t.TempDir()
+	must(backup.Take(s.ctx, s.Client, dir, quiet))
+	b := must(backup.Open(dir))
+	check(s.t, b.Verify(s.ctx, quiet))
+	return b
+}
+
+func edit(seq int, op, id string, set fields) model.Edit {
+	return model.Edit{Seq: uint64(seq), Ops: []lens.NamedOp{{Op: op, Collection: "inspections", ID: id, Set: set}}}
+}
+
+func (s *site) write(space, writer string, edits ...model.Edit) []model.Verdict {
+	return must(s.Submit(s.ctx, space, model.Edits{Version: 1, Writer: writer, Edits: edits}))
+}
+
+// story gives a space a list, a delete, a rejection and a conflict, and returns the verdicts.
+func (s *site) story(space string) []model.Verdict {
+	overwrite := edit(1, "update", "a", fields{"title": "theirs"})
+	overwrite.Seen.Position = 1
+	return slices.Concat(s.write(space, "ana",
+		edit(1, "create", "a", fields{"title": space, "photos": []any{fields{"url": "u"}}}),
+		edit(2, "update", "a", fields{"title": "mine"}),
+		edit(3, "update", "late", fields{"title": "too early"}),
+		edit(4, "create", "late", fields{"title": "late"}),
+		edit(5, "create", "gone", fields{"title": "gone"}),
+		edit(6, "delete", "gone", nil),
+	), s.write(space, "bo", overwrite))
+}
+
+// contents returns all that can be read of a cluster, with its epoch taken out.
+func (s *site) contents() map[string]string {
+	epoch := strings.TrimPrefix(model.Cursor{Epoch: must(s.BackupInfo(s.ctx)).Epoch}.String(), "0")
+	paths := []string{"/v1/catalog"}
+	for space, err := range s.Spaces(s.ctx) {
+		check(s.t, err)
+		for _, read := range []string{"records/inspections?version=1", "records/inspections?version=5", "conflicts?version=5", "rejections", "log"} {
+			paths = append(paths, "/v1/spaces/"+space.Name+"/"+read)
+		}
+	}
+	all := map[string]string{}
+	for _, path := range paths {
+		all[path] = strings.ReplaceAll(string(must(admin.Get[json.RawMessage](s.ctx, s.Client, path))), epoch, "")
+	}
+	return all
+}
+
+func (s *site) holds(want map[string]string) {
+	s.t.Helper()
+	got := s.contents()
+	for _, path := range slices.Concat(slices.Collect(maps.Keys(got)), slices.Collect(maps.Keys(want))) {
+		if got[path] != want[path] {
+			s.t.Fatalf("%s:\ngot  %.1000s\nwant %.1000s", path, got[path], want[path])
+		}
+	}
+}
+
+func TestANodeBecomesAClusterAndBack(t *testing.T) {
+	t.Parallel()
+	single := start(t, local.Config{Shards: 2, Migrations: migrations})
+	verdicts := map[string][]model.Verdict{}
+	for i := range 8 {
+		space := fmt.Sprintf("g%d:crew", i)
+		verdicts[space] = single.story(space)
+	}
+	// More edits than a tail holds, so that some of this space is folded, and one change that is
+	// too large for one command.
+	var bulk []model.Edit
+	for i := range 5000 {
+		bulk = append(bulk, edit(i+1, "create", fmt.Sprint(i), fields{"title": strings.Repeat("t", 400), "photos": []any{fields{"id": fmt.Sprint("p", i), "url": "u"}}}))
+	}
+	single.write("bulk:all", "loader", bulk...)
+	want := single.contents()
+	if !strings.Contains(want["/v1/spaces/g0:crew/conflicts?version=5"], "mine") {
+		t.Fatal("the story made no conflict")
+	}
+
+	three := start(t, local.Config{Nodes: 3, Shards: 5})
+	check(t, single.backUp().Restore(three.ctx, three.Client, quiet))
+	three.holds(want)
+	again := start(t, local.Config{Shards: 1})
+	check(t, three.backUp().Restore(again.ctx, again.Client, quiet))
+	again.holds(want)
+
+	for _, s := range []*site{three, again} {
+		for space, first := range verdicts {
+			if got := s.write(space, "ana", edit(3, "update", "late", fields{"title": "too early"})); got[0] != first[2] {
+				t.Errorf("%s: the verdict was %v, and is now %v", space, first[2], got[0])
+			}
+			got := s.write(space, "ana", edit(7, "update", "gone", fields{"title": "x"}), edit(8, "update", "late", fields{"title": "x"}))
+			if got[0].Code != lens.RecordDeleted || got[1].Status != model.Applied {
+				t.Errorf("%s: new edits got %v", space, got)
+			}
+		}
+		if _, err := s.Submit(s.ctx, "g0:crew", model.Edits{Version: 1, Writer: "ana", Edits: []model.Edit{edit(1, "delete", "a", nil)}}); !admin.Is(err, model.NumberUsed) {
+			t.Errorf("a used number got %v", err)
+		}
+	}
+}
+
+// A backup under writes, which loses a node half way, holds a prefix of each writer's edits that
+// includes all that were acknowledged when it began.
+func TestABackupUnderLoadHoldsWhatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	live := start(t, local.Config{Nodes: 3, Shards: 12, Migrations: migrations})
+	var acknowledged [8]atomic.Int64
+	var writers sync.WaitGroup
+	var stop atomic.Bool
+	for i := range acknowledged {
+		write := func() {
+			seq := int(acknowledged[i].Load()) + 1
+			live.write(fmt.Sprintf("g%d:crew", i), "w", edit(seq, "create", fmt.Sprintf("%08d", seq), fields{"title": "t"}))
+			acknowledged[i].Add(1)
+		}
+		write()
+		writers.Go(func() {
+			for !stop.Load() {
+				write()
+			}
+		})
+	}
+	var before [len(acknowledged)]int
+	for i := range before {
+		before[i] = int(acknowledged[i].Load())
+	}
+	dir := t.TempDir()
+	_, err := backup.Take(live.ctx, live.Client, dir, func(p backup.Progress) {
+		if p.Done == 2 {
+			_ = live.cluster.Nodes[0].Kill()
+		}
+	})
+	stop.Store(true)
+	writers.Wait()
+	check(t, err)
+
+	restored := start(t, local.Config{Shards: 2})
+	check(t, must(backup.Open(dir)).Restore(restored.ctx, restored.Client, quiet))
+	for i, least := range before {
+		records := must(restored.AllRecords(restored.ctx, fmt.Sprintf("g%d:crew", i), "inspections", 1))
+		if len(records) < least || records[len(records)-1]["id"] != fmt.Sprintf("%08d", len(records)) {
+			t.Errorf("writer %d had %d edits acknowledged, and the backup has %d, up to %v", i, least, len(records), records[len(records)-1]["id"])
+		}
+	}
+}
+
+func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Shards: 8, Migrations: migrations})
+	old.story(crew)
+	want, b := old.contents(), old.backUp()
+
+	fresh := start(t, local.Config{Nodes: 3, Shards: 3, Args: []string{"--http-wait", "2s"}})
+	ctx, interrupt := context.WithCancel(fresh.ctx)
+	if b.Restore(ctx, fresh.Client, func(backup.Progress) { interrupt() }) == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	check(t, fresh.cluster.Kill())
+	check(t, fresh.cluster.Start())
+	check(t, fresh.cluster.WaitReady(fresh.ctx))
+
+	once := admin.New(fresh.URLs[1], "")
+	_, _, readErr := once.Record(fresh.ctx, crew, "inspections", "a", 1)
+	_, logErr := once.Log(fresh.ctx, crew, 0)
+	_, writeErr := once.Submit(fresh.ctx, crew, model.Edits{Version: 1, Writer: "w", Edits: []model.Edit{edit(1, "delete", "a", nil)}})
+	_, publishErr := once.Publish(fresh.ctx, must(admin.LoadFiles(migrations))...)
+	for _, err := range []error{readErr, logErr, writeErr, publishErr} {
+		if !admin.Is(err, model.Unavailable) {
+			t.Errorf("got %v, want a delay", err)
+		}
+	}
+	if err := fresh.FinishRestore(fresh.ctx, b.ID, b.Catalog); !admin.Is(err, model.Refused) {
+		t.Errorf("finishing early got %v", err)
+	}
+	if err := old.backUp().Restore(fresh.ctx, fresh.Client, quiet); !admin.Is(err, model.Refused) {
+		t.Errorf("another backup got %v", err)
+	}
+	if state := must(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
+		t.Errorf("the cluster has got to %+v", state)
+	}
+
+	check(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	fresh.holds(want)
+
+	// Once more, after new edits, it changes nothing.
+	fresh.write(crew, "cy", edit(1, "update", "a", fields{"title": "newer"}))
+	want = fresh.contents()
+	check(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	fresh.holds(want)
+	if err := b.Restore(old.ctx, old.Client, quiet); !admin.Is(err, model.Refused) {
+		t.Errorf("a cluster with data got %v", err)
+	}
+}
+
+func (s *site) tablet(storage client.Storage) *client.Client {
+	c := must(client.Open(client.Config{
+		Network: session.Network{URLs: s.URLs}, Bundle: must(migration.Catalog(migrations)).Bundle(1),
+		Storage: storage, Spaces: []string{crew}, Offline: true,
+	}))
+	s.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (s *site) sync(c *client.Client) {
+	s.t.Helper()
+	c.Connect()
+	check(s.t, c.Sync(s.ctx))
+	c.Disconnect()
+}
+
+func titles(c *client.Client) (all []any) {
+	for _, record := range c.Space(crew).List("inspections") {
+		all = append(all, record["title"])
+	}
+	return all
+}
+
+func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
+	t.Parallel()
+	old, storage := start(t, local.Config{Shards: 1, Migrations: migrations}), client.NewMemory()
+	tablet := old.tablet(storage)
+	create := func(id, title string) { must(tablet.Space(crew).Create("inspections", id, fields{"title": title})) }
+	create("a", "backed up")
+	old.sync(tablet)
+	b := old.backUp()
+	create("b", "acknowledged too late")
+	old.sync(tablet)
+	create("c", "pending")
+	must(tablet.Space(crew).Update("inspections", "b", fields{"title": "of a lost record"}))
+	must(tablet.Space(crew).Update("inspections", "a", fields{"title": "changed offline"}))
+	epoch := tablet.Epoch()
+	check(t, tablet.Close())
+	deviceBackup := storage.Clone()
+
+	// The tablet arrives while the restore is under way.
+	fresh := start(t, local.Config{Shards: 3})
+	must(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts)))
+	tablet = fresh.tablet(storage)
+	tablet.Connect()
+	for changed := tablet.Changed(); tablet.Epoch() == epoch; changed = tablet.Changed() {
+		select {
+		case <-changed:
+		case <-fresh.ctx.Done():
+			t.Fatal("the tablet was not told of the restore")
+		}
+	}
+	if len(tablet.Pending()) != 3 || len(titles(tablet)) != 3 {
+		t.Errorf("while it waits, the tablet shows %v with %d pending", titles(tablet), len(tablet.Pending()))
+	}
+	check(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	fresh.sync(tablet)
+	create("d", "new")
+	must(tablet.Space(crew).Update("inspections", "c", fields{"title": "finished"}))
+	fresh.sync(tablet)
+
+	// A copy of the tablet from before it renumbered repeats its edits, and undoes nothing.
+	twin, newcomer := fresh.tablet(deviceBackup), fresh.tablet(client.NewMemory())
+	for _, c := range []*client.Client{twin, tablet, newcomer} {
+		if fresh.sync(c); !reflect.DeepEqual(titles(c), []any{"changed offline", "finished", "new"}) {
+			t.Errorf("a device shows %v", titles(c))
+		}
+	}
+	if len(tablet.Rejected()) != 1 || len(twin.Rejected()) != 1 {
+		t.Errorf("%d and %d edits are rejected, want that of the lost record", len(tablet.Rejected()), len(twin.Rejected()))
+	}
+	if head := must(fresh.Log(fresh.ctx, crew, 0)).Head; head != 6 {
+		t.Errorf("the log ends at %v, want 6", head)
+	}
+}
+
+func TestDamageIsFoundBeforeAnythingIsSent(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, local.Config{Shards: 1, Migrations: migrations}), t.TempDir()
+	s.story(crew)
+	must(backup.Take(s.ctx, s.Client, dir, quiet))
+	if _, err := backup.Take(s.ctx, s.Client, dir, quiet); err == nil {
+		t.Error("a finished backup was overwritten")
+	}
+	for _, path := range must(filepath.Glob(dir + "/*")) {
+		whole := must(os.ReadFile(path))
+		flipped := slices.Clone(whole)
+		flipped[len(whole)/2] ^= 1
+		for _, damaged := range [][]byte{nil, whole[:len(whole)-2], flipped, append(slices.Clone(whole), 0)} {
+			check(t, os.WriteFile(path, damaged, 0o600))
+			if b, err := backup.Open(dir); err == nil && b.Verify(s.ctx, quiet) == nil {
+				t.Errorf("%s passes with %d of its %d bytes", path, len(damaged), len(whole))
+			}
+		}
+		check(t, os.WriteFile(path, whole, 0o600))
+	}
+}

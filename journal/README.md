@@ -1,0 +1,54 @@
+# The journal
+
+One file for each key decision: the problem and how we knew it, the options with their numbers, what failed, and
+why we chose as we did. Each says what was measured and what was only reasoned. The *prototypes* that some mention
+were throwaway programs, written before this repository and not kept in it.
+
+If you read three, read [store as written](store-as-written.md), [apply](apply.md) and [the fence](fence.md).
+
+## Lenses and migrations
+
+| | The question |
+|---|---|
+| [Store as written](store-as-written.md) | Translate an edit when it arrives, or when it is read? |
+| [Slot identity](slot-identity.md) | What makes a field the same field, when files are compiled months apart? |
+| [Pruning](pruning.md) | Which old writes can go, if a lens may yet be amended? |
+| [The conflict rule](conflict-rule.md) | Who wins, and who is told, when two versions write one field under different names? |
+| [The expression language](expression-language.md) | How does an old app run next year's migration, to the same bits as the server? |
+| [Checking a migration](migration-check.md) | Which lenses should be refused, when nearly every useful one shows less? |
+| [Translating the past](translating-the-past.md) | How is an old edit shown at another version, once its record has moved on? |
+
+## The server
+
+| | The question |
+|---|---|
+| [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? |
+| [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
+| [Snapshots](snapshots.md) | How can a download resume on another node, and still be exact? |
+| [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
+| [Presence](presence.md) | Who would retiring a version shut out? |
+
+## The cluster
+
+| | The question |
+|---|---|
+| [The engine](engine.md) | Which Raft library, and what did we have to write around it? |
+| [The fence](fence.md) | What stops a node with an old or empty disk from voting data away? |
+| [Placement](placement.md) | How are replicas spread and rebuilt, with no operator? |
+| [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
+
+## The device
+
+| | The question |
+|---|---|
+| [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? |
+| [Drafts](drafts.md) | How does saving a whole form leave hidden fields alone? |
+| [Tabs](tabs.md) | How do tabs on different versions share one queue? |
+
+## Testing and measuring
+
+| | The question |
+|---|---|
+| [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? |
+| [The baseline](baseline.md) | How fast was the first version that worked? |
+| [The first run](first-run.md) | What works on a machine that nobody has prepared? |
