@@ -47,6 +47,30 @@ One test failed when first run: with every state store damaged but every log int
 replicas and none began the shard again, because each had seen the others' logs as something to copy. The rule now
 looks only at sound replicas.
 
+### Telling the devices
+
+At first the override left the epoch alone. A device that had seen edits 2 and 3, both lost, was later sent edit 4 of
+the new history, and kept `kept0 lost0 lost1 new2` for good where the server had `kept0 new0 new1 new2`. That is what
+`TestDevicesAreToldWhenAShardGoesOnFromAnOlderCopy` sees, with real clients, if the epoch is held still.
+
+These were reasoned about. Only the last was built.
+
+- **An epoch in the directory.** It may be the very group that has no quorum, or has gone back.
+- **An epoch for each shard, in its log.** Only that shard's devices would start over, but the protocol has one epoch,
+  and the shard would have to serve nothing until the entry was committed.
+- **A counter on each node.** Disks that were lost with it would let it repeat a value.
+- **A set of random ids on each node**, whose XOR with the founding epoch is the epoch. It is part of the handshake
+  between nodes, and two that differ can only merge their sets. So no kind of message needs a check of its own: whatever
+  follows from a waived fence reaches only nodes that have the new epoch, and a gateway compares one number as it queues
+  a frame. The cost is that every override makes every device download again, even one that lost nothing.
+
+Working this through showed two more holes. An abandoned node that came back would have applied entries that the others
+had replaced, so it now refuses to. And a directory that had gone back would never accept another catalog entry, so it is
+refilled from the shards.
+
+On one node, we guessed that a device ahead of the log was already mended by a snapshot. The test hung instead: a client
+refuses a snapshot that goes back, and would have gone on refusing until the log overtook it. It is now told to start over.
+
 ## Evidence
 
 `TestRandomFaults` runs 3 or 5 nodes in one process, under writes that are each read back through a random node. A
@@ -77,11 +101,35 @@ To see that the tests can fail, we broke the code in six ways.
 The test of a resumed restore passed at first with resuming turned off, since the replica was simply rebuilt. It now
 also checks that nothing was discarded.
 
-Not shown by any test: that promotion needs a quorum to hold the new list, and that a retired member's old vote could
-do harm. Both rest on the argument alone. The seed fixes the faults but not their timing.
+Two parts of rule 2 have tests that reach inside a node, since the network alone could not bring them about.
+
+| Break | What the test saw |
+|---|---|
+| Promotion need not wait for a quorum to store the list | Raft promoted a voter that neither follower's map named |
+| A dropped member is heard | A follower took its entry, and never got an acknowledged write |
+
+The first shows that the rule is kept, not a write lost without it. The second forges the dropped member's message, rather
+than have it elected. The first also passed with its rule broken, until it stopped counting voters: the old one left too
+soon after the new one came.
+
+The flush that was added to the random faults replaced a case, where it should have added one: no even-numbered node lost
+power with its state far behind its log. Each seed now runs both ways. The seed fixes the faults but not their timing.
 
 ## What it costs
 
 While one voter is down, another that restarts waits, and a shard of three stops with it. No rule can do better from
-what the two live disks hold: the restarted one may be an old copy. A token written at clean shutdown, to the disk and
-to the directory, would prove a disk current and spare planned restarts. It is not built.
+what the two live disks hold: the restarted one may be an old copy. For the same reason a cluster that is killed, and comes
+back one node short, needs an operator. It looks exactly like one where the absent node has the only full copy and another
+disk is old, which is within the fault model.
+
+A single-use token, written at a clean shutdown, could prove a disk current and spare planned restarts. By reasoning:
+
+- **In the directory**, it fails where it is wanted. With three nodes, one down and one restarting, the directory has no
+  quorum to spend it. Spending it without one lets a copy of that disk spend it again.
+- **With every other voter**, it is unsound. X restarts on Y's word while Z is down, and acknowledges writes with Y. Its disk
+  is put back to the copy with the token, and Y goes down. Z vouches for it, and the writes are lost.
+- **With one voter, in its memory**, it looks sound: every start either spends the token there or passes the fence, which asks
+  that voter too. But it must also survive the holder's removal and an override, and it does nothing for crashes.
+
+It would be a second way past the fence, for a case that waiting for `cluster status` to settle before a restart avoids.
+It is not built.

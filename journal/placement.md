@@ -41,7 +41,7 @@ has two in a zone, and every shard has its preferred leader.
 | 30 more join | 13.8 s | 5-7 | 2 |
 | 5 die, 3 s of grace included | 6.5 s | 5-7 | 2-3 |
 
-These are not separate processes, and no real data was copied: a 400 MB shard takes at least 6 s more at the throttle.
+These are not separate processes, and no real data was copied. [`drills.md`](drills.md) has both.
 
 ## What does not scale
 

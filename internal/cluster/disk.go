@@ -164,7 +164,7 @@ func (n *Node) openLog() (*raftlog.Store, error) {
 	return raftlog.Open(c.FS, c.path(logDir))
 }
 
-// watchRoom stops writes while there is still room, since Pebble cannot survive running out.
+// watchRoom stops writes while there is still room, since running out holds up reads and votes too.
 func (n *Node) watchRoom() {
 	for pause(n.ctx, roomInterval, nil) {
 		n.measureRoom()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -234,6 +235,21 @@ func TestAFollowerThatTakesNoEntriesIsNotCurrent(t *testing.T) {
 	f.eventually(func() error {
 		if f.node(second).Current(0) {
 			return errors.New("a replica that lacks a write says that it is current")
+		}
+		return nil
+	})
+}
+
+// Such a node still believes what it did when the disk hung, and the engine's timeouts hang with it.
+func TestReadsAtANodeWithAHungDiskGoElsewhere(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 3})
+	f.disks[0].hang.Lock()
+	defer f.disks[0].hang.Unlock()
+	f.write(1, 1)
+	f.verify()
+	f.eventually(func() error {
+		if slices.ContainsFunc([]uint32{0, 1, 2}, f.node(0).Current) {
+			return errors.New("a replica that can store nothing says that it is current")
 		}
 		return nil
 	})

@@ -28,22 +28,25 @@ var (
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			nodes := 3 + 2*int(seed%2)
-			f := newFleet(t, nodes, cluster.Config{Shards: 3, TrimBytes: 8 << 10, DeadAfter: 3 * time.Second})
-			s := &storm{fleet: f, random: rand.New(rand.NewPCG(seed, 0)), size: nodes, olds: map[int]*disk{}}
-			stop := s.load()
-			defer stop()
-			for range *rounds {
-				s.round()
-			}
-			stop()
-			f.verify()
-			f.verifyReplicas()
-			t.Logf("%d crashes, %d harmed disks, %d partitions, %d removals, %d writes read back",
-				s.crashes, s.harmed, s.partitions, s.removals, s.checked.Load())
-		})
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runStorm(t, seed, false) })
+		t.Run(fmt.Sprint("seed ", seed, " flushed"), func(t *testing.T) { runStorm(t, seed, true) })
 	}
+}
+
+func runStorm(t *testing.T, seed uint64, flushes bool) {
+	nodes := 3 + 2*int(seed%2)
+	f := newFleet(t, nodes, cluster.Config{Shards: 3, TrimBytes: 8 << 10, DeadAfter: 3 * time.Second})
+	s := &storm{fleet: f, random: rand.New(rand.NewPCG(seed, 0)), size: nodes, olds: map[int]*disk{}, flushes: flushes}
+	stop := s.load()
+	defer stop()
+	for range *rounds {
+		s.round()
+	}
+	stop()
+	f.verify()
+	f.verifyReplicas()
+	t.Logf("%d crashes, %d harmed disks, %d partitions, %d removals, %d writes read back",
+		s.crashes, s.harmed, s.partitions, s.removals, s.checked.Load())
 }
 
 type storm struct {
@@ -51,6 +54,8 @@ type storm struct {
 	random *rand.Rand
 	size   int
 	olds   map[int]*disk // an earlier copy of each node's disk
+	// flushes makes every other node's state durable, unasked, just before its power is cut.
+	flushes bool
 
 	crashes, harmed, partitions, removals int
 	checked                               atomic.Int64
@@ -118,7 +123,7 @@ func (s *storm) round() {
 		crashed = append(crashed, lagging)
 	}
 	for _, i := range crashed {
-		if i%2 == 0 {
+		if s.flushes && i%2 == 0 {
 			must(s.t, s.toys[i].flush())
 		}
 	}

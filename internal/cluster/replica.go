@@ -273,7 +273,7 @@ func (r *replica) sound() bool { return r.engine.Load() != nil && !r.damaged.Loa
 func (r *replica) leads() bool { return r.sound() && r.tenure.Load().leader == r.id }
 
 func (r *replica) current() bool {
-	return r.sound() && r.caughtUp.Load() && r.tenure.Load().leader != 0
+	return r.sound() && r.caughtUp.Load() && r.tenure.Load().leader != 0 && !r.node.log.Stalled()
 }
 
 // wait records what the replica is waiting for.

@@ -226,9 +226,15 @@ func (r *replica) barrier(ctx context.Context) error {
 	if tenure.leader == 0 {
 		return errNotHere
 	}
-	_, err := r.request(ctx, tenure, func() (*dragonboat.RequestState, error) {
+	// The engine's own clock stops when its disk does.
+	try, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	_, err := r.request(try, tenure, func() (*dragonboat.RequestState, error) {
 		return r.node.host.ReadIndex(r.group, barrierTimeout)
 	})
+	if err == context.DeadlineExceeded && ctx.Err() == nil {
+		err = errBusy
+	}
 	if err == errBusy && tenure.leader != r.id {
 		r.caughtUp.Store(false) // reads go to the leader until this replica keeps up again
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lni/dragonboat/v4/raftio"
 	"github.com/lni/dragonboat/v4/raftpb"
 
+	"github.com/shapeshift-sync/shapeshift/internal/cluster/fence"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
 )
 
@@ -44,7 +45,7 @@ func (*transport) Start() error         { return nil }
 func (*transport) Close() error         { return nil }
 
 func (t *transport) GetConnection(_ context.Context, addr string) (raftio.IConnection, error) {
-	return &connection{node: t.node, addr: addr}, nil
+	return &connection{node: t.node, addr: addr, acked: map[uint64]fence.Position{}}, nil
 }
 
 func (t *transport) GetSnapshotConnection(_ context.Context, addr string) (raftio.ISnapshotConnection, error) {
@@ -125,7 +126,8 @@ type connection struct {
 	node   *Node
 	addr   string
 	buffer []byte
-	broken bool // a chunk was lost, so the rest are of no use
+	acked  map[uint64]fence.Position // the last acknowledgement sent, by group
+	broken bool                      // a chunk was lost, so the rest are of no use
 }
 
 func (*connection) Close() {}
@@ -143,12 +145,29 @@ func (c *connection) SendMessageBatch(batch raftpb.MessageBatch) error {
 		}
 		size := m.SizeUpperLimit()
 		c.buffer = slices.Grow(c.buffer[:0], size)
-		_ = c.node.peers.Post(c.addr, methodRaft, order, raftpb.MustMarshalTo(m, c.buffer[:size]))
+		post := c.node.peers.Post
+		if c.canWait(m) {
+			post = c.node.peers.PostSoon
+		}
+		_ = post(c.addr, methodRaft, order, raftpb.MustMarshalTo(m, c.buffer[:size]))
 	}
 	if cap(c.buffer) > keptBufferBytes {
 		c.buffer = nil
 	}
 	return nil
+}
+
+// canWait reports whether no proposal is waiting for m: it only says what has been committed, or
+// repeats an acknowledgement. Such messages are half of all that Raft sends. A read that needs one
+// also needs a message that cannot wait, which takes it along.
+func (c *connection) canWait(m *raftpb.Message) bool {
+	if m.Type != raftpb.ReplicateResp || m.Reject {
+		return m.Type == raftpb.Replicate && len(m.Entries) == 0
+	}
+	ack := fence.Position{Term: m.Term, Index: m.LogIndex}
+	repeated := c.acked[m.ShardID] == ack
+	c.acked[m.ShardID] = ack
+	return repeated
 }
 
 // keptBufferBytes is the largest buffer that a connection keeps for reuse.

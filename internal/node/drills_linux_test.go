@@ -105,21 +105,22 @@ func drillFullDisk(b *testing.B, nodes, full int) {
 		for _, n := range s.local.Nodes[:full] {
 			fillers.Go(func() error { return keepFull(ctx, n.Dir) })
 		}
-		// More than the room that the stores have claimed ahead.
-		large := creations("large", 100, func() string { return strings.Repeat("t", 10_000) })
+		edits := creations("w", 100, rand.Text)
 		s.await("the disks to fill", func(c cluster.Status) bool {
 			return len(slices.DeleteFunc(c.Nodes, func(n cluster.NodeStatus) bool { return n.Problem == "" })) >= full
 		})
 		once := admin.New(s.URLs[0], "")
-		if _, err := once.Submit(s.ctx, crew, large); admin.Is(err, model.Unavailable) != (full == nodes) {
+		if _, err := once.Submit(s.ctx, crew, edits); admin.Is(err, model.Unavailable) != (full == nodes) {
 			b.Errorf("a write got %v", err)
 		}
 		_, err := once.AllRecords(s.ctx, crew, "inspections", 1)
-		b.Logf("a read got %v", err)
+		if b.Logf("a read got %v", err); err != nil && full < nodes {
+			b.Error("the other nodes could have answered")
+		}
 		s.check(fillers.Wait())
 		s.timed("recovering", func() {
 			s.check(s.local.WaitReady(s.ctx))
-			must(s.Submit(s.ctx, crew, large))
+			must(s.Submit(s.ctx, crew, edits))
 			s.await("the cluster to settle", settled)
 		})
 	})

@@ -46,6 +46,7 @@ type Config struct {
 	LogBytes, CacheBytes, IndexedIDs int64
 	// See [gateway.Config].
 	MaxConnections int
+	FanOut         int
 	Steer          bool
 }
 
@@ -55,6 +56,7 @@ type Node struct {
 	Cluster *cluster.Node
 	Shards  *shards.Client
 
+	disk    *patientDisk
 	store   *space.Store
 	gateway *gateway.Gateway
 	api     *api.Server
@@ -73,6 +75,8 @@ func Start(config Config) (*Node, error) {
 	if config.Cluster.FS == nil {
 		config.Cluster.FS = vfs.Default
 	}
+	disk := newPatientDisk(config.Cluster.FS, config.Cluster.Logger)
+	config.Cluster.FS = disk
 	registry := prometheus.NewRegistry()
 	config.Cluster.Metrics = registry
 	if err := cluster.Check(config.Cluster); err != nil {
@@ -92,12 +96,12 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 
-	n := &Node{Cluster: member, Shards: shards.New(member, catalog), store: store, failed: make(chan error, 1)}
+	n := &Node{Cluster: member, Shards: shards.New(member, catalog), disk: disk, store: store, failed: make(chan error, 1)}
 	hub := feed.NewHub(member, n.Shards.Of)
 	sightings := presence.New(member)
 	n.gateway = gateway.New(gateway.Config{
 		Cluster: member, Shards: n.Shards, Hub: hub, Presence: sightings, Verifier: config.Verifier,
-		MaxConnections: config.MaxConnections, Steer: config.Steer,
+		MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
 		Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.api = api.New(api.Config{
@@ -186,6 +190,7 @@ func (n *Node) Drain(ctx context.Context) error {
 
 // Close stops the node.
 func (n *Node) Close() error {
+	n.disk.closing.Store(true)
 	n.api.Drain()
 	n.gateway.Drain()
 	n.stop()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -43,13 +44,21 @@ func (s *site) underLoad(nodes []*local.Node, settings []string, work func()) {
 				r.EditsApplied, r.AckP99, r.LongestStall.Millis, r.Reconnects)
 		}
 	})
+	// Loading the records takes a few connections, and the devices many.
+	s.awaitMetric(nodes[0], "shapeshift_connections", 20)
+	s.awaitMetric(nodes[0], liveAcks, s.metric(nodes[0], liveAcks)+10)
+	work()
+}
+
+const liveAcks = `shapeshift_ack_seconds_count{push="live"}`
+
+func (s *site) awaitMetric(n *local.Node, name string, least float64) {
 	s.eventually(func() error {
-		if s.metric(nodes[0], `shapeshift_ack_seconds_count{push="live"}`) == 0 {
-			return errors.New("the fleet has not begun")
+		if got := s.metric(n, name); got < least {
+			return fmt.Errorf("%s of %s is only %v", name, n.Name, got)
 		}
 		return nil
 	})
-	work()
 }
 
 // timed logs how long a step takes.

@@ -19,15 +19,17 @@ import (
 )
 
 // startApart starts a cluster in which some nodes, and not the gateway, hold the only shard. So
-// that can lose its data while the gateway's devices stay connected.
+// that can lose its data while the gateway's devices stay connected. With seven nodes, so can the
+// directory.
 func startApart(t *testing.T, nodes int) (s *site, gateway *local.Node, holders []*local.Node) {
 	t.Parallel()
 	s = start(t, local.Config{Nodes: nodes, Shards: 1, Args: []string{"--dead-after", "1h"}})
-	replicas := s.await("the cluster to settle", settled).Placement[0].Replicas
+	status := s.await("the cluster to settle", settled)
 	for _, n := range s.local.Nodes {
-		if slices.ContainsFunc(replicas, func(r cluster.ReplicaStatus) bool { return r.Address == n.Peer }) {
+		here := func(r cluster.ReplicaStatus) bool { return r.Address == n.Peer }
+		if slices.ContainsFunc(status.Placement[0].Replicas, here) {
 			holders = append(holders, n)
-		} else {
+		} else if gateway == nil || !slices.ContainsFunc(status.Directory.Replicas, here) {
 			gateway = n
 		}
 	}
@@ -147,7 +149,8 @@ func TestWhatBeginsAgainFromNothingGetsTheCatalogBack(t *testing.T) {
 	s.override(others)
 	s.write("new", 3)
 	s.agree("new0 new1 new2", connected)
-	must(s.Publish(s.ctx, files...))
+	_, err := s.Publish(s.ctx, files...)
+	s.check(err)
 	s.URLs = []string{others[0].URL}
 	must(s.AllRecords(s.ctx, crew, "inspections", uint32(len(files))))
 }

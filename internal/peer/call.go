@@ -53,6 +53,15 @@ func (n *Network) handler(method string, guest bool) handler {
 // Post sends body one way, and never blocks. Posts with the same nonzero order arrive in the
 // order sent, if they arrive, while they travel on the same link.
 func (n *Network) Post(addr, method string, order uint64, body []byte) error {
+	return n.post(addr, method, order, body, false)
+}
+
+// PostSoon is Post for a message that can wait up to 20 ms to share a packet with another.
+func (n *Network) PostSoon(addr, method string, order uint64, body []byte) error {
+	return n.post(addr, method, order, body, true)
+}
+
+func (n *Network) post(addr, method string, order uint64, body []byte, unhurried bool) error {
 	if addr == n.Address() {
 		if h := n.handler(method, false); h.post != nil {
 			h.post(addr, body)
@@ -63,7 +72,7 @@ func (n *Network) Post(addr, method string, order uint64, body []byte) error {
 	if err != nil {
 		return err
 	}
-	return l.send(message{kind: kindPost, method: method, body: body}, flow{id: order})
+	return l.send(message{kind: kindPost, method: method, body: body, unhurried: unhurried}, flow{id: order})
 }
 
 func (l *link) deliverPost(m message) {

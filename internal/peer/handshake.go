@@ -13,7 +13,7 @@ import (
 
 const (
 	// protocolVersion numbers the handshake and the frames.
-	protocolVersion = 1
+	protocolVersion = 2
 
 	// handshakeTimeout bounds dialling, TLS and the exchange of hellos together.
 	handshakeTimeout = 1500 * time.Millisecond

@@ -44,6 +44,8 @@ const (
 
 	// maxStuckSeconds is how long one sync may take before the disk is given up on.
 	maxStuckSeconds = 60
+	// stalledSeconds is the count of a sync that has taken one to two seconds.
+	stalledSeconds = 3
 )
 
 // The first byte of each key. Numbers in keys and heads are big-endian uint64s.
@@ -94,14 +96,15 @@ func Open(files vfs.FS, dir string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	go s.watch()
+	go s.watch(files, dir)
 	go s.reclaim()
 	return s, nil
 }
 
 // watch fails the store if a sync hangs, so that the node stops and its replicas are rebuilt. It
-// counts ticks, since by the clock a process that was paused would look the same.
-func (s *Store) watch() {
+// counts ticks, since by the clock a process that was paused would look the same. It does not
+// give up on a disk that is out of space, since a file system may make writes wait for some.
+func (s *Store) watch(files vfs.FS, dir string) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -113,10 +116,18 @@ func (s *Store) watch() {
 		if stuck := s.stuckSeconds.Load(); stuck > maxStuckSeconds {
 			_ = s.fail(fmt.Errorf("a sync has not returned in %d s", maxStuckSeconds))
 			return
-		} else if stuck > 0 {
+		} else if stuck > 0 && (stuck < stalledSeconds || !outOfSpace(files, dir)) {
 			s.stuckSeconds.CompareAndSwap(stuck, stuck+1)
 		}
 	}
+}
+
+// Stalled reports whether a sync has been holding up every replica for over a second.
+func (s *Store) Stalled() bool { return s.stuckSeconds.Load() >= stalledSeconds }
+
+func outOfSpace(files vfs.FS, dir string) bool {
+	usage, err := files.GetDiskUsage(dir)
+	return err == nil && usage.AvailBytes < memTableBytes
 }
 
 // reclaim flushes deletions, which would otherwise free nothing until more was written. Pebble has

@@ -1,0 +1,27 @@
+package cluster
+
+import "github.com/lni/dragonboat/v4/raftpb"
+
+// FreezeMap keeps the node from storing newer maps, while its replicas go on.
+func (n *Node) FreezeMap() (thaw func()) {
+	n.adopting.Lock()
+	return n.adopting.Unlock
+}
+
+// MemberID returns the id of this node's replica of a shard.
+func (n *Node) MemberID(shard uint32) uint64 { return n.replicaOf(shard).id }
+
+// Votes reports whether Raft itself counts a member as a voter.
+func (n *Node) Votes(shard uint32, id uint64) bool { return n.replicaOf(shard).votes(id) }
+
+// HearFromLeader hands a replica what another member would send, had it won the next term and
+// committed cmd.
+func (n *Node) HearFromLeader(shard uint32, from uint64, cmd string) {
+	r := n.replicaOf(shard)
+	disk := r.disk()
+	entry := raftpb.Entry{Term: disk.Term + 1, Index: disk.Last.Index + 1, Key: 1, ClientID: 1, Cmd: []byte(cmd)}
+	n.transport.receive("", raftpb.MustMarshal(&raftpb.Message{
+		Type: raftpb.Replicate, ShardID: r.group, From: from, To: r.id, Term: entry.Term,
+		LogTerm: disk.Last.Term, LogIndex: disk.Last.Index, Entries: []raftpb.Entry{entry}, Commit: entry.Index,
+	}))
+}
