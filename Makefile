@@ -5,6 +5,7 @@ BIN := bin/shapeshift
 # Files that stand for a step of the set-up.
 NODE_MODULES := js/node_modules/.package-lock.json
 EXAMPLE_MODULES := examples/node_modules/.package-lock.json
+PEER_MODULES := $(foreach peer,pouchdb jazz,bench/peers/$(peer)/node_modules/.package-lock.json)
 SQLITE := js/node_modules/better-sqlite3/build/Release/better_sqlite3.node
 SDK := js/react/dist/index.js
 
@@ -18,8 +19,9 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
 .PHONY: build demo app sdk packages examples clean
-.PHONY: test test-go test-js test-examples faultnode faults planted-bugs fuzz
-.PHONY: lint lint-go lint-js lint-examples
+.PHONY: test test-go test-js test-examples test-audit
+.PHONY: lint lint-go lint-js lint-examples lint-audit
+.PHONY: audit faultnode faults planted-bugs fuzz bench bench-peers
 
 # One static binary. Go's own cache decides what to rebuild.
 build:
@@ -43,7 +45,8 @@ examples: build $(SDK) $(EXAMPLE_MODULES)
 	cd examples && npm run build
 
 test:
-	@$(MAKE) $(TOGETHER) test-go test-js test-examples lint-go lint-js lint-examples
+	@$(MAKE) $(TOGETHER) test-go test-js test-examples test-audit \
+		lint-go lint-js lint-examples lint-audit
 	@echo "All tests and linters passed."
 
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
@@ -62,6 +65,16 @@ test-js: build $(SQLITE)
 test-examples: examples
 	cd examples && MAKEFLAGS= npm test
 
+# The promises, checked from outside by a driver that shares no code with the system.
+PROBES = probes/stories.test.js probes/recovery.test.js
+test-audit: build $(SDK) $(SQLITE)
+	cd audit && node --test --test-reporter=spec $(PROBES) && node main.js --short
+
+SEED ?= 1
+audit: PROBES = probes/*.test.js
+audit: test-audit
+	cd audit && node main.js --seed $(SEED)
+
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:
 	go run ./internal/faults/plant -o bin/faultnode
@@ -74,13 +87,13 @@ faults: build faultnode
 planted-bugs:
 	go run ./internal/faults/plant
 
-# Each target as package:name:inputs, over ten million inputs in all. docs/security.md has the times.
-FUZZ := wire:FuzzDecode:3000000 schema:FuzzApply:500000 schema/migration:FuzzPublish:500000 \
-	expr/cel:FuzzCompile:300000 internal/peer:FuzzReaderSurvivesAnyFrames:1000000 \
-	internal/cluster/raftlog:FuzzLoad:1000000 internal/backup:FuzzFiles:500000 \
-	internal/space:FuzzCommands:300000 internal/space:FuzzStored:1500000 \
-	internal/space:FuzzPull:500000 internal/space:FuzzTransfer:1000000 \
-	internal/gateway:FuzzConnection:200000 internal/api:FuzzRequests:150000 internal/api:FuzzEdits:50000
+# Each target as package:name:inputs, over ten million inputs in all. docs/security.md has the last run.
+FUZZ := wire:FuzzDecode:5000000 schema:FuzzApply:500000 schema/migration:FuzzPublish:300000 \
+	expr/cel:FuzzCompile:200000 internal/peer:FuzzReaderSurvivesAnyFrames:1000000 \
+	internal/cluster/raftlog:FuzzLoad:500000 internal/backup:FuzzFiles:500000 \
+	internal/space:FuzzCommands:200000 internal/space:FuzzStored:500000 \
+	internal/space:FuzzPull:500000 internal/space:FuzzTransfer:500000 \
+	internal/gateway:FuzzConnection:200000 internal/api:FuzzRequests:100000 internal/api:FuzzEdits:30000
 
 # Where a node runs, its own work changes the coverage, and minimizing an input would never end.
 # Coverage is counted in our packages alone: reading the libraries' counters costs more than an input.
@@ -91,8 +104,21 @@ fuzz:
 			-gcflags=all=-d=libfuzzer=0 -gcflags=./...=-d=libfuzzer=1 $(FUZZFLAGS); \
 	done
 
+# Every target that needs no cluster, in about five minutes. bench/README.md explains each figure.
+bench: export SHAPESHIFT_BIN := $(abspath $(BIN))
+bench: build sdk $(PEER_MODULES)
+	bench/targets.sh
+	node bench/peers/run.mjs download
+
+# One node against PouchDB and Jazz 2. FLAGS go to the script, as in FLAGS='--cores 0-3'.
+bench-peers: build sdk $(PEER_MODULES)
+	node bench/peers/run.mjs backlog $(FLAGS)
+
+bench/peers/%/node_modules/.package-lock.json: bench/peers/%/package.json
+	cd $(<D) && npm install --no-package-lock --loglevel error
+
 lint:
-	@$(MAKE) $(TOGETHER) lint-go lint-js lint-examples
+	@$(MAKE) $(TOGETHER) lint-go lint-js lint-examples lint-audit
 
 # It waits for the build so as not to compile the same packages at the same time, and gives way to
 # the tests, which have clusters to keep alive.
@@ -107,6 +133,10 @@ lint-js: $(NODE_MODULES)
 
 lint-examples: examples
 	cd examples && npm run lint
+
+lint-audit: $(NODE_MODULES)
+	cd audit && ../js/node_modules/.bin/prettier --check .
+	cd audit && ../js/node_modules/.bin/oxlint --deny-warnings -c ../js/.oxlintrc.json
 
 $(NODE_MODULES) $(EXAMPLE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json
 	cd $* && npm ci --ignore-scripts

@@ -16,7 +16,7 @@ const PLANS = {
     spaces: 4,
     devices: 8,
     holdMs: 3000,
-    calmMs: 1500,
+    calmMs: 1000,
     faults: [...ROUND, ...ROUND, "stop one", "old disk", "old disk beside a node that lags"],
     lastFaults: ["damaged disk", "kill one"],
   },
@@ -49,12 +49,20 @@ if (!flags.check) await new Scenario(dir, flags.seed, plan).run();
 
 const clients = load(dir);
 const { violations, counts } = check(clients);
-console.log(Object.entries(counts).map(([what, n]) => `${what}: ${n}`).join(", "));
-for (const { promise, detail } of violations.slice(0, SHOWN_VIOLATIONS)) console.log(promise, detail);
+console.log(
+  Object.entries(counts)
+    .map(([what, n]) => `${what}: ${n}`)
+    .join(", "),
+);
+for (const { promise, detail } of violations.slice(0, SHOWN_VIOLATIONS))
+  console.log(promise, detail);
 console.log(`${violations.length} violations`);
 if (violations.length > 0) process.exit(1);
 
-const { tried, missed } = tamper(clients);
-console.log(`${tried - missed.length} of ${tried} tamperings caught`, ...missed);
-if (missed.length > 0) process.exit(1);
+// Each tampering takes a whole check, which is quick only for a short record.
+if (flags.short) {
+  const { tried, missed } = tamper(clients);
+  console.log(`${tried - missed.length} of ${tried} tamperings caught`, ...missed);
+  if (missed.length > 0) process.exit(1);
+}
 if (!flags.keep && !flags.check) rmSync(dir, { recursive: true });

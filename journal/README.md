@@ -23,10 +23,13 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | | The question |
 |---|---|
 | [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? |
+| [When to fold](when-to-fold.md) | When should the work that apply puts off be done? |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
 | [Snapshots](snapshots.md) | How can a download resume on another node, and still be exact? |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
 | [Presence](presence.md) | Who would retiring a version shut out? |
+| [Hostile clients](hostile-clients.md) | What can one token make a node spend? |
+| [The console](console.md) | How does a binary built with Go alone serve a web app? |
 
 ## The cluster
 
@@ -35,6 +38,8 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | [The engine](engine.md) | Which Raft library, and what did we have to write around it? |
 | [The fence](fence.md) | What stops a node with an old or empty disk from voting data away? |
 | [Placement](placement.md) | How are replicas spread and rebuilt, with no operator? |
+| [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
+| [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 
 ## The device
@@ -49,6 +54,9 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 
 | | The question |
 |---|---|
+| [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? |
+| [The review](review.md) | What did somebody who had not written the server find in it? |
 | [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? |
+| [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |
 | [The baseline](baseline.md) | How fast was the first version that worked? |
 | [The first run](first-run.md) | What works on a machine that nobody has prepared? |

@@ -28,6 +28,9 @@ An item that nobody has placed stands by its place in the log. So an append writ
 appends from any version end in the order that they arrived. Other items get a fractional index, and a longest
 increasing subsequence picks the most that can stay.
 
+Two devices that inserted at one place used to get equal indexes, and [the audit](audit.md#findings) found what
+that costs. Each now uses a random part of the gap.
+
 The trap is an append that is still pending. Its place in the log is not known, so an index made next to it could
 end up on the wrong side once it is confirmed. Such items are never used as neighbours: if something has to go
 between them they get positions too, below any that the log can still give out. A property test rewrites lists

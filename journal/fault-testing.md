@@ -81,3 +81,7 @@ the violation that shows the loss:
   it could lose anything. Planted bugs now run on three nodes. That also showed that the suite restarted
   a node with an old or empty disk if it crashed; it now fails the run.
 
+In a later round two more runs failed too early to show their promise. A stale or emptied shard answered that
+a version was unpublished, and the suite stopped on that wrong answer. It still fails the run, but readers
+and the witness now carry on, so that the history is whole.
+

@@ -22,6 +22,9 @@ func Decide(version *schema.Version, ops []Op, index Index) (code Code, reason s
 	for i := range ops {
 		op := &ops[i]
 		table := version.TableBySlot(op.Table)
+		if table == nil {
+			return Invalid, fmt.Sprintf("version %d has no collection %d", version.Number, op.Table)
+		}
 		if code, reason = d.judge(table, op); code != "" {
 			return code, reason
 		}

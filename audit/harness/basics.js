@@ -11,7 +11,8 @@ export const now = () => Number(process.hrtime.bigint() / 1000n);
 /** Random choices that depend only on `seed`. */
 export function random(seed) {
   let drawn = 0;
-  const unit = () => createHash("md5").update(`${seed}/${drawn++}`).digest().readUInt32LE() / 2 ** 32;
+  const unit = () =>
+    createHash("md5").update(`${seed}/${drawn++}`).digest().readUInt32LE() / 2 ** 32;
   const below = (limit) => Math.floor(unit() * limit);
   return { below, chance: (p) => unit() < p, pick: (items) => items[below(items.length)] };
 }
@@ -35,4 +36,8 @@ export function setPath(object, path, value) {
   keys.reduce((at, key) => (at[key] ??= {}), object)[last] = value;
 }
 
-export const parseLines = (text) => text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+export const parseLines = (text) =>
+  text
+    .split("\n")
+    .filter(Boolean)
+    .map((line) => JSON.parse(line));

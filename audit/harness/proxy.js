@@ -32,7 +32,10 @@ export class Proxy {
   #relay(caller) {
     const callee = net.connect({ port: this.target, host: "127.0.0.1", noDelay: true });
     let greeting;
-    for (const [from, to] of [[caller, callee], [callee, caller]]) {
+    for (const [from, to] of [
+      [caller, callee],
+      [callee, caller],
+    ]) {
       this.#sockets.add(from);
       from.on("error", () => to.destroy());
       from.on("close", () => {

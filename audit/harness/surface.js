@@ -35,7 +35,11 @@ export async function call(url, { body, token, timeout = REQUEST_MS, method, hea
     });
     const text = await response.text();
     const isJson = /[/+]json/.test(response.headers.get("content-type"));
-    return { status: response.status, headers: response.headers, body: isJson ? JSON.parse(text) : text };
+    return {
+      status: response.status,
+      headers: response.headers,
+      body: isJson ? JSON.parse(text) : text,
+    };
   } catch (error) {
     return { status: 0, body: String(error) };
   }

@@ -14,7 +14,9 @@ const EDIT_GAP_MS = 30;
 /** Short, so that tokens keep expiring in mid-sync. */
 const TOKEN_SECONDS = 5;
 
-const { dir, name, launch, version, urls, spaces, seed, hermit, drain, last } = JSON.parse(process.argv[2]);
+const { dir, name, launch, version, urls, spaces, seed, hermit, drain, last } = JSON.parse(
+  process.argv[2],
+);
 const record = recorder(dir, name);
 const rng = random(`${seed}/${launch}`);
 const key = readFileSync(`${dir}/key`);
@@ -71,10 +73,12 @@ function perform(space, { op, kind, id, parent, set }) {
       const index = items.findIndex((item) => (item.id ?? item) === id);
       if (op === "update") fill(items[index], set);
       else if (op === "delete") items.splice(index, 1);
-      else items.splice(rng.below(items.length + 1), 0, kind === "keyword" ? id : fill({ id }, set));
+      else
+        items.splice(rng.below(items.length + 1), 0, kind === "keyword" ? id : fill({ id }, set));
     });
   }
-  if (op === "create") return space[collection].create(fill(via ? { id, [via]: parent } : { id }, set));
+  if (op === "create")
+    return space[collection].create(fill(via ? { id, [via]: parent } : { id }, set));
   if (op === "update") return space[collection].update(id, (draft) => void fill(draft, set));
   return space[collection][op](id);
 }

@@ -1,15 +1,25 @@
 // Each fault lasts as long as `hold`, and leaves every node started again.
-import { cpSync, readFileSync, readdirSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import {
+  cpSync,
+  readFileSync,
+  readdirSync,
+  renameSync,
+  rmSync,
+  statSync,
+  writeFileSync,
+} from "node:fs";
 
 const DAMAGED_BYTES = 64;
 
 /** Stops the node, lets `meddle` at its disk, and starts it again. */
-const outage = (meddle, signal) => async ({ node, rng, hold }) => {
-  await node.stop(signal);
-  meddle(node, rng);
-  await hold();
-  await node.start();
-};
+const outage =
+  (meddle, signal) =>
+  async ({ node, rng, hold }) => {
+    await node.stop(signal);
+    meddle(node, rng);
+    await hold();
+    await node.start();
+  };
 
 const wipe = (node) => rmSync(node.data, { recursive: true });
 

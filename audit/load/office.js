@@ -96,7 +96,9 @@ export class Office {
         chooseOp(this.rng, this.version, view, `${this.name}-${batch}-${i}`),
       );
       // A device's keyword has an id that no read shows.
-      const reachable = ops.filter((op) => op && (op.kind !== "keyword" || op.id.startsWith("office")));
+      const reachable = ops.filter(
+        (op) => op && (op.kind !== "keyword" || op.id.startsWith("office")),
+      );
       if (reachable.length > 0) await this.write(reachable);
       await sleep(this.rng.below(BATCH_GAP_MS));
     }

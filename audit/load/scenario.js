@@ -14,7 +14,15 @@ import { Tablet } from "./tablet.js";
 /** Longer than a message takes between two nodes. */
 const IN_FLIGHT_MS = 200;
 const SUPPORTED = VERSIONS.slice(1);
-const CHANGES = ["publish 3", "publish 4", "publish 5", "amend 5", "rollback 5", "publish 6", "retire 1"];
+const CHANGES = [
+  "publish 3",
+  "publish 4",
+  "publish 5",
+  "amend 5",
+  "rollback 5",
+  "publish 6",
+  "retire 1",
+];
 const museum = (version) => inRepository(`audit/museum/${version}.yaml`);
 
 export class Scenario {
@@ -41,7 +49,8 @@ export class Scenario {
       const streams = this.spaces.map((space) => new Office(this, `stream-${space}`, space, 2));
       await Promise.all([this.#work(), ...streams.map((stream) => stream.follow())]);
       await this.#readLast();
-      for (const name of this.cluster.crashes) this.record("trouble", { detail: `${name} crashed` });
+      for (const name of this.cluster.crashes)
+        this.record("trouble", { detail: `${name} crashed` });
     } finally {
       this.busy = false;
       await Promise.all([this.cluster.stop(), ...this.tablets.map((tablet) => tablet.kill())]);
@@ -56,7 +65,14 @@ export class Scenario {
     writeFileSync(`${dir}/5.yaml`, readFileSync(museum(5), "utf8").replaceAll("10.0", "100.0"));
     const sources = VERSIONS.flatMap((version) => ["--migrations", this.#firstFile(version)]);
     for (const version of VERSIONS) {
-      await mustRun(["gen", ...sources, "--version", version, "--out", `${dir}/schema-${version}.mjs`]);
+      await mustRun([
+        "gen",
+        ...sources,
+        "--version",
+        version,
+        "--out",
+        `${dir}/schema-${version}.mjs`,
+      ]);
     }
     await cluster.start();
     this.env = { SHAPESHIFT_URL: cluster.urls.join(), SHAPESHIFT_TOKEN: this.token };
@@ -80,8 +96,12 @@ export class Scenario {
     const since = now();
     const [action, number] = name.split(" ");
     const version = Number(number);
-    const subject = { publish: this.#firstFile(version), amend: museum(version) }[action] ?? version;
-    await until(`${name} succeeds`, async () => (await cli(["migrate", action, subject], this.env)).ok);
+    const subject =
+      { publish: this.#firstFile(version), amend: museum(version) }[action] ?? version;
+    await until(
+      `${name} succeeds`,
+      async () => (await cli(["migrate", action, subject], this.env)).ok,
+    );
     this.record("catalog", { name, since });
     if (action === "publish") this.#published = version;
     if (action === "retire") this.#retired = true;
@@ -161,7 +181,11 @@ export class Scenario {
       for (const v of SUPPORTED) await new Office(this, "office-last", space, v).read(true);
       const log = parseLines(await mustRun(["log", space, "--json"], env));
       const applied = log.filter(({ status }) => status === "applied");
-      const entries = applied.map(({ ops, position, version }) => ({ tag: tagIn(ops), position, version }));
+      const entries = applied.map(({ ops, position, version }) => ({
+        tag: tagIn(ops),
+        position,
+        version,
+      }));
       this.record("log", { space, entries });
       const migrations = log.filter(({ type }) => type === "migration");
       this.record("migrations", { names: migrations.map((m) => `${m.action} ${m.version}`) });
@@ -171,8 +195,12 @@ export class Scenario {
 
   async #exportRetired(space, position) {
     const rows = parseLines(await mustRun(["export", space, "--version", 1], this.env));
-    const recordsOf = (name) => rows.filter((row) => row.collection === name).map((row) => row.record);
-    const view = liftMarks(1, Object.fromEntries(collectionsAt(1).map((name) => [name, recordsOf(name)])));
+    const recordsOf = (name) =>
+      rows.filter((row) => row.collection === name).map((row) => row.record);
+    const view = liftMarks(
+      1,
+      Object.fromEntries(collectionsAt(1).map((name) => [name, recordsOf(name)])),
+    );
     recorder(this.dir, "export")("read", { space, version: 1, position, view });
   }
 }

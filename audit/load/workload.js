@@ -13,7 +13,10 @@ const ENOUGH_ITEMS = 3;
 const WORDS = ["Ash", "Mary Ann", "Ōtsu", "𝒳 🏺", 'a"b\\c', "nul\0", "", " pad ", "x / y", "AB-7"];
 const word = (rng) => rng.pick(WORDS) + (rng.chance(0.5) ? rng.below(1000) : "");
 const words = (rng) => Array.from({ length: rng.below(6) }, () => word(rng));
-const oneOf = (...values) => (rng) => rng.pick(values);
+const oneOf =
+  (...values) =>
+  (rng) =>
+    rng.pick(values);
 const whole = (rng) => rng.below(100_000);
 
 // By fact. Any other is a word.
@@ -54,7 +57,8 @@ function chooseSet(rng, version, kind, shown) {
 }
 
 function itemsOf(view, home, work) {
-  if (home.list) return work[home.list].map((item) => (typeof item === "string" ? { id: item } : item));
+  if (home.list)
+    return work[home.list].map((item) => (typeof item === "string" ? { id: item } : item));
   return view[home.collection].filter((item) => !home.via || item[home.via] === work.id);
 }
 
@@ -68,7 +72,8 @@ export function chooseOp(rng, version, view, fresh) {
   }
   const work = rng.pick(works);
   const kind = rng.chance(0.75) ? "work" : rng.pick(["loan", "label", "keyword", "draft"]);
-  if (kind === "work") return { op: "update", kind, id: work.id, set: chooseSet(rng, version, kind, work) };
+  if (kind === "work")
+    return { op: "update", kind, id: work.id, set: chooseSet(rng, version, kind, work) };
   const home = homeOf(version, kind);
   if (!home) return undefined;
 

@@ -9,7 +9,7 @@ import { MM_PER_CM } from "./museum.js";
 
 /** Returns `{violations, counts}`. Each violation is `{promise, detail}`. */
 export function check(clients) {
-  const run = { ...digest(clients), violations: [], doubtful: 0 };
+  const run = { ...digest(clients), violations: [] };
   run.fail = (promise, detail) => run.violations.push({ promise, detail });
   run.events = (type) => run.others.filter((event) => event.type === type);
   run.change = (name) => run.events("catalog").find((event) => event.name === name);
@@ -31,7 +31,8 @@ export function check(clients) {
   checkStreams(run);
   checkWindow(run);
   checkCatalogLog(run);
-  for (const { client, detail } of run.events("trouble")) run.fail("trouble", `${client}: ${detail}`);
+  for (const { client, detail } of run.events("trouble"))
+    run.fail("trouble", `${client}: ${detail}`);
   return { violations: run.violations, counts: count(run) };
 }
 
@@ -67,7 +68,7 @@ function checkVerdicts(run, { tag, verdicts, index, saved, forsaken }) {
 function placeRead(run, read) {
   const log = run.logs.get(read.space);
   if (!read.isDevice) {
-    read.index = read.reach = log.findLastIndex((edit) => edit.position <= read.position) + 1;
+    read.index = read.reach = countWhile(log, (edit) => edit.position <= read.position);
     return;
   }
   const own = new Set(read.line);
@@ -85,7 +86,8 @@ function markKnown(run) {
     for (; edit && at < (edit.known ?? Infinity); edit = edit.previous) edit.known = at;
   };
   const sightings = run.reads.map((read) => [run.logs.get(read.space)[read.index - 1], read.at]);
-  for (const edit of run.edits.values()) sightings.push(...edit.verdicts.map(({ at }) => [edit, at]));
+  for (const edit of run.edits.values())
+    sightings.push(...edit.verdicts.map(({ at }) => [edit, at]));
   for (const [edit, at] of sightings.sort((a, b) => a[1] - b[1])) learn(edit, at);
 }
 
@@ -93,15 +95,18 @@ function markKnown(run) {
 function timelineOf(log) {
   const known = log.map((edit) => edit.known ?? Infinity);
   for (let i = known.length - 2; i >= 0; i--) known[i] = Math.min(known[i], known[i + 1]);
-  return (time) => {
-    let [low, high] = [0, known.length];
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      if (known[middle] < time) low = middle + 1;
-      else high = middle;
-    }
-    return low;
-  };
+  return (time) => countWhile(known, (at) => at < time);
+}
+
+/** How many items pass a test, given that those which do come first. */
+function countWhile(items, passes) {
+  let [low, high] = [0, items.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (passes(items[middle])) low = middle + 1;
+    else high = middle;
+  }
+  return low;
 }
 
 function appliedBefore(edit) {
@@ -148,7 +153,8 @@ function checkRejections(run, space, log, timeline) {
       return false;
     });
     if (!next) break;
-    if (model.objection(next)) run.fail("P3", `${next.tag} was applied to a missing or deleted record`);
+    if (model.objection(next))
+      run.fail("P3", `${next.tag} was applied to a missing or deleted record`);
     else model.apply(next);
   }
 }
@@ -160,43 +166,45 @@ function checkContents(run, log, reads) {
   let applied = 0;
   for (const read of reads.toSorted((a, b) => a.index - b.index)) {
     for (; applied < read.index; applied++) {
-      for (const model of [wrong, right]) if (!model.objection(log[applied])) model.apply(log[applied]);
+      for (const model of [wrong, right])
+        if (!model.objection(log[applied])) model.apply(log[applied]);
     }
     const synced = read.since !== undefined;
     const mayBe = [right, wrong];
     if (synced && read.since > amend.at) mayBe.pop();
     if (synced && read.at < amend.since) mayBe.shift();
-    const faults = [];
-    if (mayBe.every((model) => faults.push(compare(read, model)) && faults.at(-1))) {
-      if (faults[0].doubtful) run.doubtful++;
-      else run.fail("P4/P6/P8/P10", `${describe(read)}:\n${faults[0].detail}`);
+    let differences;
+    const fits = (overlay) =>
+      mayBe.some((model) => (differences = compare(read, model, overlay())).length === 0);
+    if (!overlaysOf(read).some(fits)) {
+      run.fail("P4/P6/P8/P10", [describe(read), ...differences.slice(0, 4)].join("\n"));
     }
   }
 }
 
 /**
- * A device shows its own edits on top of the log. The documents leave open how it shows one that
- * is bound to be rejected, so a difference is `doubtful` if it has one, and only in that record.
+ * The edits that a device may be showing on top of the log, each choice as a function. A rejected edit stops showing when the
+ * device passes its place in the log, which can be before the verdict comes. That happens in order.
  */
-function compare(read, base) {
-  const overlay = read.line.filter((edit) => (edit.index ? edit.index > read.index : read.queued.has(edit)));
-  const model = overlay.length > 0 ? base.fork() : base;
-  const doomed = overlay.filter((edit) => {
-    if (model.objection(edit)) return true;
-    model.apply(edit);
-    return edit.verdicts[0]?.status === "rejected";
-  });
+function overlaysOf({ line, index, queued }) {
+  const passed = line.findLastIndex((edit) => edit.index <= index);
+  const overlay = line.slice(passed + 1).filter((edit) => edit.index || queued.has(edit));
+  const without = (last) => () => overlay.filter((edit, i) => edit.index || i > last);
+  const isRejected = (edit) => !edit.index && (edit.verdicts[0] || edit.forsaken);
+  const cuts = overlay.flatMap((edit, i) => (isRejected(edit) ? [i] : []));
+  return [-1, ...cuts].map(without);
+}
+
+function compare(read, base, overlay) {
+  const model = base.fork();
+  for (const edit of overlay) model.apply(edit);
   const parts = Object.keys(read.view);
   const got = lines(read.view, parts);
   const wanted = lines(model.view(read.version), parts);
-  const differences = [
+  return [
     ...[...got].filter((line) => !wanted.has(line)).map((line) => `    got ${line}`),
     ...[...wanted].filter((line) => !got.has(line)).map((line) => ` wanted ${line}`),
   ];
-  if (differences.length === 0) return undefined;
-  const names = doomed.flatMap(({ tag, op }) => [`"${tag.split("#")[0]}#`, `id:"${op.id}"`, `id:"${op.parent}"`]);
-  const doubtful = differences.every((line) => names.some((name) => line.includes(name)));
-  return { doubtful, detail: differences.slice(0, 4).join("\n") };
 }
 
 /** The last reads of a version agree in everything, the order of list items included. */
@@ -207,9 +215,13 @@ function checkConvergence(run, reads) {
   for (const read of reads.filter(({ last }) => last)) {
     for (const [part, records] of Object.entries(read.view)) {
       const key = `${part} at v${read.version}`;
-      const text = records.map((record) => JSON.stringify(record, sortedKeys)).sort().join();
+      const text = records
+        .map((record) => JSON.stringify(record, sortedKeys))
+        .sort()
+        .join();
       if (!first.has(key)) first.set(key, text);
-      if (first.get(key) !== text) run.fail("P7", `${describe(read)} differs from others in ${part}`);
+      if (first.get(key) !== text)
+        run.fail("P7", `${describe(read)} differs from others in ${part}`);
     }
   }
 }
@@ -246,12 +258,15 @@ function checkWindow(run) {
 }
 
 function checkCatalogLog(run) {
-  const made = run.events("catalog").map(({ name }) => name).join();
+  const made = run
+    .events("catalog")
+    .map(({ name }) => name)
+    .join();
   const logged = run.events("migrations")[0].names.join();
   if (made !== logged) run.fail("P11", `the log's migrations are ${logged}, not ${made}`);
 }
 
-function count({ edits, reads, doubtful, events }) {
+function count({ edits, reads, events }) {
   const all = [...edits.values()];
   const having = (test) => all.filter(test).length;
   return {
@@ -259,10 +274,11 @@ function count({ edits, reads, doubtful, events }) {
     "by devices": having((edit) => !edit.client.startsWith("office")),
     applied: having((edit) => edit.index),
     rejected: having((edit) => edit.verdicts[0]?.status === "rejected"),
-    "gone with a replaced storage": having((edit) => edit.forsaken && !edit.index && !edit.verdicts[0]),
+    "gone with a replaced storage": having(
+      (edit) => edit.forsaken && !edit.index && !edit.verdicts[0],
+    ),
     "device reads": reads.filter((read) => read.isDevice).length,
     "HTTP reads": reads.filter((read) => !read.isDevice).length,
-    "reads excused in a doomed record": doubtful,
     faults: events("fault").length,
     "device kills": events("kill").length,
   };

@@ -41,11 +41,11 @@ class ClientReader {
     Object.assign(this, { client, history });
   }
 
-  edit(event) {
-    const edit = { ...event, client: this.client, previous: this.#line.at(-1), verdicts: [] };
+  edit({ tag, space, version, op, at }) {
     // The SDK leaves out an update that changes nothing, so that only the mark is sent.
-    const isEmpty = event.op.op === "update" && Object.keys(event.op.set).length === 0;
-    edit.idle = isEmpty && this.#launched;
+    const idle = this.#launched && op.op === "update" && Object.keys(op.set).length === 0;
+    const previous = this.#line.at(-1);
+    const edit = { tag, space, version, op, at, idle, previous, client: this.client, verdicts: [] };
     this.history.edits.set(edit.tag, edit);
     this.#line.push(edit);
     this.#queued.add(edit);
@@ -77,7 +77,8 @@ class ClientReader {
     for (const edit of this.#line) {
       if (!edit.saved || this.#queued.has(edit)) continue;
       const status = this.#rejected.has(edit) ? "rejected" : "applied";
-      if (edit.verdicts.at(-1)?.status !== status) edit.verdicts.push({ status, at, inferred: true });
+      if (edit.verdicts.at(-1)?.status !== status)
+        edit.verdicts.push({ status, at, inferred: true });
     }
   }
 

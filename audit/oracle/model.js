@@ -29,15 +29,19 @@ export class Model {
     return parent.deleted ? "record_deleted" : undefined;
   }
 
+  /** Applies it even if it is objectionable, as a device does with one that is pending. */
   apply({ version, tag, op, idle }) {
     this.marks.set(tag.split("#")[0], tag);
     if (idle) return;
-    const facts = { ...(this.records.get(op.id)?.facts ?? blankFacts(op.kind)) };
+    const before = this.records.get(op.id);
+    if (!before && op.op !== "create") return;
+    const facts = { ...(before?.facts ?? blankFacts(op.kind)) };
     for (const [path, value] of Object.entries(op.set ?? {})) {
       writeFact(facts, fieldsOf(version, op.kind)[path], value, this.mmPerCm);
     }
     const { id, kind, parent } = op;
-    this.records.set(id, { id, kind, parent, facts, deleted: op.op === "delete" });
+    const deleted = { delete: true, restore: false }[op.op] ?? before?.deleted;
+    this.records.set(id, { id, kind, parent, facts, deleted });
   }
 
   /** Every collection of a version, and the marks. */
@@ -48,7 +52,8 @@ export class Model {
       const home = homeOf(version, kind);
       if (!home) continue;
       const visible = live.filter(
-        (record) => record.kind === kind && !(home.linked && this.records.get(record.parent)?.deleted),
+        (record) =>
+          record.kind === kind && !(home.linked && this.records.get(record.parent)?.deleted),
       );
       const show = (record) => document(version, home, record);
       if (!home.list) view[home.collection] = visible.map(show);
@@ -63,7 +68,8 @@ export class Model {
 function document(version, home, { id, kind, parent, facts }) {
   if (kind === "keyword") return id;
   const shown = home.via ? { id, [home.via]: parent } : { id };
-  for (const [path, fact] of Object.entries(fieldsOf(version, kind))) setPath(shown, path, facts[fact]);
+  for (const [path, fact] of Object.entries(fieldsOf(version, kind)))
+    setPath(shown, path, facts[fact]);
   return shown;
 }
 
@@ -74,7 +80,9 @@ export function lines(view, parts) {
   const text = (value, key) => {
     if (value === null || typeof value !== "object") return JSON.stringify(value);
     if (!Array.isArray(value)) {
-      return `{${Object.keys(value).sort().map((name) => `${name}:${text(value[name], name)}`)}}`;
+      return `{${Object.keys(value)
+        .sort()
+        .map((name) => `${name}:${text(value[name], name)}`)}}`;
     }
     const items = value.map((item) => text(item));
     return `[${MERGED_ITEM_BY_ITEM.includes(key) ? items.sort() : items}]`;

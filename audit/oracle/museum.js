@@ -94,7 +94,9 @@ export function homeOf(version, kind) {
 
 /** The collections that can be read on their own. */
 export const collectionsAt = (version) =>
-  KINDS.map((kind) => homeOf(version, kind)).filter((home) => home && !home.list).map((home) => home.collection);
+  KINDS.map((kind) => homeOf(version, kind))
+    .filter((home) => home && !home.list)
+    .map((home) => home.collection);
 
 const unlessNull = (value, change) => (value === null ? null : change(value));
 
@@ -122,7 +124,13 @@ function joinAccession(fund, serial) {
 const behead = (array) => (array === null ? [null, null] : [array[0] ?? null, array.slice(1)]);
 const rehead = (head, tail) => (head === null ? tail : [head, ...(tail ?? [])]);
 
-const STATE_OF_REMARK = { good: "good", fine: "good", "a bit worn": "worn", scuffed: "worn", broken: "broken" };
+const STATE_OF_REMARK = {
+  good: "good",
+  fine: "good",
+  "a bit worn": "worn",
+  scuffed: "worn",
+  broken: "broken",
+};
 const REMARK_OF_STATE = { good: "good", worn: "a bit worn", broken: "broken", unknown: "?" };
 const GRADE_OF_STATE = { good: "good", worn: "damaged", broken: "damaged", unknown: "unknown" };
 const STATE_OF_GRADE = { good: "good", mint: "good", damaged: "worn", unknown: "unknown" };
@@ -151,7 +159,10 @@ const EFFECTS = {
   family: remakeDonor,
   donor: (r) => ([r.given, r.family] = cut(r.donor, " ", 2, 0)),
   remark(r) {
-    r.state = unlessNull(r.remark, (text) => STATE_OF_REMARK[text.trim().toLowerCase()] ?? "unknown");
+    r.state = unlessNull(
+      r.remark,
+      (text) => STATE_OF_REMARK[text.trim().toLowerCase()] ?? "unknown",
+    );
     remakeGrade(r);
   },
   state(r) {

@@ -1,7 +1,10 @@
 // Shows that the checker can fail: each of these spoils a good record, and must be caught.
 import { check } from "./check.js";
 
-const all = (clients, type) => Object.values(clients).flat().filter((event) => event.type === type);
+const all = (clients, type) =>
+  Object.values(clients)
+    .flat()
+    .filter((event) => event.type === type);
 const entries = (clients) => all(clients, "log")[0].entries;
 const lastRead = (clients, version) =>
   all(clients, "read").find((read) => read.last && read.version === version && read.view.works);
@@ -10,7 +13,11 @@ const launchOf = ({ tag }) => tag.split("#")[0];
 const TAMPERINGS = [
   ["P1", "an acknowledged edit is lost", (c) => entries(c).shift()],
   ["P3", "an edit is applied twice", (c) => entries(c).push(entries(c)[0])],
-  ["P3", "a rejection has no grounds", (c) => (all(c, "verdict").find(({ code }) => code).code = "invalid")],
+  [
+    "P3",
+    "a rejection has no grounds",
+    (c) => (all(c, "verdict").find(({ code }) => code).code = "invalid"),
+  ],
   [
     "P5",
     "two edits of one writer change places",
@@ -49,7 +56,8 @@ function reverseLists({ view }) {
 export function tamper(clients) {
   // One space's reads are enough, and far quicker to check.
   const { space } = all(clients, "log")[0];
-  const kept = (event) => event.type !== "read" || (event.space === space && (event.last || event.version === 1));
+  const kept = (event) =>
+    event.type !== "read" || (event.space === space && (event.last || event.version === 1));
   const small = Object.entries(clients).map(([name, events]) => [name, events.filter(kept)]);
   const text = JSON.stringify(Object.fromEntries(small));
   const missed = TAMPERINGS.filter(([promise, , spoil]) => {

@@ -7,7 +7,16 @@ import { Bench, assertShows, create } from "./bench.js";
 // Each guess gets a collection of its own, whose name replaces `C`.
 const FIELDS = `{first: string, last: string, code: string, n: int, size: {type: enum, values: [s, m]},
   tags: {type: array, of: string}, notes: {type: list, of: {text: string}}, box: {type: object, fields: {w: int}}}`;
-const RECORD = { first: "Ada", last: "King", code: "AB-12", n: 2, size: "m", tags: ["x", "y"], box: { w: 1 }, notes: [{ id: "n1", text: "hi" }] };
+const RECORD = {
+  first: "Ada",
+  last: "King",
+  code: "AB-12",
+  n: 2,
+  size: "m",
+  tags: ["x", "y"],
+  box: { w: 1 },
+  notes: [{ id: "n1", text: "hi" }],
+};
 const NOTES = { notes: RECORD.notes };
 const EXTRACT = "{extract: C.notes, into: C_notes, parent: owner}";
 const NAME = { name: "Ada King" };
@@ -44,9 +53,18 @@ const GUESSES = [
   [{ size: "s" }, "{enum: C.size, values: {s: [s]}, fallback: s}"],
   [{ first: "other" }, "{enum: C.first, values: [bob, other], fallback: other}"],
   [{ n: "2" }, "{convert: C, from: [n], to: {n: string}, up: {n: string(n)}, down: {n: int(n)}}"],
-  [{ on: true }, "{convert: C, from: [n], to: {on: bool}, up: {on: n > 0}, down: {n: 'on ? 1 : 0'}}"],
-  [{ csv: "x,y" }, `{convert: C, from: [tags], to: {csv: string}, up: {csv: 'tags.join(",")'}, down: {tags: 'csv.split(",")'}}`],
-  [{ box: { h: 2 } }, "{convert: C.box, from: [w], to: {h: int}, up: {h: w * 2}, down: {w: h / 2}}"],
+  [
+    { on: true },
+    "{convert: C, from: [n], to: {on: bool}, up: {on: n > 0}, down: {n: 'on ? 1 : 0'}}",
+  ],
+  [
+    { csv: "x,y" },
+    `{convert: C, from: [tags], to: {csv: string}, up: {csv: 'tags.join(",")'}, down: {tags: 'csv.split(",")'}}`,
+  ],
+  [
+    { box: { h: 2 } },
+    "{convert: C.box, from: [w], to: {h: int}, up: {h: w * 2}, down: {w: h / 2}}",
+  ],
   [{ k: "a" }, "{add: C.k, type: enum, values: [a, b], default: a}"],
   [{ k: [] }, "{add: C.k, type: array, of: string, default: []}"],
   [{ k: [] }, "{add: C.k, type: list, of: string}"],
@@ -57,12 +75,23 @@ const GUESSES = [
   [{ k: false }, "{add: C.k, type: bool, required: true, default: false}"],
 ];
 
-const file = (version, steps) => `version: ${version}\nsteps:\n${steps.map((step) => `  - ${step}\n`).join("")}`;
+const file = (version, steps) =>
+  `version: ${version}\nsteps:\n${steps.map((step) => `  - ${step}\n`).join("")}`;
 
 test("a natural guess at a step means what it says", async (t) => {
   const bench = await Bench.start(t);
   const names = GUESSES.map((_, i) => `things${i}`);
-  await bench.must("migrate", "publish", bench.file("1.yaml", file(1, names.map((name) => `{create: ${name}, fields: ${FIELDS}}`))));
+  await bench.must(
+    "migrate",
+    "publish",
+    bench.file(
+      "1.yaml",
+      file(
+        1,
+        names.map((name) => `{create: ${name}, fields: ${FIELDS}}`),
+      ),
+    ),
+  );
   await bench.write(1, ...names.map((name) => create(name, "r", RECORD)));
   let version = 1;
   for (const [i, [fields, ...steps]] of GUESSES.entries()) {
@@ -117,8 +146,19 @@ test("a wrong migration is refused with a reason, and changes nothing", async (t
   await bench.must("migrate", "publish", bench.file("first.yaml", first));
   const good = ["{add: C.k, type: int}"];
   const other = first.replace("n: int", "n: number");
-  const texts = ["", "version: [", "\0", file(3, good), file(0, good), `parent: 7\n${file(2, good)}`, other];
-  const attempts = [...texts, ...WRONG_STEPS.map((step) => file(2, [step]))].map((text) => ["publish", text]);
+  const texts = [
+    "",
+    "version: [",
+    "\0",
+    file(3, good),
+    file(0, good),
+    `parent: 7\n${file(2, good)}`,
+    other,
+  ];
+  const attempts = [...texts, ...WRONG_STEPS.map((step) => file(2, [step]))].map((text) => [
+    "publish",
+    text,
+  ]);
   attempts.push(["amend", other], ["amend", file(2, good)]);
   for (const [action, text] of attempts) {
     const { ok, stderr } = await bench.cli("migrate", action, bench.file("wrong.yaml", text));

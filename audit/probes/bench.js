@@ -12,7 +12,13 @@ import { binary, call, cli, inRepository, mustRun } from "../harness/surface.js"
 export const MUSEUM = inRepository("audit/museum");
 export const SPACE = "north:crew-12";
 
-export const create = (collection, id, set, parent) => ({ op: "create", collection, id, set, parent });
+export const create = (collection, id, set, parent) => ({
+  op: "create",
+  collection,
+  id,
+  set,
+  parent,
+});
 export const update = (collection, id, set) => ({ op: "update", collection, id, set });
 
 export class Bench {

@@ -48,31 +48,49 @@ const INVALID = [
   JSON.parse('{"__proto__": {"title": "x"}}'),
 ];
 
-const IDS = ["__proto__", "constructor", "a/b", "a/history", "%2F ?#&+", "\0", "🏺".repeat(64), "\ufeffa", "A", "a"];
+const IDS = [
+  "__proto__",
+  "constructor",
+  "a/b",
+  "a/history",
+  "%2F ?#&+",
+  "\0",
+  "🏺".repeat(64),
+  "\ufeffa",
+  "A",
+  "a",
+];
 
 test("hostile values", async (t) => {
   const bench = await Bench.start(t, { migrations: MUSEUM });
   const db = await bench.device("tablet", 1);
   const { exhibits } = db.space(SPACE);
 
-  await t.test("awkward ones come back as written, by either road, and after a relaunch", async () => {
-    const cases = [...AWKWARD.map((set, i) => [`${i}`, set]), ...IDS.map((id) => [id, {}])];
-    for (const [id, set] of cases) {
-      await bench.write(1, create("exhibits", id, { title: "t", ...set }));
-      await exhibits.create({ id: `sdk ${id}`.slice(0, 40), title: "t", ...set });
-    }
-    await db.synced();
-    await (await bench.device("other", 6)).synced();
-    const relaunched = (await bench.device("other", 1, { connect: false })).space(SPACE).exhibits;
-    for (const [id, set] of cases) {
-      for (const each of [id, `sdk ${id}`.slice(0, 40)]) {
-        for (const record of [exhibits.get(each), relaunched.get(each), await bench.read(1, "exhibits", each)]) {
-          assertShows(record, { id: each, ...set });
-        }
-        await bench.read(6, "works", each);
+  await t.test(
+    "awkward ones come back as written, by either road, and after a relaunch",
+    async () => {
+      const cases = [...AWKWARD.map((set, i) => [`${i}`, set]), ...IDS.map((id) => [id, {}])];
+      for (const [id, set] of cases) {
+        await bench.write(1, create("exhibits", id, { title: "t", ...set }));
+        await exhibits.create({ id: `sdk ${id}`.slice(0, 40), title: "t", ...set });
       }
-    }
-  });
+      await db.synced();
+      await (await bench.device("other", 6)).synced();
+      const relaunched = (await bench.device("other", 1, { connect: false })).space(SPACE).exhibits;
+      for (const [id, set] of cases) {
+        for (const each of [id, `sdk ${id}`.slice(0, 40)]) {
+          for (const record of [
+            exhibits.get(each),
+            relaunched.get(each),
+            await bench.read(1, "exhibits", each),
+          ]) {
+            assertShows(record, { id: each, ...set });
+          }
+          await bench.read(6, "works", each);
+        }
+      }
+    },
+  );
 
   await t.test("invalid ones are refused, and change nothing", async () => {
     const before = await bench.read(1, "exhibits", "a");
@@ -81,7 +99,8 @@ test("hostile values", async (t) => {
       assertShows(await bench.attempt(1, update("exhibits", "a", set)), { code: "invalid" }, what);
       await assert.rejects(exhibits.update("a", set), { code: "invalid" }, what);
     }
-    for (const weight of [NaN, Infinity, 1n]) await assert.rejects(exhibits.update("a", { weight }), { code: "invalid" });
+    for (const weight of [NaN, Infinity, 1n])
+      await assert.rejects(exhibits.update("a", { weight }), { code: "invalid" });
     const ops = [
       null,
       7,
@@ -94,7 +113,8 @@ test("hostile values", async (t) => {
       update("exhibits", "a", { id: "b" }),
       update("exhibits", "a", { loans: [] }),
     ];
-    for (const op of ops) assertShows(await bench.attempt(1, op), { code: "invalid" }, JSON.stringify(op));
+    for (const op of ops)
+      assertShows(await bench.attempt(1, op), { code: "invalid" }, JSON.stringify(op));
     assert.deepEqual(await bench.read(1, "exhibits", "a"), before);
   });
 
@@ -110,8 +130,18 @@ test("hostile values", async (t) => {
 
   await t.test("a request that cannot be read gets a problem", async () => {
     const edits = [{ seq: 1, ops: [] }];
-    const bodies = ["", "{", "null", "[]", "[".repeat(100_000), Buffer.from([0xff, 0xfe]), { version: 1, edits }, { writer: "w", edits }];
-    for (const seq of [0, -1, 1.5, "1", 1e30]) bodies.push({ version: 1, writer: "w", edits: [{ seq, ops: [] }] });
+    const bodies = [
+      "",
+      "{",
+      "null",
+      "[]",
+      "[".repeat(100_000),
+      Buffer.from([0xff, 0xfe]),
+      { version: 1, edits },
+      { writer: "w", edits },
+    ];
+    for (const seq of [0, -1, 1.5, "1", 1e30])
+      bodies.push({ version: 1, writer: "w", edits: [{ seq, ops: [] }] });
     for (const body of bodies) assertProblem(await bench.post(body), 400);
   });
 });
@@ -121,30 +151,63 @@ test("tokens", async (t) => {
   const dir = mkdtempSync(`${tmpdir()}/shapeshift-key-`);
   t.after(() => rmSync(dir, { recursive: true }));
   writeFileSync(`${dir}/key.pub`, publicKey.export({ type: "spki", format: "pem" }));
-  const bench = await Bench.start(t, { migrations: MUSEUM, flags: ["--auth-key", `${dir}/key.pub`] });
+  const bench = await Bench.start(t, {
+    migrations: MUSEUM,
+    flags: ["--auth-key", `${dir}/key.pub`],
+  });
   const claims = { sub: "ana", spaces: { write: [SPACE] } };
   const writer = mint(privateKey, claims);
   const reader = mint(privateKey, { sub: "bo", spaces: { read: ["north:*"] } });
   const stranger = mint(privateKey, { sub: "cy", spaces: { write: ["north:crew-1", "south:*"] } });
-  const body = (name) => ({ version: 1, writer: name, edits: [{ seq: 1, ops: [create("exhibits", "w", { title: name })] }] });
-  const READS = ["records/exhibits", "records/exhibits/w", "records/exhibits/w/history", "changes", "conflicts", "rejections", "log", "untranslated"];
-  assertShows((await bench.post(body("ana"), { token: writer })).body.verdicts[0], { status: "applied" });
+  const body = (name) => ({
+    version: 1,
+    writer: name,
+    edits: [{ seq: 1, ops: [create("exhibits", "w", { title: name })] }],
+  });
+  const READS = [
+    "records/exhibits",
+    "records/exhibits/w",
+    "records/exhibits/w/history",
+    "changes",
+    "conflicts",
+    "rejections",
+    "log",
+    "untranslated",
+  ];
+  assertShows((await bench.post(body("ana"), { token: writer })).body.verdicts[0], {
+    status: "applied",
+  });
 
   await t.test("a bad one gets nothing", async () => {
     const unsigned = `${Buffer.from('{"alg":"none"}').toString("base64url")}.${writer.split(".")[1]}.`;
     const forged = mint(generateKeyPairSync("ed25519").privateKey, claims);
-    const lacking = ["sub", "exp"].map((name) => mint(privateKey, { ...claims, [name]: undefined }));
-    for (const token of [undefined, "x", unsigned, forged, mint(privateKey, claims, -3600), ...lacking]) {
+    const lacking = ["sub", "exp"].map((name) =>
+      mint(privateKey, { ...claims, [name]: undefined }),
+    );
+    for (const token of [
+      undefined,
+      "x",
+      unsigned,
+      forged,
+      mint(privateKey, claims, -3600),
+      ...lacking,
+    ]) {
       assertProblem(await bench.post(body("bad"), { token }), 401);
       assertProblem(await bench.get("records/exhibits?version=1", { token }), 401);
     }
   });
 
   await t.test("a good one gets only what it names", async () => {
-    for (const path of READS) assertProblem(await bench.get(`${path}?version=1`, { token: stranger }), 403);
-    assert.equal((await bench.get("records/exhibits/w?version=1", { token: reader })).body.title, "ana");
-    assertShows((await bench.post(body("bo"), { token: reader })).body.verdicts[0], { code: "forbidden" });
-    for (const path of ["metrics", "debug/pprof/", "v1/admin/devices"]) {
+    for (const path of READS)
+      assertProblem(await bench.get(`${path}?version=1`, { token: stranger }), 403);
+    assert.equal(
+      (await bench.get("records/exhibits/w?version=1", { token: reader })).body.title,
+      "ana",
+    );
+    assertShows((await bench.post(body("bo"), { token: reader })).body.verdicts[0], {
+      code: "forbidden",
+    });
+    for (const path of ["metrics", "debug/pprof/heap", "v1/admin/devices"]) {
       assertProblem(await call(`${bench.url}/${path}`, { token: writer }), 403);
     }
     assert.equal((await bench.cli("migrate", "retire", 1, "--token", writer)).ok, false);
@@ -158,13 +221,16 @@ test("tokens", async (t) => {
     assert.deepEqual([status, answer.verdicts], [200, [{ seq: 1, status: "applied" }]]);
   });
 
-  await t.test("a device with no access reads nothing, and is told why its edit failed", async () => {
-    const db = await bench.device("stranger", 1, { token: stranger });
-    await until("it is denied", () => db.details.denied[SPACE]);
-    const edit = await db.space(SPACE).exhibits.create({ title: "x" });
-    assertShows(await edit.verdict, { code: "forbidden" });
-    assert.deepEqual(db.space(SPACE).exhibits.list(), []);
-  });
+  await t.test(
+    "a device with no access reads nothing, and is told why its edit failed",
+    async () => {
+      const db = await bench.device("stranger", 1, { token: stranger });
+      await until("it is denied", () => db.details.denied[SPACE]);
+      const edit = await db.space(SPACE).exhibits.create({ title: "x" });
+      assertShows(await edit.verdict, { code: "forbidden" });
+      assert.deepEqual(db.space(SPACE).exhibits.list(), []);
+    },
+  );
 
   await t.test("an expired one only delays an edit", async () => {
     const db = await bench.device("late", 1, { token: mint(privateKey, claims, -3600) });

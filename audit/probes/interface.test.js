@@ -12,7 +12,10 @@ const valve = [
   create("inspections", "i1", { title: "Valve 4" }),
   create("inspections.photos", "p1", { url: "a.jpg" }, "i1"),
 ];
-const note = (seq, notes = `note ${seq}`) => ({ seq, ops: [update("inspections", "i1", { notes })] });
+const note = (seq, notes = `note ${seq}`) => ({
+  seq,
+  ops: [update("inspections", "i1", { notes })],
+});
 
 test("dev runs a process for each node, and any node answers", async (t) => {
   const bench = await Bench.start(t, { migrations, nodes: 3 });
@@ -24,7 +27,10 @@ test("dev runs a process for each node, and any node answers", async (t) => {
 
   process.kill(pid(2), "SIGKILL");
   await bench.write(5, update("inspections", "i1", { site: { city: "Leeds" } }));
-  const pids = [0, 1].map(pid);
+  await bench.dev();
+  assertShows((await answer(bench.urls[2])).body, { city: "Leeds" });
+
+  const pids = [0, 1, 2].map(pid);
   await bench.stop();
   for (const each of pids) assert.throws(() => process.kill(each, 0));
   assert.ok(existsSync(`${bench.dir}/cluster/node-0`));
@@ -38,7 +44,10 @@ test("the HTTP API", async (t) => {
   const send = (edits, version = 1) => bench.post({ version, writer: "office-7f3a", edits });
 
   await t.test("a number is used once, and gives its first verdict", async () => {
-    const first = [{ seq: 1, ops: valve }, { seq: 2, ops: [update("inspections", "i2", { notes: "x" })] }];
+    const first = [
+      { seq: 1, ops: valve },
+      { seq: 2, ops: [update("inspections", "i2", { notes: "x" })] },
+    ];
     const { body } = await send(first);
     assert.deepEqual(body.verdicts[0], { seq: 1, status: "applied" });
     assertShows(body.verdicts[1], { seq: 2, status: "rejected", code: "record_missing" });
@@ -60,7 +69,10 @@ test("the HTTP API", async (t) => {
   });
 
   await t.test("an edit is all or nothing", async () => {
-    const ops = [create("inspections", "i3", { title: "x" }), update("inspections", "i1", { status: 7 })];
+    const ops = [
+      create("inspections", "i3", { title: "x" }),
+      update("inspections", "i1", { status: 7 }),
+    ];
     assertShows(await bench.attempt(1, ...ops), { code: "invalid" });
     assertProblem(await bench.get("records/inspections/i3?version=1"), 404, "no_record");
   });
@@ -68,17 +80,23 @@ test("the HTTP API", async (t) => {
   await t.test("children go and come back with their parent", async () => {
     await bench.write(1, { op: "delete", collection: "inspections", id: "i1" });
     assertProblem(await bench.get("records/photos/p1?version=4"), 404);
-    assertShows(await bench.attempt(4, update("photos", "p1", { url: "b" })), { code: "record_deleted" });
+    assertShows(await bench.attempt(4, update("photos", "p1", { url: "b" })), {
+      code: "record_deleted",
+    });
     await bench.write(5, { op: "restore", collection: "inspections", id: "i1" });
-    assertShows(await bench.read(3, "inspections", "i1"), { photos: [{ id: "p1", url: "a.jpg", caption: null }] });
+    assertShows(await bench.read(3, "inspections", "i1"), {
+      photos: [{ id: "p1", url: "a.jpg", caption: null }],
+    });
   });
 
   await t.test("pages cover a collection once", async () => {
     const ids = Array.from({ length: 2100 }, (_, i) => `page/${i} é`);
     await bench.write(4, ...ids.map((id) => create("photos", id, { inspection_id: "i2" })));
     const seen = [];
-    for (let next = ""; next !== null; ) {
-      const { body } = await bench.get(`records/photos?version=5&after=${encodeURIComponent(next)}`);
+    for (let next = ""; next !== null;) {
+      const { body } = await bench.get(
+        `records/photos?version=5&after=${encodeURIComponent(next)}`,
+      );
       seen.push(...body.records.map(({ id }) => id));
       next = body.next;
     }
@@ -108,12 +126,19 @@ test("the HTTP API", async (t) => {
 
   await t.test("a retired caller is refused, but its edits are not", async () => {
     await bench.must("migrate", "retire", 1);
-    const late = { seq: 4, version: 1, ops: [update("inspections", "i1", { fax: "1", status: "wip" })] };
+    const late = {
+      seq: 4,
+      version: 1,
+      ops: [update("inspections", "i1", { fax: "1", status: "wip" })],
+    };
     assertProblem(await send([late]), 426, "upgrade_required");
     assertProblem(await bench.get("records/inspections/i1?version=1"), 426);
     assert.deepEqual((await send([late], 5)).body.verdicts, [{ seq: 4, status: "applied" }]);
     assertShows(await bench.read(2, "inspections", "i1"), { fax: "1", status: "wip" });
-    assertShows(parseLines(await bench.must("log", SPACE, "--json")).findLast(({ ops }) => ops), { version: 1, seq: 4 });
+    assertShows(
+      parseLines(await bench.must("log", SPACE, "--json")).findLast(({ ops }) => ops),
+      { version: 1, seq: 4 },
+    );
   });
 });
 
@@ -125,20 +150,43 @@ test("the command line takes the incident from mistake to second try", async (t)
   assert.equal(await revision(), 5);
   await json("check", incident("006-bad"));
   await json("publish", incident("006-bad"));
-  await bench.write(6, create("inspections", "i1", { title: "x", depth_m: 1.5, lat: 53, lon: -1, risk: 4 }));
+  await bench.write(
+    6,
+    create("inspections", "i1", { title: "x", depth_m: 1.5, lat: 53, lon: -1, risk: 4 }),
+  );
   assertShows(await bench.read(5, "inspections", "i1"), { depth_cm: 15, location: "-1,53" });
-  for (let times = 0; times < 2; times++) await json("rollback", 6, "--amend", incident("006-amended"));
+  for (let times = 0; times < 2; times++)
+    await json("rollback", 6, "--amend", incident("006-amended"));
   assert.equal(await revision(), 7);
   await json("publish", incident("007-second-try"));
   await bench.write(6, update("inspections", "i1", { risk: 5 }));
-  assertShows(await bench.read(7, "inspections", "i1"), { depth_mm: 1500, location: "53,-1", risk: 5 });
+  assertShows(await bench.read(7, "inspections", "i1"), {
+    depth_mm: 1500,
+    location: "53,-1",
+    risk: 5,
+  });
   await json("status");
   await json("retire", 6);
   assert.match(await bench.must("log"), /rollback.* v6[^]*publish v7/);
   assert.equal(parseLines(await bench.must("export", "--version", 6, "--json"))[0].record.lat, 53);
-  await bench.must("gen", "--migrations", migrations, "--version", 2, "--out", `${bench.dir}/schema.ts`);
+  await bench.must(
+    "gen",
+    "--migrations",
+    migrations,
+    "--version",
+    2,
+    "--out",
+    `${bench.dir}/schema.ts`,
+  );
 
-  const failures = [["migrate", "retire", 99], ["migrate", "rollback", 1], ["migrate", "publish", "/no/such"], ["nonsense"], ["migrate", "nonsense"], ["cluster", "nonsense"]];
+  const failures = [
+    ["migrate", "retire", 99],
+    ["migrate", "rollback", 1],
+    ["migrate", "publish", "/no/such"],
+    ["nonsense"],
+    ["migrate", "nonsense"],
+    ["cluster", "nonsense"],
+  ];
   for (const args of failures) {
     const { ok, stderr } = await bench.cli(...args);
     assert.ok(!ok && stderr, args.join(" "));
@@ -153,13 +201,18 @@ test("the SDK works as its outline says", async (t) => {
   await db.synced();
   const { inspections } = db.space(SPACE);
   const rendered = [];
-  inspections.watch({ where: { city: "Leeds" }, orderBy: "title", limit: 5 }, (rows) => rendered.push(rows.length));
+  inspections.watch({ where: { city: "Leeds" }, orderBy: "title", limit: 5 }, (rows) =>
+    rendered.push(rows.length),
+  );
   db.disconnect();
   const edit = await inspections.update("i1", (draft) => {
     draft.city = "Leeds";
     draft.photos.push({ url: "b.jpg" });
   });
-  assert.deepEqual([db.status, db.pending.length, db.rejected, db.conflicts], ["offline", 1, [], []]);
+  assert.deepEqual(
+    [db.status, db.pending.length, db.rejected, db.conflicts],
+    ["offline", 1, [], []],
+  );
   db.connect();
   assert.deepEqual(await edit.verdict, { status: "applied" });
   await until("it is synced", () => db.status === "synced");

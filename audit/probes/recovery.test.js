@@ -31,7 +31,9 @@ test("a backlog of thousands arrives after the log is trimmed past its device", 
   await reconnect(loser);
   loser.disconnect();
   const { exhibits } = old.space(SPACE);
-  await Promise.all(Array.from({ length: 10_000 }, (_, i) => exhibits.update("w", { curator: `${i}` })));
+  await Promise.all(
+    Array.from({ length: 10_000 }, (_, i) => exhibits.update("w", { curator: `${i}` })),
+  );
   const bury = async (what, reached) => {
     let n = 0;
     await until(what, async () => {
@@ -43,7 +45,10 @@ test("a backlog of thousands arrives after the log is trimmed past its device", 
   await bury("the log is trimmed", async () => (await changes()).status !== 200);
   assertProblem(await changes(), 410, "trimmed");
   await reconnect(old);
-  await bury("the backlog is trimmed", async () => (await bench.get("log?limit=1")).body.floor > 10_000);
+  await bury(
+    "the backlog is trimmed",
+    async () => (await bench.get("log?limit=1")).body.floor > 10_000,
+  );
   await reconnect(old, loser);
   assert.deepEqual([old.pending, old.rejected], [[], []]);
   assertShows(loser.space(SPACE).works.get("w"), { curators: ["9999", "Bo"] });
@@ -58,9 +63,13 @@ test("pending edits outlive the restoring of the cluster from a backup", async (
   const db = await bench.device("tablet", 1);
   const { exhibits } = db.space(SPACE);
   await db.synced();
-  await (await exhibits.update("w", { telex: "before" })).verdict;
+  await (
+    await exhibits.update("w", { telex: "before" })
+  ).verdict;
   await bench.must("backup", `${bench.dir}/backup`);
-  await (await exhibits.update("w", { year: "after" })).verdict;
+  await (
+    await exhibits.update("w", { year: "after" })
+  ).verdict;
   db.disconnect();
   const pending = await exhibits.update("w", { maker: "Ash / York" });
   assert.equal((await bench.cli("restore", `${bench.dir}/backup`)).ok, false);
@@ -101,6 +110,22 @@ test("devices that are used unkindly", async (t) => {
     await b.space(SPACE).works.update("w", (draft) => void draft.keywords.push("a"));
     await reconnect(a, b);
     assertShows(await bench.read(2, "exhibits", "w"), { keywords: ["b", "a", "a"] });
+  });
+
+  await t.test("an item is put between two that were added at once, and are deleted", async () => {
+    await bench.write(1, create("exhibits", "tied", { title: "Urn", loans: [{ id: "last" }] }));
+    const [a, b] = [await offline(bench, "left", 1), await offline(bench, "right", 2)];
+    const change = (db, edit) =>
+      db.space(SPACE).exhibits.update("tied", ({ loans }) => void edit(loans));
+    await change(a, (loans) => loans.unshift({ id: "left" }));
+    await change(b, (loans) => loans.unshift({ id: "right" }));
+    await reconnect(a, b);
+    a.disconnect();
+    const edit = await change(a, (loans) => loans.splice(1, 0, { id: "middle" }));
+    assert.equal(a.space(SPACE).exhibits.get("tied").loans[1].id, "middle");
+    await change(b, (loans) => loans.splice(0));
+    await reconnect(b, a);
+    assert.deepEqual(await edit.verdict, { status: "applied" });
   });
 
   await t.test("creating a record that it has not heard of resets nothing", async () => {
@@ -150,7 +175,12 @@ test("a simulated fleet leaves a report, and a history that can be checked", asy
     data: { crew_records: 20 },
     waves: [{ devices: 10, edits: 20 }],
   };
-  const outputs = ["--report", `${bench.dir}/report.json`, "--history", `${bench.dir}/history.jsonl`];
+  const outputs = [
+    "--report",
+    `${bench.dir}/report.json`,
+    "--history",
+    `${bench.dir}/history.jsonl`,
+  ];
   await bench.must("fleet", "run", bench.file("s.yaml", JSON.stringify(scenario)), ...outputs);
   await bench.must("fleet", "check", `${bench.dir}/history.jsonl`);
   assert.equal((await bench.cli("fleet", "check", `${bench.dir}/report.json`)).ok, false);

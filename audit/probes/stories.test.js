@@ -10,7 +10,11 @@ import { Bench, MUSEUM, SPACE, assertShows, create, update } from "./bench.js";
 // A step is a version, what it writes, and then what some versions read.
 const STORIES = {
   "split by separator": [
-    [1, { maker: "Ash / Upper / Lower / UK" }, { 6: { studio: "Ash", town: "Upper / Lower", country: "UK" } }],
+    [
+      1,
+      { maker: "Ash / Upper / Lower / UK" },
+      { 6: { studio: "Ash", town: "Upper / Lower", country: "UK" } },
+    ],
     [4, { town: null }, { 1: { maker: "Ash /  / UK" }, 2: { town: null, country: "UK" } }],
     [1, { maker: "Ash" }, { 3: { studio: "Ash", town: null, country: null } }],
   ],
@@ -25,7 +29,11 @@ const STORIES = {
     [1, { family: "Ng" }, { 4: { donor: "Mary Ann Ng" } }],
   ],
   "text to an enum, to another": [
-    [1, { condition: " SCUFFED" }, { 2: { condition: " SCUFFED" }, 3: { condition: "worn" }, 4: { condition: "damaged" } }],
+    [
+      1,
+      { condition: " SCUFFED" },
+      { 2: { condition: " SCUFFED" }, 3: { condition: "worn" }, 4: { condition: "damaged" } },
+    ],
     [2, { condition: "ask Sam" }, { 1: { condition: "ask Sam" }, 6: { condition: "unknown" } }],
     [4, { condition: "mint" }, { 3: { condition: "good" }, 5: { condition: "mint" } }],
     [3, { title: "again" }, { 6: { condition: "mint" } }],
@@ -45,11 +53,23 @@ const STORIES = {
     [2, { year: "c. 1900" }, { 3: { year: "c. 1900" }, 4: { year: null, handling: "crate" } }],
   ],
   "a withdrawn version and its sibling": [
-    [5, { height_cm: 12.5, valuation: 9 }, { 1: { height_mm: 125 }, 6: { height_um: 125000, valuation: 9 } }],
-    [6, { height_um: 30999 }, { 4: { height_mm: 30 }, 5: { height_cm: 3 }, 6: { height_um: 30999 } }],
+    [
+      5,
+      { height_cm: 12.5, valuation: 9 },
+      { 1: { height_mm: 125 }, 6: { height_um: 125000, valuation: 9 } },
+    ],
+    [
+      6,
+      { height_um: 30999 },
+      { 4: { height_mm: 30 }, 5: { height_cm: 3 }, 6: { height_um: 30999 } },
+    ],
   ],
   "remove, restore, nest and hoist": [
-    [1, { telex: "T1", "case.room": "R", weight: 1.5 }, { 2: { room: "R", telex: undefined }, 4: { wire: "T1", "size.weight": 1.5 } }],
+    [
+      1,
+      { telex: "T1", "case.room": "R", weight: 1.5 },
+      { 2: { room: "R", telex: undefined }, 4: { wire: "T1", "size.weight": 1.5 } },
+    ],
     [3, { room: "S" }, { 1: { "case.room": "S", telex: "T1", wing: "east" } }],
   ],
 };
@@ -64,10 +84,13 @@ test("every version reads what the migrations say", async (t) => {
   };
 
   async function writeEverywhere(model, name, version, set) {
-    model.apply({ version, tag: "", op: { op: "update", kind: "work", id: name, set } });
+    model.apply({ version, tag: "", op: { op: "create", kind: "work", id: name, set } });
     await bench.write(version, update(worksAt(version), `${name} by HTTP`, set));
-    const change = (draft) => Object.entries(set).forEach(([path, value]) => setPath(draft, path, value));
-    await (await (await works(version)).update(`${name} by SDK`, change)).verdict;
+    const change = (draft) =>
+      Object.entries(set).forEach(([path, value]) => setPath(draft, path, value));
+    await (
+      await (await works(version)).update(`${name} by SDK`, change)
+    ).verdict;
   }
 
   for (const [name, steps] of Object.entries(STORIES)) {
@@ -80,10 +103,14 @@ test("every version reads what the migrations say", async (t) => {
         for (const [version, fields] of Object.entries(readings)) {
           const seen = [model.view(Number(version))[worksAt(version)][0]];
           for (const id of ids) {
-            seen.push((await works(version)).get(id), await bench.read(version, worksAt(version), id));
+            seen.push(
+              (await works(version)).get(id),
+              await bench.read(version, worksAt(version), id),
+            );
           }
           for (const [path, value] of Object.entries(fields)) {
-            for (const record of seen) assert.deepEqual(getPath(record, path), value, `${record.id}: ${path}`);
+            for (const record of seen)
+              assert.deepEqual(getPath(record, path), value, `${record.id}: ${path}`);
           }
         }
       }
@@ -93,8 +120,14 @@ test("every version reads what the migrations say", async (t) => {
 
 test("an old app that rewrites a list harms nothing that it cannot see", async (t) => {
   const bench = await Bench.start(t, { migrations: MUSEUM });
-  const loan = (id, more) => create("loans", id, { work_id: "w", borrower: id, insured: true, ...more });
-  await bench.write(6, create("works", "w", { title: "Urn", valuation: 5 }), loan("a", { hours: 25 }), loan("b"));
+  const loan = (id, more) =>
+    create("loans", id, { work_id: "w", borrower: id, insured: true, ...more });
+  await bench.write(
+    6,
+    create("works", "w", { title: "Urn", valuation: 5 }),
+    loan("a", { hours: 25 }),
+    loan("b"),
+  );
   const old = await bench.device("old", 1);
   await old.synced();
   old.disconnect();
@@ -110,7 +143,10 @@ test("an old app that rewrites a list harms nothing that it cannot see", async (
   assertShows(await bench.read(6, "loans", "a"), { borrower: "a!", hours: 25, insured: true });
   assertShows(await bench.read(6, "works", "w"), { title: "Vase", valuation: 5 });
   const order = exhibits.get("w").loans.map((item) => item.id);
-  assert.deepEqual(order.filter((each) => each !== "unheard"), ["b", "a"]);
+  assert.deepEqual(
+    order.filter((each) => each !== "unheard"),
+    ["b", "a"],
+  );
   assert.equal(order.length, 3);
 });
 
@@ -121,7 +157,9 @@ test("both devices learn of an overwrite, and the history keeps what was lost", 
   await Promise.all([old.synced(), fresh.synced()]);
   old.disconnect();
   await old.space(SPACE).exhibits.update("w", { maker: "Ash / York / UK" });
-  await (await fresh.space(SPACE).works.update("w", { town: "Hull" })).verdict;
+  await (
+    await fresh.space(SPACE).works.update("w", { town: "Hull" })
+  ).verdict;
   await fresh.close();
   old.connect();
   await old.synced();

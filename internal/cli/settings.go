@@ -69,6 +69,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.peerCA, "peer-ca", "", "the `file` of the cluster's authority, for mutual TLS between nodes")
 	f.StringVar(&s.peerCert, "peer-cert", "", "the `file` of this node's certificate")
 	f.StringVar(&s.peerKey, "peer-key", "", "the `file` of its key")
+	f.IntVar(&s.node.FanOut, "fan-out", 0, "writes a second that bring devices changes, beyond which changes wait up to 1 s to share one (default 1500 a core)")
 	f.BoolVar(&s.node.Steer, "steer", false, "send each device to a node that holds its spaces; needs every --public-url to be reachable")
 
 	f.IntVar(&s.node.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "how many devices this node takes")

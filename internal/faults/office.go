@@ -145,8 +145,9 @@ func (o *office) stall() (longest time.Duration) {
 	return longest
 }
 
-// browse reads records over HTTP, at any version and from any node, until ctx ends.
-func (r *run) browse(ctx context.Context, d dice) error {
+// browse reads records over HTTP, at any version and from any node, until ctx ends. A wrong
+// refusal fails the run only then, since what follows it may show the cause.
+func (r *run) browse(ctx context.Context, d dice) (wrong error) {
 	for ; ctx.Err() == nil; sleep(ctx, d.between(0, 2*readInterval)) {
 		read := history.Read{Space: pick(d, r.spaces), Version: pick(d, r.releases.supported(0)),
 			Collection: "jobs", ID: d.record(), Start: r.recorder.Now()}
@@ -160,9 +161,9 @@ func (r *run) browse(ctx context.Context, d dice) error {
 			r.recorder.Record(history.Event{Read: &read})
 		case admin.Is(err, model.UpgradeRequired):
 			r.refused("", read.Version)
-		case !isDelay(err):
-			return fmt.Errorf("reading %s at version %d: %w", read.Space, read.Version, err)
+		case !isDelay(err) && wrong == nil:
+			wrong = fmt.Errorf("reading %s at version %d: %w", read.Space, read.Version, err)
 		}
 	}
-	return nil
+	return wrong
 }

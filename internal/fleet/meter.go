@@ -168,3 +168,12 @@ func memoryBytes() float64 {
 	metrics.Read(samples)
 	return float64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
 }
+
+// delivered notes the arrival of a change that a node took at a time.
+func (m *meter) delivered(taken time.Time) {
+	m.update(func(p *report.Report) {
+		if !m.origin.IsZero() && taken.After(m.origin) {
+			p.Raw.Delivery.Record(max(time.Since(taken), 0), 1)
+		}
+	})
+}

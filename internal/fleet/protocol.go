@@ -15,6 +15,9 @@ import (
 
 // This file makes a device a session.Device.
 
+// One device in timedFollowers times the changes that it is sent.
+const timedFollowers = 16
+
 func (d *device) Hello(hello *wire.Hello) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -84,6 +87,9 @@ func (d *device) Change(change *wire.Change) (err error) {
 	l := d.lane(change.Space)
 	l.space.ledger.Saw(change)
 	d.run.meter.received.Add(int64(change.Edits.Count))
+	if !d.returning && d.index%timedFollowers == 0 {
+		d.run.meter.delivered(time.UnixMilli(int64(change.Time)))
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if change.Revision > d.revision {

@@ -155,7 +155,7 @@ func (f *follow) Changed(u feed.Update) {
 	switch {
 	case f.left || f.pulling || u.Head <= f.next.Cursor:
 	case u.First == f.next.Cursor+1 && u.Revision <= c.revision && c.queued < roomyBytes:
-		c.enqueue(u.Frame)
+		c.offer(u.Frame)
 		f.next.Cursor = u.Head
 	default:
 		f.startPulling()
@@ -241,7 +241,7 @@ func (f *follow) pull() (head uint64, ok bool) {
 func (c *conn) pastHead() {
 	c.gateway.metrics.ahead.Inc()
 	if c.gateway.Cluster.Identity().Replicas == 1 {
-		c.closeLocked(restored(c.epoch))
+		c.closeLocked(restored(0)) // it forgets its epoch, and is given it again
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -41,8 +42,9 @@ const (
 	shardTimeout   = 10 * time.Second // for a shard to answer, after which the device is told to wait
 	sweepEvery     = time.Second      // how often the timeouts above, and tokens, are looked at
 
-	busyWait = 2 * time.Second // about how long a device that is turned away stays away
-	heldWait = 5 * time.Second // about how often a held app asks whether its version is published
+	busyWait  = 2 * time.Second        // about how long a device that is turned away stays away
+	drainWait = 300 * time.Millisecond // and one that is sent to the other nodes, which have room for it
+	heldWait  = 5 * time.Second        // about how often a held app asks whether its version is published
 )
 
 // Config is what a gateway is made from.
@@ -54,6 +56,9 @@ type Config struct {
 	Verifier auth.Verifier
 
 	MaxConnections int
+	// FanOut is how many times a second the node writes to devices only to bring them changes,
+	// before it makes changes wait and share a write.
+	FanOut int
 	// Steer sends each device that offers to move to a node that holds its home space. It needs
 	// every node's URL to be reachable by devices.
 	Steer bool
@@ -67,6 +72,7 @@ type Gateway struct {
 	Config
 	metrics   *metrics
 	admission *admission
+	pacer     *pacer
 	subjects  subjects
 	catalog   catalogFrames
 
@@ -81,10 +87,19 @@ func New(config Config) *Gateway {
 	if config.MaxConnections == 0 {
 		config.MaxConnections = DefaultMaxConnections
 	}
-	return &Gateway{Config: config, metrics: newMetrics(config.Metrics), admission: newAdmission(), conns: map[*conn]struct{}{}}
+	if config.FanOut == 0 {
+		config.FanOut = fanOutPerCore * runtime.GOMAXPROCS(0)
+	}
+	return &Gateway{
+		Config: config, metrics: newMetrics(config.Metrics), admission: newAdmission(),
+		pacer: newPacer(config.FanOut), conns: map[*conn]struct{}{},
+	}
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.TLS != nil {
+		w = secureUpgrade{w}
+	}
 	// Any origin may connect: the token travels in Hello, so a page gains nothing from its cookies.
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
@@ -136,8 +151,9 @@ func (g *Gateway) all() []*conn {
 	return slices.Collect(maps.Keys(g.conns))
 }
 
-// Run passes on catalog changes and enforces timeouts, until ctx ends.
+// Run paces changes, passes on catalog changes and enforces timeouts, until ctx ends.
 func (g *Gateway) Run(ctx context.Context) {
+	go g.pacer.run(ctx)
 	sweep := time.NewTicker(sweepEvery)
 	defer sweep.Stop()
 	changed := g.Shards.Changed()
@@ -165,7 +181,7 @@ func (g *Gateway) Drain() {
 	g.draining = true
 	g.mu.Unlock()
 	for _, c := range g.all() {
-		c.close(busy("the node is stopping"))
+		c.close(&wire.Close{Cause: wire.Busy, Reason: "the node is stopping", Wait: jitter(drainWait)})
 	}
 }
 

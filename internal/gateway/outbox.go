@@ -30,6 +30,7 @@ type outbox struct {
 	roomy      sync.Cond // signalled when a feed that waits to pull may be able to
 	writing    bool
 	writeBegan time.Time
+	lingering  bool // it has a turn coming from the pacer
 	closing    bool // nothing more may be queued
 }
 
@@ -41,24 +42,35 @@ func (c *conn) send(frame wire.Frame) {
 	c.enqueue(encode(frame))
 }
 
-// enqueue never blocks. Frames that were made after the epoch changed may tell of another history
-// than the device's, so it checks that last of all. The caller holds c.mu.
+// enqueue never blocks. The caller holds c.mu.
 func (c *conn) enqueue(frames string) {
+	if c.hold(frames) {
+		c.startWriting()
+	}
+}
+
+// hold queues frames without starting to write, and reports whether it did. Frames that were made
+// after the epoch changed may tell of another history than the device's, so it checks that last of all.
+func (c *conn) hold(frames string) bool {
 	if refusal := c.outdated(); refusal != nil {
 		c.closeLocked(refusal)
 	}
-	c.post(frames)
-}
-
-func (c *conn) post(frames string) {
 	if c.closing || frames == "" {
-		return
+		return false
 	}
 	if c.queued > maxQueuedBytes {
 		go c.abort()
-		return
+		return false
 	}
-	c.queue, c.queued = append(c.queue, frames), c.queued+len(frames)
+	c.add(frames)
+	return true
+}
+
+func (o *outbox) add(frames string) {
+	o.queue, o.queued = append(o.queue, frames), o.queued+len(frames)
+}
+
+func (c *conn) startWriting() {
 	if !c.writing {
 		c.writing, c.writeBegan = true, time.Now()
 		go c.flush()
@@ -114,7 +126,8 @@ func (c *conn) closeLocked(reason *wire.Close) {
 		return
 	}
 	c.gateway.metrics.closes.WithLabelValues(string(reason.Cause)).Inc()
-	c.post(encode(reason))
+	c.add(encode(reason))
+	c.startWriting()
 	c.stop()
 	// The connection may leave the gateway's sweep now, and the device may never read.
 	time.AfterFunc(closeTimeout, c.abort)

@@ -161,7 +161,7 @@ func (w *Witness) Finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group // one space that cannot be read must not hide what the others show
 	group.SetLimit(finishingSpaces)
 	for _, log := range w.logs {
 		group.Go(func() error {
@@ -185,9 +185,13 @@ func (w *Witness) audit(ctx context.Context, api *admin.Client, catalog *schema.
 				continue
 			}
 			read := &Read{Space: log.space, Version: v.Number, Collection: table.Name}
-			if audit.Revision, err = w.readAll(ctx, api, read); err != nil {
+			revision, err := w.readAll(ctx, api, read)
+			if admin.Is(err, model.Unpublished) {
+				continue // the shard has lost a catalog entry, which its revision will show
+			} else if err != nil {
 				return err
 			}
+			audit.Revision = revision
 			if err := inspect(ctx, api, table.Slot, read, audit); err != nil {
 				return err
 			}

@@ -48,14 +48,14 @@ var bugs = []bug{
 		name: "skipped-change", faults: []string{"slow-links"}, breaks: history.Visible,
 		changes: []overlay.Change{{
 			File: "internal/gateway/follow.go",
-			Old:  "c.enqueue(u.Frame)",
+			Old:  "f.head = max(f.head, u.Head)",
 			New: `var change wire.Change
 				_, err := wire.DecodeChange(u.Frame, &change)
 				if err == nil && u.First%50 == 0 && change.Author != c.hello.Author {
 					change.Edits.Data = strings.Repeat("\x00", change.Edits.Count)
 					u.Frame = encode(&change)
 				}
-				c.enqueue(u.Frame)`,
+				f.head = max(f.head, u.Head)`,
 		}},
 	},
 	{
@@ -83,8 +83,8 @@ var bugs = []bug{
 		name: "quiet-overwrite", faults: []string{"kill-leader"}, breaks: history.NoQuietOverwrite,
 		changes: []overlay.Change{{
 			File: "internal/space/fold.go",
-			Old:  "f.writeRecord); len(conflicts) > 0 {",
-			New:  "f.writeRecord); len(conflicts) > 0 && ts.through%2 == 0 {",
+			Old:  "kept := keptConflicts{ts.time, conflicts}",
+			New:  "kept := keptConflicts{ts.time, conflicts[len(conflicts)/2:]}",
 		}},
 	},
 }

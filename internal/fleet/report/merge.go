@@ -91,4 +91,5 @@ func (r *Raw) add(part Raw) {
 	r.LiveAcks.Add(part.LiveAcks)
 	r.BacklogAcks.Add(part.BacklogAcks)
 	r.Lag.Add(part.Lag)
+	r.Delivery.Add(part.Delivery)
 }

@@ -64,6 +64,10 @@ type Summary struct {
 	AckP50 float64 `json:"ack_p50_ms"`
 	AckP99 float64 `json:"ack_p99_ms"`
 	AckMax float64 `json:"ack_max_ms"`
+	// Delivery is from when a node took an edit until a device that stayed connected had it. It
+	// compares two machines' clocks.
+	DeliveryP50 float64 `json:"delivery_p50_ms"`
+	DeliveryP99 float64 `json:"delivery_p99_ms"`
 	// LagP99 is how late the generator was in starting things. Every latency includes it.
 	LagP99 float64 `json:"generator_lag_p99_ms"`
 
@@ -171,6 +175,7 @@ type Raw struct {
 	LiveAcks     Histogram `json:"live_acks"`
 	BacklogAcks  Histogram `json:"backlog_acks"`
 	Lag          Histogram `json:"lag"`
+	Delivery     Histogram `json:"delivery"`
 }
 
 // Summarize fills in the summary.
@@ -184,6 +189,7 @@ func (r *Report) Summarize() {
 		Violations: r.Raw.Violations,
 		SyncedP50:  r.synced(0.5), SyncedP99: r.synced(0.99), SyncedMax: r.synced(1),
 		AckP50: acks.Millis(0.5), AckP99: acks.Millis(0.99), AckMax: acks.Millis(1),
+		DeliveryP50: r.Raw.Delivery.Millis(0.5), DeliveryP99: r.Raw.Delivery.Millis(0.99),
 		LagP99:            r.Raw.Lag.Millis(0.99),
 		EditsPerSecond:    ratio(float64(r.EditsApplied), r.Seconds),
 		EditsPerCPUSecond: ratio(float64(r.EditsApplied), r.ServerCPUSeconds),

@@ -21,6 +21,7 @@ func (r *Report) rows() (rows []row) {
 			count(r.Slowest.Edits), r.Slowest.At, count(r.Unfinished), r.DrainedSeconds)
 	}
 	add("Ack", "p50 %s, p99 %s, slowest %s", millis(r.AckP50), millis(r.AckP99), millis(r.AckMax))
+	add("Delivery", "p50 %s, p99 %s", millis(r.DeliveryP50), millis(r.DeliveryP99))
 	add("Longest stall", "%s (%s at %.0f s); %s reconnects, %s snapshots", millis(r.LongestStall.Millis),
 		r.LongestStall.Group, r.LongestStall.At, count(r.Reconnects), count(r.Snapshots))
 	add("Servers", "%d used %.1f CPU seconds, %s edits for each; folding was paid %.1f s after the last edit",

@@ -98,12 +98,14 @@ func (s *Scenario) set(setting string) error {
 		return errors.New("it must be KEY=VALUE")
 	}
 	keys, into := strings.Split(path, "."), any(s)
+	var err error
 	if len(keys) > 2 && keys[0] == "waves" {
-		i, err := strconv.Atoi(keys[1])
-		if err != nil || i < 0 || i >= len(s.Waves) {
-			return fmt.Errorf("there are %d waves, numbered from 0", len(s.Waves))
-		}
-		keys, into = keys[2:], &s.Waves[i]
+		keys, into, err = item(s.Waves, keys)
+	} else if len(keys) > 2 && keys[0] == "events" {
+		keys, into, err = item(s.Events, keys)
+	}
+	if err != nil {
+		return err
 	}
 	for _, key := range slices.Backward(keys) {
 		text = "{" + key + ": " + text + "}"
@@ -112,6 +114,15 @@ func (s *Scenario) set(setting string) error {
 }
 
 // scale changes how many there are of things, and leaves times and the size of a crew alone.
+// item returns the item of a list that the first two keys name, and the keys within it.
+func item[T any](list []T, keys []string) (rest []string, into any, err error) {
+	i, err := strconv.Atoi(keys[1])
+	if err != nil || i < 0 || i >= len(list) {
+		return nil, nil, fmt.Errorf("there are %d %s, numbered from 0", len(list), keys[0])
+	}
+	return keys[2:], &list[i], nil
+}
+
 func (s *Scenario) scale(by float64) {
 	scaled := func(n int) int { return max(1, int(math.Round(float64(n)*by))) }
 	s.Scale, s.Live.Rate = by, s.Live.Rate*by

@@ -46,6 +46,7 @@ func TestSettingsComeBeforeScale(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	for setting, want := range map[string]string{
 		"live.speed=1":      "field speed not found",
+		"events.0.at=1s":    "there are 0 events",
 		"waves.2.edits=1":   "there are 2 waves",
 		"fleet.devices=600": "more devices than the fleet",
 		"edits.create=2":    "a share",

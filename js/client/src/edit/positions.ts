@@ -5,7 +5,11 @@
 // collection all end up in the order that they arrived. Anything else gets a fractional index
 // between neighbours whose own positions will not change.
 
-import { generateNKeysBetween } from "fractional-indexing";
+import { generateKeyBetween, generateNKeysBetween } from "fractional-indexing";
+import { randomNumber } from "../random.js";
+
+/** How many times a gap is halved at random before it is used. */
+const SCATTER_BITS = 24;
 
 /** Where an item stood before the edit. */
 export interface Standing {
@@ -30,7 +34,7 @@ export function place(entries: Entry[], horizon: string): (string | undefined)[]
   const positions: (string | undefined)[] = list.map(() => undefined);
   const fill = (from: number, to: number, low?: string, high?: string) => {
     if (from === to) return;
-    generateNKeysBetween(low, high, to - from).forEach((key, i) => (positions[from + i] = key));
+    scatter(low, high, to - from).forEach((key, i) => (positions[from + i] = key));
   };
   try {
     let last = -1;
@@ -44,6 +48,21 @@ export function place(entries: Entry[], horizon: string): (string | undefined)[]
     fill(0, list.length);
   }
   return positions;
+}
+
+/**
+ * Returns keys in a random part of a gap, so that two devices that fill one gap get different keys.
+ * Nothing fits between equal keys without moving one of their items, and an edit that moves an item
+ * is rejected if somebody has deleted it.
+ */
+function scatter(low: string | undefined, high: string | undefined, count: number): string[] {
+  const bits = randomNumber();
+  for (let bit = 0; bit < SCATTER_BITS; bit++) {
+    const middle = generateKeyBetween(low, high);
+    if ((bits >>> bit) & 1) low = middle;
+    else high = middle;
+  }
+  return generateNKeysBetween(low, high, count);
 }
 
 /** The tail is pending appends, still in their order, and then new items. It needs no positions. */

@@ -74,7 +74,8 @@ export class Translator {
 
   /** Returns the fields of one record, with its id but without its lists. */
   view(shape: Shape, id: string, cells: readonly Cell[]): View {
-    const view = this.read(shape.fields, cells, { ...shape.blank });
+    // Not a spread: V8 gives each such copy a hidden class of its own once it is added to or frozen.
+    const view = this.read(shape.fields, cells, Object.assign({}, shape.blank));
     view.fields.id = id;
     return view;
   }
