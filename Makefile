@@ -66,14 +66,15 @@ test-examples: examples
 	cd examples && MAKEFLAGS= npm test
 
 # The promises, checked from outside by a driver that shares no code with the system.
-PROBES = probes/stories.test.js probes/recovery.test.js
+PROBES = probes/checker.test.js probes/stories.test.js probes/recovery.test.js
 test-audit: build $(SDK) $(SQLITE)
 	cd audit && node --test --test-reporter=spec $(PROBES) && node main.js --short
 
 SEED ?= 1
 audit: PROBES = probes/*.test.js
 audit: test-audit
-	cd audit && node main.js --seed $(SEED)
+	cd audit && node main.js --seed $(SEED) --nodes 3
+	cd audit && node main.js --seed $(SEED) --nodes 5
 
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:

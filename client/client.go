@@ -59,13 +59,15 @@ type Client struct {
 
 	mu         sync.Mutex
 	identity   identity
-	catalog    *schema.Catalog  // the server's entries
-	translator *lens.Translator // those, and the bundle
+	catalog    *schema.Catalog          // the server's entries
+	translator *lens.Translator         // those, and the bundles
+	bundles    map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
 	spaces     map[string]*Space
 	launch     uint64
 	queue      []*Edit // in the order made
 	rejected   []*Edit
 	lastID     uint64
+	decidedID  uint64 // no queued edit with a higher id has a verdict
 	conflicts  map[string]conflict
 	status     session.Status
 
@@ -81,6 +83,7 @@ func Open(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:    config,
+		bundles:   map[string]schema.Bundle{},
 		spaces:    map[string]*Space{},
 		launch:    session.NewLaunch(),
 		conflicts: map[string]conflict{},
@@ -233,7 +236,7 @@ func (c *Client) notify() {
 }
 
 func (c *Client) setCatalog(catalog *schema.Catalog) error {
-	translator, err := lens.New(catalog.WithBundle(c.config.Bundle))
+	translator, err := lens.New(c.readable(catalog))
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/wire"
@@ -41,24 +42,17 @@ func startNode(t *testing.T) string {
 	return localtest.Start(t, local.Config{Shards: 2, Migrations: migrations}).URLs()[0]
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func (w *world) config(version uint32, storage client.Storage) client.Config {
 	return client.Config{
 		Network: session.Network{URLs: []string{w.url}},
-		Bundle:  must(migration.Catalog(migrations, badSixth)).Bundle(version),
+		Bundle:  must.Get(migration.Catalog(migrations, badSixth)).Bundle(version),
 		Storage: storage, Spaces: []string{w.space}, Offline: true,
 	}
 }
 
 // open opens a device that is offline until it is synced.
 func (w *world) open(config client.Config) (*client.Client, *client.Space) {
-	c := must(client.Open(config))
+	c := must.Get(client.Open(config))
 	w.Cleanup(func() { c.Close() })
 	return c, c.Space(w.space)
 }
@@ -120,19 +114,19 @@ func TestClient(t *testing.T) {
 
 func offlineEditsSurviveAnUpgrade(w *world) {
 	path := filepath.Join(w.TempDir(), "device.db")
-	file := must(client.OpenFile(path))
+	file := must.Get(client.OpenFile(path))
 	old, s := w.open(w.config(1, file))
-	must(s.Create(inspections, "i", fields{"title": "Valve", "photos": []any{fields{"id": "p", "url": "a.jpg"}}}))
+	must.Get(s.Create(inspections, "i", fields{"title": "Valve", "photos": []any{fields{"id": "p", "url": "a.jpg"}}}))
 	w.sync(old)
-	must(s.Update(inspections, "i", fields{"address": "5 High St, Leeds, LS1"}))
-	must(s.Update("inspections.photos", "p", fields{"caption": "rust"}))
+	must.Get(s.Update(inspections, "i", fields{"address": "5 High St, Leeds, LS1"}))
+	must.Get(s.Update("inspections.photos", "p", fields{"caption": "rust"}))
 	w.shows(s, "i", "photos", []any{fields{"id": "p", "url": "a.jpg", "caption": "rust"}})
-	must(0, errors.Join(old.Close(), file.Close()))
+	must.Get(0, errors.Join(old.Close(), file.Close()))
 
-	file = must(client.OpenFile(path))
+	file = must.Get(client.OpenFile(path))
 	defer file.Close()
 	upgraded, s := w.open(w.config(5, file))
-	must(s.Update(inspections, "i", fields{"site.city": "York"}))
+	must.Get(s.Update(inspections, "i", fields{"site.city": "York"}))
 	w.shows(s, "i", "site", fields{"street": "5 High St", "city": "York", "postcode": "LS1"})
 	if pending := upgraded.Pending(); len(pending) != 3 || pending[0].Version != 1 {
 		w.Fatalf("pending: %v", pending)
@@ -140,7 +134,7 @@ func offlineEditsSurviveAnUpgrade(w *world) {
 	other, seen := w.open(w.config(1, client.NewMemory()))
 	w.sync(upgraded, other)
 	w.shows(seen, "i", "address", "5 High St, York, LS1")
-	served := must(admin.New(w.url, "").AllRecords(w.ctx, w.space, inspections, 5))
+	served := must.Get(admin.New(w.url, "").AllRecords(w.ctx, w.space, inspections, 5))
 	if held := s.List(inspections); !reflect.DeepEqual(held, served) {
 		w.Errorf("the device has %v, and the server %v", held, served)
 	}
@@ -152,21 +146,21 @@ func rejectedEditsStayAndBlockNothing(w *world) {
 	if _, err := s.Create(inspections, "i", fields{"title": 4}); err == nil {
 		w.Error("an invalid edit was queued")
 	}
-	must(s.Create(inspections, "i", fields{"title": "Valve"}))
-	must(s.Update(inspections, "absent", fields{"notes": "x"}))
-	must(s.Update(inspections, "i", fields{"notes": strings.Repeat("x", wire.MaxEditBytes)}))
-	must(s.Delete(inspections, "i"))
-	must(s.Update(inspections, "i", fields{"fax": "late"}))
-	must(s.Restore(inspections, "i"))
+	must.Get(s.Create(inspections, "i", fields{"title": "Valve"}))
+	must.Get(s.Update(inspections, "absent", fields{"notes": "x"}))
+	must.Get(s.Update(inspections, "i", fields{"notes": strings.Repeat("x", wire.MaxEditBytes)}))
+	must.Get(s.Delete(inspections, "i"))
+	must.Get(s.Update(inspections, "i", fields{"fax": "late"}))
+	must.Get(s.Restore(inspections, "i"))
 	w.sync(c)
 	w.shows(s, "i", "title", "Valve")
 	w.shows(s, "i", "notes", nil)
-	must(0, errors.Join(c.Dismiss(c.Rejected()[0]), c.Close()))
+	must.Get(0, errors.Join(c.Dismiss(c.Rejected()[0]), c.Close()))
 
 	c, _ = w.open(w.config(1, storage))
 	var codes []lens.Code
 	for _, edit := range c.Rejected() {
-		codes = append(codes, must(edit.Wait(w.ctx)).Code)
+		codes = append(codes, must.Get(edit.Wait(w.ctx)).Code)
 	}
 	if want := []lens.Code{lens.TooLarge, lens.RecordDeleted}; !reflect.DeepEqual(codes, want) {
 		w.Errorf("kept %v, want %v", codes, want)
@@ -177,20 +171,20 @@ func bothSidesLearnOfAConflict(w *world) {
 	storage := client.NewMemory()
 	a, first := w.open(w.config(2, storage))
 	b, second := w.open(w.config(1, client.NewMemory()))
-	must(first.Create(inspections, "i", fields{"title": "Valve"}))
+	must.Get(first.Create(inspections, "i", fields{"title": "Valve"}))
 	w.sync(a, b)
-	must(first.Update(inspections, "i", fields{"city": "York"}))
-	must(second.Update(inspections, "i", fields{"address": "1 Low Rd, Hull, HU1"}))
+	must.Get(first.Update(inspections, "i", fields{"city": "York"}))
+	must.Get(second.Update(inspections, "i", fields{"address": "1 Low Rd, Hull, HU1"}))
 	w.sync(a, b, a)
 	w.shows(first, "i", "city", "Hull")
-	must(0, a.Close())
+	must.Get(0, a.Close())
 	a, _ = w.open(w.config(2, storage))
 	for _, c := range []*client.Client{a, b} {
 		found := c.Conflicts()
 		if len(found) != 1 || found[0].Lost.Value != "York" {
 			w.Fatalf("conflicts: %+v", found)
 		}
-		if must(0, c.DismissConflict(found[0])); len(c.Conflicts()) != 0 {
+		if must.Get(0, c.DismissConflict(found[0])); len(c.Conflicts()) != 0 {
 			w.Error("a dismissed conflict stayed")
 		}
 	}
@@ -199,13 +193,13 @@ func bothSidesLearnOfAConflict(w *world) {
 func aBackupRepeatsNothing(w *world) {
 	storage := client.NewMemory()
 	c, s := w.open(w.config(1, storage))
-	must(s.Create(inspections, "i", fields{"title": "first"}))
+	must.Get(s.Create(inspections, "i", fields{"title": "first"}))
 	backup := storage.Clone()
-	must(s.Update(inspections, "i", fields{"title": "second"}))
+	must.Get(s.Update(inspections, "i", fields{"title": "second"}))
 	w.sync(c)
 
 	c, s = w.open(w.config(1, backup))
-	must(s.Update(inspections, "i", fields{"notes": "third"}))
+	must.Get(s.Update(inspections, "i", fields{"notes": "third"}))
 	w.sync(c)
 	w.shows(s, "i", "title", "second")
 	if s.Cursor() != 3 {
@@ -229,14 +223,14 @@ func (f *flaky) Commit(writes map[string][]byte) error {
 func fullStorageLosesNothing(w *world) {
 	storage := &flaky{Memory: client.NewMemory()}
 	c, s := w.open(w.config(1, storage))
-	must(s.Create(inspections, "i", fields{"title": "kept"}))
+	must.Get(s.Create(inspections, "i", fields{"title": "kept"}))
 	storage.full.Store(true)
 	if _, err := s.Update(inspections, "i", fields{"title": "refused"}); err == nil {
 		w.Fatal("an edit that was not saved was accepted")
 	}
 	w.shows(s, "i", "title", "kept")
 	storage.full.Store(false)
-	must(0, c.Close())
+	must.Get(0, c.Close())
 	c, s = w.open(w.config(1, storage))
 	w.sync(c)
 	w.shows(s, "i", "title", "kept")
@@ -249,12 +243,13 @@ func anotherUsersEditsWait(w *world) {
 		config.User = user
 		c, s := w.open(config)
 		defer c.Close()
-		if must(s.Create(inspections, id, fields{"title": user})); online {
+		if must.Get(s.Create(inspections, id, fields{"title": user})); online {
 			w.sync(c)
 		}
 		return len(s.List(inspections))
 	}
-	if shown := []int{as("ana", "1", false), as("bo", "2", true), as("ana", "3", true)}; !reflect.DeepEqual(shown, []int{1, 1, 3}) {
+	if shown := []int{as("ana", "1", false), as("bo", "2", true),
+		as("ana", "3", true)}; !reflect.DeepEqual(shown, []int{1, 1, 3}) {
 		w.Errorf("the users saw %v records", shown)
 	}
 }
@@ -278,7 +273,7 @@ func (c *copying) Commit(writes map[string][]byte) error {
 func aSnapshotResumesAfterARelaunch(w *world) {
 	writer, written := w.open(w.config(1, client.NewMemory()))
 	for id := range strings.SplitSeq("abcdefgh", "") {
-		must(written.Create(inspections, id, fields{"title": strings.Repeat(id, 200<<10)}))
+		must.Get(written.Create(inspections, id, fields{"title": strings.Repeat(id, 200<<10)}))
 	}
 	storage := &copying{Memory: client.NewMemory()}
 	reader, _ := w.open(w.config(1, storage))
@@ -298,7 +293,7 @@ func aSnapshotResumesAfterARelaunch(w *world) {
 	if w.sync(reader); restarted.Load() || !reflect.DeepEqual(read.List(inspections), written.List(inspections)) {
 		w.Errorf("restarted: %v, with %d records", restarted.Load(), len(read.List(inspections)))
 	}
-	if must(0, reader.Leave(w.space)); len(read.List(inspections)) != 0 {
+	if must.Get(0, reader.Leave(w.space)); len(read.List(inspections)) != 0 {
 		w.Error("a space that was left is shown")
 	}
 }
@@ -312,13 +307,13 @@ func aNewEpochRenumbers(w *world) {
 		return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(target.Load().(string), "http://"))
 	}
 	c, s := w.open(config)
-	must(s.Create(inspections, "lost", fields{"title": "before"}))
+	must.Get(s.Create(inspections, "lost", fields{"title": "before"}))
 	w.sync(c)
 	epoch := c.Epoch()
-	edit := must(s.Create(inspections, "kept", fields{"title": "after"}))
+	edit := must.Get(s.Create(inspections, "kept", fields{"title": "after"}))
 	target.Store(startNode(w.T))
 	w.sync(c)
-	must(s.Update(inspections, "kept", fields{"notes": "later"}))
+	must.Get(s.Update(inspections, "kept", fields{"notes": "later"}))
 	w.sync(c)
 	if _, seq := edit.Number(); seq != 1 || c.Epoch() == epoch || len(s.List(inspections)) != 1 || s.Cursor() != 2 {
 		w.Errorf("edit %d, cursor %d, records %v", seq, s.Cursor(), s.List(inspections))
@@ -327,12 +322,12 @@ func aNewEpochRenumbers(w *world) {
 
 func heldUntilPublished(w *world) {
 	c, s := w.open(w.config(6, client.NewMemory()))
-	edit := must(s.Create(inspections, "i", fields{"title": "early", "risk": 3}))
+	edit := must.Get(s.Create(inspections, "i", fields{"title": "early", "risk": 3}))
 	c.Connect()
 	w.await(c, session.Held)
 	c.Disconnect()
-	must(admin.New(w.url, "").Publish(w.ctx, must(admin.LoadFiles(badSixth))...))
-	if w.sync(c); !must(edit.Wait(w.ctx)).Applied() {
+	must.Get(admin.New(w.url, "").Publish(w.ctx, must.Get(admin.LoadFiles(badSixth))...))
+	if w.sync(c); !must.Get(edit.Wait(w.ctx)).Applied() {
 		w.Error("the edit was rejected")
 	}
 }
@@ -340,11 +335,11 @@ func heldUntilPublished(w *world) {
 func retiredUntilUpgraded(w *world) {
 	storage := client.NewMemory()
 	c, s := w.open(w.config(1, storage))
-	must(s.Create(inspections, "i", fields{"title": "old", "status": "wip"}))
-	must(admin.New(w.url, "").Retire(w.ctx, 1))
+	must.Get(s.Create(inspections, "i", fields{"title": "old", "status": "wip"}))
+	must.Get(admin.New(w.url, "").Retire(w.ctx, 1))
 	c.Connect()
 	w.await(c, session.UpgradeRequired)
-	must(0, c.Close())
+	must.Get(0, c.Close())
 
 	var applied atomic.Int64
 	config := w.config(5, storage)

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/schema"
@@ -106,10 +105,11 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 			return fmt.Errorf("%s: %w", s.name, err)
 		}
 		c.saveSpace(s)
-		queue := slices.Clone(c.queue)
+		front := c.front()
+		rest := c.queue[len(front):]
 		c.settle(s)
 		if err := c.commit(); err != nil {
-			return errors.Join(err, c.rewind(s, queue))
+			return errors.Join(err, c.rewind(s, append(front, rest...)))
 		}
 		return nil
 	})
@@ -139,9 +139,9 @@ func (c *Client) recognise(change *wire.Change) {
 	for i, body := range change.Edits.All {
 		applied[i] = body != ""
 	}
-	for e := range c.writtenBy(change.Space, change.Launch) {
+	for e := range c.writtenBy(change.Space, change.Launch, change.Seq+uint64(len(applied))) {
 		i := e.entry.Seq - change.Seq
-		if i >= uint64(len(applied)) || c.identity.Subjects[e.entry.User] != change.Subject {
+		if e.entry.Seq < change.Seq || c.identity.Subjects[e.entry.User] != change.Subject {
 			continue
 		}
 		e.entry.Logged = true
@@ -167,11 +167,9 @@ func (d *device) Snapshot(page *wire.Snapshot) error {
 		}
 		c.installSnapshot(s, page.Cursor)
 		for _, mark := range page.Marks {
-			for e := range c.writtenBy(s.name, mark.Launch) {
-				if e.entry.Seq < mark.Next {
-					e.entry.Logged = true
-					c.saveEdit(e)
-				}
+			for e := range c.writtenBy(s.name, mark.Launch, mark.Next) {
+				e.entry.Logged = true
+				c.saveEdit(e)
 			}
 		}
 		return nil
@@ -195,8 +193,8 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 		case wire.Gap:
 			c.renumber(s, run.Launch, run.Seq)
 		case wire.Decided:
-			for e := range c.writtenBy(run.Space, run.Launch) {
-				if e.entry.Seq-run.Seq < uint64(run.Edits.Count) {
+			for e := range c.writtenBy(run.Space, run.Launch, run.Seq+uint64(run.Edits.Count)) {
+				if e.entry.Seq >= run.Seq {
 					c.decide(e, verdictOn(e.entry.Seq, outcome), outcome.Through)
 				}
 			}

@@ -24,6 +24,7 @@ const format = 1
 const (
 	kindIdentity = "identity" // an identity, as JSON
 	kindEntry    = "catalog"  // /revision: a catalog entry, as JSON
+	kindBundle   = "bundle"   // /version.fingerprint: a bundle, as JSON
 	kindEdit     = "edit"     // /id: a queued or rejected entry, as JSON
 	kindSpace    = "space"    // /space: a place, as JSON, if the space is followed
 	kindRecord   = "record"   // /space/table/id: a record's body
@@ -181,6 +182,11 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 			c.catalog, err = c.catalog.Apply(entry)
 		}
 		return err
+	case kindBundle:
+		var bundle schema.Bundle
+		err = json.Unmarshal(data, &bundle)
+		c.bundles[key] = bundle
+		return err
 	case kindEdit:
 		return c.loadEdit(rest, data)
 	case kindSpace:
@@ -209,6 +215,9 @@ func (c *Client) loadEdit(id string, data []byte) (err error) {
 		return err
 	}
 	e, err := c.newEdit(c.lastID, stored)
+	if stored.Verdict != nil {
+		c.decidedID = c.lastID
+	}
 	if stored.Verdict != nil && !stored.Verdict.Applied() {
 		c.rejected = append(c.rejected, e)
 	} else {

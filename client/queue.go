@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"iter"
+	"math"
 	"slices"
 	"sync"
 
@@ -95,7 +98,9 @@ func (e *Edit) Number() (launch, seq uint64) {
 
 // Ops returns the ops as they were written, in the words of the edit's version.
 func (e *Edit) Ops() (named []lens.NamedOp) {
-	translator := locked(e.client, &e.client.translator)
+	e.client.mu.Lock()
+	defer e.client.mu.Unlock()
+	translator := e.client.writer(e)
 	for i := range e.ops {
 		named = append(named, translator.Describe(e.Version, &e.ops[i]))
 	}
@@ -141,6 +146,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.keepBundle()
 	c.saveEdit(e)
 	if err := c.commit(); err != nil {
 		c.unsaved[editKey(e.id)] = nil
@@ -153,11 +159,12 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	return e, nil
 }
 
-// writtenBy ranges over the queued edits that one launch made to one space.
-func (c *Client) writtenBy(space string, launch uint64) func(func(*Edit) bool) {
+// writtenBy ranges over the queued edits that one launch made to one space, with numbers below end.
+// They are in order, so it need not look at the rest of a backlog.
+func (c *Client) writtenBy(space string, launch, end uint64) iter.Seq[*Edit] {
 	return func(yield func(*Edit) bool) {
 		for _, e := range c.queue {
-			if e.entry.Launch == launch && e.Space == space && !yield(e) {
+			if e.entry.Launch == launch && e.Space == space && (e.entry.Seq >= end || !yield(e)) {
 				return
 			}
 		}
@@ -167,7 +174,7 @@ func (c *Client) writtenBy(space string, launch uint64) func(func(*Edit) bool) {
 func (c *Client) decide(e *Edit, v Verdict, through uint64) {
 	if e.entry.Verdict == nil {
 		e.entry.Verdict, e.entry.Through = &v, through
-		c.decided = append(c.decided, e)
+		c.decided, c.decidedID = append(c.decided, e), max(c.decidedID, e.id)
 		c.saveEdit(e)
 	}
 }
@@ -176,7 +183,8 @@ func (c *Client) decide(e *Edit, v Verdict, through uint64) {
 // queue once they have a verdict too.
 func (c *Client) settle(s *Space) {
 	s.overlay = nil
-	c.queue = slices.DeleteFunc(c.queue, func(e *Edit) bool {
+	front := c.front()
+	kept := slices.DeleteFunc(front, func(e *Edit) bool {
 		switch {
 		case e.Space != s.name || e.entry.Verdict == nil:
 			return false
@@ -189,13 +197,25 @@ func (c *Client) settle(s *Space) {
 		}
 		return false
 	})
+	// Moving these up, and not the rest down, costs nothing for the length of a backlog.
+	clear(c.queue[:len(front)])
+	c.queue = c.queue[len(front)-len(kept):]
+	copy(c.queue, kept)
+}
+
+// front returns a copy of the start of the queue, as far as any edit has a verdict.
+func (c *Client) front() []*Edit {
+	n, _ := slices.BinarySearchFunc(c.queue, c.decidedID+1, func(e *Edit, id uint64) int {
+		return cmp.Compare(e.id, id)
+	})
+	return slices.Clone(c.queue[:n])
 }
 
 // renumber moves the run of edits that met a gap to another launch, numbered from 1. It stops at a
 // missing number, so that the edits keep their distances: see [session.Relaunch].
 func (c *Client) renumber(s *Space, launch, first uint64) {
 	next := first
-	for e := range c.writtenBy(s.name, launch) {
+	for e := range c.writtenBy(s.name, launch, math.MaxUint64) {
 		if e.entry.Verdict == nil && e.entry.Seq == next {
 			e.entry.Launch, e.entry.Seq, e.entry.Logged = session.Relaunch(launch, first), next-first+1, false
 			c.saveEdit(e)

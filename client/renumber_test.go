@@ -4,29 +4,47 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/value"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
+// bundle returns a version of Fernhollow, or of what further files add to it.
+func bundle(t testing.TB, version uint32, further ...string) schema.Bundle {
+	catalog, err := migration.Catalog(append([]string{"../examples/fernhollow/migrations"}, further...)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return catalog.Bundle(version)
+}
+
+// offline opens a device whose server the test plays.
+func offline(t testing.TB, storage Storage, app schema.Bundle, spaces ...string) *Client {
+	c, err := Open(Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true,
+		Bundle: app, Storage: storage, Spaces: spaces})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func create(t testing.TB, s *Space, set map[string]any) {
+	if _, err := s.Create("inspections", "i1", set); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // queued returns a device that has made so many edits to one space, and has sent none.
 func queued(t *testing.T, count int) (*Client, []*Edit) {
-	catalog, err := migration.Catalog("../examples/fernhollow/migrations")
-	if err != nil {
-		t.Fatal(err)
-	}
-	c, err := Open(Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true,
-		Bundle: catalog.Bundle(1), Storage: NewMemory(), Spaces: []string{"a:b"}})
-	for ; count > 0 && err == nil; count-- {
-		_, err = c.Space("a:b").Create("inspections", "i1", map[string]any{"title": "Valve"})
-	}
-	if err != nil {
-		t.Fatal(err)
+	c := offline(t, NewMemory(), bundle(t, 1), "a:b")
+	for range count {
+		create(t, c.Space("a:b"), map[string]any{"title": "Valve"})
 	}
 	return c, c.Pending()
 }
 
-func answer(t *testing.T, c *Client, e *Edit, outcome wire.Outcome) {
+func answer(t testing.TB, c *Client, e *Edit, outcome wire.Outcome) {
 	run := wire.Run{Space: e.Space, Edits: wire.Edits{Count: 1}}
 	run.Launch, run.Seq = e.Number()
 	if err := (*device)(c).Outcome(&run, &outcome); err != nil {

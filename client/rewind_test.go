@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/client/session"
-	"github.com/shapeshift-sync/shapeshift/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -27,17 +25,9 @@ func (s *refusingStorage) Commit(writes map[string][]byte) (err error) {
 
 // If the app were shown such a change and then killed, its view would go back.
 func TestAChangeThatCannotBeSavedIsNotShown(t *testing.T) {
-	catalog, err := migration.Catalog("../examples/fernhollow/migrations")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for commitsAnyway, wantCursor := range map[bool]uint64{false: 0, true: 2} {
 		storage := &refusingStorage{Memory: NewMemory(), commitsAnyway: commitsAnyway}
-		c, err := Open(Config{Network: session.Network{URLs: []string{"http://unused"}}, Offline: true,
-			Bundle: catalog.Bundle(1), Storage: storage, Spaces: []string{"a:b"}})
-		if err != nil {
-			t.Fatal(err)
-		}
+		c := offline(t, storage, bundle(t, 1), "a:b")
 		space := c.Space("a:b")
 		own, err := space.Create("inspections", "i1", map[string]any{"title": "Valve"})
 		if err != nil {

@@ -127,9 +127,9 @@ func (s *Space) document(table schema.Slot, id string) (map[string]any, []lens.U
 
 func (s *Space) view() *overlay {
 	if c := s.client; s.overlay == nil {
-		s.overlay = &overlay{server: s.replica.State, touched: lens.NewState(c.translator), position: pendingBase}
+		s.overlay = &overlay{server: c.serverCells(s), touched: lens.NewState(c.translator), position: pendingBase}
 		for _, e := range c.queue {
-			if e.Space == s.name && c.own(e) && !e.entry.Logged {
+			if e.Space == s.name && c.own(e) && !e.entry.Logged && c.canRead(e) {
 				s.overlay.apply(e)
 			}
 		}

@@ -162,9 +162,6 @@ func (p *Pattern) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// Source returns the text that the pattern was compiled from.
-func (p *Pattern) Source() string { return p.code.Source }
-
 // Names returns each group's name, or "" if it has none. Group 0 is the whole match. The caller
 // must not change the slice.
 func (p *Pattern) Names() []string { return p.code.Names }

@@ -96,7 +96,8 @@ func TestDamagedTreesAreHarmless(t *testing.T) {
 			first, _ := program.Eval(args)
 			second, _ := program.Eval(args)
 			after, _ := json.Marshal(args)
-			if _, err := json.Marshal(first); err != nil || !reflect.DeepEqual(first, second) || string(before) != string(after) {
+			if _, err := json.Marshal(first); err != nil || !reflect.DeepEqual(first, second) ||
+				string(before) != string(after) {
 				source, _ := json.Marshal(tree)
 				t.Fatalf("%s with %s gave %v, then %v, and left %s", source, before, first, second, after)
 			}

@@ -24,14 +24,18 @@ copy. An item that is still in another list now gets a new id.
 
 ## Positions
 
-An item that nobody has placed stands by its place in the log. So an append writes no position, and concurrent
-appends from any version end in the order that they arrived. Other items get a fractional index, and a longest
-increasing subsequence picks the most that can stay.
+An item that nobody has placed stands by its place in the log. A device's items get a fractional index, and a
+longest increasing subsequence picks the most that can stay.
+
+At first an append wrote no position, so that appends from anywhere ended in the order that they arrived. But
+inserting between two pending appends then had to move one of them, and the audit saw such an insertion rejected
+once in 91,263 edits, because that neighbour had been rejected or deleted. Appends are now placed too. Their keys
+count up at a fixed width, since halving the gap would add four characters each time.
 
 Two devices that inserted at one place used to get equal indexes, and [the audit](audit.md#findings) found what
 that costs. Each now uses a random part of the gap.
 
-The trap is an append that is still pending. Its place in the log is not known, so an index made next to it could
+The trap is an unplaced item that is still pending, which a version that sees the list as a collection can make. Its place in the log is not known, so an index made next to it could
 end up on the wrong side once it is confirmed. Such items are never used as neighbours: if something has to go
 between them they get positions too, below any that the log can still give out. A property test rewrites lists
 offline, and checks the order both before and after the server confirms it.

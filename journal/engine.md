@@ -40,7 +40,9 @@ longest wait of any proposal during one fault.
 The same order lets a group that has just started skip its first election timeout.
 
 We considered giving it when a leader's connection resets, to cut the crash figure too. It bypasses
-pre-vote, so one follower's bad link would depose a healthy leader. Not tried.
+pre-vote, so one follower's bad link would depose a healthy leader. It is now given when a majority each find
+the leader's port refusing connections: after a kill, the same benchmark has a median of 95 ms and a worst of
+173 ms. A machine that is gone refuses nothing, and still costs the crash figure.
 
 ## A leader with a hung disk kept its callers for ever
 

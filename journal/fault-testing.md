@@ -85,3 +85,99 @@ In a later round two more runs failed too early to show their promise. A stale o
 a version was unpublished, and the suite stopped on that wrong answer. It still fails the run, but readers
 and the witness now carry on, so that the history is whole.
 
+## The long run
+
+`GOGC=200 shapeshift fleet faults --runs 200 --parallel 8 --seed 100`, with all three fixes in, stopped for
+time after 26 minutes. It used 12.4 cores on average. Eight runs that had just begun were dropped.
+
+**135 runs, none failed: 3,375 faults on nodes and 16,400 on devices, with 34,344,127 edits and 910,063 reads
+checked.** That is short of the goal of 200 runs, 5,000 faults and 50 million edits, which at this rate takes
+39 minutes. In earlier runs about a fifth of the edits were rejections, which are checked like any other verdict.
+
+A stall includes the time for which the fault is held: up to 3 s for most, 9 s for `kill-until-rebuilt`, and about 5 s
+for `old-disk-worst-case`.
+
+| Fault | Times | Median stall | Longest stall | Longest after repair |
+|---|---|---|---|---|
+| clock-jump | 143 | 0.1 s | 0.5 s | 0.4 s |
+| empty-disk | 147 | 1.4 s | 2.4 s | 2.1 s |
+| failed-fsync | 148 | 1.4 s | 2.0 s | 1.8 s |
+| flipped-bits | 141 | 1.4 s | 3.3 s | 3.2 s |
+| full-disk | 140 | 1.5 s | 2.7 s | 1.6 s |
+| kill-all | 146 | 2.4 s | 5.3 s | 2.2 s |
+| kill-leader | 143 | 1.4 s | 5.5 s | 2.7 s |
+| kill-minority | 148 | 1.5 s | 4.5 s | 1.8 s |
+| kill-until-rebuilt | 145 | 1.5 s | 9.9 s | 1.5 s |
+| old-disk | 151 | 1.4 s | 2.0 s | 2.1 s |
+| old-disk-worst-case | 146 | 5.9 s | 8.6 s | 3.9 s |
+| partition-leader | 148 | 1.3 s | 3.8 s | 1.3 s |
+| partition-minority | 144 | 1.3 s | 4.0 s | 1.7 s |
+| partition-one-link | 147 | 1.1 s | 1.3 s | 0.6 s |
+| partition-one-way | 151 | 1.4 s | 4.6 s | 1.8 s |
+| pause-leader | 151 | 1.3 s | 3.0 s | 1.7 s |
+| pause-majority | 149 | 1.6 s | 4.6 s | 2.1 s |
+| power-loss-all | 150 | 3.1 s | 5.7 s | 2.3 s |
+| power-loss-leader | 146 | 1.6 s | 3.4 s | 1.0 s |
+| replace-node | 147 | 1.3 s | 2.0 s | 0.5 s |
+| rolling-restart | 150 | 0.2 s | 2.6 s | 0.7 s |
+| slow-disk | 148 | 1.5 s | 4.9 s | 3.1 s |
+| slow-links | 146 | 0.7 s | 2.4 s | 0.5 s |
+
+Losing one node should stall a shard for 5 s at most. The median is 1.4 s, but `kill-leader` reached 5.5 s and
+`kill-until-rebuilt` 9.9 s.
+
+## The long stalls had two nodes out
+
+That run kept no logs, so we made the stalls again with logs kept: five runs of 20 faults, seeds 100 to 104, with
+`--kinds kill-leader,kill-until-rebuilt,kill-all,kill-minority`. Three of 25 `kill-until-rebuilt` stalled for 7.5
+to 9.2 s. In each, the kill came 100 ms after the last victim's process had been started, since every shard was
+acknowledging without it. A node takes 100 to 200 ms to reach its fence. From seed 102:
+
+    41.902  node-0 is started
+    42.002  the next fault begins
+    42.108  node-0 asks the other voters of shard 0
+    42.136  node-3 is dead. node-0 waits for "node-3 to answer, or be removed"
+    50.559  node-3 is started
+    50.683  node-0 is past its fence
+
+That is the fence's [known price](fence.md#what-it-costs), and the stall lasts as long as the second node is down.
+The one `kill-leader` that we traced, of 3.4 s, was the same. `/readyz` is not at fault: it fails while a voter is
+fenced, and the suite does not wait for it, on purpose. A quicker start would only narrow the window.
+
+The suite's timing is unchanged. Its report now splits each kind by the number of nodes that were out. Eight runs of
+the same kinds, seeds 100 to 107:
+
+| Fault | Nodes | Times | Median stall | Longest stall |
+|---|---|---|---|---|
+| kill-leader | 1 | 39 | 0.2 s | 1.3 s |
+| kill-leader | 2 | 1 | 1.2 s | 1.2 s |
+| kill-until-rebuilt | 1 | 35 | 0.2 s | 2.0 s |
+| kill-until-rebuilt | 2 | 5 | 8.8 s | 9.5 s |
+
+The medians fell from 1.4 s because followers now elect at once when a majority find the leader's port refusing
+connections. The rig dials real sockets, so kills exercise that, and pauses and partitions still need the timeout.
+
+To see that election alone, a scratch build of the suite killed only a cluster that was whole. Nine kills of 80 still
+stalled for about a second. A follower checks every 2 s that it keeps up, and when that fell due first, it waited a
+second for the dead leader. It now looks for a dead leader first, and two of 80 did. We did not trace those two; a check
+that is already under way would do it.
+
+The single node that costs most is a leader cut off in one direction: 4.6 s in the long run, and 3.5 s in a later
+five. By reasoning, one that cannot hear goes on sending heartbeats for up to 2 s, and only then does the election
+timeout begin.
+
+## Changes to the tests, checked
+
+Each was read by somebody who did not write it. Four were weaker than they looked, and were mended.
+
+| Change | As strict? |
+|---|---|
+| A device's read names one cursor | No. Reads that were kept were held to more, but one that a change overlapped was thrown away, and only such a read can be torn. It is now checked over its range, unless the read that follows gives the same answer. |
+| HTTP readers carry on after a wrong answer | Yes. The run still fails. |
+| The witness carries on | For a log that shrank, yes. But it dropped an answer of "unpublished", trusting the shard's revision to show the loss. With a right revision, the run passed. It now fails once the audit is recorded. |
+| Planted bugs run on three nodes | Yes. Each must still break its own promise. |
+| A crash on an old or empty disk fails the run | Stricter, but with a gap: the repair started any victim that had crashed while its fault lasted, as in the 4 s of `old-disk-worst-case`. That now fails the run. |
+| The cluster tests' network refuses connections | It replaced a case, where it should have added one: a leader that lost power could now be succeeded at once. A node that is down is unreachable again, and `TestRandomFaults` runs each seed both ways. `TestRequestsOutliveTheirLeader` did still cover a silent leader: it hangs if the election timeout is made 1,000 times longer. |
+| The fleet's loader waits for the witness | Yes. It slows only the loading of recorded spaces, drops no check, and fails if the copy does. |
+
+The gaps were found by reading. With them closed, five runs of every kind passed, and all seven planted bugs were caught.

@@ -6,13 +6,41 @@ they say otherwise.
 
 ## The demo is Go, and checks what it prints
 
-It could have used either client. The TypeScript one needs `npm ci` first, which took 81 s here (not
+It could have used either client. The TypeScript one needed `npm ci` first, which then took 81 s here (not
 pinned), nearly all of it CPU time: with no prebuilt binary within reach, better-sqlite3 compiles
 SQLite. The Go client needs only what the server's build has already fetched. So the demo is Go, and
 takes 3 s once built, with three nodes, a kill and a restart.
 
 Each value in `story.go` is written as it is printed (`depth_cm 150`), and compared with what the
 tablet reads. A demo that only printed could show a wrong answer and still succeed.
+
+## `make test` in ten minutes
+
+Measured from empty Go and npm caches, downloads included, on two cores that other work also used (load 50 to 120 on
+32). Only the first run took one step at a time, so only it can be broken down.
+
+| Step | Seconds | CPU seconds |
+|---|---|---|
+| Build the binary | 98 | 181 |
+| `npm ci`, twice | 122 | 111 |
+| Go tests, of which two timed out on unfinished work | 248 | 247 |
+| TypeScript tests | 119 | 132 |
+| Browser tests | 75 | 37 |
+| Linters | 90 | 151 |
+| **All, one at a time** | **752** | **859** |
+| **All, as it is now**, with the audit and more tests added | **437** | **816** |
+
+The tests mostly wait, for elections and browsers, and the compilers do not. So the gain came from running them side by
+side, with the Go linters at a lower priority. Some work was also waste:
+
+- SQLite was compiled with full optimization for anybody who installed anything: about 80 CPU seconds. Now only tests
+  compile it, unoptimized, in 30. The tutorial and `make app` do not.
+- Two TypeScript tests run Go programs, and compiled cel-go and the standard library again because their flags differed.
+  The Makefile now exports one set.
+- `go test` ran part of vet, and the linter all of it. We did not time that alone.
+
+A wrong guess: `GOGC=400` did not make the compiler cheaper (192 CPU seconds against 181). Leaving out debug information,
+with the collector off, gave 147, but the tests would then not run the binary that we ship.
 
 ## A browser for the tests
 

@@ -43,6 +43,17 @@ has two in a zone, and every shard has its preferred leader.
 
 These are not separate processes, and no real data was copied. [`drills.md`](drills.md) has both.
 
+## A removal that never finished
+
+On crowded cores, a test of `cluster remove --wait` hung. A fourth node had just joined, and a shard was moving from
+node B to it when A was removed. With no node to move A's replica to, the planner marked it as leaving too. Raft removed
+A first. B was then one of only three voters, so it could not go, and its own node was the only place for its
+replacement. No data was at risk, but the cluster never settled. Now a replica that works waits for the earlier move.
+With 16 such clusters on 6 cores, 4 of about 90 removals hung before, and none of 112 after.
+
+By reasoning, the same end is still possible if A is dead as well as removed. The shard keeps its three voters, and
+settles when another node joins.
+
 ## What does not scale
 
 Nearly a third of that run's CPU went on decoding JSON, most of it maps. `BenchmarkStep` times one planning step:

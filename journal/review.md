@@ -29,3 +29,30 @@ conflicts in different orders, and a snapshot could not then go on at another re
 - Until a tail is folded, a read of its conflicts holds all of them in memory, and a page of the
   HTTP API never ends within an edit.
 - `forbidden` verdicts are kept for good, so a token with no access can use disk at its rate of edits.
+
+# An adversarial review of the clients
+
+The same was done to `js/client`, `js/react` and `client/`. Again nothing lost an edit or applied one twice.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| The SDK sent Hello in one message with up to 1 MiB of backlog. On a link too slow to carry that in 12 s it would hang up before Welcome, and only a welcomed connection earns more patience, so it would never sync. (Reasoned; the test checks only the messages.) | Hello goes alone. | `sync.test.ts` |
+| A tab that missed a rejection and its dismissal called the edit applied. | [Dismissed verdicts are remembered](tabs.md#a-rejection-that-a-tab-never-saw). | `tabs.test.ts` |
+| A suspended tab stopped the others' syncing, or their writes. | [They go on without it](tabs.md#a-tab-that-is-suspended). | `tabs.test.ts` |
+| Each change and verdict searched the whole queue. 50,000 edits that alternate between two spaces had not synced after 50 s in the SDK, and took Go 44 s with no network at all. | A search stops at the last edit that can matter: 3.3 s, and 0.4 s. | `backlog.test.ts`, `BenchmarkBacklog` |
+| `subscribe`, and so every React status hook, listed the queue at each edit. 10,000 writes took 5.2 s. | It compares a counter. 50,000 take 2.5 s. | `backlog.test.ts` |
+| After a downgrade offline, Go could not translate or name the newer app's pending edits. | It stores a bundle with its first edit. | `versions_test.go` |
+| Go showed the edits and cells of another draft of its version under its own names: `colour` as `owner`. | It hides them, as the SDK does. | `versions_test.go` |
+
+better-sqlite3 stays an optional peer: `npm ci` took 100 s where it had to be compiled, which an app for a
+browser should not pay. `sqlite()` now says what to install.
+
+## Known and not fixed (reasoned, not reproduced)
+
+- Go rebuilds a space's overlay at the first read after each frame, and the SDK its `pending` list at the
+  first read after each change. Both cost as much as the backlog is long.
+- An applied edit to a space whose copy is kept but not fed (denied, or left out of `spaces`) stays queued
+  until that space is followed or left.
+- After a restore, Go's `Sync` does not wait for the second verdict of an edit that was already applied once.
+- An append made after a pending removal of the last item can take that item's position. If the removal is
+  then rejected, an insertion between the two has to move one.

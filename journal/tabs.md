@@ -43,12 +43,17 @@ app in Chromium, against three nodes, on a busy shared machine:
 - Version 1 was retired under the leader. A version 5 tab took over, and an edit made in the retired tab was applied.
 - That tab was closed while both it and the third were writing. The third took over, and ended with the server's 1,117 records.
 
-## Known limits
+## A tab that is suspended
 
-A tab that the browser suspends while it holds the connection stalls syncing until it wakes or closes. One
-suspended in the middle of a commit stalls the others' writes too. Taking the lock by force would be safe, but
-is not built. Safari and Firefox have not been run.
+It keeps its locks. A tab that waits for the connection asks its holder for a report every 2 s, and after three
+go unanswered it counts a takeover in the store. The count is part of the lock's name, so all tabs move to a new
+lock, and the sleeper gives up its socket when it wakes. Web Locks can be stolen, but that would need more of
+every storage. A tab waits a second for the lock on writing, and then does without it. Neither can do harm, since
+nothing that is written depends on a lock. Both are tested over the memory storage only. A tab frozen inside an
+IndexedDB transaction is for the browser to end. Safari and Firefox have not been run.
 
-A tab that misses the broadcasts of both an edit's rejection and its dismissal sees only that the edit has left
-the queue, and resolves its `verdict` as applied. It takes two tabs dying just after those two commits, or a
-storage shared without Web Locks.
+## A rejection that a tab never saw
+
+A tab that missed both an edit's rejection and its dismissal saw only that the edit had left the queue, and called
+it applied. Now the store keeps the verdicts of the last 1,000 dismissals. A tab that reads the storage again, and
+finds that some were forgotten meanwhile, leaves unsettled the `verdict` of an edit that has gone without a trace.

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/value"
@@ -41,7 +42,7 @@ func sample() (records []map[string]any) {
 
 // write returns a record that holds these fields, as written at a version.
 func write(t *lens.Translator, version uint32, fields map[string]any) *lens.Record {
-	ops := must(t.Resolve(version, []lens.NamedOp{{Op: "create", Collection: "inspections", ID: "i1", Set: fields}}))
+	ops := must.Get(t.Resolve(version, []lens.NamedOp{{Op: "create", Collection: "inspections", ID: "i1", Set: fields}}))
 	r := &lens.Record{}
 	t.Apply(r, &ops[0], 0, lens.Stamp{Position: 1, Version: version}, 0, nil)
 	return r
@@ -116,7 +117,7 @@ func crowd(t *lens.Translator) func() (lens.Op, lens.Stamp) {
 		version := uint32(1 + dice(6))
 		table := t.Catalog().Version(version).Table("inspections")
 		slot := table.Fields[dice(len(table.Fields))].Slot
-		set := lens.Set{Slot: slot, Value: must(value.Encode(dice.Value(t.Catalog().Slot(slot).Type)))}
+		set := lens.Set{Slot: slot, Value: must.Get(value.Encode(dice.Value(t.Catalog().Slot(slot).Type)))}
 		position++
 		return lens.Op{Kind: lens.Update, Table: table.Slot, ID: "i1", Sets: []lens.Set{set}},
 			lens.Stamp{Position: position, Version: version, Author: fmt.Sprint(version)}

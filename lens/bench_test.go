@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
@@ -24,13 +25,13 @@ func benchmarkView(b *testing.B, s *space, version uint32) {
 
 // Fernhollow's first version has nine plain fields, so six are added to it to make fifteen.
 func fifteenFields() *lens.Translator {
-	files := must(migration.Load(migrations))
+	files := must.Get(migration.Load(migrations))
 	for i := range 6 {
 		files[0].Source += fmt.Sprintf("  - {add: inspections.extra%d, type: string}\n", i)
 	}
-	files[0] = must(migration.Parse(files[0].Name, []byte(files[0].Source)))
+	files[0] = must.Get(migration.Parse(files[0].Name, []byte(files[0].Source)))
 	_, c, err := migration.Plan(schema.NewCatalog(), files)
-	return must(lens.New(must(c, err)))
+	return must.Get(lens.New(must.Get(c, err)))
 }
 
 func BenchmarkViewOfARecordWrittenAtV1(b *testing.B) {
@@ -38,7 +39,7 @@ func BenchmarkViewOfARecordWrittenAtV1(b *testing.B) {
 	for i := range 6 {
 		set += fmt.Sprintf(`, "extra%d": "some text"`, i)
 	}
-	must(s.edit(1, create("{"+set+"}")))
+	must.Get(s.edit(1, create("{"+set+"}")))
 	for _, version := range []uint32{1, 5} {
 		b.Run(fmt.Sprint("read_at_v", version), func(b *testing.B) { benchmarkView(b, s, version) })
 	}
@@ -53,7 +54,7 @@ func BenchmarkAFieldWithNoLens(b *testing.B) {
 				up: {n%[2]d: n%[1]d + 1.0}, down: {n%[1]d: n%[2]d - 1.0}}`, i, i+1))
 		}
 		s := newSpace(extend(schema.NewCatalog(), versions...))
-		must(s.edit(1, create(`{"notes": "Seal worn"}`)))
+		must.Get(s.edit(1, create(`{"notes": "Seal worn"}`)))
 		b.Run(fmt.Sprint("read_across_", n), func(b *testing.B) { benchmarkView(b, s, n) })
 		b.Run(fmt.Sprint("write_across_", n), func(b *testing.B) { benchmarkEdit(b, s, update(`{"notes": "x"}`), nil) })
 	}
@@ -61,12 +62,12 @@ func BenchmarkAFieldWithNoLens(b *testing.B) {
 
 // benchmarkEdit validates, decides and applies a v1 edit, and then does more with it if asked.
 func benchmarkEdit(b *testing.B, s *space, op string, more func(*lens.Op, lens.Stamp)) {
-	ops := must(s.resolve(1, op))
+	ops := must.Get(s.resolve(1, op))
 	b.ReportAllocs()
 	for b.Loop() {
 		s.position++
 		at := lens.Stamp{Position: s.position, Version: 1, Author: "v1"}
-		if must(s.Edit(ops, at, s.position-1)); more != nil {
+		if must.Get(s.Edit(ops, at, s.position-1)); more != nil {
 			more(&ops[0], at)
 		}
 	}
@@ -74,7 +75,7 @@ func benchmarkEdit(b *testing.B, s *space, op string, more func(*lens.Op, lens.S
 
 func BenchmarkEdit(b *testing.B) {
 	s := newSpace(fernhollow())
-	must(s.edit(1, create("{"+inspection+"}")))
+	must.Get(s.edit(1, create("{"+inspection+"}")))
 	for _, field := range []string{"notes", "address"} {
 		op := update(`{"` + field + `": "7 High St, York, YO1"}`)
 		b.Run(field+"/as_written", func(b *testing.B) { benchmarkEdit(b, s, op, nil) })
@@ -94,8 +95,8 @@ func BenchmarkTakingTurns(b *testing.B) {
 		s := newSpace(extend(schema.NewCatalog(), `{create: inspections, fields: {who: string}}`,
 			`{wrap: inspections.who, into: crew}`, `{unwrap: inspections.crew, into: lead}`))
 		for range turns / 2 {
-			must(s.edit(3, create(`{"lead": "Bo"}`)))
-			must(s.edit(1, create(`{"who": "Ana"}`)))
+			must.Get(s.edit(3, create(`{"lead": "Bo"}`)))
+			must.Get(s.edit(1, create(`{"who": "Ana"}`)))
 		}
 		b.Run(fmt.Sprint("read_after_", turns), func(b *testing.B) { benchmarkView(b, s, 2) })
 		b.Run(fmt.Sprint("write_after_", turns), func(b *testing.B) {

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
@@ -17,30 +18,23 @@ const (
 	amendedV6  = "../examples/fernhollow/incident/006-amended.yaml"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func fernhollow(more ...string) *lens.Translator {
-	return must(lens.New(must(migration.Catalog(append([]string{migrations}, more...)...))))
+	return must.Get(lens.New(must.Get(migration.Catalog(append([]string{migrations}, more...)...))))
 }
 
 // extend publishes further versions, each given as its steps.
 func extend(c *schema.Catalog, versions ...string) *lens.Translator {
 	for _, steps := range versions {
-		f := must(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", c.Latest()+1, steps)))
+		f := must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", c.Latest()+1, steps)))
 		entry, _, err := migration.Publish(c, f)
-		c = must(c.Apply(must(entry, err)))
+		c = must.Get(c.Apply(must.Get(entry, err)))
 	}
-	return must(lens.New(c))
+	return must.Get(lens.New(c))
 }
 
 func parse[T any](text string) T {
 	v := new(T)
-	return *must(v, json.Unmarshal([]byte(text), v))
+	return *must.Get(v, json.Unmarshal([]byte(text), v))
 }
 
 // A space takes edits in the JSON of the HTTP API. Each author has seen nothing.
@@ -82,7 +76,7 @@ func update(set string) string {
 
 func sameJSON(t *testing.T, got any, want string) {
 	t.Helper()
-	if text := must(json.Marshal(got)); !reflect.DeepEqual(parse[any](string(text)), parse[any](want)) {
+	if text := must.Get(json.Marshal(got)); !reflect.DeepEqual(parse[any](string(text)), parse[any](want)) {
 		t.Errorf("\n got %s\nwant %s", text, want)
 	}
 }

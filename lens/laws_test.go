@@ -281,7 +281,9 @@ func (w *world) catchUp(k recordKey) {
 	for _, c := range w.device[k] {
 		cursor = c.Position
 	}
-	w.device[k] = append(w.device[k], slices.DeleteFunc(w.cells(k), func(c lens.Cell) bool { return c.Position <= cursor })...)
+	w.device[k] = append(w.device[k], slices.DeleteFunc(w.cells(k), func(c lens.Cell) bool {
+		return c.Position <= cursor
+	})...)
 	for _, v := range w.model.catalog.Versions() {
 		w.expect(converges, w.view(v.Number, k, w.device[k]), w.view(v.Number, k, w.cells(k)), k, v.Number)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/value"
@@ -19,7 +20,8 @@ func TestSpellingsOfOneOp(t *testing.T) {
 		{`{"id": "i1", "notes": "x"}`, `{"notes": "x"}`},
 		{`{"site": {"city": "York"}, "site.city": "York"}`, `{"site.city": "York"}`},
 	} {
-		if a, b := must(s.resolve(5, update(same[0]))), must(s.resolve(5, update(same[1]))); !reflect.DeepEqual(a, b) {
+		a, b := must.Get(s.resolve(5, update(same[0]))), must.Get(s.resolve(5, update(same[1])))
+		if !reflect.DeepEqual(a, b) {
 			t.Errorf("%s gave %v, and %s gave %v", same[0], a, same[1], b)
 		}
 	}
@@ -28,17 +30,17 @@ func TestSpellingsOfOneOp(t *testing.T) {
 func TestClearingAnObjectRestoresDefaultsAndKeepsLists(t *testing.T) {
 	s := newSpace(extend(schema.NewCatalog(), `{create: inspections, fields: {box: {type: object, fields: {
 		n: {type: int, default: 3}, s: string, tags: {type: list, of: string}}}}}`))
-	must(s.edit(1, create(`{"box": {"n": 1, "s": "x", "tags": ["a", "b"]}}`)))
-	must(s.edit(1, update(`{"box": null}`)))
+	must.Get(s.edit(1, create(`{"box": {"n": 1, "s": "x", "tags": ["a", "b"]}}`)))
+	must.Get(s.edit(1, update(`{"box": null}`)))
 	sameJSON(t, s.List(1, "inspections"), `[{"id": "i1", "box": {"n": 3, "s": null, "tags": ["a", "b"]}}]`)
 }
 
 func TestARepeatedCreateMintsTheSameItems(t *testing.T) {
 	s := newSpace(fernhollow())
 	op := create(`{"title": "t", "photos": [{"url": "a"}, {"url": "b"}]}`)
-	must(s.edit(1, op))
-	must(s.edit(1, op))
-	must(s.edit(1, strings.Replace(op, "i1", "i2", 1)))
+	must.Get(s.edit(1, op))
+	must.Get(s.edit(1, op))
+	must.Get(s.edit(1, strings.Replace(op, "i1", "i2", 1)))
 	if photos := s.List(4, "photos"); len(photos) != 4 {
 		t.Errorf("want two photos for each inspection, got %v", photos)
 	}
@@ -46,7 +48,7 @@ func TestARepeatedCreateMintsTheSameItems(t *testing.T) {
 
 func TestReasonsSayWhatIsWrong(t *testing.T) {
 	s := newSpace(fernhollow())
-	must(s.edit(1, create(`{"title": "t"}`)))
+	must.Get(s.edit(1, create(`{"title": "t"}`)))
 	for _, c := range []struct {
 		version    uint32
 		op, reason string
@@ -82,7 +84,7 @@ func TestValidateRefusesMalformedOps(t *testing.T) {
 	tr := fernhollow()
 	table := tr.Catalog().Version(1).Table("inspections")
 	notes, address := table.Field("notes").Slot, table.Field("address").Slot
-	text := must(value.Encode("x"))
+	text := must.Get(value.Encode("x"))
 	op := func(id string, sets ...lens.Set) lens.Op {
 		return lens.Op{Kind: lens.Update, Table: table.Slot, ID: id, Sets: sets}
 	}
@@ -115,6 +117,6 @@ func TestDescribeUndoesResolve(t *testing.T) {
 		3: `{"op": "delete", "collection": "inspections", "id": "i1"}`,
 		1: `{"op": "create", "collection": "inspections.photos", "id": "p", "parent": "i1", "position": "a0"}`,
 	} {
-		sameJSON(t, s.Translator().Describe(version, &must(s.resolve(version, op))[0]), op)
+		sameJSON(t, s.Translator().Describe(version, &must.Get(s.resolve(version, op))[0]), op)
 	}
 }

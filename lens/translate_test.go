@@ -5,12 +5,13 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
 func TestTranslate(t *testing.T) {
 	s := newSpace(fernhollow(amendedV6))
-	must(s.edit(1, create(`{"title": "t", "address": "5 High St, Leeds, LS1", "photos": [{"id": "p"}]}`)))
+	must.Get(s.edit(1, create(`{"title": "t", "address": "5 High St, Leeds, LS1", "photos": [{"id": "p"}]}`)))
 	for _, c := range []struct {
 		from, to uint32
 		op, want string // want is empty if nothing can be seen
@@ -31,7 +32,7 @@ func TestTranslate(t *testing.T) {
 			"set": {"lat": 1, "lon": null}, "untranslated": [{"field": "lon", "written": [
 			{"position": 2, "version": 1, "field": "location", "value": "1,north"}]}]}`},
 	} {
-		op := &must(s.resolve(c.from, c.op))[0]
+		op := &must.Get(s.resolve(c.from, c.op))[0]
 		got, seen := s.Translator().Translate(s.Record(op.Table, op.ID), op, lens.Stamp{Position: 2, Version: c.from}, c.to)
 		if seen != (c.want != "") {
 			t.Errorf("%s at version %d: seen is %v", c.op, c.to, seen)
@@ -43,8 +44,8 @@ func TestTranslate(t *testing.T) {
 
 func TestTranslateConflict(t *testing.T) {
 	s := newSpace(fernhollow())
-	must(s.edit(2, create(`{"title": "t", "postcode": "LS2"}`)))
-	conflicts := must(s.edit(1, update(`{"address": "1 Quay, Hull, HU1"}`)))
+	must.Get(s.edit(2, create(`{"title": "t", "postcode": "LS2"}`)))
+	conflicts := must.Get(s.edit(1, update(`{"address": "1 Quay, Hull, HU1"}`)))
 	got, _ := s.Translator().TranslateConflict(s.inspection("i1"), conflicts[0], 5)
 	sameJSON(t, got, `{"collection": "inspections", "id": "i1", "fields": ["site.postcode"],
 		"lost": {"position": 1, "version": 2, "author": "v2", "field": "postcode", "value": "LS2",
@@ -56,11 +57,11 @@ func TestTranslateConflict(t *testing.T) {
 func TestCellsFromALaterCatalogAreKeptWithAllBeforeThem(t *testing.T) {
 	s := newSpace(fernhollow(amendedV6))
 	later := s.Translator()
-	must(s.edit(1, create(`{"title": "t", "address": "a", "location": "1,2"}`)))
-	must(s.edit(6, update(`{"lat": 3}`)))
+	must.Get(s.edit(1, create(`{"title": "t", "address": "a", "location": "1,2"}`)))
+	must.Get(s.edit(6, update(`{"lat": 3}`)))
 	s.SetTranslator(fernhollow())
-	must(s.edit(1, update(`{"address": "b"}`)))
-	must(s.edit(1, update(`{"title": "u"}`)))
+	must.Get(s.edit(1, update(`{"address": "b"}`)))
+	must.Get(s.edit(1, update(`{"title": "u"}`)))
 	doc, _ := s.Get(1, "inspections", "i1")
 	sameJSON(t, []any{doc["title"], doc["address"], doc["location"]}, `["u", "b", "1,2"]`)
 	if kept := len(s.inspection("i1").Cells); kept != 6 {
@@ -73,7 +74,7 @@ func TestCellsFromALaterCatalogAreKeptWithAllBeforeThem(t *testing.T) {
 
 func TestPutKeepsListsRight(t *testing.T) {
 	s := newSpace(fernhollow())
-	must(s.edit(1, create(`{"title": "t", "photos": [{"id": "p"}, {"id": "q"}]}`)))
+	must.Get(s.edit(1, create(`{"title": "t", "photos": [{"id": "p"}, {"id": "q"}]}`)))
 	copied := lens.NewState(s.Translator())
 	for table := range s.Tables() {
 		for id, r := range s.Records(table) {
@@ -87,8 +88,8 @@ func TestPutKeepsListsRight(t *testing.T) {
 
 func TestReadersShareNothing(t *testing.T) {
 	s := newSpace(fernhollow())
-	must(s.edit(5, create(`{"title": "t", "inspectors": ["Ana", "Bo"]}`)))
-	must(s.edit(1, update(`{"inspector": "Cy"}`)))
+	must.Get(s.edit(5, create(`{"title": "t", "inspectors": ["Ana", "Bo"]}`)))
+	must.Get(s.edit(1, update(`{"inspector": "Cy"}`)))
 	var readers sync.WaitGroup
 	for range 4 {
 		readers.Go(func() {
@@ -104,14 +105,14 @@ func TestReadersShareNothing(t *testing.T) {
 
 func TestTheWritePathAllocatesNothing(t *testing.T) {
 	s := newSpace(fernhollow())
-	must(s.edit(1, create(`{"title": "t", "address": "a", "photos": [{"id": "p"}]}`)))
+	must.Get(s.edit(1, create(`{"title": "t", "address": "a", "photos": [{"id": "p"}]}`)))
 	for _, op := range []string{
 		update(`{"notes": "x"}`), update(`{"address": "b", "status": "done"}`),
 		`{"op": "update", "collection": "inspections.photos", "id": "p", "set": {"url": "a"}}`,
 	} {
-		ops := must(s.resolve(1, op))
+		ops := must.Get(s.resolve(1, op))
 		allocations := testing.AllocsPerRun(100, func() {
-			must(s.Edit(ops, lens.Stamp{Position: 2, Version: 1, Author: "v1"}, 0))
+			must.Get(s.Edit(ops, lens.Stamp{Position: 2, Version: 1, Author: "v1"}, 0))
 		})
 		if allocations > 0 {
 			t.Errorf("%s: %v allocations", op, allocations)

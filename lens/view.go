@@ -123,7 +123,9 @@ func (t *Translator) Visible(version uint32, table schema.Slot, id string, r *Re
 }
 
 // Document returns a record as a version sees it, with its lists, or nil unless it is visible.
-func (t *Translator) Document(version uint32, table schema.Slot, id string, r *Record, src Source) (map[string]any, []Untranslated) {
+func (t *Translator) Document(
+	version uint32, table schema.Slot, id string, r *Record, src Source,
+) (map[string]any, []Untranslated) {
 	if !t.Visible(version, table, id, r, src) {
 		return nil, nil
 	}

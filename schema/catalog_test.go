@@ -83,7 +83,8 @@ func TestApplyLeavesTheCatalogAsItWas(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c.Head() != 7 || c.Retired(1) || rolledBack.Head() != 4 || !retired.Retired(1) || rolledBack.Entries()[8].Kind != schema.Rollback {
+	if c.Head() != 7 || c.Retired(1) || rolledBack.Head() != 4 || !retired.Retired(1) ||
+		rolledBack.Entries()[8].Kind != schema.Rollback {
 		t.Error("two entries applied to one catalog affected each other")
 	}
 	if _, err := rolledBack.Apply(retired.Entries()[8]); !errors.Is(err, schema.ErrRevision) {

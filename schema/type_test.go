@@ -36,7 +36,8 @@ func TestHolds(t *testing.T) {
 					t.Fatal(err)
 				}
 				var got bool
-				if allocations := testing.AllocsPerRun(10, func() { got = typ.Holds(raw) }); got != want || allocations != 0 {
+				allocations := testing.AllocsPerRun(10, func() { got = typ.Holds(raw) })
+				if got != want || allocations != 0 {
 					t.Errorf("%s holds %v: %t, with %v allocations", typ, v, got, allocations)
 				}
 			}

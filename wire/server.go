@@ -175,6 +175,20 @@ func (j *Rejection) Read(r *Reader) {
 	j.Seq, j.Count, j.Code, j.Reason = r.Uint(), r.Uint(), lens.Code(r.Text()), r.Text()
 }
 
+// Rejections are one writer's, in order of number.
+type Rejections []Rejection
+
+// Seek returns the rejection that covers an edit, or nil. It drops those before it, so asking about
+// each edit of a run in turn takes one pass.
+func (js *Rejections) Seek(seq uint64) *Rejection {
+	for ; len(*js) > 0 && (*js)[0].Seq <= seq; *js = (*js)[1:] {
+		if j := &(*js)[0]; seq < j.Seq+j.Count {
+			return j
+		}
+	}
+	return nil
+}
+
 // Denied refuses or ends the feed of a space that the token may not read.
 type Denied struct{ Space, Reason string }
 

@@ -48,16 +48,26 @@ var (
 const fingerprint = "0123456789abcdef"
 
 var frames = []wire.Frame{
-	&wire.Hello{Protocol: 1, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint, Level: 1, Epoch: 99, Revision: 5, Home: "n:c"},
+	&wire.Hello{
+		Protocol: 1, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint,
+		Level: 1, Epoch: 99, Revision: 5, Home: "n:c",
+	},
 	&wire.Follow{Space: "n:c", Cursor: 300, Resume: "\x01\xff", Tail: true},
 	&wire.Leave{Space: "n:c"},
-	&wire.Push{Runs: []wire.Run{{Space: "n:c", Launch: value.MaxSafeInt, Seq: 4, Version: 2, Fingerprint: fingerprint, Edits: edits}}},
+	&wire.Push{
+		Runs: []wire.Run{
+			{Space: "n:c", Launch: value.MaxSafeInt, Seq: 4, Version: 2, Fingerprint: fingerprint, Edits: edits},
+		},
+	},
 	&wire.Token{Token: "t2"},
 	&wire.Sync{ID: 1},
 	&wire.Ping{},
 	&wire.Welcome{Epoch: 99, Subject: "tech-1", ExpiresIn: 60_000},
 	&wire.Catalog{Entry: `{"revision":6,"kind":"retire","number":1}`},
-	&wire.Change{Space: "n:c", Position: 301, Revision: 5, Time: 1798761600000, Subject: "tech-1", Author: "ana", Launch: 12, Seq: 4, Version: 2, Edits: edits},
+	&wire.Change{
+		Space: "n:c", Position: 301, Revision: 5, Time: 1798761600000, Subject: "tech-1",
+		Author: "ana", Launch: 12, Seq: 4, Version: 2, Edits: edits,
+	},
 	&wire.Snapshot{
 		Space: "n:c", First: true, Total: 1, Cursor: 9, Marks: []wire.Mark{{Launch: 12, Next: 6}},
 		Records:   []wire.KeyedRecord{{Table: 4096, ID: "i1", Body: string(wire.AppendRecord(nil, &record))}},
@@ -84,7 +94,8 @@ func TestBytesHaveNotChanged(t *testing.T) {
 	for _, frame := range frames {
 		golden[reflect.TypeOf(frame).Elem().Name()] = hex.EncodeToString(wire.AppendFrame(nil, frame))
 	}
-	got, _ := json.MarshalIndent(map[string]any{"protocol": wire.Protocol, "source": "wire/wire_test.go", "hex": golden}, "", "  ")
+	got, _ := json.MarshalIndent(map[string]any{"protocol": wire.Protocol, "source": "wire/wire_test.go", "hex": golden},
+		"", "  ")
 	const path = "../spec/protocol.json"
 	if *update {
 		if err := os.WriteFile(path, append(got, '\n'), 0o644); err != nil {
@@ -178,4 +189,22 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSeekFindsTheRejectionOfEachEdit(t *testing.T) {
+	rejections := wire.Rejections{
+		{Seq: 1, Count: 1, Reason: "passed over"}, {Seq: 3, Count: 2, Reason: "a"},
+		{Seq: 5, Count: 1, Reason: "b"}, {Seq: 7, Count: 1, Reason: "c"},
+	}
+	got := ""
+	for seq := uint64(2); seq <= 8; seq++ {
+		if j := rejections.Seek(seq); j != nil {
+			got += j.Reason
+		} else {
+			got += "."
+		}
+	}
+	if want := ".aab.c."; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
 }

@@ -132,14 +132,17 @@ function checkFreshness(run, read, log, timeline) {
   if (read.reach < owed) run.fail("P2", `${describe(read)} lacks ${log[owed - 1].tag}`);
 }
 
-/** A rejection must be what the model says at some moment between the edit and its verdict. */
+/**
+ * A rejection must be what the model says at some moment between the edit and its verdict. Sets
+ * `earliest` on each edit that was not applied: how much of the log must come before its rejection.
+ */
 function checkRejections(run, space, log, timeline) {
   const waiting = new Map();
   for (const edit of run.edits.values()) {
-    const verdict = edit.space === space && edit.verdicts.find(({ code }) => code);
-    if (!verdict) continue;
-    const from = Math.max(timeline(edit.at), appliedBefore(edit)?.index ?? 0);
-    waiting.set(from, [...(waiting.get(from) ?? []), { edit, verdict }]);
+    if (edit.space !== space || edit.index) continue;
+    const from = (edit.earliest = Math.max(timeline(edit.at), appliedBefore(edit)?.index ?? 0));
+    const verdict = edit.verdicts.find(({ code }) => code);
+    if (verdict) waiting.set(from, [...(waiting.get(from) ?? []), { edit, verdict }]);
   }
   const model = new Model(MM_PER_CM.right);
   let open = [];
@@ -147,6 +150,7 @@ function checkRejections(run, space, log, timeline) {
     const next = log[index];
     open.push(...(waiting.get(index) ?? []));
     open = open.filter(({ edit, verdict }) => {
+      edit.earliest = index;
       if (model.objection(edit) === verdict.code) return false;
       if (next && next.at < verdict.at) return true;
       run.fail("P3", `${edit.tag} was rejected as ${verdict.code} without grounds`);
@@ -183,16 +187,21 @@ function checkContents(run, log, reads) {
 }
 
 /**
- * The edits that a device may be showing on top of the log, each choice as a function. A rejected edit stops showing when the
- * device passes its place in the log, which can be before the verdict comes. That happens in order.
+ * The edits that a device may be showing on top of the log, each choice as a function. A rejected
+ * edit stops showing when the device passes its place in the log, which can be before the verdict
+ * comes. That happens in order, and only once the device holds the grounds for it.
  */
-function overlaysOf({ line, index, queued }) {
+function overlaysOf({ line, index, reach, queued }) {
   const passed = line.findLastIndex((edit) => edit.index <= index);
   const overlay = line.slice(passed + 1).filter((edit) => edit.index || queued.has(edit));
   const without = (last) => () => overlay.filter((edit, i) => edit.index || i > last);
-  const isRejected = (edit) => !edit.index && (edit.verdicts[0] || edit.forsaken);
-  const cuts = overlay.flatMap((edit, i) => (isRejected(edit) ? [i] : []));
-  return [-1, ...cuts].map(without);
+  const cuts = [-1];
+  for (const [i, edit] of overlay.entries()) {
+    if (edit.index) continue;
+    if (edit.earliest > reach || !(edit.verdicts[0] || edit.forsaken)) break;
+    cuts.push(i);
+  }
+  return cuts.map(without);
 }
 
 function compare(read, base, overlay) {

@@ -21,9 +21,7 @@ const roles = {
   },
 
   async count() {
-    let edited = 0;
-    for (const owner of owners) edited += await system.countEdited(server, owner);
-    process.send(edited);
+    process.send(await system.countEdited(server, owners));
   },
 
   async upload() {

@@ -14,7 +14,7 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // layers is the design, from the bottom. A package may import only those of lower layers. One that
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
-	{"value", "js/console"},
+	{"value", "js/console", "internal/must", "internal/pause"},
 	{"expr"},
 	{"schema"},
 	{"lens"},
@@ -70,6 +70,8 @@ func fault(from, imported string) string {
 		switch folder, importedLayer := place(ours); {
 		case folder != home && importedLayer >= layer:
 			return "it is not in a lower layer"
+		case ours == "internal/must" && !strings.HasSuffix(from, "test"):
+			return "that is only for tests"
 		case within(from, "client") && within(ours, "internal", "expr/cel", "schema/migration"):
 			return "a device carries neither the server nor the compiler"
 		}

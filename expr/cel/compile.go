@@ -40,7 +40,9 @@ func Compile(source string, inputs []Input, result expr.Type) (*expr.Node, error
 	}
 	typeNulls(parsed.NativeRep())
 	if !checkable(parsed.NativeRep()) {
-		return nil, &Error{Line: 1, Column: 1, Message: "its types are too intricate to check", Fix: "nest fewer lists and maps"}
+		return nil, &Error{
+			Line: 1, Column: 1, Message: "its types are too intricate to check", Fix: "nest fewer lists and maps",
+		}
 	}
 	checked, issues := env.Check(parsed)
 	if issues.Err() != nil {

@@ -10,10 +10,8 @@ import (
 	"cel.dev/cel-go/common/types"
 
 	"github.com/shapeshift-sync/shapeshift/expr"
+	"github.com/shapeshift-sync/shapeshift/value"
 )
-
-// maxInt is the largest int that a field or an expression can hold.
-const maxInt = 1<<53 - 1
 
 // typeNames are the types that type(x) can be compared with. Every number's is double.
 var typeNames = []string{
@@ -83,8 +81,8 @@ func (l *lowering) literal(e ast.Expr) *expr.Node {
 		}
 		return expr.Constant(v)
 	case int64:
-		if v < -maxInt || v > maxInt {
-			message := fmt.Sprintf("an int lies between -%d and %[1]d", int64(maxInt))
+		if v < -value.MaxSafeInt || v > value.MaxSafeInt {
+			message := fmt.Sprintf("an int lies between -%d and %[1]d", int64(value.MaxSafeInt))
 			return l.refuse(e, message, fmt.Sprintf("write %d.0", v))
 		}
 		return expr.Constant(float64(v))

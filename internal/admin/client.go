@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net"
 	"net/http"
 	"net/url"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -28,7 +30,7 @@ const (
 	maxProblemBytes          = 16 << 20
 )
 
-// A Client talks to one cluster. It is safe for concurrent use, and must not be copied after it.
+// A Client talks to one cluster. It is safe for concurrent use, and must not be copied once in use.
 type Client struct {
 	// URLs are base URLs of nodes. The client stays with one until that fails.
 	URLs  []string
@@ -63,20 +65,15 @@ func (c *Client) Do(ctx context.Context, method, path string, body any) (*http.R
 		}
 	}
 	deadline := time.Now().Add(c.Patience)
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	for delay := firstPause; ; delay = min(2*delay, longestPause) {
 		node := c.node.Load()
 		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, "application/json", bytes.NewReader(data))
 		if !mayPass(err) {
 			return response, err
 		}
 		c.node.CompareAndSwap(node, node+1)
-		if !time.Now().Before(deadline) {
+		if !time.Now().Before(deadline) || !pause.For(ctx, delay) {
 			return response, err
-		}
-		select {
-		case <-ctx.Done():
-			return response, err
-		case <-time.After(pause):
 		}
 	}
 }
@@ -141,4 +138,22 @@ func Get[T any](ctx context.Context, c *Client, path string) (T, error) {
 func Post[T any](ctx context.Context, c *Client, path string, body any) (T, error) {
 	answer, _, err := call[T](ctx, c, http.MethodPost, path, body)
 	return answer, err
+}
+
+// lines ranges over an answer that is one JSON value a line. An error ends it.
+func lines[T any](ctx context.Context, c *Client, path string) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		response, err := c.Do(ctx, http.MethodGet, path, nil)
+		if err != nil {
+			yield(*new(T), err)
+			return
+		}
+		defer response.Body.Close()
+		for decoder := json.NewDecoder(response.Body); ; {
+			var line T
+			if err := decoder.Decode(&line); err == io.EOF || !yield(line, err) || err != nil {
+				return
+			}
+		}
+	}
 }

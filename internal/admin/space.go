@@ -2,10 +2,7 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -52,14 +49,18 @@ func (c *Client) Record(ctx context.Context, space, collection, id string, versi
 }
 
 // Records reads a page of a collection. after is "" or the Next of the page before.
-func (c *Client) Records(ctx context.Context, space, collection string, version uint32, after string) (model.Records, Moment, error) {
+func (c *Client) Records(
+	ctx context.Context, space, collection string, version uint32, after string,
+) (model.Records, Moment, error) {
 	path := fmt.Sprintf("%s?version=%d&after=%s", spacePath(space, "records", collection), version, url.QueryEscape(after))
 	page, header, err := call[model.Records](ctx, c, http.MethodGet, path, nil)
 	return page, momentOf(header), err
 }
 
 // AllRecords reads every page of a collection. Each page is a read of its own.
-func (c *Client) AllRecords(ctx context.Context, space, collection string, version uint32) (all []model.Document, err error) {
+func (c *Client) AllRecords(
+	ctx context.Context, space, collection string, version uint32,
+) (all []model.Document, err error) {
 	for after := new(string); after != nil; {
 		page, _, err := c.Records(ctx, space, collection, version, *after)
 		if err != nil {
@@ -71,7 +72,9 @@ func (c *Client) AllRecords(ctx context.Context, space, collection string, versi
 }
 
 // History reads a page of a record's history.
-func (c *Client) History(ctx context.Context, space, collection, id string, version uint32, after uint64) (model.History, error) {
+func (c *Client) History(
+	ctx context.Context, space, collection, id string, version uint32, after uint64,
+) (model.History, error) {
 	path := spacePath(space, "records", collection, id, "history")
 	return Get[model.History](ctx, c, fmt.Sprintf("%s?version=%d&after=%d", path, version, after))
 }
@@ -79,34 +82,4 @@ func (c *Client) History(ctx context.Context, space, collection, id string, vers
 // Log reads a page of a space's log as written, from after a position or else from what is left.
 func (c *Client) Log(ctx context.Context, space string, after uint64) (model.Log, error) {
 	return Get[model.Log](ctx, c, fmt.Sprintf("%s?after=%d", spacePath(space, "log"), after))
-}
-
-// Conflicts reads a page of the conflicts that edits after a position won.
-func (c *Client) Conflicts(ctx context.Context, space string, version uint32, after uint64) (model.Conflicts, error) {
-	path := fmt.Sprintf("%s?version=%d&after=%d", spacePath(space, "conflicts"), version, after)
-	return Get[model.Conflicts](ctx, c, path)
-}
-
-// Changes ranges over a space's changes after a cursor: those so far and then, if follow is set,
-// those to come. An error ends it, and the caller resumes from the last cursor that it got.
-func (c *Client) Changes(ctx context.Context, space string, version uint32, after model.Cursor, follow bool) iter.Seq2[model.Change, error] {
-	path := fmt.Sprintf("%s?version=%d&after=%s&follow=%t", spacePath(space, "changes"), version, after, follow)
-	return lines[model.Change](ctx, c, path)
-}
-
-func lines[T any](ctx context.Context, c *Client, path string) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		response, err := c.Do(ctx, http.MethodGet, path, nil)
-		if err != nil {
-			yield(*new(T), err)
-			return
-		}
-		defer response.Body.Close()
-		for decoder := json.NewDecoder(response.Body); ; {
-			var line T
-			if err := decoder.Decode(&line); err == io.EOF || !yield(line, err) || err != nil {
-				return
-			}
-		}
-	}
 }

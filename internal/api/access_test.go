@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
 
@@ -50,7 +51,7 @@ func badTokens(s *server) map[string]string {
 	sign := func(signer *auth.Signer, audience string, adjust func(*auth.Grant)) string {
 		grant := admin
 		adjust(&grant)
-		return must(signer.Sign(auth.Claims{Grant: grant, Audience: audience}))
+		return must.Get(signer.Sign(auth.Claims{Grant: grant, Audience: audience}))
 	}
 	same := func(*auth.Grant) {}
 	good, weak := strings.Split(s.token, "."), strings.Split(s.as(auth.Grant{Subject: "ana"}).token, ".")
@@ -61,7 +62,7 @@ func badTokens(s *server) map[string]string {
 		"unsigned":            base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + good[1] + ".",
 		"signature cut off":   good[0] + "." + good[1] + ".",
 		"another's signature": good[0] + "." + good[1] + "." + weak[2],
-		"another key":         sign(must(auth.NewSigner(newKey(s.t))), "sync", same),
+		"another key":         sign(must.Get(auth.NewSigner(newKey(s.t))), "sync", same),
 		"another audience":    sign(s.signer, "billing", same),
 		"expired":             sign(s.signer, "sync", func(g *auth.Grant) { g.Expires = time.Now().Add(-time.Second) }),
 		"no expiry":           sign(s.signer, "sync", func(g *auth.Grant) { g.Expires = time.Time{} }),
@@ -82,7 +83,8 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 		"scraper":   s.as(auth.Grant{Subject: "d", Metrics: true}),
 	}
 	bad := badTokens(s)
-	fill := strings.NewReplacer("{space}", "north:crew", "{collection}", "inspections", "{id}", "i1", "{profile}", "heap", "{shard}", "0")
+	fill := strings.NewReplacer("{space}", "north:crew", "{collection}", "inspections",
+		"{id}", "i1", "{profile}", "heap", "{shard}", "0")
 
 	for _, endpoint := range api.Endpoints() {
 		method, path, _ := strings.Cut(endpoint, " ")
@@ -94,7 +96,8 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 				want = http.StatusBadRequest
 			}
 			a := caller.do(method, target, "")
-			if a.status != want || (strings.Contains(string(a.body), secret) && !slices.Contains([]string{"admin", "reader", "writer"}, name)) {
+			if a.status != want ||
+				(strings.Contains(string(a.body), secret) && !slices.Contains([]string{"admin", "reader", "writer"}, name)) {
 				t.Errorf("%s as %s: got %d %.200s, want %d", endpoint, name, a.status, a.body, want)
 			}
 		}
@@ -110,7 +113,8 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 	}
 
 	for _, name := range []string{"reader", "neighbour", "scraper"} {
-		callers[name].write(1, name, 1, update("i1", `{"title": "defaced"}`), update("nobody", `{}`)).verdicts("forbidden", "forbidden")
+		callers[name].write(1, name, 1, update("i1", `{"title": "defaced"}`),
+			update("nobody", `{}`)).verdicts("forbidden", "forbidden")
 		callers[name].get("/v1/catalog").has(`{"entries": [{"source": null}, {}, {}, {}, {}]}`)
 	}
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"title": "` + secret + `"}`)
@@ -122,7 +126,8 @@ func TestOnlyAnAdminWhoAsksReadsAtARetiredVersion(t *testing.T) {
 	s.write(1, "w", 1, create("i1", `{"title": "Valve"}`)).verdicts("applied")
 	s.do("POST", "/v1/admin/catalog/retire", `{"version": 1}`).has(`{}`)
 	reader := s.as(auth.Grant{Subject: "a", Read: []string{"north:*"}})
-	for _, path := range []string{"/records/inspections", "/records/inspections/i1", "/records/inspections/i1/history", "/conflicts", "/untranslated"} {
+	for _, path := range []string{"/records/inspections", "/records/inspections/i1",
+		"/records/inspections/i1/history", "/conflicts", "/untranslated"} {
 		s.get(crew + path + "?version=1").fails(model.UpgradeRequired)
 		s.get(crew + path + "?version=1&retired=true").has(`{}`)
 		reader.get(crew + path + "?version=1&retired=true").fails(model.UpgradeRequired)
@@ -160,8 +165,10 @@ func TestOrigins(t *testing.T) {
 		adjust        func(*node.Config)
 		allow, refuse string
 	}{
-		"with auth":    {func(*node.Config) {}, "https://anywhere.example", ""},
-		"with no auth": {func(c *node.Config) { c.Verifier = auth.Open{} }, "http://localhost:5173", "http://localhost.evil.example"},
+		"with auth": {func(*node.Config) {}, "https://anywhere.example", ""},
+		"with no auth": {
+			func(c *node.Config) { c.Verifier = auth.Open{} }, "http://localhost:5173", "http://localhost.evil.example",
+		},
 		"listed": {
 			func(c *node.Config) { c.API.Origins = []string{"https://*.fernhollow.example"} },
 			"https://office.fernhollow.example", "https://evil.example",

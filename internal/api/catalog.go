@@ -62,7 +62,8 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 		return entry, changed, nil
 	})
 	if changed && err == nil {
-		s.Logger.Info("the catalog has changed", "revision", entry.Revision, "kind", entry.Kind, "version", entry.Number, "by", by)
+		s.Logger.Info("the catalog has changed",
+			"revision", entry.Revision, "kind", entry.Kind, "version", entry.Number, "by", by)
 	}
 	return changed, err
 }
@@ -112,9 +113,8 @@ func (s *Server) amend(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.evolveOne(c, file.Version, "amended", vetted(in.AllowLoss, func(catalog *schema.Catalog) (schema.Entry, bool, error) {
-		return migration.Amend(catalog, file)
-	}))
+	amend := func(catalog *schema.Catalog) (schema.Entry, bool, error) { return migration.Amend(catalog, file) }
+	return s.evolveOne(c, file.Version, "amended", vetted(in.AllowLoss, amend))
 }
 
 func (s *Server) rollback(c *call) error {
@@ -171,7 +171,9 @@ func (s *Server) publish(c *call) error {
 
 // Publish publishes those of the files that are not published yet, or none if any of them is wrong.
 // A refusal is a [*model.Problem]; after any other error it is worth calling again.
-func (s *Server) Publish(ctx context.Context, by string, files []migration.File, allowLoss bool) (results []model.Result, err error) {
+func (s *Server) Publish(
+	ctx context.Context, by string, files []migration.File, allowLoss bool,
+) (results []model.Result, err error) {
 	catalog, err := s.freshCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -183,7 +185,9 @@ func (s *Server) Publish(ctx context.Context, by string, files []migration.File,
 	var commands []command
 	var entries []schema.Entry
 	for _, action := range actions {
-		results = append(results, model.Result{Version: action.File.Version, Changed: len(action.Entries) > 0, Note: action.Note})
+		results = append(results, model.Result{
+			Version: action.File.Version, Changed: len(action.Entries) > 0, Note: action.Note,
+		})
 		for _, entry := range action.Entries {
 			commands, entries = append(commands, planned(entry)), append(entries, entry)
 		}
@@ -212,9 +216,11 @@ func planned(entry schema.Entry) command {
 		if catalog.Revision() < entry.Revision {
 			return entry, true, nil
 		}
-		if e := catalog.Entries()[entry.Revision-1]; e.Kind == entry.Kind && e.Number == entry.Number && e.Source == entry.Source {
+		e := catalog.Entries()[entry.Revision-1]
+		if e.Kind == entry.Kind && e.Number == entry.Number && e.Source == entry.Source {
 			return entry, false, nil
 		}
-		return entry, false, errors.New("somebody else changed the catalog meanwhile: look at its status, and run this again")
+		return entry, false,
+			errors.New("somebody else changed the catalog meanwhile: look at its status, and run this again")
 	}
 }

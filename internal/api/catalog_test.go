@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
 
@@ -17,7 +18,7 @@ func TestRacingOperatorsPublishEachVersionOnce(t *testing.T) {
 	s.get("/v1/catalog").has(`{"revision": 0, "head": 0, "versions": []}`)
 	s.get(crew + "/records/inspections?version=1").fails(model.Unpublished)
 
-	files := must(admin.LoadFiles(fernhollow + "migrations"))
+	files := must.Get(admin.LoadFiles(fernhollow + "migrations"))
 	var operators errgroup.Group
 	for range 4 {
 		operators.Go(func() error {
@@ -53,7 +54,8 @@ func TestARefusalLeavesTheCatalogAlone(t *testing.T) {
 	s := start(t)
 	const good = `{"name": "6.yaml", "source": "{version: 6, steps: []}"}`
 	for _, c := range []struct{ verb, body, says string }{
-		{"publish", `{"files": [` + good + `, {"name": "7.yaml", "source": "{version: 7, steps: [{remove: inspections.nots}]}"}]}`, "7.yaml:1"},
+		{"publish", `{"files": [` + good +
+			`, {"name": "7.yaml", "source": "{version: 7, steps: [{remove: inspections.nots}]}"}]}`, "7.yaml:1"},
 		{"publish", `{"files": [{"name": "5.yaml", "source": "{version: 5, steps: []}"}]}`, "already published"},
 		{"publish", `{"files": [{"name": "x.yaml", "source": "]["}]}`, "x.yaml"},
 		{"amend", `{"file": {"name": "5.yaml", "source": "{version: 5, steps: []}"}}`, "neither the shape"},
@@ -62,7 +64,8 @@ func TestARefusalLeavesTheCatalogAlone(t *testing.T) {
 		{"rollback", `{"version": 5, "amend": ` + good + `}`, "this is version 6"},
 		{"retire", `{"version": 9}`, "not published"},
 	} {
-		if a := s.do("POST", "/v1/admin/catalog/"+c.verb, c.body).fails(model.Refused); !strings.Contains(string(a.body), c.says) {
+		a := s.do("POST", "/v1/admin/catalog/"+c.verb, c.body).fails(model.Refused)
+		if !strings.Contains(string(a.body), c.says) {
 			t.Errorf("%s: got %s, want it to say %q", c.body, a.body, c.says)
 		}
 	}

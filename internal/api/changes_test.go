@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
@@ -52,7 +53,8 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 			edit.Ops = append(edit.Ops, randomOp(random, edit.Version))
 		}
 		request.Edits = append(request.Edits, edit)
-		ops, at := must(translator.Resolve(edit.Version, edit.Ops)), lens.Stamp{Position: position, Version: edit.Version, Author: "w"}
+		ops, at := must.Get(translator.Resolve(edit.Version, edit.Ops)),
+			lens.Stamp{Position: position, Version: edit.Version, Author: "w"}
 		if code, _ := lens.Decide(translator.Catalog().Version(edit.Version), ops, state); code != "" {
 			continue
 		}
@@ -66,10 +68,10 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 			state.Apply(ops[i:i+1], at, 0)
 		}
 		for _, reader := range readers {
-			want[reader][position] = string(must(json.Marshal(seen[reader])))
+			want[reader][position] = string(must.Get(json.Marshal(seen[reader])))
 		}
 	}
-	must(s.client().Submit(t.Context(), "north:crew", request))
+	must.Get(s.client().Submit(t.Context(), "north:crew", request))
 	if len(want[1]) < edits/3 {
 		t.Fatalf("only %d edits apply", len(want[1]))
 	}
@@ -79,10 +81,11 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 			count := 0
 			for after, more := "", true; more; {
 				more = false
-				body := s.get(fmt.Sprintf("%s/changes?version=%d&follow=false&limit=%d&after=%s", crew, reader, limit, after)).body
+				body := s.get(fmt.Sprintf("%s/changes?version=%d&follow=false&limit=%d&after=%s",
+					crew, reader, limit, after)).body
 				for line := range strings.Lines(string(body)) {
 					change := decode[model.Change]([]byte(line))
-					if got := string(must(json.Marshal(change.Ops))); got != want[reader][change.Position] {
+					if got := string(must.Get(json.Marshal(change.Ops))); got != want[reader][change.Position] {
 						t.Fatalf("version %d, %d at a time, position %d:\ngot  %s\nwant %s",
 							reader, limit, change.Position, got, want[reader][change.Position])
 					}
@@ -102,10 +105,10 @@ func TestAStreamFollowsUntilItsVersionIsRetired(t *testing.T) {
 	stream := bufio.NewReader(s.open("GET", crew+"/changes?version=2", "").Body)
 	for seq := 1; seq <= 3; seq++ {
 		s.write(1, "w", seq, create("i1", fmt.Sprintf(`{"title": "x", "address": "a, town %d, c"}`, seq)))
-		answer{t: t, body: must(stream.ReadBytes('\n'))}.holds(
+		answer{t: t, body: must.Get(stream.ReadBytes('\n'))}.holds(
 			fmt.Sprintf(`{"position": %d, "version": 1, "ops": [{"set": {"city": "town %[1]d"}}]}`, seq))
 	}
-	must(s.client().Retire(t.Context(), 2))
+	must.Get(s.client().Retire(t.Context(), 2))
 	if rest, err := io.ReadAll(stream); len(rest) > 0 || err != nil {
 		t.Errorf("got %q and %v, want a clean end", rest, err)
 	}
@@ -119,7 +122,7 @@ func TestAStreamEndsWithItsTokenOrItsNode(t *testing.T) {
 	for life := 2 * time.Second; ; life *= 2 {
 		brief := s.as(auth.Grant{Subject: "ana", Read: []string{"*"}, Expires: time.Now().Add(life)})
 		if response := brief.open("GET", crew+"/changes?version=1", ""); response.StatusCode == 200 {
-			must(io.ReadAll(response.Body))
+			must.Get(io.ReadAll(response.Body))
 			brief.get(crew + "/changes?version=1").fails(model.NeedsAuth)
 			break
 		} else if life > patience {
@@ -131,7 +134,7 @@ func TestAStreamEndsWithItsTokenOrItsNode(t *testing.T) {
 	if err := s.node.Drain(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	must(io.ReadAll(response.Body))
+	must.Get(io.ReadAll(response.Body))
 	if a := s.get("/readyz").fails(model.Unavailable); a.header.Get("Retry-After") == "" {
 		t.Error("a 503 has no Retry-After")
 	}
@@ -153,7 +156,7 @@ func TestEventsResumeByTheirID(t *testing.T) {
 		t.Errorf("got %q, want %q, of which version 3 sees nothing", resumed, events[1])
 	}
 
-	cursor := must(model.ParseCursor(id))
+	cursor := must.Get(model.ParseCursor(id))
 	cursor.Epoch++
 	s.get(crew + "/changes?version=3&after=" + cursor.String()).fails(model.Restored)
 	s.get(crew + "/changes?version=3&after=4").fails(model.BadRequest)

@@ -87,7 +87,9 @@ func (s *Server) nextRuns(space string, forbidden bool, edits []unreadEdit) (run
 	for i, size := 0, 0; i < min(len(edits), proposalEdits) && size < proposalBytes; i++ {
 		edit := &edits[i]
 		if i == 0 || edit.Version != edits[i-1].Version || edit.Seq != edits[i-1].Seq+1 {
-			runs = append(runs, shards.Run{Run: wire.Run{Space: space, Seq: edit.Seq, Version: edit.Version}, Forbidden: forbidden})
+			runs = append(runs, shards.Run{
+				Run: wire.Run{Space: space, Seq: edit.Seq, Version: edit.Version}, Forbidden: forbidden,
+			})
 			bodies = append(bodies, nil)
 		}
 		e, last := edit.encode(t, epoch), len(runs)-1
@@ -105,7 +107,9 @@ func (s *Server) nextRuns(space string, forbidden bool, edits []unreadEdit) (run
 }
 
 // propose appends the verdicts on all of a proposal's edits, or returns an error.
-func (s *Server) propose(ctx context.Context, proposal shards.Submission, verdicts []model.Verdict) ([]model.Verdict, error) {
+func (s *Server) propose(
+	ctx context.Context, proposal shards.Submission, verdicts []model.Verdict,
+) ([]model.Verdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Wait)
 	defer cancel()
 	outcomes, err := s.Shards.Submit(ctx, proposal)
@@ -128,20 +132,18 @@ func (s *Server) propose(ctx context.Context, proposal shards.Submission, verdic
 	case errors.Is(err, shards.ErrRetired):
 		return nil, reads.Retired(s.Shards.Translator().Catalog(), proposal.Caller)
 	case errors.Is(err, shards.ErrWriterTaken):
-		return nil, model.WriterTaken.With("another subject writes to this space as %q: choose another name", proposal.Author)
+		return nil, model.WriterTaken.With("another subject writes to this space as %q: choose another name",
+			proposal.Author)
 	}
 	return verdicts, err
 }
 
-func appendVerdicts(verdicts []model.Verdict, run *wire.Run, rejections []wire.Rejection) []model.Verdict {
+func appendVerdicts(verdicts []model.Verdict, run *wire.Run, rejections wire.Rejections) []model.Verdict {
 	verdicts = slices.Grow(verdicts, run.Edits.Count)
 	for seq := run.Seq; seq < run.Seq+uint64(run.Edits.Count); seq++ {
-		for len(rejections) > 0 && rejections[0].Seq+rejections[0].Count <= seq {
-			rejections = rejections[1:]
-		}
 		verdict := model.Verdict{Seq: seq, Status: model.Applied}
-		if len(rejections) > 0 && rejections[0].Seq <= seq {
-			verdict.Status, verdict.Code, verdict.Reason = model.Rejected, rejections[0].Code, rejections[0].Reason
+		if j := rejections.Seek(seq); j != nil {
+			verdict.Status, verdict.Code, verdict.Reason = model.Rejected, j.Code, j.Reason
 		}
 		verdicts = append(verdicts, verdict)
 	}

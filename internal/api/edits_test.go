@@ -31,16 +31,19 @@ func TestEditsAreReadAtEveryVersion(t *testing.T) {
 func TestABadEditIsAVerdictAndHoldsUpNothing(t *testing.T) {
 	t.Parallel()
 	s := start(t)
-	s.write(1, "w", 1, create("i1", `{"title": "first"}`), create("gone", `{"title": "x"}`), op("delete", "inspections", "gone", "")).
+	s.write(1, "w", 1, create("i1", `{"title": "first"}`), create("gone", `{"title": "x"}`),
+		op("delete", "inspections", "gone", "")).
 		verdicts("applied", "applied", "applied")
 	notes := func(json string) string { return update("i1", `{"title": "spoilt", "notes": `+json+`}`) }
 
 	seq := 4
 	for name, c := range map[string]struct{ ops, code string }{
-		"a lone high surrogate":    {notes(`"a\ud83db"`), "invalid"},
-		"a lone low surrogate":     {notes(`"\udc00"`), "invalid"},
-		"two high surrogates":      {notes(`"\ud83d\ud83d"`), "invalid"},
-		"a surrogate in an id":     {`{"op": "create", "collection": "inspections", "id": "\ud800", "set": {"title": "x"}}`, "invalid"},
+		"a lone high surrogate": {notes(`"a\ud83db"`), "invalid"},
+		"a lone low surrogate":  {notes(`"\udc00"`), "invalid"},
+		"two high surrogates":   {notes(`"\ud83d\ud83d"`), "invalid"},
+		"a surrogate in an id": {
+			`{"op": "create", "collection": "inspections", "id": "\ud800", "set": {"title": "x"}}`, "invalid",
+		},
 		"bytes that are not UTF-8": {notes("\"\xff\""), "invalid"},
 		"the wrong type":           {notes(`4`), "invalid"},
 		"a number out of range":    {update("i1", `{"depth_cm": 1e999}`), "invalid"},
@@ -62,7 +65,8 @@ func TestABadEditIsAVerdictAndHoldsUpNothing(t *testing.T) {
 		behind := update("i1", fmt.Sprintf(`{"fax": %q}`, name))
 		first := s.write(1, "w", seq, c.ops, behind).verdicts(c.code, "applied")
 		s.write(1, "w", seq, c.ops, behind).has(string(first.body))
-		s.get(crew + "/records/inspections/i1?version=1").has(fmt.Sprintf(`{"title": "first", "notes": null, "fax": %q}`, name))
+		s.get(crew + "/records/inspections/i1?version=1").has(fmt.Sprintf(`{"title": "first", "notes": null, "fax": %q}`,
+			name))
 		seq += 2
 	}
 
@@ -78,19 +82,22 @@ func TestNumbers(t *testing.T) {
 	s.write(1, "w", 1, first, update("i2", `{"title": "b"}`)).verdicts("applied", "record_missing")
 
 	t.Log("a repeat gets its first verdict, however it is spelt and whatever has happened since")
-	s.write(1, "other", 1, create("i2", `{"title": "now it exists"}`), update("i1", `{"title": "later"}`)).verdicts("applied", "applied")
+	s.write(1, "other", 1, create("i2", `{"title": "now it exists"}`),
+		update("i1", `{"title": "later"}`)).verdicts("applied", "applied")
 	respelt := `{"set":{"depth_cm":1.0e1,"title":"\u0061"},"id":"i1","collection":"inspections","op":"create"}`
 	s.write(1, "w", 1, respelt, update("i2", `{"title": "b"}`), update("i2", `{"notes": "c"}`)).
 		verdicts("applied", "record_missing", "applied")
 	s.get(crew + "/records/inspections?version=1").has(`{"records": [{"title": "later"}, {"title": "now it exists", "notes": "c"}]}`)
 
 	t.Log("a used number with other content or another version decides nothing")
-	s.write(1, "w", 3, update("i2", `{"notes": "other"}`), update("i2", `{"notes": "d"}`)).fails(model.NumberUsed).holds(`{"next": 4}`)
+	s.write(1, "w", 3, update("i2", `{"notes": "other"}`),
+		update("i2", `{"notes": "d"}`)).fails(model.NumberUsed).holds(`{"next": 4}`)
 	s.write(2, "w", 3, update("i2", `{"notes": "c"}`)).fails(model.NumberUsed).holds(`{"next": 4}`)
 
 	t.Log("a gap inside a request stops it there")
-	s.do("POST", crew+"/edits", fmt.Sprintf(`{"version": 1, "writer": "w", "edits": [{"seq": 4, "ops": [%s]}, {"seq": 6, "ops": [%s]}]}`,
-		update("i2", `{"notes": "e"}`), update("i2", `{"notes": "f"}`)),
+	s.do("POST", crew+"/edits",
+		fmt.Sprintf(`{"version": 1, "writer": "w", "edits": [{"seq": 4, "ops": [%s]}, {"seq": 6, "ops": [%s]}]}`,
+			update("i2", `{"notes": "e"}`), update("i2", `{"notes": "f"}`)),
 	).fails(model.Gap).holds(`{"next": 5, "verdicts": [{"seq": 4, "status": "applied"}]}`)
 	s.get(crew + "/records/inspections/i2?version=1").has(`{"notes": "e"}`)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
 
@@ -26,7 +27,9 @@ func FuzzRequests(f *testing.F) {
 	const edits = `{"version": 1, "writer": "w", "edits": [{"seq": 1, "ops": [{"op": "create", "collection": "inspections", "id": "i1", "set": {"title": "t"}}]}]}`
 	neighbour.do("POST", crew+"-2/edits", edits).verdicts("applied")
 	// These take as long as they are asked to, or a second.
-	endpoints := slices.DeleteFunc(api.Endpoints(), func(e string) bool { return strings.Contains(e, "pprof") || strings.HasSuffix(e, "/live") })
+	endpoints := slices.DeleteFunc(api.Endpoints(), func(e string) bool {
+		return strings.Contains(e, "pprof") || strings.HasSuffix(e, "/live")
+	})
 	for i := range endpoints {
 		for _, space := range []string{"north:crew", "north:crew-2"} {
 			f.Add(uint8(i), i%2 == 0, space, "inspections", "i1", "version=1&after=0&limit=5&space="+space, edits)
@@ -41,7 +44,8 @@ func FuzzRequests(f *testing.F) {
 		caller.t = t
 		values, _ := url.ParseQuery(query)
 		values.Set("follow", "false")
-		fill := strings.NewReplacer("{space}", url.PathEscape(space), "{collection}", url.PathEscape(collection), "{id}", url.PathEscape(id), "{shard}", url.PathEscape(id))
+		fill := strings.NewReplacer("{space}", url.PathEscape(space),
+			"{collection}", url.PathEscape(collection), "{id}", url.PathEscape(id), "{shard}", url.PathEscape(id))
 		a := caller.do(method, fill.Replace(path)+"?"+values.Encode(), body)
 		asked := strings.Contains(space+collection+id+fmt.Sprint(values)+body, "gate code")
 		if a.status >= http.StatusInternalServerError || !asAdmin && !asked && strings.Contains(string(a.body), secret) {
@@ -55,9 +59,9 @@ func TestABodyThatNeverComesDoesNotHoldAConnection(t *testing.T) {
 	s := start(t)
 	var waiting []net.Conn
 	for _, target := range []string{"POST " + crew + "/edits", "GET /healthz", "GET /v1/sync", "POST /nowhere"} {
-		conn := must(net.Dial("tcp", strings.TrimPrefix(s.url, "http://")))
+		conn := must.Get(net.Dial("tcp", strings.TrimPrefix(s.url, "http://")))
 		defer conn.Close()
-		must(fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: node\r\nContent-Length: 100\r\n\r\n{", target))
+		must.Get(fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: node\r\nContent-Length: 100\r\n\r\n{", target))
 		waiting = append(waiting, conn)
 	}
 	s.get("/v1/catalog").has(`{}`)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -23,8 +22,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
@@ -48,26 +48,15 @@ type server struct {
 func start(t testing.TB, adjust ...func(*node.Config)) *server {
 	t.Helper()
 	key := newKey(t)
-	config := node.Config{
-		Cluster:    cluster.Config{Dir: t.TempDir(), Shards: 2},
-		Verifier:   must(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: "sync"})),
-		API:        api.Options{Wait: patience},
-		Migrations: must(migration.Load(fernhollow + "migrations")),
-	}
-	for _, f := range adjust {
-		f(&config)
-	}
-	s := &server{t: t, node: must(node.Start(config)), signer: must(auth.NewSigner(key))}
-	listener := httptest.NewServer(s.node)
-	t.Cleanup(func() {
-		listener.CloseClientConnections()
-		listener.Close()
-		if err := s.node.Close(); err != nil {
-			t.Error(err)
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.Cluster.Shards, config.API = 2, api.Options{Wait: patience}
+		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: "sync"}))
+		config.Migrations = must.Get(migration.Load(fernhollow + "migrations"))
+		for _, f := range adjust {
+			f(config)
 		}
-	})
-	s.url = listener.URL
-	eventually(t, "the node to be ready", func() bool { return s.node.Ready() == nil })
+	})[0]
+	s := &server{t: t, node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}
 	return s.as(auth.Grant{Subject: "ops", Admin: true})
 }
 
@@ -85,7 +74,7 @@ func (s *server) as(grant auth.Grant) *server {
 		grant.Expires = time.Now().Add(time.Hour)
 	}
 	other := *s
-	other.token = must(s.signer.Sign(auth.Claims{Grant: grant, Audience: "sync"}))
+	other.token = must.Get(s.signer.Sign(auth.Claims{Grant: grant, Audience: "sync"}))
 	return &other
 }
 
@@ -104,7 +93,7 @@ func (s *server) open(method, path, body string, headers ...string) *http.Respon
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	s.t.Cleanup(cancel)
-	request := must(http.NewRequestWithContext(ctx, method, s.url+path, strings.NewReader(body)))
+	request := must.Get(http.NewRequestWithContext(ctx, method, s.url+path, strings.NewReader(body)))
 	if s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
@@ -122,7 +111,7 @@ func (s *server) open(method, path, body string, headers ...string) *http.Respon
 func (s *server) do(method, path, body string, headers ...string) answer {
 	s.t.Helper()
 	response := s.open(method, path, body, headers...)
-	a := answer{s.t, response.StatusCode, response.Header, must(io.ReadAll(response.Body))}
+	a := answer{s.t, response.StatusCode, response.Header, must.Get(io.ReadAll(response.Body))}
 	if err := conforms(response.Request, a); err != nil {
 		s.t.Errorf("%s %s does not answer as the OpenAPI file says: %.2000v", method, path, err)
 	}
@@ -216,7 +205,7 @@ func covers(got, want any) bool {
 	return got == want
 }
 
-var description = sync.OnceValue(func() *openapi3.T { return must(openapi3.NewLoader().LoadFromData(api.OpenAPI)) })
+var description = sync.OnceValue(func() *openapi3.T { return must.Get(openapi3.NewLoader().LoadFromData(api.OpenAPI)) })
 
 // described finds the operation for a request by the same rules as the server's.
 var described = sync.OnceValue(func() *http.ServeMux {
@@ -257,13 +246,6 @@ func conforms(request *http.Request, a answer) error {
 func decode[T any](data []byte) (v T) {
 	if err := json.Unmarshal(data, &v); err != nil {
 		panic(fmt.Sprintf("%v in %.500s", err, data))
-	}
-	return v
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
 	}
 	return v
 }

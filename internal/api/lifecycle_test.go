@@ -12,24 +12,25 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
 func incident(name string) model.File {
-	return must(admin.LoadFiles(fernhollow + "incident/" + name))[0]
+	return must.Get(admin.LoadFiles(fernhollow + "incident/" + name))[0]
 }
 
 var badSix, amendedSix, secondTry = incident("006-bad.yaml"), incident("006-amended.yaml"), incident("007-second-try.yaml")
 
 func (s *server) post(verb string, body any) answer {
 	s.t.Helper()
-	return s.do("POST", "/v1/admin/catalog/"+verb, string(must(json.Marshal(body))))
+	return s.do("POST", "/v1/admin/catalog/"+verb, string(must.Get(json.Marshal(body))))
 }
 
 func TestADryRunCountsWhatBecomesOfRealValues(t *testing.T) {
 	t.Parallel()
-	files := must(admin.LoadFiles(fernhollow + "migrations"))
+	files := must.Get(admin.LoadFiles(fernhollow + "migrations"))
 	s := start(t, func(c *node.Config) { c.Migrations = c.Migrations[:1] })
 	s.write(1, "w", 1,
 		create("a", `{"title": "a", "status": "open", "location": "53.5,-1.25", "depth_cm": 120, "pressure_psi": 33.3, "inspector": "Ana"}`),
@@ -74,18 +75,22 @@ func TestASampleIsBoundedAndPagesCoverEveryRecord(t *testing.T) {
 				request.Edits = append(request.Edits, model.Edit{Seq: uint64(len(request.Edits) + 1)})
 			}
 			ops := &request.Edits[len(request.Edits)-1].Ops
-			*ops = append(*ops, lens.NamedOp{Op: "create", Collection: "inspections", ID: fmt.Sprint(i), Set: model.Document{"title": "x", "depth_cm": 1}})
+			*ops = append(*ops, lens.NamedOp{
+				Op: "create", Collection: "inspections", ID: fmt.Sprint(i), Set: model.Document{"title": "x", "depth_cm": 1},
+			})
 		}
-		must(s.client().Submit(t.Context(), fmt.Sprintf("g%d:crew", space), request))
+		must.Get(s.client().Submit(t.Context(), fmt.Sprintf("g%d:crew", space), request))
 	}
 	request, progress := model.Check{Files: []model.File{badSix}}, []float64{}
 	note := func(sum model.Checked) { progress = append(progress, sum.Progress) }
-	if sample := must(s.client().Check(t.Context(), request, note)); sample.Complete || sample.Records == 0 || sample.Records > 4000 {
+	sample := must.Get(s.client().Check(t.Context(), request, note))
+	if sample.Complete || sample.Records == 0 || sample.Records > 4000 {
 		t.Errorf("a sample of two shards has %d records, and complete is %t", sample.Records, sample.Complete)
 	}
 	request.All = true
-	all := must(s.client().Check(t.Context(), request, note))
-	if values := all.Versions[0].Lenses[0].Real.Values; !all.Complete || all.Records != spaces*each || values != spaces*each {
+	all := must.Get(s.client().Check(t.Context(), request, note))
+	values := all.Versions[0].Lenses[0].Real.Values
+	if !all.Complete || all.Records != spaces*each || values != spaces*each {
 		t.Errorf("got %d records and %d values, want %d", all.Records, values, spaces*each)
 	}
 	if len(progress) < 2 || !slices.IsSorted(progress) {
@@ -121,7 +126,8 @@ func TestARollbackSaysWhatItTouched(t *testing.T) {
 	s.write(1, "old", 1, create("a", `{"title": "a", "depth_cm": 120}`))
 	child := model.File{Name: "7.yaml", Source: "{version: 7, steps: [{add: inspections.cost, type: int}]}"}
 	s.post("publish", model.Publish{Files: []model.File{badSix, child}}).has(`{}`)
-	s.write(6, "six", 1, update("a", `{"depth_m": 2}`), update("a", `{"risk": 4}`), update("nobody", `{}`), create("b", `{"title": "b", "risk": 1}`))
+	s.write(6, "six", 1, update("a", `{"depth_m": 2}`), update("a", `{"risk": 4}`),
+		update("nobody", `{}`), create("b", `{"title": "b", "risk": 1}`))
 	s.write(7, "seven", 1, update("a", `{"cost": 9, "lat": 54}`))
 	s.write(1, "old", 2, update("a", `{"depth_cm": 200}`), update("a", `{"notes": "unrelated"}`))
 
@@ -141,7 +147,7 @@ func TestARollbackSaysWhatItTouched(t *testing.T) {
 func TestOperatorsRaceToRollBackAndToPublish(t *testing.T) {
 	t.Parallel()
 	s := start(t)
-	must(s.client().Publish(t.Context(), badSix))
+	must.Get(s.client().Publish(t.Context(), badSix))
 	var operators errgroup.Group
 	for range 3 {
 		operators.Go(func() error {
@@ -159,7 +165,7 @@ func TestOperatorsRaceToRollBackAndToPublish(t *testing.T) {
 	if err := operators.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	catalog := must(s.client().Catalog(t.Context()))
+	catalog := must.Get(s.client().Catalog(t.Context()))
 	if catalog.Head != 5 || !catalog.Versions[5].Amended || len(catalog.Entries) != len(catalog.Versions)+1 {
 		t.Errorf("got %d entries, and %+v", len(catalog.Entries), catalog.Versions)
 	}
@@ -169,11 +175,13 @@ func TestOperatorsRaceToRollBackAndToPublish(t *testing.T) {
 func TestEveryReadAgreesAtEveryVersion(t *testing.T) {
 	t.Parallel()
 	s := start(t)
-	s.write(1, "old", 1, create("a", `{"title": "a", "address": "5 High St, Leeds, LS1", "status": "ask Sam", "depth_cm": 120, "location": "53.5,-1.25"}`))
-	must(s.client().Publish(t.Context(), badSix))
-	s.write(6, "six", 1, update("a", `{"depth_m": 2, "lat": 54.25, "risk": 4, "site": {"city": "York"}, "inspectors": ["Ana", "Bo"]}`))
-	must(s.client().Rollback(t.Context(), 6, &amendedSix))
-	must(s.client().Publish(t.Context(), secondTry))
+	s.write(1, "old", 1,
+		create("a", `{"title": "a", "address": "5 High St, Leeds, LS1", "status": "ask Sam", "depth_cm": 120, "location": "53.5,-1.25"}`))
+	must.Get(s.client().Publish(t.Context(), badSix))
+	s.write(6, "six", 1,
+		update("a", `{"depth_m": 2, "lat": 54.25, "risk": 4, "site": {"city": "York"}, "inspectors": ["Ana", "Bo"]}`))
+	must.Get(s.client().Rollback(t.Context(), 6, &amendedSix))
+	must.Get(s.client().Publish(t.Context(), secondTry))
 	s.write(7, "seven", 1, update("a", `{"depth_mm": 3000}`))
 
 	depths := map[int][2]string{6: {`{"depth_m": 2}`, `{"depth_m": 3}`}, 7: {`{"depth_mm": 2000}`, `{"depth_mm": 3000}`}}
@@ -191,17 +199,19 @@ func TestEveryReadAgreesAtEveryVersion(t *testing.T) {
 			streamed = append(streamed, decode[model.Change]([]byte(line)).Ops[0].Set)
 		}
 		history := s.get(crew + "/records/inspections/a/history" + at).
-			has(`{"complete": true, "history": [{"version": 1}, {"written": {"set": {"depth_m": 2}}}, {"previous": ` + depth[0] + `}]}`)
+			has(`{"complete": true, "history": [{"version": 1}, {"written": {"set": {"depth_m": 2}}}, {"previous": ` +
+				depth[0] + `}]}`)
 		for _, event := range decode[model.History](history.body).History {
 			told = append(told, event.Translated.Set)
 		}
 		for _, sets := range [][]model.Document{streamed, told} {
-			record.holds(string(must(json.Marshal(overlay(sets...)))))
+			record.holds(string(must.Get(json.Marshal(overlay(sets...)))))
 		}
 
 		conflicts := decode[model.Conflicts](s.get(crew + "/conflicts" + at).body).Conflicts
-		last := answer{t: t, body: must(json.Marshal(conflicts[len(conflicts)-1]))}
-		last.holds(`{"lost": {"author": "six", "value": 2, "set": ` + depth[0] + `}, "won": {"author": "seven", "set": ` + depth[1] + `}}`)
+		last := answer{t: t, body: must.Get(json.Marshal(conflicts[len(conflicts)-1]))}
+		last.holds(`{"lost": {"author": "six", "value": 2, "set": ` + depth[0] +
+			`}, "won": {"author": "seven", "set": ` + depth[1] + `}}`)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/pulse"
 )
 
 // health says only that the process runs. A restart does not cure a node that is not ready.
@@ -90,7 +91,8 @@ func (s *Server) changeMembers(c *call, change func(context.Context, []string) e
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
 	err := change(ctx, in.Addresses)
-	s.Logger.Info("an operator asked to change the nodes", "request", c.r.URL.Path, "addresses", in.Addresses, "by", c.grant.Subject, "error", err)
+	s.Logger.Info("an operator asked to change the nodes",
+		"request", c.r.URL.Path, "addresses", in.Addresses, "by", c.grant.Subject, "error", err)
 	switch {
 	case errors.Is(err, cluster.ErrRefused):
 		return model.Refused.With("%s", strings.TrimPrefix(err.Error(), cluster.ErrRefused.Error()+": "))
@@ -99,3 +101,5 @@ func (s *Server) changeMembers(c *call, change func(context.Context, []string) e
 	}
 	return c.reply(in)
 }
+
+func (s *Server) live(c *call) error { return c.reply(pulse.Take(c.ctx, s.Cluster, s.Metrics)) }

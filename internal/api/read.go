@@ -66,7 +66,8 @@ func positionOf(text string, epoch uint64) (uint64, error) {
 }
 
 func pastEpoch() error {
-	return model.Restored.With("the cluster has since been restored from a backup, or gone on without lost disks: read the records again")
+	return model.Restored.With("the cluster has since been restored from a backup, or gone on without lost disks: " +
+		"read the records again")
 }
 
 // ask runs a read on a shard, for no longer than a request may wait.
@@ -77,7 +78,9 @@ func ask[Q, A any](ctx context.Context, s *Server, shard uint32, read space.Read
 }
 
 // askSpace runs a read of one space. The headers say when it was true, whatever it found.
-func askSpace[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], q reads.Question) (reads.Answer[T], error) {
+func askSpace[T any](
+	s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], q reads.Question,
+) (reads.Answer[T], error) {
 	answer, err := ask(c.ctx, s, s.Shards.Of(q.Space), read, q)
 	if err != nil {
 		return answer, err
@@ -155,4 +158,8 @@ func (s *Server) record(c *call) error {
 	}
 	writeBody(c.w, http.StatusOK, "application/json", answer.Bytes)
 	return nil
+}
+
+func (s *Server) untranslated(c *call) error {
+	return relay(s, c, reads.Untranslated, atVersion|afterKey)
 }

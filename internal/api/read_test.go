@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
@@ -22,7 +23,8 @@ func TestPagesHoldEveryRecordOnce(t *testing.T) {
 	for _, id := range append(ids, "bb", "ü") {
 		ops = append(ops, create(id, `{"title": "x"}`))
 	}
-	s.write(1, "w", 1, strings.Join(ops, ","), op("delete", "inspections", "bb", "")+","+op("delete", "inspections", "ü", "")).
+	s.write(1, "w", 1, strings.Join(ops, ","),
+		op("delete", "inspections", "bb", "")+","+op("delete", "inspections", "ü", "")).
 		verdicts("applied", "applied")
 
 	for _, parameter := range []string{"after", "cursor"} {
@@ -41,7 +43,8 @@ func TestPagesHoldEveryRecordOnce(t *testing.T) {
 		}
 	}
 	for _, id := range ids {
-		if record, at, err := s.client().Record(t.Context(), "north:crew", "inspections", id, 1); record["id"] != id || at.Cursor.Position != 2 {
+		if record, at, err := s.client().Record(t.Context(), "north:crew", "inspections", id, 1); record["id"] != id ||
+			at.Cursor.Position != 2 {
 			t.Errorf("%q: got %v at %v, %v", id, record, at, err)
 		}
 	}
@@ -55,7 +58,7 @@ func TestWhatIsNotThere(t *testing.T) {
 
 	for _, record := range []string{"inspections/i1", "inspections/i2", "photos/p1"} {
 		a := s.get(crew + "/records/" + record + "?version=4").fails(model.NoRecord)
-		if cursor := must(model.ParseCursor(a.header.Get(model.CursorHeader))); cursor.Position != 2 {
+		if cursor := must.Get(model.ParseCursor(a.header.Get(model.CursorHeader))); cursor.Position != 2 {
 			t.Errorf("%s: the cursor is %v, want position 2", record, cursor)
 		}
 	}
@@ -74,19 +77,22 @@ func TestWhatIsNotThere(t *testing.T) {
 func TestAnAmendmentRepairsEveryRead(t *testing.T) {
 	t.Parallel()
 	s := start(t)
-	client, files := s.client(), must(admin.LoadFiles(fernhollow+"incident/006-bad.yaml", fernhollow+"incident/006-amended.yaml"))
-	must(client.Publish(t.Context(), files[0]))
-	s.write(1, "old", 1, create("i1", `{"title": "x", "location": "53.5,-1.25"}`), create("i2", `{"title": "y", "location": "unknown"}`))
+	client, files := s.client(), must.Get(admin.LoadFiles(fernhollow+"incident/006-bad.yaml",
+		fernhollow+"incident/006-amended.yaml"))
+	must.Get(client.Publish(t.Context(), files[0]))
+	s.write(1, "old", 1, create("i1", `{"title": "x", "location": "53.5,-1.25"}`),
+		create("i2", `{"title": "y", "location": "unknown"}`))
 	s.write(6, "new", 1, update("i1", `{"lat": 54.25}`)).verdicts("applied")
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"location": "53.5,54.25"}`)
 
 	t.Log("a field on which a lens fails is named, with what was written")
-	if got := s.get(crew + "/records/inspections/i2?version=6").has(`{"lat": null}`).header.Get(model.UntranslatedHeader); got != "lat, lon" {
+	got := s.get(crew + "/records/inspections/i2?version=6").has(`{"lat": null}`).header.Get(model.UntranslatedHeader)
+	if got != "lat, lon" {
 		t.Errorf("untranslated: got %q", got)
 	}
 	s.get(crew + "/records/inspections?version=6").has(`{"untranslated": {"i2": [{"written": [{"value": "unknown"}]}, {}]}}`)
 
-	must(client.Rollback(t.Context(), 6, &files[1]))
+	must.Get(client.Rollback(t.Context(), 6, &files[1]))
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"location": "54.25,-1.25"}`)
 	s.get(crew + "/changes?version=1&after=2&follow=false").has(`{"ops": [{"set": {"location": "54.25,-1.25"}}]}`)
 	s.get("/v1/catalog").has(`{"head": 5, "versions": [{}, {}, {}, {}, {"withdrawn": false}, {"withdrawn": true, "amended": true}]}`)
@@ -124,10 +130,12 @@ func TestHistoryShowsWhatWasOverwritten(t *testing.T) {
 	var events []model.Event
 	var conflicts []lens.NamedConflict
 	for after := (&model.Cursor{}); after != nil; {
-		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=2&limit=1&after=" + after.String()).body)
+		page := decode[model.History](s.get(crew +
+			"/records/inspections/i1/history?version=2&limit=1&after=" + after.String()).body)
 		events, conflicts, after = append(events, page.History...), append(conflicts, page.Conflicts...), page.Next
 	}
-	if want := decode[model.History](whole.body); !reflect.DeepEqual(events, want.History) || !reflect.DeepEqual(conflicts, want.Conflicts) {
+	want := decode[model.History](whole.body)
+	if !reflect.DeepEqual(events, want.History) || !reflect.DeepEqual(conflicts, want.Conflicts) {
 		t.Errorf("in pages: got %+v and %+v\nwant %+v", events, conflicts, want)
 	}
 }
@@ -167,9 +175,11 @@ func TestSpacesAndExportCoverEveryShard(t *testing.T) {
 	for i := range 9 {
 		space := fmt.Sprintf("g%d:crew", i)
 		want = append(want, space)
-		must(s.client().Submit(t.Context(), space, model.Edits{Version: 1, Writer: "w", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{
-			{Op: "create", Collection: "inspections", ID: "i1", Set: map[string]any{"title": space, "photos": []any{map[string]any{}}}},
-		}}}}))
+		must.Get(s.client().Submit(t.Context(), space,
+			model.Edits{Version: 1, Writer: "w", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{
+				{Op: "create", Collection: "inspections", ID: "i1",
+					Set: map[string]any{"title": space, "photos": []any{map[string]any{}}}},
+			}}}}))
 	}
 	var listed []string
 	shards := map[uint32]bool{}
@@ -185,7 +195,8 @@ func TestSpacesAndExportCoverEveryShard(t *testing.T) {
 	}
 
 	// Version 1 has the photo inside its inspection, and version 4 beside it.
-	for query, lines := range map[string]int{"version=1": 9, "version=4": 18, "version=4&space=g3:crew": 2, "version=4&space=no:body": 0} {
+	for query, lines := range map[string]int{"version=1": 9, "version=4": 18,
+		"version=4&space=g3:crew": 2, "version=4&space=no:body": 0} {
 		if a := s.get("/v1/admin/export?" + query); a.status != 200 || strings.Count(string(a.body), "\n") != lines {
 			t.Errorf("%s: got %d %s, want %d lines", query, a.status, a.body, lines)
 		}

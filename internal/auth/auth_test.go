@@ -25,14 +25,9 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 	"pgregory.net/rapid"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
 
 func TestPatternsMatchAsARegularExpressionWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -40,7 +35,8 @@ func TestPatternsMatchAsARegularExpressionWould(t *testing.T) {
 		name := rapid.StringMatching(`[ab:]{0,7}`).Draw(t, "name")
 		want := regexp.MustCompile("^" + strings.ReplaceAll(pattern, "*", ".*") + "$").MatchString(name)
 		reader, writer := Grant{Read: []string{pattern}}, Grant{Write: []string{pattern}}
-		if reader.CanRead(name) != want || reader.CanWrite(name) || writer.CanRead(name) != want || writer.CanWrite(name) != want {
+		if reader.CanRead(name) != want || reader.CanWrite(name) || writer.CanRead(name) != want ||
+			writer.CanWrite(name) != want {
 			t.Fatalf("want %v", want)
 		}
 	})
@@ -48,7 +44,7 @@ func TestPatternsMatchAsARegularExpressionWould(t *testing.T) {
 
 func writeJSON(t *testing.T, v any) string {
 	path := filepath.Join(t.TempDir(), "key.json")
-	if err := os.WriteFile(path, must(json.Marshal(v)), 0o600); err != nil {
+	if err := os.WriteFile(path, must.Get(json.Marshal(v)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	return path
@@ -64,15 +60,16 @@ func TestEveryKindOfKeySignsAndVerifies(t *testing.T) {
 	generated, ec, rsaFile := filepath.Join(dir, "key"), filepath.Join(dir, "ec"), filepath.Join(dir, "rsa")
 	if err := errors.Join(
 		GenerateKey(generated),
-		writePEM(ec, "EC PRIVATE KEY", must(x509.MarshalECPrivateKey(must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader))))),
-		writePEM(rsaFile, "RSA PRIVATE KEY", x509.MarshalPKCS1PrivateKey(must(rsa.GenerateKey(rand.Reader, 2048)))),
+		writePEM(ec, "EC PRIVATE KEY",
+			must.Get(x509.MarshalECPrivateKey(must.Get(ecdsa.GenerateKey(elliptic.P384(), rand.Reader))))),
+		writePEM(rsaFile, "RSA PRIVATE KEY", x509.MarshalPKCS1PrivateKey(must.Get(rsa.GenerateKey(rand.Reader, 2048)))),
 	); err != nil {
 		t.Fatal(err)
 	}
 	secret := writeJSON(t, jose.JSONWebKey{Key: []byte(strings.Repeat("secret", 8))})
 	for signs, checks := range map[string]string{generated: generated + ".pub", ec: ec, rsaFile: rsaFile, secret: secret} {
-		token := must(must(NewSigner(signs)).Sign(ana))
-		grant, err := must(NewVerifier(Config{KeyFile: checks})).Verify(t.Context(), token)
+		token := must.Get(must.Get(NewSigner(signs)).Sign(ana))
+		grant, err := must.Get(NewVerifier(Config{KeyFile: checks})).Verify(t.Context(), token)
 		if err != nil || !reflect.DeepEqual(*grant, ana.Grant) {
 			t.Errorf("%s: got %+v, %v", signs, grant, err)
 		}
@@ -90,12 +87,12 @@ func TestClaimsThatAreRefused(t *testing.T) {
 	if err := GenerateKey(key); err != nil {
 		t.Fatal(err)
 	}
-	verifier := must(NewVerifier(Config{KeyFile: key + ".pub", Issuer: "us", Audience: "sync"}))
+	verifier := must.Get(NewVerifier(Config{KeyFile: key + ".pub", Issuer: "us", Audience: "sync"}))
 	verify := func(signer jose.Signer, changes map[string]any) (*Grant, error) {
 		claims := map[string]any{"sub": "ana", "exp": ana.Expires.Unix(), "iss": "us", "aud": []string{"web", "sync"}}
-		return verifier.Verify(t.Context(), must(jwt.Signed(signer).Claims(claims).Claims(changes).Serialize()))
+		return verifier.Verify(t.Context(), must.Get(jwt.Signed(signer).Claims(claims).Claims(changes).Serialize()))
 	}
-	signer := must(NewSigner(key)).signer
+	signer := must.Get(NewSigner(key)).signer
 	if grant, err := verify(signer, map[string]any{"scope": "admin shapeshift:administrator"}); err != nil || grant.Admin {
 		t.Fatalf("got %+v, %v; want a valid token that is no admin's", grant, err)
 	}
@@ -112,9 +109,9 @@ func TestClaimsThatAreRefused(t *testing.T) {
 		}
 	}
 
-	public := must(readKeys(key + ".pub"))[0].Key.(ed25519.PublicKey)
-	for _, guess := range [][]byte{public, must(os.ReadFile(key + ".pub"))} {
-		forger := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: guess}, nil))
+	public := must.Get(readKeys(key + ".pub"))[0].Key.(ed25519.PublicKey)
+	for _, guess := range [][]byte{public, must.Get(os.ReadFile(key + ".pub"))} {
+		forger := must.Get(jose.NewSigner(jose.SigningKey{Algorithm: jose.HS256, Key: guess}, nil))
 		if _, err := verify(forger, map[string]any{}); !errors.Is(err, ErrInvalid) {
 			t.Errorf("the public key passed as a secret: %v", err)
 		}
@@ -124,8 +121,8 @@ func TestClaimsThatAreRefused(t *testing.T) {
 func TestKeysAtAURL(t *testing.T) {
 	tokens, public := map[string]string{}, map[string]jose.JSONWebKey{}
 	for _, id := range []string{"old", "new", "unknown"} {
-		key := jose.JSONWebKey{KeyID: id, Key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
-		tokens[id], public[id] = must(must(NewSigner(writeJSON(t, key))).Sign(ana)), key.Public()
+		key := jose.JSONWebKey{KeyID: id, Key: must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
+		tokens[id], public[id] = must.Get(must.Get(NewSigner(writeJSON(t, key))).Sign(ana)), key.Public()
 	}
 	var serving atomic.Value // the id of the one key that is served, or "" for an outage
 	var fetches atomic.Int64
@@ -138,7 +135,7 @@ func TestKeysAtAURL(t *testing.T) {
 		}
 	}))
 	defer issuer.Close()
-	v := must(NewVerifier(Config{JWKSURL: issuer.URL}))
+	v := must.Get(NewVerifier(Config{JWKSURL: issuer.URL}))
 	keys := v.(*verifier).keys.(*remoteKeys)
 	// age sets how long ago the keys were fetched, once no fetch is running.
 	age := func(by time.Duration) {
@@ -184,9 +181,10 @@ func TestOnlyOneClustersNodesCanTalk(t *testing.T) {
 		t.Fatal(err)
 	}
 	load := func(dir, host string) *tls.Config {
-		return must(MutualTLS(filepath.Join(ours, "ca.crt"), filepath.Join(dir, host+".crt"), filepath.Join(dir, host+".key")))
+		return must.Get(MutualTLS(filepath.Join(ours, "ca.crt"), filepath.Join(dir, host+".crt"),
+			filepath.Join(dir, host+".key")))
 	}
-	listener := must(tls.Listen("tcp", "127.0.0.1:0", load(ours, "127.0.0.1")))
+	listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", load(ours, "127.0.0.1")))
 	defer listener.Close()
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -195,7 +193,7 @@ func TestOnlyOneClustersNodesCanTalk(t *testing.T) {
 		}
 	}()
 	greeted := func(config *tls.Config) bool {
-		conn := must(tls.Dial("tcp", listener.Addr().String(), config))
+		conn := must.Get(tls.Dial("tcp", listener.Addr().String(), config))
 		defer conn.Close()
 		greeting, _ := io.ReadAll(conn)
 		return string(greeting) == "hello"

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 func TestARememberedTokenStillExpires(t *testing.T) {
@@ -15,10 +17,11 @@ func TestARememberedTokenStillExpires(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		token := must(must(NewSigner(key)).Sign(Claims{Grant: Grant{Subject: "ana", Expires: time.Now().Add(time.Hour)}}))
-		v := must(NewVerifier(Config{KeyFile: key}))
+		token := must.Get(must.Get(NewSigner(key)).Sign(Claims{Grant: Grant{Subject: "ana",
+			Expires: time.Now().Add(time.Hour)}}))
+		v := must.Get(NewVerifier(Config{KeyFile: key}))
 		for range 2 {
-			must(v.Verify(t.Context(), token))
+			must.Get(v.Verify(t.Context(), token))
 		}
 		time.Sleep(time.Hour)
 		if _, err := v.Verify(t.Context(), token); !errors.Is(err, ErrInvalid) {

@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
 	"github.com/shapeshift-sync/shapeshift/schema"
 )
@@ -100,7 +101,9 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	m := &Manifest{Format: space.BackupFormat, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards)}
+	m := &Manifest{
+		Format: space.BackupFormat, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
+	}
 	err = eachPart(ctx, m, report, func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
 			m.Parts[part], err = download(ctx, client, part, partPath(dir, part))
@@ -215,10 +218,8 @@ func persevere(ctx context.Context, step func() error) error {
 		if _, local := errors.AsType[*os.PathError](err); err == nil || local || admin.IsFinal(err) || try == partTries {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, partPause) {
 			return err
-		case <-time.After(partPause):
 		}
 	}
 }

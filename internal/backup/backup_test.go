@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
@@ -33,20 +34,6 @@ const (
 )
 
 type fields = map[string]any
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func quiet(backup.Progress) {}
 
@@ -67,9 +54,9 @@ func start(t *testing.T, config local.Config) *site {
 
 func (s *site) backUp() *backup.Backup {
 	dir := s.t.TempDir()
-	must(backup.Take(s.ctx, s.Client, dir, quiet))
-	b := must(backup.Open(dir))
-	check(s.t, b.Verify(s.ctx, quiet))
+	must.Get(backup.Take(s.ctx, s.Client, dir, quiet))
+	b := must.Get(backup.Open(dir))
+	must.Do(s.t, b.Verify(s.ctx, quiet))
 	return b
 }
 
@@ -78,7 +65,7 @@ func edit(seq int, op, id string, set fields) model.Edit {
 }
 
 func (s *site) write(space, writer string, edits ...model.Edit) []model.Verdict {
-	return must(s.Submit(s.ctx, space, model.Edits{Version: 1, Writer: writer, Edits: edits}))
+	return must.Get(s.Submit(s.ctx, space, model.Edits{Version: 1, Writer: writer, Edits: edits}))
 }
 
 // story gives a space a list, a delete, a rejection and a conflict, and returns the verdicts.
@@ -97,17 +84,18 @@ func (s *site) story(space string) []model.Verdict {
 
 // contents returns all that can be read of a cluster, with its epoch taken out.
 func (s *site) contents() map[string]string {
-	epoch := strings.TrimPrefix(model.Cursor{Epoch: must(s.BackupInfo(s.ctx)).Epoch}.String(), "0")
+	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx)).Epoch}.String(), "0")
 	paths := []string{"/v1/catalog"}
 	for space, err := range s.Spaces(s.ctx) {
-		check(s.t, err)
-		for _, read := range []string{"records/inspections?version=1", "records/inspections?version=5", "conflicts?version=5", "rejections", "log"} {
+		must.Do(s.t, err)
+		for _, read := range []string{"records/inspections?version=1",
+			"records/inspections?version=5", "conflicts?version=5", "rejections", "log"} {
 			paths = append(paths, "/v1/spaces/"+space.Name+"/"+read)
 		}
 	}
 	all := map[string]string{}
 	for _, path := range paths {
-		all[path] = strings.ReplaceAll(string(must(admin.Get[json.RawMessage](s.ctx, s.Client, path))), epoch, "")
+		all[path] = strings.ReplaceAll(string(must.Get(admin.Get[json.RawMessage](s.ctx, s.Client, path))), epoch, "")
 	}
 	return all
 }
@@ -134,7 +122,8 @@ func TestANodeBecomesAClusterAndBack(t *testing.T) {
 	// too large for one command.
 	var bulk []model.Edit
 	for i := range 5000 {
-		bulk = append(bulk, edit(i+1, "create", fmt.Sprint(i), fields{"title": strings.Repeat("t", 400), "photos": []any{fields{"id": fmt.Sprint("p", i), "url": "u"}}}))
+		bulk = append(bulk, edit(i+1, "create", fmt.Sprint(i),
+			fields{"title": strings.Repeat("t", 400), "photos": []any{fields{"id": fmt.Sprint("p", i), "url": "u"}}}))
 	}
 	single.write("bulk:all", "loader", bulk...)
 	want := single.contents()
@@ -143,10 +132,10 @@ func TestANodeBecomesAClusterAndBack(t *testing.T) {
 	}
 
 	three := start(t, local.Config{Nodes: 3, Shards: 5})
-	check(t, single.backUp().Restore(three.ctx, three.Client, quiet))
+	must.Do(t, single.backUp().Restore(three.ctx, three.Client, quiet))
 	three.holds(want)
 	again := start(t, local.Config{Shards: 1})
-	check(t, three.backUp().Restore(again.ctx, again.Client, quiet))
+	must.Do(t, three.backUp().Restore(again.ctx, again.Client, quiet))
 	again.holds(want)
 
 	for _, s := range []*site{three, again} {
@@ -154,12 +143,16 @@ func TestANodeBecomesAClusterAndBack(t *testing.T) {
 			if got := s.write(space, "ana", edit(3, "update", "late", fields{"title": "too early"})); got[0] != first[2] {
 				t.Errorf("%s: the verdict was %v, and is now %v", space, first[2], got[0])
 			}
-			got := s.write(space, "ana", edit(7, "update", "gone", fields{"title": "x"}), edit(8, "update", "late", fields{"title": "x"}))
+			got := s.write(space,
+				"ana", edit(7, "update", "gone", fields{"title": "x"}), edit(8, "update", "late", fields{"title": "x"}))
 			if got[0].Code != lens.RecordDeleted || got[1].Status != model.Applied {
 				t.Errorf("%s: new edits got %v", space, got)
 			}
 		}
-		if _, err := s.Submit(s.ctx, "g0:crew", model.Edits{Version: 1, Writer: "ana", Edits: []model.Edit{edit(1, "delete", "a", nil)}}); !admin.Is(err, model.NumberUsed) {
+		_, err := s.Submit(s.ctx, "g0:crew", model.Edits{
+			Version: 1, Writer: "ana", Edits: []model.Edit{edit(1, "delete", "a", nil)},
+		})
+		if !admin.Is(err, model.NumberUsed) {
 			t.Errorf("a used number got %v", err)
 		}
 	}
@@ -198,14 +191,15 @@ func TestABackupUnderLoadHoldsWhatWasAcknowledged(t *testing.T) {
 	})
 	stop.Store(true)
 	writers.Wait()
-	check(t, err)
+	must.Do(t, err)
 
 	restored := start(t, local.Config{Shards: 2})
-	check(t, must(backup.Open(dir)).Restore(restored.ctx, restored.Client, quiet))
+	must.Do(t, must.Get(backup.Open(dir)).Restore(restored.ctx, restored.Client, quiet))
 	for i, least := range before {
-		records := must(restored.AllRecords(restored.ctx, fmt.Sprintf("g%d:crew", i), "inspections", 1))
+		records := must.Get(restored.AllRecords(restored.ctx, fmt.Sprintf("g%d:crew", i), "inspections", 1))
 		if len(records) < least || records[len(records)-1]["id"] != fmt.Sprintf("%08d", len(records)) {
-			t.Errorf("writer %d had %d edits acknowledged, and the backup has %d, up to %v", i, least, len(records), records[len(records)-1]["id"])
+			t.Errorf("writer %d had %d edits acknowledged, and the backup has %d, up to %v",
+				i, least, len(records), records[len(records)-1]["id"])
 		}
 	}
 }
@@ -221,15 +215,17 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 	if b.Restore(ctx, fresh.Client, func(backup.Progress) { interrupt() }) == nil {
 		t.Fatal("the restore was not interrupted")
 	}
-	check(t, fresh.cluster.Kill())
-	check(t, fresh.cluster.Start())
-	check(t, fresh.cluster.WaitReady(fresh.ctx))
+	must.Do(t, fresh.cluster.Kill())
+	must.Do(t, fresh.cluster.Start())
+	must.Do(t, fresh.cluster.WaitReady(fresh.ctx))
 
 	once := admin.New(fresh.URLs[1], "")
 	_, _, readErr := once.Record(fresh.ctx, crew, "inspections", "a", 1)
 	_, logErr := once.Log(fresh.ctx, crew, 0)
-	_, writeErr := once.Submit(fresh.ctx, crew, model.Edits{Version: 1, Writer: "w", Edits: []model.Edit{edit(1, "delete", "a", nil)}})
-	_, publishErr := once.Publish(fresh.ctx, must(admin.LoadFiles(migrations))...)
+	_, writeErr := once.Submit(fresh.ctx, crew, model.Edits{
+		Version: 1, Writer: "w", Edits: []model.Edit{edit(1, "delete", "a", nil)},
+	})
+	_, publishErr := once.Publish(fresh.ctx, must.Get(admin.LoadFiles(migrations))...)
 	for _, err := range []error{readErr, logErr, writeErr, publishErr} {
 		if !admin.Is(err, model.Unavailable) {
 			t.Errorf("got %v, want a delay", err)
@@ -241,17 +237,17 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 	if err := old.backUp().Restore(fresh.ctx, fresh.Client, quiet); !admin.Is(err, model.Refused) {
 		t.Errorf("another backup got %v", err)
 	}
-	if state := must(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
+	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
 		t.Errorf("the cluster has got to %+v", state)
 	}
 
-	check(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
 	fresh.holds(want)
 
 	// Once more, after new edits, it changes nothing.
 	fresh.write(crew, "cy", edit(1, "update", "a", fields{"title": "newer"}))
 	want = fresh.contents()
-	check(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
 	fresh.holds(want)
 	if err := b.Restore(old.ctx, old.Client, quiet); !admin.Is(err, model.Refused) {
 		t.Errorf("a cluster with data got %v", err)
@@ -259,8 +255,8 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 }
 
 func (s *site) tablet(storage client.Storage) *client.Client {
-	c := must(client.Open(client.Config{
-		Network: session.Network{URLs: s.URLs}, Bundle: must(migration.Catalog(migrations)).Bundle(1),
+	c := must.Get(client.Open(client.Config{
+		Network: session.Network{URLs: s.URLs}, Bundle: must.Get(migration.Catalog(migrations)).Bundle(1),
 		Storage: storage, Spaces: []string{crew}, Offline: true,
 	}))
 	s.t.Cleanup(func() { c.Close() })
@@ -270,7 +266,7 @@ func (s *site) tablet(storage client.Storage) *client.Client {
 func (s *site) sync(c *client.Client) {
 	s.t.Helper()
 	c.Connect()
-	check(s.t, c.Sync(s.ctx))
+	must.Do(s.t, c.Sync(s.ctx))
 	c.Disconnect()
 }
 
@@ -285,22 +281,22 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	t.Parallel()
 	old, storage := start(t, local.Config{Shards: 1, Migrations: migrations}), client.NewMemory()
 	tablet := old.tablet(storage)
-	create := func(id, title string) { must(tablet.Space(crew).Create("inspections", id, fields{"title": title})) }
+	create := func(id, title string) { must.Get(tablet.Space(crew).Create("inspections", id, fields{"title": title})) }
 	create("a", "backed up")
 	old.sync(tablet)
 	b := old.backUp()
 	create("b", "acknowledged too late")
 	old.sync(tablet)
 	create("c", "pending")
-	must(tablet.Space(crew).Update("inspections", "b", fields{"title": "of a lost record"}))
-	must(tablet.Space(crew).Update("inspections", "a", fields{"title": "changed offline"}))
+	must.Get(tablet.Space(crew).Update("inspections", "b", fields{"title": "of a lost record"}))
+	must.Get(tablet.Space(crew).Update("inspections", "a", fields{"title": "changed offline"}))
 	epoch := tablet.Epoch()
-	check(t, tablet.Close())
+	must.Do(t, tablet.Close())
 	deviceBackup := storage.Clone()
 
 	// The tablet arrives while the restore is under way.
 	fresh := start(t, local.Config{Shards: 3})
-	must(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts)))
+	must.Get(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts)))
 	tablet = fresh.tablet(storage)
 	tablet.Connect()
 	for changed := tablet.Changed(); tablet.Epoch() == epoch; changed = tablet.Changed() {
@@ -313,10 +309,10 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	if len(tablet.Pending()) != 3 || len(titles(tablet)) != 3 {
 		t.Errorf("while it waits, the tablet shows %v with %d pending", titles(tablet), len(tablet.Pending()))
 	}
-	check(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
 	fresh.sync(tablet)
 	create("d", "new")
-	must(tablet.Space(crew).Update("inspections", "c", fields{"title": "finished"}))
+	must.Get(tablet.Space(crew).Update("inspections", "c", fields{"title": "finished"}))
 	fresh.sync(tablet)
 
 	// A copy of the tablet from before it renumbered repeats its edits, and undoes nothing.
@@ -329,7 +325,7 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	if len(tablet.Rejected()) != 1 || len(twin.Rejected()) != 1 {
 		t.Errorf("%d and %d edits are rejected, want that of the lost record", len(tablet.Rejected()), len(twin.Rejected()))
 	}
-	if head := must(fresh.Log(fresh.ctx, crew, 0)).Head; head != 6 {
+	if head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head; head != 6 {
 		t.Errorf("the log ends at %v, want 6", head)
 	}
 }
@@ -338,20 +334,20 @@ func TestDamageIsFoundBeforeAnythingIsSent(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, local.Config{Shards: 1, Migrations: migrations}), t.TempDir()
 	s.story(crew)
-	must(backup.Take(s.ctx, s.Client, dir, quiet))
+	must.Get(backup.Take(s.ctx, s.Client, dir, quiet))
 	if _, err := backup.Take(s.ctx, s.Client, dir, quiet); err == nil {
 		t.Error("a finished backup was overwritten")
 	}
-	for _, path := range must(filepath.Glob(dir + "/*")) {
-		whole := must(os.ReadFile(path))
+	for _, path := range must.Get(filepath.Glob(dir + "/*")) {
+		whole := must.Get(os.ReadFile(path))
 		flipped := slices.Clone(whole)
 		flipped[len(whole)/2] ^= 1
 		for _, damaged := range [][]byte{nil, whole[:len(whole)-2], flipped, append(slices.Clone(whole), 0)} {
-			check(t, os.WriteFile(path, damaged, 0o600))
+			must.Do(t, os.WriteFile(path, damaged, 0o600))
 			if b, err := backup.Open(dir); err == nil && b.Verify(s.ctx, quiet) == nil {
 				t.Errorf("%s passes with %d of its %d bytes", path, len(damaged), len(whole))
 			}
 		}
-		check(t, os.WriteFile(path, whole, 0o600))
+		must.Do(t, os.WriteFile(path, whole, 0o600))
 	}
 }

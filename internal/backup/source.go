@@ -63,7 +63,8 @@ func send(out *pager, store *space.Store) error {
 	if err := r.Done(); err != nil {
 		return err
 	}
-	packer, err := zstd.NewWriter(out, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	packer, err := zstd.NewWriter(out, zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(windowBytes), zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
 		return err
 	}

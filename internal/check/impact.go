@@ -39,7 +39,9 @@ type Counts struct {
 
 // Impact counts every applied edit by version, from the spaces' headers, and in a sample of the
 // records the values written to some slots. Its cost grows with spaces, but not with edits or records.
-var Impact = space.Read[[]schema.Slot, Counts]{Name: "impact", Run: func(r *space.Reader, slots []schema.Slot) (Counts, error) {
+var Impact = space.Read[[]schema.Slot, Counts]{Name: "impact", Run: countImpact}
+
+func countImpact(r *space.Reader, slots []schema.Slot) (Counts, error) {
 	counts := Counts{Edits: map[uint32]uint64{}, Values: make([]uint64, len(slots))}
 	for name := range r.Spaces("") {
 		for _, usage := range r.Space(name).Usage() {
@@ -60,4 +62,4 @@ var Impact = space.Read[[]schema.Slot, Counts]{Name: "impact", Run: func(r *spac
 		}
 	})
 	return counts, nil
-}}
+}

@@ -137,7 +137,8 @@ func (f *findings) warnings() (all []string) {
 		all = append(all, fmt.Sprintf("%s fails on some values, such as %s", f.direction, f.show(f.failed.before)))
 	}
 	if f.partial != nil {
-		all = append(all, fmt.Sprintf("%s fails when only some fields are set, as in %s", f.direction, f.show(f.partial.before)))
+		example := f.show(f.partial.before)
+		all = append(all, fmt.Sprintf("%s fails when only some fields are set, as in %s", f.direction, example))
 	}
 	if f.inexact != nil {
 		all = append(all, fmt.Sprintf("some values do not come back: %s", f.inexact))

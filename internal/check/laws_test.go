@@ -8,27 +8,21 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/check"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
 const fernhollow = "../../examples/fernhollow/"
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func report(c *schema.Catalog, files ...migration.File) model.Checked {
-	return must(check.NewTrial(must(check.Propose(c, files, false)))).Report()
+	return must.Get(check.NewTrial(must.Get(check.Propose(c, files, false)))).Report()
 }
 
 // tryStep checks one step on a collection c with these fields.
 func tryStep(fields, step string) model.CheckedLens {
 	parse := func(format, text string) migration.File {
-		return must(migration.Parse("test.yaml", fmt.Appendf(nil, format, text)))
+		return must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, format, text)))
 	}
 	return report(schema.NewCatalog(),
 		parse("{version: 1, steps: [{create: c, fields: {%s}}]}", fields),
@@ -74,11 +68,13 @@ var conversions = []conversion{
 func TestOnlyPlainMistakesAreRefused(t *testing.T) {
 	for _, c := range conversions {
 		t.Run(c.name, func(t *testing.T) {
-			got := tryStep("a: "+c.a, fmt.Sprintf("convert: c, from: [a], to: {b: %s}, up: {b: '%s'}, down: {a: '%s'}", c.b, c.up, c.down))
+			got := tryStep("a: "+c.a,
+				fmt.Sprintf("convert: c, from: [a], to: {b: %s}, up: {b: '%s'}, down: {a: '%s'}", c.b, c.up, c.down))
 			if (got.Mistake == "") != (c.mistake == "") || !strings.Contains(got.Mistake, c.mistake) {
 				t.Errorf("the mistake is %q, want %q", got.Mistake, c.mistake)
 			}
-			t.Logf("%d of %d generated values do not come back", got.Generated.Failed+got.Generated.Inexact, got.Generated.Values)
+			t.Logf("%d of %d generated values do not come back",
+				got.Generated.Failed+got.Generated.Inexact, got.Generated.Values)
 		})
 	}
 }
@@ -86,13 +82,17 @@ func TestOnlyPlainMistakesAreRefused(t *testing.T) {
 func TestLensesOfSeveralFields(t *testing.T) {
 	const two = "a: number, b: number"
 	for _, c := range []struct{ fields, step, mistake, warning string }{
-		{two, `convert: c, from: [a, b], to: {sum: number}, up: {sum: a + b}, down: {a: sum, b: "0.0"}`, "", "only some fields are set"},
-		{two, `convert: c, from: [a, b], to: {x: number, y: string}, up: {x: a, y: '"new"'}, down: {a: x, b: "1.0"}`, "", "do not come back"},
-		{two, `convert: c, from: [a, b], to: {x: number, y: number}, up: {x: a, y: b * 10.0}, down: {a: x, b: y / 100.0}`, "does not undo", ""},
+		{two, `convert: c, from: [a, b], to: {sum: number}, up: {sum: a + b}, down: {a: sum, b: "0.0"}`,
+			"", "only some fields are set"},
+		{two, `convert: c, from: [a, b], to: {x: number, y: string}, up: {x: a, y: '"new"'}, down: {a: x, b: "1.0"}`,
+			"", "do not come back"},
+		{two, `convert: c, from: [a, b], to: {x: number, y: number}, up: {x: a, y: b * 10.0}, down: {a: x, b: y / 100.0}`,
+			"does not undo", ""},
 		{"a: string, b: string", `merge: c, from: [a, b], into: whole, separator: " "`, "", ""},
 		{"a: string", `split: c.a, into: [x, y], pattern: '^(?P<x>\d+)-(?P<y>.*)$'`, "", ""},
 		{"a: {type: array, of: int}", `unwrap: c.a, into: first`, "", ""},
-		{"a: {type: array, of: {x: int, y: json}}", `convert: c, from: [a], to: {b: json}, up: {b: a}, down: {a: b}`, "", "down fails"},
+		{"a: {type: array, of: {x: int, y: json}}",
+			`convert: c, from: [a], to: {b: json}, up: {b: a}, down: {a: b}`, "", "down fails"},
 		{"a: {type: enum, values: [p, q]}", `enum: c.a, values: {one: [p, q]}`, "", "do not come back"},
 		{"a: string", `enum: c.a, values: {one: [p]}`, "", "up fails on some values"},
 	} {
@@ -108,7 +108,7 @@ func TestFernhollowPassesWithTheSameReportEveryTime(t *testing.T) {
 	for _, six := range []string{"006-bad.yaml", "006-amended.yaml"} {
 		var files []migration.File
 		for _, path := range []string{"migrations", "incident/" + six, "incident/007-second-try.yaml"} {
-			files = append(files, must(migration.Load(fernhollow+path))...)
+			files = append(files, must.Get(migration.Load(fernhollow+path))...)
 		}
 		got := report(schema.NewCatalog(), files...)
 		if err := check.Refusal(got); err != nil {

@@ -32,7 +32,8 @@ var Real = space.Read[DryRun, Tried]{Name: "dry run", Run: func(r *space.Reader,
 	lenses := make([][]*subject, len(t.versions))
 	for i, v := range t.versions {
 		lenses[i], tables = t.lensesOf(v), append(tables, t.tablesChangedBy(v)...)
-		tried.Checked.Versions = append(tried.Checked.Versions, model.CheckedVersion{Lenses: make([]model.CheckedLens, len(lenses[i]))})
+		tried.Checked.Versions = append(tried.Checked.Versions,
+			model.CheckedVersion{Lenses: make([]model.CheckedLens, len(lenses[i]))})
 	}
 	tried.Swept = q.run(r, tables, func(record found) {
 		for i, v := range t.versions {
@@ -105,7 +106,9 @@ func (t *Trial) preview(v *schema.Version, record found) []model.Preview {
 		document, _ := t.View(version, record.table, record.id, record.Record)
 		return document
 	}
-	p := model.Preview{Space: record.space, ID: record.id, Before: view(t.proposed, v.Parent), After: view(t.proposed, v.Number)}
+	p := model.Preview{
+		Space: record.space, ID: record.id, Before: view(t.proposed, v.Parent), After: view(t.proposed, v.Number),
+	}
 	if t.amends(v) {
 		if p.Before = view(t.present, v.Number); reflect.DeepEqual(p.Before, p.After) {
 			p.Before, p.After = view(t.present, v.Parent), view(t.proposed, v.Parent)

@@ -125,7 +125,8 @@ type reviewer struct {
 // review reads a log from a place. It keeps Amended at the last position decided before the
 // amendment: a device that had seen no further may not have had the amendment either.
 func (p *reviewer) review(v *space.View, at Place) error {
-	if at.Position == 0 && !slices.ContainsFunc(v.Usage(), func(u space.Usage) bool { return slices.Contains(p.line, u.Version) }) {
+	hasLens := func(u space.Usage) bool { return slices.Contains(p.line, u.Version) }
+	if at.Position == 0 && !slices.ContainsFunc(v.Usage(), hasLens) {
 		return nil // nobody wrote through the lenses, so the older versions saw nothing wrong
 	}
 	trimmed := at.Position < v.Floor()

@@ -107,7 +107,9 @@ func (s *side) send(values []any) trip {
 func (s *side) fallsBack(v any) bool {
 	text, ok := v.(string)
 	return ok && s.enum != nil && !slices.ContainsFunc(s.enum.Cases, func(c schema.EnumCase) bool {
-		return slices.ContainsFunc(c.Spellings, func(spelling string) bool { return s.enum.Key(spelling) == s.enum.Key(text) })
+		return slices.ContainsFunc(c.Spellings, func(spelling string) bool {
+			return s.enum.Key(spelling) == s.enum.Key(text)
+		})
 	})
 }
 

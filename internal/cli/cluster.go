@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 // settlePoll is how often --wait asks whether replicas have finished moving.
@@ -100,7 +101,9 @@ func printShards(out io.Writer, status cluster.Status, everyShard bool) {
 }
 
 // membersCommand completes a command that changes which nodes the cluster has.
-func membersCommand(r *remote, change func(*admin.Client, context.Context, ...string) error, cmd *cobra.Command) *cobra.Command {
+func membersCommand(
+	r *remote, change func(*admin.Client, context.Context, ...string) error, cmd *cobra.Command,
+) *cobra.Command {
 	wait := cmd.Flags().Bool("wait", false, "return only once every replica has moved")
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.RunE = r.run(func(cmd *cobra.Command, client *admin.Client, addresses []string) error {
@@ -127,10 +130,8 @@ func waitSettled(ctx context.Context, client *admin.Client) error {
 		if (status.Settled && !leaving) || (err != nil && !admin.Is(err, model.Unavailable)) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, settlePoll) {
 			return fmt.Errorf("stopped waiting; the change goes on: %w", ctx.Err())
-		case <-time.After(settlePoll):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/console"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
@@ -170,18 +171,14 @@ func (o *devOptions) announce(out io.Writer, cluster *local.Cluster) {
 // watch reports each node that goes down or comes back, until ctx ends.
 func (o *devOptions) watch(ctx context.Context, notes io.Writer, cluster *local.Cluster) {
 	down := map[*local.Node]bool{}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(watchInterval):
-		}
+	for pause.For(ctx, watchInterval) {
 		for _, n := range cluster.Nodes {
 			switch gone := isDown(n); {
 			case gone == down[n] || ctx.Err() != nil:
 			case gone:
 				down[n] = true
-				fmt.Fprintf(notes, "%s is down. To start it again: shapeshift dev --dir %s --only %d\n", n.Name, o.Dir, n.Index)
+				fmt.Fprintf(notes, "%s is down. To start it again: shapeshift dev --dir %s --only %d\n",
+					n.Name, o.Dir, n.Index)
 			default:
 				down[n] = false
 				fmt.Fprintf(notes, "%s is back.\n", n.Name)

@@ -27,8 +27,6 @@ func newFleetCommand() *cobra.Command {
 		newFleetMergeCommand(),
 		newFleetCheckCommand(),
 		newFleetFaultsCommand(),
-		newFleetCheckCommand(),
-		newFleetFaultsCommand(),
 	)
 }
 
@@ -44,7 +42,8 @@ func (f *fleetFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.urls, "url", "", "every node's `URL`, with commas between (SHAPESHIFT_URL)")
 	flags.StringVar(&f.key, "auth-key", "", "`file` of a private key, to sign a token for each device (SHAPESHIFT_AUTH_KEY)")
-	flags.StringVar(&f.Token, "token", "", "an admin's token for all devices to share, if there is no key (SHAPESHIFT_TOKEN)")
+	flags.StringVar(&f.Token, "token", "",
+		"an admin's token for all devices to share, if there is no key (SHAPESHIFT_TOKEN)")
 	flags.StringVar(&f.AuthorityFile, "ca", "", "`file` of the certificates to trust for https (SHAPESHIFT_CA)")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the devices, depots, nodes and live rate by this")
 	flags.StringArrayVar(&f.settings, "set", nil, "change the scenario before it is scaled, as in `live.rate=100`")
@@ -226,7 +225,8 @@ type fleetOutput struct {
 }
 
 func (o *fleetOutput) bind(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&o.path, "report", "", "write the report to this JSON `file`, and a page of plots beside it as .html")
+	cmd.Flags().StringVar(&o.path, "report", "",
+		"write the report to this JSON `file`, and a page of plots beside it as .html")
 	cmd.Flags().BoolVar(&o.json, "json", false, "print the report as JSON")
 }
 

@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -132,7 +130,10 @@ func (p *logPrinter) printEntry(e schema.Entry) error {
 		Amends      bool             `json:"amends,omitempty"`
 		Description string           `json:"description,omitempty"`
 		By          string           `json:"by,omitempty"`
-	}{Type: "migration", Revision: e.Revision, Time: time.UnixMilli(e.Time).UTC(), Action: e.Kind, Version: e.Number, By: e.By}
+	}{
+		Type: "migration", Revision: e.Revision, Time: time.UnixMilli(e.Time).UTC(),
+		Action: e.Kind, Version: e.Number, By: e.By,
+	}
 	if e.Version != nil {
 		line.Amends, line.Description = e.Kind != schema.Publish, e.Version.Description
 	}
@@ -165,12 +166,4 @@ func editLine(space string, edit model.Logged) string {
 	}
 	return fmt.Sprintf("%s  %s #%d  v%d  %s seq %d  %s", edit.Time.Format(time.RFC3339), space,
 		edit.Position, edit.Version, printable(edit.Author), edit.Seq, cmp.Or(strings.Join(ops, "; "), edit.Status))
-}
-
-// printable quotes a name that a device chose if it could drive the terminal or forge a line.
-func printable(name string) string {
-	if strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return strconv.Quote(name)
-	}
-	return name
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -66,7 +65,8 @@ is wrong, or if publish would refuse a lens.`,
 	flags.BoolVar(&request.All, "all", false, "try every real record, instead of a sample")
 	flags.BoolVar(&request.Amend, "amend", false, "the file is an amendment")
 	flags.BoolVar(&offline, "offline", false, "ask no cluster, even if a URL is set")
-	flags.StringVar(&earlier, "migrations", defaultMigrations, "the `directory` to check if none is named, and offline that of the earlier versions")
+	flags.StringVar(&earlier, "migrations", defaultMigrations,
+		"the `directory` to check if none is named, and offline that of the earlier versions")
 	bindAllowLoss(cmd, &allowLoss)
 	cmd.MarkFlagsMutuallyExclusive("all", "offline")
 	return cmd
@@ -157,7 +157,8 @@ func printCheck(out io.Writer, report model.Checked, live bool) {
 			fmt.Fprintf(out, "  version %d will not see %s\n", unseen.Version, strings.Join(unseen.Fields, ", "))
 		}
 		for _, p := range v.Previews[:min(len(v.Previews), 1)] {
-			fmt.Fprintf(out, "  a record of %s in %s\n    before  %s\n    after   %s\n", p.Collection, p.Space, compact(p.Before), compact(p.After))
+			fmt.Fprintf(out, "  a record of %s in %s\n    before  %s\n    after   %s\n",
+				p.Collection, p.Space, compact(p.Before), compact(p.After))
 		}
 	}
 	switch {
@@ -178,12 +179,15 @@ func printLens(out io.Writer, l model.CheckedLens) {
 	} else {
 		fmt.Fprintf(out, "    %s\n", tallyText(l.Generated, "generated"))
 		// One that worked is enough, since the warnings have the others that matter.
-		first := max(slices.IndexFunc(l.Generated.Examples, func(e model.Example) bool { return e.Outcome == model.Exact }), 0)
+		worked := func(e model.Example) bool { return e.Outcome == model.Exact }
+		first := max(slices.IndexFunc(l.Generated.Examples, worked), 0)
 		examples = l.Generated.Examples[first : first+1]
 	}
 	for _, e := range examples {
-		fmt.Fprintf(out, "    %-9s  %s -> %s%s%s\n", strings.ReplaceAll(string(e.Outcome), "_", " "), compact(e.Before), compact(e.After),
-			when(e.Outcome == model.Inexact, " -> "+compact(e.Back)), when(e.ID != "", "  ("+e.Space+" "+printable(e.ID)+")"))
+		fmt.Fprintf(out, "    %-9s  %s -> %s%s%s\n",
+			strings.ReplaceAll(string(e.Outcome), "_", " "), compact(e.Before), compact(e.After),
+			when(e.Outcome == model.Inexact, " -> "+compact(e.Back)),
+			when(e.ID != "", "  ("+e.Space+" "+printable(e.ID)+")"))
 	}
 	for _, warning := range l.Warnings {
 		fmt.Fprintf(out, "    warning: %s\n", warning)
@@ -200,51 +204,4 @@ func lensTitle(l model.CheckedLens) string {
 func tallyText(t model.Tally, kind string) string {
 	return fmt.Sprintf("%s: %d fall back, %d fail, %d do not round-trip%s", plural(t.Values, kind+" value"),
 		t.FellBack, t.Failed, t.Inexact, when(t.Changed > 0, "; the amendment changes "+plural(t.Changed, "record")))
-}
-
-// compact returns a record as one line of JSON, cut short if it is long.
-func compact(document model.Document) string {
-	const maxRunes = 400
-	var text strings.Builder
-	_ = printJSON(&text, document) // it holds only JSON values
-	line := []rune(strings.TrimSpace(text.String()))
-	return string(line[:min(len(line), maxRunes)]) + when(len(line) > maxRunes, "...")
-}
-
-func plural(n uint64, noun string) string { return fmt.Sprintf("%d %s%s", n, noun, when(n != 1, "s")) }
-
-// A progressBar redraws one line of a terminal. To a log it writes a line for each tenth.
-type progressBar struct {
-	out    io.Writer
-	drawn  bool
-	tenths int
-}
-
-func (b *progressBar) show(sum model.Checked) {
-	const width = 30
-	done := int(sum.Progress * width)
-	line := fmt.Sprintf("[%s%s] %3.0f%%  %s", strings.Repeat("#", done), strings.Repeat(".", width-done),
-		100*sum.Progress, plural(sum.Records, "record"))
-	if isTerminal(b.out) {
-		fmt.Fprint(b.out, "\r", line)
-		b.drawn = true
-	} else if tenths := int(10 * sum.Progress); tenths > b.tenths {
-		fmt.Fprintln(b.out, line)
-		b.tenths = tenths
-	}
-}
-
-func (b *progressBar) end() {
-	if b.drawn {
-		fmt.Fprint(b.out, "\r\x1b[K")
-	}
-}
-
-func isTerminal(out io.Writer) bool {
-	file, ok := out.(*os.File)
-	if !ok {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

@@ -107,22 +107,6 @@ func printStatus(out io.Writer, s status) {
 	}
 }
 
-func ago(t time.Time) string {
-	const day = 24 * time.Hour
-	switch age := time.Since(t); {
-	case t.IsZero():
-		return ""
-	case age < time.Minute:
-		return "just now"
-	case age < time.Hour:
-		return plural(uint64(age/time.Minute), "minute") + " ago"
-	case age < 2*day:
-		return plural(uint64(age/time.Hour), "hour") + " ago"
-	default:
-		return plural(uint64(age/day), "day") + " ago"
-	}
-}
-
 // printDevices lists the devices on a version, and says of how many something is true.
 func (r *remote) printDevices(cmd *cobra.Command, client *admin.Client, version uint32, verb string) error {
 	all := model.Devices{Devices: []model.Device{}}
@@ -174,7 +158,8 @@ func printImpact(out io.Writer, impact model.Impact) {
 	var edits uint64
 	for _, u := range impact.Versions {
 		edits += u.Edits
-		fmt.Fprintf(out, "  under version %d: %s written, %s still on it\n", u.Version, plural(u.Edits, "edit"), plural(u.Devices, "device"))
+		fmt.Fprintf(out, "  under version %d: %s written, %s still on it\n",
+			u.Version, plural(u.Edits, "edit"), plural(u.Devices, "device"))
 	}
 	for _, held := range impact.Only {
 		fmt.Fprintf(out, "  no other version sees %s: %s%s\n", held.Field, plural(held.Values, "value"),
@@ -182,7 +167,8 @@ func printImpact(out io.Writer, impact model.Impact) {
 	}
 	version := impact.Versions[0].Version
 	if !impact.Complete {
-		fmt.Fprintf(out, "  Some shards did not answer in time, so these are too low: run `shapeshift migrate impact %d`.\n", version)
+		fmt.Fprintf(out,
+			"  Some shards did not answer in time, so these are too low: run `shapeshift migrate impact %d`.\n", version)
 	}
 	if edits > 0 {
 		fmt.Fprintf(out, "  `shapeshift migrate review %d` lists the edits that a wrong lens may have misled.\n", version)
@@ -224,7 +210,8 @@ func (r *remote) printReview(cmd *cobra.Command, client *admin.Client, out io.Wr
 		}
 		for _, edit := range page.Edits {
 			if err := r.print(out, edit, func() {
-				fmt.Fprintf(out, "%-11s  %s\n", words(string(edit.Why), when(edit.Late, "late")), editLine(edit.Space, edit.Logged))
+				fmt.Fprintf(out, "%-11s  %s\n",
+					words(string(edit.Why), when(edit.Late, "late")), editLine(edit.Space, edit.Logged))
 			}); err != nil {
 				return err
 			}

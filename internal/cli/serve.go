@@ -16,6 +16,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -132,10 +133,8 @@ func reportReadiness(ctx context.Context, n *node.Node, logger *slog.Logger) {
 			noticed = time.Now()
 			logger.Warn("not ready yet", "why", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, readyPoll) {
 			return
-		case <-time.After(readyPoll):
 		}
 	}
 	logger.Info("ready", "after", time.Since(began).Round(time.Millisecond))

@@ -17,14 +17,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spf13/pflag"
-
-	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/internal/space"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
@@ -42,49 +37,6 @@ type settings struct {
 	logLevel, logFormat                            string
 }
 
-func (s *settings) bind(f *pflag.FlagSet) {
-	c := &s.node.Cluster
-	f.SortFlags = false
-	f.StringVar(&c.Dir, "data", "shapeshift-data", "the data `directory`")
-	f.StringVar(&s.listen, "listen", fmt.Sprintf(":%d", defaultPort), "the `address` for devices and the HTTP API")
-	f.StringVar(&s.publicBase, "public-url", "", "the `URL` at which clients reach this very node (default from --listen)")
-	f.StringVar(&s.migrations, "migrations", "", "a `directory` of migrations to publish before the node is ready")
-
-	f.StringVar(&s.auth.KeyFile, "auth-key", "", "trust tokens signed by a key in this `file` (PEM, JWK or JWK set)")
-	f.StringVar(&s.auth.JWKSURL, "auth-jwks", "", "trust tokens signed by a key at this `URL`")
-	f.StringVar(&s.auth.Issuer, "auth-issuer", "", "the iss that tokens must have")
-	f.StringVar(&s.auth.Audience, "auth-audience", "", "the aud that tokens must have")
-	f.BoolVar(&s.noAuth, "no-auth", false, "let anyone who can connect do anything")
-	f.StringSliceVar(&s.node.API.Origins, "cors-origins", nil, "web `origins` that may call the HTTP API (default any; with --no-auth, loopback)")
-	f.StringVar(&s.tlsCert, "tls-cert", "", "serve https with the certificate in this `file`, which may be renewed in place")
-	f.StringVar(&s.tlsKey, "tls-key", "", "the `file` of its key")
-
-	f.StringVar(&s.seeds, "seeds", "", "the founding nodes' peer `addresses`, with commas between; the same on every node")
-	f.StringVar(&c.Listen, "peer-listen", fmt.Sprintf(":%d", defaultPeerPort), "the `address` for other nodes; unused without --seeds")
-	f.StringVar(&c.Advertise, "advertise", "", "the `address` that other nodes dial, which names this node (default --peer-listen)")
-	f.StringVar(&c.Zone, "zone", "", "this node's failure domain; a shard's copies are spread over zones")
-	f.IntVar(&c.Shards, "shards", 0, "how many shards a new cluster has, for good (default 4 a founder, and at least 8)")
-	f.IntVar(&c.Replicas, "replicas", 0, "how many copies of each shard a new cluster keeps (default 3, or one a node)")
-	f.DurationVar(&c.DeadAfter, "dead-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (default 30s)")
-	f.StringVar(&s.peerCA, "peer-ca", "", "the `file` of the cluster's authority, for mutual TLS between nodes")
-	f.StringVar(&s.peerCert, "peer-cert", "", "the `file` of this node's certificate")
-	f.StringVar(&s.peerKey, "peer-key", "", "the `file` of its key")
-	f.IntVar(&s.node.FanOut, "fan-out", 0, "writes a second that bring devices changes, beyond which changes wait up to 1 s to share one (default 1500 a core)")
-	f.BoolVar(&s.node.Steer, "steer", false, "send each device to a node that holds its spaces; needs every --public-url to be reachable")
-
-	f.IntVar(&s.node.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "how many devices this node takes")
-	f.IntVar(&s.node.API.RequestsPerSecond, "http-rate", api.DefaultRequestsPerSecond, "HTTP requests a second that one subject may send this node")
-	f.DurationVar(&s.node.API.Wait, "http-wait", api.DefaultWait, "how long an HTTP request waits for a shard before it gets 503")
-	f.Int64Var(&s.node.LogBytes, "log-bytes", space.DefaultLogBytes, "how much of each space's log is kept")
-	f.Int64Var(&s.node.CacheBytes, "cache-bytes", space.DefaultCacheBytes, "the size of the cache of disk blocks")
-	f.Int64Var(&s.node.IndexedIDs, "indexed-ids", space.DefaultIndexedIDs, "how many record ids are kept in memory, at about 30 bytes each")
-
-	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
-	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
-	f.StringVar(&s.pidFile, "pid-file", "", "write the process's id to this `file`")
-	f.VisitAll(func(flag *pflag.Flag) { bindEnvironment(f, flag.Name) })
-}
-
 // nodeConfig checks the settings and reads the files that they name. It changes nothing on disk.
 func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 	config := &s.node
@@ -94,7 +46,8 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 	if config.Verifier, err = s.verifier(); err != nil {
 		return *config, err
 	}
-	if err := cmp.Or(s.checkNumbers(), s.checkData(), s.checkOrigins(), s.checkPeers(), s.checkReplicas(), s.checkPublicURL()); err != nil {
+	err = cmp.Or(s.checkNumbers(), s.checkData(), s.checkOrigins(), s.checkPeers(), s.checkReplicas(), s.checkPublicURL())
+	if err != nil {
 		return *config, err
 	}
 	if config.Cluster.TLS, err = s.peerTLS(); err != nil {
@@ -150,6 +103,7 @@ func (s *settings) checkNumbers() error {
 		{"--shards", int64(s.node.Cluster.Shards), 0},
 		{"--replicas", int64(s.node.Cluster.Replicas), 0},
 		{"--dead-after", int64(s.node.Cluster.DeadAfter), 0},
+		{"--fan-out", int64(s.node.FanOut), 0},
 		{"--max-connections", int64(s.node.MaxConnections), 1},
 		{"--http-rate", int64(s.node.API.RequestsPerSecond), 1},
 		{"--http-wait", int64(s.node.API.Wait), 1},
@@ -217,7 +171,8 @@ func (s *settings) checkPeers() error {
 		return fmt.Errorf("--peer-listen: %q is not an address such as :%d", c.Listen, defaultPeerPort)
 	}
 	if c.Advertise = cmp.Or(c.Advertise, c.Listen); !isDialable(c.Advertise) {
-		return fmt.Errorf("--advertise: other nodes cannot dial %q; give this node's host and peer port, as --seeds would", c.Advertise)
+		return fmt.Errorf("--advertise: other nodes cannot dial %q; "+
+			"give this node's host and peer port, as --seeds would", c.Advertise)
 	}
 	return nil
 }
@@ -227,7 +182,8 @@ func (s *settings) checkReplicas() error {
 	c := &s.node.Cluster
 	joins, founders := len(c.Seeds) > 0 && !slices.Contains(c.Seeds, c.Advertise), max(len(c.Seeds), 1)
 	if c.Replicas > founders && !joins {
-		return fmt.Errorf("--replicas: %d copies do not fit on %d founding nodes; ask for fewer, or give more --seeds", c.Replicas, founders)
+		return fmt.Errorf("--replicas: %d copies do not fit on %d founding nodes; ask for fewer, or give more --seeds",
+			c.Replicas, founders)
 	}
 	return nil
 }
@@ -267,7 +223,8 @@ func (s *settings) warn(logger *slog.Logger) {
 	if s.noAuth && !isLoopback(s.listen) {
 		logger.Warn("--no-auth: anyone who can reach this address can read and change everything", "listen", s.listen)
 	}
-	if u, err := url.Parse(s.auth.JWKSURL); err == nil && u.Scheme == "http" && !isLoopback(net.JoinHostPort(u.Hostname(), "80")) {
+	if u, err := url.Parse(s.auth.JWKSURL); err == nil && u.Scheme == "http" &&
+		!isLoopback(net.JoinHostPort(u.Hostname(), "80")) {
 		logger.Warn("--auth-jwks is not https: anyone on the way to it can make tokens", "url", s.auth.JWKSURL)
 	}
 	if c := &s.node.Cluster; len(c.Seeds) > 0 && c.TLS == nil && !isLoopback(c.Listen) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -28,16 +27,3 @@ func (t table) row(cells ...any) {
 }
 
 func (t table) flush() { t.writer.Flush() }
-
-// when returns text if the condition holds, and otherwise nothing.
-func when(condition bool, text string) string {
-	if condition {
-		return text
-	}
-	return ""
-}
-
-// words joins those of its arguments that are not empty.
-func words(all ...string) string {
-	return strings.Join(slices.DeleteFunc(all, func(word string) bool { return word == "" }), ", ")
-}

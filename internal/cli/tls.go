@@ -23,7 +23,8 @@ func (s *settings) peerTLS() (*tls.Config, error) {
 	case s.peerCA == "" && s.peerCert == "" && s.peerKey == "":
 		return nil, nil
 	case s.peerCA == "" || s.peerCert == "" || s.peerKey == "":
-		return nil, errors.New("--peer-ca, --peer-cert and --peer-key go together; `shapeshift cluster certs` makes all three")
+		return nil, errors.New("--peer-ca, --peer-cert and --peer-key go together; " +
+			"`shapeshift cluster certs` makes all three")
 	}
 	config, err := auth.MutualTLS(s.peerCA, s.peerCert, s.peerKey)
 	if err != nil {

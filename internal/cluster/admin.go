@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/directory"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 )
 
@@ -121,7 +122,7 @@ func (n *Node) Drain(ctx context.Context) error {
 		} else if left < fewest {
 			fewest, moved = left, time.Now()
 		}
-		if !pause(ctx, drainInterval, nil) {
+		if !pause.For(ctx, drainInterval) {
 			return ctx.Err()
 		}
 	}

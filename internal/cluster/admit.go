@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/fence"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/raftlog"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 // This file does the asking and the storing for package fence, whose comment numbers the rules.
@@ -46,6 +47,8 @@ type answer struct {
 	Report                     *fence.Report
 	MapRevision, GroupRevision uint64
 	Running, Current           bool
+	// Orphaned is set if the process of the leader that the member follows is gone.
+	Orphaned bool
 	// Closed is set if the member's node is draining or short of disk, and should not lead.
 	Closed bool
 }
@@ -62,7 +65,7 @@ func (n *Node) answerQuestion(ctx context.Context, q question) (answer, error) {
 	a := answer{MapRevision: m.Revision, GroupRevision: m.Groups[q.Group].Revision, Closed: n.closedToWork()}
 	if r, engine := n.running(q.Group, q.Member); r != nil && r.inspected.Load() {
 		a.Report = &fence.Report{Heard: r.gate.Heard(q.Asker), Leads: r.leads(), Disk: r.disk()}
-		a.Running, a.Current = engine != nil, r.current()
+		a.Running, a.Current, a.Orphaned = engine != nil, r.current(), r.orphaned()
 	}
 	return a, nil
 }
@@ -153,7 +156,7 @@ func (r *replica) admit(fresh bool) error {
 			complainAt = time.Now().Add(complaintInterval)
 		}
 		r.wait(err.Error())
-		pause(r.ctx, interval, r.wake)
+		pause.Until(r.ctx, interval, r.wake)
 	}
 	return ErrClosed
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // BenchmarkPropose has three nodes in one process, on real sockets and disks, take proposals from
@@ -71,7 +72,7 @@ func noise(size int) []byte {
 
 func leaderChanges(b *testing.B, registry *prometheus.Registry) float64 {
 	families, err := registry.Gather()
-	must(b, err)
+	must.Do(b, err)
 	for _, family := range families {
 		if family.GetName() == "shapeshift_cluster_leader_changes_total" {
 			return family.Metric[0].Counter.GetValue()
@@ -94,8 +95,12 @@ func sizeOf(dir string) (bytes int64) {
 func BenchmarkStall(b *testing.B) {
 	for name, fault := range map[string]func(f *fleet, leader int){
 		"crash": func(f *fleet, leader int) { f.crash(leader) },
+		"kill": func(f *fleet, leader int) {
+			f.wires.refuses.Store(true)
+			f.crash(leader)
+		},
 		"drain": func(f *fleet, leader int) {
-			must(b, f.node(leader).Drain(f.context()))
+			must.Do(b, f.node(leader).Drain(f.context()))
 			f.crash(leader)
 		},
 	} {

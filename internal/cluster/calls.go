@@ -28,7 +28,9 @@ func serveJSON[Request, Reply any](serve func(context.Context, Request) (Reply, 
 	}
 }
 
-func callJSON[Reply any](ctx context.Context, peers *peer.Network, addr, method string, request any) (reply Reply, err error) {
+func callJSON[Reply any](
+	ctx context.Context, peers *peer.Network, addr, method string, request any,
+) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	body, err := json.Marshal(request)
@@ -42,7 +44,9 @@ func callJSON[Reply any](ctx context.Context, peers *peer.Network, addr, method 
 }
 
 // callAll calls many nodes at once, and returns the replies that came, by address.
-func callAll[Reply any](ctx context.Context, peers *peer.Network, addrs []string, method string, request any) map[string]Reply {
+func callAll[Reply any](
+	ctx context.Context, peers *peer.Network, addrs []string, method string, request any,
+) map[string]Reply {
 	replies := map[string]Reply{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 func TestSingleNodeNeedsNoConfigurationAndRestartsOnOtherPorts(t *testing.T) {
@@ -45,10 +46,10 @@ func TestThreeNodesOverTCP(t *testing.T) {
 	f.write(0, 5)
 	long := fmt.Sprintf("%x", noise(3<<20)) // so that the snapshot takes several chunks
 	_, err := f.node(2).Propose(f.context(), 0, []byte(long))
-	must(t, err)
+	must.Do(t, err)
 	f.acked[0] = append(f.acked[0], long)
 	f.settle()
-	must(t, f.node(1).Rebuild(0))
+	must.Do(t, f.node(1).Rebuild(0))
 	f.settle()
 	f.verifyReplicas()
 }
@@ -58,10 +59,12 @@ func TestAnyNodeServesAnyShard(t *testing.T) {
 	for _, i := range f.running() {
 		f.write(i, 2)
 		for shard := range uint32(5) {
-			if _, err := f.node(i).Query(f.context(), shard, []byte("bad")); err == nil || err.Error() != errBadQuery.Error() {
+			if _, err := f.node(i).Query(f.context(), shard, []byte("bad")); err == nil ||
+				err.Error() != errBadQuery.Error() {
 				t.Errorf("node %d, shard %d: a bad query gave %v", i, shard, err)
 			}
-			if leader, replicas := f.node(i).Route(shard); len(replicas) != 3 || leader != "" && !slices.Contains(replicas, leader) {
+			if leader, replicas := f.node(i).Route(shard); len(replicas) != 3 ||
+				leader != "" && !slices.Contains(replicas, leader) {
 				t.Errorf("node %d routes shard %d to %s of %v", i, shard, leader, replicas)
 			}
 		}
@@ -87,7 +90,8 @@ func TestListsCompareAndAppend(t *testing.T) {
 		item  string
 		want  error
 	}{
-		{0, "a", nil}, {0, "a", nil}, {0, "b", cluster.ErrConflict}, {2, "b", cluster.ErrConflict}, {1, "b", nil}, {0, "a", nil},
+		{0, "a", nil}, {0, "a", nil}, {0, "b", cluster.ErrConflict}, {2, "b", cluster.ErrConflict},
+		{1, "b", nil}, {0, "a", nil},
 	} {
 		if err := f.node(i%3).Append(f.context(), "catalog", step.after, []byte(step.item)); !errors.Is(err, step.want) {
 			t.Fatalf("step %d gave %v, want %v", i, err, step.want)

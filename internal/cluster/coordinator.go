@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/directory"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -74,7 +75,7 @@ func (n *Node) coordinate() {
 	// Planning is costly in a large cluster, so it is not repeated on what needed no change.
 	var restingMap *placement.Map
 	var restingView placement.View
-	for pause(n.ctx, planInterval, nil) {
+	for pause.For(n.ctx, planInterval) {
 		n.adopt(n.appliedMap())
 		r := n.directoryLeader()
 		if r == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/raftlog"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 )
 
@@ -166,7 +167,7 @@ func (n *Node) openLog() (*raftlog.Store, error) {
 
 // watchRoom stops writes while there is still room, since running out holds up reads and votes too.
 func (n *Node) watchRoom() {
-	for pause(n.ctx, roomInterval, nil) {
+	for pause.For(n.ctx, roomInterval) {
 		n.measureRoom()
 	}
 }

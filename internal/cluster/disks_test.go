@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // A harm turns a crashed node's disk into the one that it comes back with. old is an earlier copy.
@@ -30,25 +31,18 @@ var harms = map[string]harm{
 	"old state":     graft("/data/state"),
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func erase(dir string) harm {
 	return func(t testing.TB, now, _ *disk) *disk {
-		must(t, now.RemoveAll(dir))
+		must.Do(t, now.RemoveAll(dir))
 		return now
 	}
 }
 
 func graft(dir string) harm {
 	return func(t testing.TB, now, old *disk) *disk {
-		must(t, now.RemoveAll(dir))
+		must.Do(t, now.RemoveAll(dir))
 		_, err := vfs.Clone(old.memory, now.memory, dir, dir, vfs.CloneSync)
-		must(t, err)
+		must.Do(t, err)
 		return now
 	}
 }
@@ -64,7 +58,7 @@ func garble(path string) harm {
 		} else if content, _ := readFile(now, path); len(content) > 1 {
 			content[0] ^= 1
 			content[1+rand.New(rand.NewPCG(1, uint64(len(content)))).IntN(len(content)-1)] ^= 4
-			must(t, writeFile(now, path, content))
+			must.Do(t, writeFile(now, path, content))
 		}
 		return now
 	}
@@ -115,7 +109,7 @@ func TestInterruptedRestoreIsResumed(t *testing.T) {
 	live := f.disks[follower]
 	hook := sync.OnceFunc(func() { copied <- live.synced() })
 	f.toys[follower].beforeRestore.Store(&hook)
-	must(t, f.node(follower).Rebuild(0))
+	must.Do(t, f.node(follower).Rebuild(0))
 	interrupted := <-copied
 	f.crash(0, 1, 2)
 	f.disks[follower] = interrupted
@@ -188,7 +182,7 @@ func TestLeaderWithAHungDiskIsLeftBehind(t *testing.T) {
 	defer f.disks[hung].hang.Unlock()
 	for _, i := range f.running() {
 		if i != hung {
-			must(t, f.node(i).Append(f.context(), address(i), 0, nil))
+			must.Do(t, f.node(i).Append(f.context(), address(i), 0, nil))
 			f.write(i, 1)
 		}
 	}
@@ -220,7 +214,7 @@ func TestFullDisksDelayWritesAndRecover(t *testing.T) {
 	for i := range 3 {
 		f.disks[i].full.Store(false)
 	}
-	must(t, <-written)
+	must.Do(t, <-written)
 	f.verifyReplicas()
 }
 

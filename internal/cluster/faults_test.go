@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 var (
@@ -28,14 +29,18 @@ var (
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runStorm(t, seed, false) })
-		t.Run(fmt.Sprint("seed ", seed, " flushed"), func(t *testing.T) { runStorm(t, seed, true) })
+		for _, refuses := range []bool{false, true} {
+			name := fmt.Sprint("seed ", seed, " refusing ", refuses)
+			t.Run(name, func(t *testing.T) { runStorm(t, seed, refuses, false) })
+			t.Run(name+" flushed", func(t *testing.T) { runStorm(t, seed, refuses, true) })
+		}
 	}
 }
 
-func runStorm(t *testing.T, seed uint64, flushes bool) {
+func runStorm(t *testing.T, seed uint64, refuses, flushes bool) {
 	nodes := 3 + 2*int(seed%2)
 	f := newFleet(t, nodes, cluster.Config{Shards: 3, TrimBytes: 8 << 10, DeadAfter: 3 * time.Second})
+	f.wires.refuses.Store(refuses)
 	s := &storm{fleet: f, random: rand.New(rand.NewPCG(seed, 0)), size: nodes, olds: map[int]*disk{}, flushes: flushes}
 	stop := s.load()
 	defer stop()
@@ -109,7 +114,7 @@ func (s *storm) round() {
 	removes := s.size > 3 && s.random.IntN(2) == 0
 	if removes {
 		s.removals++
-		must(s.t, s.node(victim).RemoveNode(s.context(), address(leaver)))
+		must.Do(s.t, s.node(victim).RemoveNode(s.context(), address(leaver)))
 	}
 	s.linger(time.Second)
 	if s.random.IntN(2) == 0 {
@@ -124,7 +129,7 @@ func (s *storm) round() {
 	}
 	for _, i := range crashed {
 		if s.flushes && i%2 == 0 {
-			must(s.t, s.toys[i].flush())
+			must.Do(s.t, s.toys[i].flush())
 		}
 	}
 	s.crash(crashed...)
@@ -140,7 +145,7 @@ func (s *storm) round() {
 		s.linger(time.Second)
 	}
 	if removes {
-		must(s.t, s.node(victim).AddNode(s.context(), address(leaver)))
+		must.Do(s.t, s.node(victim).AddNode(s.context(), address(leaver)))
 	}
 	s.settle()
 }

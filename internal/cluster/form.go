@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/raftlog"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 )
 
@@ -138,7 +139,7 @@ func (n *Node) form() error {
 		if err := n.tryToForm(); err != nil || n.layout.Load() != nil {
 			return err
 		}
-		if !pause(n.ctx, formInterval, nil) {
+		if !pause.For(n.ctx, formInterval) {
 			return ErrClosed
 		}
 	}
@@ -199,7 +200,8 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool) (newest *pl
 		return nil, "the seeds to answer: " + strings.Join(silent, ", ")
 	}
 	if unfit := missing(n.config.Seeds, founders); len(unfit) > 0 {
-		return nil, "a seed that has the cluster's map, since these are not new or list other seeds: " + strings.Join(unfit, ", ")
+		return nil, "a seed that has the cluster's map, since these are not new or list other seeds: " +
+			strings.Join(unfit, ", ")
 	}
 	if !founds {
 		return nil, n.config.Seeds[0] + " to found the cluster"

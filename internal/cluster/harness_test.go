@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // patience bounds every wait for something that must happen.
@@ -129,7 +130,7 @@ func realFleet(t testing.TB, base cluster.Config) *fleet {
 	var listeners []net.Listener
 	for range 3 {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
+		must.Do(t, err)
 		listeners, f.base.Seeds = append(listeners, l), append(f.base.Seeds, l.Addr().String())
 	}
 	f.base.Dir = dir
@@ -140,7 +141,7 @@ func realFleet(t testing.TB, base cluster.Config) *fleet {
 			c.Metrics = nil
 		}
 		n, err := cluster.Start(c, &toys{files: f.disks[i]})
-		must(t, err)
+		must.Do(t, err)
 		f.nodes[i] = n
 	}
 	return f
@@ -307,7 +308,8 @@ func (f *fleet) verify() {
 	f.t.Helper()
 	for _, i := range f.running() {
 		for shard := range uint32(f.base.Shards) {
-			if err := f.complete(shard, func() ([]byte, error) { return f.node(i).Query(f.context(), shard, nil) }); err != nil {
+			err := f.complete(shard, func() ([]byte, error) { return f.node(i).Query(f.context(), shard, nil) })
+			if err != nil {
 				f.t.Fatalf("node %d: %v", i, err)
 			}
 		}
@@ -341,7 +343,8 @@ func (f *fleet) complete(shard uint32, read func() ([]byte, error)) error {
 	}
 	for _, word := range acked {
 		if _, found := slices.BinarySearch(words, word); err == nil && !found {
-			return fmt.Errorf("shard %d lacks the acknowledged %s; it has %d words of %d", shard, word, len(words), len(acked))
+			return fmt.Errorf("shard %d lacks the acknowledged %s; it has %d words of %d",
+				shard, word, len(words), len(acked))
 		}
 	}
 	return err

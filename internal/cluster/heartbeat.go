@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -96,7 +97,7 @@ func (n *Node) silentNodes() []string {
 func (n *Node) sendHeartbeats() {
 	defer n.suspect(placement.Directory)()
 	var seen uint64
-	for failures := 0; pause(n.ctx, minHeartbeatInterval, nil); {
+	for failures := 0; pause.For(n.ctx, minHeartbeatInterval); {
 		reply, err := n.sendHeartbeat(seen)
 		if err == nil {
 			failures = 0
@@ -110,7 +111,7 @@ func (n *Node) sendHeartbeats() {
 			seen = 0
 			n.askAround()
 		}
-		pause(n.ctx, heartbeatInterval-minHeartbeatInterval, n.news)
+		pause.Until(n.ctx, heartbeatInterval-minHeartbeatInterval, n.news)
 	}
 }
 
@@ -119,7 +120,7 @@ func (n *Node) sendHeartbeat(seen uint64) (heartbeatReply, error) {
 	h := route.hop.Load()
 	if h.leader == "" {
 		n.seek(placement.Directory)
-		pause(n.ctx, heartbeatInterval, h.ctx.Done())
+		pause.Until(n.ctx, heartbeatInterval, h.ctx.Done())
 		if h = route.hop.Load(); h.leader == "" {
 			return heartbeatReply{}, errNotHere
 		}

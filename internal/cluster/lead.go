@@ -8,6 +8,7 @@ import (
 	"github.com/lni/dragonboat/v4/raftpb"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -79,6 +80,34 @@ func (r *replica) campaign() bool {
 	return false
 }
 
+// succeed saves a group whose leader has crashed the wait for an election timeout. Standing like this
+// skips the pre-vote, so it takes a majority who each find the leader's process gone: one follower's
+// bad link cannot depose anybody. The one with the best log stands.
+func (r *replica) succeed() {
+	t := r.tenure.Load()
+	if self, _ := r.placement().Member(r.id); !self.Voter || !r.orphaned() {
+		return
+	}
+	round := r.ask(func(m placement.Member) bool { return m.Voter && m.ID != t.leader })
+	own, orphans := r.disk().Last, 1
+	for id, a := range round.answers {
+		if own.Less(a.Report.Last) || own == a.Report.Last && id < r.id {
+			return
+		}
+		if a.Orphaned {
+			orphans++
+		}
+	}
+	if orphans > len(round.group.Voters())/2 && r.tenure.Load() == t {
+		r.stand(raftpb.Message{Type: raftpb.TimeoutNow, ShardID: r.group, To: r.id, From: r.id, Term: t.term})
+	}
+}
+
+func (r *replica) orphaned() bool {
+	leader, ok := r.placement().Member(r.tenure.Load().leader)
+	return ok && leader.ID != r.id && r.node.peers.Gone(leader.Address)
+}
+
 // stand delivers an order to stand for election, until it is obeyed. Dragonboat ignores one while
 // any committed entry is unapplied, as is usual under load, and the old leader then refuses
 // proposals for a whole election timeout. A repeat that comes too late has a stale term.
@@ -89,7 +118,7 @@ func (r *replica) stand(order raftpb.Message) {
 			r.node.transport.deliver("", order)
 			return nil
 		})
-		if err != nil || !pause(tenure.ctx, delay, nil) {
+		if err != nil || !pause.For(tenure.ctx, delay) {
 			return
 		}
 	}
@@ -130,7 +159,7 @@ func (r *replica) handOver(mustGo bool) {
 		return
 	}
 	_ = r.engine.Load().call(func() error { return n.host.RequestLeaderTransfer(r.group, heir) })
-	if pause(tenure.ctx, handoverTimeout, nil) {
+	if pause.For(tenure.ctx, handoverTimeout) {
 		r.nextHandover = time.Now().Add(handoverBackoff)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // Rule 2 of the fence. Raft would commit the promotion, though neither follower could tell a
@@ -47,13 +48,14 @@ func TestADroppedMemberIsNotHeard(t *testing.T) {
 	dropped := f.node(2).MemberID(0)
 	f.replace(2, 5)
 	f.awaitGone(2)
+	f.crash(2) // once it learns that it was removed it is never ready, and roles would wait for it
 	leader, follower, _ := f.roles(0)
 	f.node(follower).HearFromLeader(0, dropped, "phantom ")
 	f.write(leader, 3)
 	f.verifyReplicas()
 	for _, addr := range []string{address(leader), address(follower)} {
 		answer, err := f.node(leader).QueryReplica(f.context(), addr, 0, []byte("?phantom"))
-		if must(t, err); string(answer) == "phantom" {
+		if must.Do(t, err); string(answer) == "phantom" {
 			t.Errorf("%s has applied an entry that no quorum holds", addr)
 		}
 	}

@@ -35,12 +35,17 @@ func newMetrics(n *Node) *metrics {
 	}
 	m.gauge("replicas", "Replicas on this node.", count(func(*replica) bool { return true }))
 	m.gauge("replicas_current", "Replicas on this node that have caught up and know a leader.", count((*replica).current))
-	m.gauge("replicas_fenced", "Replicas on this node that are held at the fence.", count(func(r *replica) bool { return !r.sound() }))
+	m.gauge("replicas_fenced", "Replicas on this node that are held at the fence.",
+		count(func(r *replica) bool { return !r.sound() }))
 	m.gauge("leaders", "Groups that this node leads.", count((*replica).leads))
-	m.gauge("disk_pressure", "0 with room on the disk, 1 when it is low, 2 when it is full.", func() float64 { return float64(n.room.Load()) })
+	m.gauge("disk_pressure", "0 with room on the disk, 1 when it is low, 2 when it is full.", func() float64 {
+		return float64(n.room.Load())
+	})
 	m.total("peer_writes_total", "Writes to other nodes' sockets.", func() uint64 { return n.peers.Traffic().Writes })
 	m.total("peer_sent_bytes_total", "Bytes sent to other nodes.", func() uint64 { return n.peers.Traffic().SentBytes })
-	m.total("peer_received_bytes_total", "Bytes received from other nodes.", func() uint64 { return n.peers.Traffic().ReceivedBytes })
+	m.total("peer_received_bytes_total", "Bytes received from other nodes.", func() uint64 {
+		return n.peers.Traffic().ReceivedBytes
+	})
 
 	if m.registry != nil {
 		m.registry.MustRegister(m.all...)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 var manyNodes = flag.Int("cluster.nodes", 7, "nodes in TestFormBalanceAndRepair")
@@ -44,7 +45,9 @@ func acrossZones(s cluster.Status) bool {
 func balanced(s cluster.Status) bool {
 	for zone := range 3 {
 		inZone := s
-		inZone.Nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.NodeStatus) bool { return indexOf(n.Address)%3 != zone })
+		inZone.Nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.NodeStatus) bool {
+			return indexOf(n.Address)%3 != zone
+		})
 		if least, most := spread(inZone, replicaCount); most-least > 2 {
 			return false
 		}
@@ -94,7 +97,7 @@ func (f *fleet) replace(old, new int) {
 	f.t.Helper()
 	f.start(new)
 	f.eventually(f.node(new).Ready)
-	must(f.t, f.node(new).RemoveNode(f.context(), address(old)))
+	must.Do(f.t, f.node(new).RemoveNode(f.context(), address(old)))
 }
 
 func (f *fleet) awaitGone(i int) {
@@ -119,7 +122,7 @@ func TestRemoveAndAddAgain(t *testing.T) {
 		}
 		return nil
 	})
-	must(t, f.node(1).AddNode(f.context(), address(2)))
+	must.Do(t, f.node(1).AddNode(f.context(), address(2)))
 	f.awaitStatus("the node to be used again", func(s cluster.Status) bool { return s.Settled && holds(s, 2) })
 	f.verifyReplicas()
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/value"
 )
 
 // An override lets shards go on although they may have lost acknowledged writes. What a client
@@ -198,4 +199,4 @@ func (n *Node) enterEra(set overrides) {
 func (n *Node) Overridden() bool { return n.peers.Era() != 0 }
 
 // randomID returns a number that is not zero, and that JSON carries exactly.
-func randomID() uint64 { return rand.Uint64N(1<<53-1) + 1 }
+func randomID() uint64 { return rand.Uint64N(value.MaxSafeInt) + 1 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // loseQuorumOfAWrite leaves some acknowledged words on the leader alone, and the leader down: one
@@ -75,9 +76,9 @@ func TestFloorHoldsWhenTheOnlyFullCopyLeavesAgain(t *testing.T) {
 
 func TestAbandonGoesOnWithoutWhatIsLost(t *testing.T) {
 	f, leader, harmed := loseQuorumOfAWrite(t, harms["old disk"])
-	must(t, f.node(harmed).Abandon(f.context(), []string{address(leader)}))
+	must.Do(t, f.node(harmed).Abandon(f.context(), []string{address(leader)}))
 	err := f.complete(0, func() ([]byte, error) { return f.node(harmed).Query(f.context(), 0, nil) })
-	must(t, wantError(err, "lacks the acknowledged"))
+	must.Do(t, wantError(err, "lacks the acknowledged"))
 	clear(f.acked)
 	f.write(harmed, 1)
 	f.verify()
@@ -86,7 +87,7 @@ func TestAbandonGoesOnWithoutWhatIsLost(t *testing.T) {
 func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1})
 	f.write(0, 5)
-	must(t, f.node(0).Append(f.context(), "catalog", 0, []byte("a")))
+	must.Do(t, f.node(0).Append(f.context(), "catalog", 0, []byte("a")))
 	f.verifyReplicas()
 	f.crash(0, 1)
 	f.disks[0], f.disks[1] = emptyDisk(), emptyDisk()
@@ -94,7 +95,7 @@ func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
 	f.awaitUnready(0, "have lost their data")
 	f.awaitUnready(1, "have lost their data")
 	f.refusesFor(time.Second, 0)
-	must(t, f.node(1).Abandon(f.context(), nil))
+	must.Do(t, f.node(1).Abandon(f.context(), nil))
 	f.settle()
 	f.verifyReplicas()
 }
@@ -104,13 +105,13 @@ func TestShardWithNoCopyLeftBeginsAgainOnlyWhenAllowed(t *testing.T) {
 	f.write(0, 5)
 	f.crash(0, 1, 2)
 	for i := range 3 {
-		must(t, writeFile(f.disks[i], toyPath(0), []byte("?")))
+		must.Do(t, writeFile(f.disks[i], toyPath(0), []byte("?")))
 	}
 	f.start(0, 1, 2)
 	f.awaitUnready(0, "have lost their data")
 	clear(f.acked)
 	f.eventually(func() error {
-		must(t, f.node(0).Abandon(f.context(), nil))
+		must.Do(t, f.node(0).Abandon(f.context(), nil))
 		return errors.Join(f.node(0).Ready(), f.node(1).Ready(), f.node(2).Ready())
 	})
 	f.write(2, 1)
@@ -124,10 +125,10 @@ func TestRestartedLeaderRefillsBothFollowers(t *testing.T) {
 	leader, emptied, lagging := f.roles(0)
 	f.crash(lagging)
 	_, err := f.put(f.context(), f.node(leader), 0, 8<<10)
-	must(t, err)
+	must.Do(t, err)
 	f.eventually(func() error { return f.trimmed(leader) })
 	f.write(leader, 3)
-	must(t, f.toys[leader].flush())
+	must.Do(t, f.toys[leader].flush())
 	f.crash(leader, emptied)
 	f.disks[emptied] = emptyDisk()
 	f.start(0, 1, 2)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/fence"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 // tendInterval is how often a running replica looks for work when nothing wakes it.
@@ -191,8 +192,9 @@ func (r *replica) live(fresh bool) error {
 // tend does a running replica's chores, until its life ends.
 func (r *replica) tend() {
 	eager := true
-	for ok := true; ok && !r.damaged.Load(); ok = pause(r.ctx, tendInterval, r.wake) {
+	for ok := true; ok && !r.damaged.Load(); ok = pause.Until(r.ctx, tendInterval, r.wake) {
 		r.lowerFloor()
+		r.succeed() // first, since catching up would wait a second for a leader that is gone
 		r.catchUp()
 		r.trim()
 		switch {

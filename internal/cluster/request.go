@@ -12,6 +12,7 @@ import (
 	"github.com/lni/dragonboat/v4/statemachine"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 )
 
@@ -124,7 +125,7 @@ func (n *Node) atLeader(ctx context.Context, group uint64, method string, serve 
 		h := route.hop.Load()
 		if h.leader == "" {
 			n.seek(group)
-			pause(ctx, 2*seekInterval, h.ctx.Done())
+			pause.Until(ctx, 2*seekInterval, h.ctx.Done())
 			continue
 		}
 		try, cancel := context.WithCancel(ctx)
@@ -146,14 +147,16 @@ func (n *Node) atLeader(ctx context.Context, group uint64, method string, serve 
 			return nil, err
 		}
 		n.metrics.retries.Inc()
-		pause(ctx, delay/2+rand.N(delay/2), nil)
+		pause.For(ctx, delay/2+rand.N(delay/2))
 		delay = min(2*delay, maxRetryDelay)
 	}
 	return nil, fmt.Errorf("%s: %w (%s)", groupName(group), ctx.Err(), why.Error())
 }
 
 // at tries a request at one node.
-func (n *Node) at(ctx context.Context, addr string, group uint64, method string, serve service, body []byte) ([]byte, error) {
+func (n *Node) at(
+	ctx context.Context, addr string, group uint64, method string, serve service, body []byte,
+) ([]byte, error) {
 	if addr == n.config.Advertise {
 		return n.here(ctx, group, serve, body)
 	}
@@ -242,7 +245,9 @@ func (r *replica) barrier(ctx context.Context) error {
 }
 
 // request starts something in the engine and waits for it, but not beyond the tenure, if given.
-func (r *replica) request(ctx context.Context, t *tenure, start func() (*dragonboat.RequestState, error)) (statemachine.Result, error) {
+func (r *replica) request(
+	ctx context.Context, t *tenure, start func() (*dragonboat.RequestState, error),
+) (statemachine.Result, error) {
 	var pending *dragonboat.RequestState
 	err := r.engine.Load().call(func() (err error) {
 		pending, err = start()

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -77,7 +79,7 @@ func (n *Node) seek(group uint64) {
 			for _, member := range n.layout.Load().Groups[group].Voters() {
 				go n.askClaim(group, member.Address) // one that is paused must not hold up the others
 			}
-			if !pause(n.ctx, seekInterval, nil) || route.hop.Load().leader != "" {
+			if !pause.For(n.ctx, seekInterval) || route.hop.Load().leader != "" {
 				return
 			}
 		}
@@ -97,7 +99,7 @@ func (n *Node) askClaim(group uint64, addr string) {
 func (n *Node) suspect(group uint64) (stop func()) {
 	var stopped atomic.Bool
 	timer := time.AfterFunc(suspectInterval, func() {
-		for live := true; live && !stopped.Load(); live = pause(n.ctx, suspectInterval, nil) {
+		for live := true; live && !stopped.Load(); live = pause.For(n.ctx, suspectInterval) {
 			n.seek(group)
 		}
 	})

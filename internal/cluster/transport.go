@@ -13,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/fence"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -34,7 +35,9 @@ type transport struct {
 	deliverChunk raftio.ChunkHandler
 }
 
-func (t *transport) Create(_ config.NodeHostConfig, batches raftio.MessageHandler, chunks raftio.ChunkHandler) raftio.ITransport {
+func (t *transport) Create(
+	_ config.NodeHostConfig, batches raftio.MessageHandler, chunks raftio.ChunkHandler,
+) raftio.ITransport {
 	t.deliverBatch, t.deliverChunk = batches, chunks
 	return t
 }
@@ -182,6 +185,6 @@ func (c *connection) SendChunk(chunk raftpb.Chunk) error {
 	due := time.Now().Add(time.Duration(len(chunk.Data)) * time.Second / snapshotBytesPerSecond)
 	_, err := c.node.peers.Call(ctx, c.addr, methodChunk, raftpb.MustMarshal(&chunk))
 	c.broken = err != nil
-	pause(ctx, time.Until(due), nil)
+	pause.For(ctx, time.Until(due))
 	return nil
 }

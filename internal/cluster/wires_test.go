@@ -2,9 +2,10 @@ package cluster_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 )
 
 // wires is a network in memory. Addresses outlive processes, and any node can be cut off.
@@ -12,6 +13,9 @@ type wires struct {
 	mu        sync.Mutex
 	listeners map[string]*socket
 	cut       map[string]bool
+	// refuses makes a node that is down refuse connections, as if only its process had died. Otherwise
+	// its machine is gone too, and its followers have to wait for an election timeout.
+	refuses atomic.Bool
 }
 
 type socket struct {
@@ -68,9 +72,13 @@ func (w *wires) dialer(from string) func(context.Context, string) (net.Conn, err
 				return &wire{Conn: near, wires: w, ends: [2]string{from, to}}, nil
 			case <-s.closed:
 			case <-ctx.Done():
+				return nil, ctx.Err()
 			}
 		}
-		return nil, errors.New("connection refused")
+		if !w.refuses.Load() {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return nil, syscall.ECONNREFUSED
 	}
 }
 

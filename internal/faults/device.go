@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -211,23 +212,37 @@ func (d *device) look(ctx context.Context) {
 	d.read(read)
 }
 
+// read reads again until the cursor stands still, which pins the answer to one position. An answer
+// that a change overlapped is checked too, unless the next is the same and so stands for it.
 func (d *device) read(read history.Read) {
-	space := d.client.Space(read.Space)
 	if read.Local {
 		read.Start = d.recorder.Now()
 	}
-	for moved := true; moved; moved = space.Cursor() != read.Cursor {
-		read.Cursor, read.Records = space.Cursor(), nil
-		if read.ID == "" {
-			read.Records = space.List(read.Collection)
-		} else if doc, _ := space.Get(read.Collection, read.ID); doc != nil {
-			read.Records = append(read.Records, doc)
+	for read = d.readOnce(read); d.flash.alive(); { // the dead show nothing
+		if read.CursorAfter == 0 {
+			d.recorder.Record(history.Event{Read: &read})
+			return
+		}
+		overlapped := read
+		if read = d.readOnce(read); d.flash.alive() && !reflect.DeepEqual(read.Records, overlapped.Records) {
+			d.recorder.Record(history.Event{Read: &overlapped})
 		}
 	}
-	read.Author, read.Version, read.End = d.client.Author(), d.version, d.recorder.Now()
-	if d.flash.alive() { // the dead show nothing
-		d.recorder.Record(history.Event{Read: &read})
+}
+
+func (d *device) readOnce(read history.Read) history.Read {
+	space := d.client.Space(read.Space)
+	read.Cursor, read.CursorAfter, read.Records = space.Cursor(), 0, nil
+	if read.ID == "" {
+		read.Records = space.List(read.Collection)
+	} else if doc, _ := space.Get(read.Collection, read.ID); doc != nil {
+		read.Records = append(read.Records, doc)
 	}
+	if after := space.Cursor(); after != read.Cursor {
+		read.CursorAfter = after
+	}
+	read.Author, read.Version, read.End = d.client.Author(), d.version, d.recorder.Now()
+	return read
 }
 
 // drain waits until the queue is empty, upgrading the app if it is told to.
@@ -264,7 +279,9 @@ func (d *device) settle(ctx context.Context) error {
 	for _, c := range d.client.Conflicts() {
 		kept.Conflicts = append(kept.Conflicts, history.ConflictOf(c.Space, c.NamedConflict))
 	}
-	d.recorder.Record(history.Event{Settled: &history.Settled{Author: d.client.Author(), Time: d.recorder.Now(), Kept: kept}})
+	d.recorder.Record(history.Event{
+		Settled: &history.Settled{Author: d.client.Author(), Time: d.recorder.Now(), Kept: kept},
+	})
 	for _, space := range d.spaces {
 		for _, table := range d.releases.apps.Version(d.version).Tables {
 			if table.List == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/history"
 	"github.com/shapeshift-sync/shapeshift/internal/history/reference"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
@@ -14,12 +15,12 @@ import (
 // cluster to suspect.
 func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 	releases, err := newReleases()
-	must(t, err)
+	must.Do(t, err)
 	apps := releases.apps
 	real, err := lens.New(apps)
-	must(t, err)
+	must.Do(t, err)
 	plain, err := reference.New(apps.Versions())
-	must(t, err)
+	must.Do(t, err)
 	d, state, space := newDice(1, 0), lens.NewState(real), reference.NewSpace()
 	verdicts := map[lens.Code]int{}
 
@@ -27,7 +28,7 @@ func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 		version := pick(d, apps.Versions()).Number
 		named := d.edit(apps, version)
 		ops, err := real.Resolve(version, named)
-		must(t, err)
+		must.Do(t, err)
 		var code lens.Code
 		if _, err := state.Edit(ops, lens.Stamp{Position: position, Version: version}, 0); err != nil {
 			rejection, _ := errors.AsType[*lens.Error](err)
@@ -35,7 +36,7 @@ func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 		}
 		verdicts[code]++
 		plainOps, err := plain.Resolve(version, history.Ops(named))
-		must(t, err)
+		must.Do(t, err)
 		if want := space.Decide(plain, version, plainOps); want != string(code) {
 			t.Fatalf("%+v at version %d: the fold says %q, and the reference %q", named, version, code, want)
 		}
@@ -50,12 +51,5 @@ func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 	}
 	if verdicts[""] < 10_000 || verdicts[lens.RecordMissing] == 0 || verdicts[lens.RecordDeleted] == 0 {
 		t.Errorf("the workload's verdicts are %v", verdicts)
-	}
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

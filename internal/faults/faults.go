@@ -190,9 +190,13 @@ func (n *nemesis) restartInTurn(ctx context.Context) {
 func (n *nemesis) replaceNode(ctx context.Context) {
 	order, joiner, operator := shuffled(n.dice, n.members), n.spare, n.operator()
 	leaver := order[0]
-	n.strike([]*local.Node{joiner}, func(node *local.Node) error { return errors.Join(os.RemoveAll(node.Dir), node.Start()) })
+	n.strike([]*local.Node{joiner}, func(node *local.Node) error {
+		return errors.Join(os.RemoveAll(node.Dir), node.Start())
+	})
 	n.members = append(n.members, joiner)
-	n.must(n.await(ctx, joiner.Name+" to join", func(ctx context.Context) error { return operator.AddNodes(ctx, joiner.Peer) }))
+	n.must(n.await(ctx, joiner.Name+" to join", func(ctx context.Context) error {
+		return operator.AddNodes(ctx, joiner.Peer)
+	}))
 	n.must(operator.RemoveNodes(ctx, leaver.Peer))
 	n.members, n.spare = n.allBut(order[:1]), leaver
 	sleep(ctx, n.dice.between(0, time.Second))

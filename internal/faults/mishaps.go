@@ -52,7 +52,8 @@ func (d *device) goOffline(ctx context.Context) error {
 
 func (d *device) flap(ctx context.Context) (err error) {
 	for i := 0; i < 6 && err == nil; i++ {
-		err = d.overLink(ctx, rig.Link{Delay: d.dice.between(0, 50*time.Millisecond)}, d.dice.between(0, 400*time.Millisecond))
+		err = d.overLink(ctx, rig.Link{Delay: d.dice.between(0, 50*time.Millisecond)},
+			d.dice.between(0, 400*time.Millisecond))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,8 @@ const (
 // An Outcome is what one fault cost.
 type Outcome struct {
 	Kind string `json:"kind"`
+	// Nodes is how many the fault struck, and any others that an earlier one had left unready throughout.
+	Nodes int `json:"nodes"`
 	// Stall is the longest that any shard went without an ack, from the fault until all had recovered.
 	Stall time.Duration `json:"stallNanoseconds"`
 	// Recovery is how long after the fault was repaired the last shard gave its first ack.
@@ -103,14 +106,16 @@ func (n *nemesis) inflict(ctx context.Context, f fault) error {
 	for _, o := range n.offices {
 		o.stall()
 	}
-	start := n.recorder.Now()
+	start, unready := n.recorder.Now(), n.watchReadiness(ctx)
 	f.inflict(n, ctx)
+	out := append(unready(), n.victims...)
 	n.repair()
 	repaired := time.Now()
 	n.recorder.Record(history.Event{Fault: &history.Fault{
 		Kind: f.kind, Target: strings.Join(n.victims, ","), Start: start, End: n.recorder.At(repaired)}})
 	n.must(n.await(ctx, "every shard to acknowledge an edit", func(context.Context) error { return n.ackedSince(repaired) }))
-	outcome := Outcome{Kind: f.kind, Recovery: time.Since(repaired)}
+	slices.Sort(out)
+	outcome := Outcome{Kind: f.kind, Nodes: len(slices.Compact(out)), Recovery: time.Since(repaired)}
 	for _, o := range n.offices {
 		outcome.Stall = max(outcome.Stall, o.stall())
 	}
@@ -120,6 +125,30 @@ func (n *nemesis) inflict(ctx context.Context, f fault) error {
 	n.fragile = nil
 	n.outcomes = append(n.outcomes, outcome)
 	return n.err
+}
+
+// watchReadiness asks each member, in the background, until it says that it is ready. The function
+// that it returns ends that, and names the members that only ever said no or could not be reached.
+func (n *nemesis) watchReadiness(ctx context.Context) func() []string {
+	ctx, stop := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	unready := make([]string, len(n.members))
+	for i, node := range n.members {
+		watchers.Go(func() {
+			for ; n.nodeAt(node.URL).Ready(ctx) != nil; sleep(ctx, awaitInterval) {
+				if ctx.Err() != nil {
+					return
+				}
+				unready[i] = node.Name
+			}
+			unready[i] = ""
+		})
+	}
+	return func() []string {
+		stop()
+		watchers.Wait()
+		return slices.DeleteFunc(unready, func(name string) bool { return name == "" })
+	}
 }
 
 // must notes an error. A fault goes on to its end after one, so that it reads as a plain story.
@@ -136,6 +165,9 @@ func (n *nemesis) repair() {
 	}
 	clear(n.conditions)
 	for _, node := range n.members {
+		if node.Failed() && node != n.fragile { // starting it again would hide that
+			n.must(exited(node))
+		}
 		if slices.Contains(n.victims, node.Name) {
 			n.must(errors.Join(node.Resume(), node.Start()))
 		}
@@ -193,10 +225,14 @@ func (n *nemesis) checkAlive() error {
 		if node == n.fragile {
 			n.must(node.Start())
 		} else if node.Pid() == 0 {
-			return fmt.Errorf("%s exited by itself; see %s", node.Name, node.LogFile())
+			return exited(node)
 		}
 	}
 	return nil
+}
+
+func exited(node *local.Node) error {
+	return fmt.Errorf("%s exited by itself; see %s", node.Name, node.LogFile())
 }
 
 func (n *nemesis) ackedSince(t time.Time) error {

@@ -299,7 +299,9 @@ func (r *run) operator() *admin.Client {
 }
 
 func (r *run) sign(subject string) (string, error) {
-	return r.signer.Sign(auth.Claims{Grant: auth.Grant{Subject: subject, Expires: time.Now().Add(tokenLife), Write: r.spaces}})
+	return r.signer.Sign(auth.Claims{
+		Grant: auth.Grant{Subject: subject, Expires: time.Now().Add(tokenLife), Write: r.spaces},
+	})
 }
 
 func shuffled[T any](d dice, items []T) []T {

@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/faults/overlay"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // One fault of each family. `make faults` has them all, and clock jumps, for which the standard
 // library must be built again.
 func TestShortRun(t *testing.T) {
 	node := filepath.Join(t.TempDir(), "faultnode")
-	must(t, overlay.Build(t.Context(), node, nil))
+	must.Do(t, overlay.Build(t.Context(), node, nil))
 	kinds := []string{"kill-leader", "power-loss-all", "pause-leader", "partition-one-way",
 		"old-disk-worst-case", "empty-disk", "flipped-bits"}
 	result := Run(t.Context(), Config{Node: node, Dir: t.TempDir(), Seed: 1, Faults: len(kinds), Kinds: kinds, Rate: 1000})

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -86,22 +87,28 @@ func (s *Summary) Failed() (seeds []uint64) {
 	return seeds
 }
 
-// Print writes the stalls of each kind of fault, and the totals.
+// Print writes the stalls of each kind of fault, by the number of nodes involved, and the totals.
 func (s *Summary) Print(w io.Writer) error {
+	type row struct {
+		kind  string
+		nodes int
+	}
 	var faults, mishaps, edits, reads int
-	stalls, recoveries := map[string][]time.Duration{}, map[string][]time.Duration{}
+	stalls, recoveries := map[row][]time.Duration{}, map[row][]time.Duration{}
 	for _, r := range s.Results {
 		faults, mishaps, edits, reads = faults+len(r.Faults), mishaps+r.Mishaps, edits+r.Report.Edits, reads+r.Report.Reads
 		for _, f := range r.Faults {
-			stalls[f.Kind], recoveries[f.Kind] = append(stalls[f.Kind], f.Stall), append(recoveries[f.Kind], f.Recovery)
+			at := row{f.Kind, f.Nodes}
+			stalls[at], recoveries[at] = append(stalls[at], f.Stall), append(recoveries[at], f.Recovery)
 		}
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "FAULT\tTIMES\tMEDIAN STALL\tLONGEST STALL\tLONGEST AFTER REPAIR")
-	for _, kind := range slices.Sorted(maps.Keys(stalls)) {
-		sorted := slices.Sorted(slices.Values(stalls[kind]))
-		fmt.Fprintf(table, "%s\t%d\t%.1f s\t%.1f s\t%.1f s\n", kind, len(sorted),
-			sorted[len(sorted)/2].Seconds(), sorted[len(sorted)-1].Seconds(), slices.Max(recoveries[kind]).Seconds())
+	fmt.Fprintln(table, "FAULT\tNODES\tTIMES\tMEDIAN STALL\tLONGEST STALL\tLONGEST AFTER REPAIR")
+	inOrder := func(a, b row) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.nodes, b.nodes)) }
+	for _, at := range slices.SortedFunc(maps.Keys(stalls), inOrder) {
+		sorted := slices.Sorted(slices.Values(stalls[at]))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f s\t%.1f s\t%.1f s\n", at.kind, at.nodes, len(sorted),
+			sorted[len(sorted)/2].Seconds(), sorted[len(sorted)-1].Seconds(), slices.Max(recoveries[at]).Seconds())
 	}
 	fmt.Fprintf(table, "%d runs, %d failed: %d faults on nodes and %d on devices, %d edits and %d reads checked\n",
 		len(s.Results), len(s.Failed()), faults, mishaps, edits, reads)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -108,12 +109,7 @@ func (h *Hub) unsubscribe(shard uint32, space string, s Subscriber) {
 
 // Run finds new sources for shards that have lost theirs, until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(reattachEvery):
-		}
+	for pause.For(ctx, reattachEvery) {
 		h.mu.Lock()
 		for shard, w := range h.shards {
 			if w.source == nil && len(w.spaces) > 0 {

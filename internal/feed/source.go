@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -76,12 +77,7 @@ func (s *Source) Serve(ctx context.Context, network *peer.Network, replicas Repl
 		for s.serveOne(ctx, stream, replicas) == nil {
 		}
 	})
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(healthCheck):
-		}
+	for pause.For(ctx, healthCheck) {
 		for _, shard := range s.watchedShards() {
 			if !replicas.Current(shard) {
 				s.Skipped(shard)

@@ -18,29 +18,26 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func startCluster(t *testing.T, nodes int) fleet.Options {
 	t.Parallel()
 	key := filepath.Join(t.TempDir(), "key.pem")
-	must(0, auth.GenerateKey(key))
+	must.Get(0, auth.GenerateKey(key))
 	cluster := localtest.Start(t, local.Config{Nodes: nodes, Shards: 4, AuthKey: key})
-	return fleet.Options{URLs: cluster.URLs(), Signer: must(auth.NewSigner(key)), Workers: 1, Loaders: 4, Progress: t.Output()}
+	return fleet.Options{
+		URLs: cluster.URLs(), Signer: must.Get(auth.NewSigner(key)), Workers: 1, Loaders: 4, Progress: t.Output(),
+	}
 }
 
 // pass runs a scenario, which must pass its checks, and have given each of them something to do.
 func pass(t *testing.T, s *scenario.Scenario, options fleet.Options) *report.Report {
 	t.Helper()
-	r := must(fleet.Run(t.Context(), s, options))
+	r := must.Get(fleet.Run(t.Context(), s, options))
 	if r.Violations > 0 || r.EarlierDeletes > 0 || r.EditsChecked+r.EditsUnseen < r.EditsApplied ||
-		min(r.EditsApplied, r.EditsReceived, r.RecordsCompared, r.HistoryEdits) == 0 || len(r.Raw.Synced) != int(r.Returning) {
+		min(r.EditsApplied, r.EditsReceived, r.RecordsCompared, r.HistoryEdits) == 0 ||
+		len(r.Raw.Synced) != int(r.Returning) {
 		t.Errorf("\n%v", r)
 	}
 	return r
@@ -48,9 +45,10 @@ func pass(t *testing.T, s *scenario.Scenario, options fleet.Options) *report.Rep
 
 func TestARollbackUnderLoad(t *testing.T) {
 	options := startCluster(t, 3)
-	incident := must(filepath.Abs("../../examples/fernhollow/incident"))
-	s := must(scenario.Load("../../scenarios/rollback.yaml", 0.0005, "fleet.depots=4000", "warmup=0s", "duration=0s",
-		"data={crew_records: 200, depot_records: 50}", "checks={history_records: 500, replicas: 0.1, riders: 1, applied: 0.8}",
+	incident := must.Get(filepath.Abs("../../examples/fernhollow/incident"))
+	s := must.Get(scenario.Load("../../scenarios/rollback.yaml", 0.0005, "fleet.depots=4000", "warmup=0s", "duration=0s",
+		"data={crew_records: 200, depot_records: 50}",
+		"checks={history_records: 500, replicas: 0.1, riders: 1, applied: 0.8}",
 		"waves=[{devices: 20000, edits: 50, versions: [6], over: 1s}, {devices: 10000, edits: 50, versions: [6], upgrade: 7, at: 2s}]",
 		"events=[{at: 500ms, rollback: 6, amend: "+incident+"/006-amended.yaml}, {at: 1s, publish: "+incident+"/007-second-try.yaml}]"))
 	for _, e := range pass(t, s, options).Events {
@@ -63,7 +61,7 @@ func TestARollbackUnderLoad(t *testing.T) {
 // The second run has two workers, on the records that the first left.
 func TestAnUnknownSchemaTwice(t *testing.T) {
 	options := startCluster(t, 1)
-	s := must(scenario.Load("testdata/clinic.yaml", 1))
+	s := must.Get(scenario.Load("testdata/clinic.yaml", 1))
 	whole := pass(t, s, options)
 	options.Workers = 2
 	parts := make([]*report.Report, options.Workers)
@@ -77,7 +75,7 @@ func TestAnUnknownSchemaTwice(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if merged := must(report.Merge(parts)); merged.Devices != whole.Devices || merged.Records != whole.Records ||
+	if merged := must.Get(report.Merge(parts)); merged.Devices != whole.Devices || merged.Records != whole.Records ||
 		merged.Returning != whole.Returning {
 		t.Errorf("two workers ran\n%v\nand one ran\n%v", merged, whole)
 	}
@@ -85,7 +83,7 @@ func TestAnUnknownSchemaTwice(t *testing.T) {
 
 func TestAServerThatMisreadsIsCaught(t *testing.T) {
 	options := startCluster(t, 1)
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(options.URLs[0])))
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(options.URLs[0])))
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if !strings.Contains(response.Request.URL.Path, "/records/") {
 			return nil
@@ -98,8 +96,8 @@ func TestAServerThatMisreadsIsCaught(t *testing.T) {
 	liar := httptest.NewServer(proxy)
 	defer liar.Close()
 	options.URLs, options.Progress = []string{liar.URL}, io.Discard
-	s := must(scenario.Load("testdata/clinic.yaml", 1, "checks.history_records=0", "waves=[]", "fleet.move=false"))
-	if r := must(fleet.Run(t.Context(), s, options)); r.Violations == 0 || !strings.HasPrefix(r.Examples[0], "P7") {
+	s := must.Get(scenario.Load("testdata/clinic.yaml", 1, "checks.history_records=0", "waves=[]", "fleet.move=false"))
+	if r := must.Get(fleet.Run(t.Context(), s, options)); r.Violations == 0 || !strings.HasPrefix(r.Examples[0], "P7") {
 		t.Errorf("\n%v", r)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/workload"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -32,7 +33,7 @@ func (r *run) load(ctx context.Context) error {
 	ticking, stop := context.WithCancel(ctx)
 	var ticker sync.WaitGroup
 	ticker.Go(func() {
-		for sleep(ticking, progressEvery) {
+		for pause.For(ticking, progressEvery) {
 			r.say("loading: %d of %d spaces are ready, %d records written", spaces.Load(), len(r.spaces), records.Load())
 		}
 	})

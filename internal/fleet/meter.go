@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime/metrics"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/report"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -51,7 +53,11 @@ func (m *meter) fail(promise, format string, args ...any) {
 	})
 }
 
+// dropped notes why a connection ended. Being sent to another node is part of connecting.
 func (m *meter) dropped(err error) {
+	if closed, ok := errors.AsType[*wire.Close](err); ok && closed.Cause == wire.Moved {
+		return
+	}
 	m.update(func(p *report.Report) {
 		if m.lastErr = err; !m.origin.IsZero() && time.Now().After(m.origin) {
 			p.Reconnects++
@@ -125,11 +131,11 @@ func (m *meter) synced(device report.Slowest) {
 func (m *meter) sample(ctx context.Context, from time.Duration, servers *monitor) {
 	t := int((from - time.Second + 1) / time.Second)
 	endOf := func(t int) time.Duration { return time.Until(m.origin.Add(time.Duration(t+1) * time.Second)) }
-	sleep(ctx, endOf(t-1))
+	pause.For(ctx, endOf(t-1))
 	m.received.Store(0)
 	cpu := cpuSeconds()
 	for going := true; going; t++ {
-		going = sleep(ctx, endOf(t))
+		going = pause.For(ctx, endOf(t))
 		used := cpuSeconds() - cpu
 		cpu += used
 		usage, debt := servers.usage()
@@ -149,7 +155,8 @@ func (m *meter) sample(ctx context.Context, from time.Duration, servers *monitor
 }
 
 func (m *meter) show(s report.Second) {
-	line := fmt.Sprintf("%4d s: %d edits/s, ack p99 %.1f ms, %d connected, %d catching up; cores: servers %.1f, generator %.1f",
+	line := fmt.Sprintf("%4d s: %d edits/s, ack p99 %.1f ms, %d connected, %d catching up; "+
+		"cores: servers %.1f, generator %.1f",
 		s.T+1, s.Applied, s.Acks.Millis(0.99), s.Connected, s.CatchingUp, s.Servers.Cores, s.Generators.Cores)
 	if m.lastErr != nil {
 		line, m.lastErr = fmt.Sprintf("%s; a connection ended with %q", line, m.lastErr), nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/report"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -109,7 +110,7 @@ func (m *monitor) watch(ctx context.Context) {
 	var watchers sync.WaitGroup
 	for _, n := range m.nodes {
 		watchers.Go(func() {
-			for n.scrape(ctx); sleep(ctx, time.Second); {
+			for n.scrape(ctx); pause.For(ctx, time.Second); {
 				n.scrape(ctx)
 			}
 		})
@@ -194,7 +195,7 @@ func (m *monitor) awaitFold(ctx context.Context, workers int) (paid bill, _ erro
 		default:
 			return paid, nil
 		}
-		if !sleep(ctx, foldPoll*time.Duration(workers)) {
+		if !pause.For(ctx, foldPoll*time.Duration(workers)) {
 			return now, ctx.Err()
 		}
 	}

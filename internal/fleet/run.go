@@ -29,6 +29,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/internal/history"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -185,7 +186,7 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	r.say("waiting for the servers to fold what was loaded")
 	if _, err = r.servers.awaitFold(ctx, r.Workers); err == nil {
-		sleep(ctx, r.scenario.Settle)
+		pause.For(ctx, r.scenario.Settle)
 	}
 	return err
 }
@@ -241,7 +242,7 @@ func (r *run) pay(ctx context.Context, cpuBefore float64) {
 	ended, cpu := time.Now(), cpuSeconds()-cpuBefore
 	paid, err := r.servers.awaitFold(ctx, r.Workers)
 	folded := paid.at
-	if err == nil && r.scenario.Settle > 0 && sleep(ctx, r.scenario.Settle) {
+	if err == nil && r.scenario.Settle > 0 && pause.For(ctx, r.scenario.Settle) {
 		paid, err = r.servers.awaitFold(ctx, r.Workers)
 	}
 	if err != nil {
@@ -265,7 +266,7 @@ func (r *run) now() time.Duration { return time.Since(r.origin) }
 
 // sleepUntil reports whether a time came before ctx ended.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return sleep(ctx, at-r.now())
+	return pause.For(ctx, at-r.now())
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

@@ -6,23 +6,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-)
 
-// sleep reports whether ctx is still alive afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+)
 
 // await polls until done, or until ctx ends.
 func await(ctx context.Context, done func() bool) {
 	const every = 5 * time.Millisecond
-	for !done() && sleep(ctx, every) {
+	for !done() && pause.For(ctx, every) {
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -197,8 +196,4 @@ func (c *conn) checkTimeouts(now time.Time) {
 	case grant != nil && c.outdated() != nil:
 		c.close(c.outdated())
 	}
-}
-
-func malformed(format string, args ...any) *wire.Close {
-	return &wire.Close{Cause: wire.Malformed, Reason: fmt.Sprintf(format, args...), Wait: jitter(busyWait)}
 }

@@ -6,6 +6,10 @@
 //
 // An idle connection costs one goroutine. Others are started for as long as there is something to
 // write, a push to decide or a space to catch up on, and what each may hold has a limit.
+//
+// A guide to the files: conn.go reads frames, and hands them to hello.go, push.go and follow.go;
+// outbox.go and pacer.go write; admission.go has the node's limits, and subjects.go and budget.go
+// those of one subject.
 package gateway
 
 import (
@@ -13,7 +17,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"runtime"
 	"slices"
@@ -184,11 +187,3 @@ func (g *Gateway) Drain() {
 		c.close(&wire.Close{Cause: wire.Busy, Reason: "the node is stopping", Wait: jitter(drainWait)})
 	}
 }
-
-func busy(reason string) *wire.Close {
-	return &wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(busyWait)}
-}
-
-// jitter returns from a half to one and a half times d, in milliseconds, so that devices that are
-// told to wait together do not come back together.
-func jitter(d time.Duration) uint64 { return uint64((d/2 + rand.N(d)).Milliseconds()) }

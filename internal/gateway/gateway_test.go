@@ -28,7 +28,8 @@ func TestABadEditHoldsUpNothing(t *testing.T) {
 	foreign := run(crew, 6, 2, create("f", "from a build that was never published"))
 	foreign.Fingerprint = strings.Repeat("0", 16)
 	runs := []wire.Run{
-		run(crew, 1, 1, create("a", 7), "", create("b", strings.Repeat("x", wire.MaxEditBytes)), "\xff", create("c", "fine")),
+		run(crew, 1, 1, create("a", 7), "", create("b", strings.Repeat("x", wire.MaxEditBytes)),
+			"\xff", create("c", "fine")),
 		run("south:crew-1", 1, 1, create("d", "not ours")),
 		foreign,
 		run(crew, 7, 5, create("e", "fine")),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/shards"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
@@ -76,7 +77,8 @@ func memory() (stats runtime.MemStats) {
 func TestHugeListsAreNotDecoded(t *testing.T) {
 	const connections, items = 16, wire.MaxDeviceMessageBytes/7 - 10
 	s := startNodes(t, 1, nil)[0]
-	for _, frame := range []wire.Frame{&wire.Push{Runs: make([]wire.Run, items)}, &wire.Snapshot{Records: make([]wire.KeyedRecord, 2*items)}} {
+	for _, frame := range []wire.Frame{&wire.Push{Runs: make([]wire.Run, items)},
+		&wire.Snapshot{Records: make([]wire.KeyedRecord, 2*items)}} {
 		message, before := wire.AppendFrame(nil, frame), memory().TotalAlloc
 		for range connections {
 			d := s.dial(t, hello("eve:north", 1))
@@ -147,8 +149,8 @@ func TestStrangersCannotFillANode(t *testing.T) {
 	dial := s.piped(t)
 	for range 4 * places {
 		// Half a message, which the node has read by the time that the next connects.
-		w := must(dial(t).socket.Writer(t.Context(), websocket.MessageBinary))
-		must(w.Write(make([]byte, 8<<10)))
+		w := must.Get(dial(t).socket.Writer(t.Context(), websocket.MessageBinary))
+		must.Get(w.Write(make([]byte, 8<<10)))
 	}
 	s.isServed(t)
 	early.send(&wire.Ping{})
@@ -160,7 +162,7 @@ func TestStrangersCannotFillANode(t *testing.T) {
 func FuzzConnection(f *testing.F) {
 	const vault, secret = "vault:codes", "the gate code"
 	s := startNodes(f, 1, nil)[0]
-	must(s.Shards.Submit(f.Context(), shards.Submission{
+	must.Get(s.Shards.Submit(f.Context(), shards.Submission{
 		Subject: "ana", Author: "ana", Caller: 1, Runs: []shards.Run{{Run: run(vault, 1, 1, create("a", secret))}},
 	}))
 	for _, name := range []string{crew, vault} {
@@ -178,7 +180,8 @@ func FuzzConnection(f *testing.F) {
 	}
 	dial := s.piped(f)
 	f.Fuzz(func(t *testing.T, greet bool, message []byte) {
-		if strings.Contains(strings.ReplaceAll(string(message), vault, ""), "vault") || strings.Contains(string(message), "gate code") {
+		if strings.Contains(strings.ReplaceAll(string(message), vault, ""), "vault") ||
+			strings.Contains(string(message), "gate code") {
 			return // it may hold a token for the vault, or be quoted
 		}
 		if greet {
@@ -187,7 +190,8 @@ func FuzzConnection(f *testing.F) {
 		d := dial(t)
 		go func() {
 			_ = d.socket.Write(context.Background(), websocket.MessageBinary, message)
-			_ = d.socket.Write(context.Background(), websocket.MessageBinary, wire.AppendFrame(nil, &wire.Sync{ID: value.MaxSafeInt}))
+			_ = d.socket.Write(context.Background(), websocket.MessageBinary,
+				wire.AppendFrame(nil, &wire.Sync{ID: value.MaxSafeInt}))
 		}()
 		for ended := false; !ended; {
 			if d.unread == "" {
@@ -204,7 +208,7 @@ func FuzzConnection(f *testing.F) {
 			_, closed := frame.(*wire.Close)
 			ended = closed || synced != nil && synced.ID == value.MaxSafeInt
 		}
-		if page := must(s.Shards.Pull(t.Context(), &space.Pull{Space: vault, Tail: true})); page.Head != 1 {
+		if page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: vault, Tail: true})); page.Head != 1 {
 			t.Fatal("the device wrote to the vault")
 		}
 	})

@@ -46,7 +46,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		applied: edits.WithLabelValues("applied"), rejected: edits.WithLabelValues("rejected"),
 		liveAck: ack.WithLabelValues("live"), backlogAck: ack.WithLabelValues("backlog"),
 	}
-	for _, cause := range []wire.Cause{wire.Busy, wire.Moved, wire.NeedsAuth, wire.Held, wire.UpgradeRequired, wire.Restored, wire.Malformed} {
+	for _, cause := range []wire.Cause{
+		wire.Busy, wire.Moved, wire.NeedsAuth, wire.Held, wire.UpgradeRequired, wire.Restored, wire.Malformed,
+	} {
 		m.closes.WithLabelValues(string(cause))
 	}
 	return m

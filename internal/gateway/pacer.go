@@ -38,7 +38,9 @@ type turn struct {
 }
 
 func newPacer(writesPerSecond int) *pacer {
-	return &pacer{writes: rate.NewLimiter(rate.Limit(writesPerSecond), max(writesPerSecond/10, 1)), wake: make(chan struct{}, 1)}
+	return &pacer{
+		writes: rate.NewLimiter(rate.Limit(writesPerSecond), max(writesPerSecond/10, 1)), wake: make(chan struct{}, 1),
+	}
 }
 
 // admit reports whether c may be written to now. If not, c.takeTurn is called later.

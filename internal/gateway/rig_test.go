@@ -2,8 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"net"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -12,8 +10,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/expr"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
@@ -27,15 +26,8 @@ const (
 	patience = time.Minute
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // apps has the versions that test devices are built with. Version 6 is not published at first.
-var apps = must(lens.New(must(migration.Catalog(migrations, "../../examples/fernhollow/incident/006-bad.yaml"))))
+var apps = must.Get(lens.New(must.Get(migration.Catalog(migrations, "../../examples/fernhollow/incident/006-bad.yaml"))))
 
 // tokens takes a token to be "subject:group", and grants that group. The subject "brief" expires soon.
 type tokens struct{}
@@ -53,43 +45,17 @@ func (tokens) Verify(_ context.Context, token string) (*auth.Grant, error) {
 }
 
 // A server is a real node, in this process.
-type server struct {
-	*node.Node
-	url string
-}
+type server struct{ nodetest.Node }
 
 func startNodes(t testing.TB, count int, adjust func(*node.Config)) (servers []server) {
-	var seeds []string
-	var listeners []net.Listener
-	for i := 0; i < count && count > 1; i++ {
-		listeners = append(listeners, must(net.Listen("tcp", "127.0.0.1:0")))
-		seeds = append(seeds, listeners[i].Addr().String())
-	}
-	for i := range count {
-		front := httptest.NewUnstartedServer(nil)
-		url := "http://" + front.Listener.Addr().String()
-		config := node.Config{
-			Cluster:  cluster.Config{Dir: t.TempDir(), Seeds: seeds, Shards: 4, URL: url},
-			Verifier: tokens{}, Migrations: must(migration.Load(migrations)),
+	nodes := nodetest.Start(t, count, func(config *node.Config) {
+		config.Cluster.Shards, config.Verifier = 4, tokens{}
+		if config.Migrations = must.Get(migration.Load(migrations)); adjust != nil {
+			adjust(config)
 		}
-		if count > 1 {
-			config.Cluster.Listener = listeners[i]
-		}
-		if adjust != nil {
-			adjust(&config)
-		}
-		n := must(node.Start(config))
-		front.Config.Handler = n
-		front.Start()
-		t.Cleanup(func() { _ = n.Close(); front.Close() })
-		servers = append(servers, server{n, url})
-	}
-	for _, s := range servers {
-		for deadline := time.Now().Add(patience); s.Ready() != nil; time.Sleep(20 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatal(s.Ready())
-			}
-		}
+	})
+	for _, n := range nodes {
+		servers = append(servers, server{n})
 	}
 	return servers
 }
@@ -116,7 +82,7 @@ func hello(token string, version uint32) *wire.Hello {
 }
 
 func (s server) dial(t *testing.T, frames ...wire.Frame) *device {
-	socket, _, err := websocket.Dial(t.Context(), s.url+wire.Path, nil)
+	socket, _, err := websocket.Dial(t.Context(), s.URL+wire.Path, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -220,5 +186,5 @@ func run(space string, seq uint64, version uint32, bodies ...string) wire.Run {
 // create returns the body of an edit that is valid in every version if title is a string.
 func create(id string, title any) string {
 	op := lens.NamedOp{Op: "create", Collection: "inspections", ID: id, Set: map[string]any{"title": title}}
-	return string((&wire.Edit{Ops: must(apps.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
+	return string((&wire.Edit{Ops: must.Get(apps.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
 }

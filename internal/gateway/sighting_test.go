@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/wire"
@@ -27,7 +28,7 @@ func (v withOperator) Verify(ctx context.Context, token string) (*auth.Grant, er
 
 func startOperated(t *testing.T, count int) ([]server, *admin.Client) {
 	nodes := startNodes(t, count, func(c *node.Config) { c.Verifier = withOperator{} })
-	return nodes, &admin.Client{URLs: []string{nodes[0].url}, Token: "ops", Patience: patience}
+	return nodes, &admin.Client{URLs: []string{nodes[0].URL}, Token: "ops", Patience: patience}
 }
 
 func awaitText(t *testing.T, want string, get func() string) {
@@ -46,7 +47,7 @@ func TestDevicesAreCountedByTheirLastVersion(t *testing.T) {
 	nodes, operator := startOperated(t, 3)
 	census := func() string {
 		var parts []string
-		for _, c := range must(operator.Census(t.Context())).Versions {
+		for _, c := range must.Get(operator.Census(t.Context())).Versions {
 			parts = append(parts, fmt.Sprintf("v%d: %d, %d refused", c.Version, c.Devices, c.Refused))
 		}
 		return strings.Join(parts, "; ")
@@ -60,7 +61,8 @@ func TestDevicesAreCountedByTheirLastVersion(t *testing.T) {
 
 	listed := map[string]int{}
 	for after := new(string); after != nil; {
-		page := must(admin.Get[model.Devices](t.Context(), operator, "/v1/admin/catalog/devices?version=1&limit=2&after="+*after))
+		page := must.Get(admin.Get[model.Devices](t.Context(), operator,
+			"/v1/admin/catalog/devices?version=1&limit=2&after="+*after))
 		for _, d := range page.Devices {
 			listed[d.Subject]++
 		}
@@ -73,7 +75,7 @@ func TestDevicesAreCountedByTheirLastVersion(t *testing.T) {
 	// The old connection of d0 is still open elsewhere, and is closed later. That must not move it back.
 	await[*wire.Welcome](nodes[2].dial(t, hello("d0:north", 5)))
 	awaitText(t, "v1: 6, 0 refused; v5: 1, 0 refused; v6: 1, 1 refused", census)
-	must(operator.Retire(t.Context(), 1))
+	must.Get(operator.Retire(t.Context(), 1))
 	awaitText(t, "v1: 6, 6 refused; v5: 1, 0 refused; v6: 1, 1 refused", census)
 }
 
@@ -102,17 +104,17 @@ func TestALateBacklogIsListedForReview(t *testing.T) {
 	t.Parallel()
 	nodes, operator := startOperated(t, 1)
 	const incident = "../../examples/fernhollow/incident/"
-	must(operator.Publish(t.Context(), must(admin.LoadFiles(incident+"006-bad.yaml"))...))
+	must.Get(operator.Publish(t.Context(), must.Get(admin.LoadFiles(incident+"006-bad.yaml"))...))
 	d := nodes[0].dial(t, hello("ana:north", 6))
 	d.push(run(crew, 1, 6, create("a", "x")))
-	must(operator.Rollback(t.Context(), 6, &must(admin.LoadFiles(incident + "006-amended.yaml"))[0]))
+	must.Get(operator.Rollback(t.Context(), 6, &must.Get(admin.LoadFiles(incident + "006-amended.yaml"))[0]))
 
 	depth := func(seen uint64) string {
 		op := lens.NamedOp{Op: "update", Collection: "inspections", ID: "a", Set: map[string]any{"depth_m": 2.0}}
-		return string((&wire.Edit{Seen: seen, Ops: must(apps.Resolve(6, []lens.NamedOp{op}))}).Append(nil))
+		return string((&wire.Edit{Seen: seen, Ops: must.Get(apps.Resolve(6, []lens.NamedOp{op}))}).Append(nil))
 	}
 	d.push(run(crew, 2, 6, depth(1), depth(2)))
-	if edits := must(operator.Review(t.Context(), 6, "")).Edits; len(edits) != 1 || edits[0].Seq != 2 || !edits[0].Late {
+	if edits := must.Get(operator.Review(t.Context(), 6, "")).Edits; len(edits) != 1 || edits[0].Seq != 2 || !edits[0].Late {
 		t.Errorf("got %+v, want only the edit that had seen nothing since the amendment", edits)
 	}
 }

@@ -92,7 +92,8 @@ func (c *checker) checkVerdict(e *edit, v *Verdict, audit *Audit) {
 	case e.verdict != nil && (e.verdict.Code != v.Code || e.verdict.Reason != v.Reason):
 		c.fail(OneVerdict, "a verdict changed", e, e.verdict, v)
 	case v.Code == "" && (e.place == nil || !e.place.applied()):
-		c.fail(Durable, "an acknowledged edit is not in the log", e, v, e.place, fmt.Sprintf("the log ends at %d", audit.Head))
+		c.fail(Durable, "an acknowledged edit is not in the log", e, v, e.place,
+			fmt.Sprintf("the log ends at %d", audit.Head))
 	case v.Code != "" && (!e.rejected() || e.forbidden() && v.Code != e.Expect):
 		c.fail(OneVerdict, "a rejected edit is not logged as rejected", e, v, e.place)
 	}

@@ -16,30 +16,37 @@ import (
 // documents are the records of one collection, by id.
 type documents = map[string]reference.Document
 
-// checkRead compares a read with the view at the replay's position.
-func (r *replay) checkRead(rd *read) {
+// checkRead compares a read with the view at the replay's position. It is not done with one that
+// differs, but may be as of a later position.
+func (r *replay) checkRead(rd *read) (done bool) {
 	// A held app reads through lenses that the catalog may never have had.
 	if rd.Collection == "" || rd.Local && r.versions.latest().Version(rd.Version) == nil {
-		return
+		return true
 	}
 	got, err := r.decode(rd)
 	if err != nil {
 		r.fail(Visible, "a read makes no sense: "+err.Error(), rd)
-		return
+		return true
 	}
 	eras := r.erasOf(rd)
 	for state := range r.statesOf(rd) {
 		if matches(got, state, eras, rd) {
 			r.checkWindow(rd)
-			return
+			return true
 		}
 	}
+	if r.position < min(rd.CursorAfter, r.audit.Head) {
+		return false
+	}
 	r.explain(rd, got, eras[len(eras)-1])
+	return true
 }
 
 // matches reports whether got is the view of state in any of the eras.
 func matches(got documents, state *reference.Space, eras []*reference.Translator, rd *read) bool {
-	return slices.ContainsFunc(eras, func(t *reference.Translator) bool { return reflect.DeepEqual(got, view(state, t, rd)) })
+	return slices.ContainsFunc(eras, func(t *reference.Translator) bool {
+		return reflect.DeepEqual(got, view(state, t, rd))
+	})
 }
 
 func view(state *reference.Space, t *reference.Translator, rd *read) documents {

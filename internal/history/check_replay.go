@@ -33,12 +33,16 @@ type overwrite struct {
 func (c *checker) replay(s *space) {
 	r := &replay{checker: c, space: s, state: reference.NewSpace(),
 		pending: map[*edit][]reference.Op{}, touched: map[string][]*place{}}
-	unread := slices.SortedStableFunc(slices.Values(s.reads), func(a, b *read) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	unread := slices.SortedStableFunc(slices.Values(s.reads), func(a, b *read) int {
+		return cmp.Compare(a.Cursor, b.Cursor)
+	})
+	var open []*read
 	var edits, rejected int
 	for ; ; r.position++ {
 		for ; len(unread) > 0 && unread[0].Cursor == r.position; unread = unread[1:] {
-			r.checkRead(unread[0])
+			open = append(open, unread[0])
 		}
+		open = slices.DeleteFunc(open, r.checkRead)
 		if r.position == s.audit.Head {
 			break
 		}
@@ -187,5 +191,7 @@ func (r *replay) happened(c Conflict) bool {
 	}
 	ops, _ := r.resolve(lost.Version, lost.Ops) // the replay has reported any that are invalid
 	wrote := func(s reference.Set) bool { return reflect.DeepEqual(s.Value, c.Value) }
-	return slices.ContainsFunc(ops, func(op reference.Op) bool { return op.ID == c.ID && slices.ContainsFunc(op.Sets, wrote) })
+	return slices.ContainsFunc(ops, func(op reference.Op) bool {
+		return op.ID == c.ID && slices.ContainsFunc(op.Sets, wrote)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/history/reference"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
@@ -119,29 +120,22 @@ func newStory(t *testing.T) *story {
 // incident returns Fernhollow's catalog: five versions, the bad sixth, its amendment and a retirement.
 func incident(t *testing.T) []schema.Entry {
 	catalog, err := migration.Catalog(fernhollow+"migrations", fernhollow+"incident/006-bad.yaml")
-	must(t, err)
+	must.Do(t, err)
 	files, err := migration.Load(fernhollow + "incident/006-amended.yaml")
-	must(t, err)
+	must.Do(t, err)
 	amend, _, err := migration.Amend(catalog, files[0])
-	must(t, err)
+	must.Do(t, err)
 	return append(catalog.Entries(), amend, schema.Entry{Revision: 8, Kind: schema.Retire, Number: 1})
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // check records the story, as one part or with the witness's events in a second, and checks it.
 func (s *story) check(t *testing.T, parts int) *Report {
 	dir := t.TempDir()
 	clients, err := Create(filepath.Join(dir, "clients.jsonl.zst"))
-	must(t, err)
-	must(t, os.Mkdir(filepath.Join(dir, "node1"), 0o755))
+	must.Do(t, err)
+	must.Do(t, os.Mkdir(filepath.Join(dir, "node1"), 0o755))
 	witness, err := Create(filepath.Join(dir, "node1", "witness.jsonl"))
-	must(t, err)
+	must.Do(t, err)
 	for _, name := range s.names {
 		if e := s.events[name]; parts > 1 && (e.Logged != nil || e.Audit != nil) {
 			witness.Record(*e)
@@ -149,10 +143,10 @@ func (s *story) check(t *testing.T, parts int) *Report {
 			clients.Record(*e)
 		}
 	}
-	must(t, clients.Close())
-	must(t, witness.Close())
+	must.Do(t, clients.Close())
+	must.Do(t, witness.Close())
 	h, err := Load(dir)
-	must(t, err)
+	must.Do(t, err)
 	return Check(h)
 }
 
@@ -182,6 +176,19 @@ func TestGoodHistoriesPass(t *testing.T) {
 				t.Error(report)
 			}
 		})
+	}
+}
+
+func TestAReadThatAChangeOverlapsMustShowOnePosition(t *testing.T) {
+	s := newStory(t)
+	r := s.events["bo final"].Read
+	r.Cursor, r.CursorAfter, r.Local = 1, 4, true
+	if report := s.check(t, 1); !report.OK() {
+		t.Error(report)
+	}
+	s.doc("bo final")["city"] = "York" // with the street of the edit that replaced it
+	if report := s.check(t, 1); report.Broken[Visible] == 0 {
+		t.Error(report)
 	}
 }
 

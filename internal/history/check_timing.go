@@ -158,7 +158,9 @@ func (b *bounds) operations(reads []*read) (ops []porcupine.Operation) {
 	positions := slices.Sorted(maps.Keys(readsAt))
 	for i, to := range positions[1:] {
 		step := advance{register{positions[i], readsAt[positions[i]]}, to}
-		ops = append(ops, porcupine.Operation{Call: int64(b.absent[to].time), Input: step, Return: int64(b.present[to].time)})
+		ops = append(ops, porcupine.Operation{
+			Call: int64(b.absent[to].time), Input: step, Return: int64(b.present[to].time),
+		})
 	}
 	return ops
 }

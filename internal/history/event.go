@@ -79,8 +79,11 @@ type Read struct {
 	Records []map[string]any `json:"records"`
 
 	// Cursor is the position that the answer claims to be as of: the one that came with it over
-	// HTTP, or a device's cursor, which must be the same before and after the read.
+	// HTTP, or a device's cursor before the read.
 	Cursor uint64 `json:"cursor"`
+	// CursorAfter is set if a device's cursor moved during the read, which may then be as of any
+	// position up to it. Each is tried in turn, so such reads should be few.
+	CursorAfter uint64 `json:"cursorAfter,omitempty"`
 
 	// Local is set for a device's read that follows no sync of its own, and so may be stale.
 	// Otherwise Start is from before the request, or the sync, began.

@@ -176,6 +176,7 @@ func (w *Witness) Finish(ctx context.Context) error {
 
 func (w *Witness) audit(ctx context.Context, api *admin.Client, catalog *schema.Catalog, log *copiedLog) (err error) {
 	audit := &Audit{Space: log.space}
+	var wrong error // fails the run, but only once the audit that may explain it is recorded
 	if audit.Head, err = w.copy(ctx, api, log); err != nil {
 		return err
 	}
@@ -187,7 +188,8 @@ func (w *Witness) audit(ctx context.Context, api *admin.Client, catalog *schema.
 			read := &Read{Space: log.space, Version: v.Number, Collection: table.Name}
 			revision, err := w.readAll(ctx, api, read)
 			if admin.Is(err, model.Unpublished) {
-				continue // the shard has lost a catalog entry, which its revision will show
+				wrong = err
+				continue
 			} else if err != nil {
 				return err
 			}
@@ -199,7 +201,7 @@ func (w *Witness) audit(ctx context.Context, api *admin.Client, catalog *schema.
 	}
 	audit.Time = w.recorder.Now()
 	w.recorder.Record(Event{Audit: audit})
-	return nil
+	return wrong
 }
 
 // readAll records a whole collection, and returns the revision of the catalog that it was read under.

@@ -11,14 +11,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestNodesKeepTheirPeerAddresses(t *testing.T) {
 	dir := t.TempDir()
@@ -49,28 +43,28 @@ func TestANodeIsFoundByItsPidFileOnlyWhileItLives(t *testing.T) {
 	dir := t.TempDir()
 	node := localtest.Start(t, local.Config{Dir: dir, Shards: 1}).Nodes[0]
 	again, err := local.New(local.Config{Dir: dir, Binary: localtest.Binary(t)})
-	check(t, err)
+	must.Do(t, err)
 	adopted, pid := again.Nodes[0], node.Pid()
-	check(t, again.Start())
+	must.Do(t, again.Start())
 	written, err := os.ReadFile(filepath.Join(dir, "node-0.pid"))
-	check(t, err)
+	must.Do(t, err)
 	if adopted.Pid() != pid || strings.TrimSpace(string(written)) != strconv.Itoa(pid) {
 		t.Fatalf("the node is process %d, but was found as %d, and its file says %q", pid, adopted.Pid(), written)
 	}
 
-	check(t, node.Pause())
-	check(t, adopted.Stop())
-	check(t, node.Kill())
+	must.Do(t, node.Pause())
+	must.Do(t, adopted.Stop())
+	must.Do(t, node.Kill())
 	if adopted.Pid() != 0 || node.Failed() {
 		t.Fatalf("after a stop the pid is %d, and Failed is %v", adopted.Pid(), node.Failed())
 	}
 
 	// The id in a stale file may be anybody's by now.
-	check(t, os.WriteFile(filepath.Join(dir, "node-0.pid"), []byte(strconv.Itoa(os.Getpid())), 0o644))
-	check(t, adopted.Kill())
+	must.Do(t, os.WriteFile(filepath.Join(dir, "node-0.pid"), []byte(strconv.Itoa(os.Getpid())), 0o644))
+	must.Do(t, adopted.Kill())
 
 	node.Args = append(node.Args, "--log-level", "loud")
-	check(t, node.Start())
+	must.Do(t, node.Start())
 	if err := node.WaitReady(t.Context()); err == nil || !strings.Contains(err.Error(), "--log-level") || !node.Failed() {
 		t.Errorf("got %v, want the node's own reason", err)
 	}

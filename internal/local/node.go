@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -165,10 +166,8 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		case problem == "":
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, pollInterval) {
 			return fmt.Errorf("%s is not ready (%s): %w", n.Name, problem, ctx.Err())
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -64,7 +64,8 @@ func check(files vfs.FS, dir string) error {
 		} else if sum, readErr := checksum(files, files.PathJoin(dir, manifest), length); readErr != nil {
 			err = errors.Join(err, readErr)
 		} else if sealName(manifest, length, sum) != name {
-			return fmt.Errorf("%w: %s is not as it was when it was synced", pebble.ErrCorruption, files.PathJoin(dir, manifest))
+			return fmt.Errorf("%w: %s is not as it was when it was synced",
+				pebble.ErrCorruption, files.PathJoin(dir, manifest))
 		}
 	}
 	return err

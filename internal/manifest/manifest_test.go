@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 type opener func(dir string, options *pebble.Options) (*pebble.DB, error)
@@ -20,24 +22,17 @@ type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // crashed returns a disk with two keys in table files, and a third only in the write-ahead log.
 func crashed(t *testing.T, open opener) *vfs.MemFS {
 	files := vfs.NewCrashableMem()
 	db, err := open("db", options(files))
-	must(t, err)
+	must.Do(t, err)
 	defer db.Close()
 	for _, key := range []string{"a", "b"} {
-		must(t, db.Set([]byte(key), nil, pebble.Sync))
-		must(t, db.Flush())
+		must.Do(t, db.Set([]byte(key), nil, pebble.Sync))
+		must.Do(t, db.Flush())
 	}
-	must(t, db.Set([]byte("c"), nil, pebble.Sync))
+	must.Do(t, db.Set([]byte("c"), nil, pebble.Sync))
 	return files.CrashClone(vfs.CrashCloneCfg{})
 }
 
@@ -45,16 +40,16 @@ func crashed(t *testing.T, open opener) *vfs.MemFS {
 func reopen(t *testing.T, disk *vfs.MemFS, open opener, change func([]byte) []byte) (keys string, err error) {
 	files := disk.CrashClone(vfs.CrashCloneCfg{})
 	names, err := files.List("db")
-	must(t, err)
+	must.Do(t, err)
 	path := "db/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasPrefix(n, manifestPrefix) })]
 	file, err := files.Open(path)
-	must(t, err)
+	must.Do(t, err)
 	data, err := io.ReadAll(file)
-	must(t, err)
+	must.Do(t, err)
 	file, err = files.Create(path, vfs.WriteCategoryUnspecified)
-	must(t, err)
+	must.Do(t, err)
 	_, err = file.Write(change(data))
-	must(t, err)
+	must.Do(t, err)
 
 	db, err := open("db", options(files))
 	if err != nil {
@@ -62,7 +57,7 @@ func reopen(t *testing.T, disk *vfs.MemFS, open opener, change func([]byte) []by
 	}
 	defer db.Close()
 	it, err := db.NewIter(nil)
-	must(t, err)
+	must.Do(t, err)
 	for it.First(); it.Valid(); it.Next() {
 		keys += string(it.Key())
 	}

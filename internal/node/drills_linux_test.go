@@ -23,6 +23,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // These drills need much of a machine, or root, so they are benchmarks. Run one with
@@ -37,10 +38,10 @@ var (
 
 // memory returns a process's present and highest resident size, in MB.
 func memory(n *local.Node) (now, peak int) {
-	status := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Pid()))))
+	status := string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Pid()))))
 	field := func(name string) int {
 		_, rest, _ := strings.Cut(status, name)
-		return must(strconv.Atoi(strings.Fields(rest)[0])) / 1000
+		return must.Get(strconv.Atoi(strings.Fields(rest)[0])) / 1000
 	}
 	return field("VmRSS:"), field("VmHWM:")
 }
@@ -97,7 +98,9 @@ func drillFullDisk(b *testing.B, nodes, full int) {
 		}
 		b.Cleanup(func() { _ = syscall.Unmount(mount, syscall.MNT_DETACH) })
 	}
-	s := start(b, local.Config{Dir: dir, Nodes: nodes, Shards: 4, Migrations: migrations, Args: []string{"--http-wait", "3s"}})
+	s := start(b, local.Config{
+		Dir: dir, Nodes: nodes, Shards: 4, Migrations: migrations, Args: []string{"--http-wait", "3s"},
+	})
 	s.underLoad(s.local.Nodes, append(slices.Clone(smallFleet), "live.rate=1000", "duration=10s"), func() {
 		var fillers errgroup.Group
 		ctx, cancel := context.WithTimeout(s.ctx, *fullFor)
@@ -120,7 +123,7 @@ func drillFullDisk(b *testing.B, nodes, full int) {
 		s.check(fillers.Wait())
 		s.timed("recovering", func() {
 			s.check(s.local.WaitReady(s.ctx))
-			must(s.Submit(s.ctx, crew, edits))
+			must.Get(s.Submit(s.ctx, crew, edits))
 			s.await("the cluster to settle", settled)
 		})
 	})
@@ -151,7 +154,7 @@ func (zeros) Read(p []byte) (int, error) {
 func BenchmarkManyProcesses(b *testing.B) {
 	b.Setenv("GOMAXPROCS", "1") // of each node
 	total := *manyNodes
-	s := operate(b, must(local.New(local.Config{
+	s := operate(b, must.Get(local.New(local.Config{
 		Binary: localtest.Binary(b), Dir: b.TempDir(), Nodes: total - total/5, Shards: 2 * total,
 		Args: []string{"--cache-bytes", "8000000", "--dead-after", "10s"},
 	})))
@@ -164,21 +167,21 @@ func BenchmarkManyProcesses(b *testing.B) {
 		s.check(s.only(nodes...).Start())
 	}
 	s.reach("forming", len(s.local.Nodes), func() { launch(s.local.Nodes) })
-	s.timed("publishing", func() { must(s.Publish(s.ctx, must(admin.LoadFiles(migrations))...)) })
+	s.timed("publishing", func() { must.Get(s.Publish(s.ctx, must.Get(admin.LoadFiles(migrations))...)) })
 	space := func(i int) string { return fmt.Sprintf("g%d:crew", i) }
 	for i := range 4 * total {
-		must(s.Submit(s.ctx, space(i), creations("w", 10, rand.Text)))
+		must.Get(s.Submit(s.ctx, space(i), creations("w", 10, rand.Text)))
 	}
 	s.reach("growing", total, func() {
 		for range total / 5 {
-			must(s.local.Add())
+			must.Get(s.local.Add())
 		}
 		launch(s.local.Nodes[total-total/5:])
 	})
 	victims := s.local.Only(func(n *local.Node) bool { return n.Index%3 == 0 && n.Index < total/10 })
 	s.reach("repairing", total-len(victims.Nodes), func() { s.check(victims.Kill()) })
 	for i := range 4 * total {
-		if records := must(s.AllRecords(s.ctx, space(i), "inspections", 1)); len(records) != 10 {
+		if records := must.Get(s.AllRecords(s.ctx, space(i), "inspections", 1)); len(records) != 10 {
 			b.Errorf("%s has %d records of 10", space(i), len(records))
 		}
 	}

@@ -1,14 +1,16 @@
 // Package node wires one node together: the store, the cluster, the feed, the gateway and the API.
 // A single node runs the same code as one of a thousand.
+//
+// [Start] is the map of the server: each part is made there, and given those that it calls. The only
+// policy here is what no one part can decide: what to do about a store that is damaged (store.go) or
+// a disk that is full (patient.go), and when the node is ready (ready.go).
 package node
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,17 +21,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/backup"
-	"github.com/shapeshift-sync/shapeshift/internal/check"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/pulse"
-	"github.com/shapeshift-sync/shapeshift/internal/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/shards"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
-	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -143,29 +142,6 @@ func (n *Node) run(workers ...func(context.Context)) {
 	}
 }
 
-// openStore opens the state store. One that is damaged is thrown away, if there are other nodes to
-// fill it again.
-func openStore(config Config, events space.Observer) (*space.Store, error) {
-	fs, logger := config.Cluster.FS, config.Cluster.Logger
-	settings := space.Config{
-		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
-		LogBytes: config.LogBytes, CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs,
-		Reads: slices.Concat(shards.Reads, backup.Reads, scrub.Reads, check.Reads, presence.Reads, reads.All()), Observer: events, Logger: logger,
-	}
-	store, err := space.Open(settings)
-	if !errors.Is(err, cluster.ErrCorrupt) {
-		return store, err
-	}
-	if len(config.Cluster.Seeds) == 0 {
-		return nil, fmt.Errorf("%s is damaged, and a single node has no other copy; restore from a backup: %w", settings.Dir, err)
-	}
-	logger.Error("the state store is damaged; refilling it from the other nodes", "error", err)
-	if err := fs.RemoveAll(settings.Dir); err != nil {
-		return nil, err
-	}
-	return space.Open(settings)
-}
-
 func (n *Node) registerMetrics(registry *prometheus.Registry) {
 	gauge := func(name, help string, read func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
@@ -196,42 +172,4 @@ func (n *Node) Close() error {
 	n.stop()
 	n.workers.Wait()
 	return errors.Join(n.Cluster.Close(), n.store.Close())
-}
-
-type replicas struct {
-	*cluster.Node
-	*space.Store
-}
-
-// maxCorruptReports bounds the reports of damage that wait to be acted on. One that is dropped
-// comes again the next time that the block is read.
-const maxCorruptReports = 1024
-
-// An observer passes on what happens in the store. It implements [space.Observer].
-type observer struct {
-	*feed.Source
-	catalog *shards.Catalog
-	corrupt chan uint32
-}
-
-func (o *observer) Evolved(t *lens.Translator) { o.catalog.Offer(t) }
-
-func (o *observer) Corrupt(shard uint32) {
-	select {
-	case o.corrupt <- shard:
-	default:
-	}
-}
-
-func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, logger *slog.Logger) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case shard := <-o.corrupt:
-			if err := member.Rebuild(shard); err != nil {
-				logger.Error("a damaged replica cannot be rebuilt", "shard", shard, "error", err)
-			}
-		}
-	}
 }

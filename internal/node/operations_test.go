@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/fleet"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // smallFleet is 90 devices that make 200 edits a second, for 5 s.
@@ -27,7 +28,7 @@ var smallFleet = []string{
 // underLoad does some work while a fleet edits through the given nodes, in one run after another.
 // Each run checks every one of its edits.
 func (s *site) underLoad(nodes []*local.Node, settings []string, work func()) {
-	plan := must(scenario.Load("../../scenarios/steady.yaml", 1, settings...))
+	plan := must.Get(scenario.Load("../../scenarios/steady.yaml", 1, settings...))
 	options := fleet.Options{URLs: s.only(nodes...).URLs(), Workers: 1, Loaders: 4, Progress: io.Discard}
 	var done atomic.Bool
 	var runs sync.WaitGroup
@@ -106,7 +107,7 @@ func TestNodesJoinLeaveAndReturnUnderLoad(t *testing.T) {
 		s.await(n.Name+" to get its share", func(c cluster.Status) bool { return c.Settled && replicasOn(c, n) >= 4 })
 	}
 	s.underLoad(founders, smallFleet, func() {
-		joiner := must(s.local.Add())
+		joiner := must.Get(s.local.Add())
 		s.timed("joining", func() {
 			s.up(joiner)
 			awaitShare(joiner)

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
@@ -39,8 +40,8 @@ func startApart(t *testing.T, nodes int) (s *site, gateway *local.Node, holders 
 
 // tablet returns a device that has synced, and stays connected.
 func (s *site) tablet() *client.Client {
-	c := must(client.Open(client.Config{
-		Network: session.Network{URLs: s.URLs}, Bundle: must(migration.Catalog(migrations)).Bundle(1),
+	c := must.Get(client.Open(client.Config{
+		Network: session.Network{URLs: s.URLs}, Bundle: must.Get(migration.Catalog(migrations)).Bundle(1),
 		Storage: client.NewMemory(), Spaces: []string{crew},
 	}))
 	s.t.Cleanup(func() { c.Close() })
@@ -65,7 +66,7 @@ func (s *site) agree(want string, devices ...*client.Client) {
 			s.t.Errorf("device %d holds %q, not %q", i, got, want)
 		}
 	}
-	if got := strings.Join(ids(must(s.AllRecords(s.ctx, crew, "inspections", 1))), " "); got != want {
+	if got := strings.Join(ids(must.Get(s.AllRecords(s.ctx, crew, "inspections", 1))), " "); got != want {
 		s.t.Errorf("the server holds %q, not %q", got, want)
 	}
 }
@@ -98,14 +99,14 @@ func (s *site) override(started []*local.Node, abandoned ...string) {
 func TestDevicesAreToldWhenAShardGoesOnFromAnOlderCopy(t *testing.T) {
 	s, _, holders := startApart(t, 4)
 	gone, older := holders[0], holders[1:]
-	must(s.Publish(s.ctx, must(admin.LoadFiles(migrations))...))
+	must.Get(s.Publish(s.ctx, must.Get(admin.LoadFiles(migrations))...))
 	s.write("kept", 1)
 	putBack := s.copyDisks(older...)
 	s.up(older...)
 	s.write("lost", 2)
 	connected, away := s.tablet(), s.tablet()
 	away.Disconnect()
-	must(away.Space(crew).Create("inspections", "offline", map[string]any{"title": "t"}))
+	must.Get(away.Space(crew).Create("inspections", "offline", map[string]any{"title": "t"}))
 	_, before, err := s.Records(s.ctx, crew, "inspections", 1, "")
 	s.check(err)
 
@@ -130,7 +131,7 @@ func TestDevicesAreToldWhenAShardGoesOnFromAnOlderCopy(t *testing.T) {
 	s.check(s.local.Kill())
 	s.up(s.local.Nodes...)
 	for _, n := range s.local.Nodes {
-		if got := must(admin.New(n.URL, "").Cluster(s.ctx)).Epoch; got != epoch || got == before.Cursor.Epoch {
+		if got := must.Get(admin.New(n.URL, "").Cluster(s.ctx)).Epoch; got != epoch || got == before.Cursor.Epoch {
 			t.Errorf("the epoch went from %d to %d, and %s now has %d", before.Cursor.Epoch, epoch, n.Name, got)
 		}
 	}
@@ -139,8 +140,8 @@ func TestDevicesAreToldWhenAShardGoesOnFromAnOlderCopy(t *testing.T) {
 
 func TestWhatBeginsAgainFromNothingGetsTheCatalogBack(t *testing.T) {
 	s, gateway, _ := startApart(t, 7)
-	files := must(admin.LoadFiles(migrations))
-	must(s.Publish(s.ctx, files[:3]...))
+	files := must.Get(admin.LoadFiles(migrations))
+	must.Get(s.Publish(s.ctx, files[:3]...))
 	s.write("lost", 2)
 	connected := s.tablet()
 
@@ -152,7 +153,7 @@ func TestWhatBeginsAgainFromNothingGetsTheCatalogBack(t *testing.T) {
 	_, err := s.Publish(s.ctx, files...)
 	s.check(err)
 	s.URLs = []string{others[0].URL}
-	must(s.AllRecords(s.ctx, crew, "inspections", uint32(len(files))))
+	must.Get(s.AllRecords(s.ctx, crew, "inspections", uint32(len(files))))
 }
 
 func TestASingleNodeOnAnOlderCopy(t *testing.T) {

@@ -70,7 +70,9 @@ func (d *patientDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return d.open(category, func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 
-func (d *patientDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (d *patientDisk) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return d.open(category, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 }
 

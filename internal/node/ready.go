@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
@@ -62,10 +63,8 @@ func (n *Node) publish(ctx context.Context, files []migration.File) {
 			}
 			refusedAt = new(n.Shards.Revision())
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, republishPause) {
 			return
-		case <-time.After(republishPause):
 		}
 	}
 	n.published.Store(true)

@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
@@ -24,13 +25,6 @@ const (
 	// patience bounds every wait for something that must happen.
 	patience = 2 * time.Minute
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A site is a cluster of real processes, and its operator.
 type site struct {
@@ -103,16 +97,18 @@ func (s *site) empty(nodes ...*local.Node) {
 
 // metric returns one of a node's metrics that has no labels.
 func (s *site) metric(n *local.Node, name string) float64 {
-	_, rest, _ := strings.Cut(must(admin.New(n.URL, "").Metrics(s.ctx)), "\n"+name+" ")
+	_, rest, _ := strings.Cut(must.Get(admin.New(n.URL, "").Metrics(s.ctx)), "\n"+name+" ")
 	number, _, _ := strings.Cut(rest, "\n")
-	return must(strconv.ParseFloat(number, 64))
+	return must.Get(strconv.ParseFloat(number, 64))
 }
 
 // creations returns a new writer's edits, each of which creates a record named after it.
 func creations(writer string, count int, title func() string) model.Edits {
 	edits := model.Edits{Version: 1, Writer: writer}
 	for i := range count {
-		op := lens.NamedOp{Op: "create", Collection: "inspections", ID: fmt.Sprint(writer, i), Set: map[string]any{"title": title()}}
+		op := lens.NamedOp{
+			Op: "create", Collection: "inspections", ID: fmt.Sprint(writer, i), Set: map[string]any{"title": title()},
+		}
 		edits.Edits = append(edits.Edits, model.Edit{Seq: uint64(i + 1), Ops: []lens.NamedOp{op}})
 	}
 	return edits

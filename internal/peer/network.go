@@ -28,6 +28,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -40,6 +41,8 @@ const (
 
 	// redialDelay is how long sends to a peer fail at once after a dial to it has failed.
 	redialDelay = 100 * time.Millisecond
+	// refusalWait is how long Gone waits for a dial to be refused.
+	refusalWait = 50 * time.Millisecond
 	// defaultPace is the default of Config.Pace.
 	defaultPace = time.Millisecond
 )
@@ -178,6 +181,22 @@ func (n *Network) Era() uint64 { return n.era.Load() }
 
 // Down reports whether the last link to addr failed and none has been made since.
 func (n *Network) Down(addr string) bool { return n.failure(addr) != nil }
+
+// Gone reports whether the machine at addr answers that nothing listens there. Unlike silence, that
+// cannot be a slow peer or a lossy link. It dials again if the link is down, and waits briefly.
+func (n *Network) Gone(addr string) bool {
+	if !n.Down(addr) {
+		return false
+	}
+	if l, err := n.linkTo(addr); err == nil {
+		select {
+		case <-l.ctx.Done():
+			return errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED)
+		case <-time.After(refusalWait):
+		}
+	}
+	return errors.Is(n.failure(addr), syscall.ECONNREFUSED)
+}
 
 // Foreign reports whether addr is down because it belongs to another cluster.
 func (n *Network) Foreign(addr string) bool {

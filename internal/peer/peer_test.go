@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -210,7 +211,8 @@ func TestOnlyOneClusterTalks(t *testing.T) {
 	ours.HandleGuest("join", echo)
 	for _, method := range []string{"echo", "join"} {
 		var refusal OtherClusterError
-		if _, err := foreign.Call(testContext(t), ours.Address(), method, nil); !errors.As(err, &refusal) || refusal.Cluster != 1 {
+		if _, err := foreign.Call(testContext(t), ours.Address(), method, nil); !errors.As(err, &refusal) ||
+			refusal.Cluster != 1 {
 			t.Errorf("%s from another cluster gave %v", method, err)
 		}
 		if _, err := guest.Call(testContext(t), ours.Address(), method, nil); (err == nil) != (method == "join") {
@@ -279,8 +281,28 @@ func TestAnUnhurriedMessageGoesWithTheNextOrAlone(t *testing.T) {
 	if err := o.put(message{kind: kindData, body: []byte("b")}, flow{}); err != nil || len(o.wake) != 1 {
 		t.Fatalf("the writer was not woken, or %v", err)
 	}
-	want := appendFrame(appendFrame(nil, message{kind: kindData, body: []byte("a")}), message{kind: kindData, body: []byte("b")})
+	want := appendFrame(appendFrame(nil, message{kind: kindData, body: []byte("a")}),
+		message{kind: kindData, body: []byte("b")})
 	if got, _ := o.take(nil); !bytes.Equal(got, want) {
 		t.Errorf("wrote %q, want %q", got, want)
+	}
+}
+
+func TestOnlyARefusalMeansThatAPeerIsGone(t *testing.T) {
+	ctx, b := testContext(t), start(t, 1, Config{})
+	a := start(t, 1, Config{})
+	cutOff := start(t, 1, Config{Dial: func(context.Context, string) (net.Conn, error) {
+		return nil, os.ErrDeadlineExceeded
+	}})
+	if _, err := a.Call(ctx, b.Address(), "echo", nil); err != nil || a.Gone(b.Address()) {
+		t.Fatalf("a peer that answers is gone, or %v", err)
+	}
+	if _, err := cutOff.Call(ctx, b.Address(), "echo", nil); err == nil || cutOff.Gone(b.Address()) {
+		t.Fatalf("a peer that is only silent is gone, or %v", err)
+	}
+	for b.Close(); !a.Gone(b.Address()); time.Sleep(10 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("a peer that has closed its port is not gone")
+		}
 	}
 }

@@ -142,9 +142,6 @@ func (s *Stream) Recv(ctx context.Context) ([]byte, error) {
 	}
 }
 
-// Done is closed when the stream has ended.
-func (s *Stream) Done() <-chan struct{} { return s.ctx.Done() }
-
 // Close ends the stream in both directions. What was already sent is still delivered.
 func (s *Stream) Close() error {
 	s.end(ErrClosed)

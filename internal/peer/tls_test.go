@@ -38,7 +38,8 @@ func TestTLSChecksBothEnds(t *testing.T) {
 		"another certificate": {RootCAs: ours.RootCAs, Certificates: selfSigned(t).Certificates},
 		"another authority":   {RootCAs: selfSigned(t).RootCAs, Certificates: ours.Certificates},
 	} {
-		if _, err := start(t, 1, Config{TLS: config}).Call(testContext(t), server.Address(), "echo", nil); !errors.Is(err, ErrUnreachable) {
+		if _, err := start(t, 1, Config{TLS: config}).Call(testContext(t), server.Address(),
+			"echo", nil); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("a caller with %s got %v", name, err)
 		}
 	}

@@ -78,7 +78,9 @@ type question struct {
 	Limit   int
 }
 
-var list = space.Read[question, []model.Device]{Name: "devices", Run: func(r *space.Reader, q question) (page []model.Device, _ error) {
+var list = space.Read[question, []model.Device]{Name: "devices", Run: listDevices}
+
+func listDevices(r *space.Reader, q question) (page []model.Device, _ error) {
 	for s := range r.Sightings(space.Sighting{Author: q.After.Author, Subject: q.After.Subject}) {
 		if len(page) == q.Limit {
 			break
@@ -90,13 +92,14 @@ var list = space.Read[question, []model.Device]{Name: "devices", Run: func(r *sp
 		}
 	}
 	return page, nil
-}}
+}
 
 // Devices returns a page of the devices on a version. after is "" or the Next of the page before.
 func Devices(ctx context.Context, c *shards.Client, version uint32, after string, limit int) (model.Devices, error) {
 	page := model.Devices{Devices: []model.Device{}}
 	var at place
-	if data, err := base64.RawURLEncoding.DecodeString(after); after != "" && (err != nil || json.Unmarshal(data, &at) != nil) {
+	data, err := base64.RawURLEncoding.DecodeString(after)
+	if after != "" && (err != nil || json.Unmarshal(data, &at) != nil) {
 		return page, model.BadRequest.With("after must be the next of an earlier page")
 	}
 	for ; at.Home < homes(c.Count()); at = (place{Home: at.Home + 1}) {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
 )
@@ -33,11 +33,7 @@ func (f *flaky) Propose(ctx context.Context, shard uint32, command []byte) ([]by
 }
 
 func start(t testing.TB, failures int64) (*node.Node, *presence.Recorder) {
-	n, err := node.Start(node.Config{Cluster: cluster.Config{Dir: t.TempDir(), Shards: 6}, Verifier: auth.Open{}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	<-n.Cluster.Formed()
+	n := nodetest.Start(t, 1, func(config *node.Config) { config.Cluster.Shards = 6 })[0].Node
 	member := &flaky{Node: n.Cluster}
 	member.failures.Store(failures)
 	recorder, done := presence.New(member), make(chan struct{})
@@ -45,10 +41,7 @@ func start(t testing.TB, failures int64) (*node.Node, *presence.Recorder) {
 		defer close(done)
 		recorder.Run(t.Context())
 	}()
-	t.Cleanup(func() {
-		<-done
-		_ = n.Close()
-	})
+	t.Cleanup(func() { <-done })
 	return n, recorder
 }
 

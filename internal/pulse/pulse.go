@@ -18,6 +18,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 const (
@@ -43,10 +44,8 @@ func Serve(node *cluster.Node, metrics prometheus.Gatherer) {
 
 func measure(ctx context.Context, metrics prometheus.Gatherer) ([]byte, error) {
 	began, first := time.Now(), read(metrics)
-	select {
-	case <-ctx.Done():
+	if !pause.For(ctx, window) {
 		return nil, ctx.Err()
-	case <-time.After(window):
 	}
 	seconds, r := time.Since(began).Seconds(), read(metrics)
 	r.Applied, r.Rejected = (r.Applied-first.Applied)/seconds, (r.Rejected-first.Rejected)/seconds

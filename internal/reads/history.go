@@ -29,7 +29,8 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 		}
 	}
 	slices.SortFunc(page.Earlier, func(a, b model.Written) int {
-		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Op.Collection, b.Op.Collection), cmp.Compare(a.Op.ID, b.Op.ID))
+		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Op.Collection, b.Op.Collection),
+			cmp.Compare(a.Op.ID, b.Op.ID))
 	})
 
 	var through uint64

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
 )
@@ -84,7 +85,8 @@ func New(cluster Cluster, logger *slog.Logger, metrics prometheus.Registerer) *S
 	return &Scrubber{
 		cluster: cluster, logger: logger, reached: map[uint32]string{},
 		compared: counter("shapeshift_scrubbed_spaces_total", "Spaces whose replicas were asked for digests."),
-		differs:  counter("shapeshift_scrub_mismatches_total", "Times that two replicas held different records at one position."),
+		differs: counter("shapeshift_scrub_mismatches_total",
+			"Times that two replicas held different records at one position."),
 	}
 }
 
@@ -98,10 +100,8 @@ func (s *Scrubber) Run(ctx context.Context, shards int) {
 		if s.cluster.Leads(shard) {
 			s.step(ctx, shard)
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, min(max(restFactor*time.Since(began), minRest), maxRest)) {
 			return
-		case <-time.After(min(max(restFactor*time.Since(began), minRest), maxRest)):
 		}
 	}
 }
@@ -135,7 +135,8 @@ func (s *Scrubber) step(ctx context.Context, shard uint32) {
 			continue
 		}
 		s.differs.Inc()
-		s.logger.Error("replicas hold different records", "space", name, "shard", shard, "replica", address, "rebuilding", outvoted)
+		s.logger.Error("replicas hold different records",
+			"space", name, "shard", shard, "replica", address, "rebuilding", outvoted)
 		if outvoted {
 			request, _ := json.Marshal(shard)
 			_, _ = s.cluster.Peers().Call(ctx, address, rebuildMethod, request)
@@ -161,7 +162,9 @@ func judge(answers []*digest, i int) (differs, outvoted bool) {
 	return len(votes) > 1, false
 }
 
-func ask[A any](ctx context.Context, c Cluster, address string, shard uint32, read space.Read[string, A], name string) (answer A, err error) {
+func ask[A any](
+	ctx context.Context, c Cluster, address string, shard uint32, read space.Read[string, A], name string,
+) (answer A, err error) {
 	query, err := read.Query(name)
 	if err != nil {
 		return answer, err

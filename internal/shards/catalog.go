@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
@@ -21,10 +22,6 @@ const (
 	catalogList = "catalog"
 	// catalogPoll is how often a node looks for entries that a publisher did not live to spread.
 	catalogPoll = time.Second
-	// informTimeout bounds one attempt to bring a shard's catalog up to date.
-	informTimeout = 10 * time.Second
-	// informAtOnce is how many shards a publisher writes to at a time.
-	informAtOnce = 64
 )
 
 // A Catalog is the newest catalog that a node has heard of, from the directory or from any shard.
@@ -225,7 +222,7 @@ func (c *Client) inform(ctx context.Context, shard uint32, revision uint64) erro
 		}
 		// Many edits may find the same shard behind at once. One of them tells it.
 		attempt := c.informing.DoChan(strconv.Itoa(int(shard)), func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), informTimeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
 			defer cancel()
 			return nil, c.sendEntries(ctx, shard)
 		})
@@ -264,7 +261,7 @@ func (c *Client) sendEntries(ctx context.Context, shard uint32) error {
 // directory's, until ctx ends. What fails in one round is tried in the next.
 func (c *Client) Maintain(ctx context.Context) {
 	for {
-		round, cancel := context.WithTimeout(ctx, informTimeout)
+		round, cancel := context.WithTimeout(ctx, stepTimeout)
 		_ = c.Refresh(round)
 		for shard := range uint32(c.Count()) {
 			if c.node.Leads(shard) && round.Err() == nil {
@@ -273,10 +270,8 @@ func (c *Client) Maintain(ctx context.Context) {
 		}
 		_ = c.gather(round)
 		cancel()
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, catalogPoll) {
 			return
-		case <-time.After(catalogPoll):
 		}
 	}
 }

@@ -10,13 +10,22 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/space"
 	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+const (
+	// stepTimeout bounds one attempt to bring a shard's catalog up to date, and one step of a restore.
+	stepTimeout = 10 * time.Second
+	// shardsAtOnce is how many shards a publication or a restore writes to at a time.
+	shardsAtOnce = 64
 )
 
 // A Client reaches every shard from one node. Its calls need a cluster that has formed, and they
@@ -78,4 +87,14 @@ func (c *Client) propose(ctx context.Context, shard uint32, command []byte) (spa
 		return space.Result{}, err
 	}
 	return space.DecodeResult(encoded)
+}
+
+// everyShard does work for a few shards at a time, and stops at the first error.
+func (c *Client) everyShard(ctx context.Context, work func(context.Context, uint32) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for shard := range uint32(c.Count()) {
+		group.Go(func() error { return work(ctx, shard) })
+	}
+	return group.Wait()
 }

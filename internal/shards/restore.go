@@ -26,7 +26,8 @@ const (
 
 // Reasons to refuse a step of a restore.
 var (
-	ErrOccupied   = errors.New("the cluster is not empty: restore into new data directories, on nodes started without --migrations")
+	ErrOccupied = errors.New("the cluster is not empty: " +
+		"restore into new data directories, on nodes started without --migrations")
 	ErrOutOfOrder = errors.New("the restore has not reached this step")
 )
 
@@ -50,7 +51,7 @@ type restoreStep struct {
 }
 
 func (c *Client) restore(ctx context.Context) (r Restore, err error) {
-	ctx, cancel := context.WithTimeout(ctx, informTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	items, err := c.node.List(ctx, restoreList, 0)
 	for _, item := range items {
@@ -58,7 +59,9 @@ func (c *Client) restore(ctx context.Context) (r Restore, err error) {
 		if err := json.Unmarshal(item, &step); err != nil {
 			return r, err
 		}
-		r = Restore{r.Backup + step.Backup, r.Parts + step.Parts, append(r.Imported, step.Imported...), step.Finished, r.steps + 1}
+		r.Backup, r.Parts = r.Backup+step.Backup, r.Parts+step.Parts
+		r.Imported, r.Finished = append(r.Imported, step.Imported...), step.Finished
+		r.steps++
 	}
 	return r, err
 }
@@ -94,7 +97,9 @@ func (c *Client) BeginRestore(ctx context.Context, backup string, parts int) (Re
 	if err := c.Refresh(ctx); err != nil {
 		return Restore{}, err
 	}
-	err := c.record(ctx, restoreStep{Backup: backup, Parts: parts}, func(r Restore) bool { return r.Backup != "" || c.Revision() > 0 })
+	err := c.record(ctx, restoreStep{Backup: backup, Parts: parts}, func(r Restore) bool {
+		return r.Backup != "" || c.Revision() > 0
+	})
 	if err != nil {
 		return Restore{}, err
 	}
@@ -122,7 +127,9 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 	if err := in.flush(ctx); err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Imported: []int{part}}, func(r Restore) bool { return slices.Contains(r.Imported, part) })
+	return c.record(ctx, restoreStep{Imported: []int{part}}, func(r Restore) bool {
+		return slices.Contains(r.Imported, part)
+	})
 }
 
 // FinishRestore brings in the catalog, once every part is in, and opens the shards.
@@ -168,18 +175,9 @@ func (c *Client) restoreCatalog(ctx context.Context, entries []schema.Entry) (co
 	return commands, nil
 }
 
-func (c *Client) everyShard(ctx context.Context, work func(context.Context, uint32) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(informAtOnce)
-	for shard := range uint32(c.Count()) {
-		group.Go(func() error { return work(ctx, shard) })
-	}
-	return group.Wait()
-}
-
 func (c *Client) importInto(ctx context.Context, shard uint32, commands ...[]byte) error {
 	for _, command := range commands {
-		ctx, cancel := context.WithTimeout(ctx, informTimeout)
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		result, err := c.propose(ctx, shard, command)
 		cancel()
 		if err != nil {
@@ -213,7 +211,7 @@ func (in *importer) add(ctx context.Context, item space.Item) error {
 
 func (in *importer) flush(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(informAtOnce)
+	group.SetLimit(shardsAtOnce)
 	for shard, items := range in.items {
 		group.Go(func() error { return in.client.importInto(ctx, shard, in.id.Items(items)...) })
 	}

@@ -55,7 +55,9 @@ func (c *Client) Submit(ctx context.Context, s Submission) (outcomes []wire.Outc
 				return outcomes, err
 			}
 		}
-		batch := space.Batch{Subject: s.Subject, Author: s.Author, Caller: s.Caller, Time: uint64(max(time.Now().UnixMilli(), 0))}
+		batch := space.Batch{
+			Subject: s.Subject, Author: s.Author, Caller: s.Caller, Time: uint64(max(time.Now().UnixMilli(), 0)),
+		}
 		for i := 0; i < len(rest) && c.Of(rest[i].Space) == shard && c.knows(rest[i].Version); i++ {
 			batch.Runs = append(batch.Runs, validate(c.Translator(), &rest[i]))
 		}
@@ -114,18 +116,16 @@ func validate(t *lens.Translator, in *Run) space.Run {
 		return out
 	}
 	var edit wire.Edit
-	refused := in.Refused
+	refused := wire.Rejections(in.Refused)
 	foreign := in.Launch != 0 && in.Fingerprint != t.Catalog().Version(in.Version).Fingerprint
 	for i, body := range in.Edits.All {
 		j := wire.Rejection{Seq: in.Seq + uint64(i), Count: 1}
-		for len(refused) > 0 && refused[0].Seq+refused[0].Count <= j.Seq {
-			refused = refused[1:]
-		}
-		switch {
-		case len(refused) > 0 && refused[0].Seq <= j.Seq:
-			j.Code, j.Reason = refused[0].Code, refused[0].Reason
+		switch known := refused.Seek(j.Seq); {
+		case known != nil:
+			j.Code, j.Reason = known.Code, known.Reason
 		case foreign:
-			j.Code, j.Reason = lens.Invalid, fmt.Sprintf("the edit was written under a version %d that is not the published one", in.Version)
+			j.Code = lens.Invalid
+			j.Reason = fmt.Sprintf("the edit was written under a version %d that is not the published one", in.Version)
 		default:
 			j.Code, j.Reason = check(t, in.Version, body, &edit)
 		}
@@ -158,11 +158,9 @@ func check(t *lens.Translator, version uint32, body string, edit *wire.Edit) (le
 }
 
 func withoutRefused(run *space.Run) wire.Edits {
-	bodies, refused := make([]string, run.Edits.Count), run.Refused
+	bodies, refused := make([]string, run.Edits.Count), wire.Rejections(run.Refused)
 	for i, body := range run.Edits.All {
-		if len(refused) > 0 && refused[0].Seq == run.Seq+uint64(i) {
-			refused = refused[1:]
-		} else {
+		if refused.Seek(run.Seq+uint64(i)) == nil {
 			bodies[i] = body
 		}
 	}

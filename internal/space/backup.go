@@ -33,13 +33,7 @@ func (r *Reader) applied() (index uint64) {
 // Backup writes this node's replica of a shard as it is at one moment, in the form in which it
 // would be sent to another replica, provided that it has applied the entry at index.
 func (s *Store) Backup(shard uint32, index uint64, w io.Writer) error {
-	s.mu.Lock()
-	m := s.open[shard]
-	s.mu.Unlock()
-	if m == nil {
-		return errClosed
-	}
-	return m.read(func(r *Reader) error {
+	return s.read(shard, func(r *Reader) error {
 		if r.applied() < index {
 			return ErrStale
 		}

@@ -119,21 +119,18 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 // judge decides the edits numbered from next, and appends them to the log. A rejected edit keeps
 // its place, with an empty body.
 func (d *decision) judge(next uint64) {
-	version, refused := d.catalog().Version(d.run.Version), d.run.Refused
+	version, refused := d.catalog().Version(d.run.Version), wire.Rejections(d.run.Refused)
 	d.bodies = d.bodies[:0]
 	for i, body := range d.run.Edits.All {
 		seq := d.run.Seq + uint64(i)
 		if seq < next {
 			continue
 		}
-		for len(refused) > 0 && refused[0].Seq+refused[0].Count <= seq {
-			refused = refused[1:]
-		}
 		var code lens.Code
 		var reason string
-		switch {
-		case len(refused) > 0 && refused[0].Seq <= seq:
-			code, reason = refused[0].Code, refused[0].Reason
+		switch known := refused.Seek(seq); {
+		case known != nil:
+			code, reason = known.Code, known.Reason
 		case d.edit.Decode(body) != nil:
 			code, reason = lens.Invalid, "the edit is malformed"
 		default:

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
@@ -122,7 +123,7 @@ func TestTheShardsOwnCatalogDecidesWhoMayWrite(t *testing.T) {
 
 	retire, _, err := migration.Retire(catalog, 1)
 	r.check(err)
-	r.execute(must(CatalogCommand(retire)))
+	r.execute(must.Get(CatalogCommand(retire)))
 	old := r.run(1, 1, create("a"))
 	expect(t, r.submit(tablet, old), "retired")
 	old.Launch = tablet.Launch
@@ -133,8 +134,8 @@ func TestTheShardsOwnCatalogDecidesWhoMayWrite(t *testing.T) {
 // A field becomes a link long after it was written, some of it folded and some still in the tail.
 func TestEmbeddingMakesOldReferencesCount(t *testing.T) {
 	publish := func(catalog *schema.Catalog, source string) *schema.Catalog {
-		entry, _, err := migration.Publish(catalog, must(migration.Parse("test.yaml", []byte(source))))
-		return must(catalog.Apply(must(entry, err)))
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte(source))))
+		return must.Get(catalog.Apply(must.Get(entry, err)))
 	}
 	v1 := publish(schema.NewCatalog(), `{version: 1, steps: [
 		{create: jobs, fields: {name: string}}, {create: tasks, fields: {job: string, text: string}}]}`)
@@ -142,7 +143,7 @@ func TestEmbeddingMakesOldReferencesCount(t *testing.T) {
 	r := startRig(t, v1)
 	inJob := map[string]any{"job": "j"}
 	r.submit(tablet, r.run(1, 1, op("create", "jobs", "j", nil), op("create", "tasks", "folded", inJob)))
-	must(r.fold(crew))
+	must.Get(r.fold(crew))
 	r.submit(tablet, r.run(3, 1, op("create", "tasks", "tail", inJob), op("delete", "jobs", "j", nil)))
 	r.publish(v2)
 

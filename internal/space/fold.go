@@ -120,7 +120,8 @@ func (f *folding) writeRecords(ts *touches, maxBytes int) bool {
 // reach returns the place by which ts has touched as much as one fold may rewrite.
 func (f *folding) reach(ts *touches) (last place) {
 	room, counted := f.maxRewrite, map[recordID]bool{}
-	for _, t := range slices.SortedFunc(slices.Values(ts.sorted), func(a, b *touch) int { return a.place().compare(b.place()) }) {
+	byPlace := func(a, b *touch) int { return a.place().compare(b.place()) }
+	for _, t := range slices.SortedFunc(slices.Values(ts.sorted), byPlace) {
 		if last = t.place(); !counted[last.recordID] {
 			stored, _ := f.reader.get(f.key(kindRecord).record(last.recordID))
 			counted[last.recordID], room = true, room-len(stored)
@@ -175,7 +176,8 @@ func (f *folding) trimConflicts(now uint64) {
 	prefix := f.key(kindConflicts)
 	for k, stored := range f.reader.scan(prefix, nil) {
 		r := wire.NewReader(wire.Freeze(stored))
-		if k[:len(prefix)+8].lastNumber() > f.folded-conflictRetentionEdits || r.Uint()+uint64(conflictRetention.Milliseconds()) > now {
+		position, found := k[:len(prefix)+8].lastNumber(), r.Uint()
+		if position > f.folded-conflictRetentionEdits || found+uint64(conflictRetention.Milliseconds()) > now {
 			return
 		}
 		f.delete(k)

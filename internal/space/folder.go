@@ -25,6 +25,10 @@ const (
 	stormDelay   = 5 * time.Minute
 	stormEdits   = 2000
 	backlogEdits = 32
+	// A storm begins once backlogs are stormOnset ahead of that rate. They count for at most
+	// maxStormLead, so it ends soon after they do.
+	stormOnset   = time.Second
+	maxStormLead = 3 * time.Second
 	// Nothing waits once the store has had no edit for quietAfter.
 	quietAfter = 250 * time.Millisecond
 	// Nor does a tail of maxTailBytes, or one of readTailEdits that a reader has had to merge.
@@ -34,6 +38,8 @@ const (
 	// The folder looks for work every foldTick, and takes up to foldRound tails at a look.
 	foldTick  = 50 * time.Millisecond
 	foldRound = 32
+	// foldRetry is the pause after a fold has failed.
+	foldRetry = time.Second
 )
 
 // A folder folds the tails of all the spaces in a store, in the background.
@@ -102,7 +108,7 @@ func (f *folder) owe(id tailID, first, last uint64, bytes int, now time.Time) {
 	f.lastEdit = now
 	if edits := last - first + 1; edits >= backlogEdits {
 		ahead := max(f.calm.Sub(now), 0) + time.Duration(edits)*time.Second/stormEdits
-		f.calm = now.Add(min(ahead, 3*time.Second))
+		f.calm = now.Add(min(ahead, maxStormLead))
 	}
 }
 
@@ -130,7 +136,7 @@ func (f *folder) run() {
 		pause, wake := time.After(0), (chan struct{})(nil)
 		if err := round.Wait(); err != nil {
 			f.logger.Error("a fold failed", "error", err)
-			pause = time.After(time.Second)
+			pause = time.After(foldRetry)
 		} else if f.debt.Load() == 0 {
 			pause, wake = nil, f.wake
 		} else if len(due) == 0 {
@@ -151,7 +157,7 @@ func (f *folder) due(now time.Time) (due []*tail, workers int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	quiet, cutoff := now.Sub(f.lastEdit) >= quietAfter, now
-	if f.calm.Sub(now) > time.Second {
+	if f.calm.Sub(now) > stormOnset {
 		cutoff = now.Add(-stormDelay)
 	}
 	var urgent []*tail

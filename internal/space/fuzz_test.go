@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -17,14 +18,16 @@ const neighbour = crew + "0"
 // furnished returns a rig in which the crew and its neighbour each have a key of every kind, and a tail.
 func furnished(t failer) *rig {
 	r := newRig(t, fernhollow(), Config{})
-	withPhoto := op("create", "inspections", "a", map[string]any{"title": "a", "photos": []any{map[string]any{"id": "p", "url": "u"}}})
+	withPhoto := op("create", "inspections", "a", map[string]any{
+		"title": "a", "photos": []any{map[string]any{"id": "p", "url": "u"}},
+	})
 	for _, name := range []string{crew, neighbour} {
 		first, second := r.run(1, 1, withPhoto, note("a", name), note("nobody", "")), r.run(1, 1, note("a", "other"))
 		tail := r.run(2, 1, create("b"), note("a", "last"))
 		first.Space, second.Space, tail.Space, first.Digests = name, name, name, []uint64{1, 2, 3}
 		r.submit(Writer{"ana", "office", 0}, first)
 		r.submit(Writer{"bo", "tablet", 9}, second)
-		must(r.fold(name))
+		must.Get(r.fold(name))
 		r.submit(Writer{"bo", "tablet", 9}, tail)
 	}
 	return r
@@ -101,7 +104,7 @@ func FuzzStored(f *testing.F) {
 		defer folded.Close()
 		_ = batch.Set(shardKey(r.shard, k[0]).rest(k[1:]), []byte(value), nil)
 		reader := &Reader{machine: r.machine, shard: r.shard, translator: r.translator.Load(), links: r.links.Load()}
-		reader.iterator = must(batch.NewIter(&pebble.IterOptions{}))
+		reader.iterator = must.Get(batch.NewIter(&pebble.IterOptions{}))
 		defer reader.close()
 		if readEverything(reader.Space(neighbour)) != want || reader.err != nil {
 			t.Fatalf("the neighbour is changed: %v", reader.err)

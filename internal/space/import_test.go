@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/schema"
 )
 
@@ -32,7 +33,8 @@ func TestAnImportSurvivesRepeatsCrashesAndStragglers(t *testing.T) {
 	r.publish(fernhollow())
 	r.crash()
 	pull, edit := (&Pull{Space: crew}).Query(), r.run(4, 1, note("a", "newer"))
-	if _, err := r.Query(pull); !errors.Is(err, ErrRestoring) || r.submit(Writer{"cy", "laptop", 1}, edit).Refusal != Restoring {
+	if _, err := r.Query(pull); !errors.Is(err, ErrRestoring) ||
+		r.submit(Writer{"cy", "laptop", 1}, edit).Refusal != Restoring {
 		t.Fatalf("a shard that is being restored answers: %v", err)
 	}
 	if r.store.FoldDebt() != 0 || !slices.Equal(itemsOf(r), items) {
@@ -45,7 +47,7 @@ func TestAnImportSurvivesRepeatsCrashesAndStragglers(t *testing.T) {
 	r.execute(id.End())
 	for _, each := range []*rig{old, r} {
 		each.submit(Writer{"cy", "laptop", 1}, edit)
-		for must(each.fold(crew)) < 10 { // the head
+		for must.Get(each.fold(crew)) < 10 { // the head
 		}
 	}
 	r.execute(append([][]byte{id.Begin()}, commands...)...)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -37,12 +38,14 @@ func (r *rig) setInAll(seq uint64, field string) {
 	for i := range largeRecords {
 		ops = append(ops, op("update", "inspections", fmt.Sprint(i), map[string]any{field: fmt.Sprint("edit ", seq)}))
 	}
-	edit := wire.Edit{Ops: must(r.translator.Load().Resolve(1, ops))}
-	r.submit(Writer{"bo", "office", 1}, Run{Space: crew, Seq: seq, Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+	edit := wire.Edit{Ops: must.Get(r.translator.Load().Resolve(1, ops))}
+	r.submit(Writer{"bo", "office", 1}, Run{
+		Space: crew, Seq: seq, Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil))),
+	})
 }
 
 func (r *rig) foldAll() {
-	for must(r.fold(crew)) < r.head() {
+	for must.Get(r.fold(crew)) < r.head() {
 	}
 }
 
@@ -51,7 +54,7 @@ func (r *rig) snapshot(between func(page int)) (records map[string]string, confl
 	records = map[string]string{}
 	pull := Pull{Space: crew, Author: tablet.Author, Snapshot: true}
 	for i := 0; ; i++ {
-		page := must(DecodePage(must(r.Query(pull.Query()))))
+		page := must.Get(DecodePage(must.Get(r.Query(pull.Query()))))
 		if len(page.Frames) > largestPiece {
 			r.t.Fatalf("page %d has %d bytes", i, len(page.Frames))
 		}
@@ -86,7 +89,8 @@ func TestTheConflictsOfOneEditComeInPages(t *testing.T) {
 	r.setInAll(1, "title")
 	var want []lens.Conflict
 	r.view(crew, func(v *View) { want = slices.Collect(v.Conflicts(0)) })
-	if _, got := r.snapshot(func(int) { must(r.foldOnce(crew)) }); len(want) != largeRecords || !slices.Equal(got, want) {
+	if _, got := r.snapshot(func(int) { must.Get(r.foldOnce(crew)) }); len(want) != largeRecords ||
+		!slices.Equal(got, want) {
 		t.Errorf("got %d conflicts of %d", len(got), len(want))
 	}
 }
@@ -101,7 +105,7 @@ func TestOneEditIsFoldedInPieces(t *testing.T) {
 	}
 	wantDigest, wantConflicts := look()
 	for step, folded := 0, uint64(0); folded < r.head(); step++ {
-		if folded = must(r.foldOnce(crew)).folded; step%8 == 3 {
+		if folded = must.Get(r.foldOnce(crew)).folded; step%8 == 3 {
 			r.check(r.Sync())
 			r.crash()
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -20,7 +21,7 @@ import (
 // from it a page at a time all the while. Verdicts, records and conflicts must match throughout.
 func TestNoReaderCanTellHowAReplicaKeepsItsData(t *testing.T) {
 	catalog := fernhollow()
-	translator := must(lens.New(catalog))
+	translator := must.Get(lens.New(catalog))
 	rapid.Check(t, func(t *rapid.T) {
 		config := Config{LogBytes: rapid.SampledFrom([]int64{1, 400_000, 1 << 30}).Draw(t, "log"), IndexedIDs: 1}
 		config.rewriteBytes = rapid.SampledFrom([]int{1, foldRecordBytes}).Draw(t, "rewrite")
@@ -62,7 +63,8 @@ type sent struct {
 func drawOp(t *rapid.T) (version uint32, named lens.NamedOp) {
 	id := rapid.SampledFrom([]string{"a", "ab", "b", "c", "d", "e"})
 	// Some values are large, so that snapshots take several pages.
-	text := fmt.Sprint(rapid.IntRange(0, 99).Draw(t, "text"), strings.Repeat(".", rapid.SampledFrom([]int{0, 0, 200_000}).Draw(t, "padding")))
+	text := fmt.Sprint(rapid.IntRange(0, 99).Draw(t, "text"),
+		strings.Repeat(".", rapid.SampledFrom([]int{0, 0, 200_000}).Draw(t, "padding")))
 	target := id.Draw(t, "id")
 	choices := []struct {
 		version uint32
@@ -87,10 +89,15 @@ func (m *model) write(t *rapid.T) {
 	var want []lens.Code
 	for range rapid.IntRange(1, 6).Draw(t, "runs") {
 		version, named := drawOp(t)
-		edit := wire.Edit{Seen: rapid.Uint64Range(0, m.head).Draw(t, "seen"), Ops: must(m.plain.Translator().Resolve(version, []lens.NamedOp{named}))}
+		edit := wire.Edit{
+			Seen: rapid.Uint64Range(0, m.head).Draw(t, "seen"),
+			Ops:  must.Get(m.plain.Translator().Resolve(version, []lens.NamedOp{named})),
+		}
 		m.next[author]++
 		m.head++
-		batch.Runs = append(batch.Runs, Run{Space: crew, Launch: 1, Seq: m.next[author], Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+		batch.Runs = append(batch.Runs, Run{
+			Space: crew, Launch: 1, Seq: m.next[author], Version: version, Edits: wire.MakeEdits(string(edit.Append(nil))),
+		})
 		conflicts, err := m.plain.Edit(edit.Ops, lens.Stamp{Position: m.head, Version: version, Author: author}, edit.Seen)
 		if m.conflicts = append(m.conflicts, conflicts...); err != nil {
 			want = append(want, err.(*lens.Error).Code)
@@ -125,7 +132,7 @@ func (m *model) repeat(t *rapid.T) {
 func (m *model) foldUnnoticed(t *rapid.T) {
 	var before, after uint64
 	m.view(crew, func(v *View) { before = v.Digest() })
-	must(m.foldOnce(crew))
+	must.Get(m.foldOnce(crew))
 	if m.view(crew, func(v *View) { after = v.Digest() }); after != before {
 		t.Fatalf("a fold changed the digest")
 	}
@@ -183,7 +190,7 @@ type device struct {
 // pull takes one page, and reports whether the device is level, in which case it must be right.
 func (m *model) pull(t *rapid.T) (level bool) {
 	d := &m.device
-	page := must(DecodePage(must(m.Query(d.pull.Query()))))
+	page := must.Get(DecodePage(must.Get(m.Query(d.pull.Query()))))
 	for rest := page.Frames; rest != ""; {
 		frame, after, err := wire.NextFrame(rest)
 		m.check(err)
@@ -224,7 +231,7 @@ func (d *device) take(t *rapid.T, frame wire.Frame) {
 		}
 		for _, keyed := range frame.Records {
 			record := new(lens.Record)
-			d.staged.Put(keyed.Table, keyed.ID, must(record, wire.DecodeRecord(keyed.Body, record)))
+			d.staged.Put(keyed.Table, keyed.ID, must.Get(record, wire.DecodeRecord(keyed.Body, record)))
 		}
 		if d.conflicts = append(d.conflicts, frame.Conflicts...); frame.Resume == "" {
 			d.state, d.pull.Cursor = d.staged, frame.Cursor

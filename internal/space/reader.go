@@ -144,7 +144,8 @@ func (m *machine) read(f func(*Reader) error) error {
 func (m *machine) newReader() (*Reader, error) {
 	span := shardSpan(m.shard)
 	iterator, err := m.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	return &Reader{machine: m, shard: m.shard, iterator: iterator, translator: m.translator.Load(), links: m.links.Load()}, err
+	r := &Reader{machine: m, shard: m.shard, iterator: iterator, translator: m.translator.Load(), links: m.links.Load()}
+	return r, err
 }
 
 func (r *Reader) close() error {
@@ -156,9 +157,6 @@ func (r *Reader) close() error {
 
 // Translator returns the shard's catalog, compiled.
 func (r *Reader) Translator() *lens.Translator { return r.translator }
-
-// Err returns the first failure so far.
-func (r *Reader) Err() error { return r.err }
 
 func (r *Reader) fail(err error) {
 	if r.err == nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
@@ -21,15 +22,8 @@ type failer interface {
 	Fatalf(format string, args ...any)
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func fernhollow() *schema.Catalog {
-	return must(migration.Catalog("../../examples/fernhollow/migrations"))
+	return must.Get(migration.Catalog("../../examples/fernhollow/migrations"))
 }
 
 // A rig is one replica on a disk in memory, with the log of commands that it has been given.
@@ -64,9 +58,9 @@ func startRig(t *testing.T, catalog *schema.Catalog) *rig {
 
 // open opens the disk and replays the commands that it lacks, as Raft would.
 func (r *rig) open() {
-	r.store = must(Open(r.config))
+	r.store = must.Get(Open(r.config))
 	r.machine = r.store.Machine(7).(*machine)
-	if applied := must(r.Open()); applied < uint64(len(r.log)) {
+	if applied := must.Get(r.Open()); applied < uint64(len(r.log)) {
 		r.check(r.Apply(r.log[applied:]))
 	}
 }
@@ -94,15 +88,15 @@ func (r *rig) crash() {
 // transferred returns the replica as it would be sent to another.
 func (r *rig) transferred() *bytes.Buffer {
 	var stream bytes.Buffer
-	snapshot := must(r.Snapshot())
-	must(snapshot.WriteTo(&stream))
+	snapshot := must.Get(r.Snapshot())
+	must.Get(snapshot.WriteTo(&stream))
 	r.check(snapshot.Close())
 	return &stream
 }
 
 func (r *rig) publish(catalog *schema.Catalog) {
 	for _, entry := range catalog.Entries() {
-		r.execute(must(CatalogCommand(entry)))
+		r.execute(must.Get(CatalogCommand(entry)))
 	}
 }
 
@@ -113,7 +107,7 @@ func (r *rig) execute(commands ...[]byte) Result {
 		r.log = append(r.log, cluster.Entry{Index: uint64(len(r.log) + 1), Command: command})
 	}
 	r.check(r.Apply(r.log[first:]))
-	return must(DecodeResult(r.log[len(r.log)-1].Result))
+	return must.Get(DecodeResult(r.log[len(r.log)-1].Result))
 }
 
 func (r *rig) submit(w Writer, runs ...Run) Result {
@@ -127,7 +121,7 @@ func (r *rig) submit(w Writer, runs ...Run) Result {
 func (r *rig) run(seq uint64, version uint32, ops ...lens.NamedOp) Run {
 	var bodies []string
 	for _, op := range ops {
-		edit := wire.Edit{Ops: must(r.translator.Load().Resolve(version, []lens.NamedOp{op}))}
+		edit := wire.Edit{Ops: must.Get(r.translator.Load().Resolve(version, []lens.NamedOp{op}))}
 		bodies = append(bodies, string(edit.Append(nil)))
 	}
 	return Run{Space: crew, Seq: seq, Version: version, Edits: wire.MakeEdits(bodies...)}

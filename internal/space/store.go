@@ -13,6 +13,10 @@
 //     affair, and no reader can tell, except by how far back the log goes.
 //   - No lens function runs here. Edits are stored as they were written.
 //
+// A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
+// from the index in state.go; folder.go says when to fold, and fold.go does it; reader.go, view.go
+// and pull.go answer queries; keys.go is the format on the disk.
+//
 // The package leaves out validation, which happens once, before the proposal, and replication.
 package space
 
@@ -146,6 +150,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.TargetFileSizes[0] = 8 << 20
+	// A storm drains sooner with no compression: see journal/when-to-fold.md.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	return options
@@ -179,15 +184,20 @@ func (s *Store) Discard(shard uint32) error {
 
 func (s *Store) sync() error { return s.db.LogData(nil, pebble.Sync) }
 
-// Head returns the last position in a space's log on this node's replica, which may lag.
-func (s *Store) Head(shard uint32, space string) (head uint64, err error) {
+// read runs f on this node's replica of a shard, as it is now.
+func (s *Store) read(shard uint32, f func(*Reader) error) error {
 	s.mu.Lock()
 	m := s.open[shard]
 	s.mu.Unlock()
 	if m == nil {
-		return 0, errClosed
+		return errClosed
 	}
-	err = m.read(func(r *Reader) error {
+	return m.read(f)
+}
+
+// Head returns the last position in a space's log on this node's replica, which may lag.
+func (s *Store) Head(shard uint32, space string) (head uint64, err error) {
+	err = s.read(shard, func(r *Reader) error {
 		head = r.Space(space).Head()
 		return nil
 	})

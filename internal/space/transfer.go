@@ -63,7 +63,9 @@ func (t transfer) WriteTo(w io.Writer) (written int64, err error) {
 // Restore writes the stream to table files, and swaps them for the shard's keys in one step.
 func (m *machine) Restore(r io.Reader) error {
 	s := m.store
-	in := incoming{store: s, prefix: shardKey(m.shard, 0)[:4], dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard))}
+	in := incoming{
+		store: s, prefix: shardKey(m.shard, 0)[:4], dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard)),
+	}
 	defer s.config.FS.RemoveAll(in.dir)
 	if err := errors.Join(in.receive(bufio.NewReaderSize(r, transferBufferBytes)), in.closeFile()); err != nil {
 		return err

@@ -53,7 +53,8 @@ func (d drafter) draft(kind string) draft {
 		return fixed(d.restore())
 	case "rename":
 		return fixed(choose(d.Dice,
-			object{kind: d.path(), "to": name}, object{kind: d.path(), "to": "box." + name}, object{kind: table, "to": name}))
+			object{kind: d.path(), "to": name}, object{kind: d.path(), "to": "box." + name},
+			object{kind: table, "to": name}))
 	case "extract", "embed":
 		return fixed(d.move(name))
 	case "wrap":
@@ -149,7 +150,8 @@ func (d drafter) textStep(shape object, parts []string) draft {
 		}
 		var groups []string
 		for _, part := range parts {
-			groups = append(groups, fmt.Sprintf("(?P<%s>%s)", part, choose(d.Dice, `.*`, `.*?`, `\d*`, `\S+`, `[^,]*`, `\pL+`, `.`)))
+			groups = append(groups,
+				fmt.Sprintf("(?P<%s>%s)", part, choose(d.Dice, `.*`, `.*?`, `\d*`, `\S+`, `[^,]*`, `\pL+`, `.`)))
 		}
 		step["pattern"] = strings.Join(groups, choose(d.Dice, `-`, `\s+`, `, ?`, ``))
 		return step

@@ -90,7 +90,8 @@ func TestReorderedEnumIsAlreadyPublished(t *testing.T) {
 var independentChains = [][]string{
 	{"{add: inspections.a, type: int}"},
 	{"{create: crews, fields: {name: string, people: {type: list, of: string}}}", "{wrap: crews.name}"},
-	{`{split: inspections.location, into: [x, y], separator: ","}`, "{enum: inspections.x, values: [n, s]}", "{wrap: inspections.x}"},
+	{`{split: inspections.location, into: [x, y], separator: ","}`,
+		"{enum: inspections.x, values: [n, s]}", "{wrap: inspections.x}"},
 	{"{unwrap: inspections.inspectors, into: lead}"},
 	{"{remove: inspections.notes}", "{add: inspections.notes, type: json}"},
 	{"{restore: inspections.fax}", "{convert: inspections.fax, to: {fax: int}, up: int(fax), down: string(fax)}"},

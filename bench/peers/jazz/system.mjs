@@ -52,13 +52,11 @@ export async function awayDevice(server, owner) {
   };
 }
 
-let reader;
-
 async function count(server, where) {
-  reader ??= await connect(server);
+  const reader = await connect(server);
   return (await reader.all(app.rec.where(where), { tier: "remote" })).length;
 }
 
-export const countEdited = (server, owner) => count(server, { owner, status: "done" });
+export const countEdited = (server) => count(server, { status: "done" });
 export const upload = async (server, owner, count) => insert(await connect(server), owner, count);
 export const download = (server, owner) => count(server, { owner });

@@ -31,9 +31,13 @@ export async function awayDevice(server, owner) {
   return () => device.replicate.to(target, batches);
 }
 
-export async function countEdited(server, owner) {
-  const { rows } = await remote(server, owner).allDocs({ include_docs: true });
-  return rows.filter((row) => row.doc.status === "done").length;
+export async function countEdited(server, owners) {
+  let edited = 0;
+  for (const owner of owners) {
+    const { rows } = await remote(server, owner).allDocs({ include_docs: true });
+    edited += rows.filter((row) => row.doc.status === "done").length;
+  }
+  return edited;
 }
 
 export function upload(server, owner, count) {

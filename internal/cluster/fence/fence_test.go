@@ -22,8 +22,9 @@ func TestDecide(t *testing.T) {
 		err     error
 	}{
 		"a current disk changes nothing": {
-			self: Disk{ID: 1, Term: 5, Vote: 2, Last: at(5, 20)}, reports: []Report{acked(peer(2, 5, at(5, 20)), at(5, 20)), sound},
-			want: Verdict{Term: 5, Vote: 2, Floor: at(5, 20)},
+			self:    Disk{ID: 1, Term: 5, Vote: 2, Last: at(5, 20)},
+			reports: []Report{acked(peer(2, 5, at(5, 20)), at(5, 20)), sound},
+			want:    Verdict{Term: 5, Vote: 2, Floor: at(5, 20)},
 		},
 		"a forgotten term counts as voted in": {
 			self: Disk{ID: 1, Term: 3, Vote: 2, Last: at(3, 9)}, reports: []Report{peer(2, 4, at(4, 30)), sound},
@@ -34,8 +35,9 @@ func TestDecide(t *testing.T) {
 			want: Verdict{Term: 7, Vote: 1, Floor: at(5, 20)},
 		},
 		"a lost acknowledgement deposes the leader": {
-			self: Disk{ID: 1, Term: 5, Vote: 2, Last: at(5, 15)}, reports: []Report{acked(peer(2, 5, at(5, 20)), at(5, 16)), sound},
-			want: Verdict{Term: 6, Floor: at(5, 20)},
+			self:    Disk{ID: 1, Term: 5, Vote: 2, Last: at(5, 15)},
+			reports: []Report{acked(peer(2, 5, at(5, 20)), at(5, 16)), sound},
+			want:    Verdict{Term: 6, Floor: at(5, 20)},
 		},
 		"a leader must first sync what was acknowledged": {
 			self: Disk{ID: 1}, reports: []Report{acked(peer(2, 5, at(5, 20)), at(5, 21)), sound}, err: ErrUnsynced,

@@ -183,14 +183,17 @@ func (p *planner) repair(group int) {
 		return
 	}
 	for i, member := range g.Members {
-		doomed := p.view.Nodes[member.Address].Health == Dead || p.Node(member.Address).Leaving
+		dead := p.view.Nodes[member.Address].Health == Dead
+		doomed := dead || p.Node(member.Address).Leaving
 		// A lone voter never moves: an old disk from before the move could elect itself.
 		if member.Leaving || !doomed || p.Replicas == 1 {
 			continue
 		}
 		if to := p.target(group, without(staying, member)); to != "" {
 			p.move(g, i, to)
-		} else if len(g.Voters()) > p.Replicas {
+		} else if dead && len(g.Voters()) > p.Replicas {
+			// It holds up the removal of the spare voter. One that works must wait its turn: with
+			// two leaving, the second could never go, nor be replaced on its own node.
 			g.Members[i].Leaving = true
 		}
 		return

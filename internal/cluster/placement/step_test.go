@@ -171,6 +171,28 @@ func TestGrowingAndShrinking(t *testing.T) {
 	}
 }
 
+func TestRemovingANodeWhileAnotherTakesItsShare(t *testing.T) {
+	for leaver := range 3 {
+		w := found(t, 3, 2, 3)
+		w.join(1)
+		for addr, node := range w.nodes {
+			node.Zone = ""
+			w.nodes[addr] = node
+		}
+		w.step()
+		w.Node(name(leaver)).Leaving = true
+		for w.step() {
+			for i, g := range w.Groups {
+				// Raft would remove either of two leavers, and then have to keep the other.
+				if len(g.staying()) < w.Replicas {
+					t.Fatalf("group %d has a leaver with no replacement: %+v", i, g)
+				}
+			}
+		}
+		w.settle(1)
+	}
+}
+
 func TestCopyBeginsAgainWhenItsNodeRestarts(t *testing.T) {
 	w := found(t, 3, 1, 3)
 	w.join(1)

@@ -40,7 +40,10 @@ func honest() *story {
 }
 
 func logged(place, seq int, bodies ...string) wire.Change {
-	return wire.Change{Position: uint64(base + place), Author: "ana", Launch: 7, Version: 1, Seq: uint64(seq), Edits: wire.MakeEdits(bodies...)}
+	return wire.Change{
+		Position: uint64(base + place), Author: "ana", Launch: 7, Version: 1,
+		Seq: uint64(seq), Edits: wire.MakeEdits(bodies...),
+	}
 }
 
 // log sets the log to the edits with these numbers. A negative number is a rejected edit.
@@ -77,7 +80,8 @@ func (s *story) play() (broken []string, audit Audit) {
 
 func TestAnHonestServerPasses(t *testing.T) {
 	broken, audit := honest().play()
-	if got := fmt.Sprintf("%v %+v", broken, audit); got != "[] {Checked:4 Unseen:0 Deleted:[{Table:1 ID:b}] Unexplained:[]}" {
+	got := fmt.Sprintf("%v %+v", broken, audit)
+	if got != "[] {Checked:4 Unseen:0 Deleted:[{Table:1 ID:b}] Unexplained:[]}" {
 		t.Error(got)
 	}
 }
@@ -87,10 +91,12 @@ func TestEachLieIsCaught(t *testing.T) {
 		promise string
 		lie     func(*story)
 	}{
-		"an edit is lost":                   {"P1", func(s *story) { s.log(1, 2, -3); s.head-- }},
-		"an edit is lost behind snapshots":  {"P1", func(s *story) { s.log(); s.head-- }},
-		"an edit is repeated unseen":        {"P1", func(s *story) { s.head++ }},
-		"an edit is changed":                {"P1", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Edits = wire.MakeEdits(s.bodies[0]) }},
+		"an edit is lost":                  {"P1", func(s *story) { s.log(1, 2, -3); s.head-- }},
+		"an edit is lost behind snapshots": {"P1", func(s *story) { s.log(); s.head-- }},
+		"an edit is repeated unseen":       {"P1", func(s *story) { s.head++ }},
+		"an edit is changed": {
+			"P1", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Edits = wire.MakeEdits(s.bodies[0]) },
+		},
 		"an edit changes version":           {"P1", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][0].Version = 2 }},
 		"an edit is applied twice":          {"P3", func(s *story) { s.log(1, 2, -3, 1) }},
 		"an edit is made up":                {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Author = "bo" }},
@@ -101,8 +107,10 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a rejection precedes its delete":   {"P3", func(s *story) { s.log(1, -3, 2, 4) }},
 		"edits change places":               {"P5", func(s *story) { s.log(4, 2, -3, 1) }},
 		"a verdict names too early a place": {"P6", func(s *story) { s.outcome.Through-- }},
-		"followers get different logs":      {"P7", func(s *story) { s.feeds[1] = []wire.Change{logged(1, 4, s.bodies[3])} }},
-		"a body cannot be decoded":          {"P2", func(s *story) { s.feeds[1] = []wire.Change{logged(1, 1, "\x00\x09")} }},
+		"followers get different logs": {"P7", func(s *story) {
+			s.feeds[1] = []wire.Change{logged(1, 4, s.bodies[3])}
+		}},
+		"a body cannot be decoded": {"P2", func(s *story) { s.feeds[1] = []wire.Change{logged(1, 1, "\x00\x09")} }},
 	} {
 		s := honest()
 		c.lie(s)

@@ -71,7 +71,9 @@ func (r *Report) plots() []plot {
 		r.overTime("Devices connected", measure{"", func(s *Second) float64 { return float64(s.Connected) }}),
 		r.overTime("Edits received a second", measure{"", func(s *Second) float64 { return float64(s.Received) }}),
 		usage("Server cores", func(s *Second) (float64, float64) { return s.Servers.Cores, s.Servers.MaxCores }),
-		usage("Server memory, GiB", func(s *Second) (float64, float64) { return s.Servers.Bytes / gib, s.Servers.MaxBytes / gib }),
+		usage("Server memory, GiB", func(s *Second) (float64, float64) {
+			return s.Servers.Bytes / gib, s.Servers.MaxBytes / gib
+		}),
 		usage("Generator cores", func(s *Second) (float64, float64) { return s.Generators.Cores, s.Generators.MaxCores }),
 		usage("Generator memory, GiB", func(s *Second) (float64, float64) {
 			return s.Generators.Bytes / gib, s.Generators.MaxBytes / gib

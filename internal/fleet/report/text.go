@@ -30,7 +30,8 @@ func (r *Report) rows() (rows []row) {
 		len(r.Parts), r.GeneratorCores, r.GeneratorCPUSeconds, millis(r.LagP99))
 	for _, e := range r.Events {
 		if e.Changed {
-			add(e.Name, "at %g s: on every node in %s, and every connected device in %s", e.At, millis(e.Nodes), millis(e.Devices))
+			add(e.Name, "at %g s: on every node in %s, and every connected device in %s",
+				e.At, millis(e.Nodes), millis(e.Devices))
 		} else {
 			add(e.Name, "at %g s: nothing to do, since the catalog had it already", e.At)
 		}

@@ -113,7 +113,6 @@ func (s *Scenario) set(setting string) error {
 	return decode(text, into)
 }
 
-// scale changes how many there are of things, and leaves times and the size of a crew alone.
 // item returns the item of a list that the first two keys name, and the keys within it.
 func item[T any](list []T, keys []string) (rest []string, into any, err error) {
 	i, err := strconv.Atoi(keys[1])
@@ -123,6 +122,7 @@ func item[T any](list []T, keys []string) (rest []string, into any, err error) {
 	return keys[2:], &list[i], nil
 }
 
+// scale changes how many there are of things, and leaves times and the size of a crew alone.
 func (s *Scenario) scale(by float64) {
 	scaled := func(n int) int { return max(1, int(math.Round(float64(n)*by))) }
 	s.Scale, s.Live.Rate = by, s.Live.Rate*by
@@ -181,7 +181,8 @@ func (s *Scenario) check() error {
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	for _, event := range s.Events {
 		kinds := []bool{event.Publish != "", event.Retire != 0, event.Rollback != 0 || event.Amend != ""}
-		p.need(len(slices.DeleteFunc(kinds, func(is bool) bool { return !is })) == 1, "the event at %v must do one thing", event.At)
+		p.need(len(slices.DeleteFunc(kinds, func(is bool) bool { return !is })) == 1, "the event at %v must do one thing",
+			event.At)
 		p.need(event.At >= -s.Warmup, "the event at %v is before the warm-up", event.At)
 		s.Duration = max(s.Duration, event.At)
 	}

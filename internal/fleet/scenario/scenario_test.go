@@ -25,7 +25,8 @@ func TestScenariosHaveTheirSizes(t *testing.T) {
 		for _, w := range s.Waves {
 			edits += w.Devices * w.Edits
 		}
-		got := fmt.Sprintf("%d devices, %d return with %d edits, %g live, %v", s.Fleet.Devices, s.Returning(), edits, s.Live.Rate, s.Duration)
+		got := fmt.Sprintf("%d devices, %d return with %d edits, %g live, %v",
+			s.Fleet.Devices, s.Returning(), edits, s.Live.Rate, s.Duration)
 		if got != want {
 			t.Errorf("%s: %s, want %s", name, got, want)
 		}
@@ -37,7 +38,8 @@ func TestSettingsComeBeforeScale(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := fmt.Sprint(s.Nodes, s.Fleet.Devices, s.Fleet.Depots, s.Live.Rate, s.Waves[1].Devices, s.Waves[1].Edits, s.Fleet.Versions)
+	got := fmt.Sprint(s.Nodes, s.Fleet.Devices, s.Fleet.Depots, s.Live.Rate,
+		s.Waves[1].Devices, s.Waves[1].Edits, s.Fleet.Versions)
 	if got != "3 1800 6 10 450 7 map[5:1]" {
 		t.Error(got)
 	}

@@ -87,7 +87,8 @@ func NewModel(catalog *schema.Catalog, data scenario.Data, mix scenario.Edits, r
 	}
 	for slot := range m.stocks {
 		if m.shapes[data.Version].tables[slot] == nil {
-			return nil, fmt.Errorf("data.collections: %s has records, and its parent has none", m.Seeder.TableBySlot(slot).Name)
+			return nil, fmt.Errorf("data.collections: %s has records, and its parent has none",
+				m.Seeder.TableBySlot(slot).Name)
 		}
 	}
 	return m, nil

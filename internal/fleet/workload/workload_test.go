@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/wire"
@@ -16,16 +17,9 @@ import (
 
 const storm, clinic = "../../../scenarios/storm.yaml", "../testdata/clinic.yaml"
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func modelOf(path string, settings ...string) (*Model, error) {
-	s := must(scenario.Load(path, 1, append(settings, "data.version=1")...))
-	return NewModel(must(migration.Catalog(s.Migrations...)), s.Data, s.Edits, s.Data.CrewRecords)
+	s := must.Get(scenario.Load(path, 1, append(settings, "data.version=1")...))
+	return NewModel(must.Get(migration.Catalog(s.Migrations...)), s.Data, s.Edits, s.Data.CrewRecords)
 }
 
 func neverGone(replica.Key) bool { return false }
@@ -33,14 +27,14 @@ func neverGone(replica.Key) bool { return false }
 // copyOf returns ops that share no memory with the editor's.
 func copyOf(edit *wire.Edit) []lens.Op {
 	var copied wire.Edit
-	must(0, copied.Decode(string(edit.Append(nil))))
+	must.Get(0, copied.Decode(string(edit.Append(nil))))
 	return copied.Ops
 }
 
 func TestEditsApplyUnlessTheirLineageIsDeleted(t *testing.T) {
 	for _, path := range []string{storm, clinic} {
-		m, e := must(modelOf(path, "edits.delete=0.01")), NewEditor()
-		state, position := lens.NewState(must(lens.New(m.catalog))), uint64(0)
+		m, e := must.Get(modelOf(path, "edits.delete=0.01")), NewEditor()
+		state, position := lens.NewState(must.Get(lens.New(m.catalog))), uint64(0)
 		apply := func(version uint32, ops []lens.Op) error {
 			position++
 			_, err := state.Edit(ops, lens.Stamp{Position: position, Version: version}, 0)
@@ -69,7 +63,7 @@ func TestEditsApplyUnlessTheirLineageIsDeleted(t *testing.T) {
 
 func TestTheStormHasItsMix(t *testing.T) {
 	const edits = 200_000
-	m, e := must(modelOf(storm)), NewEditor()
+	m, e := must.Get(modelOf(storm)), NewEditor()
 	hand, got := Hand{Model: m, Version: 3, Gone: neverGone}, map[string]float64{}
 	hottest := string(appendSeededID(nil, 0))
 	for range edits {
@@ -83,7 +77,8 @@ func TestTheStormHasItsMix(t *testing.T) {
 		}
 	}
 	got["record bytes"] = float64(len(e.Seed(m, 1).Append(nil)) / m.perSeedEdit())
-	for name, want := range map[string]float64{"create": 0.05, "delete": 0.005, "lensed": 0.333, "hottest": 0.1, "record bytes": 500} {
+	for name, want := range map[string]float64{"create": 0.05, "delete": 0.005,
+		"lensed": 0.333, "hottest": 0.1, "record bytes": 500} {
 		if math.Abs(got[name]/want-1) > 0.1 {
 			t.Errorf("%s: %v, want about %v", name, got[name], want)
 		}
@@ -92,7 +87,7 @@ func TestTheStormHasItsMix(t *testing.T) {
 
 func TestTemplates(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	text := must(parseTemplate("{1..9} {Name} {a|b}, {words 2..2} {hex 20} {-2.50..-1.00} {time}"))
+	text := must.Get(parseTemplate("{1..9} {Name} {a|b}, {words 2..2} {hex 20} {-2.50..-1.00} {time}"))
 	form := regexp.MustCompile(`^\d [A-Z][a-z]+ [ab], [a-z]+ [a-z]+ [0-9a-f]{20} -[12](\.\d\d?)? 2026-\S+Z$`)
 	for range 100 {
 		if got := text(nil, rng); !form.Match(got) {
@@ -108,7 +103,7 @@ func TestTemplates(t *testing.T) {
 
 func BenchmarkNext(b *testing.B) {
 	e, body := NewEditor(), []byte(nil)
-	hand := Hand{Model: must(modelOf(storm)), Version: 1, Gone: neverGone}
+	hand := Hand{Model: must.Get(modelOf(storm)), Version: 1, Gone: neverGone}
 	b.ReportAllocs()
 	for b.Loop() {
 		body = e.Next(&hand, 0).Append(body[:0])
@@ -116,7 +111,7 @@ func BenchmarkNext(b *testing.B) {
 }
 
 func BenchmarkSeed(b *testing.B) {
-	e, m, body := NewEditor(), must(modelOf(storm)), []byte(nil)
+	e, m, body := NewEditor(), must.Get(modelOf(storm)), []byte(nil)
 	for b.Loop() {
 		body = e.Seed(m, 1).Append(body[:0])
 	}

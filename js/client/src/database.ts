@@ -45,7 +45,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     private readonly credentials: Credentials,
     options: Options<C>,
   ) {
-    this.urls = [options.url ?? []].flat();
+    this.urls = [options.url ?? []].flat().map(String);
     this.followed = Object.freeze([...new Set(options.spaces)]);
     this.listeners = new Listeners(options.onError);
     this.views = new Views(store.rows, options.schema as unknown as Bundle, this.user);
@@ -119,8 +119,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   readonly subscribe = (listener: () => void): (() => void) => {
     let [last, started] = [[] as unknown[], false];
     const read = () => {
-      const { status, details, user, spaces, pending, rejected, conflicts } = this;
-      const now = [status, details, user, spaces, pending, rejected, conflicts];
+      // To read the lists themselves would cost each edit as much as the backlog is long.
+      const now = [this.status, this.details, this.user, this.spaces, this.ledger.revision];
       return now.every((value, i) => value === last[i]) ? last : (last = now);
     };
     const stop = this.listeners.watch(read, () => started && listener());

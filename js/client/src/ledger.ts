@@ -3,9 +3,9 @@
 
 import { entry, freeze } from "./data.js";
 import type { RowWrite } from "./storage/storage.js";
-import { BUNDLES, CATALOG, CONFLICTS, device, QUEUE, REJECTED } from "./store/layout.js";
+import { BUNDLES, CATALOG, CONFLICTS, device, DISMISSED, QUEUE, REJECTED } from "./store/layout.js";
 import type { QueuedEdit, StoredConflict, StoredRejection, WrittenEdit } from "./store/layout.js";
-import { isOwn } from "./store/queue.js";
+import { dismiss, isOwn } from "./store/queue.js";
 import type { Bucket } from "./store/rows.js";
 import type { Store } from "./store/store.js";
 import type { Conflict, Edit, EditInfo, PendingEdit, RejectedEdit, Verdict } from "./types.js";
@@ -49,6 +49,10 @@ export class Ledger {
   readonly rejected: Listing<StoredRejection, RejectedEdit>;
   readonly conflicts: Listing<StoredConflict, Conflict>;
 
+  /** Goes up whenever one of the three may have changed. */
+  revision = 0;
+
+  private forgotten: number;
   private readonly awaited = new Map<
     string,
     { promise: Promise<Verdict>; give(v: Verdict): void }
@@ -60,6 +64,7 @@ export class Ledger {
     private user: string,
     private readonly retry: (key: string) => Promise<Edit>,
   ) {
+    this.forgotten = device(store.rows).forgotten;
     this.pending = new Listing(store, QUEUE, (key, row) => this.presentPending(key, row));
     this.rejected = new Listing(store, REJECTED, (key, row) => this.presentRejected(key, row));
     this.conflicts = new Listing(store, CONFLICTS, (key, row) => this.presentConflict(key, row));
@@ -79,22 +84,30 @@ export class Ledger {
     const all = user !== this.user || buckets.has(CATALOG) || buckets.has(BUNDLES);
     this.user = user;
     for (const listing of [this.pending, this.rejected, this.conflicts]) {
-      if (all || buckets.has(listing.bucket)) listing.expire(all);
+      if (!all && !buckets.has(listing.bucket)) continue;
+      listing.expire(all);
+      this.revision++;
     }
+    const { forgotten } = device(this.store.rows);
+    const certain = forgotten === this.forgotten;
+    this.forgotten = forgotten;
     for (const [bucket, key] of writes) {
-      if (bucket === QUEUE || bucket === REJECTED) this.settle(key);
+      if (bucket === QUEUE || bucket === REJECTED) this.settle(key, certain);
     }
   }
 
-  /** An edit that has left the queue, and is not among the rejected, was applied. */
-  private settle(key: string): void {
+  /**
+   * An edit that has left the queue, and no trace of a rejection, was applied. That is not `certain`
+   * if these writes sum up many commits, and some traces have gone. No verdict beats a wrong one.
+   */
+  private settle(key: string, certain: boolean): void {
     const queued = this.store.rows.get(QUEUE, key);
     if (queued && queued.through === undefined) return;
-    const rejected = this.store.rows.get(REJECTED, key);
+    const rejected = this.store.rows.get(REJECTED, key) ?? this.store.rows.get(DISMISSED, key);
     const verdict: Verdict = rejected
       ? { status: "rejected", code: rejected.code, reason: rejected.reason }
       : { status: "applied" };
-    this.awaited.get(key)?.give(verdict);
+    if (queued || rejected || certain) this.awaited.get(key)?.give(verdict);
     this.awaited.delete(key);
   }
 
@@ -127,7 +140,7 @@ export class Ledger {
       ...this.presentEdit(key, edit),
       code: edit.code,
       reason: edit.reason,
-      dismiss: () => this.store.transact((tx) => tx.delete(REJECTED, key)),
+      dismiss: () => this.store.transact((tx) => void dismiss(tx, key)),
       retry: () => this.retry(key),
     };
   }

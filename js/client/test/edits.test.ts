@@ -125,13 +125,27 @@ describe("lists", () => {
     expect(kept.map((photo) => photo.id)).toEqual(["1", "3"]);
   });
 
-  test("an append is one op, with no position", async () => {
+  test("an append is one op", async () => {
     const { db, inspections } = await launch(1);
     await inspections.create({ id: "a", title: "Valve", photos: [{ url: "1" }] });
     await inspections.update("a", (draft) => void draft.photos.push({ url: "2" }));
     const collection = "inspections.photos";
     const created = { op: "create", collection, parent: "a", set: { url: "2" } };
-    expect(lastOps(db)).toEqual([{ ...created, id: expect.any(String) }]);
+    const minted = { id: expect.any(String), position: expect.any(String) };
+    expect(lastOps(db)).toEqual([{ ...created, ...minted }]);
+  });
+
+  test("an insertion between pending appends moves neither, however many there are", async () => {
+    const { db, inspections } = await launch(1);
+    await inspections.create({ id: "a", title: "Valve", photos: [{ url: "first" }] });
+    const first = db.pending[0].ops[1].position!;
+    for (let i = 0; i < 100; i++) {
+      await inspections.update("a", (draft) => void draft.photos.push({ url: `${i}` }));
+    }
+    expect(lastOps(db)[0].position).toHaveLength(first.length);
+    await inspections.update("a", (draft) => void draft.photos.splice(50, 0, { url: "between" }));
+    expect(lastOps(db).map((each) => each.op)).toEqual(["create"]);
+    expect(urls(inspections.get("a").photos).slice(49, 52)).toEqual(["48", "between", "49"]);
   });
 
   test("an order made offline is the same once the server has confirmed it", async () => {

@@ -66,3 +66,12 @@ test("a wrong field or enum value fails to compile", async () => {
   const run = spawnSync(process.execPath, [tsc, "-p", dir], { encoding: "utf8" });
   expect([run.stdout + run.stderr, run.status]).toEqual(["", 0]);
 });
+
+test("sqlite() without its driver says what to install", async () => {
+  const outfile = join(scratchDir(), "sqlite.mjs");
+  const entryPoints = [join(CORE, "../storage/sqlite.ts")];
+  await build({ entryPoints, outfile, bundle: true, format: "esm", packages: "external" });
+  const app = `(await import(${JSON.stringify(outfile)})).sqlite("app.db").open()`;
+  const run = spawnSync(process.execPath, ["--input-type=module", "-e", app], { encoding: "utf8" });
+  expect(run.stderr).toContain("npm install better-sqlite3@12");
+});

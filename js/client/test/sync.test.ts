@@ -242,6 +242,15 @@ describe("connecting", () => {
     expect(new Set(returns).size).toBeGreaterThanOrEqual(draws.length);
   });
 
+  test("a backlog on a slow link does not hold up Hello, which both ends time", async () => {
+    const server = scripted();
+    const { db, inspections } = await launch(1, { ...server.options, connect: false });
+    await inspections.create({ title: "Valve" });
+    db.connect();
+    const line = await server.accept();
+    expect([line.messages[0], line.runs.length]).toEqual([[line.hello], 1]);
+  });
+
   test("a silent link is pinged and then dropped, with more patience the next time", async () => {
     const { line, server } = await editing();
     await pass(2000);

@@ -1,10 +1,11 @@
 // Several tabs on one storage. Memory has the same locks and messages that a browser has.
 
 import { expect, test, vi } from "vitest";
-import type { Storage } from "../src/index.js";
 import { CREATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
-import { launch, SPACE } from "./support/device.js";
+import type { OpenStorage, Storage, Tabs } from "../src/storage/storage.js";
+import { MAX_DISMISSED } from "../src/store/queue.js";
+import { intercept, launch, SPACE } from "./support/device.js";
 import { change, close, op, pass, scripted, verdicts } from "./support/script.js";
 
 async function twoTabs(first: number, second: number) {
@@ -99,4 +100,93 @@ test("a commit whose tab died before telling the others is found at the next wri
   await pass(1000);
   await call;
   expect(leader.inspections.list().map(({ title }) => title)).toEqual(["Untold", "Next"]);
+});
+
+/** Returns a way into a storage, through which a tab hears nothing while it is suspended. */
+function suspendable(storage: Storage) {
+  const held: (() => void)[] = [];
+  let suspended = false;
+  return {
+    suspend: () => void (suspended = true),
+    wake() {
+      suspended = false;
+      for (const deliver of held.splice(0)) deliver();
+    },
+    async open(): Promise<OpenStorage> {
+      const inner = await storage.open();
+      const listen: Tabs["listen"] = (listener) =>
+        inner.tabs!.listen((m) => (suspended ? held.push(() => listener(m)) : listener(m)));
+      return { ...inner, tabs: { ...inner.tabs!, listen } };
+    },
+  };
+}
+
+test("a leader that is suspended is replaced, and follows when it wakes", async () => {
+  const [server, storage] = [scripted(), memory()];
+  const sleeper = suspendable(storage);
+  const leader = await launch(1, { storage: sleeper, ...server.options });
+  const follower = await launch(5, { storage, ...server.options });
+  const line = await server.accept();
+  await line.welcome();
+  await line.level(0);
+  await pass(25_000);
+  expect(server.lines).toHaveLength(1);
+
+  sleeper.suspend();
+  await follower.inspections.create({ id: "a", title: "Valve" });
+  await pass(10_000);
+  expect(server.lines).toHaveLength(2);
+  const next = await server.accept();
+  await next.welcome();
+  await next.say(verdicts([{ through: 1 }]), next.echo(next.runs[0], 1));
+  sleeper.wake();
+  await pass();
+  await next.level(1);
+  expect([line.closed, next.closed, server.lines.length]).toEqual([true, false, 2]);
+  expect([leader.db.status, leader.inspections.get("a").title]).toEqual(["synced", "Valve"]);
+});
+
+test("a tab that is suspended with the lock on writing delays the others only once", async () => {
+  const { storage, leader } = await twoTabs(1, 1);
+  void (await storage.open()).tabs!.withLock("write", () => new Promise(() => {}));
+  void leader.inspections.create({ title: "First" });
+  await pass(1000);
+  void leader.inspections.create({ title: "Second" });
+  await pass();
+  expect(leader.db.pending).toHaveLength(2);
+});
+
+/** One process makes edits. Another hears that all but the last are rejected, and deals with those. */
+async function missRejections(count: number, deal: "dismiss" | "retry") {
+  const server = scripted();
+  const storage = intercept(memory(), (commit) => commit());
+  const maker = await launch(1, { storage });
+  const calls = Array.from({ length: count + 1 }, () => maker.inspections.create({ title: "" }));
+  const told: unknown[] = [];
+  (await Promise.all(calls)).forEach(({ verdict }, i) => void verdict.then((v) => (told[i] = v)));
+
+  const other = await launch(1, { storage, ...server.options });
+  const line = await server.accept();
+  await line.welcome();
+  const rejections = [{ seq: 1, count, code: "forbidden" as const, reason: "no" }];
+  await line.say(verdicts([{ rejections }]));
+  for (const edit of other.db.rejected) await edit[deal]();
+  await maker.inspections.create({ title: "Makes it read the storage again" });
+  await pass();
+  return told;
+}
+
+test.each(["dismiss", "retry"] as const)(
+  "a tab that misses both a rejection and its %s still learns the verdict",
+  async (deal) => {
+    expect(await missRejections(1, deal)).toEqual([
+      { status: "rejected", code: "forbidden", reason: "no" },
+      { status: "applied" },
+    ]);
+  },
+);
+
+test("a tab that misses more dismissals than are remembered does not guess", async () => {
+  const told = await missRejections(MAX_DISMISSED + 1, "dismiss");
+  expect([told[0], told[1]]).toEqual([undefined, expect.objectContaining({ status: "rejected" })]);
 });

@@ -7,8 +7,8 @@
 import { ShapeshiftError } from "../errors.js";
 import { decide, MAX_OPS, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
-import { cursorOf, device, REJECTED, type WrittenEdit } from "../store/layout.js";
-import { asWritten, enqueue } from "../store/queue.js";
+import { cursorOf, device, type WrittenEdit } from "../store/layout.js";
+import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Edit, Verdict } from "../types.js";
@@ -84,9 +84,8 @@ export class Editor {
     await this.saved();
     let verdict!: Promise<Verdict>;
     const take = (tx: Transaction) => {
-      const rejected = tx.get(REJECTED, key);
+      const rejected = dismiss(tx, key);
       if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
-      tx.delete(REJECTED, key);
       return [asWritten(rejected)];
     };
     await this.commit(take, ([fresh]) => (verdict = this.options.verdict(fresh)));

@@ -6,7 +6,7 @@
 import { equal, isPlain, valueAt, type Plain } from "../data.js";
 import { invalid } from "../errors.js";
 import { CREATE, DELETE, MAX_OPS, RESTORE, UPDATE } from "../lens/index.js";
-import { bornKey, items, text, visible } from "../lens/index.js";
+import { items, text, visible } from "../lens/index.js";
 import type { Item, Op, OpKind, Shape, SlotValue, Value } from "../lens/index.js";
 import { newId } from "../random.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
@@ -108,7 +108,7 @@ export class OpBuilder {
       matches.map((item) => item?.id),
       seen.filter((item) => kept.has(item)).map((item) => item.id),
     );
-    const positions = unmoved ? [] : place(standings, bornKey((this.cursor + 1) * MAX_OPS));
+    const positions = unmoved ? [] : place(standings, this.cursor);
     wanted.forEach((item, i) => {
       const links = positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [];
       if (matches[i]) this.update(shape, matches[i].id, item, links);

@@ -1,15 +1,20 @@
 // Which items of a list need a new position, and what it is.
 //
-// An item that nobody has placed stands by when it was created, in log order. So an append needs no
-// position at all, and appends from devices, from HTTP and from versions that see the list as a
-// collection all end up in the order that they arrived. Anything else gets a fractional index
-// between neighbours whose own positions will not change.
+// An item that nobody has placed, such as one from HTTP or from a version that sees the list as a
+// collection, stands by when it was created, in log order. A device places its own items, with
+// fractional indexes between neighbours whose positions will not change. It places even an append:
+// otherwise a later insertion beside it would have to move it, and an edit that moves an item is
+// rejected if that item has been deleted or was never created.
 
 import { generateKeyBetween, generateNKeysBetween } from "fractional-indexing";
+import { bornKey, MAX_OPS } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 
 /** How many times a gap is halved at random before it is used. */
 const SCATTER_BITS = 24;
+/** The digits of each of the two numbers in the position of an append. */
+const DIGITS = 5;
+const APPENDED = new RegExp(`^([0-9a-z]{${DIGITS}})([0-9a-z]{${DIGITS}})`);
 
 /** Where an item stood before the edit. */
 export interface Standing {
@@ -21,11 +26,10 @@ export interface Standing {
 /** An item that is astray exists already, but was not in this list. */
 export type Entry = Standing | "new" | "astray";
 
-/**
- * Returns a position for each item that needs one, given the items in their new order. Every item
- * that the log has yet to create will stand at or after `horizon`.
- */
-export function place(entries: Entry[], horizon: string): (string | undefined)[] {
+/** Returns a position for each item that needs one, given the items in their new order. */
+export function place(entries: Entry[], cursor: number): (string | undefined)[] {
+  // Every item that the log has yet to create, and that nobody places, will stand at or after this.
+  const horizon = bornKey((cursor + 1) * MAX_OPS);
   const list = entries.map((entry) => (typeof entry === "string" ? undefined : entry));
   const appendable = list.every((item) => !item || item.provisional || item.position < horizon);
   const end = appendable
@@ -43,6 +47,12 @@ export function place(entries: Entry[], horizon: string): (string | undefined)[]
       last = anchor;
     }
     fill(last + 1, end, list[last]?.position, appendable ? horizon : undefined);
+    // Behind a provisional item, appends must stay provisional too.
+    if (entries[end] === "new") {
+      for (let i = end; i < list.length; i++) {
+        positions[i] = append(positions[i - 1] ?? list[i - 1]?.position, cursor, horizon);
+      }
+    }
   } catch {
     // An HTTP writer may use any text as a position, and there may be no key between two such.
     fill(0, list.length);
@@ -51,9 +61,23 @@ export function place(entries: Entry[], horizon: string): (string | undefined)[]
 }
 
 /**
+ * Returns a key just short of the horizon. Halving the gap would make keys longer with each append,
+ * so they count up instead, behind a random number that keeps one device's appends together.
+ */
+function append(low: string | undefined, cursor: number, horizon: string): string {
+  const base = bornKey((cursor + 1) * MAX_OPS - 1);
+  const digits = (n: number) => (n % 36 ** DIGITS).toString(36).padStart(DIGITS, "0");
+  const earlier = low?.startsWith(base) && APPENDED.exec(low.slice(base.length));
+  const numbers = earlier
+    ? earlier[1] + digits(parseInt(earlier[2], 36) + 1)
+    : digits(randomNumber()) + digits(0);
+  const key = `${base}${numbers}V`; // a fractional index may not end in 0
+  return low === undefined || low < key ? key : scatter(low, horizon, 1)[0];
+}
+
+/**
  * Returns keys in a random part of a gap, so that two devices that fill one gap get different keys.
- * Nothing fits between equal keys without moving one of their items, and an edit that moves an item
- * is rejected if somebody has deleted it.
+ * Nothing fits between equal keys without moving one of their items.
  */
 function scatter(low: string | undefined, high: string | undefined, count: number): string[] {
   const bits = randomNumber();
@@ -65,7 +89,7 @@ function scatter(low: string | undefined, high: string | undefined, count: numbe
   return generateNKeysBetween(low, high, count);
 }
 
-/** The tail is pending appends, still in their order, and then new items. It needs no positions. */
+/** The tail is provisional items, still in their order, and then new ones. */
 function startOfTail(list: (Standing | undefined)[], firstAppended: number): number {
   let start = firstAppended;
   for (let next: string | undefined; list[start - 1]?.provisional; start--) {

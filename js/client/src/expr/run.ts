@@ -19,7 +19,7 @@ export const MAX_NUMERAL = 512;
 export class Failure extends Error {}
 
 // Made once, since capturing a stack would cost more than the evaluation that failed.
-export const OVER_BUDGET = new Failure("over the step budget");
+const OVER_BUDGET = new Failure("over the step budget");
 export const WRONG_TYPE = new Failure("a value is null or of the wrong type");
 export const OUT_OF_RANGE = new Failure("out of range");
 export const BAD_SYNTAX = new Failure("text in the wrong form");

@@ -9,7 +9,7 @@ import { asWritten, dropApplied } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
 /** How many conflicts are kept for an app that never dismisses any. The server keeps its own. */
-export const MAX_CONFLICTS = 10_000;
+const MAX_CONFLICTS = 10_000;
 
 export function keep(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0 });

@@ -6,7 +6,7 @@ import type { Bundle, Code, Conflict, Entry, Op, Slot } from "../lens/index.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
-export const FORMAT = 1;
+const FORMAT = 1;
 
 export interface Device {
   format: number;
@@ -19,6 +19,12 @@ export interface Device {
   restores: number;
   /** How many edits have ever been queued. */
   edits: number;
+  /** No queued edit with a higher key has a verdict, so a backlog need not be searched for one. */
+  lastDecided: string;
+  /** How many dismissed rejections have been forgotten. */
+  forgotten: number;
+  /** How many times a tab has given up on the one that held the connection. */
+  takeovers: number;
 }
 
 /** An edit as it was made. */
@@ -43,10 +49,12 @@ export interface QueuedEdit extends WrittenEdit {
   absorbed?: boolean;
 }
 
-export interface StoredRejection extends WrittenEdit {
+export interface Grounds {
   code: Code;
   reason: string;
 }
+
+export interface StoredRejection extends WrittenEdit, Grounds {}
 
 export interface StoredConflict extends Conflict {
   space: string;
@@ -68,6 +76,8 @@ export const BUNDLES: Bucket<Bundle> = "bundles";
 export const QUEUE: Bucket<QueuedEdit> = "queue";
 /** By the key that the edit had in the queue. */
 export const REJECTED: Bucket<StoredRejection> = "rejected";
+/** The last rejections to be dismissed or retried, for a tab that has yet to hear of them. */
+export const DISMISSED: Bucket<Grounds> = "dismissed";
 export const CONFLICTS: Bucket<StoredConflict> = "conflicts";
 export const SPACES: Bucket<SpaceCopy> = "spaces";
 
@@ -104,10 +114,10 @@ export function cursorOf(rows: Readable, space: string): number {
 /** Makes a new store into a device, and checks that an old one can be read. */
 export function initialize(tx: Transaction, author: string): void {
   const found = tx.get(DEVICE, "");
-  if (!found) {
-    tx.put(DEVICE, "", { format: FORMAT, author, user: "", epoch: 0, restores: 0, edits: 0 });
-  } else if (found.format !== FORMAT) {
+  if (found && found.format !== FORMAT) {
     const problem = `the storage has format ${found.format}, and this SDK reads ${FORMAT}`;
     throw new ShapeshiftError("upgrade_required", problem);
   }
+  const counts = { epoch: 0, restores: 0, edits: 0, forgotten: 0, takeovers: 0 };
+  tx.put(DEVICE, "", { format: FORMAT, author, user: "", lastDecided: "", ...counts, ...found });
 }

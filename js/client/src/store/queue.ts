@@ -4,9 +4,12 @@
 // the device shows depends on the queued copy. The second happens in the transaction that moves the
 // cursor, so a view never flickers back.
 
-import { device, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
-import type { QueuedEdit, StoredRejection, WrittenEdit } from "./layout.js";
+import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
+import type { Grounds, QueuedEdit, StoredRejection, WrittenEdit } from "./layout.js";
 import type { Readable, Transaction } from "./rows.js";
+
+/** How many dismissed rejections are remembered. */
+export const MAX_DISMISSED = 1000;
 
 /** Returns the edit's key. */
 export function enqueue(tx: Transaction, edit: QueuedEdit): string {
@@ -34,18 +37,36 @@ export function asWritten(edit: WrittenEdit): WrittenEdit {
   return { space, user, version, fingerprint, seen, ops, time };
 }
 
-export function reject(
-  tx: Transaction,
-  key: string,
-  { code, reason }: Pick<StoredRejection, "code" | "reason">,
-): void {
+/** Records that the space's log holds an edit, at or before `through`. */
+export function acknowledge(tx: Transaction, key: string, through: number): void {
+  tx.put(QUEUE, key, { ...tx.get(QUEUE, key)!, through });
+  if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
+}
+
+export function reject(tx: Transaction, key: string, { code, reason }: Grounds): void {
   tx.put(REJECTED, key, { ...asWritten(tx.get(QUEUE, key)!), code, reason });
   tx.delete(QUEUE, key);
 }
 
+/** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */
+export function dismiss(tx: Transaction, key: string): StoredRejection | undefined {
+  const rejected = tx.get(REJECTED, key);
+  if (!rejected) return undefined;
+  if (tx.before.all(DISMISSED).size >= MAX_DISMISSED) {
+    const [[oldest]] = tx.all(DISMISSED);
+    tx.delete(DISMISSED, oldest);
+    updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
+  }
+  tx.put(DISMISSED, key, { code: rejected.code, reason: rejected.reason });
+  tx.delete(REJECTED, key);
+  return rejected;
+}
+
 /** Drops the applied edits that the server's cells hold, or whose space the device does not keep. */
 export function dropApplied(tx: Transaction): void {
+  const { lastDecided } = device(tx);
   for (const [key, { space, through, absorbed }] of tx.all(QUEUE)) {
+    if (key > lastDecided) return;
     if (through === undefined) continue;
     const copy = tx.get(SPACES, space);
     if (absorbed || !copy || copy.cursor >= through) tx.delete(QUEUE, key);

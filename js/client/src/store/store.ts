@@ -16,6 +16,8 @@ import { Rows, Transaction } from "./rows.js";
 
 /** How long to wait for word of another tab's commit before reading everything again. */
 const WORD_TIMEOUT_MS = 250;
+/** How long to wait for the lock on writing, which a suspended tab may hold. */
+const LOCK_TIMEOUT_MS = 1000;
 /** How often one transaction may lose a race to a writer that takes no locks. */
 const MAX_ATTEMPTS = 50;
 
@@ -37,6 +39,7 @@ export class Store {
   private readonly early = new Map<number, readonly RowWrite[]>();
   private onAdvance = () => {};
   private lastTask: Promise<unknown> = Promise.resolve();
+  private lockIsStuck = false;
   private closed = false;
 
   private constructor(private readonly storage: OpenStorage) {
@@ -63,7 +66,7 @@ export class Store {
    */
   transact<T>(step: (tx: Transaction) => T, committed?: (result: T) => void): Promise<T> {
     return this.inTurn(() =>
-      this.tabs.withLock("write", async () => {
+      this.withWriteLock(async () => {
         for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
           const [tx, expected] = [new Transaction(this.rows), this.revision];
           const result = step(tx);
@@ -103,6 +106,23 @@ export class Store {
     });
     this.lastTask = result.catch(() => {});
     return result;
+  }
+
+  /** After one wait that is too long, this tab does without the lock until its turn has come. */
+  private withWriteLock<T>(work: () => Promise<T>): Promise<T> {
+    if (this.lockIsStuck || this.tabs === ALONE) return work();
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        this.lockIsStuck = true;
+        resolve(work());
+      }, LOCK_TIMEOUT_MS);
+      const turn = async () => {
+        clearTimeout(timer);
+        if (this.lockIsStuck) this.lockIsStuck = false;
+        else await work().then(resolve, reject);
+      };
+      this.tabs.withLock("write", turn).catch(() => {}); // the timer then does the work
+    });
   }
 
   private publish(commit: Commit): void {

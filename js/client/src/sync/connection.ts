@@ -96,7 +96,8 @@ export class Connection {
 
   /** Sends whatever the store and the tabs now call for. */
   flush(): void {
-    if (this.state === "open") this.attempt(() => this.send(this.plan()));
+    if (this.state === "open")
+      this.attempt(() => this.send(this.session.plan(this.options.wants())));
   }
 
   end(ending: Ending): void {
@@ -112,11 +113,9 @@ export class Connection {
     if (this.state === "ended") return;
     this.state = "open";
     this.unansweredMs = undefined;
-    this.attempt(() => this.send([this.options.hello, ...this.plan()]));
-  }
-
-  private plan(): DeviceFrame[] {
-    return this.session.plan(this.options.wants());
+    // Hello goes alone: in one message with a backlog, it might never cross a slow link in time.
+    this.attempt(() => this.send([this.options.hello]));
+    this.flush();
   }
 
   private send(frames: DeviceFrame[]): void {

@@ -55,6 +55,7 @@ function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
   const user = change.subject === by.subject ? by.user : change.subject;
   for (const [key, edit] of tx.all(QUEUE)) {
     if (edit.launch !== change.launch || edit.space !== change.space) continue;
+    if (edit.seq >= change.seq + change.edits.length) return; // the rest of a backlog is later still
     const body = change.edits[edit.seq - change.seq];
     if (!body || edit.user !== user) continue;
     // A body in the log is also a verdict. Without one, the code and the reason are still to come.

@@ -3,9 +3,14 @@
 // The tab that holds a user's lock connects for all of that user's tabs, whatever their versions,
 // since neither the queue nor the feed depends on a version. Only the handshake does. So a tab that
 // is refused for its version, or its token, gives up the lock while it waits, and another carries on.
+//
+// A tab that the browser suspends keeps its locks. The others notice that it no longer answers, and
+// count a takeover in the store. The count is part of the lock's name, so every tab moves to a new
+// lock, the sleeper too when it wakes. Two connections at once do no harm meanwhile.
 
 import { equal } from "../data.js";
 import { messageOf } from "../errors.js";
+import { device, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Store } from "../store/store.js";
 import { Connection, LOST, type Ending, type SocketClass } from "./connection.js";
@@ -16,6 +21,10 @@ import { Session } from "./session.js";
 
 /** How long a token callback may take before it is asked again. */
 const TOKEN_TIMEOUT_MS = 30_000;
+/** How often a tab that waits for the lock asks its holder for a report. */
+const PROBE_MS = 2000;
+/** How many times in a row it asks in vain before it takes over. */
+const MAX_PROBES = 3;
 
 /** The causes that concern this tab alone. */
 const REFUSALS: Record<string, Report["state"] | undefined> = {
@@ -39,6 +48,8 @@ export class Link {
   report: Report = { state: "offline" };
 
   private user = "";
+  private takeovers = 0;
+  private unansweredProbes = 0;
   private spaces: readonly string[] = [];
   private barrier = 0;
   /** Set between `start` and `stop`. */
@@ -55,6 +66,7 @@ export class Link {
       },
       onReport: (user, report) => {
         if (!this.running || this.leading || user !== this.user) return;
+        this.unansweredProbes = 0;
         const lifted = report.state === "online" && this.report.state !== "upgrade-required";
         if (lifted || !isRefusal(this.report)) this.setReport(report);
       },
@@ -93,7 +105,9 @@ export class Link {
 
   /** Follows a change to the store, or to the user. */
   update(): void {
-    if (this.user === this.options.credentials.user) this.connection?.flush();
+    const { store, credentials } = this.options;
+    const same = this.user === credentials.user && this.takeovers === device(store.rows).takeovers;
+    if (same) this.connection?.flush();
     else this.restart();
   }
 
@@ -111,6 +125,7 @@ export class Link {
 
   private announce(): void {
     this.user = this.options.credentials.user;
+    this.takeovers = device(this.options.store.rows).takeovers;
     this.peers.want(this.user, { spaces: this.spaces, barrier: this.barrier });
     this.connection?.flush();
   }
@@ -118,10 +133,26 @@ export class Link {
   private async run(signal: AbortSignal): Promise<void> {
     const { store } = this.options;
     while (!signal.aborted && this.report.state !== "upgrade-required") {
-      const { user } = this;
-      const lead = () => this.lead(user, signal);
-      await this.sleep(await store.tabs.withLock(`connection ${user}`, lead, signal), signal);
+      const { user, takeovers } = this;
+      this.unansweredProbes = 0;
+      const probing = setInterval(() => this.probe(takeovers), PROBE_MS);
+      const lead = () => {
+        clearInterval(probing);
+        return this.lead(user, signal);
+      };
+      const led = store.tabs.withLock(`connection ${takeovers} ${user}`, lead, signal);
+      await this.sleep(await led.finally(() => clearInterval(probing)), signal);
     }
+  }
+
+  /** The leader answers every want with a report, and needs no timer to do so. */
+  private probe(takeovers: number): void {
+    if (this.unansweredProbes++ < MAX_PROBES) return this.peers.announce();
+    this.options.store
+      .transact((tx) =>
+        updateDevice(tx, { takeovers: Math.max(takeovers + 1, device(tx).takeovers) }),
+      )
+      .catch(() => {}); // the next probe tries again
   }
 
   /** Connects again and again. Once it is refused, it returns how long to stay out of the way. */

@@ -63,6 +63,11 @@ export class Peers {
     this.announce();
   }
 
+  /** Tells the others what this tab wants. */
+  announce(): void {
+    if (this.joined) this.post({ type: "want", tab: this.tab, ...this.own });
+  }
+
   report(user: string, report: Report): void {
     this.post({ type: "report", user, report, revision: this.store.revision });
   }
@@ -95,10 +100,6 @@ export class Peers {
   private withTabLock(tab: string, work: () => Promise<unknown>): void {
     // It fails only when this tab closes first.
     this.store.tabs.withLock(`tab ${tab}`, work, this.closing.signal).catch(() => {});
-  }
-
-  private announce(): void {
-    if (this.joined) this.post({ type: "want", tab: this.tab, ...this.own });
   }
 
   private post(message: Message): void {

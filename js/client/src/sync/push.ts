@@ -1,7 +1,7 @@
 // The front of the queue as a Push, and what its Verdicts do to the queue.
 
 import { QUEUE, type QueuedEdit } from "../store/layout.js";
-import { reject, renumber, undecided } from "../store/queue.js";
+import { acknowledge, reject, renumber, undecided } from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import { encodeEdit } from "../wire/bodies.js";
 import { DECIDED, GAP, MAX_EDIT_BYTES, MAX_PUSH_EDITS, MAX_PUSH_RUNS } from "../wire/frames.js";
@@ -57,6 +57,6 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     const seq = run.seq + i;
     const rejection = outcome.rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);
     if (rejection) reject(tx, key, rejection);
-    else tx.put(QUEUE, key, { ...edit, through: outcome.through });
+    else acknowledge(tx, key, outcome.through);
   }
 }

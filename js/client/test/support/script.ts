@@ -19,7 +19,7 @@ export class Line implements Socket {
   binaryType = "";
   closed = false;
   readonly openedAt = Date.now();
-  private readonly frames: DeviceFrame[] = [];
+  readonly messages: DeviceFrame[][] = [];
   private readonly listeners: [string, (event: { data: unknown }) => void][] = [];
 
   constructor(readonly url: string) {}
@@ -29,7 +29,7 @@ export class Line implements Socket {
   }
 
   send(message: Uint8Array): void {
-    this.frames.push(...decodeDeviceFrames(message));
+    this.messages.push(decodeDeviceFrames(message));
   }
 
   close(): void {
@@ -38,7 +38,7 @@ export class Line implements Socket {
 
   /** Returns all the frames of one kind that the device has sent. */
   sent<K extends DeviceFrame["kind"]>(kind: K): Sent<K>[] {
-    return this.frames.filter((frame): frame is Sent<K> => frame.kind === kind);
+    return this.messages.flat().filter((frame): frame is Sent<K> => frame.kind === kind);
   }
 
   get hello(): Hello {

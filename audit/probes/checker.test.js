@@ -1,0 +1,43 @@
+// What the checker allows a device to show of an edit that is going to be rejected.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { check } from "../oracle/check.js";
+import { Model } from "../oracle/model.js";
+import { MM_PER_CM } from "../oracle/museum.js";
+
+const space = "gallery:floor";
+const edit = (tag, at, op, set) => {
+  return { type: "edit", tag, at, space, version: 2, op: { op, kind: "work", id: "w", set } };
+};
+const created = edit("office#1", 1, "create", { title: "Vase" });
+const doomed = edit("tablet#1", 2, "update", { title: "Urn" });
+const deleted = edit("office#2", 3, "delete");
+
+/** Reports whether a tablet may show just these edits, before it has the verdict on its own. */
+function mayShow(...edits) {
+  const model = new Model(MM_PER_CM.right);
+  for (const each of edits) model.apply(each);
+  const entries = [created, deleted].map(({ tag }, i) => ({ tag, position: i + 1, version: 2 }));
+  const { violations } = check({
+    office: [created, deleted],
+    tablet: [
+      { type: "launch", pending: [], rejected: [] },
+      doomed,
+      { type: "read", space, version: 2, at: 4, view: model.view(2) },
+      { type: "verdict", tag: doomed.tag, at: 5, status: "rejected", code: "record_deleted" },
+    ],
+    operator: [
+      ...["amend 5", "retire 1"].map((name) => ({ type: "catalog", name })),
+      { type: "migrations", names: [] },
+      { type: "log", space, entries },
+    ],
+  });
+  return !violations.some(({ promise }) => promise.includes("P6"));
+}
+
+test("a pending edit shows until the device holds the grounds for rejecting it", () => {
+  assert.ok(mayShow(created, doomed));
+  assert.ok(mayShow(created, deleted, doomed));
+  assert.ok(mayShow(created, deleted));
+  assert.ok(!mayShow(created));
+});

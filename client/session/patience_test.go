@@ -1,0 +1,80 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// A pipes is a listener in memory, so that a test can run on a clock of its own.
+type pipes struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, ok := <-p.accepted; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) Close() error { return nil }
+
+func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	p.accepted <- far
+	return near, nil
+}
+
+// ignorePings welcomes a device, and returns how long it then waited for a Pong.
+func ignorePings(s *script) time.Duration {
+	expect[*wire.Hello](s)
+	s.send(&wire.Welcome{})
+	var pinged time.Time
+	for {
+		if _, _, err := s.socket.Read(context.Background()); err != nil {
+			return time.Since(pinged)
+		}
+		pinged = time.Now()
+	}
+}
+
+func TestPatienceDoublesWhileConnectionsEndInSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, sockets := pipes{accepted: make(chan net.Conn, 1)}, make(chan *websocket.Conn)
+		go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if socket, err := websocket.Accept(w, r, nil); err == nil {
+				sockets <- socket
+			}
+		}))
+		t.Cleanup(func() { close(listener.accepted) })
+		p, _ := start(t, Network{URLs: []string{"http://node"}, Dial: listener.dial})
+
+		var waits []time.Duration
+		for i := range 8 {
+			s := &script{t: t, socket: next(t, sockets)}
+			if i == 6 {
+				expect[*wire.Hello](s)
+			} else {
+				waits = append(waits, ignorePings(s)/time.Second)
+			}
+			s.socket.CloseNow()
+			if err := next(t, p.ends); errors.Is(err, errSilent) == (i == 6) {
+				t.Fatalf("connection %d ended with %v", i, err)
+			}
+		}
+		if want := []time.Duration{10, 20, 40, 80, 160, 160, 10}; !slices.Equal(waits, want) {
+			t.Errorf("the device waited %d seconds, want %d", waits, want)
+		}
+	})
+}

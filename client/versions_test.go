@@ -1,0 +1,67 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/schema"
+)
+
+func TestADowngradeShowsEditsOfAVersionThatTheServerHasNotSent(t *testing.T) {
+	storage := NewMemory()
+	site := map[string]any{"street": "1 High St", "city": "York", "postcode": "YO1"}
+	create(t, offline(t, storage, bundle(t, 5)).Space("a:b"), map[string]any{"title": "Valve", "site": site})
+
+	older := offline(t, storage, bundle(t, 1))
+	if record, _ := older.Space("a:b").Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
+		t.Errorf("version 1 shows %v", record)
+	}
+	if ops := older.Pending()[0].Ops(); ops[0].Set["title"] != "Valve" {
+		t.Errorf("the pending edit is %v", ops)
+	}
+}
+
+// draft returns a sixth version that adds a field. Any two give the same slot to theirs.
+func draft(t *testing.T, field string) schema.Bundle {
+	path := filepath.Join(t.TempDir(), "006-draft.yaml")
+	text := "version: 6\nsteps:\n  - add: inspections." + field + "\n    type: string\n"
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return bundle(t, 6, path)
+}
+
+func TestAnEditOfAnotherDraftIsNeitherShownNorMisnamed(t *testing.T) {
+	storage := NewMemory()
+	create(t, offline(t, storage, draft(t, "colour")).Space("a:b"), map[string]any{"title": "Valve", "colour": "red"})
+
+	other := offline(t, storage, draft(t, "owner"))
+	if record, _ := other.Space("a:b").Get("inspections", "i1"); record != nil {
+		t.Errorf("the other draft shows %v", record)
+	}
+	if ops := other.Pending()[0].Ops(); ops[0].Set["colour"] != "red" {
+		t.Errorf("the pending edit is %v", ops)
+	}
+}
+
+func TestTheServersCellsOfAnotherDraftAreNotShown(t *testing.T) {
+	storage := NewMemory()
+	published := draft(t, "colour")
+	c := offline(t, storage, published, "a:b")
+	for _, v := range published.Versions {
+		entry, err := json.Marshal(schema.Entry{Revision: uint64(v.Number), Kind: "publish", Number: v.Number, Version: v})
+		if err = errors.Join(err, (*device)(c).Catalog(string(entry))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	create(t, c.Space("a:b"), map[string]any{"title": "Valve", "colour": "red"})
+	echo(t, c, c.Pending()[0])
+
+	record, _ := offline(t, storage, draft(t, "owner")).Space("a:b").Get("inspections", "i1")
+	if record["title"] != "Valve" || record["owner"] != nil {
+		t.Errorf("the other draft shows %v", record)
+	}
+}

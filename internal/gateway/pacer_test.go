@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// crowd offers a pacer a change for each of some new connections, and returns those that must wait.
+func crowd(p *pacer, count int) (waiting []*conn) {
+	for range count {
+		if c := new(conn); !p.admit(c) {
+			waiting = append(waiting, c)
+		}
+	}
+	return waiting
+}
+
+// turns returns the connections whose turns have come.
+func turns(p *pacer) (served []*conn) {
+	for c, _ := p.next(time.Now()); c != nil; c, _ = p.next(time.Now()) {
+		served = append(served, c)
+	}
+	return served
+}
+
+func TestChangesBelowThePacersRateDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(100)
+		for i := range 1000 {
+			if len(crowd(p, 1)) > 0 {
+				t.Fatalf("change %d waited", i)
+			}
+			time.Sleep(time.Second / 99)
+		}
+	})
+}
+
+func TestAboveThePacersRateDevicesTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(100)
+		waiting := crowd(p, 15)
+		if len(waiting) != 5 || len(turns(p)) != 0 {
+			t.Fatalf("%d of 15 wait, want all but a tenth of a second's worth", len(waiting))
+		}
+		time.Sleep(35 * time.Millisecond)
+		newcomer := crowd(p, 1)
+		if len(newcomer) != 1 {
+			t.Fatal("a newcomer passed those that were waiting")
+		}
+		if served := turns(p); !slices.Equal(served, waiting[:3]) {
+			t.Fatalf("%d had their turns in 35 ms, want the first 3", len(served))
+		}
+		time.Sleep(100 * time.Millisecond)
+		if served := turns(p); !slices.Equal(served, slices.Concat(waiting[3:], newcomer)) {
+			t.Fatalf("%d had their turns, want the last 3 in order", len(served))
+		}
+	})
+}
+
+func TestNoChangeWaitsLongerThanMaxLinger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(1)
+		waiting := crowd(p, 50)
+		time.Sleep(maxLinger / 2)
+		if served := turns(p); len(served) != 0 {
+			t.Fatalf("%d went early", len(served))
+		}
+		time.Sleep(maxLinger / 2)
+		if served := turns(p); len(waiting) != 49 || !slices.Equal(served, waiting) {
+			t.Fatalf("%d of %d had their turns", len(served), len(waiting))
+		}
+	})
+}
+
+func TestAnIdlePacerWakesForTheFirstThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(10)
+		go p.run(t.Context())
+		for round := range 3 {
+			time.Sleep(time.Minute)
+			c := crowd(p, 2)[0]
+			c.mu.Lock()
+			c.lingering = true
+			c.mu.Unlock()
+			time.Sleep(time.Second/10 + 2*paceTick)
+			if synctest.Wait(); c.lingering {
+				t.Fatalf("round %d: the turn did not come", round)
+			}
+		}
+	})
+}

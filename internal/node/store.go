@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/check"
+	"github.com/shapeshift-sync/shapeshift/internal/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/presence"
+	"github.com/shapeshift-sync/shapeshift/internal/reads"
+	"github.com/shapeshift-sync/shapeshift/internal/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/shards"
+	"github.com/shapeshift-sync/shapeshift/internal/space"
+	"github.com/shapeshift-sync/shapeshift/lens"
+)
+
+// openStore opens the state store. One that is damaged is set aside, if there are other nodes to
+// fill it again. It is not deleted, since only the flags say so, and they may be wrong.
+func openStore(config Config, events space.Observer) (*space.Store, error) {
+	fs, logger := config.Cluster.FS, config.Cluster.Logger
+	settings := space.Config{
+		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
+		LogBytes: config.LogBytes, CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs,
+		Reads:    slices.Concat(shards.Reads, backup.Reads, scrub.Reads, check.Reads, presence.Reads, reads.All()),
+		Observer: events, Logger: logger,
+	}
+	store, err := space.Open(settings)
+	if !errors.Is(err, cluster.ErrCorrupt) {
+		return store, err
+	}
+	if len(config.Cluster.Seeds) <= 1 || config.Cluster.Replicas == 1 {
+		return nil, fmt.Errorf("%s is damaged, and no other node has a copy; restore from a backup: %w", settings.Dir, err)
+	}
+	kept := settings.Dir + ".damaged"
+	logger.Error("the state store is damaged; refilling it from the other nodes", "error", err, "kept", kept)
+	if err := errors.Join(fs.RemoveAll(kept), fs.Rename(settings.Dir, kept)); err != nil {
+		return nil, err
+	}
+	return space.Open(settings)
+}
+
+// replicas implements [feed.Replicas].
+type replicas struct {
+	*cluster.Node
+	*space.Store
+}
+
+// maxCorruptReports bounds the reports of damage that wait to be acted on. One that is dropped
+// comes again the next time that the block is read.
+const maxCorruptReports = 1024
+
+// An observer passes on what happens in the store. It implements [space.Observer].
+type observer struct {
+	*feed.Source
+	catalog *shards.Catalog
+	corrupt chan uint32
+}
+
+func (o *observer) Evolved(t *lens.Translator) { o.catalog.Offer(t) }
+
+func (o *observer) Corrupt(shard uint32) {
+	select {
+	case o.corrupt <- shard:
+	default:
+	}
+}
+
+func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, logger *slog.Logger) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case shard := <-o.corrupt:
+			if err := member.Rebuild(shard); err != nil {
+				logger.Error("a damaged replica cannot be rebuilt", "shard", shard, "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package space
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// longestWait is the most that jitter makes of foldAfter.
+const longestWait = foldAfter * 5 / 3
+
+// A diary tells a folder of edits, by a clock of its own. Nothing is really folded.
+type diary struct {
+	*folder
+	t     *testing.T
+	now   time.Time
+	heads map[string]uint64
+}
+
+func newDiary(t *testing.T) *diary {
+	return &diary{&folder{tails: map[tailID]*tail{}}, t, time.Now(), map[string]uint64{}}
+}
+
+func (d *diary) change(space string, edits uint64, bytes int) {
+	d.owe(tailID{space: space}, d.heads[space]+1, d.heads[space]+edits, bytes, d.now)
+	d.heads[space] += edits
+}
+
+// pass lets time go by, with a change of so many edits to a space every 100 ms.
+func (d *diary) pass(span time.Duration, space string, edits uint64) {
+	for end := d.now.Add(span); d.now.Before(end); {
+		d.now = d.now.Add(100 * time.Millisecond)
+		d.change(space, edits, 1)
+	}
+}
+
+func (d *diary) expect(when string, want ...string) {
+	d.t.Helper()
+	due, _ := d.due(d.now)
+	var got []string
+	for _, t := range due {
+		got = append(got, t.space)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		d.t.Errorf("%s: %v are due, want %v", when, got, want)
+	}
+}
+
+func TestATailWaitsWhileEditsComeAndNotOnceTheyStop(t *testing.T) {
+	d := newDiary(t)
+	d.pass(foldAfter/3, "a", 1)
+	d.expect("early on a busy day")
+	d.pass(longestWait, "a", 1)
+	d.change("b", 1, 1)
+	d.expect("later", "a")
+	d.now = d.now.Add(quietAfter)
+	d.expect("once it is quiet", "a", "b")
+}
+
+func TestAStormPutsOffFoldingButNotForEver(t *testing.T) {
+	const stormy = stormEdits / 5 // in 100 ms, which is twice the rate of a storm
+	d := newDiary(t)
+	d.pass(stormDelay, "a", stormy)
+	d.expect("in a storm")
+	d.pass(longestWait+time.Second, "a", stormy)
+	d.expect("in a storm that goes on", "a")
+
+	d = newDiary(t)
+	d.pass(stormDelay, "a", stormy)
+	d.pass(maxStormLead, "a", 1)
+	d.expect("just after a storm", "a")
+
+	d = newDiary(t)
+	d.pass(longestWait+time.Second, "a", stormy/4)
+	d.expect("with too few backlogs for a storm", "a")
+}
+
+func TestALargeTailOrALongOneThatIsReadDoesNotWait(t *testing.T) {
+	d := newDiary(t)
+	d.pass(time.Minute, "storm", stormEdits)
+	d.change("large", 1, maxTailBytes)
+	d.change("long", readTailEdits, 1)
+	d.change("short", readTailEdits-1, 1)
+	d.expect("with no reader", "large")
+	d.merged(tailID{space: "long"})
+	d.merged(tailID{space: "short"})
+	d.expect("with readers", "large", "long")
+}
+
+func TestARoundTakesTheLargestTails(t *testing.T) {
+	d := newDiary(t)
+	for i := range 2 * foldRound {
+		d.change(fmt.Sprint(i), 1, maxTailBytes+i)
+	}
+	due, _ := d.due(d.now)
+	if len(due) != foldRound || due[foldRound-1].bytes != maxTailBytes+foldRound {
+		t.Errorf("a round has %d tails, the last of %d bytes", len(due), due[len(due)-1].bytes)
+	}
+}
+
+func TestDebtIsTheEditsInTails(t *testing.T) {
+	d := newDiary(t)
+	d.change("a", 10, 1000)
+	d.change("b", 5, 1)
+	d.owe(tailID{space: "a"}, 1, 10, 0, d.now) // as when a shard is loaded again
+	a := d.tails[tailID{space: "a"}]
+	for _, step := range []struct {
+		folded  uint64
+		further bool
+		debt    int64
+	}{{4, true, 11}, {3, false, 11}, {12, true, 5}} {
+		if further := d.pay(a, step.folded); further != step.further || d.debt.Load() != step.debt {
+			t.Errorf("got %t and a debt of %d, want %+v", further, d.debt.Load(), step)
+		}
+	}
+	d.now = d.now.Add(quietAfter)
+	d.expect("once one is paid", "b")
+}

@@ -1,0 +1,131 @@
+# The audit
+
+**The problem.** The fault suite was written beside the system, shares its compiled schema, and drives
+the Go client. A misreading that both share would pass it. So somebody who had not read the code listed
+what the requirements and the documents promise, and wrote [a second driver](../audit) from those alone. Code was
+read only to follow up a finding.
+
+## How it judges
+
+Devices are the built TypeScript SDK on SQLite, one process each. Back offices use HTTP. Each writes down
+every edit before making it, and every verdict and read. They work on six records a space, in a museum's
+schema of six versions that uses every step and type. Each change to the catalog races a fault.
+
+| To know the order of edits | |
+|---|---|
+| Search for one, as a linearizability checker does | Not tried: offline devices leave thousands of edits concurrent |
+| Give each field one writer | Not tried: versions would never meet in a field, which is the point |
+| **Take the log as a claim, and test it** | Chosen. Only the order and each edit's tag are taken from it. What was written comes from the clients |
+
+Every edit also writes its own tag to a record, in the same transaction. So each view says which edits it
+holds, and must *equal* a hand-written model after just those edits, offline and with pending edits too. An
+edit counts as known from its verdict, from the first read that shows it, or from when a later edit of its
+device is known. A read that begins after that must hold it, which covers order across shards.
+
+## What is promised
+
+*Load* is the run under faults, and a name in `code` is a file in `audit/probes`.
+
+| | The requirements, and [the promises](../docs/promises.md) | Checked by |
+|---|---|---|
+| 1 | P1: an acknowledged edit survives | Load |
+| 2 | P2: later reads show it at every version; reads are linearizable; no view goes back | Load |
+| 3 | P3: one verdict, unchanging, with a reason; applied once or with no effect | Load, `interface` |
+| 4 | Only the five grounds reject. A lens, a lost answer or an expired token never does | Load, `hostile`. **Finding 1** |
+| 5 | A rejected edit is kept until dismissed or retried | Load, `stories`. Not dismissal |
+| 6 | P4: hidden fields, item fields, unheard-of items and tails are preserved | Load, `stories` |
+| 7 | P5: a device's order holds across spaces, shards, restarts and upgrades | Load |
+| 8 | P6: a device reads its own edits, pending or acknowledged | Load |
+| 9 | P7, P8: all converge, new devices too, on translations of one state | Load |
+| 10 | P9: a retired device is told, keeps its edits, and delivers them under their version | Load, `stories` |
+| 11 | P10: all this across publish, amend and rollback; an amendment repairs every view | Load, `interface` |
+| 12 | P11: the log has each edit's version, and the migrations | Load, `interface` |
+| 13 | P12: both devices learn of an overwrite, and the history has the value | `stories`, `recovery`. Not under faults |
+| | **The fault model** | |
+| 14 | Nodes killed (one or all), stopped, paused or cut off; replicas rebuilt after `--dead-after` | Load |
+| 15 | One disk emptied, old or damaged; it catches up before it answers | Load |
+| 16 | A device killed at any moment, or put back to a copy | Load |
+| 17 | Power loss, failed syncs, full disks, wrong clocks, a device out of storage | No: the public surface has no way to cause them |
+| 18 | Zones, more replicas, adding and removing nodes | No: left to the cluster's tests |
+| 19 | Fernhollow's scale: 180,000 devices, 40,000 edits a second, its three incidents | No: [the fleet](../docs/fleet.md) measures it. Here, only their shape and a backlog of 10,000 |
+| | **Migrations** | |
+| 20 | Every step and type means what the guide and the specification say | Load, `stories` |
+| 21 | Files are YAML or JSON, and steps can be written in the obvious ways | `authors` |
+| 22 | A wrong file is refused with a reason and changes nothing; of two racing, one wins | `authors` |
+| 23 | Commands are safe to repeat, and exit non-zero on failure | Load, `interface` |
+| 24 | A lens that fails shows null, and other versions keep the value | Load, `stories`. Not the untranslated marks |
+| 25 | The whole subset of CEL, the same on server and device | No: only the museum's expressions. The vectors cover the rest |
+| 26 | The figures of `check`, `impact`, `review` and `status` | No: only that `check` and `status` give JSON |
+| | **The command line and HTTP** | |
+| 27 | `dev`: ports, directories, pid files, SIGTERM, bringing nodes back | `interface` |
+| 28 | `gen`, `log`, `export`, `token keygen`, `fleet run` and `fleet check` | Load, `interface`, `recovery` |
+| 29 | Numbers: repeats, 409 with the next, 426, an edit's own version | Load, `interface` |
+| 30 | Records, pages, history, and a stream that resumes on any node or says 410 | Load, `interface`, `recovery` |
+| 31 | Errors are problem documents; awkward values come back as written | `interface`, `hostile` |
+| 32 | A token gets what it names and no more | `hostile`. **Finding 3** |
+| 33 | A backup restores, devices are told, and pending edits survive it | `recovery`. Not under load |
+| 34 | `cluster abandon` tells devices | Once, by hand. **Finding 4** |
+| 35 | TLS, JWKS, CORS, rate limits, the console, `deploy/` | No: they do not bear on what becomes of an edit |
+| | **The SDK** | |
+| 36 | The outline works; transactions are atomic; upgrades and downgrades need no network | Load, `interface`, `recovery` |
+| 37 | Only what changed is written; a failed call queues nothing | Load, `hostile`, `recovery`. **Finding 1** |
+| 38 | A trimmed log, `leave`, and two apps on one SQLite file lose nothing | `recovery` |
+| 39 | Several users of a device, tabs, IndexedDB, React, the Go client | No: the driver is Node and SQLite, with one user |
+
+## Findings
+
+1. **An insertion was rejected because of an item that it never meant to touch.** It happened once in 82,710
+   edits. Two devices that inserted at one place in a list made equal positions. To go between those two, a
+   third insertion had to move one. If somebody had deleted that one meanwhile, the whole edit was rejected
+   as `record_deleted`. *Fixed:* a device takes a random part of the gap. `recovery` has the case.
+
+   A second way to it happened once in 91,263 edits. A device appended X and Y, which had no positions, and while
+   they were pending inserted between them. That had to give X a position. If X's own edit was rejected, or X was
+   applied unheard and then deleted, the insertion was rejected too. *Fixed:* [a device places its appends](drafts.md#positions).
+   The other cure, letting a move of a missing item do nothing, would have changed the rules for verdicts.
+2. Neither the HTTP page nor the SDK's said that a space must be named `group:name`. *Added.*
+3. The security page said that a token writes only at versions that are not retired. An edit may name a
+   retired one. *Corrected.*
+4. The cluster page said that devices are not told of `cluster abandon`, and the operations page that they
+   are. They are. *Corrected.*
+
+Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
+said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
+with a double. The last is a trap, though as documented: `into: jobs.name` on a `merge` makes
+`jobs.jobs.name`, since a target is relative.
+
+## Where the driver was wrong
+
+Its first runs failed for faults of its own. Each was put right in the checker, and the *same record* was
+checked again.
+
+- It expected an update that changes nothing to be sent, and so to be rejected if its record was deleted.
+  The SDK's page says that it is left out.
+- It judged a device's pending edits as the server would. The protocol says that a device just folds them
+  over what it has, and drops a rejected one when it passes its place in the log. At first such reads were
+  excused, about 360 a run. Now they are modelled, and none is.
+
+Somebody who had not written these corrections checked them. The first is exact: the workload never assigns the
+value shown, so only an update with no fields is idle, and it must then be applied. The second was too loose. It let
+a device hide any pending edit that was *later* rejected, even offline. Now the device must hold the grounds
+first (`probes/checker.test.js`). The plan had also gone from three nodes to five, with a shorter `--dead-after` and
+shorter calms. That adds moving replicas, but only on three does every fault touch every shard, so `make audit` runs both.
+
+Every short run spoils its own record in ten ways, such as a lost edit, a stale read and a wrong lens that
+outlives its amendment, and the checker must catch each.
+
+## Results
+
+Each full run has 17 faults and about 70 kills of devices. All were on a busy shared machine, with seed 1.
+
+| Nodes | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|
+| 3 | 99,517 | 3,666 | 16,008 | 0 |
+| 5 | 82,710 | 3,750 | 12,465 | 1: finding 1 |
+| 5, after the fix | 87,574 | 3,662 | 13,859 | 0 |
+| 5, on a later build | 91,263 | 3,179 | 15,243 | 1: finding 1, the second way |
+| 3, with both fixes and the stricter checker | 89,633 | 3,696 | 14,144 | 0 |
+| 5, the same | 97,271 | 3,429 | 16,578 | 0 |
+
+Finding 1 is too rare for a clean run to show anything. The probe of its first way failed before the fix, and passes.
+Short runs on three nodes, with seeds 1 to 4, had no violation.

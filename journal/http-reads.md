@@ -1,0 +1,52 @@
+# What a read through the HTTP API costs
+
+`go run ./bench/node reads` reads a space of 5,000 records, written at version 1 with two photos each, with auth on.
+At version 1 a record includes its photos. At version 5 they are a collection of their own, and five lenses run.
+
+## What the profile said
+
+| Suspect | Found | Done |
+|---|---|---|
+| Checking the token | 34% of a read of one record | The signature is remembered. Expiry, and whether its key is still trusted, are checked every time |
+| JSON | 50% of a page: the replica encoded it, the API decoded it and encoded it again | The replica writes the caller's bytes once, with segmentio/encoding, and they travel as `space.Verbatim` |
+| Finding a list's items | 12% of a page, with a new iterator for each record | A reader reuses its iterators |
+| The tail | 21% of a read of one record, with 120 edits, after the rest was fixed | Nothing. A reader has a longer tail folded |
+| ReadIndex | About 2% on one node, in the caller. In a cluster it is a round trip, not measured here | Nothing: every read is still linearizable |
+| Lenses | A read at version 5 is cheaper than at version 1. Fetching two photos costs more than five lenses | Nothing |
+
+The changes were measured together, not one by one.
+
+## Figures
+
+Reads for each second of the node's CPU, with `GOMAXPROCS=4`, on an otherwise idle machine. One run of the baseline
+and two of `461e6f1`, side by side.
+
+| | Baseline | With a tail | Now | With a tail |
+|---|---|---|---|---|
+| One record, v1 | 2,873 | 2,602 | 5,382; 5,172 | 3,874; 4,010 |
+| One record, v5 | 3,360 | 2,858 | 6,113; 6,004 | 4,353; 4,218 |
+| A page of 100, v1 | 248 | 244 | 448; 464 | 421; 436 |
+| A page of 100, v5 | 382 | 357 | 740; 780 | 715; 745 |
+
+## The change feed
+
+A page may replay the log before it ([translating-the-past.md](translating-the-past.md)), so a whole feed is quadratic.
+We considered keeping each reader's replayed records on the replica. That is linear, but it is a cache as large as a space, for
+each reader, that must be dropped on an amendment, a trim or a restore. Instead every page after the first is ten times as large,
+which divides the quadratic part by up to ten. It is still there, and would return with a much larger `--log-bytes`.
+
+| CPU-seconds for the whole feed at v5 | 30,000 edits | 105,000 edits |
+|---|---|---|
+| Before, on a busy machine | 1.40 | 6.60 |
+| After, on the same | 0.77 | 2.73 |
+| After, on the idle one | 0.65; 0.52 | 1.88; 1.78 |
+
+## Two other findings
+
+**Idle connections.** 6,000 over TLS took 307 MB, against a target of 300. Each held a 4 KB read buffer on top of the one that TLS
+has. With 128 bytes that was 284 MB, and 265 on the idle machine; without TLS, 229. These are single runs, which vary by about 20 MB.
+
+**The SDK's cold open.** Each record's view began as `{ ...blank }`. In Node 20 nearly every such copy gets a hidden class of its
+own once it is added to and frozen; with `Object.assign` they share one. With two photos a record, the median of 11 alternating runs on a busy
+machine fell from 419 to 364 ms. A last set of seven had a median of 336 (264 to 494), so this case **still misses** 300 ms.
+Caching the names of buckets made no difference that we could measure, and was dropped.

@@ -1,0 +1,60 @@
+# One node against PouchDB and Jazz 2
+
+The target is 5 times PouchDB's edits for each second of server CPU, and 25 times Jazz 2's, with folding paid.
+**With all three at one size, both are missed.** At the scenario's own size PouchDB's is met and Jazz's is not.
+[bench/README.md](../bench/README.md) has the method.
+
+## Figures
+
+Edits per server CPU-second, every run. The machine had 32 cores and no other work, but four comparisons ran side
+by side, sharing its disk. In each, the systems took turns. Pinned means 4 cores.
+
+| Devices | Commit | Server | Shapeshift | PouchDB 9 | Jazz 2 |
+|---|---|---|---|---|---|
+| 100 | `461e6f1` | pinned | 32,051; 30,120; 31,056 | 6,935; 6,983; 6,974 | 1,706; 1,725; 1,735 |
+| 100 | `461e6f1` | unpinned | 30,303 | 6,916 | 1,409 |
+| 200 | `24d0f09` | pinned | 54,300; 73,000; 82,600 | 7,900; 6,700; 7,400 | cut off |
+| 200 | `24d0f09` | unpinned | 56,800; 63,700; 68,000 | 7,600; 6,600; 6,900 | cut off |
+| 1,000 | `baseline`, alone | pinned | 27,115; 31,348; 28,137 | | |
+| 1,000 | `24d0f09` | pinned | 39,432; 49,600; 51,177 | 6,613; cut off; 7,115 | |
+| 1,000 | `24d0f09` | unpinned | 28,600; 40,200; 46,200 | cut off | |
+| 1,000 | `461e6f1` | pinned | 39,557; 37,369; 34,892 | | |
+| 1,000 | `461e6f1` | unpinned | 35,486 | | |
+
+"Cut off" ran into a limit of 270 s on the round. Jazz took a quarter of an hour or so at 1,000 devices, so that was run once, on
+a busy machine: 1,588, pinned, with every edit read back.
+
+- At 100 devices, pinned: 4.3 to 4.6 times PouchDB, and 17 to 19 times Jazz.
+- At 1,000, pinned: 6.0 and 7.2 times PouchDB in one run. Against the other runs' figures, `461e6f1` is 4.9 to 6.0
+  times PouchDB, and 22 to 25 times Jazz.
+- `461e6f1` measured worse than `24d0f09`. They were not timed alternately, so that may be the disk, or may be real.
+
+Small sizes mislead both ways. Our figure includes 10 s of a running node, which made up most of the 0.54 CPU-seconds of a
+run with 20 devices. And a small store has little to compact.
+
+## Where our CPU goes
+
+A profile at 1,000 devices, pinned, while tables were still compressed: 11.2 s, of which compaction took 31%,
+the fold 25% (half of it fetching records) and flushes 13%. Applying the edits took 2%. The devices are all synced in half a second;
+the rest is rewriting 500-byte records for one field each. Single runs on a busy machine:
+
+| Pebble's tables | CPU-seconds |
+|---|---|
+| Compressed, 4 KB blocks | 12.4 |
+| Compressed, 32 KB blocks | 10.3 |
+| Uncompressed, 4 KB blocks | 8.0 |
+| Uncompressed, 32 KB blocks | 7.4 |
+
+We expected idle spinning on 32 cores to matter. Unpinned runs at 1,000 devices cost 11% to 38% more at `24d0f09`, and
+were within the spread at `461e6f1`.
+
+## Where it is not like for like
+
+- PouchDB's server is express-pouchdb, not CouchDB. It checks no token and never calls fsync. We do both.
+- The others' devices are their real clients. Ours are the fleet's, which speak the real protocol.
+- Our edits go through five versions, and a third touch a lens. Theirs all set one short string.
+- PouchDB and Jazz ran on Node 22, as did our SDK for the download.
+
+## First download of 5,000 records
+
+Milliseconds, in three runs: Shapeshift 227, 226, 209; Jazz 474, 452, 439; PouchDB 1,902, 1,796, 1,771.
