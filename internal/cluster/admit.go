@@ -51,6 +51,8 @@ type answer struct {
 	Orphaned bool
 	// Closed is set if the member's node is draining or short of disk, and should not lead.
 	Closed bool
+	// Ready is set once every replica on that node has caught up.
+	Ready bool
 }
 
 func (n *Node) answerQuestion(ctx context.Context, q question) (answer, error) {
@@ -63,6 +65,7 @@ func (n *Node) answerQuestion(ctx context.Context, q question) (answer, error) {
 	// The gate must already refuse what this revision retires when it is asked what it has heard.
 	m := n.layout.Load()
 	a := answer{MapRevision: m.Revision, GroupRevision: m.Groups[q.Group].Revision, Closed: n.closedToWork()}
+	a.Ready = n.Ready() == nil
 	if r, engine := n.running(q.Group, q.Member); r != nil && r.inspected.Load() {
 		a.Report = &fence.Report{Heard: r.gate.Heard(q.Asker), Leads: r.leads(), Disk: r.disk()}
 		a.Running, a.Current, a.Orphaned = engine != nil, r.current(), r.orphaned()

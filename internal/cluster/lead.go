@@ -151,7 +151,8 @@ func (r *replica) handOver(mustGo bool) {
 	for _, id := range round.ids() {
 		a := round.answers[id]
 		member, _ := round.group.Member(id)
-		if a.keepsUpWith(last) && !a.Closed && (heir == 0 || member.Address == preferred) {
+		// A node that is still replaying other shards would make this one's edits queue behind them.
+		if a.keepsUpWith(last) && !a.Closed && (a.Ready || mustGo) && (heir == 0 || member.Address == preferred) {
 			heir = id
 		}
 	}

@@ -126,8 +126,8 @@ func (m *machine) read(f func(*Reader) error) error {
 		m.swapping.RUnlock()
 		return errClosed
 	}
-	m.store.reading.Add(1)
-	defer m.store.reading.Done()
+	m.store.using.Add(1)
+	defer m.store.using.Done()
 	r, err := m.newReader()
 	r.restoring = m.imported.unfinished
 	m.swapping.RUnlock()

@@ -27,6 +27,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -34,6 +35,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 )
@@ -44,6 +46,9 @@ const (
 	DefaultCacheBytes = 256 << 20
 	DefaultIndexedIDs = 20_000_000
 )
+
+// syncEvery is how often what has been applied is made durable.
+const syncEvery = time.Second
 
 // Config describes the store that holds all of a node's replicas.
 type Config struct {
@@ -84,7 +89,10 @@ type Store struct {
 	reads   map[string]Runner
 	folder  *folder
 	indexed atomic.Int64   // ids in the loaded indexes of all shards
-	reading sync.WaitGroup // a read may outlast its machine, but not the database
+	using   sync.WaitGroup // reads and syncs may outlast a machine, but not the database
+
+	unsynced    atomic.Bool // entries have been applied since the last sync
+	stopSyncing context.CancelFunc
 
 	mu     sync.Mutex
 	open   map[uint32]*machine
@@ -108,7 +116,22 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	s.folder = startFolder(config.Logger)
+	var ctx context.Context
+	ctx, s.stopSyncing = context.WithCancel(context.Background())
+	s.using.Go(func() { s.keepSynced(ctx) })
 	return s, nil
+}
+
+// keepSynced is not for safety, which Raft's log provides. It bounds how much of that log a node has
+// to apply again after it loses power.
+func (s *Store) keepSynced(ctx context.Context) {
+	for pause.For(ctx, syncEvery) {
+		if s.unsynced.Swap(false) {
+			if err := s.sync(); err != nil {
+				s.config.Logger.Error("the state store cannot be synced", "error", err)
+			}
+		}
+	}
 }
 
 func (c *Config) setDefaults() {
@@ -210,7 +233,8 @@ func (s *Store) FoldDebt() int64 { return s.folder.debt.Load() }
 // Close closes the store. Its machines must be closed first.
 func (s *Store) Close() error {
 	s.folder.stop()
-	s.reading.Wait()
+	s.stopSyncing()
+	s.using.Wait()
 	return s.db.Close()
 }
 
