@@ -6,8 +6,8 @@
 //
 // Storage always holds some state that the client was in, and every edit that a call has returned.
 // Each event changes memory and then commits all that it changed at once. If a commit fails, its
-// writes ride along with the next, and nothing is pushed until one succeeds. A frame of a feed is
-// instead taken back, so that the app never sees more of a log than storage holds.
+// writes ride along with the next, and nothing is pushed until one succeeds. A frame of a feed or
+// an outcome is instead taken back, so that the app's view does not go back if it is killed.
 //
 // Package session speaks the protocol, and package replica applies what it brings.
 package client

@@ -199,9 +199,26 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 				}
 			}
 		}
-		c.settle(s)
-		return nil
+		return c.saveVerdicts(s)
 	})
+}
+
+// saveVerdicts settles and commits the verdicts of one outcome, or takes them back. If the app were
+// told of a rejection that storage lacks and then killed, the edit would come back into its view.
+// The edits are pending again, so the next connection brings the same verdicts.
+func (c *Client) saveVerdicts(s *Space) error {
+	front, rejected := c.front(), len(c.rejected)
+	rest := c.queue[len(front):]
+	c.settle(s)
+	err := c.commit()
+	if err != nil {
+		for _, e := range c.decided {
+			e.entry.Verdict, e.entry.Through = nil, 0
+			c.saveEdit(e)
+		}
+		c.queue, c.rejected, c.decided = append(front, rest...), c.rejected[:rejected], nil
+	}
+	return err
 }
 
 func verdictOn(seq uint64, outcome *wire.Outcome) Verdict {

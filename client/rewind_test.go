@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -57,5 +58,44 @@ func TestAChangeThatCannotBeSavedIsNotShown(t *testing.T) {
 		if len(c.queue) != 0 {
 			t.Errorf("%d edits are still queued", len(c.queue))
 		}
+	}
+}
+
+// If the app were told of such a rejection and then killed, the edit would come back into view.
+func TestAVerdictThatCannotBeSavedIsNotShown(t *testing.T) {
+	for _, commitsAnyway := range []bool{false, true} {
+		storage := &refusingStorage{Memory: NewMemory(), commitsAnyway: commitsAnyway}
+		c := offline(t, storage, bundle(t, 1), "a:b")
+		told := 0
+		c.config.OnVerdict = func(*Edit, Verdict) { told++ }
+		own, err := c.Space("a:b").Create("inspections", "i1", map[string]any{"title": "Valve"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		launch, _ := own.Number()
+		run := &wire.Run{Space: "a:b", Launch: launch, Seq: 1, Edits: wire.MakeEdits(string(own.entry.Body))}
+		outcome := &wire.Outcome{Status: wire.Decided, Through: 1,
+			Rejections: []wire.Rejection{{Seq: 1, Count: 1, Code: lens.Forbidden, Reason: "read only"}}}
+		check := func(when string, c *Client, rejected int) {
+			doc, _ := c.Space("a:b").Get("inspections", "i1")
+			if told != rejected || len(c.Rejected()) != rejected || len(c.Pending()) != 1-rejected ||
+				(doc == nil) != (rejected == 1) {
+				t.Errorf("%s: %d verdicts were told, %d edits are rejected and %d pending, and the record is %v",
+					when, told, len(c.Rejected()), len(c.Pending()), doc)
+			}
+		}
+
+		storage.full = true
+		if (*device)(c).Outcome(run, outcome) == nil {
+			t.Fatal("the session was not told that the verdict is unsaved")
+		}
+		check("when full", c, 0)
+
+		storage.full = false
+		if err := (*device)(c).Outcome(run, outcome); err != nil {
+			t.Fatal(err)
+		}
+		check("with room again", c, 1)
+		check("after a kill", offline(t, storage.Clone(), bundle(t, 1), "a:b"), 1)
 	}
 }

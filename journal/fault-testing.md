@@ -70,6 +70,12 @@ sends none until the commit index reaches the state's, and that needed a followe
 raises its commit index to its state's; that fix was made independently, while these runs were going. The kept disks of
 seed 109 stay stuck under the old binary, and those of both seeds recover under the new.
 
+**A rejected edit came back (seed 1139, P2 and P6).** A Go device got a rejection while its storage was full. It took the
+edit out of its view and told the app, though the commit had failed, and was killed 0.3 s later. Storage still held the
+edit as pending, so it showed again for 19 s, until the verdict came a second time. We had made feeds take back a frame
+that cannot be saved, and left verdicts standing because they "would only come again". Now an outcome is taken back too.
+The TypeScript SDK, by reading, cannot do this: it shows only what storage has committed.
+
 ## Planted bugs
 
 Five of the seven were caught as intended at the first try. The other two failed their runs, but not with

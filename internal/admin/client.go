@@ -8,12 +8,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -57,6 +57,13 @@ func Is(err error, kind model.Kind) bool {
 // Do sends a request, with body as JSON unless it is nil. The path may have a query. If the answer
 // is a success, the caller must close its body; if it is a problem, only its header is of use.
 func (c *Client) Do(ctx context.Context, method, path string, body any) (*http.Response, error) {
+	return c.persist(ctx, method, path, body, func(*http.Response) error { return nil })
+}
+
+// persist tries a request until it is answered and read has taken the answer, or patience runs out.
+func (c *Client) persist(
+	ctx context.Context, method, path string, body any, read func(*http.Response) error,
+) (*http.Response, error) {
 	var data []byte
 	if body != nil {
 		var err error
@@ -68,6 +75,9 @@ func (c *Client) Do(ctx context.Context, method, path string, body any) (*http.R
 	for delay := firstPause; ; delay = min(2*delay, longestPause) {
 		node := c.node.Load()
 		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, "application/json", bytes.NewReader(data))
+		if err == nil {
+			err = read(response)
+		}
 		if !mayPass(err) {
 			return response, err
 		}
@@ -80,10 +90,13 @@ func (c *Client) Do(ctx context.Context, method, path string, body any) (*http.R
 
 // mayPass reports whether err is one that waiting, or another node, may cure.
 func mayPass(err error) bool {
-	_, network := errors.AsType[*net.OpError](err)
-	return network || errors.Is(err, io.EOF) || errors.Is(err, context.DeadlineExceeded) ||
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return errors.Is(err, errNoAnswer) && !untrusted && !errors.Is(err, http.ErrSchemeMismatch) ||
 		Is(err, model.Unavailable) || Is(err, model.RateLimited)
 }
+
+// errNoAnswer is any failure of the connection. They have too many forms to list.
+var errNoAnswer = errors.New("no answer")
 
 func (c *Client) try(ctx context.Context, base, method, path, contentType string, body io.Reader) (*http.Response, error) {
 	address := strings.TrimSuffix(base, "/") + path
@@ -99,7 +112,7 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	}
 	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return nil, fmt.Errorf("no answer from %s: %w", base, failure.Err)
+		return nil, fmt.Errorf("%w from %s: %w", errNoAnswer, base, failure.Err)
 	}
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
@@ -113,15 +126,17 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 
 // call sends a request, and decodes its answer.
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (answer T, header http.Header, err error) {
-	response, err := c.Do(ctx, method, path, body)
+	var data []byte
+	response, err := c.persist(ctx, method, path, body, func(response *http.Response) (err error) {
+		defer response.Body.Close()
+		if data, err = io.ReadAll(response.Body); err != nil {
+			return fmt.Errorf("%w in full: %w", errNoAnswer, err)
+		}
+		return nil
+	})
 	if response != nil {
 		header = response.Header
 	}
-	if err != nil {
-		return answer, header, err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
 	if err == nil {
 		err = json.Unmarshal(data, &answer)
 	}

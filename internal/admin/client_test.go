@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -55,5 +56,23 @@ func TestAStreamThatBreaksIsAnError(t *testing.T) {
 	}
 	if len(errs) != 2 || errs[0] != nil || errs[1] == nil {
 		t.Errorf("got %v, want a record and then an error", errs)
+	}
+}
+
+func TestAConnectionThatBreaksIsTriedAgain(t *testing.T) {
+	var tries atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		reply := map[int32]string{1: "not HTTP\r\n\r\n", 2: "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n4"}[tries.Add(1)]
+		if reply == "" {
+			fmt.Fprint(w, "42")
+		} else if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			fmt.Fprint(conn, reply)
+			conn.Close()
+		}
+	}))
+	defer server.Close()
+	client := &admin.Client{URLs: []string{server.URL}, Patience: time.Minute}
+	if got, err := admin.Post[int](t.Context(), client, "/", nil); got != 42 || err != nil {
+		t.Errorf("got %d, %v after %d tries", got, err, tries.Load())
 	}
 }

@@ -93,6 +93,9 @@ func newFleetRunCommand() *cobra.Command {
 			if f.Workers > 1 && (startAt == "" || len(f.URLs) == 0) {
 				return errors.New("several workers need --url and --start-at")
 			}
+			if f.CheckLater && f.History == "" {
+				return errors.New("--check-later needs --history")
+			}
 			if len(f.URLs) == 0 {
 				stop, err := f.startCluster(cmd.Context(), s.Nodes)
 				if err != nil {
@@ -116,6 +119,7 @@ func newFleetRunCommand() *cobra.Command {
 	out.bind(cmd)
 	cmd.Flags().StringVar(&startAt, "start-at", "", "begin the warm-up at this `time`: RFC 3339, or Unix seconds")
 	cmd.Flags().StringVar(&f.History, "history", "", "keep the recorded history in this `file` (.jsonl or .jsonl.zst)")
+	cmd.Flags().BoolVar(&f.CheckLater, "check-later", false, "only record the history, and leave it to fleet check")
 	cmd.Flags().StringVar(&profile, "cpu-profile", "", "write a profile of the generator to this `file`")
 	return cmd
 }

@@ -26,6 +26,7 @@ const (
 
 	handOverTimeout = 3 * time.Second // for other nodes to take the lead of this one's shards
 	finishTimeout   = 3 * time.Second // for the requests in progress, after that
+	closeTimeout    = 15 * time.Second
 
 	readyPoll = 100 * time.Millisecond
 	// waitingNotice is how often a node that is not ready says why.
@@ -89,7 +90,20 @@ func serve(ctx context.Context, s *settings, logs io.Writer, adjust []func(*node
 	}
 	server.Handler = n
 	logger.Info("listening", "url", config.Cluster.URL, "data", config.Cluster.Dir, "release", buildVersion())
-	return errors.Join(runNode(ctx, n, server, listener, logger), n.Close())
+	return errors.Join(runNode(ctx, n, server, listener, logger), closeWithin(n, closeTimeout))
+}
+
+// closeWithin gives up on a close that hangs, as it does while the store keeps retrying a flush to a
+// disk that has failed. Ending the process then is a crash, which is always safe.
+func closeWithin(c io.Closer, limit time.Duration) error {
+	closed := make(chan error, 1)
+	go func() { closed <- c.Close() }()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(limit):
+		return fmt.Errorf("the node's files were not closed in %v", limit)
+	}
 }
 
 // runNode serves until ctx ends, and then drains; or until the node fails.

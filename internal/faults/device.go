@@ -44,8 +44,8 @@ type device struct {
 	conn   atomic.Pointer[net.Conn] // the latest
 
 	unseen map[string][]*history.Edit // by space, those that the witness has not seen
-	last   history.EditID
-	unsure *history.Edit // an edit during which the app died; it has no number yet
+	last   map[history.EditID]uint64  // by writer, the last number recorded; the key's Seq is 0
+	unsure *history.Edit              // an edit during which the app died; it has no number yet
 
 	backup     *client.Memory
 	backupTime history.Time
@@ -54,7 +54,7 @@ type device struct {
 func (r *run) newDevice(index int, spaces []string, version uint32) (*device, error) {
 	d := &device{
 		run: r, dice: newDice(r.config.Seed, deviceStreams+uint64(index)), name: fmt.Sprint("user-", index),
-		spaces: spaces, version: version, unseen: map[string][]*history.Edit{},
+		spaces: spaces, version: version, unseen: map[string][]*history.Edit{}, last: map[history.EditID]uint64{},
 	}
 	d.link.Store(&rig.Link{})
 	return d, d.launch(client.NewMemory(), 0)
@@ -81,8 +81,13 @@ func (d *device) launch(stored *client.Memory, backupTime history.Time) (err err
 		return err
 	}
 	d.flash = storage
-	if pending := d.client.Pending(); d.unsure != nil && len(pending) > 0 && d.idOf(pending[len(pending)-1]) != d.last {
-		d.made(pending[len(pending)-1], d.unsure)
+	// The newest pending edit need not be the newest made: an applied edit gets its verdict from the
+	// feed, while a rejected one before it still waits for the reason.
+	if pending := d.client.Pending(); d.unsure != nil && len(pending) > 0 {
+		newest := pending[len(pending)-1]
+		if id := d.idOf(newest); id.Seq > d.last[writerOf(id)] {
+			d.made(newest, d.unsure)
+		}
 	}
 	d.unsure = nil
 	d.recorder.Record(history.Event{Launch: &history.Launch{
@@ -113,6 +118,11 @@ func (d *device) dial(ctx context.Context, _, address string) (net.Conn, error) 
 func (d *device) idOf(e *client.Edit) history.EditID {
 	launch, seq := e.Number()
 	return history.EditID{Space: e.Space, Author: d.client.Author(), Launch: launch, Seq: seq}
+}
+
+func writerOf(id history.EditID) history.EditID {
+	id.Seq = 0
+	return id
 }
 
 // work edits and reads, through one mishap after another, until ctx ends.
@@ -191,7 +201,7 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	intent.EditID = d.idOf(edit)
 	d.recorder.Record(history.Event{Edit: intent})
-	if d.last = intent.EditID; edit.Space != lockedSpace {
+	if d.last[writerOf(intent.EditID)] = intent.Seq; edit.Space != lockedSpace {
 		d.unseen[edit.Space] = append(d.unseen[edit.Space], intent)
 	}
 }

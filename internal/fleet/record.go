@@ -82,6 +82,10 @@ func (r *run) checkHistory(ctx context.Context, rec *recording) error {
 		return fmt.Errorf("record the history: %w", err)
 	}
 	rec.recorder = nil
+	if r.CheckLater {
+		r.say("the history is not checked yet: run shapeshift fleet check %s", rec.path)
+		return nil
+	}
 	h, err := history.Load(rec.path)
 	if err != nil {
 		return err

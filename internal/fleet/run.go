@@ -37,6 +37,8 @@ const (
 	patience = 3 * time.Minute
 	// lead is the time from being ready to starting, in which the servers' CPU is read.
 	lead = 250 * time.Millisecond
+	// lastCall is how long before a given start a worker stops waiting for the servers.
+	lastCall = 3 * time.Second
 	// connectingDevices and checkingSpaces bound what is done at once outside the timed phase.
 	connectingDevices = 256
 	checkingSpaces    = 16
@@ -61,6 +63,9 @@ type Options struct {
 	Loaders int
 	// History is the file in which to keep the recorded history. The default is not to keep it.
 	History string
+	// CheckLater leaves that file unchecked, so that workers which share a machine need not all hold
+	// their histories in memory at once.
+	CheckLater bool
 	// Progress gets a line every few seconds.
 	Progress io.Writer
 }
@@ -185,8 +190,17 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	r.say("waiting for the servers to fold what was loaded")
-	if _, err = r.servers.awaitFold(ctx, r.Workers); err == nil {
-		pause.For(ctx, r.scenario.Settle)
+	waiting := ctx
+	if !r.StartAt.IsZero() { // the other workers will start then, and the debt would never be paid
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithDeadline(ctx, r.StartAt.Add(-lastCall))
+		defer cancel()
+	}
+	if _, err = r.servers.awaitFold(waiting, r.Workers); err == nil {
+		pause.For(waiting, r.scenario.Settle)
+	} else if waiting.Err() != nil {
+		r.say("starting although the servers have not finished folding")
+		return ctx.Err()
 	}
 	return err
 }
