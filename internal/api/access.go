@@ -55,6 +55,15 @@ func (s *Server) authorize(access access, c *call) (*auth.Grant, error) {
 	return grant, nil
 }
 
+// GuardSocket keeps foreign pages off the devices' socket of a node with no auth. With auth any page
+// may connect, since it gains nothing without a token.
+func (s *Server) GuardSocket(socket http.Handler) http.Handler {
+	if _, open := s.Verifier.(auth.Open); open {
+		return s.crossOrigin(socket)
+	}
+	return socket
+}
+
 // crossOrigin lets the allowed origins call next from a browser. It refuses the others outright,
 // since CORS alone hides only the answer, and a POST would still have been carried out.
 func (s *Server) crossOrigin(next http.Handler) http.Handler {

@@ -9,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/shapeshift-sync/shapeshift/internal/api"
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
 func TestTheOpenAPIFileHasExactlyTheRoutes(t *testing.T) {
@@ -157,6 +160,26 @@ func TestOneSubjectCannotUseUpANode(t *testing.T) {
 	}
 	s.as(auth.Grant{Subject: "modest"}).get("/v1/catalog").has(`{}`)
 	eventually(t, "the limit to pass", func() bool { return greedy.get("/v1/catalog").status == http.StatusOK })
+}
+
+func TestForeignPagesCannotSyncWithANodeThatHasNoAuth(t *testing.T) {
+	t.Parallel()
+	s := start(t, func(c *node.Config) { c.Verifier = auth.Open{} })
+	for origin, want := range map[string]int{
+		"":                      http.StatusSwitchingProtocols, // not a browser
+		"http://localhost:5173": http.StatusSwitchingProtocols,
+		s.url:                   http.StatusSwitchingProtocols,
+		"https://evil.example":  http.StatusForbidden,
+	} {
+		socket, response, err := websocket.Dial(t.Context(), s.url+wire.Path,
+			&websocket.DialOptions{HTTPHeader: http.Header{"Origin": {origin}}})
+		if err == nil {
+			socket.CloseNow()
+		}
+		if response == nil || response.StatusCode != want {
+			t.Errorf("from %q: %v, and not status %d", origin, err, want)
+		}
+	}
 }
 
 func TestOrigins(t *testing.T) {

@@ -78,7 +78,7 @@ func printShards(out io.Writer, status cluster.Status, everyShard bool) {
 		var replicas []string
 		healthy := shard.Leader != ""
 		for _, r := range shard.Replicas {
-			doubt := words(when(!r.Voter, "not voting"), when(!r.Current, cmp.Or(r.Waiting, "not current")))
+			doubt := words(when(!r.Voter, "not voting"), when(!r.Current, "waiting for "+cmp.Or(r.Waiting, "its log")))
 			replicas = append(replicas, r.Address+when(doubt != "", " ("+doubt+")"))
 			healthy = healthy && doubt == ""
 		}

@@ -103,7 +103,8 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.TLS != nil {
 		w = secureUpgrade{w}
 	}
-	// Any origin may connect: the token travels in Hello, so a page gains nothing from its cookies.
+	// The token travels in Hello, so a page gains nothing from its cookies. A node with no auth
+	// checks the origin before the request comes here.
 	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
 		return

@@ -111,7 +111,7 @@ func Start(config Config) (*Node, error) {
 	backup.Serve(member.Peers(), store)
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
-	mux.Handle("GET "+wire.Path, n.gateway)
+	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.gateway))
 	mux.Handle("/", n.api)
 	n.Handler = api.LimitUnreadBodies(mux)
 
