@@ -46,7 +46,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 15 | One disk emptied, old or damaged; it catches up before it answers | Load |
 | 16 | A device killed at any moment, or put back to a copy | Load |
 | 17 | Power loss, failed syncs, full disks, wrong clocks, a device out of storage | No: the public surface has no way to cause them |
-| 18 | Zones, more replicas, adding and removing nodes | No: left to the cluster's tests |
+| 18 | Zones, more replicas, adding and removing nodes | `remove` and `add` by hand, with no load. The rest is left to the cluster's tests |
 | 19 | Fernhollow's scale: 180,000 devices, 40,000 edits a second, its three incidents | No: [the fleet](../docs/fleet.md) measures it. Here, only their shape and a backlog of 10,000 |
 | | **Migrations** | |
 | 20 | Every step and type means what the guide and the specification say | Load, `stories` |
@@ -55,7 +55,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 23 | Commands are safe to repeat, and exit non-zero on failure | Load, `interface` |
 | 24 | A lens that fails shows null, and other versions keep the value | Load, `stories`. Not the untranslated marks |
 | 25 | The whole subset of CEL, the same on server and device | No: only the museum's expressions. The vectors cover the rest |
-| 26 | The figures of `check`, `impact`, `review` and `status` | No: only that `check` and `status` give JSON |
+| 26 | The figures of `check`, `impact`, `review` and `status` | By hand, on one record and 20 devices |
 | | **The command line and HTTP** | |
 | 27 | `dev`: ports, directories, pid files, SIGTERM, bringing nodes back | `interface` |
 | 28 | `gen`, `log`, `export`, `token keygen`, `fleet run` and `fleet check` | Load, `interface`, `recovery` |
@@ -64,13 +64,27 @@ device is known. A read that begins after that must hold it, which covers order 
 | 31 | Errors are problem documents; awkward values come back as written | `interface`, `hostile` |
 | 32 | A token gets what it names and no more | `hostile`. **Finding 3** |
 | 33 | A backup restores, devices are told, and pending edits survive it | `recovery`. Not under load |
-| 34 | `cluster abandon` tells devices | Once, by hand. **Finding 4** |
-| 35 | TLS, JWKS, CORS, rate limits, the console, `deploy/` | No: they do not bear on what becomes of an edit |
+| 34 | `cluster abandon` tells devices, and HTTP cursors | By hand. **Finding 4** |
+| 35 | TLS, JWKS, CORS, rate limits, the console, `deploy/` | TLS, origins and the HTTP rate by hand. **Finding 5**. Not the rest |
 | | **The SDK** | |
 | 36 | The outline works; transactions are atomic; upgrades and downgrades need no network | Load, `interface`, `recovery` |
 | 37 | Only what changed is written; a failed call queues nothing | Load, `hostile`, `recovery`. **Finding 1** |
 | 38 | A trimmed log, `leave`, and two apps on one SQLite file lose nothing | `recovery` |
 | 39 | Several users of a device, tabs, IndexedDB, React, the Go client | No: the driver is Node and SQLite, with one user |
+| | **Added by the second auditor, from the finished documents** | |
+| 40 | The README's example, and `make demo` | By hand |
+| 41 | Pacing holds others' changes for at most a second, and never a verdict or a sync | Load with `--fan-out 1`. By hand: 1.01 s, against 4 ms for a verdict and 7 ms with a sync |
+| 42 | With `--steer`, a device that names a `home` is moved, and syncs | By hand: 10 of 12 moved, on four nodes. Not under faults |
+| 43 | A killed leader is replaced at once, and a silent one after a timeout | Load, for the answers. Not the times |
+| 44 | Reads are the same whether or not a tail has been folded | Load, which does not control when folding happens |
+| 45 | Damaged state is kept as `state.damaged`, and `dev --only` brings the node back whole | By hand |
+| 46 | A backup is never overwritten. Restore refuses a damaged one, and a cluster in use | By hand. **Finding 6** |
+| 47 | A restore may change the nodes and shards. It keeps verdicts, and undoes later amendments and retirements | By hand, from 3 nodes and 16 shards to 1 and 3 |
+| 48 | A lens that is a plain mistake is refused without `--allow-loss` | By hand, with `check` |
+| 49 | The limits on the security page | An edit's, a space's name and a request's edits by hand, at the edge. The named constants by reading |
+| 50 | `serve` needs auth. Each kind of token reaches only its paths. Metrics name no space or subject | By hand |
+| 51 | A replica that a majority contradicts is rebuilt | No: the public surface has no way to cause it |
+| 52 | Sizing, upgrades between releases, and what is said of other engines | No |
 
 ## Findings
 
@@ -88,6 +102,14 @@ device is known. A read that begins after that must hold it, which covers order 
    retired one. *Corrected.*
 4. The cluster page said that devices are not told of `cluster abandon`, and the operations page that they
    are. They are. *Corrected.*
+5. **A node with no auth is open to web pages.** It refuses HTTP from a foreign origin, but accepts that origin's
+   WebSocket, where it asks for no token. It also takes any `Host`. The HTTP page said that it takes only pages from
+   loopback. *The socket now has the same rule, with a test. Any `Host` is still taken, and the documents say so.*
+6. Restoring a backup into a cluster that was already restored from it reports success, and leaves later edits in
+   place. *The operations page now says so.*
+7. No page said that a busy node holds changes for a second, or that replicas are compared. Some had the old time for an
+   election, left `cluster abandon` out of what changes the epoch, or forgot that certificates need a clock. An id
+   that is too long is `invalid`, where the promises implied `too_large`. *Corrected.*
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -129,3 +151,22 @@ Each full run has 17 faults and about 70 kills of devices. All were on a busy sh
 
 Finding 1 is too rare for a clean run to show anything. The probe of its first way failed before the fix, and passes.
 Short runs on three nodes, with seeds 1 to 4, had no violation.
+
+## The repeat, on the final code
+
+A second auditor, who wrote neither the system nor the driver, ran `make audit` with three seeds and `make planted-bugs`
+in a fresh clone of `f6fe40d`. The runs shared ten cores of a machine whose load average was about 70. Nothing failed,
+and nothing was run again. Findings 5 to 7 came from reading the documents and trying them.
+
+| Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|
+| 3 | 1 | 76,796 | 3,304 | 11,166 | 0 |
+| 5 | 1 | 65,798 | 3,278 | 7,847 | 0 |
+| 3 | 8101 | 75,485 | 2,627 | 11,012 | 0 |
+| 5 | 8101 | 93,793 | 2,469 | 15,614 | 0 |
+| 3 | 8102 | 66,040 | 2,738 | 8,001 | 0 |
+| 5 | 8102 | 81,787 | 2,536 | 12,316 | 0 |
+| 5, with `SHAPESHIFT_FAN_OUT=1` | 8103 | 64,523 | 3,054 | 8,195 | 0 |
+
+The last run is an addition: eight devices are too few to reach the default rate at which pacing begins. Each time,
+all 90 probes passed and the short run caught its ten tamperings. All seven planted bugs were caught.

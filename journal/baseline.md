@@ -21,3 +21,57 @@ One run, with auth on, on a 32-core machine that other work kept about 80% busy.
 
 This says that the design works, and little about its speed: three nodes carried the load meant for a
 third of one. The CPU figure is mostly the cost of waking up, on 32 cores, for one edit at a time.
+
+## Now against then
+
+Commit `d5df16c` against the baseline, in turn, three times each with no warm-up run, on a 32-core AMD EPYC
+virtual machine that ran nothing else, though its host had other tenants. The generator and the scenario are
+`d5df16c`'s in both. Three nodes with auth on share 12 cores, and each takes a node's share of the full storm's
+edits a second: 18,000 devices, of which 2,000 return in 40 s, and 2.06 million edits in all. These are all the
+runs made at this size.
+
+| Run, in order | Synced p50 / p99 / slowest, ms | Ack p50 / p99 / slowest, ms | Delivery p50 / p99, ms | Server CPU, s | Fold, s | Violations |
+|---|---|---|---|---|---|---|
+| Then 1 | 18.5 / 67.6 / 450 | 9.1 / 31.6 / 80 | 10.8 / 37.4 | 448.1 | 10.0 | 0 |
+| Now 1 | 9.1 / 29.3 / 108 | 4.4 / 11.3 / 45 | 21.8 / 58.6 | 294.7 | 5.0 | 0 |
+| Then 2 | 15.3 / 59.6 / 217 | 7.2 / 27.1 / 64 | 8.7 / 32.8 | 433.1 | 9.8 | 0 |
+| Now 2 | 9.2 / 49.9 / 112 | 4.5 / 18.4 / 95 | 22.4 / 58.9 | 303.1 | 4.1 | 0 |
+| Then 3 | 13.2 / 46.6 / 170 | 6.3 / 24.6 / 64 | 7.6 / 28.2 | 418.1 | 10.0 | 0 |
+| Now 3 | 9.5 / 36.4 / 123 | 4.6 / 16.9 / 62 | 22.7 / 58.9 | 305.4 | 4.5 | 0 |
+| **Then, median** | 15.3 / **59.6** / 217 | 7.2 / 27.1 / 64 | 8.7 / 32.8 | **433.1** | 10.0 | |
+| **Now, median** | 9.2 / **36.4** / 112 | 4.5 / 16.9 / 62 | 22.4 / 58.9 | **303.1** | 4.5 | |
+
+- **Server CPU fell by 30%, and ack p50 and p99 by 37% and 38%.** The ranges do not overlap.
+- **Synced p99 fell by 39% at the median, but the ranges overlap.** The worst run now is slower than the best run
+  then. Each is the 21st slowest of 2,000 devices, and three runs do not fix the size of this gain.
+- **Delivery got worse:** 2.6 times at p50 and 1.8 times at p99. Fan-out has since been paced, which is the likely
+  cause; this comparison does not isolate it. The slowest ack did not improve, and the slowest of all is in a run now.
+- The baseline improved with each run. The virtual CPUs waited 21 s for the host in its first, and 2 to 5 s in
+  each of the other five.
+- Server CPU is counted until folding is paid. So it includes about 5 s more of a nearly idle cluster then, and leaves
+  out any later compactions in both. The host's own count for a whole run, with loading, checking and the
+  generator, fell by 17%: 1,357, 1,247 and 1,228 s then, and 1,054, 1,035 and 1,029 s now.
+- The generator was not the limit: it used 141 to 146 CPU seconds, and was at most 1.7 ms late at p99.
+
+This is not the full storm. It lasts a third as long, and a crew has 1,000 records, not 5,000. Fewer devices are
+away, so more are connected at the start. The nodes share one disk and talk over loopback, and each holds every
+shard. No TypeScript clients ride along; all the other checks ran.
+
+Check the two commits out side by side as `start/` and `candidate/`, run `make build` in both, and then this in
+each in turn:
+
+```bash
+gen=$PWD/../candidate/bin/shapeshift; dir=$(mktemp -d); ulimit -n $(ulimit -Hn)
+$gen token keygen $dir/key >/dev/null
+taskset -c 0-11 bin/shapeshift dev --nodes 3 --port 0 --dir $dir/data --auth-key $dir/key --json >$dir/urls 2>$dir/log &
+dev=$!
+until [ -s $dir/urls ]; do kill -0 $dev || exit 1; sleep 0.2; done
+taskset -c 12-31 $gen fleet run ../candidate/scenarios/storm.yaml --scale 0.1 \
+  --url $(jq -r '.urls|join(",")' $dir/urls) --auth-key $dir/key --report $dir/report.json --loaders 64 \
+  --set data.crew_records=1000 --set warmup=10s --set checks.riders=0 \
+  --set waves.0.devices=5000 --set waves.0.over=40s \
+  --set waves.1.devices=15000 --set waves.1.over=40s
+kill $dev; wait $dev
+jq '{synced_p99_ms, ack_p50_ms, ack_p99_ms, server_cpu_seconds, violations}' $dir/report.json
+rm -r $dir
+```

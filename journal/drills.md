@@ -15,8 +15,8 @@ whose load average was 50 to 120.
 | `cluster remove` | 2.1 s | 33 ms | 2.4 s, with a restart |
 | `cluster add` | 5.7 s | 36 ms | 22 ms |
 
-The seconds in the last column are devices waiting: a node that stops tells them to stay away for 1 to 3 s, so that they
-do not all arrive at the next together.
+The seconds in the last column are devices waiting: a node that stopped told them to stay away for 1 to 3 s, so that they
+would not all arrive at the next together. That has since been cut to about 300 ms.
 
 The first rolling restart passed with no reconnection at all. It had ended before the devices connected. It now waits for them.
 
@@ -69,3 +69,29 @@ and an 8 MB cache. A stage ends when the cluster has settled with even shares. T
 | 5 are killed, 10 s of grace included | 16.7 s | 5-7 | 2-3 | 11.8 GB | 284 s |
 
 Every record was read back at the end.
+
+## On real machines
+
+Ten servers in three zones, with 60,000 devices and 28,000 edits a second. A power loss kills the process, leaves its
+connections open and drops its unsynced writes. No run had a violation. The figure is the slowest ack.
+
+| | First run | Second, at `f6fe40d` | Third, the same commit |
+|---|---|---|---|
+| One node loses power, for 10 s | 1.8 s | 1.7 s | |
+| A zone loses power | 3.5 s | 3.2 s | 3.1 s |
+| It returns, after 10 s (22 s in the third) | **11.5 s** | **13.6 s** | 1.0 s |
+| All lose power, for 5 s | 24 s | 17 s | |
+| A node is destroyed, and later replaced | 14 s for its devices, 1.7 s for its shards | | |
+| Edits checked | 5.8 million | 5.8 million | 1.6 million |
+
+A zone's return costing more than its loss was a surprise. We reasoned that nodes which were still replaying were being
+handed leadership, so `d5df16c` syncs the applied state each second, to shorten the replay, and hands over only to a node that is
+ready. **That guess was wrong, or not the whole cause:** recovery from losing everything got quicker, and the zone's return did not.
+Throughput fell by half for 8 s, while the returning nodes took 15 to over 20 s to be ready. We took profiles in a third run, and it did
+not happen; they were ready in 4 and 10 s. It is not explained.
+
+A destroyed machine refuses nothing, so its devices wait for their pings to time out before they move.
+
+**14 of 30 nodes were killed at once**, from every zone, under 40,000 edits a second from 180,000 devices, and started again 10 s
+later. Half of the shards lost their majority, and the rest carried on. Most edits were acknowledged 7 s after the restart. The longest
+stall was 29 s, and the slowest ack 31 s. All 3.4 million edits were found in the logs, with no violation.

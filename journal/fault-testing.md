@@ -91,7 +91,7 @@ In a later round two more runs failed too early to show their promise. A stale o
 a version was unpublished, and the suite stopped on that wrong answer. It still fails the run, but readers
 and the witness now carry on, so that the history is whole.
 
-## The long run
+## The long run, on one machine
 
 `GOGC=200 shapeshift fleet faults --runs 200 --parallel 8 --seed 100`, with all three fixes in, stopped for
 time after 26 minutes. It used 12.4 cores on average. Eight runs that had just begun were dropped.
@@ -172,6 +172,51 @@ The single node that costs most is a leader cut off in one direction: 4.6 s in t
 five. By reasoning, one that cannot hear goes on sending heartbeats for up to 2 s, and only then does the election
 timeout begin.
 
+## The long run, on 15 machines
+
+Seeds 1000 to 1224, three at a time on each machine of 4 cores. **The first pass, at `d5df16c`, failed 4 of 225.**
+
+| Seed | What it found | The fix |
+|---|---|---|
+| 1008 | After a failed fsync a node hung while closing, neither serving nor dead | A close that takes 15 s ends the process |
+| 1033 | The rig recorded one edit twice: it took verdicts to arrive in order | The rig's rule, [checked below](#changes-to-the-tests-checked) |
+| 1048 | An operator's command gave up when its connection broke in mid-answer | The client retries any broken connection |
+| 1139 | A rejected edit came back on a Go device | [Above](#bugs-found) |
+
+The same seeds then ran at `f6fe40d`, once. A seed fixes the faults and not the timing, so this shows that the
+system is no worse, and the tests of each fix show the rest.
+
+**225 runs, none failed: 5,625 faults on nodes and 27,858 on devices, with 61,692,953 edits and 1,463,090 reads checked.**
+
+| Fault | Times, one node out | Longest stall | Times, more out | Longest stall | Longest after repair |
+|---|---|---|---|---|---|
+| clock-jump | | | 248 | 2.2 s | 1.9 s |
+| empty-disk | 248 | 2.5 s | | | 2.1 s |
+| failed-fsync | 241 | 2.1 s | | | 2.1 s |
+| flipped-bits | 244 | 3.2 s | | | 3.3 s |
+| full-disk | 249 | 3.4 s | | | 2.0 s |
+| kill-all | | | 248 | 5.3 s | 2.5 s |
+| kill-leader | 235 | 4.8 s | 15 | 4.5 s | 2.3 s |
+| kill-minority | 167 | 2.7 s | 78 | 5.0 s | 3.2 s |
+| kill-until-rebuilt | 231 | 1.9 s | 12 | 9.8 s | 1.7 s |
+| old-disk | 242 | 2.6 s | | | 2.8 s |
+| old-disk-worst-case | | | 248 | 10.6 s | 3.6 s |
+| partition-leader | 221 | 3.5 s | 27 | 3.4 s | 2.0 s |
+| partition-minority | 153 | 3.3 s | 92 | 4.5 s | 1.8 s |
+| partition-one-link | 225 | 3.0 s | 21 | 1.2 s | 2.1 s |
+| partition-one-way | 204 | 4.5 s | 39 | 4.5 s | 1.9 s |
+| pause-leader | 209 | 2.7 s | 32 | 5.0 s | 2.0 s |
+| pause-majority | | | 231 | 4.7 s | 2.8 s |
+| power-loss-all | | | 238 | 5.6 s | 2.2 s |
+| power-loss-leader | 234 | 2.2 s | 6 | 2.1 s | 1.8 s |
+| replace-node | | | 251 | 2.2 s | 1.6 s |
+| rolling-restart | | | 242 | 2.9 s | 1.4 s |
+| slow-disk | 218 | 5.9 s | 26 | 4.8 s | 3.2 s |
+| slow-links | | | 250 | 3.1 s | 2.2 s |
+
+Losing one node stalled a shard for 4.8 s at most, which leaves little slack under the limit of 5. One node with a slow
+disk, which is not lost, stalled a shard for 5.9 s.
+
 ## Changes to the tests, checked
 
 Each was read by somebody who did not write it. Four were weaker than they looked, and were mended.
@@ -185,5 +230,6 @@ Each was read by somebody who did not write it. Four were weaker than they looke
 | A crash on an old or empty disk fails the run | Stricter, but with a gap: the repair started any victim that had crashed while its fault lasted, as in the 4 s of `old-disk-worst-case`. That now fails the run. |
 | The cluster tests' network refuses connections | It replaced a case, where it should have added one: a leader that lost power could now be succeeded at once. A node that is down is unreachable again, and `TestRandomFaults` runs each seed both ways. `TestRequestsOutliveTheirLeader` did still cover a silent leader: it hangs if the election timeout is made 1,000 times longer. |
 | The fleet's loader waits for the witness | Yes. It slows only the loading of recorded spaces, drops no check, and fails if the copy does. |
+| After a kill during an edit, the newest pending edit is taken for it only if its number is new | Yes, and the old rule was wrong (seed 1033). With edits 1 and 2 rejected and 3 applied, the feed gives 3 its verdict first. If edit 4 then dies unsaved, the newest pending is 2, which the old rule recorded a second time. We tried the real client with and without that feed, and with 4 saved and not: the rules differ only in that case, and both find a saved 4. The old one could also trip on a client that had lost its last edit, which the checker reports anyway, as an edit with no verdict. A saved edit that the new one missed would be in the log with no author, which fails P3. |
 
-The gaps were found by reading. With them closed, five runs of every kind passed, and all seven planted bugs were caught.
+The four gaps were found by reading. With them closed, five runs of every kind passed, and all seven planted bugs were caught.

@@ -48,7 +48,16 @@ Any node can serve any device, by forwarding. With `--steer`, a node instead sen
 the leader of its crew's shard. That removes the first and fourth rows of the table above, and costs the device a
 second handshake.
 
-STEER_TABLE
+The storm at full size, one run of each:
+
+| | Synced p99 | Ack p50 | Ack p99 | Server CPU |
+|---|---|---|---|---|
+| Forwarding, before pacing | 580 ms | 44.8 ms | 186 ms | 8,657 s |
+| Forwarding | 303 ms | 25.5 ms | 135 ms | 9,400 s |
+| Steering | 168 ms | 7.5 ms | 44 ms | 8,434 s |
+
+The runs were not alternated, and each met more data than those before it. Steering ran second, and later steered
+storms had a p99 ack of 57 to 85 ms, so trust the medians more than the tails.
 
 Both stay. Forwarding needs only a load balancer, so it is the default. Steering needs every node to be
 reachable by name. Devices are not moved again when a leader changes: they fall back on forwarding, which is

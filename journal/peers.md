@@ -27,6 +27,8 @@ a busy machine: 1,588, pinned, with every edit read back.
 - At 100 devices, pinned: 4.3 to 4.6 times PouchDB, and 17 to 19 times Jazz.
 - At 1,000, pinned: 6.0 and 7.2 times PouchDB in one run. Against the other runs' figures, `461e6f1` is 4.9 to 6.0
   times PouchDB, and 22 to 25 times Jazz.
+- A later round at 1,000, pinned, on a busy machine: ours 56,900 and PouchDB 8,800, which is 6.4 times. Jazz took the
+  edits, but timed out when they were read back, so it has no figure. All three have never finished one run at that size.
 - `461e6f1` measured worse than `24d0f09`. They were not timed alternately, so that may be the disk, or may be real.
 
 Small sizes mislead both ways. Our figure includes 10 s of a running node, which made up most of the 0.54 CPU-seconds of a
