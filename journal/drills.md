@@ -93,5 +93,5 @@ not happen; they were ready in 4 and 10 s. It is not explained.
 A destroyed machine refuses nothing, so its devices wait for their pings to time out before they move.
 
 **14 of 30 nodes were killed at once**, from every zone, under 40,000 edits a second from 180,000 devices, and started again 10 s
-later. Half of the shards lost their majority, and the rest carried on. Most edits were acknowledged 7 s after the restart. The longest
+later. Half of the shards lost their majority, and the rest carried on. Most of the waiting edits were acknowledged within 10 s of the restart. The longest
 stall was 29 s, and the slowest ack 31 s. All 3.4 million edits were found in the logs, with no violation.
