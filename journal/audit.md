@@ -85,6 +85,9 @@ device is known. A read that begins after that must hold it, which covers order 
 | 50 | `serve` needs auth. Each kind of token reaches only its paths. Metrics name no space or subject | By hand |
 | 51 | A replica that a majority contradicts is rebuilt | No: the public surface has no way to cause it |
 | 52 | Sizing, upgrades between releases, and what is said of other engines | No |
+| | **Added by the third auditor** | |
+| 53 | A node with no auth refuses the socket to a foreign page | By hand |
+| 54 | The figures on [the performance page](../docs/performance.md) | Read against the runs' reports. Not measured again |
 
 ## Findings
 
@@ -152,7 +155,7 @@ Each full run has 17 faults and about 70 kills of devices. All were on a busy sh
 Finding 1 is too rare for a clean run to show anything. The probe of its first way failed before the fix, and passes.
 Short runs on three nodes, with seeds 1 to 4, had no violation.
 
-## The repeat, on the final code
+## The repeat
 
 A second auditor, who wrote neither the system nor the driver, ran `make audit` with three seeds and `make planted-bugs`
 in a fresh clone of `f6fe40d`. The runs shared ten cores of a machine whose load average was about 70. Nothing failed,
@@ -170,3 +173,19 @@ and nothing was run again. Findings 5 to 7 came from reading the documents and t
 
 The last run is an addition: eight devices are too few to reach the default rate at which pacing begins. Each time,
 all 90 probes passed and the short run caught its ten tamperings. All seven planted bugs were caught.
+
+## The last repeat, on the final code
+
+The fix for finding 5 came after those runs, so a third auditor ran `make audit` on `3b1e0a9`, once with each of two
+seeds, side by side in fresh clones. Nothing failed. Each time, all 90 probes passed and the ten tamperings were caught.
+
+| Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|
+| 3 | 1 | 90,714 | 3,483 | 14,390 | 0 |
+| 5 | 1 | 100,599 | 3,478 | 17,431 | 0 |
+| 3 | 9203 | 83,840 | 2,701 | 13,703 | 0 |
+| 5 | 9203 | 87,937 | 2,617 | 15,299 | 0 |
+
+The fix was also tried by hand on `shapeshift dev`. An upgrade of `/v1/sync` got 403 from `https://evil.example`, `null` and
+`http://localhost.evil.example`, and 101 from a loopback origin or none. A foreign origin with a `Host` to match still gets
+101, as the security page warns.

@@ -72,7 +72,7 @@ Every record was read back at the end.
 
 ## On real machines
 
-Ten servers in three zones, with 60,000 devices and 28,000 edits a second. A power loss kills the process, leaves its
+Ten servers in three zones, with 60,000 devices, 28,000 edits a second and only 1.8 million records. A power loss kills the process, leaves its
 connections open and drops its unsynced writes. No run had a violation. The figure is the slowest ack.
 
 | | First run | Second, at `f6fe40d` | Third, the same commit |
@@ -82,13 +82,15 @@ connections open and drops its unsynced writes. No run had a violation. The figu
 | It returns, after 10 s (22 s in the third) | **11.5 s** | **13.6 s** | 1.0 s |
 | All lose power, for 5 s | 24 s | 17 s | |
 | A node is destroyed, and later replaced | 14 s for its devices, 1.7 s for its shards | | |
+| Delivery to other devices, p99 of the run | 14.9 s | 9.7 s | 11.6 s |
 | Edits checked | 5.8 million | 5.8 million | 1.6 million |
 
 A zone's return costing more than its loss was a surprise. We reasoned that nodes which were still replaying were being
 handed leadership, so `d5df16c` syncs the applied state each second, to shorten the replay, and hands over only to a node that is
 ready. **That guess was wrong, or not the whole cause:** recovery from losing everything got quicker, and the zone's return did not.
 Throughput fell by half for 8 s, while the returning nodes took 15 to over 20 s to be ready. We took profiles in a third run, and it did
-not happen; they were ready in 4 and 10 s. It is not explained.
+not happen; they were ready in 4 and 10 s. It is not explained. Nor is the slow delivery in that third run, though
+devices on a silent node would account for it.
 
 A destroyed machine refuses nothing, so its devices wait for their pings to time out before they move.
 
