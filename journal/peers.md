@@ -1,7 +1,8 @@
 # One node against PouchDB and Jazz 2
 
 The target is 5 times PouchDB's edits for each second of server CPU, and 25 times Jazz 2's, with folding paid.
-**With all three at one size, both are missed.** At the scenario's own size PouchDB's is met and Jazz's is not.
+**PouchDB's is met at the scenario's size of 1,000 devices. Jazz's is met, barely, at 300, and has not been shown in one run
+at 1,000. Both were missed at 100**, on an earlier commit.
 [bench/README.md](../bench/README.md) has the method.
 
 ## Figures
@@ -33,6 +34,18 @@ a busy machine: 1,588, pinned, with every edit read back.
 
 Small sizes mislead both ways. Our figure includes 10 s of a running node, which made up most of the 0.54 CPU-seconds of a
 run with 20 devices. And a small store has little to compact.
+
+### On the final code
+
+Three rounds with 300 devices, and one with 1,000, side by side on a machine with little other work. Each was pinned to its own 4 cores,
+and in each the systems took turns.
+
+| Devices | Shapeshift | PouchDB 9 | Jazz 2 | Times PouchDB | Times Jazz |
+|---|---|---|---|---|---|
+| 300 | 58,140 | 7,393 | 2,253 | 7.9 | 25.8 |
+| 300 | 59,289 | 7,282 | 2,208 | 8.1 | 26.9 |
+| 300 | 55,762 | 7,526 | 2,218 | 7.4 | 25.1 |
+| 1,000 | 61,200 | 6,631 | unfinished | 9.2 | |
 
 ## Where our CPU goes
 
