@@ -44,7 +44,7 @@ type device struct {
 	conn   atomic.Pointer[net.Conn] // the latest
 
 	unseen map[string][]*history.Edit // by space, those that the witness has not seen
-	last   map[history.EditID]uint64  // by writer, the last number recorded; the key's Seq is 0
+	last   map[history.EditID]uint64  // by writer, the last number recorded
 	unsure *history.Edit              // an edit during which the app died; it has no number yet
 
 	backup     *client.Memory
@@ -85,7 +85,7 @@ func (d *device) launch(stored *client.Memory, backupTime history.Time) (err err
 	// feed, while a rejected one before it still waits for the reason.
 	if pending := d.client.Pending(); d.unsure != nil && len(pending) > 0 {
 		newest := pending[len(pending)-1]
-		if id := d.idOf(newest); id.Seq > d.last[writerOf(id)] {
+		if id := d.idOf(newest); id.Seq > d.last[id.Writer()] {
 			d.made(newest, d.unsure)
 		}
 	}
@@ -118,11 +118,6 @@ func (d *device) dial(ctx context.Context, _, address string) (net.Conn, error) 
 func (d *device) idOf(e *client.Edit) history.EditID {
 	launch, seq := e.Number()
 	return history.EditID{Space: e.Space, Author: d.client.Author(), Launch: launch, Seq: seq}
-}
-
-func writerOf(id history.EditID) history.EditID {
-	id.Seq = 0
-	return id
 }
 
 // work edits and reads, through one mishap after another, until ctx ends.
@@ -201,7 +196,8 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	intent.EditID = d.idOf(edit)
 	d.recorder.Record(history.Event{Edit: intent})
-	if d.last[writerOf(intent.EditID)] = intent.Seq; edit.Space != lockedSpace {
+	d.last[intent.Writer()] = intent.Seq
+	if edit.Space != lockedSpace {
 		d.unseen[edit.Space] = append(d.unseen[edit.Space], intent)
 	}
 }

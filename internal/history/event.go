@@ -42,6 +42,12 @@ type EditID struct {
 	Seq    uint64 `json:"seq"`
 }
 
+// Writer returns id without its number, which names all the edits that are numbered with it.
+func (id EditID) Writer() EditID {
+	id.Seq = 0
+	return id
+}
+
 // An Op is an op as the HTTP interface spells it. Keys of Set may nest, or be dotted paths.
 type Op = reference.NamedOp
 

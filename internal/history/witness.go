@@ -47,7 +47,7 @@ type Witness struct {
 	logs     []*copiedLog
 
 	mu      sync.Mutex
-	decided map[EditID]uint64 // by writer, the last number seen in a log; the key's Seq is 0
+	decided map[EditID]uint64 // by [EditID.Writer], the last number seen in a log
 }
 
 type copiedLog struct {
@@ -102,11 +102,9 @@ func (w *Witness) Copy(ctx context.Context, space string) (err error) {
 // Saw reports whether the witness has found an edit in the log. A workload that waits for this
 // cannot outrun the witness, however little of the log is kept.
 func (w *Witness) Saw(id EditID) bool {
-	seq := id.Seq
-	id.Seq = 0
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.decided[id] >= seq
+	return w.decided[id.Writer()] >= id.Seq
 }
 
 // copy records a log up to its end, and returns where that is.
@@ -136,14 +134,13 @@ func (w *Witness) copy(ctx context.Context, api *admin.Client, log *copiedLog) (
 }
 
 func (w *Witness) note(space string, e model.Logged, at Time) {
-	writer := EditID{Space: space, Author: e.Author, Launch: e.Launch}
-	logged := Logged{EditID: writer, Position: e.Position, Version: e.Version, Revision: e.Revision,
+	id := EditID{Space: space, Author: e.Author, Launch: e.Launch, Seq: e.Seq}
+	logged := Logged{EditID: id, Position: e.Position, Version: e.Version, Revision: e.Revision,
 		Seen: e.Seen, Ops: Ops(e.Ops), Time: at}
-	logged.Seq = e.Seq
 	w.recorder.Record(Event{Logged: &logged})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.decided[writer] = e.Seq
+	w.decided[id.Writer()] = id.Seq
 }
 
 // Finish records the catalog, the rest of each log, and each space as every supported version
