@@ -27,6 +27,8 @@ type Head struct {
 	Snapshot raftpb.Snapshot
 	// Bytes is the size of the entries written since the snapshot was.
 	Bytes uint64
+
+	terms terms
 }
 
 // Head returns the head of a group's log, which is zero if there is none.
@@ -68,9 +70,15 @@ func (s *Store) loadLog(group uint64, h *Head) error {
 		if binary.BigEndian.Uint64(key[9:]) != next {
 			return false, nil
 		}
+		var err error
+		if h.terms.at(next) != h.Last.Term { // from there on, every entry has that term
+			var e raftpb.Entry
+			err = e.Unmarshal(value)
+			h.terms = h.terms.with(fence.Position{Term: e.Term, Index: next})
+		}
 		next++
 		h.Bytes += uint64(len(value))
-		return true, nil
+		return true, err
 	})
 	if err == nil && next != h.Last.Index+1 {
 		err = fmt.Errorf("group %d lacks entry %d of %d", group, next, h.Last.Index)
@@ -130,6 +138,7 @@ func (c *change) setEntry(group uint64, h *Head, e *raftpb.Entry) {
 	value := raftpb.MustMarshalTo(e, c.store.buffer[:e.SizeUpperLimit()])
 	_ = c.batch.Set(entryKey(group, e.Index), value, nil)
 	h.Last = fence.Position{Term: e.Term, Index: e.Index}
+	h.terms = h.terms.with(h.Last)
 	h.Bytes += uint64(len(value))
 }
 

@@ -77,7 +77,7 @@ func (c *change) step(u *raftpb.Update) {
 		promises = true
 		c.dropEntries(u.ShardID)
 		c.setSnapshot(u.ShardID, &h, u.Snapshot)
-		h.Last.Term, h.Last.Index = u.Snapshot.Term, u.Snapshot.Index
+		h.Last.Term, h.Last.Index, h.terms = u.Snapshot.Term, u.Snapshot.Index, nil
 	}
 	for i := range u.EntriesToSave {
 		c.setEntry(u.ShardID, &h, &u.EntriesToSave[i])
@@ -102,8 +102,13 @@ func (l logDB) SaveSnapshots(updates []raftpb.Update) error {
 func (l logDB) IterateEntries(
 	entries []raftpb.Entry, size, group, _, low, high, maxSize uint64,
 ) ([]raftpb.Entry, uint64, error) {
-	if high = min(high, l.store.Head(group).Last.Index+1); low >= high {
+	h := l.store.Head(group)
+	if high = min(high, h.Last.Index+1); low >= high {
 		return entries, size, nil
+	}
+	// Dragonboat asks for no bytes only in LogReader.Term, which takes nothing else from the entry.
+	if term := h.terms.at(low); maxSize == 0 && high == low+1 && term != 0 {
+		return append(entries, raftpb.Entry{Term: term, Index: low}), size, nil
 	}
 	err := l.store.scan(entryKey(group, low), entryKey(group, high), func(_, value []byte) (bool, error) {
 		var e raftpb.Entry

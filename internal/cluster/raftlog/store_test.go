@@ -145,3 +145,45 @@ func TestStoredBytesChangeOnlyWithTheDiskFormat(t *testing.T) {
 		t.Errorf("the store now holds\n%s", got)
 	}
 }
+
+func TestTermsAreKnownWithoutReadingEntries(t *testing.T) {
+	f := begin(t)
+	expect := func(first uint64, want ...uint64) {
+		t.Helper()
+		for i, term := range want {
+			index := first + uint64(i)
+			got, _, err := f.IterateEntries(nil, 0, group, 1, index, index+1, 0)
+			if err != nil || len(got) != 1 || got[0].Term != term || got[0].Index != index || got[0].Cmd != nil {
+				t.Fatalf("entry %d is %+v, %v; want only the term %d", index, got, err, term)
+			}
+		}
+	}
+	f.append(2, 2, 4, 1)
+	f.append(3, 5, 6, 1)
+	f.append(4, 7, 8, 1)
+	expect(2, 2, 2, 2, 3, 3, 4, 4)
+	f.append(5, 4, 5, 1)
+	f.append(6, 6, 7, 1)
+	expect(2, 2, 2, 5, 5, 6, 6)
+	f.losePower()
+	expect(2, 2, 2, 5, 5, 6, 6)
+	f.must(f.SaveRaftState([]raftpb.Update{{ShardID: group, Snapshot: raftpb.Snapshot{Term: 3, Index: 4}}}, 0))
+	f.append(3, 5, 6, 1)
+	expect(5, 3, 3)
+}
+
+func TestOldTermsAreRead(t *testing.T) {
+	f := begin(t)
+	const last = 2 * maxTerms
+	for i := uint64(2); i <= last; i++ {
+		f.append(i, i, i, 1)
+	}
+	for i := uint64(2); i <= last; i++ {
+		if got, _, err := f.IterateEntries(nil, 0, group, 1, i, i+1, 0); err != nil || got[0].Term != i {
+			t.Fatalf("entry %d is %+v, %v", i, got, err)
+		}
+	}
+	if kept := len(f.store.Head(group).terms); kept != maxTerms {
+		t.Errorf("%d terms are kept", kept)
+	}
+}
