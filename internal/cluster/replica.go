@@ -31,6 +31,7 @@ type replica struct {
 	group, id uint64
 	logger    *slog.Logger
 	gate      fence.Gate
+	probes    probes
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -71,7 +71,7 @@ func (t *transport) receive(from string, body []byte) {
 		return
 	}
 	r, engine := t.node.running(m.ShardID, m.To)
-	if engine == nil || !t.hasRoomFor(&m) || !r.gate.Admit(&m) {
+	if engine == nil || !t.hasRoomFor(&m) || !r.gate.Admit(&m) || !r.probes.admit(&m, time.Now()) {
 		return
 	}
 	if m.Type == raftpb.TimeoutNow {
