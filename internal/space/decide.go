@@ -58,7 +58,7 @@ type decision struct {
 }
 
 func (d *decision) decide() (_ Refusal, err error) {
-	if d.space, err = d.state(d.run.Space); err != nil {
+	if d.space, err = d.state(d.run.Space, d.run.Edits.Count); err != nil {
 		return 0, err
 	}
 	if d.progress, err = d.space.progressOf(d.writer); err != nil {

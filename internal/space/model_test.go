@@ -25,6 +25,7 @@ func TestNoReaderCanTellHowAReplicaKeepsItsData(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		config := Config{LogBytes: rapid.SampledFrom([]int64{1, 400_000, 1 << 30}).Draw(t, "log"), IndexedIDs: 1}
 		config.rewriteBytes = rapid.SampledFrom([]int{1, foldRecordBytes}).Draw(t, "rewrite")
+		config.lookupIDs = rapid.SampledFrom([]uint64{1, lookupIDs}).Draw(t, "lookup")
 		m := &model{rig: newRig(t, catalog, config), plain: lens.NewState(translator), next: map[string]uint64{}}
 		defer func() { m.close() }()
 		m.device = device{state: lens.NewState(translator), pull: Pull{Space: crew, Author: "ana", Snapshot: true}}

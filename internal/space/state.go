@@ -18,6 +18,9 @@ import (
 // maxPresizedIDs bounds the memory that an index takes on the word of a stored count.
 const maxPresizedIDs = 1 << 14
 
+// lookupIDs is about how many ids a scan of a stored index reads for the cost of looking up one.
+const lookupIDs = 128
+
 // What things in a state weigh, in indexed ids.
 const (
 	stateWeight  = 64
@@ -33,8 +36,11 @@ type state struct {
 	head    uint64
 
 	// Ids are held as 128-bit hashes, which leave the garbage collector nothing to follow.
-	// deleted is a subset of exists.
+	// deleted is a subset of exists. They have every record that was created, deleted or restored
+	// since the fold that this state was loaded after, so any other is right in the stored index.
 	exists, deleted map[xxh3.Uint128]struct{}
+	whole           bool   // they also have all of the stored index
+	stored, lookups uint64 // until then: about how many ids it has, and how many were looked up
 	// parents has every write to a link slot since the fold that this state was loaded after. So a
 	// parent that is not here is right in the stored record.
 	parents map[xxh3.Uint128]string
@@ -52,8 +58,11 @@ func hashID(slot schema.Slot, id string) xxh3.Uint128 {
 	return h
 }
 
-// state returns the state of a space, loading it from the stored index and the tail if need be.
-func (m *machine) state(name string) (*state, error) {
+// state returns the state of a space that has some edits to decide, loading it if need be.
+//
+// After a restart every space is edited at once, and most of them a little. So ids are looked up one
+// by one, and the stored index is read whole only once that would have been cheaper.
+func (m *machine) state(name string, edits int) (*state, error) {
 	s := m.spaces[name]
 	if s == nil {
 		s = &state{spaceKeys: spaceKeys{m.shard, strings.Clone(name)}, machine: m}
@@ -64,25 +73,20 @@ func (m *machine) state(name string) (*state, error) {
 		s.weigh()
 	}
 	s.used = m.applied
+	if !s.whole && (s.lookups+uint64(edits))*m.store.config.lookupIDs >= s.stored {
+		defer s.weigh()
+		return s, m.read(s.loadIndex)
+	}
 	return s, nil
 }
 
 func (s *state) load(r *Reader) error {
 	v := r.Space(s.name)
-	s.head = v.head
-	s.exists, s.deleted = make(map[xxh3.Uint128]struct{}, min(v.records, maxPresizedIDs)), map[xxh3.Uint128]struct{}{}
+	s.head, s.stored, s.whole = v.head, v.records, v.head == 0
+	s.exists, s.deleted = map[xxh3.Uint128]struct{}{}, map[xxh3.Uint128]struct{}{}
 	s.parents, s.writers = map[xxh3.Uint128]string{}, map[Writer]progress{}
 	if s.head == 0 {
 		return nil
-	}
-	prefix := s.key(kindIndex)
-	for k, stored := range r.scan(prefix, nil) {
-		record := k.recordID(len(prefix))
-		h := hashID(record.table, record.id)
-		s.exists[h] = struct{}{}
-		if len(stored) == 1 && stored[0] == 1 {
-			s.deleted[h] = struct{}{}
-		}
 	}
 	for change := range v.Log(v.folded) {
 		for _, edit := range v.edits(change) {
@@ -92,18 +96,39 @@ func (s *state) load(r *Reader) error {
 	return nil
 }
 
+func (s *state) loadIndex(r *Reader) error {
+	known, prefix := s.exists, s.key(kindIndex)
+	s.exists, s.whole = make(map[xxh3.Uint128]struct{}, min(s.stored, maxPresizedIDs)), true
+	maps.Copy(s.exists, known)
+	for k, stored := range r.scan(prefix, nil) {
+		record := k.recordID(len(prefix))
+		h := hashID(record.table, record.id)
+		if _, ok := known[h]; !ok {
+			s.setStatus(h, string(stored) == storedDeleted)
+		}
+	}
+	return nil
+}
+
+// storedDeleted is what the stored index holds for a deleted record.
+const storedDeleted = "\x01"
+
+func (s *state) setStatus(h xxh3.Uint128, deleted bool) {
+	if s.exists[h] = struct{}{}; deleted {
+		s.deleted[h] = struct{}{}
+	}
+}
+
 // note takes in the ops of an applied edit.
 func (s *state) note(ops []lens.Op) {
 	links := s.machine.links.Load()
 	for i := range ops {
 		op := &ops[i]
 		switch op.Kind {
-		case lens.Create:
-			s.exists[hashID(op.Table, op.ID)] = struct{}{}
-		case lens.Delete:
-			s.deleted[hashID(op.Table, op.ID)] = struct{}{}
-		case lens.Restore:
-			delete(s.deleted, hashID(op.Table, op.ID))
+		case lens.Create, lens.Delete, lens.Restore:
+			h := hashID(op.Table, op.ID)
+			delete(s.deleted, h)
+			s.setStatus(h, op.Kind == lens.Delete)
 		}
 		for _, set := range op.Sets {
 			if links.has(set.Slot) {
@@ -116,13 +141,23 @@ func (s *state) note(ops []lens.Op) {
 // Status says whether a record exists, and whether it is deleted.
 func (s *state) Status(table schema.Slot, id string) lens.Status {
 	h := hashID(table, id)
-	if _, ok := s.exists[h]; !ok {
+	if _, ok := s.exists[h]; !ok && (s.whole || !s.lookUp(recordID{table, id}, h)) {
 		return lens.Missing
 	}
 	if _, ok := s.deleted[h]; ok {
 		return lens.Deleted
 	}
 	return lens.Live
+}
+
+// lookUp takes in one record from the stored index, and reports whether it is there.
+func (s *state) lookUp(record recordID, h xxh3.Uint128) bool {
+	s.lookups++
+	stored, found := s.get(s.key(kindIndex).record(record))
+	if found {
+		s.setStatus(h, stored == storedDeleted)
+	}
+	return found
 }
 
 // Parent returns the id in a record's link slot.

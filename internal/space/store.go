@@ -66,7 +66,8 @@ type Config struct {
 	Observer Observer
 	Logger   *slog.Logger
 
-	rewriteBytes int // foldRecordBytes, unless a test sets it
+	rewriteBytes int    // foldRecordBytes, unless a test sets it
+	lookupIDs    uint64 // the constant, likewise
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -149,6 +150,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.rewriteBytes == 0 {
 		c.rewriteBytes = foldRecordBytes
+	}
+	if c.lookupIDs == 0 {
+		c.lookupIDs = lookupIDs
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
