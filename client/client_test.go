@@ -100,7 +100,7 @@ func TestClient(t *testing.T) {
 		{"full-storage-loses-nothing", fullStorageLosesNothing},
 		{"another-users-edits-wait", anotherUsersEditsWait},
 		{"a-snapshot-resumes-after-a-relaunch", aSnapshotResumesAfterARelaunch},
-		{"a-new-epoch-renumbers", aNewEpochRenumbers},
+		{"a-new-epoch-skips-lost-numbers", aNewEpochSkipsLostNumbers},
 		{"held-until-published", heldUntilPublished},
 		{"retired-until-upgraded", retiredUntilUpgraded},
 	} {
@@ -299,7 +299,7 @@ func aSnapshotResumesAfterARelaunch(w *world) {
 }
 
 // A second cluster stands for the first, restored from a backup that holds nothing.
-func aNewEpochRenumbers(w *world) {
+func aNewEpochSkipsLostNumbers(w *world) {
 	var target atomic.Value
 	target.Store(w.url)
 	config := w.config(1, client.NewMemory())
@@ -315,7 +315,7 @@ func aNewEpochRenumbers(w *world) {
 	w.sync(c)
 	must.Get(s.Update(inspections, "kept", fields{"notes": "later"}))
 	w.sync(c)
-	if _, seq := edit.Number(); seq != 1 || c.Epoch() == epoch || len(s.List(inspections)) != 1 || s.Cursor() != 2 {
+	if _, seq := edit.Number(); seq != 2 || c.Epoch() == epoch || len(s.List(inspections)) != 1 || s.Cursor() != 2 {
 		w.Errorf("edit %d, cursor %d, records %v", seq, s.Cursor(), s.List(inspections))
 	}
 }

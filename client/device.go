@@ -32,7 +32,7 @@ func (d *device) Fill(batch *session.Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.commit() != nil {
-		return // an edit's new number must be on disk before it is sent
+		return // a verdict that came now could not be saved
 	}
 	for _, e := range c.queue {
 		head := wire.Run{
@@ -188,18 +188,12 @@ func (d *device) Denied(denied *wire.Denied) error {
 func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 	c := (*Client)(d)
 	return c.update(func() error {
-		s := c.space(run.Space)
-		switch outcome.Status {
-		case wire.Gap:
-			c.renumber(s, run.Launch, run.Seq)
-		case wire.Decided:
-			for e := range c.writtenBy(run.Space, run.Launch, run.Seq+uint64(run.Edits.Count)) {
-				if e.entry.Seq >= run.Seq {
-					c.decide(e, verdictOn(e.entry.Seq, outcome), outcome.Through)
-				}
+		for e := range c.writtenBy(run.Space, run.Launch, run.Seq+uint64(run.Edits.Count)) {
+			if outcome.Status == wire.Decided && e.entry.Seq >= run.Seq {
+				c.decide(e, verdictOn(e.entry.Seq, outcome), outcome.Through)
 			}
 		}
-		return c.saveVerdicts(s)
+		return c.saveVerdicts(c.space(run.Space))
 	})
 }
 

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 
-	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -89,8 +87,7 @@ func (e *Edit) announce(v Verdict) {
 	})
 }
 
-// Number returns the launch and the number under which the log holds the edit, or will. They change
-// only if the cluster is restored from a backup.
+// Number returns the launch and the number under which the log holds the edit, or will.
 func (e *Edit) Number() (launch, seq uint64) {
 	stored := locked(e.client, &e.entry)
 	return stored.Launch, stored.Seq
@@ -140,7 +137,7 @@ func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == n
 func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	body := wire.Edit{Seen: s.replica.Cursor, Ops: ops}
 	e, err := c.newEdit(c.lastID+1, entry{
-		Space: s.name, User: c.config.User, Launch: s.launch, Seq: s.seq + 1,
+		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,
 		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Append(nil),
 	})
 	if err != nil {
@@ -209,20 +206,4 @@ func (c *Client) front() []*Edit {
 		return cmp.Compare(e.id, id)
 	})
 	return slices.Clone(c.queue[:n])
-}
-
-// renumber moves the run of edits that met a gap to another launch, numbered from 1. It stops at a
-// missing number, so that the edits keep their distances: see [session.Relaunch].
-func (c *Client) renumber(s *Space, launch, first uint64) {
-	next := first
-	for e := range c.writtenBy(s.name, launch, math.MaxUint64) {
-		if e.entry.Verdict == nil && e.entry.Seq == next {
-			e.entry.Launch, e.entry.Seq, e.entry.Logged = session.Relaunch(launch, first), next-first+1, false
-			c.saveEdit(e)
-			next++
-		}
-	}
-	if s.launch == launch {
-		s.launch, s.seq = session.NewLaunch(), 0
-	}
 }

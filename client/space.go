@@ -17,11 +17,11 @@ type Space struct {
 	name   string
 
 	// The rest is guarded by client.mu.
-	followed    bool
-	denied      string // why the feed was refused
-	replica     *replica.Replica
-	overlay     *overlay // nil until a read needs it
-	launch, seq uint64   // of this launch's last edit
+	followed bool
+	denied   string // why the feed was refused
+	replica  *replica.Replica
+	overlay  *overlay // nil until a read needs it
+	seq      uint64   // of this launch's last edit
 }
 
 // Space returns a space. One that is not followed can be edited, but shows only pending edits.
@@ -33,7 +33,7 @@ func (c *Client) Space(name string) *Space {
 
 func (c *Client) space(name string) *Space {
 	if c.spaces[name] == nil {
-		c.spaces[name] = &Space{client: c, name: name, replica: replica.New(c.translator), launch: c.launch}
+		c.spaces[name] = &Space{client: c, name: name, replica: replica.New(c.translator)}
 	}
 	return c.spaces[name]
 }

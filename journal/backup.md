@@ -52,9 +52,16 @@ which is worse than the bug. So renumbering stops at a missing number.
 With that, no hash is needed. The device subtracts from the numbers what it adds to the launch. The sum then names
 one edit for good, through any number of restores, and the space and the epoch add nothing.
 
-One case is left, which [the protocol](../docs/protocol.md#epochs) states: two copies whose queues start at different
-edits. Closing it means never renumbering, and letting a writer tell the shard to skip numbers. That is a change to
-the protocol, and is probably the better design.
+One case was left: two copies whose queues start at different edits. With 5 and 6 lost, the device moves 7 to another
+launch, and a copy that holds 5, 6 and 7 sends them as they are. In `TestADeviceGoesBackToACopyThatHoldsALostEdit` that
+left four edits in a log that should have two, and an old title over a newer one.
+
+So devices no longer renumber. They tell the shard to skip the lost numbers, which took a flag in the protocol and
+removed code from both clients. A shard could skip any gap unasked, but a gap is also how the load generator notices a lost write.
+
+That leaves the copy's 5 and 6, which come after 7. No rule can both apply them and keep the device's order. If 5 and 7
+set one field, applying 5 late puts the old value back, with no conflict, since they have one author. So they are rejected, as
+`overtaken`: the app has them and can retry them. They had been given up with the restore in any case.
 
 ## Figures
 

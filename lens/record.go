@@ -151,6 +151,7 @@ const (
 	RecordDeleted Code = "record_deleted"
 	Forbidden     Code = "forbidden"
 	TooLarge      Code = "too_large"
+	Overtaken     Code = "overtaken"
 )
 
 // An Error is the rejection of an edit.

@@ -15,6 +15,9 @@ type Hello struct {
 	Home string
 }
 
+// Understood reports whether this release speaks the device's protocol.
+func (f *Hello) Understood() bool { return OldestProtocol <= f.Protocol && f.Protocol <= Protocol }
+
 func (*Hello) kind() byte { return kindHello }
 
 func (f *Hello) append(b []byte) []byte {
@@ -24,7 +27,7 @@ func (f *Hello) append(b []byte) []byte {
 }
 
 func (f *Hello) read(r *Reader) {
-	if f.Protocol = r.Uint32(); f.Protocol != Protocol {
+	if f.Protocol = r.Uint32(); !f.Understood() {
 		r.Rest() // whatever follows, the device deserves to be told what is wrong
 		return
 	}
@@ -60,10 +63,21 @@ func (f *Leave) read(r *Reader)         { f.Space = r.Text() }
 
 // Push carries the front of a device's queue, in order. A device sends the next only once
 // [Verdicts] has answered this one.
-type Push struct{ Runs []Run }
+type Push struct {
+	Runs []Run
+	// Skip answers a [Gap]: the device has no edit with the numbers that the shard lacks before the
+	// first run, and gives them up.
+	Skip bool
+}
 
-func (*Push) kind() byte               { return kindPush }
-func (f *Push) append(b []byte) []byte { return AppendList(b, f.Runs, (*Run).append) }
+func (*Push) kind() byte { return kindPush }
+
+func (f *Push) append(b []byte) []byte {
+	if b = AppendList(b, f.Runs, (*Run).append); f.Skip {
+		b = AppendBool(b, true)
+	}
+	return b
+}
 
 // read looks at the count first, since a run takes far more memory than bytes.
 func (f *Push) read(r *Reader) {
@@ -71,6 +85,7 @@ func (f *Push) read(r *Reader) {
 		r.Fail()
 	}
 	f.Runs = ReadList(r, (*Run).read)
+	f.Skip = r.More() && r.Bool()
 }
 
 // A Run is consecutive edits that one launch made to one space under one version.

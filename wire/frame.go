@@ -8,8 +8,12 @@ import (
 	"strings"
 )
 
-// Protocol is the number of this protocol. Any change to the bytes needs a new one.
-const Protocol = 1
+// Protocol is the number of this protocol. Any change to the bytes needs a new one. A server also
+// speaks those back to OldestProtocol, whose frames only lack some last fields.
+const (
+	Protocol       = 2
+	OldestProtocol = 1
+)
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"

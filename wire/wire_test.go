@@ -7,6 +7,7 @@ import (
 	"flag"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,6 +85,11 @@ var frames = []wire.Frame{
 	&wire.Close{Cause: wire.Moved, Reason: "why", Wait: 10, URL: "https://b.example", Epoch: 99},
 }
 
+// since2 are the frames that gained a last field in protocol 2. Where it is zero it is left out.
+var since2 = []wire.Frame{
+	&wire.Push{Runs: []wire.Run{{Space: "n:c", Launch: 12, Seq: 4, Version: 2, Fingerprint: fingerprint, Edits: edits}}, Skip: true},
+}
+
 // TestBytesHaveNotChanged fails when the encoding changes. Devices in tunnels cannot be told, so a
 // change that is meant needs a new [wire.Protocol], with the old one still served.
 func TestBytesHaveNotChanged(t *testing.T) {
@@ -93,6 +99,9 @@ func TestBytesHaveNotChanged(t *testing.T) {
 	}
 	for _, frame := range frames {
 		golden[reflect.TypeOf(frame).Elem().Name()] = hex.EncodeToString(wire.AppendFrame(nil, frame))
+	}
+	for _, frame := range since2 {
+		golden[reflect.TypeOf(frame).Elem().Name()+" 2"] = hex.EncodeToString(wire.AppendFrame(nil, frame))
 	}
 	got, _ := json.MarshalIndent(map[string]any{"protocol": wire.Protocol, "source": "wire/wire_test.go", "hex": golden},
 		"", "  ")
@@ -109,6 +118,7 @@ func TestBytesHaveNotChanged(t *testing.T) {
 
 func TestFramesComeBackFromOneMessage(t *testing.T) {
 	var message []byte
+	frames := slices.Concat(frames, since2)
 	for _, frame := range frames {
 		message = wire.AppendFrame(message, frame)
 	}

@@ -199,24 +199,24 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 	if len(runs) == 0 || len(f.Outcomes) > len(runs) {
 		return fmt.Errorf("%w: verdicts on runs that were not sent", ErrProtocol)
 	}
-	decided, held := 0, false
+	decided, last := 0, wire.Decided
 	for i := range f.Outcomes {
 		if err := c.device.Outcome(&runs[i], &f.Outcomes[i]); err != nil {
 			return err
 		}
-		if status := f.Outcomes[i].Status; status != wire.Decided {
-			held = status == wire.Unpublished
+		if last = f.Outcomes[i].Status; last != wire.Decided {
 			break
 		}
 		decided++
 	}
-	c.showHeld(held)
+	c.showHeld(last == wire.Unpublished)
 	wait := millis(f.Wait)
 	if decided == 0 {
 		wait = max(wait, minPushWait)
 	}
 	c.mu.Lock()
 	c.batch.reset()
+	c.batch.push.Skip = last == wire.Gap // the next push starts with the run that met it
 	c.pushAt = time.Now().Add(wait)
 	c.mu.Unlock()
 	c.Wake()

@@ -196,11 +196,6 @@ func (s *Session) resetFeeds() {
 // NewLaunch returns a random launch number.
 func NewLaunch() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt) }
 
-// Relaunch returns the launch under which a launch's edits go on, from 1, when the one numbered
-// first has met a gap. Each edit keeps the sum of its launch and its number. So a copy of the device
-// that renumbers the same edits repeats them, and no two edits ever share a launch and a number.
-func Relaunch(launch, first uint64) uint64 { return 1 + (launch-1+first-1)%value.MaxSafeInt }
-
 // RejectionOf returns the rejection that covers an edit of a decided run, or nil if it was applied.
 func RejectionOf(seq uint64, outcome *wire.Outcome) *wire.Rejection {
 	for i := range outcome.Rejections {

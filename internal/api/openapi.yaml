@@ -654,7 +654,7 @@ components:
     Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
-    Code: { type: string, enum: [invalid, record_missing, record_deleted, forbidden, too_large] }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, forbidden, too_large, overtaken] }
 
     Problem:
       type: object

@@ -315,7 +315,7 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	must.Get(tablet.Space(crew).Update("inspections", "c", fields{"title": "finished"}))
 	fresh.sync(tablet)
 
-	// A copy of the tablet from before it renumbered repeats its edits, and undoes nothing.
+	// A copy of the tablet from before the restore repeats its edits, and undoes nothing.
 	twin, newcomer := fresh.tablet(deviceBackup), fresh.tablet(client.NewMemory())
 	for _, c := range []*client.Client{twin, tablet, newcomer} {
 		if fresh.sync(c); !reflect.DeepEqual(titles(c), []any{"changed offline", "finished", "new"}) {
@@ -327,6 +327,41 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	}
 	if head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head; head != 6 {
 		t.Errorf("the log ends at %v, want 6", head)
+	}
+}
+
+// The copy's queue starts with an edit that the tablet has dropped, and that the backup lacks.
+func TestADeviceGoesBackToACopyThatHoldsALostEdit(t *testing.T) {
+	t.Parallel()
+	old, storage := start(t, local.Config{Shards: 1, Migrations: migrations}), client.NewMemory()
+	b, tablet := old.backUp(), old.tablet(storage)
+	write := func(title string) { must.Get(tablet.Space(crew).Create("inspections", "a", fields{"title": title})) }
+	write("acknowledged too late")
+	deviceBackup := storage.Clone()
+	old.sync(tablet)
+	write("pending")
+	must.Do(t, tablet.Close())
+	for key, stored := range must.Get(storage.Load()) {
+		if strings.HasPrefix(key, "edit/") { // as if the copy had been made while both were queued
+			must.Do(t, deviceBackup.Commit(map[string][]byte{key: stored}))
+		}
+	}
+
+	fresh := start(t, local.Config{Shards: 1})
+	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	tablet = fresh.tablet(storage)
+	fresh.sync(tablet)
+	write("finished")
+	fresh.sync(tablet)
+
+	twin := fresh.tablet(deviceBackup)
+	fresh.sync(twin)
+	head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head
+	if head != 2 || !reflect.DeepEqual(titles(twin), []any{"finished"}) {
+		t.Fatalf("the log ends at %v, and the copy shows %v", head, titles(twin))
+	}
+	if late := twin.Rejected(); len(late) != 1 || must.Get(late[0].Wait(fresh.ctx)).Code != "overtaken" {
+		t.Errorf("%d edits are rejected, want the lost one as overtaken", len(late))
 	}
 }
 

@@ -18,7 +18,7 @@ func expired(grant *auth.Grant, now time.Time) bool {
 // greet welcomes a device, or returns the Close that turns it away. The cheap checks come first.
 func (c *conn) greet(hello *wire.Hello) error {
 	g := c.gateway
-	if hello.Protocol != wire.Protocol {
+	if !hello.Understood() {
 		return upgradeRequired("this server speaks protocol %d, not %d", wire.Protocol, hello.Protocol)
 	}
 	if hello.Author == "" || len(hello.Author) > wire.MaxAuthorBytes || !utf8.ValidString(hello.Author) {

@@ -28,6 +28,7 @@ func (c *conn) push(frame *wire.Push) error {
 		return malformed("a push has at least one run")
 	}
 	p := &push{Submission: shards.Submission{Subject: grant.Subject, Author: c.hello.Author, Caller: c.hello.Version}}
+	p.Skip = frame.Skip
 	for _, run := range frame.Runs {
 		if err := checkRun(&run); err != nil {
 			return malformed("%v", err)

@@ -33,6 +33,7 @@ type Submission struct {
 	Subject, Author string
 	Caller          uint32 // the version of the app that sends them
 	Runs            []Run
+	Skip            bool // see [wire.Push]
 }
 
 // A Run is a run as it arrived, whose Edits have passed their Check, and what the node that took
@@ -57,6 +58,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (outcomes []wire.Outc
 		}
 		batch := space.Batch{
 			Subject: s.Subject, Author: s.Author, Caller: s.Caller, Time: uint64(max(time.Now().UnixMilli(), 0)),
+			Skip: s.Skip && len(outcomes) == 0,
 		}
 		for i := 0; i < len(rest) && c.Of(rest[i].Space) == shard && c.knows(rest[i].Version); i++ {
 			batch.Runs = append(batch.Runs, validate(c.Translator(), &rest[i]))

@@ -29,6 +29,7 @@ type Batch struct {
 	Caller          uint32 // the version of the app, which must not be retired
 	Time            uint64 // Unix milliseconds, for people only
 	Runs            []Run
+	Skip            bool // the writer gives up the numbers that the shard lacks before the first run
 }
 
 // A Run is consecutive edits of one writer that have been through validation.
@@ -55,13 +56,17 @@ func (b *Batch) Command() []byte {
 	out := append(make([]byte, 0, size), commandBatch)
 	out = wire.AppendString(wire.AppendString(out, b.Subject), b.Author)
 	out = wire.AppendUint(wire.AppendUint(out, b.Caller), b.Time)
-	return wire.AppendList(out, b.Runs, (*Run).append)
+	if out = wire.AppendList(out, b.Runs, (*Run).append); b.Skip {
+		out = wire.AppendBool(out, true)
+	}
+	return out
 }
 
 func (b *Batch) read(r *wire.Reader) {
 	b.Subject, b.Author = r.Text(), r.Text()
 	b.Caller, b.Time = r.Uint32(), r.Uint()
 	b.Runs = wire.ReadList(r, (*Run).read)
+	b.Skip = r.More() && r.Bool()
 }
 
 func (run *Run) append(b []byte) []byte {

@@ -33,7 +33,7 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	for i := range b.Runs {
 		run := &b.Runs[i]
 		d := decision{machine: m, run: run, time: b.Time, writer: Writer{b.Subject, b.Author, run.Launch}}
-		if result.Refusal, err = d.decide(); err != nil {
+		if result.Refusal, err = d.decide(b.Skip && i == 0); err != nil {
 			return Result{}, err
 		}
 		d.outcome.Next, d.outcome.Through = d.progress.decided+1, d.progress.through
@@ -57,7 +57,7 @@ type decision struct {
 	outcome  wire.Outcome
 }
 
-func (d *decision) decide() (_ Refusal, err error) {
+func (d *decision) decide(maySkip bool) (_ Refusal, err error) {
 	if d.space, err = d.state(d.run.Space, d.run.Edits.Count); err != nil {
 		return 0, err
 	}
@@ -74,8 +74,12 @@ func (d *decision) decide() (_ Refusal, err error) {
 		}
 	}
 	if d.run.Seq > next {
-		d.outcome.Status = wire.Gap
-		return NotRefused, nil
+		if !maySkip {
+			d.outcome.Status = wire.Gap
+			return NotRefused, nil
+		}
+		d.skip(next)
+		next = d.run.Seq
 	}
 	if end <= next {
 		return NotRefused, nil
@@ -92,6 +96,15 @@ func (d *decision) decide() (_ Refusal, err error) {
 	d.space.setProgress(d.writer, d.progress)
 	d.keepReceipts(next, d.outcome.Rejections[repeated:])
 	return NotRefused, d.space.err
+}
+
+// skip rejects the numbers from next up to the run's, whose edits were lost in a restore. An older
+// copy of the device may still hold them, and to apply them then would undo the writer's later edits.
+func (d *decision) skip(next uint64) {
+	d.keepRejections([]wire.Rejection{{
+		Seq: next, Count: d.run.Seq - next, Code: lens.Overtaken,
+		Reason: "the cluster lost this edit, and has since decided later ones of the same device",
+	}})
 }
 
 // consultPast finds the first verdicts on the run's edits before end, and checks that an HTTP
@@ -175,12 +188,7 @@ func (d *decision) appendChange(seq uint64, edits wire.Edits) {
 // needs no receipt: its number is below the writer's next, and it is not among the rejections.
 func (d *decision) keepReceipts(first uint64, rejections []wire.Rejection) {
 	last := d.progress.decided
-	for some := range slices.Chunk(rejections, receiptRejections) {
-		stored := wire.AppendUint(wire.AppendUint(nil, d.time), d.run.Version)
-		stored = wire.AppendList(stored, some, (*wire.Rejection).Append)
-		end := some[len(some)-1]
-		d.set(d.space.key(kindRejections).writer(d.writer).number(end.Seq+end.Count-1), stored)
-	}
+	d.keepRejections(rejections)
 	if len(d.run.Digests) > 0 {
 		prefix := d.space.key(kindDigests).writer(d.writer)
 		stored := wire.AppendList(wire.AppendUint(nil, first), d.run.Digests[first-d.run.Seq:], appendDigest)
@@ -188,6 +196,15 @@ func (d *decision) keepReceipts(first uint64, rejections []wire.Rejection) {
 		if last > keptDigests && last/keptDigests != (first-1)/keptDigests {
 			_ = d.batch.DeleteRange(prefix, prefix.clone().number(last-keptDigests), nil)
 		}
+	}
+}
+
+func (d *decision) keepRejections(rejections []wire.Rejection) {
+	for some := range slices.Chunk(rejections, receiptRejections) {
+		stored := wire.AppendUint(wire.AppendUint(nil, d.time), d.run.Version)
+		stored = wire.AppendList(stored, some, (*wire.Rejection).Append)
+		end := some[len(some)-1]
+		d.set(d.space.key(kindRejections).writer(d.writer).number(end.Seq+end.Count-1), stored)
 	}
 }
 

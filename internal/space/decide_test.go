@@ -61,6 +61,20 @@ func TestARepeatGetsItsFirstVerdict(t *testing.T) {
 	}
 }
 
+func TestSkippedNumbersAreRejectedForGood(t *testing.T) {
+	r := startRig(t, fernhollow())
+	third, fifth := r.run(3, 1, create("a")), r.run(5, 1, create("b"))
+	third.Launch, fifth.Launch = tablet.Launch, tablet.Launch
+	skip := Batch{Subject: tablet.Subject, Author: tablet.Author, Caller: 1, Runs: []Run{third, fifth}, Skip: true}
+	for range 2 {
+		expect(t, r.execute(skip.Command()), "next 4; gap; next 4")
+	}
+	expect(t, r.submit(tablet, r.run(2, 1, note("a", "lost"), create("a"), create("c"))), "next 5; 2 overtaken")
+	if head := r.head(); head != 2 {
+		t.Errorf("the log has %d edits, not 2", head)
+	}
+}
+
 func TestNothingIsDecidedAfterAGap(t *testing.T) {
 	r := startRig(t, fernhollow())
 	elsewhere := r.run(1, 1, create("b"))

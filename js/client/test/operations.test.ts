@@ -4,6 +4,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
+import { numbered, QUEUE } from "../src/store/layout.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { backUp, launch, scratchDir, SPACE, until } from "./support/device.js";
 import { generate, INCIDENT, MIGRATIONS } from "./support/schemas.js";
@@ -131,10 +132,36 @@ test("a device ahead of a backup is told, converges and keeps its pending edits"
   await inspections.update("c", { title: "Finished" });
   await db.synced();
 
-  // A copy of the device from before it renumbered repeats its edits, and undoes nothing.
+  // A copy of the device from before the restore repeats its edits, and undoes nothing.
   const twin = await launch(1, { url: restored.url, storage: copy });
   await twin.db.synced();
   const titles = [{ title: "Changed offline" }, { title: "Finished" }];
   expect([inspections.list(), twin.inspections.list()]).toMatchObject([titles, titles]);
   expect(await restored.log(SPACE)).toHaveLength(4);
+});
+
+test("a copy of a device that holds an edit which a restore lost applies nothing twice", async () => {
+  const [former, restored, storage] = [await start(), await start(), memory()];
+  const before = await launch(1, { url: former.url, storage });
+  await before.db.synced();
+  before.db.disconnect();
+  await before.inspections.create({ id: "a", title: "Acknowledged too late" });
+  await before.inspections.create({ id: "b", title: "Pending" });
+  await before.db.close();
+  const copy = await backUp(storage);
+  const disk = await storage.open(); // as if the first had then been acknowledged, and dropped
+  await disk.commit((await disk.load()).revision, [[QUEUE, numbered(1), undefined]]);
+  await disk.close();
+
+  const { db, inspections } = await launch(1, { url: restored.url, storage });
+  await db.synced();
+  await inspections.update("b", { title: "Finished" });
+  await db.synced();
+
+  const twin = await launch(1, { url: restored.url, storage: copy });
+  await twin.db.synced();
+  expect(twin.inspections.list()).toMatchObject([{ title: "Finished" }]);
+  expect(twin.db.rejected).toMatchObject([{ code: "overtaken" }]);
+  expect(await (await twin.db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
+  expect(await restored.log(SPACE)).toHaveLength(3);
 });

@@ -184,7 +184,7 @@ describe("snapshots and spaces", () => {
     expect(done).toHaveBeenCalled();
   });
 
-  test("after a restore the device keeps its records, starts again and renumbers", async () => {
+  test("after a restore the device keeps its records, starts again and skips", async () => {
     const { db, line, server, inspections, run } = await editing();
     await line.say(verdicts([{ through: 2 }]), line.echo(run, 2));
     await inspections.update("a", { title: "New", notes: "The edit after one that is lost" });
@@ -199,7 +199,8 @@ describe("snapshots and spaces", () => {
     expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
     await next.welcome({ epoch: 2 });
     await next.say(verdicts([{ status: GAP, next: 1 }]));
-    expect(next.runs).toMatchObject([{ launch: run.launch + 1, seq: 1 }]);
+    expect(next.sent("push").map(({ skip }) => skip)).toEqual([undefined, true]);
+    expect(next.runs).toMatchObject([{ launch: run.launch, seq: 2 }]);
   });
 });
 

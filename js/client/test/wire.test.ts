@@ -76,9 +76,15 @@ const fromServer: ServerFrame[] = [
   { kind: "close", cause: "moved", reason: "why", wait: 10, url: "https://b.example", epoch: 99 },
 ];
 
+/** The frames that gained a last field in protocol 2. */
+const fromDevice2: DeviceFrame[] = [
+  { kind: "push", runs: [{ space, launch: 12, seq: 4, ...app, edits }], skip: true },
+];
+
 test("the examples here are all of those in the specification", () => {
   expect(spec.protocol).toBe(PROTOCOL);
-  expect(Object.keys(spec.hex)).toHaveLength(fromDevice.length + fromServer.length + 2);
+  const frames = [...fromDevice, ...fromServer, ...fromDevice2];
+  expect(Object.keys(spec.hex)).toHaveLength(frames.length + 2);
 });
 
 test.each(fromDevice)("$kind is encoded as specified", (frame) => {
@@ -89,6 +95,10 @@ test.each(fromDevice)("$kind is encoded as specified", (frame) => {
 test.each(fromServer)("$kind is decoded as specified", (frame) => {
   expect(decodeFrames(goldenFrame(frame.kind))).toEqual([frame]);
   expect(encodeServerFrames([frame])).toEqual(goldenFrame(frame.kind));
+});
+
+test.each(fromDevice2)("$kind of protocol 2 is encoded as specified", (frame) => {
+  expect(encodeFrames([frame])).toEqual(goldenFrame(`${frame.kind} 2`));
 });
 
 test("edit and record bodies are as specified", () => {

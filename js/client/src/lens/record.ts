@@ -14,7 +14,8 @@ export const MAX_OPS = 4096;
 export const MAX_ID_BYTES = 256;
 
 /** The few grounds on which an edit may be rejected. A lens is never one. */
-export type Code = "invalid" | "record_missing" | "record_deleted" | "forbidden" | "too_large";
+export type Code =
+  "invalid" | "record_missing" | "record_deleted" | "forbidden" | "too_large" | "overtaken";
 
 /** A write to one slot. Views share its value, so nobody may change it. */
 export interface SlotValue {

@@ -73,22 +73,6 @@ export function dropApplied(tx: Transaction): void {
   }
 }
 
-/**
- * Moves the run of edits that met a gap to another launch, numbered from 1. Each keeps the sum of
- * its launch and its number. So a copy of the device that renumbers the same edits repeats them, and
- * no two edits ever share a launch and a number.
- */
-export function renumber(tx: Transaction, stuck: QueuedEdit): void {
-  const shift = stuck.seq - 1;
-  const room = Number.MAX_SAFE_INTEGER - shift;
-  const launch = stuck.launch > room ? stuck.launch - room : stuck.launch + shift;
-  let seq = 1;
-  for (const [key, edit] of undecided(tx, stuck.user)) {
-    if (edit.launch !== stuck.launch || edit.space !== stuck.space) continue;
-    if (edit.seq === seq + shift) tx.put(QUEUE, key, { ...edit, launch, seq: seq++ });
-  }
-}
-
 /** Records who has signed in, and gives them the edits that were nobody's. */
 export function signIn(tx: Transaction, user: string): void {
   updateDevice(tx, { user });

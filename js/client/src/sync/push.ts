@@ -1,10 +1,10 @@
 // The front of the queue as a Push, and what its Verdicts do to the queue.
 
 import { QUEUE, type QueuedEdit } from "../store/layout.js";
-import { acknowledge, reject, renumber, undecided } from "../store/queue.js";
+import { acknowledge, reject, undecided } from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import { encodeEdit } from "../wire/bodies.js";
-import { DECIDED, GAP, MAX_EDIT_BYTES, MAX_PUSH_EDITS, MAX_PUSH_RUNS } from "../wire/frames.js";
+import { DECIDED, MAX_EDIT_BYTES, MAX_PUSH_EDITS, MAX_PUSH_RUNS } from "../wire/frames.js";
 import type { Outcome, Run } from "../wire/frames.js";
 
 /**
@@ -48,12 +48,11 @@ function continues(run: Run | undefined, edit: QueuedEdit): boolean {
 }
 
 export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): void {
+  if (outcome.status !== DECIDED) return;
   for (const [i, key] of run.keys.entries()) {
     const edit = tx.get(QUEUE, key);
     // The feed, or another process, may have dealt with it since it was sent.
-    if (edit?.launch !== run.launch || edit.through !== undefined) continue;
-    if (outcome.status === GAP) return renumber(tx, edit);
-    if (outcome.status !== DECIDED) return;
+    if (!edit || edit.through !== undefined) continue;
     const seq = run.seq + i;
     const rejection = outcome.rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);
     if (rejection) reject(tx, key, rejection);

@@ -13,7 +13,7 @@ import type { Lenses } from "../store/lenses.js";
 import { dropApplied } from "../store/queue.js";
 import type { Rows, Transaction } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
-import { MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
+import { GAP, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, ServerFrame } from "../wire/frames.js";
 import { applyChange, applyPage, type Speaker } from "./intake.js";
 import { applyOutcome, nextPush, type SentRun } from "./push.js";
@@ -62,6 +62,8 @@ export class Session {
   private passed?: Record<string, number>;
   private inFlight?: SentRun[];
   private blocked = false;
+  /** The front of the queue has met a gap: the numbers before it went with edits that are lost. */
+  private skip = false;
 
   constructor(
     private readonly rows: Rows,
@@ -145,6 +147,7 @@ export class Session {
         return;
       case "verdicts":
         this.blocked = frame.outcomes.at(-1)?.status === UNPUBLISHED;
+        this.skip = frame.outcomes.at(-1)?.status === GAP;
         this.paused = this.blocked || frame.wait > 0 || frame.outcomes.length === 0;
         this.inFlight = undefined;
         return;
@@ -223,7 +226,7 @@ export class Session {
       return [];
     }
     this.inFlight = runs;
-    return [{ kind: "push", runs }];
+    return [{ kind: "push", runs, skip: this.skip }];
   }
 
   private checkEpoch(rows: Rows | Transaction): void {

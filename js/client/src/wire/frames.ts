@@ -4,7 +4,7 @@ import type { Code, Conflict, Slot } from "../lens/index.js";
 import { readConflict } from "./bodies.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 
-export const PROTOCOL = 1;
+export const PROTOCOL = 2;
 export const PATH = "/v1/sync";
 
 export const MAX_EDIT_BYTES = 1 << 20;
@@ -39,7 +39,7 @@ export type DeviceFrame =
   | Hello
   | { kind: "follow"; space: string; cursor: number; resume: string; tail: boolean }
   | { kind: "leave"; space: string }
-  | { kind: "push"; runs: Run[] }
+  | { kind: "push"; runs: Run[]; skip?: boolean }
   | { kind: "token"; token: string }
   | { kind: "sync"; id: number }
   | { kind: "ping" };
@@ -128,7 +128,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
     case "leave":
       return w.text(f.space);
     case "push":
-      return w.list(f.runs, writeRun);
+      w.list(f.runs, writeRun);
+      return f.skip ? w.flag(true) : w;
     case "token":
       return w.text(f.token);
     case "sync":

@@ -86,7 +86,7 @@ const READERS: ((r: Reader) => DeviceFrame)[] = [
     tail: r.flag(),
   }),
   (r) => ({ kind: "leave", space: r.text() }),
-  (r) => ({ kind: "push", runs: r.list(readRun) }),
+  (r) => ({ kind: "push", runs: r.list(readRun), skip: r.more ? r.flag() : undefined }),
   (r) => ({ kind: "token", token: r.text() }),
   (r) => ({ kind: "sync", id: r.number() }),
   () => ({ kind: "ping" }),

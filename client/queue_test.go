@@ -6,7 +6,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
-	"github.com/shapeshift-sync/shapeshift/value"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -49,30 +48,6 @@ func answer(t testing.TB, c *Client, e *Edit, outcome wire.Outcome) {
 	run.Launch, run.Seq = e.Number()
 	if err := (*device)(c).Outcome(&run, &outcome); err != nil {
 		t.Fatal(err)
-	}
-}
-
-// Closing up the hole would give an edit the number that another copy of the device gives its neighbour.
-func TestRenumberingStopsAtAHoleAndIsNeverContinued(t *testing.T) {
-	c, edits := queued(t, 5)
-	old, _ := edits[0].Number()
-	answer(t, c, edits[3], wire.Outcome{Rejections: []wire.Rejection{{Seq: 4, Count: 1, Code: "invalid"}}})
-	answer(t, c, edits[1], wire.Outcome{Status: wire.Gap, Next: 1})
-	moved := session.Relaunch(old, 2)
-	for i, want := range map[int][2]uint64{1: {moved, 1}, 2: {moved, 2}, 4: {old, 5}} {
-		if launch, seq := edits[i].Number(); [2]uint64{launch, seq} != want {
-			t.Errorf("edit %d is number %d of %d, want %v", i+1, seq, launch, want)
-		}
-	}
-	next, err := c.Space("a:b").Delete("inspections", "i1")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if launch, seq := next.Number(); launch == old || launch == moved || seq != 1 {
-		t.Errorf("a new edit is number %d of %d", seq, launch)
-	}
-	if got := session.Relaunch(value.MaxSafeInt, 2); got != 1 {
-		t.Errorf("launch %d follows the last", got)
 	}
 }
 
