@@ -24,7 +24,7 @@ func (d *device) Follow(follow *wire.Follow) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := (*Client)(d).space(follow.Space)
-	follow.Cursor, follow.Resume, s.denied = s.replica.Cursor, s.replica.Resume, ""
+	follow.Cursor, follow.Time, follow.Resume, s.denied = s.replica.Cursor, s.replica.Time, s.replica.Resume, ""
 }
 
 func (d *device) Fill(batch *session.Batch) {
@@ -166,6 +166,7 @@ func (d *device) Snapshot(page *wire.Snapshot) error {
 			return nil
 		}
 		c.installSnapshot(s, page.Cursor)
+		s.replica.Time = page.Time
 		for _, mark := range page.Marks {
 			for e := range c.writtenBy(s.name, mark.Launch, mark.Next) {
 				e.entry.Logged = true
@@ -231,7 +232,7 @@ func (d *device) Restored(epoch uint64) error {
 		c.identity.Epoch = epoch
 		c.saveIdentity()
 		for _, s := range c.spaces {
-			s.replica.Cursor = 0
+			s.replica.Cursor, s.replica.Time = 0, 0
 			c.dropStaged(s)
 			c.saveSpace(s)
 		}

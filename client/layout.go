@@ -17,7 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
-// format is the number of the layout below. Any change to it needs a new one.
+// format is the number of the layout below. A change that another release would misread needs a new one.
 const format = 1
 
 // The first part of each key in storage, and what follows it.
@@ -43,6 +43,7 @@ type identity struct {
 // A place is how far the device has got in a space.
 type place struct {
 	Cursor uint64 `json:"cursor"`
+	Time   uint64 `json:"time,omitempty"`
 	Resume []byte `json:"resume,omitempty"`
 }
 
@@ -77,7 +78,7 @@ func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
 
 func (c *Client) saveSpace(s *Space) {
 	if key := kindSpace + "/" + s.name; s.followed {
-		c.saveJSON(key, place{s.replica.Cursor, []byte(s.replica.Resume)})
+		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, []byte(s.replica.Resume)})
 	} else {
 		c.unsaved[key] = nil
 	}
@@ -193,7 +194,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		var at place
 		err = json.Unmarshal(data, &at)
 		s := c.space(name)
-		s.followed, s.replica.Cursor, s.replica.Resume = true, at.Cursor, string(at.Resume)
+		s.followed, s.replica.Cursor, s.replica.Time, s.replica.Resume = true, at.Cursor, at.Time, string(at.Resume)
 		return err
 	case kindRecord, kindStaged:
 		return loadRecord(c.space(name).replica, kind, within, data)

@@ -71,6 +71,21 @@ refilled from the shards.
 On one node, we guessed that a device ahead of the log was already mended by a snapshot. The test hung instead: a client
 refuses a snapshot that goes back, and would have gone on refusing until the log overtook it. It is now told to start over.
 
+That missed a device whose cursor the new history had overtaken: it kept `kept0 lost0 lost1 new2` for good
+(`TestASingleNodeNoticesACursorFromALostHistory`). These were reasoned about, and the last was built.
+
+- **A new epoch at each start.** Every restart would make every device download everything.
+- **An id for each start, and the heads of the logs when it began.** A device would have to keep an id with each cursor, since it
+  may connect in a start and not follow that space. And the node would keep a head for each space and start.
+- **The node remembers in which start it last fed each device.** No client changes, but a Follow becomes a write, which
+  a full disk would stop, and it is fooled when the newer disk is put back again.
+- **The device says what it saw at its cursor.** A change already carries its time in milliseconds, which the device now sends
+  back. The node stores nothing, and reads one change for each Follow. With more replicas it reads nothing.
+
+The clock need not be right: the check fails only if two histories have the same millisecond at one position. A change that is
+trimmed cannot be checked, so the device takes a snapshot, as it would have for any position before that one. An unfinished snapshot
+has no such position, so a lone node begins it again after a restart.
+
 ## Evidence
 
 `TestRandomFaults` runs 3 or 5 nodes in one process, under writes that are each read back through a random node. A

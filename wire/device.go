@@ -42,16 +42,20 @@ type Follow struct {
 	Cursor uint64 // the last position that the device holds; 0 asks for a snapshot
 	Resume string // from the last page of an unfinished snapshot that the device has kept
 	Tail   bool   // start at the end of the log, for a follower that keeps no records
+	// Time is that of the change at Cursor, or 0. It tells that change from one that took its place
+	// after a lone node was put back to an older copy.
+	Time uint64
 }
 
 func (*Follow) kind() byte { return kindFollow }
 
 func (f *Follow) append(b []byte) []byte {
-	return AppendBool(AppendString(AppendUint(AppendString(b, f.Space), f.Cursor), f.Resume), f.Tail)
+	b = AppendBool(AppendString(AppendUint(AppendString(b, f.Space), f.Cursor), f.Resume), f.Tail)
+	return appendOptional(b, f.Time)
 }
 
 func (f *Follow) read(r *Reader) {
-	f.Space, f.Cursor, f.Resume, f.Tail = r.Text(), r.Uint(), r.Text(), r.Bool()
+	f.Space, f.Cursor, f.Resume, f.Tail, f.Time = r.Text(), r.Uint(), r.Text(), r.Bool(), readOptional(r)
 }
 
 // Leave ends the feed of a space.

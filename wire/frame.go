@@ -129,6 +129,21 @@ func DecodeChange(message string, c *Change) (rest string, err error) {
 	return outer.rest, body.Done()
 }
 
+// appendOptional appends the last field of a frame, unless it is 0.
+func appendOptional(b []byte, n uint64) []byte {
+	if n == 0 {
+		return b
+	}
+	return AppendUint(b, n)
+}
+
+func readOptional(r *Reader) uint64 {
+	if !r.More() {
+		return 0
+	}
+	return r.Uint()
+}
+
 // CheckSpace returns an error unless name can name a space.
 func CheckSpace(name string) error {
 	group, rest, _ := strings.Cut(name, ":")

@@ -32,7 +32,7 @@ type Change struct {
 	Space    string
 	Position uint64
 	Revision uint64 // of the shard's catalog when the edits were decided
-	Time     uint64 // Unix milliseconds by some node's clock, for people only
+	Time     uint64 // Unix milliseconds by some node's clock, which orders nothing
 	Subject  string
 	Author   string
 	Launch   uint64 // 0 for an HTTP writer
@@ -77,6 +77,7 @@ type Snapshot struct {
 	// The last page says where the snapshot stands, and which of the device's edits it holds.
 	Cursor uint64
 	Marks  []Mark
+	Time   uint64 // of the change at Cursor, for a [Follow]; 0 if the server will not check it
 }
 
 // A Mark says that a launch's edits numbered below Next are decided, and in the snapshot.
@@ -87,13 +88,14 @@ func (*Snapshot) kind() byte { return kindSnapshot }
 func (f *Snapshot) append(b []byte) []byte {
 	b = AppendUint(AppendBool(AppendString(b, f.Space), f.First), f.Total)
 	b = AppendList(AppendList(b, f.Records, (*KeyedRecord).Append), f.Conflicts, AppendConflict)
-	return AppendList(AppendUint(AppendString(b, f.Resume), f.Cursor), f.Marks, (*Mark).append)
+	b = AppendList(AppendUint(AppendString(b, f.Resume), f.Cursor), f.Marks, (*Mark).append)
+	return appendOptional(b, f.Time)
 }
 
 func (f *Snapshot) read(r *Reader) {
 	f.Space, f.First, f.Total = r.Text(), r.Bool(), r.Uint()
 	f.Records, f.Conflicts = ReadList(r, (*KeyedRecord).Read), ReadList(r, ReadConflict)
-	f.Resume, f.Cursor, f.Marks = r.Text(), r.Uint(), ReadList(r, (*Mark).read)
+	f.Resume, f.Cursor, f.Marks, f.Time = r.Text(), r.Uint(), ReadList(r, (*Mark).read), readOptional(r)
 }
 
 func (m *Mark) append(b []byte) []byte { return AppendUint(AppendUint(b, m.Launch), m.Next) }

@@ -25,6 +25,7 @@ type Key struct {
 type Replica struct {
 	*lens.State
 	Cursor uint64
+	Time   uint64 // of the change at the cursor: see [wire.Follow]
 	// Staged holds the records of an unfinished snapshot, and Resume continues it.
 	Staged map[Key]*lens.Record
 	Resume string
@@ -48,6 +49,7 @@ func (r *Replica) Advance(change *wire.Change) (touched []Key, conflicts []lens.
 			return nil, nil, fmt.Errorf("the edit at %d: %w", change.Stamp(i).Position, err)
 		}
 	}
+	r.Time = change.Time
 	stamp := lens.Stamp{Version: change.Version, Author: strings.Clone(change.Author)}
 	for _, edit := range edits {
 		r.Cursor++

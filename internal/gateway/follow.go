@@ -63,6 +63,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 	f := &follow{conn: c, pulling: true, next: space.Pull{
 		Space: strings.Clone(frame.Space), Subject: grant.Subject, Author: c.hello.Author,
 		Cursor: frame.Cursor, Resume: strings.Clone(frame.Resume), Snapshot: frame.Cursor == 0, Tail: frame.Tail,
+		Lone: c.hello.Protocol > 1 && c.gateway.Cluster.Identity().Replicas == 1, Time: frame.Time,
 	}}
 	f.cancel = c.gateway.Hub.Subscribe(f.next.Space, f)
 
@@ -224,18 +225,18 @@ func (f *follow) pull() (head uint64, ok bool) {
 		if err != nil || f.left {
 			continue
 		}
-		if page.Head < f.next.Cursor && c.outdated() == nil {
+		if (page.Head < f.next.Cursor || page.Forked) && c.outdated() == nil {
 			c.pastHead()
 		}
 		c.evolveLocked()
 		c.enqueue(page.Frames)
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)
-		f.next.Snapshot, f.next.Tail = false, false
+		f.next.Snapshot, f.next.Tail, f.next.Time = false, false, 0
 		return page.Head, true
 	}
 }
 
-// pastHead deals with a device that has seen more than a log holds. With one replica, that is what
+// pastHead deals with a device that has seen what a log does not hold. With one replica, that is what
 // an older copy of the data directory looks like, and the device must start over. It is no ground
 // for a new epoch, since a device may lie. The caller holds c.mu.
 func (c *conn) pastHead() {

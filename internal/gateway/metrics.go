@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		ahead: with.NewCounter(prometheus.CounterOpts{
 			Name: "shapeshift_cursors_past_head_total",
-			Help: "Devices found with a cursor past the end of a log: a sign of an old copy of the data.",
+			Help: "Devices found to have seen changes that a log does not hold: a sign of an old copy of the data.",
 		}),
 		applied: edits.WithLabelValues("applied"), rejected: edits.WithLabelValues("rejected"),
 		liveAck: ack.WithLabelValues("live"), backlogAck: ack.WithLabelValues("backlog"),

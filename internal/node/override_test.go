@@ -176,3 +176,27 @@ func TestASingleNodeOnAnOlderCopy(t *testing.T) {
 	s.check(s.AbandonNodes(s.ctx))
 	s.agree("new0 new1 new2", early, late)
 }
+
+func TestASingleNodeNoticesACursorFromALostHistory(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Config{Shards: 1, Migrations: migrations})
+	only := s.local.Nodes[0]
+	s.write("kept", 1)
+	innocent, byChanges := s.tablet(), s.tablet()
+	innocent.Disconnect()
+	putBack := s.copyDisks(only)
+	s.up(only)
+	s.write("lost", 2)
+	s.sync(byChanges)
+	bySnapshot := s.tablet()
+	byChanges.Disconnect()
+	bySnapshot.Disconnect()
+	putBack()
+	s.up(only)
+
+	s.write("new", 3)
+	s.agree("kept0 new0 new1 new2", innocent, byChanges, bySnapshot)
+	if told := s.metric(only, "shapeshift_cursors_past_head_total"); told != 2 {
+		t.Errorf("%v devices were made to start over, not the 2 that saw lost edits", told)
+	}
+}

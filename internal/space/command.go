@@ -27,7 +27,7 @@ type Writer struct {
 type Batch struct {
 	Subject, Author string
 	Caller          uint32 // the version of the app, which must not be retired
-	Time            uint64 // Unix milliseconds, for people only
+	Time            uint64 // Unix milliseconds; it orders nothing
 	Runs            []Run
 	Skip            bool // the writer gives up the numbers that the shard lacks before the first run
 }

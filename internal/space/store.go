@@ -14,8 +14,8 @@
 //   - No lens function runs here. Edits are stored as they were written.
 //
 // A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
-// from the index in state.go; folder.go says when to fold, and fold.go does it; reader.go, view.go
-// and pull.go answer queries; keys.go is the format on the disk.
+// from the index in state.go; folder.go says when to fold, and fold.go does it; reader.go, view.go,
+// pull.go and snapshot.go answer queries; keys.go is the format on the disk.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
 package space
@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/value"
 )
 
 // Defaults for [Config].
@@ -89,6 +91,7 @@ type Store struct {
 	db      *pebble.DB
 	reads   map[string]Runner
 	folder  *folder
+	opening uint64         // random, and new each time that the store is opened
 	indexed atomic.Int64   // ids in the loaded indexes of all shards
 	using   sync.WaitGroup // reads and syncs may outlast a machine, but not the database
 
@@ -104,7 +107,7 @@ type Store struct {
 // wraps [cluster.ErrCorrupt].
 func Open(config Config) (*Store, error) {
 	config.setDefaults()
-	s := &Store{config: config, reads: map[string]Runner{}, open: map[uint32]*machine{}}
+	s := &Store{config: config, opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{}}
 	for _, read := range config.Reads {
 		s.reads[read.name()] = read
 	}

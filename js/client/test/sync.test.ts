@@ -156,6 +156,18 @@ describe("snapshots and spaces", () => {
     expect(again.db.details.progress).toBeUndefined();
   });
 
+  test("a Follow has the time of the change at its cursor, from a change or a snapshot", async () => {
+    const { line, server } = await editing();
+    await line.say({ ...change(2, [op(CREATE, "b")]), time: 20 }, page({}, { resume: "1" }));
+    await line.emit("close");
+    const next = await server.accept();
+    expect(next.sent("follow")).toMatchObject([{ cursor: 2, time: 20 }]);
+    await next.welcome();
+    await next.say(page({ c: "C" }, { cursor: 9, time: 90 }));
+    await next.emit("close");
+    expect((await server.accept()).sent("follow")).toMatchObject([{ cursor: 9, time: 90 }]);
+  });
+
   test("a first page discards those set aside", async () => {
     const { line, inspections } = await editing();
     await line.say(page({ b: "B" }, { resume: "1" }), page({ c: "C" }, { cursor: 9 }));

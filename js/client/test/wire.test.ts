@@ -78,13 +78,16 @@ const fromServer: ServerFrame[] = [
 
 /** The frames that gained a last field in protocol 2. */
 const fromDevice2: DeviceFrame[] = [
+  { kind: "follow", space, cursor: 300, resume: "", tail: false, time: 1798761600000 },
   { kind: "push", runs: [{ space, launch: 12, seq: 4, ...app, edits }], skip: true },
 ];
 
 test("the examples here are all of those in the specification", () => {
   expect(spec.protocol).toBe(PROTOCOL);
   const frames = [...fromDevice, ...fromServer, ...fromDevice2];
-  expect(Object.keys(spec.hex)).toHaveLength(frames.length + 2);
+  expect(Object.keys(spec.hex)).toHaveLength(
+    frames.length + ["edit body", "record body", "Snapshot 2"].length,
+  );
 });
 
 test.each(fromDevice)("$kind is encoded as specified", (frame) => {
@@ -99,6 +102,10 @@ test.each(fromServer)("$kind is decoded as specified", (frame) => {
 
 test.each(fromDevice2)("$kind of protocol 2 is encoded as specified", (frame) => {
   expect(encodeFrames([frame])).toEqual(goldenFrame(`${frame.kind} 2`));
+});
+
+test("a snapshot of protocol 2 is decoded as specified", () => {
+  expect(decodeFrames(golden("Snapshot 2"))).toMatchObject([{ cursor: 9, time: 1798761600000 }]);
 });
 
 test("edit and record bodies are as specified", () => {

@@ -25,7 +25,7 @@ export function forget(tx: Transaction, space: string): void {
 
 /** Sets aside a page that is not the last, as one row, since nothing reads it until the last. */
 export function setAside(tx: Transaction, page: Snapshot): void {
-  const { cursor, download } = tx.get(SPACES, page.space)!;
+  const { download, ...place } = tx.get(SPACES, page.space)!;
   const bytes = new Writer().list(page.records, (w, r) =>
     w.number(r.table).text(r.id).bytes(r.body),
   );
@@ -33,7 +33,7 @@ export function setAside(tx: Transaction, page: Snapshot): void {
   const received = (download?.received ?? 0) + page.records.length;
   tx.put(pages(page.space), numbered(count), bytes.finish());
   tx.put(SPACES, page.space, {
-    cursor,
+    ...place,
     download: { resume: page.resume, received, total: page.total, pages: count },
   });
 }
@@ -42,7 +42,7 @@ export function discardPages(tx: Transaction, space: string): void {
   const copy = tx.get(SPACES, space);
   if (!copy?.download) return;
   tx.clear(pages(space));
-  tx.put(SPACES, space, { cursor: copy.cursor });
+  tx.put(SPACES, space, { cursor: copy.cursor, time: copy.time });
 }
 
 /** Replaces a space's records with the pages set aside and this last one. */
@@ -54,7 +54,7 @@ export function install(tx: Transaction, last: Snapshot): void {
   }
   for (const { table, id, body } of last.records) tx.put(records(space, table), id, body);
   tx.clear(pages(space));
-  tx.put(SPACES, space, { cursor: last.cursor });
+  tx.put(SPACES, space, { cursor: last.cursor, time: last.time });
 }
 
 /** Keeps the conflicts that this device won or lost. Adding one again changes nothing. */

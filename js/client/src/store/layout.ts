@@ -63,6 +63,8 @@ export interface StoredConflict extends Conflict {
 /** A space of which the device keeps a copy. */
 export interface SpaceCopy {
   cursor: number;
+  /** Of the change at the cursor. By it a lone node can tell that it has since lost that change. */
+  time?: number;
   /** A snapshot on its way, whose pages are set aside. */
   download?: { resume: string; received: number; total: number; pages: number };
 }

@@ -46,7 +46,7 @@ export function applyChange(tx: Transaction, change: Change, translator: Transla
   }
   addConflicts(tx, space, conflicts);
   discardPages(tx, space);
-  tx.put(SPACES, space, { cursor: last });
+  tx.put(SPACES, space, { cursor: last, time: change.time });
   if (author === device(tx).author) absorbChange(tx, change, by);
 }
 

@@ -210,10 +210,10 @@ export class Session {
         this.denied.set(space, `a device follows at most ${MAX_FOLLOWS} spaces`);
         continue;
       }
-      const cursor = cursorOf(this.rows, space);
-      const resume = this.rows.get(SPACES, space)?.download?.resume ?? "";
+      const { cursor = 0, time, download } = this.rows.get(SPACES, space) ?? {};
+      const resume = download?.resume ?? "";
       this.feeds.set(space, { caughtUp: false, cursor, resume });
-      frames.push({ kind: "follow", space, cursor, resume, tail: false });
+      frames.push({ kind: "follow", space, cursor, resume, tail: false, time });
     }
     return frames;
   }

@@ -37,7 +37,7 @@ export interface Run {
 
 export type DeviceFrame =
   | Hello
-  | { kind: "follow"; space: string; cursor: number; resume: string; tail: boolean }
+  | { kind: "follow"; space: string; cursor: number; resume: string; tail: boolean; time?: number }
   | { kind: "leave"; space: string }
   | { kind: "push"; runs: Run[]; skip?: boolean }
   | { kind: "token"; token: string }
@@ -72,6 +72,8 @@ export interface Snapshot {
   cursor: number;
   /** The snapshot holds each launch's edits numbered below `next`. */
   marks: { launch: number; next: number }[];
+  /** Of the change at `cursor`, if the server will check it. */
+  time?: number;
 }
 
 export const DECIDED = 0;
@@ -124,7 +126,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
       w.number(f.protocol).text(f.token).text(f.author).number(f.version).text(f.fingerprint);
       return w.number(f.level).number(f.epoch).number(f.revision).text(f.home);
     case "follow":
-      return w.text(f.space).number(f.cursor).opaque(f.resume).flag(f.tail);
+      w.text(f.space).number(f.cursor).opaque(f.resume).flag(f.tail);
+      return f.time ? w.number(f.time) : w;
     case "leave":
       return w.text(f.space);
     case "push":
@@ -173,6 +176,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     resume: r.opaque(),
     cursor: r.number(),
     marks: r.list(() => ({ launch: r.number(), next: r.number() })),
+    time: r.more ? r.number() : undefined,
   }),
   69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number() }),
   70: (r) => ({ kind: "verdicts", outcomes: r.list(readOutcome), wait: r.number() }),

@@ -35,6 +35,7 @@ function writeFrame(w: Writer, f: ServerFrame): number {
       );
       w.opaque(f.resume).number(f.cursor);
       w.list(f.marks, (_, mark) => w.number(mark.launch).number(mark.next));
+      if (f.time) w.number(f.time);
       return 68;
     case "caughtUp":
       w.text(f.space).number(f.cursor);
@@ -84,6 +85,7 @@ const READERS: ((r: Reader) => DeviceFrame)[] = [
     cursor: r.number(),
     resume: r.opaque(),
     tail: r.flag(),
+    time: r.more ? r.number() : undefined,
   }),
   (r) => ({ kind: "leave", space: r.text() }),
   (r) => ({ kind: "push", runs: r.list(readRun), skip: r.more ? r.flag() : undefined }),
