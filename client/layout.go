@@ -86,7 +86,11 @@ func (c *Client) saveSpace(s *Space) {
 
 func (c *Client) savePage(s *Space, page *wire.Snapshot) {
 	for _, r := range page.Records {
-		c.unsaved[recordKey(kindStaged, s.name, replica.Key{Table: r.Table, ID: r.ID})] = []byte(r.Body)
+		key, body := replica.Key{Table: r.Table, ID: r.ID}, []byte(r.Body)
+		if r.Continues() {
+			body = wire.AppendRecord(nil, s.replica.Staged[key])
+		}
+		c.unsaved[recordKey(kindStaged, s.name, key)] = body
 	}
 }
 

@@ -22,8 +22,6 @@ conflicts in different orders, and a snapshot could not then go on at another re
 
 ## Known and not fixed (reasoned, not reproduced)
 
-- A record is never split between pages, so one over 64 MiB stops every snapshot of its space. That
-  takes more than 64 fields of 1 MiB, or as many turns of the kind that [pruning](pruning.md) cannot bound.
 - A snapshot starts again if the log is trimmed past it. A device too slow to finish one while
   `--log-bytes` are written never does, until the writing slows.
 - Until a tail is folded, a read of its conflicts holds all of them in memory, and a page of the

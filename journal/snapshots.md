@@ -28,5 +28,18 @@ The resume token is the phase, S and the last id. If the log has been trimmed pa
 again. A space that changes faster than its device can download would never finish, but that device could
 not have followed the feed either.
 
+## A record too large for a message
+
+Nothing limits a record, and a device takes no message over 64 MiB. One of 68 fields of 1 MB kept every new device out of
+its space (`TestARecordLargerThanAMessageReachesANewDevice`). Rejecting the edit that makes it too large would have Apply read
+records, which [it is built not to](apply.md). A higher limit would only move the fault.
+
+So a record can go in pieces, cut between one edit's cells and the next. Pieces read at different moments may not fit together,
+but that needs no rule: a record that changed is sent again. It also means that one which changes faster than it
+downloads never arrives, so only those over 56 MiB are cut.
+
+## How it is tested
+
 The model test in `internal/space` pulls one page at a time between random writes, folds, trims, crashes
-and moves to other replicas, and compares the device with the truth whenever it is level.
+and moves to other replicas, and compares the device with the truth whenever it is level. In half of its runs
+every record goes in pieces.

@@ -42,6 +42,10 @@ type KeyedRecord struct {
 	Body  string // for DecodeRecord
 }
 
+// Continues reports whether the body is a further piece of the last copy of a record that is too
+// large for one page. Its born is then 0, and its cells follow those that came before.
+func (k *KeyedRecord) Continues() bool { return k.Body != "" && k.Body[0] == 0 }
+
 // Append appends k.
 func (k *KeyedRecord) Append(b []byte) []byte {
 	return AppendString(AppendString(AppendUint(b, k.Table), k.ID), k.Body)

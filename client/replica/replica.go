@@ -8,6 +8,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/lens"
@@ -71,6 +72,13 @@ func (r *Replica) Stage(page *wire.Snapshot) error {
 	for i, record := range page.Records {
 		if err := wire.DecodeRecord(record.Body, &records[i]); err != nil {
 			return fmt.Errorf("record %q: %w", record.ID, err)
+		}
+		if record.Continues() {
+			start := r.Staged[Key{record.Table, record.ID}]
+			if start == nil || page.First {
+				return fmt.Errorf("a piece of record %q came without its first", record.ID)
+			}
+			records[i] = lens.Record{Born: start.Born, Deleted: start.Deleted, Cells: slices.Concat(start.Cells, records[i].Cells)}
 		}
 	}
 	if page.First || r.Staged == nil {

@@ -18,7 +18,7 @@ const (
 	// pullRetry is the pause after a pull has failed.
 	pullRetry = 200 * time.Millisecond
 	// maxResumeBytes is more than any token that a shard gives out.
-	maxResumeBytes = 512
+	maxResumeBytes = 1024
 )
 
 // feeds is the spaces that a device follows. It is guarded by conn.mu.
@@ -63,7 +63,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 	f := &follow{conn: c, pulling: true, next: space.Pull{
 		Space: strings.Clone(frame.Space), Subject: grant.Subject, Author: c.hello.Author,
 		Cursor: frame.Cursor, Resume: strings.Clone(frame.Resume), Snapshot: frame.Cursor == 0, Tail: frame.Tail,
-		Lone: c.hello.Protocol > 1 && c.gateway.Cluster.Identity().Replicas == 1, Time: frame.Time,
+		Pieces: c.hello.Protocol > 1, Lone: c.hello.Protocol > 1 && c.gateway.Cluster.Identity().Replicas == 1, Time: frame.Time,
 	}}
 	f.cancel = c.gateway.Hub.Subscribe(f.next.Space, f)
 

@@ -26,9 +26,10 @@ func TestNoReaderCanTellHowAReplicaKeepsItsData(t *testing.T) {
 		config := Config{LogBytes: rapid.SampledFrom([]int64{1, 400_000, 1 << 30}).Draw(t, "log"), IndexedIDs: 1}
 		config.rewriteBytes = rapid.SampledFrom([]int{1, foldRecordBytes}).Draw(t, "rewrite")
 		config.lookupIDs = rapid.SampledFrom([]uint64{1, lookupIDs}).Draw(t, "lookup")
+		config.pieceBytes = rapid.SampledFrom([]int{1, recordPieceBytes}).Draw(t, "piece")
 		m := &model{rig: newRig(t, catalog, config), plain: lens.NewState(translator), next: map[string]uint64{}}
 		defer func() { m.close() }()
-		m.device = device{state: lens.NewState(translator), pull: Pull{Space: crew, Author: "ana", Snapshot: true}}
+		m.device = device{state: lens.NewState(translator), pull: Pull{Space: crew, Author: "ana", Snapshot: true, Pieces: true}}
 		t.Repeat(map[string]func(*rapid.T){
 			"write":      m.write,
 			"write more": m.write,
@@ -232,7 +233,12 @@ func (d *device) take(t *rapid.T, frame wire.Frame) {
 		}
 		for _, keyed := range frame.Records {
 			record := new(lens.Record)
-			d.staged.Put(keyed.Table, keyed.ID, must.Get(record, wire.DecodeRecord(keyed.Body, record)))
+			must.Get(record, wire.DecodeRecord(keyed.Body, record))
+			if start := d.staged.Record(keyed.Table, keyed.ID); keyed.Continues() {
+				start.Cells = append(start.Cells, record.Cells...)
+			} else {
+				d.staged.Put(keyed.Table, keyed.ID, record)
+			}
 		}
 		if d.conflicts = append(d.conflicts, frame.Conflicts...); frame.Resume == "" {
 			d.state, d.pull.Cursor = d.staged, frame.Cursor

@@ -1,14 +1,25 @@
 package space
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
-// conflictScanBytes is what looking at a conflict counts toward a page, so that a page is bounded in
-// work even when few conflicts are the device's.
-const conflictScanBytes = 16
+const (
+	// conflictScanBytes is what looking at a conflict counts toward a page, so that a page is bounded
+	// in work even when few conflicts are the device's.
+	conflictScanBytes = 16
+
+	// A record of more than wholeRecordPieces times recordPieceBytes would not fit in a message, and
+	// goes in pieces. A smaller one goes whole, since that ends however often it changes.
+	recordPieceBytes  = 8 << 20
+	wholeRecordPieces = 7
+	// cellBytes is about what a cell takes besides its author and its value.
+	cellBytes = 16
+)
 
 // A snapshot holds nothing open on the server, so any replica can continue it, however much later.
 // Its pages are therefore read at different moments, and it goes through three phases to end up
@@ -20,7 +31,7 @@ const conflictScanBytes = 16
 //     until one page reaches the head.
 //
 // A record's last copy is thus never older than its last change before that head, and no page was
-// read after it.
+// read after it. That holds for a record in pieces too: if it changes between them, it is sent again.
 type resume struct {
 	phase     uint64
 	exact     uint64   // the pages so far hold every change through this position
@@ -28,6 +39,7 @@ type resume struct {
 	until     uint64   // the end of the stretch of the log that phase 3 is part way through, or 0
 	conflicts uint64   // conflicts through this position have been sent
 	opening   uint64   // of a lone replica's store, which may be an older copy when it is next opened
+	split     place    // a record whose cells after this position are yet to be sent, or zero
 }
 
 const (
@@ -36,16 +48,30 @@ const (
 	phaseChanged
 )
 
+// numbers lists what a token holds, before its two records.
+func (s *resume) numbers() []*uint64 {
+	return []*uint64{&s.phase, &s.exact, &s.conflicts, &s.until, &s.opening, &s.split.position}
+}
+
 func (s *resume) String() string {
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, s.phase), s.exact), s.conflicts)
-	b = wire.AppendUint(b, s.opening)
-	return wire.Freeze(wire.AppendString(wire.AppendUint(wire.AppendUint(b, s.until), s.after.table), s.after.id))
+	var b []byte
+	for _, n := range s.numbers() {
+		b = wire.AppendUint(b, *n)
+	}
+	for _, id := range []recordID{s.after, s.split.recordID} {
+		b = wire.AppendString(wire.AppendUint(b, id.table), id.id)
+	}
+	return wire.Freeze(b)
 }
 
 func parseResume(token string) (s resume, ok bool) {
 	r := wire.NewReader(token)
-	s.phase, s.exact, s.conflicts, s.opening, s.until = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	s.after = recordID{schema.Slot(r.Uint32()), r.Text()}
+	for _, n := range s.numbers() {
+		*n = r.Uint()
+	}
+	for _, id := range []*recordID{&s.after, &s.split.recordID} {
+		*id = recordID{schema.Slot(r.Uint32()), r.Text()}
+	}
 	return s, r.Done() == nil && phaseRecords <= s.phase && s.phase <= phaseChanged
 }
 
@@ -70,13 +96,16 @@ func (v *View) snapshotPage(pull *Pull) *wire.Snapshot {
 	if !ok || p.opening != fresh.opening || p.exact < v.floor || max(p.exact, p.until) > v.head {
 		p.resume, p.page.First = fresh, true
 	}
+	if p.split.position > 0 {
+		p.addPiece(p.find(p.split.recordID))
+	}
 	if p.phase == phaseRecords && p.addRecords() {
 		p.phase, p.after = phaseConflicts, recordID{}
 	}
 	if p.phase == phaseConflicts && p.addConflicts() {
 		p.phase = phaseChanged
 	}
-	if p.phase == phaseChanged && p.addChanged() {
+	if p.phase == phaseChanged && p.addChanged() && p.split.position == 0 {
 		p.finish()
 	} else {
 		p.page.Resume = p.resume.String()
@@ -99,8 +128,38 @@ func (p *pager) addRecords() bool {
 
 func (p *pager) add(found unmerged) {
 	record := p.keyed(found, &p.record)
+	if p.pull.Pieces && len(record.Body) > wholeRecordPieces*p.reader.machine.store.config.pieceBytes {
+		p.addPiece(found)
+		return
+	}
 	p.page.Records = append(p.page.Records, *record)
 	p.room -= len(record.ID) + len(record.Body)
+}
+
+// addPiece adds the next cells of a record. It takes all the room, so one record is split at a time.
+func (p *pager) addPiece(found unmerged) {
+	piece := &p.record
+	p.merge(found.stored, found.touches, piece, nil)
+	if p.split.position > 0 {
+		piece.Born = 0 // see [wire.KeyedRecord.Continues]
+		piece.Cells = slices.DeleteFunc(piece.Cells, func(c lens.Cell) bool { return c.Position <= p.split.position })
+	}
+	p.split, p.room = place{}, 0
+	room := p.reader.machine.store.config.pieceBytes
+	for i, cell := range piece.Cells {
+		if room <= 0 && cell.Position != piece.Cells[i-1].Position {
+			p.split, piece.Cells = place{piece.Cells[i-1].Position, found.recordID}, piece.Cells[:i]
+			break
+		}
+		room -= cellBytes + len(cell.Author) + len(cell.Value)
+	}
+	body := wire.Freeze(wire.AppendRecord(nil, piece))
+	p.page.Records = append(p.page.Records, wire.KeyedRecord{Table: found.table, ID: found.id, Body: body})
+}
+
+func (p *pager) find(id recordID) unmerged {
+	stored, _ := p.reader.get(p.key(kindRecord).record(id))
+	return unmerged{id, stored, p.touchedByTail().of(id)}
 }
 
 func (p *pager) addConflicts() bool {
@@ -156,8 +215,7 @@ func (p *pager) addChanged() bool {
 			if p.room <= 0 {
 				return false
 			}
-			stored, _ := p.reader.get(p.key(kindRecord).record(id))
-			p.add(unmerged{id, stored, p.touchedByTail().of(id)})
+			p.add(p.find(id))
 			p.after = id
 		}
 		p.exact, p.until, p.after = p.until, 0, recordID{}

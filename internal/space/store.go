@@ -70,6 +70,7 @@ type Config struct {
 
 	rewriteBytes int    // foldRecordBytes, unless a test sets it
 	lookupIDs    uint64 // the constant, likewise
+	pieceBytes   int    // recordPieceBytes, likewise
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -156,6 +157,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.lookupIDs == 0 {
 		c.lookupIDs = lookupIDs
+	}
+	if c.pieceBytes == 0 {
+		c.pieceBytes = recordPieceBytes
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

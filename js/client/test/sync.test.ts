@@ -3,8 +3,8 @@
 import { describe, expect, test, vi } from "vitest";
 import { CREATE, DELETE, UPDATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
-import { decodeEdit } from "../src/wire/bodies.js";
-import { GAP, UNPUBLISHED } from "../src/wire/frames.js";
+import { decodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import { GAP, UNPUBLISHED, type Snapshot } from "../src/wire/frames.js";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { change, close, op, page, pass, scripted, verdicts } from "./support/script.js";
 
@@ -166,6 +166,23 @@ describe("snapshots and spaces", () => {
     await next.say(page({ c: "C" }, { cursor: 9, time: 90 }));
     await next.emit("close");
     expect((await server.accept()).sent("follow")).toMatchObject([{ cursor: 9, time: 90 }]);
+  });
+
+  test("the pieces of a record are joined, unless a later copy replaces them", async () => {
+    const { line, inspections } = await editing();
+    const piece = (id: string, notes: string, rest: Partial<Snapshot>): Snapshot => {
+      const { table, sets } = op(CREATE, id, { notes });
+      const cells = [{ position: 2, version: 1, author: "office", ...sets[0] }];
+      const records = [{ table, id, body: encodeRecord({ born: 0, deleted: false, cells }) }];
+      return page({}, { first: false, records, ...rest });
+    };
+    await line.say(page({ b: "B" }, { resume: "1" }), piece("b", "Stale", { resume: "2" }));
+    await line.say(page({ b: "B again", c: "C" }, { first: false, resume: "3" }));
+    await line.say(piece("c", "The rest", { cursor: 9 }));
+    expect(inspections.list()).toMatchObject([
+      { title: "B again", notes: null },
+      { title: "C", notes: "The rest" },
+    ]);
   });
 
   test("a first page discards those set aside", async () => {

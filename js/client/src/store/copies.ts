@@ -1,6 +1,7 @@
 // The device's copies of spaces: starting one, replacing one with a snapshot, and giving one up.
 
-import type { Conflict, Version } from "../lens/index.js";
+import type { Conflict, Slot, Version } from "../lens/index.js";
+import { joinPieces } from "../wire/bodies.js";
 import { Reader, Writer } from "../wire/codec.js";
 import type { Snapshot } from "../wire/frames.js";
 import { BUNDLES, CATALOG, CONFLICTS, QUEUE, REJECTED, SPACES } from "./layout.js";
@@ -48,11 +49,15 @@ export function discardPages(tx: Transaction, space: string): void {
 /** Replaces a space's records with the pages set aside and this last one. */
 export function install(tx: Transaction, last: Snapshot): void {
   const { space } = last;
+  const put = (table: Slot, id: string, body: Uint8Array) => {
+    const bucket = records(space, table);
+    tx.put(bucket, id, joinPieces(tx.get(bucket, id), body));
+  };
   clearRecords(tx, space);
   for (const [, page] of tx.all(pages(space))) {
-    new Reader(page).list((r) => tx.put(records(space, r.number()), r.text(), r.bytes().slice()));
+    new Reader(page).list((r) => put(r.number(), r.text(), r.bytes().slice()));
   }
-  for (const { table, id, body } of last.records) tx.put(records(space, table), id, body);
+  for (const { table, id, body } of last.records) put(table, id, body);
   tx.clear(pages(space));
   tx.put(SPACES, space, { cursor: last.cursor, time: last.time });
 }
