@@ -22,8 +22,6 @@ conflicts in different orders, and a snapshot could not then go on at another re
 
 ## Known and not fixed (reasoned, not reproduced)
 
-- A snapshot starts again if the log is trimmed past it. A device too slow to finish one while
-  `--log-bytes` are written never does, until the writing slows.
 - Until a tail is folded, a read of its conflicts holds all of them in memory, and a page of the
   HTTP API never ends within an edit.
 - `forbidden` verdicts are kept for good, so a token with no access can use disk at its rate of edits.

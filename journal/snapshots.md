@@ -24,9 +24,19 @@ right in whichever page carried it. One that did is sent again by the page that 
 log, and that page is read at or after the change and at or before E. So the last copy of every record is
 its state at E. The device only overwrites by id, and swaps the result in at the end.
 
-The resume token is the phase, S and the last id. If the log has been trimmed past S, the snapshot starts
-again. A space that changes faster than its device can download would never finish, but that device could
-not have followed the feed either.
+The resume token is the phase, S and the last id. A space whose records change faster than its device can download them
+would never finish.
+
+## When the log is trimmed past S
+
+At first the snapshot started again, so a device that could not download a space while `--log-bytes` were written to it
+never did (`TestASnapshotGoesOnWhenTheLogIsTrimmedPastIt`). That includes one that is online a minute a day. Keeping the log for it
+would pin a disk, and only on one replica.
+
+The log is needed only to name the records that changed, and their cells have positions too. So the snapshot goes through the
+records once more, and sends those with a position after S. A delete or a restore leaves no cell, so a fold notes its position under
+a key of its own: one small write, for those ops alone. The price is a read of the whole space on the server, a page at a time.
+The SDK keeps every page until the last, so a snapshot that has sent four times its space does start again.
 
 ## A record too large for a message
 

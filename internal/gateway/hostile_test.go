@@ -168,7 +168,7 @@ func FuzzConnection(f *testing.F) {
 	for _, name := range []string{crew, vault} {
 		var message []byte
 		for _, frame := range []wire.Frame{
-			&wire.Follow{Space: name, Cursor: 1, Resume: "\x03" + strings.Repeat("\x00", 9)},
+			&wire.Follow{Space: name, Cursor: 1, Resume: "\x03" + strings.Repeat("\x00", 11)},
 			&wire.Push{Runs: []wire.Run{run(name, 1, 1, create("a", "a"), ""), run(name, 3, 5, create("b", 2))}},
 			&wire.Token{Token: "eve:south"}, &wire.Sync{ID: 1}, &wire.Leave{Space: name}, &wire.Ping{},
 		} {

@@ -13,8 +13,8 @@ import (
 )
 
 // BackupFormat numbers the keys and values in a shard's backup, which are those of keys.go. Any
-// change to them needs a new number, and a way to read the old.
-const BackupFormat = 1
+// change to them needs a new number, and a way to read the old. Format 1 only lacks kindTouched.
+const BackupFormat = 2
 
 // ErrStale says that a replica has yet to apply what a backup must include.
 var ErrStale = errors.New("the replica is behind")
@@ -62,6 +62,8 @@ func ReadBackup(r io.Reader, f func(Item) error) error {
 		switch k[prefix-1] {
 		case kindApplied, kindCatalog, kindDevice, kindImport:
 			return nil // these are the shard's own
+		case kindTouched:
+			return nil // it serves snapshots that began before it, and none outlives an epoch
 		}
 		item := Item{string(k[prefix-1:]), string(stored)}
 		if err := item.check(); err != nil {

@@ -143,6 +143,9 @@ func (f *folding) writeRecord(m *merged) {
 	if m.oldBytes == 0 || m.Deleted != m.wasDeleted {
 		f.set(f.key(kindIndex).record(m.recordID), wire.AppendBool(nil, m.Deleted))
 	}
+	if m.last > lastStamp(&m.Record) {
+		f.set(f.key(kindTouched).record(m.recordID), wire.AppendUint(nil, m.last))
+	}
 	link, ok := f.reader.links.native[m.table]
 	if !ok {
 		return
@@ -153,6 +156,14 @@ func (f *folding) writeRecord(m *merged) {
 		}
 		f.set(f.key(kindChild).slot(link).text(parent).rest(m.id), nil)
 	}
+}
+
+// lastStamp returns the position of the last edit that shows in a record. A delete or a restore does not.
+func lastStamp(r *lens.Record) uint64 {
+	if n := len(r.Cells); n > 0 {
+		return r.Cells[n-1].Position
+	}
+	return r.Born / lens.MaxOps
 }
 
 func (f *folding) trimLog(keepBytes uint64) {

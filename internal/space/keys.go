@@ -28,6 +28,7 @@ const (
 	kindLog        = 'l' // space, last position -> a wire.Change frame
 	kindImport     = 'm' // -> importState
 	kindRecord     = 'r' // space, table, id -> record body
+	kindTouched    = 't' // space, table, id -> the position of its last edit that left no stamp on it
 	kindDevice     = 'v' // author, subject -> its last Sighting
 	kindWriter     = 'w' // space, writer -> progress
 	kindRejections = 'x' // space, writer, last number -> time, version, rejections

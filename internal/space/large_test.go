@@ -84,6 +84,29 @@ func TestRecordsChangedDuringASnapshotComeInPages(t *testing.T) {
 	}
 }
 
+func TestASnapshotGoesOnWhenTheLogIsTrimmedPastIt(t *testing.T) {
+	r := startLargeRig(t)
+	r.store.config.LogBytes = 1
+	r.submit(tablet, r.run(largeRecords+1, 1, op("delete", "inspections", "0", nil)))
+	seq := uint64(largeRecords + 2)
+	got, _ := r.snapshot(func(page int) {
+		if page > largeRecords {
+			t.Fatal("the snapshot does not end")
+		}
+		// Records 0 and 1 are in the first page. A restore leaves no cell.
+		if page == 0 {
+			r.submit(tablet, r.run(seq, 1, op("restore", "inspections", "0", nil)))
+			seq++
+		}
+		r.submit(tablet, r.run(seq, 1, note("1", fmt.Sprint(page))))
+		seq++
+		r.foldAll()
+	})
+	if want, _ := r.snapshot(func(int) {}); !maps.Equal(got, want) {
+		t.Errorf("the snapshot is not the space at %d", r.head())
+	}
+}
+
 func TestTheConflictsOfOneEditComeInPages(t *testing.T) {
 	r := startLargeRig(t)
 	r.setInAll(1, "title")

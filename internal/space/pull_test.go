@@ -59,3 +59,25 @@ func TestASnapshotDoesNotOutliveALoneReplicasProcess(t *testing.T) {
 		}
 	}
 }
+
+// Or it would fill a device that keeps every page.
+func TestASnapshotThatIsNotGainingStartsAgain(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{LogBytes: 1})
+	defer r.close()
+	large, token, starts := strings.Repeat(".", pageBytes), "", 0
+	for round := range uint64(4 * maxSnapshotCopies) {
+		for i, id := range []string{"a", "b"} {
+			r.submit(tablet, r.run(2*round+uint64(i)+1, 1, op("create", "inspections", id, map[string]any{"title": large})))
+		}
+		r.foldAll()
+		page, snapshot := r.pull(Pull{Snapshot: true, Resume: token})
+		if token = page.Resume; token == "" {
+			t.Fatal("the snapshot ended")
+		} else if snapshot.First {
+			starts++
+		}
+	}
+	if starts != 2 {
+		t.Errorf("it started %d times", starts)
+	}
+}

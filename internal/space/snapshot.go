@@ -12,6 +12,9 @@ const (
 	// conflictScanBytes is what looking at a conflict counts toward a page, so that a page is bounded
 	// in work even when few conflicts are the device's.
 	conflictScanBytes = 16
+	// Likewise, a record that is passed over counts as recordScanBytes, and one in scanShare of its own.
+	recordScanBytes = 64
+	scanShare       = 32
 
 	// A record of more than wholeRecordPieces times recordPieceBytes would not fit in a message, and
 	// goes in pieces. A smaller one goes whole, since that ends however often it changes.
@@ -19,6 +22,10 @@ const (
 	wholeRecordPieces = 7
 	// cellBytes is about what a cell takes besides its author and its value.
 	cellBytes = 16
+
+	// A snapshot that is trimmed past, having sent maxSnapshotCopies times its space, is not gaining.
+	// It starts again, since a device may keep every page until the last.
+	maxSnapshotCopies = 4
 )
 
 // A snapshot holds nothing open on the server, so any replica can continue it, however much later.
@@ -32,12 +39,17 @@ const (
 //
 // A record's last copy is thus never older than its last change before that head, and no page was
 // read after it. That holds for a record in pieces too: if it changes between them, it is sent again.
+//
+// If the log is trimmed past what phase 3 needs, the phases begin again, but phase 1 now passes over
+// the records that have not changed since the pages were exact.
 type resume struct {
 	phase     uint64
 	exact     uint64   // the pages so far hold every change through this position
+	since     uint64   // phase 1 sends the records that changed after this position
 	after     recordID // the last record of what a page ended within: phase 1, a stretch, an edit's conflicts
 	until     uint64   // the end of the stretch of the log that phase 3 is part way through, or 0
 	conflicts uint64   // conflicts through this position have been sent
+	sent      uint64   // bytes of records
 	opening   uint64   // of a lone replica's store, which may be an older copy when it is next opened
 	split     place    // a record whose cells after this position are yet to be sent, or zero
 }
@@ -50,7 +62,7 @@ const (
 
 // numbers lists what a token holds, before its two records.
 func (s *resume) numbers() []*uint64 {
-	return []*uint64{&s.phase, &s.exact, &s.conflicts, &s.until, &s.opening, &s.split.position}
+	return []*uint64{&s.phase, &s.exact, &s.since, &s.conflicts, &s.until, &s.sent, &s.opening, &s.split.position}
 }
 
 func (s *resume) String() string {
@@ -87,15 +99,7 @@ type pager struct {
 
 func (v *View) snapshotPage(pull *Pull) *wire.Snapshot {
 	p := &pager{View: v, pull: pull, room: pageBytes, page: wire.Snapshot{Space: v.name, Total: v.records}}
-	fresh := resume{phase: phaseRecords, exact: v.head, conflicts: pull.Cursor}
-	if pull.Lone {
-		fresh.opening = v.reader.machine.store.opening
-	}
-	var ok bool
-	p.resume, ok = parseResume(pull.Resume)
-	if !ok || p.opening != fresh.opening || p.exact < v.floor || max(p.exact, p.until) > v.head {
-		p.resume, p.page.First = fresh, true
-	}
+	p.begin()
 	if p.split.position > 0 {
 		p.addPiece(p.find(p.split.recordID))
 	}
@@ -108,9 +112,30 @@ func (v *View) snapshotPage(pull *Pull) *wire.Snapshot {
 	if p.phase == phaseChanged && p.addChanged() && p.split.position == 0 {
 		p.finish()
 	} else {
+		for i := range p.page.Records {
+			p.sent += uint64(len(p.page.Records[i].Body))
+		}
 		p.page.Resume = p.resume.String()
 	}
 	return &p.page
+}
+
+// begin takes up the snapshot where its token says, or starts one.
+func (p *pager) begin() {
+	fresh := resume{phase: phaseRecords, exact: p.head, conflicts: p.pull.Cursor}
+	if p.pull.Lone {
+		fresh.opening = p.reader.machine.store.opening
+	}
+	var ok bool
+	p.resume, ok = parseResume(p.pull.Resume)
+	trimmed := p.phase == phaseChanged && p.exact < p.floor
+	switch {
+	case !ok, p.opening != fresh.opening, max(p.exact, p.until) > p.head,
+		trimmed && p.sent > maxSnapshotCopies*p.recordBytes:
+		p.resume, p.page.First = fresh, true
+	case trimmed:
+		p.phase, p.since, p.exact, p.until, p.after = phaseRecords, p.exact, p.head, 0, recordID{}
+	}
 }
 
 // Each phase reports whether it has finished.
@@ -120,10 +145,24 @@ func (p *pager) addRecords() bool {
 		if p.room <= 0 {
 			return false
 		}
-		p.add(found)
+		if p.since == 0 || p.lastChange(found) > p.since {
+			p.add(found)
+		} else {
+			p.room -= recordScanBytes + len(found.stored)/scanShare
+		}
 		p.after = found.recordID
 	}
 	return true
+}
+
+// lastChange returns the position of the last edit to a record.
+func (p *pager) lastChange(found unmerged) (position uint64) {
+	if n := len(found.touches); n > 0 {
+		return found.touches[n-1].stamp.Position
+	}
+	p.reader.decode(p.key(kindTouched).record(found.recordID), func(r *wire.Reader) { position = r.Uint() })
+	p.decodeRecord(found.stored, &p.record)
+	return max(position, lastStamp(&p.record))
 }
 
 func (p *pager) add(found unmerged) {
@@ -200,7 +239,7 @@ func (p *pager) addChanged() bool {
 		if p.exact == p.head {
 			return true
 		}
-		if p.room <= 0 {
+		if p.room <= 0 || p.exact < p.floor {
 			break
 		}
 		// An edit is much smaller than the record that it makes this page repeat.

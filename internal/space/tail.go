@@ -183,6 +183,7 @@ type merged struct {
 	oldBytes   int // 0 if the record is new
 	wasDeleted bool
 	oldParent  string // in the table's native link, if it has one
+	last       uint64 // the position of its last touch
 }
 
 // mergeAll calls f with each touched record, which is valid until the next, for as long as f returns
@@ -200,7 +201,7 @@ func (v *View) mergeAll(ts *touches, f func(*merged) bool) (conflicts []lens.Con
 		if link, ok := v.reader.links.native[id.table]; ok {
 			m.oldParent = m.Text(link)
 		}
-		conflicts = v.apply(own, &m.Record, conflicts)
+		m.last, conflicts = own[len(own)-1].stamp.Position, v.apply(own, &m.Record, conflicts)
 		if !f(&m) {
 			break
 		}
