@@ -68,6 +68,7 @@ type Client struct {
 	rejected   []*Edit
 	lastID     uint64
 	decidedID  uint64 // no queued edit with a higher id has a verdict
+	restores   uint64 // how many this launch has been told of
 	conflicts  map[string]conflict
 	status     session.Status
 
@@ -172,12 +173,18 @@ func (c *Client) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
-	for _, edit := range c.Pending() {
-		if _, err := edit.Wait(ctx); err != nil {
+	for {
+		restores := locked(c, &c.restores)
+		for _, edit := range c.Pending() {
+			if _, err := edit.Wait(ctx); err != nil {
+				return err
+			}
+		}
+		// A restore meanwhile may have taken verdicts back.
+		if err := c.session.Sync(ctx); err != nil || locked(c, &c.restores) == restores {
 			return err
 		}
 	}
-	return c.session.Sync(ctx)
 }
 
 // Changed returns a channel that is closed when anything that the client shows may have changed.
@@ -215,9 +222,9 @@ func (c *Client) update(change func() error) error {
 	}
 	decided := c.decided
 	c.decided = nil
-	verdicts := make([]Verdict, len(decided))
+	verdicts, promises := make([]Verdict, len(decided)), make([]*promise, len(decided))
 	for i, edit := range decided {
-		verdicts[i] = *edit.entry.Verdict
+		verdicts[i], promises[i] = *edit.entry.Verdict, edit.promise
 	}
 	c.notify()
 	c.mu.Unlock()
@@ -225,7 +232,7 @@ func (c *Client) update(change func() error) error {
 		if c.config.OnVerdict != nil {
 			c.config.OnVerdict(edit, verdicts[i])
 		}
-		edit.announce(verdicts[i])
+		promises[i].keep(verdicts[i])
 	}
 	return err
 }

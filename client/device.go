@@ -229,7 +229,7 @@ func (d *device) Restored(epoch uint64) error {
 		for revision := range c.catalog.Revision() {
 			c.unsaved[entryKey(revision+1)] = nil
 		}
-		c.identity.Epoch = epoch
+		c.identity.Epoch, c.restores = epoch, c.restores+1
 		c.saveIdentity()
 		for _, s := range c.spaces {
 			s.replica.Cursor, s.replica.Time = 0, 0
@@ -237,6 +237,9 @@ func (d *device) Restored(epoch uint64) error {
 			c.saveSpace(s)
 		}
 		for _, e := range c.queue {
+			if e.entry.Verdict != nil {
+				e.promise = newPromise()
+			}
 			body := wire.Edit{Ops: e.ops}
 			e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
 			c.saveEdit(e)

@@ -25,14 +25,27 @@ type Edit struct {
 	Space   string
 	Version uint32 // that wrote it, which may be older than the app
 
-	client *Client
-	id     uint64 // its place in the queue
-	entry  entry  // guarded by client.mu
-	ops    []lens.Op
+	client  *Client
+	id      uint64 // its place in the queue
+	entry   entry  // guarded by client.mu
+	ops     []lens.Op
+	promise *promise // guarded by client.mu
+}
 
+// A promise is where an edit's verdict is awaited. A restore that takes one back makes a new promise.
+type promise struct {
 	once    sync.Once
 	done    chan struct{}
 	verdict Verdict // set before done is closed
+}
+
+func newPromise() *promise { return &promise{done: make(chan struct{})} }
+
+func (p *promise) keep(v Verdict) {
+	p.once.Do(func() {
+		p.verdict = v
+		close(p.done)
+	})
 }
 
 // An entry is an edit as it is stored.
@@ -58,33 +71,27 @@ func (c *Client) newEdit(id uint64, stored entry) (*Edit, error) {
 		return nil, err
 	}
 	e := &Edit{Space: stored.Space, Version: stored.Version, client: c, id: id, entry: stored, ops: body.Ops}
-	if e.done = make(chan struct{}); stored.Verdict != nil {
-		e.announce(*stored.Verdict)
+	if e.promise = newPromise(); stored.Verdict != nil {
+		e.promise.keep(*stored.Verdict)
 	}
 	return e, nil
 }
 
-// Wait returns the edit's verdict, once it has one.
+// Wait returns the edit's verdict, once it has one. An edit that is pending again after a restore gets another.
 func (e *Edit) Wait(ctx context.Context) (Verdict, error) {
+	p := locked(e.client, &e.promise)
 	select {
-	case <-e.done:
+	case <-p.done:
 	case <-e.client.closed.Done():
 		ctx = e.client.closed
 	case <-ctx.Done():
 	}
 	select {
-	case <-e.done:
-		return e.verdict, nil
+	case <-p.done:
+		return p.verdict, nil
 	default:
 		return Verdict{}, context.Cause(ctx)
 	}
-}
-
-func (e *Edit) announce(v Verdict) {
-	e.once.Do(func() {
-		e.verdict = v
-		close(e.done)
-	})
 }
 
 // Number returns the launch and the number under which the log holds the edit, or will.

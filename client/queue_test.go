@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
@@ -59,5 +60,22 @@ func TestAnAppliedEditStaysInACopyWhoseFeedIsDenied(t *testing.T) {
 	}
 	if record, _ := c.Space("a:b").Get("inspections", "i1"); record == nil {
 		t.Error("the device no longer shows its own edit")
+	}
+}
+
+func TestAnEditThatARestoreTakesBackWaitsForItsSecondVerdict(t *testing.T) {
+	c, edits := queued(t, 1)
+	answer(t, c, edits[0], wire.Outcome{Through: 1})
+	if err := (*device)(c).Restored(2); err != nil {
+		t.Fatal(err)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if verdict, err := c.Pending()[0].Wait(ended); err == nil {
+		t.Errorf("a pending edit has the verdict %+v", verdict)
+	}
+	answer(t, c, edits[0], wire.Outcome{Rejections: []wire.Rejection{{Seq: 1, Count: 1, Code: "forbidden"}}})
+	if verdict, _ := c.Rejected()[0].Wait(ended); verdict.Code != "forbidden" {
+		t.Errorf("a rejected edit has the verdict %+v", verdict)
 	}
 }

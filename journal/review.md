@@ -39,6 +39,7 @@ The same was done to `js/client`, `js/react` and `client/`. Again nothing lost a
 | `subscribe`, and so every React status hook, listed the queue at each edit. 10,000 writes took 5.2 s. | It compares a counter. 50,000 take 2.5 s. | `backlog.test.ts` |
 | After a downgrade offline, Go could not translate or name the newer app's pending edits. | It stores a bundle with its first edit. | `versions_test.go` |
 | Go showed the edits and cells of another draft of its version under its own names: `colour` as `owner`. | It hides them, as the SDK does. | `versions_test.go` |
+| When a restore made an applied edit pending again, Go's `Wait` gave the old verdict, even once the edit was rejected, and `Sync` did not wait for the new. | The edit waits anew, and `Sync` goes round again. | `queue_test.go` |
 
 better-sqlite3 stays an optional peer: `npm ci` took 100 s where it had to be compiled, which an app for a
 browser should not pay. `sqlite()` now says what to install.
@@ -49,6 +50,5 @@ browser should not pay. `sqlite()` now says what to install.
   first read after each change. Both cost as much as the backlog is long.
 - An applied edit to a space whose copy is kept but not fed (denied, or left out of `spaces`) stays queued
   until that space is followed or left.
-- After a restore, Go's `Sync` does not wait for the second verdict of an edit that was already applied once.
 - An append made after a pending removal of the last item can take that item's position. If the removal is
   then rejected, an insertion between the two has to move one.
