@@ -40,6 +40,7 @@ The same was done to `js/client`, `js/react` and `client/`. Again nothing lost a
 | After a downgrade offline, Go could not translate or name the newer app's pending edits. | It stores a bundle with its first edit. | `versions_test.go` |
 | Go showed the edits and cells of another draft of its version under its own names: `colour` as `owner`. | It hides them, as the SDK does. | `versions_test.go` |
 | When a restore made an applied edit pending again, Go's `Wait` gave the old verdict, even once the edit was rejected, and `Sync` did not wait for the new. | The edit waits anew, and `Sync` goes round again. | `queue_test.go` |
+| An append after a pending removal of the last item took that item's position. If the removal was rejected, an insertion between the two had to move one, and could be rejected for it. | An append's position ends in a random number. | `edits.test.ts` |
 
 better-sqlite3 stays an optional peer: `npm ci` took 100 s where it had to be compiled, which an app for a
 browser should not pay. `sqlite()` now says what to install.
@@ -50,5 +51,3 @@ browser should not pay. `sqlite()` now says what to install.
   first read after each change. Both cost as much as the backlog is long.
 - An applied edit to a space whose copy is kept but not fed (denied, or left out of `spaces`) stays queued
   until that space is followed or left.
-- An append made after a pending removal of the last item can take that item's position. If the removal is
-  then rejected, an insertion between the two has to move one.

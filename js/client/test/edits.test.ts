@@ -135,6 +135,16 @@ describe("lists", () => {
     expect(lastOps(db)).toEqual([{ ...created, ...minted }]);
   });
 
+  test("an append does not take the position of an item whose removal may be rejected", async () => {
+    const { db, inspections } = await launch(1);
+    await inspections.create({ id: "a", title: "Valve", photos: [{ url: "a" }, { url: "b" }] });
+    const removed = lastOps(db).at(-1)!.position;
+    await inspections.update("a", (draft) => void draft.photos.pop());
+    await inspections.update("a", (draft) => void draft.photos.push({ url: "c" }));
+    expect(lastOps(db)).toMatchObject([{ op: "create", position: expect.any(String) }]);
+    expect(lastOps(db)[0].position).not.toBe(removed);
+  });
+
   test("an insertion between pending appends moves neither, however many there are", async () => {
     const { db, inspections } = await launch(1);
     await inspections.create({ id: "a", title: "Valve", photos: [{ url: "first" }] });

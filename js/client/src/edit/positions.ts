@@ -12,7 +12,7 @@ import { randomNumber } from "../random.js";
 
 /** How many times a gap is halved at random before it is used. */
 const SCATTER_BITS = 24;
-/** The digits of each of the two numbers in the position of an append. */
+/** The digits of each of the numbers in the position of an append. */
 const DIGITS = 5;
 const APPENDED = new RegExp(`^([0-9a-z]{${DIGITS}})([0-9a-z]{${DIGITS}})`);
 
@@ -63,6 +63,7 @@ export function place(entries: Entry[], cursor: number): (string | undefined)[] 
 /**
  * Returns a key just short of the horizon. Halving the gap would make keys longer with each append,
  * so they count up instead, behind a random number that keeps one device's appends together.
+ * A last random number keeps the key apart from that of a removed item, which may come back.
  */
 function append(low: string | undefined, cursor: number, horizon: string): string {
   const base = bornKey((cursor + 1) * MAX_OPS - 1);
@@ -71,7 +72,7 @@ function append(low: string | undefined, cursor: number, horizon: string): strin
   const numbers = earlier
     ? earlier[1] + digits(parseInt(earlier[2], 36) + 1)
     : digits(randomNumber()) + digits(0);
-  const key = `${base}${numbers}V`; // a fractional index may not end in 0
+  const key = `${base}${numbers}${digits(randomNumber())}V`; // a fractional index may not end in 0
   return low === undefined || low < key ? key : scatter(low, horizon, 1)[0];
 }
 
