@@ -86,6 +86,9 @@ The clock need not be right: the check fails only if two histories have the same
 trimmed cannot be checked, so the device takes a snapshot, as it would have for any position before that one. An unfinished snapshot
 has no such position, so a lone node begins it again after a restart.
 
+It is still no substitute for a new epoch. A push sent with the Follow may be decided first, with a `seen` from the lost history, and so hide a conflict.
+[The cluster](../docs/cluster.md) lists what else goes unnoticed.
+
 ## Evidence
 
 `TestRandomFaults` runs 3 or 5 nodes in one process, under writes that are each read back through a random node. A

@@ -42,6 +42,19 @@ func TestABadEditHoldsUpNothing(t *testing.T) {
 	}
 }
 
+// It would take a field that it does not know for a broken frame.
+func TestADeviceOfProtocol1IsSentNoTime(t *testing.T) {
+	s := startNodes(t, 1, nil)[0]
+	s.dial(t, hello("ana:north", 5)).push(run(crew, 1, 5, create("a", "fine")))
+	for protocol, want := range map[uint32]bool{1: false, wire.Protocol: true} {
+		h := hello("bo:north", 5)
+		h.Protocol = protocol
+		if page := await[*wire.Snapshot](s.dial(t, h, &wire.Follow{Space: crew})); (page.Time != 0) != want {
+			t.Errorf("protocol %d was sent the time %d", protocol, page.Time)
+		}
+	}
+}
+
 func TestWhoIsTurnedAway(t *testing.T) {
 	s := startNodes(t, 1, nil)[0]
 	s.evolve(t, func(c *schema.Catalog) (schema.Entry, bool, error) { return migration.Retire(c, 1) })
