@@ -34,38 +34,90 @@ type admission struct {
 	lanes   sync.Map            // shard -> *lanes
 }
 
-type lanes struct{ backlogs, pulls *semaphore.Weighted }
+type lanes struct{ backlogs, pulls *lane }
 
 func newAdmission() *admission { return &admission{waiting: semaphore.NewWeighted(maxBacklogBytes)} }
 
 func (a *admission) lanesOf(shard uint32) *lanes {
 	l, ok := a.lanes.Load(shard)
 	if !ok {
-		l, _ = a.lanes.LoadOrStore(shard, &lanes{
-			semaphore.NewWeighted(backlogsPerShard), semaphore.NewWeighted(pullsPerShard),
-		})
+		l, _ = a.lanes.LoadOrStore(shard, &lanes{newLane(backlogsPerShard), newLane(pullsPerShard)})
 	}
 	return l.(*lanes)
 }
 
 // backlog runs work in its turn, or fails at once if the queue is full.
-func (a *admission) backlog(ctx context.Context, shard uint32, bytes int, work func() error) error {
+func (a *admission) backlog(ctx context.Context, shard uint32, bytes int, work func(context.Context) error) error {
 	if !a.waiting.TryAcquire(int64(bytes)) {
 		return errOverloaded
 	}
 	defer a.waiting.Release(int64(bytes))
-	return inTurn(ctx, a.lanesOf(shard).backlogs, work)
+	return a.lanesOf(shard).backlogs.run(ctx, work)
 }
 
 // pull runs work in its turn. The queue is bounded by the number of connections.
-func (a *admission) pull(ctx context.Context, shard uint32, work func() error) error {
-	return inTurn(ctx, a.lanesOf(shard).pulls, work)
+func (a *admission) pull(ctx context.Context, shard uint32, work func(context.Context) error) error {
+	return a.lanesOf(shard).pulls.run(ctx, work)
 }
 
-func inTurn(ctx context.Context, lane *semaphore.Weighted, work func() error) error {
-	if err := lane.Acquire(ctx, 1); err != nil {
+// A lane is a queue for one shard. Nothing in it has a deadline for as long as it moves.
+//
+// Were the wait counted, then in a long queue all work would begin just before its deadline. The
+// shard would do it, nobody would take the answer, and the device would send it again.
+type lane struct {
+	places *semaphore.Weighted
+
+	mu     sync.Mutex
+	moving context.Context // ends, and is replaced, when the shard does not answer in time
+	stall  context.CancelFunc
+}
+
+func newLane(places int64) *lane {
+	l := &lane{places: semaphore.NewWeighted(places)}
+	l.moving, l.stall = context.WithCancel(context.Background())
+	return l
+}
+
+// run gives work its turn, and shardTimeout from then on. If that runs out, all who wait behind it
+// fail too, so that a shard which is down holds no memory.
+func (l *lane) run(ctx context.Context, work func(context.Context) error) error {
+	if err := l.enter(ctx); err != nil {
 		return err
 	}
-	defer lane.Release(1)
+	defer l.places.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	err := work(ctx)
+	if err != nil && ctx.Err() == context.DeadlineExceeded {
+		l.dismiss()
+	}
+	return err
+}
+
+func (l *lane) enter(ctx context.Context) error {
+	if l.places.TryAcquire(1) {
+		return nil
+	}
+	l.mu.Lock()
+	moving := l.moving
+	l.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(moving, cancel)()
+	return l.places.Acquire(ctx, 1)
+}
+
+func (l *lane) dismiss() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stall()
+	l.moving, l.stall = context.WithCancel(context.Background())
+}
+
+func inTurn(ctx context.Context, turns *semaphore.Weighted, work func() error) error {
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turns.Release(1)
 	return work()
 }

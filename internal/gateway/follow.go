@@ -249,10 +249,11 @@ func (c *conn) pastHead() {
 // fetch reads f.next without the lock: nothing else writes it while the follow is pulling.
 func (f *follow) fetch() (page space.Page, err error) {
 	g := f.conn.gateway
-	ctx, cancel := context.WithTimeout(f.conn.ctx, shardTimeout)
+	shard := g.Shards.Of(f.next.Space)
+	turn, cancel := context.WithTimeout(f.conn.ctx, shardTimeout)
 	defer cancel()
-	err = f.conn.subject.budget.pull(ctx, g.Shards.Of(f.next.Space), func() error {
-		return g.admission.pull(ctx, g.Shards.Of(f.next.Space), func() (err error) {
+	err = f.conn.subject.budget.pull(turn, shard, func() error {
+		return g.admission.pull(f.conn.ctx, shard, func(ctx context.Context) (err error) {
 			page, err = g.Shards.Pull(ctx, &f.next)
 			return err
 		})

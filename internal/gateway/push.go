@@ -93,13 +93,13 @@ func (c *conn) decide(p *push) {
 
 func (c *conn) submit(p *push) (outcomes []wire.Outcome, err error) {
 	g := c.gateway
-	ctx, cancel := context.WithTimeout(c.ctx, shardTimeout)
-	defer cancel()
 	if p.isLive() {
+		ctx, cancel := context.WithTimeout(c.ctx, shardTimeout)
+		defer cancel()
 		return g.Shards.Submit(ctx, p.Submission)
 	}
 	err = c.subject.budget.hold(p.bytes, func() error {
-		return g.admission.backlog(ctx, g.Shards.Of(p.Runs[0].Space), p.bytes, func() (err error) {
+		return g.admission.backlog(c.ctx, g.Shards.Of(p.Runs[0].Space), p.bytes, func(ctx context.Context) (err error) {
 			outcomes, err = g.Shards.Submit(ctx, p.Submission)
 			return err
 		})
