@@ -35,6 +35,11 @@ const (
 	maxTailBytes  = 2 << 20
 	readTailEdits = 128
 
+	// With fewer than spareCores, a fold that could have waited is followed by as long a rest, of up
+	// to maxRest.
+	spareCores = 8
+	maxRest    = 250 * time.Millisecond
+
 	// The folder looks for work every foldTick, and takes up to foldRound tails at a look.
 	foldTick  = 50 * time.Millisecond
 	foldRound = 32
@@ -127,11 +132,11 @@ func (f *folder) merged(id tailID) {
 func (f *folder) run() {
 	defer close(f.done)
 	for {
-		due, workers := f.due(time.Now())
+		due, workers, gently := f.due(time.Now())
 		var round errgroup.Group
 		round.SetLimit(workers)
 		for _, t := range due {
-			round.Go(func() error { return f.fold(t) })
+			round.Go(func() error { return f.fold(t, gently) })
 		}
 		pause, wake := time.After(0), (chan struct{})(nil)
 		if err := round.Wait(); err != nil {
@@ -139,7 +144,7 @@ func (f *folder) run() {
 			pause = time.After(foldRetry)
 		} else if f.debt.Load() == 0 {
 			pause, wake = nil, f.wake
-		} else if len(due) == 0 {
+		} else if len(due) < foldRound {
 			pause = time.After(foldTick)
 		}
 		select {
@@ -152,8 +157,8 @@ func (f *folder) run() {
 }
 
 // due returns the next tails to fold, and how many to fold at once: one, unless nothing else is
-// going on or the tails are getting out of hand.
-func (f *folder) due(now time.Time) (due []*tail, workers int) {
+// going on or the tails are getting out of hand. It also says whether to rest between folds.
+func (f *folder) due(now time.Time) (due []*tail, workers int, gently bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	quiet, cutoff := now.Sub(f.lastEdit) >= quietAfter, now
@@ -172,23 +177,29 @@ func (f *folder) due(now time.Time) (due []*tail, workers int) {
 	if workers = 1; quiet || len(urgent) > foldRound {
 		workers = max(runtime.GOMAXPROCS(0)/2, 1)
 	}
+	gently = !quiet && len(urgent) == 0 && runtime.GOMAXPROCS(0) < spareCores
 	due = append(urgent, due...)
-	return due[:min(len(due), foldRound)], workers
+	return due[:min(len(due), foldRound)], workers, gently
 }
 
 // fold folds a tail as far as it went when this was called.
-func (f *folder) fold(t *tail) error {
+func (f *folder) fold(t *tail, gently bool) error {
 	f.mu.Lock()
 	goal := t.head
 	f.mu.Unlock()
 	for {
+		began := time.Now()
 		folded, err := t.machine.fold(t.space)
 		if errors.Is(err, errClosed) {
 			folded = goal
 		} else if err != nil {
 			return err
 		}
-		if !f.pay(t, folded) || folded >= goal {
+		further := f.pay(t, folded)
+		if gently {
+			time.Sleep(min(time.Since(began), maxRest))
+		}
+		if !further || folded >= goal {
 			return nil
 		}
 		select {

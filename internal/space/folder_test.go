@@ -37,7 +37,7 @@ func (d *diary) pass(span time.Duration, space string, edits uint64) {
 
 func (d *diary) expect(when string, want ...string) {
 	d.t.Helper()
-	due, _ := d.due(d.now)
+	due, _, _ := d.due(d.now)
 	var got []string
 	for _, t := range due {
 		got = append(got, t.space)
@@ -93,7 +93,7 @@ func TestARoundTakesTheLargestTails(t *testing.T) {
 	for i := range 2 * foldRound {
 		d.change(fmt.Sprint(i), 1, maxTailBytes+i)
 	}
-	due, _ := d.due(d.now)
+	due, _, _ := d.due(d.now)
 	if len(due) != foldRound || due[foldRound-1].bytes != maxTailBytes+foldRound {
 		t.Errorf("a round has %d tails, the last of %d bytes", len(due), due[len(due)-1].bytes)
 	}

@@ -15,7 +15,8 @@
 //
 // A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
 // from the index in state.go; folder.go says when to fold, and fold.go does it; reader.go, view.go,
-// pull.go and snapshot.go answer queries; keys.go is the format on the disk.
+// pull.go and snapshot.go answer queries; keys.go is the format on the disk, and pace.go slows
+// the store's compactions.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
 package space
@@ -26,6 +27,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +91,7 @@ type Observer interface {
 type Store struct {
 	config  Config
 	options *pebble.Options
+	disk    *pacedDisk
 	db      *pebble.DB
 	reads   map[string]Runner
 	folder  *folder
@@ -108,7 +111,10 @@ type Store struct {
 // wraps [cluster.ErrCorrupt].
 func Open(config Config) (*Store, error) {
 	config.setDefaults()
-	s := &Store{config: config, opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{}}
+	s := &Store{
+		config: config, disk: newPacedDisk(config.FS, runtime.GOMAXPROCS(0)),
+		opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{},
+	}
 	for _, read := range config.Reads {
 		s.reads[read.name()] = read
 	}
@@ -124,6 +130,7 @@ func Open(config Config) (*Store, error) {
 	var ctx context.Context
 	ctx, s.stopSyncing = context.WithCancel(context.Background())
 	s.using.Go(func() { s.keepSynced(ctx) })
+	s.using.Go(func() { s.keepPace(ctx) })
 	return s, nil
 }
 
@@ -136,6 +143,13 @@ func (s *Store) keepSynced(ctx context.Context) {
 				s.config.Logger.Error("the state store cannot be synced", "error", err)
 			}
 		}
+	}
+}
+
+// keepPace lets compactions go faster as the store falls behind.
+func (s *Store) keepPace(ctx context.Context) {
+	for pause.For(ctx, paceEvery) {
+		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels)
 	}
 }
 
@@ -168,7 +182,7 @@ func (c *Config) setDefaults() {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          s.config.FS,
+		FS:                          s.disk,
 		FormatMajorVersion:          pebble.FormatNewest,
 		CacheSize:                   s.config.CacheBytes,
 		MemTableSize:                64 << 20,
@@ -184,6 +198,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].BlockSize = 16 << 10
+	options.Experimental.ReadSamplingMultiplier = -1 // or a fold's reads would start compactions
 	// A storm drains sooner with no compression: see journal/when-to-fold.md.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()

@@ -1,0 +1,62 @@
+package space
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+func TestOnlyCompactionsAreSlowedAndOnlyWhileThatIsSafeAndUseful(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		category  vfs.DiskWriteCategory
+		edits     bool
+		sublevels int32
+		want      time.Duration
+	}{
+		{"a compaction", compactionFile, true, easySublevels, time.Second},
+		{"falling behind", compactionFile, true, easySublevels + 2*doublingSublevels, time.Second / 4},
+		{"far behind", compactionFile, true, 1000, 0},
+		{"with no edits", compactionFile, false, 0, 0},
+		{"a flush", "pebble-memtable-flush", true, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, start := newPacedDisk(vfs.NewMem(), 1), time.Now()
+			d.keepUpWith(c.sublevels)
+			file := must.Get(d.Create("1.sst", c.category))
+			block := make([]byte, 16<<10)
+			for range compactionBytesPerCore / len(block) {
+				if c.edits {
+					d.lastEdit.Store(new(time.Now()))
+				}
+				must.Get(file.Write(block))
+			}
+			if took := time.Since(start); (took - c.want).Abs() > time.Second/10 {
+				t.Errorf("%s: a second's worth took %v, want %v", c.name, took, c.want)
+			}
+		})
+	}
+}
+
+func TestATableIsWholeOnTheDiskOnceItIsSynced(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	file := must.Get(newPacedDisk(memory, 1).Create("1.sst", compactionFile))
+	want := bytes.Repeat([]byte("block"), tableWriteBytes/3)
+	for block := range slices.Chunk(want, 1000) {
+		must.Get(file.Write(bytes.Clone(block)))
+	}
+	must.Do(t, file.SyncData())
+	must.Do(t, must.Get(memory.OpenDir("")).Sync())
+
+	got := must.Get(io.ReadAll(must.Get(memory.CrashClone(vfs.CrashCloneCfg{}).Open("1.sst"))))
+	if !bytes.Equal(got, want) {
+		t.Errorf("%d of %d bytes outlived a loss of power", len(got), len(want))
+	}
+}
