@@ -187,6 +187,26 @@ func (r *Reader) get(k key) (string, bool) {
 	return string(stored), err == nil
 }
 
+// ascending returns a get for keys that start with prefix, come in order, and are close together. It
+// steps from one to the next, where [Reader.get] would search every level again.
+func (r *Reader) ascending(prefix key) (get func(key) (string, bool), done func()) {
+	it, err := r.spare()
+	if r.fail(err); err != nil {
+		return r.get, func() {}
+	}
+	it.SetBounds(prefix, prefix.end())
+	get = func(k key) (string, bool) {
+		if r.err != nil || !it.SeekGE(k) || !bytes.Equal(it.Key(), k) {
+			r.fail(it.Error())
+			return "", false
+		}
+		stored, err := it.ValueAndErr()
+		r.fail(err)
+		return string(stored), err == nil
+	}
+	return get, func() { r.spares = append(r.spares, it) }
+}
+
 // decode reads the value of k, if it has one.
 func (r *Reader) decode(k key, read func(*wire.Reader)) bool {
 	stored, found := r.get(k)

@@ -14,6 +14,9 @@ import (
 // typicalEditBytes is used only to guess how much room a stretch of a log will need.
 const typicalEditBytes = 64
 
+// Records are walked, and not looked up, by a stretch with a touch for one in denseShare of them.
+const denseShare = 8
+
 // A touch is one op from the log, with what it takes to apply it.
 type touch struct {
 	op    lens.Op
@@ -190,11 +193,17 @@ type merged struct {
 // true. It returns the conflicts in log order.
 func (v *View) mergeAll(ts *touches, f func(*merged) bool) (conflicts []lens.Conflict) {
 	prefix := v.key(kindRecord)
+	get := v.reader.get
+	if uint64(len(ts.sorted))*denseShare >= v.records {
+		var done func()
+		get, done = v.reader.ascending(prefix)
+		defer done()
+	}
 	var m merged
 	for id, own := range ts.records {
 		var stored string
 		if v.records > 0 {
-			stored, _ = v.reader.get(prefix.record(id))
+			stored, _ = get(prefix.record(id))
 		}
 		v.decodeRecord(stored, &m.Record)
 		m.recordID, m.oldBytes, m.wasDeleted, m.oldParent = id, len(stored), m.Deleted, ""
