@@ -45,6 +45,7 @@ type conn struct {
 	pushing  bool
 	outbox
 	feeds
+	steering
 }
 
 func newConn(g *Gateway, socket *websocket.Conn) *conn {

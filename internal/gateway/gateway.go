@@ -9,7 +9,7 @@
 //
 // A guide to the files: conn.go reads frames, and hands them to hello.go, push.go and follow.go;
 // outbox.go and pacer.go write; admission.go has the node's limits, and subjects.go and budget.go
-// those of one subject.
+// those of one subject; steer.go sends a device to the leader of its shard.
 package gateway
 
 import (
@@ -174,6 +174,7 @@ func (g *Gateway) Run(ctx context.Context) {
 			for _, c := range g.all() {
 				c.checkTimeouts(now)
 				c.sightAgain(sightEvery)
+				c.resteer(now)
 			}
 		}
 	}

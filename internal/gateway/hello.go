@@ -74,23 +74,6 @@ func (c *conn) verify(token string) (*auth.Grant, error) {
 	return grant, nil
 }
 
-// homeOf returns the URL of a node that holds the device's home space, unless this one will do.
-func (g *Gateway) homeOf(hello *wire.Hello) (url string, ok bool) {
-	if !g.Steer || hello.Home == "" {
-		return "", false
-	}
-	leader, _ := g.Cluster.Route(g.Shards.Of(hello.Home))
-	if leader == g.Cluster.Self().Address {
-		return "", false
-	}
-	for _, node := range g.Cluster.Nodes() {
-		if node.Address == leader && node.Live && !node.Leaving && node.URL != "" {
-			return node.URL, true
-		}
-	}
-	return "", false
-}
-
 // welcome takes a grant into use. The caller holds c.mu.
 func (c *conn) welcome(grant *auth.Grant) {
 	c.grant, c.heard = grant, time.Now()
