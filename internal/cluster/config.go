@@ -57,6 +57,8 @@ type Config struct {
 	// TrimBytes is how far a shard's Raft log grows before it is trimmed. Up to twice as much is
 	// kept. The default is 32 MiB.
 	TrimBytes uint64
+	// GiveWay lets the node hand its shards to followers that are far quicker.
+	GiveWay bool
 
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config

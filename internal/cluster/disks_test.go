@@ -248,3 +248,19 @@ func TestReadsAtANodeWithAHungDiskGoElsewhere(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALeaderWithASlowDiskGivesWayAndIsNotGivenItsShardBack(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, GiveWay: true})
+	slow, second, _ := f.roles(0)
+	f.disks[slow].syncTime.Store(int64(100 * time.Millisecond))
+	f.awaitStatus("the slow node to give way", func(s cluster.Status) bool {
+		f.write(second, 1)
+		return s.Settled && s.Nodes[slow].Leaders == 0 && s.Nodes[slow].Problem == "resting: it was slow"
+	})
+	f.disks[slow].syncTime.Store(0)
+	f.write(second, 100)
+	if leader, _, _ := f.roles(0); leader == slow {
+		t.Error("it took the shard back at once")
+	}
+	f.verifyReplicas()
+}

@@ -45,6 +45,7 @@ type disk struct {
 	memory   *vfs.MemFS
 	failSync atomic.Bool
 	full     atomic.Bool
+	syncTime atomic.Int64 // of the log, as a time.Duration
 	hang     sync.RWMutex // syncs of the log wait while it is locked
 }
 
@@ -55,6 +56,7 @@ func newDisk(memory *vfs.MemFS) *disk {
 		if !syncs || !strings.HasSuffix(op.Path, ".log") {
 			return nil
 		}
+		time.Sleep(time.Duration(d.syncTime.Load()))
 		d.hang.RLock()
 		defer d.hang.RUnlock()
 		if d.failSync.Load() {

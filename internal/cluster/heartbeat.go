@@ -28,6 +28,7 @@ type state struct {
 	Address, URL, Zone string
 	Process            uint64
 	Draining, LowDisk  bool
+	Resting            bool `json:",omitempty"`
 	Replicas           []replicaState
 
 	// MapRevision and Digest say what it has, so that the reply can leave that out.
@@ -60,7 +61,8 @@ func (n *Node) answerState(context.Context, struct{}) (state, error) { return n.
 func (n *Node) state() state {
 	s := state{
 		Address: n.config.Advertise, URL: n.config.URL, Zone: n.config.Zone, Process: n.process,
-		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, MapRevision: n.layout.Load().Revision,
+		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, Resting: n.gaveWayWithin(restFor),
+		MapRevision: n.layout.Load().Revision,
 	}
 	for _, r := range n.replicas() {
 		s.Replicas = append(s.Replicas, r.state())

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -132,6 +133,9 @@ func (r *replica) lead() {
 	if mustGo || g.Leader != self.Address {
 		r.handOver(mustGo)
 	}
+	if r.leads() {
+		r.giveWay()
+	}
 	if g.Moving() || len(g.Members) > n.layout.Load().Replicas {
 		r.reshape()
 	}
@@ -139,28 +143,43 @@ func (r *replica) lead() {
 
 // handOver passes leadership to the preferred member or, if it must go, to any that is fit.
 func (r *replica) handOver(mustGo bool) {
-	n, preferred := r.node, r.placement().Leader
-	if time.Now().Before(r.nextHandover) && !n.draining.Load() {
-		return
-	}
-	silent, tenure, last := n.silentNodes(), r.tenure.Load(), r.disk().Last
-	round := r.ask(func(m placement.Member) bool {
-		return m.Voter && !m.Leaving && (mustGo || m.Address == preferred) && !slices.Contains(silent, m.Address)
-	})
+	tenure, preferred := r.tenure.Load(), r.placement().Leader
+	heirs := r.heirs(func(m placement.Member) bool { return mustGo || m.Address == preferred })
 	var heir uint64
-	for _, id := range round.ids() {
-		a := round.answers[id]
-		member, _ := round.group.Member(id)
+	for _, id := range heirs.ids() {
+		a := heirs.answers[id]
+		member, _ := heirs.group.Member(id)
 		// A node that is still replaying other shards would make this one's edits queue behind them.
-		if a.keepsUpWith(last) && !a.Closed && (a.Ready || mustGo) && (heir == 0 || member.Address == preferred) {
+		if (a.Ready && !a.Resting || mustGo) && (heir == 0 || member.Address == preferred) {
 			heir = id
 		}
 	}
-	if heir == 0 || !r.votes(heir) {
+	if heir != 0 {
+		r.transfer(tenure, heir)
+	}
+}
+
+// heirs returns the answers of those wanted members that could take over now.
+func (r *replica) heirs(wanted func(placement.Member) bool) round {
+	n := r.node
+	if time.Now().Before(r.nextHandover) && !n.draining.Load() {
+		return round{}
+	}
+	silent, last := n.silentNodes(), r.disk().Last
+	heirs := r.ask(func(m placement.Member) bool {
+		return m.Voter && !m.Leaving && wanted(m) && !slices.Contains(silent, m.Address)
+	})
+	maps.DeleteFunc(heirs.answers, func(_ uint64, a answer) bool { return !a.keepsUpWith(last) || a.Closed })
+	return heirs
+}
+
+// transfer ends a tenure in favour of heir.
+func (r *replica) transfer(t *tenure, heir uint64) {
+	if !r.votes(heir) {
 		return
 	}
-	_ = r.engine.Load().call(func() error { return n.host.RequestLeaderTransfer(r.group, heir) })
-	if pause.For(tenure.ctx, handoverTimeout) {
+	_ = r.engine.Load().call(func() error { return r.node.host.RequestLeaderTransfer(r.group, heir) })
+	if pause.For(t.ctx, handoverTimeout) {
 		r.nextHandover = time.Now().Add(handoverBackoff)
 	}
 }

@@ -38,6 +38,9 @@ func newMetrics(n *Node) *metrics {
 	m.gauge("replicas_fenced", "Replicas on this node that are held at the fence.",
 		count(func(r *replica) bool { return !r.sound() }))
 	m.gauge("leaders", "Groups that this node leads.", count((*replica).leads))
+	m.gauge("log_sync_seconds", "The mean time of a sync of the Raft log, in the best of the last few seconds.", func() float64 {
+		return n.log.SyncTime().Least.Seconds()
+	})
 	m.gauge("disk_pressure", "0 with room on the disk, 1 when it is low, 2 when it is full.", func() float64 {
 		return float64(n.room.Load())
 	})

@@ -16,7 +16,7 @@
 //   - Clocks only decide when to try something, never what is true.
 //
 // A guide to the files: form.go founds or joins a cluster; replica.go and admit.go take one
-// replica through the fence and into the engine; lead.go and reshape.go are what a group's leader
+// replica through the fence and into the engine; lead.go, strain.go and reshape.go are what a group's leader
 // does; heartbeat.go and coordinator.go feed package placement; routes.go and request.go carry a
 // request to a leader; engine.go, transport.go, probe.go and adapter.go fit Dragonboat to the rest;
 // override.go is for when the guarantees cannot be kept.
@@ -32,6 +32,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lni/dragonboat/v4"
 
@@ -84,8 +85,9 @@ type Node struct {
 	news     signal // the directory's leader should hear from this node soon
 
 	coordinator coordinator
-	silent      atomic.Pointer[[]string] // the nodes that the directory's leader does not hear
-	room        atomic.Int32             // on the disk: roomy, low or full
+	silent      atomic.Pointer[[]string]  // the nodes that the directory's leader does not hear
+	gaveWay     atomic.Pointer[time.Time] // when it last gave up a shard for being slow
+	room        atomic.Int32              // on the disk: roomy, low or full
 	draining    atomic.Bool
 	waiver      atomic.Pointer[waiver]
 	overrides   atomic.Pointer[overrides]

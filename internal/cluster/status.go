@@ -29,7 +29,7 @@ type Status struct {
 	// Placement has an entry for each shard.
 	Placement []ShardStatus `json:"placement"`
 	// Settled says that every replica is current, none is moving, and each group has the leader
-	// that it should.
+	// that it should, or another while that one rests.
 	Settled bool `json:"settled"`
 }
 
@@ -129,7 +129,8 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 	for i, g := range m.Groups {
 		shard := describeGroup(uint64(i), g, states)
 		behind := slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Current })
-		status.Settled = status.Settled && !behind && !g.Moving() && shard.Leader == g.Leader
+		wellLed := shard.Leader == g.Leader || shard.Leader != "" && states[g.Leader].Resting
+		status.Settled = status.Settled && !behind && !g.Moving() && wellLed
 		if i == placement.Directory {
 			status.Directory = shard
 			continue
@@ -167,6 +168,8 @@ func (s state) problem() string {
 		return "disk nearly full"
 	case s.Draining:
 		return "draining"
+	case s.Resting:
+		return "resting: it was slow"
 	}
 	return ""
 }

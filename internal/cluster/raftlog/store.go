@@ -69,6 +69,7 @@ type Store struct {
 	closed   chan struct{}
 	// stuckSeconds is 1 when a sync begins, and is counted up until it ends. Between syncs it is 0.
 	stuckSeconds atomic.Int32
+	timer        syncTimer
 
 	writing sync.Mutex // held from reading a head until its successor is published
 	buffer  []byte     // for marshalling entries; writing guards it
@@ -113,6 +114,7 @@ func (s *Store) watch(files vfs.FS, dir string) {
 			return
 		case <-ticker.C:
 		}
+		s.timer.tick(time.Duration(max(s.stuckSeconds.Load()-1, 0)) * time.Second)
 		if stuck := s.stuckSeconds.Load(); stuck > maxStuckSeconds {
 			_ = s.fail(fmt.Errorf("a sync has not returned in %d s", maxStuckSeconds))
 			return
@@ -166,6 +168,7 @@ func (s *Store) open(files vfs.FS, dir string) (err error) {
 	}
 	options.Levels[0].BlockSize = blockBytes
 	options.TargetFileSizes[0] = memTableBytes
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if s.db, err = manifest.Open(dir, options); err != nil {
 		return err
 	}
@@ -228,6 +231,7 @@ func (s *Store) commit(b *pebble.Batch) error {
 	}
 	s.stuckSeconds.Store(1)
 	defer s.stuckSeconds.Store(0)
+	defer func(began time.Time) { s.timer.add(time.Since(began)) }(time.Now())
 	// Unlike Commit, this pair returns a failed fsync as an error.
 	err := s.db.ApplyNoSyncWait(b, pebble.Sync)
 	if err == nil {

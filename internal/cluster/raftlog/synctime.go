@@ -1,0 +1,43 @@
+package raftlog
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// timedSeconds is how far back a SyncTime looks.
+const timedSeconds = 4
+
+// A SyncTime is the least and the most that a sync has taken on average, in each of the last few
+// seconds. It includes waiting for a core, so it is high on any machine that is struggling.
+type SyncTime struct{ Least, Most time.Duration }
+
+type syncTimer struct {
+	mu    sync.Mutex
+	total time.Duration
+	count time.Duration
+	means [timedSeconds]time.Duration
+}
+
+func (t *syncTimer) add(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.total, t.count = t.total+took, t.count+1
+}
+
+// tick ends a second, during which the present sync has been stuck for so long.
+func (t *syncTimer) tick(stuck time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	copy(t.means[1:], t.means[:])
+	t.means[0], t.total, t.count = max(t.total/max(t.count, 1), stuck), 0, 0
+}
+
+// SyncTime returns how long syncs have been taking.
+func (s *Store) SyncTime() SyncTime {
+	t := &s.timer
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return SyncTime{slices.Min(t.means[:]), slices.Max(t.means[:])}
+}
