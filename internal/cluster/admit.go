@@ -153,9 +153,12 @@ func (r *replica) admit(fresh bool) error {
 	}
 	complainAt := time.Now().Add(quietWait)
 	for interval := minAskInterval; r.ctx.Err() == nil; interval = min(2*interval, maxAskInterval) {
-		verdict, err := r.judge()
+		verdict, reports, err := r.judge()
 		if err == nil {
-			return r.begin(verdict)
+			if err := r.begin(verdict); err != nil {
+				return err
+			}
+			return r.shortenReplay(reports)
 		}
 		if time.Now().After(complainAt) {
 			r.logger.Warn("replica is fenced", "waiting_for", err.Error())
@@ -167,21 +170,21 @@ func (r *replica) admit(fresh bool) error {
 	return ErrClosed
 }
 
-func (r *replica) judge() (fence.Verdict, error) {
+func (r *replica) judge() (fence.Verdict, []fence.Report, error) {
 	m := r.node.layout.Load()
 	if self, _ := m.Groups[r.group].Member(r.id); !self.Voter {
-		return fence.Verdict{}, errors.New("its interrupted copy to be begun again")
+		return fence.Verdict{}, nil, errors.New("its interrupted copy to be begun again")
 	}
 	excused, waived := r.node.waiver.Load().terms()
 	reports, err := r.askVoters(excused)
 	if err != nil {
-		return fence.Verdict{}, err
+		return fence.Verdict{}, nil, err
 	}
 	verdict, err := fence.Decide(r.disk(), reports, m.Replicas, waived)
 	if verdict.Refound && len(reports)+1 < len(r.placement().Voters()) {
-		return verdict, errors.New("every voter to answer: only the silent ones can have any data")
+		return verdict, nil, errors.New("every voter to answer: only the silent ones can have any data")
 	}
-	return verdict, err
+	return verdict, reports, err
 }
 
 // begin carries out a verdict.

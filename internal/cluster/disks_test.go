@@ -264,3 +264,40 @@ func TestALeaderWithASlowDiskGivesWayAndIsNotGivenItsShardBack(t *testing.T) {
 	}
 	f.verifyReplicas()
 }
+
+func TestAStartDoesNotReplayWhatEveryVoterHas(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, second, laggard := f.roles(0)
+	write := func() {
+		const writers = 64
+		var all sync.WaitGroup
+		for range writers {
+			all.Go(func() { f.write(leader, cluster.ReplayedEntries/writers+1) })
+		}
+		all.Wait()
+	}
+	write()
+	write()
+	f.verifyReplicas()
+	_, shared := f.node(laggard).LogRange(0)
+	f.crash(laggard)
+	write()
+	write()
+	must.Do(t, f.toys[leader].flush())
+	f.crash(leader, second)
+
+	refuse := func() { t.Error("the voter that lagged needed a snapshot") }
+	f.toys[laggard] = &toys{files: f.disks[laggard]}
+	f.toys[laggard].beforeRestore.Store(&refuse)
+	f.start(0, 1, 2)
+	f.settle()
+	if after, _ := f.node(leader).LogRange(0); after < shared-cluster.ReplayedEntries || after > shared {
+		t.Errorf("the log begins after %d, and every voter had %d", after, shared)
+	}
+	f.verifyReplicas()
+
+	f.crash(0, 1, 2)
+	f.start(0, 1, 2)
+	f.write(laggard, 1)
+	f.verifyReplicas()
+}

@@ -25,3 +25,12 @@ func (n *Node) HearFromLeader(shard uint32, from uint64, cmd string) {
 		LogTerm: disk.Last.Term, LogIndex: disk.Last.Index, Entries: []raftpb.Entry{entry}, Commit: entry.Index,
 	}))
 }
+
+// ReplayedEntries is how many entries a start leaves in a log, of those that nobody needs.
+const ReplayedEntries = replayedEntries
+
+// LogRange returns the index that this node's log of a shard begins after, and its last.
+func (n *Node) LogRange(shard uint32) (after, last uint64) {
+	head := n.log.Head(n.replicaOf(shard).group)
+	return head.Snapshot.Index, head.Last.Index
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/lni/dragonboat/v4"
 	"github.com/lni/dragonboat/v4/raftpb"
 
+	"github.com/shapeshift-sync/shapeshift/internal/cluster/fence"
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
@@ -19,6 +20,9 @@ const (
 	directoryTrimBytes = 2 << 20
 	// lowDiskTrimBytes is the limit while the disk is low.
 	lowDiskTrimBytes = 1 << 20
+	// replayedEntries is how many entries that every voter has are kept at a start all the same, since
+	// the end of a voter's log may never have been committed.
+	replayedEntries = 1024
 	// trimTimeout bounds the syncing of the state that comes before a trim.
 	trimTimeout = time.Minute
 
@@ -55,6 +59,21 @@ func (r *replica) trim() {
 	_, _ = r.request(r.ctx, nil, func() (*dragonboat.RequestState, error) {
 		return n.host.RequestSnapshot(r.group, option, trimTimeout)
 	})
+}
+
+// shortenReplay trims the log of a replica that is about to start, up to what it has applied and the
+// other voters hold. Dragonboat would read every entry since the last trim, only to skip it, and
+// until then neither apply new ones nor stand for election.
+func (r *replica) shortenReplay(voters []fence.Report) error {
+	a := r.opened.Load()
+	index := a.applied.Load()
+	for _, voter := range voters {
+		index = min(index, voter.Last.Index)
+	}
+	if index <= r.node.log.Head(r.group).Snapshot.Index+replayedEntries || !a.use(a.machine.Sync) {
+		return nil
+	}
+	return r.node.log.Advance(r.group, index-replayedEntries)
 }
 
 // campaign saves a group that has just started the wait for an election timeout: the preferred

@@ -29,6 +29,7 @@ type Head struct {
 	Bytes uint64
 
 	terms terms
+	plain uint64 // no entry after the snapshot, up to this index, changes the membership
 }
 
 // Head returns the head of a group's log, which is zero if there is none.
@@ -66,15 +67,16 @@ func (s *Store) loadLog(group uint64, h *Head) error {
 		return err
 	}
 	next := h.Snapshot.Index + 1
+	h.plain = h.Snapshot.Index
 	err = s.scan(entryKey(group, next), entryKey(group, max(next, h.Last.Index+1)), func(key, value []byte) (bool, error) {
 		if binary.BigEndian.Uint64(key[9:]) != next {
 			return false, nil
 		}
-		var err error
-		if h.terms.at(next) != h.Last.Term { // from there on, every entry has that term
-			var e raftpb.Entry
-			err = e.Unmarshal(value)
-			h.terms = h.terms.with(fence.Position{Term: e.Term, Index: next})
+		var e raftpb.Entry
+		err := e.Unmarshal(value)
+		h.terms = h.terms.with(fence.Position{Term: e.Term, Index: next})
+		if h.plain == next-1 && !e.IsConfigChange() {
+			h.plain = next
 		}
 		next++
 		h.Bytes += uint64(len(value))
@@ -138,7 +140,7 @@ func (c *change) setEntry(group uint64, h *Head, e *raftpb.Entry) {
 	value := raftpb.MustMarshalTo(e, c.store.buffer[:e.SizeUpperLimit()])
 	_ = c.batch.Set(entryKey(group, e.Index), value, nil)
 	h.Last = fence.Position{Term: e.Term, Index: e.Index}
-	h.terms = h.terms.with(h.Last)
+	h.terms, h.plain = h.terms.with(h.Last), min(h.plain, e.Index-1)
 	h.Bytes += uint64(len(value))
 }
 
@@ -175,11 +177,8 @@ func (s *Store) Begin(beginnings ...Beginning) error {
 			h.ID, h.Term, h.Vote = b.ID, b.Term, b.Vote
 			if b.Founders != nil {
 				h.Last, h.Term = fence.Genesis, max(h.Term, fence.Genesis.Term)
-				c.setSnapshot(b.Group, &h, raftpb.Snapshot{
-					ShardID: b.Group, Index: h.Last.Index, Term: h.Last.Term,
-					Dummy: true, Type: raftpb.OnDiskStateMachine,
-					Membership: raftpb.Membership{ConfigChangeId: h.Last.Index, Addresses: b.Founders},
-				})
+				members := raftpb.Membership{ConfigChangeId: h.Last.Index, Addresses: b.Founders}
+				c.setSnapshot(b.Group, &h, stateSnapshot(b.Group, h.Last, 0, members))
 			}
 			c.setHead(b.Group, h)
 		}
@@ -209,4 +208,26 @@ func (s *Store) NoteCommitted(group, index uint64) error {
 		h.Commit = max(h.Commit, min(index, h.Last.Index))
 		c.heads[group] = h
 	})
+}
+
+// Advance makes a stopped replica's log begin later: after index, which its state must durably
+// include, or as near to that as is committed and leaves the snapshot's membership true.
+func (s *Store) Advance(group, index uint64) error {
+	return s.change(func(c *change) {
+		h := s.Head(group)
+		index = min(index, h.Commit, h.plain)
+		at := fence.Position{Term: h.terms.at(index), Index: index}
+		if h.Snapshot.Dummy && index > h.Snapshot.Index && at.Term != 0 {
+			c.setSnapshot(group, &h, stateSnapshot(group, at, max(index, h.Snapshot.OnDiskIndex), h.Snapshot.Membership))
+			c.setHead(group, h)
+		}
+	})
+}
+
+// stateSnapshot describes a snapshot that has no file, since the state, applied so far, includes it.
+func stateSnapshot(group uint64, at fence.Position, applied uint64, members raftpb.Membership) raftpb.Snapshot {
+	return raftpb.Snapshot{
+		ShardID: group, Index: at.Index, Term: at.Term, OnDiskIndex: applied,
+		Dummy: true, Type: raftpb.OnDiskStateMachine, Membership: members,
+	}
 }

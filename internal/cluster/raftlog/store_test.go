@@ -187,3 +187,30 @@ func TestOldTermsAreRead(t *testing.T) {
 		t.Errorf("%d terms are kept", kept)
 	}
 }
+
+func TestAdvanceStopsAtWhatIsCommittedAndAtAChangeOfMembers(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 4, 1)
+	f.append(3, 5, 6, 1)
+	save := func(commit uint64, entry raftpb.Entry) {
+		state := raftpb.State{Term: 3, Commit: commit}
+		f.must(f.SaveRaftState([]raftpb.Update{{ShardID: group, State: state, EntriesToSave: []raftpb.Entry{entry}}}, 0))
+		f.losePower()
+	}
+	advance := func(index, term, want uint64) {
+		t.Helper()
+		f.must(f.store.Advance(group, index))
+		f.losePower()
+		s := f.store.Head(group).Snapshot
+		if s.Term != term || s.Index != want || s.OnDiskIndex != want || s.Membership.Addresses[1] != "a" {
+			t.Fatalf("the snapshot is %+v, want it at %d/%d", s, term, want)
+		}
+	}
+	save(4, raftpb.Entry{Term: 3, Index: 7, Type: raftpb.ConfigChangeEntry})
+	advance(3, 2, 3)
+	advance(2, 2, 3)
+	advance(6, 2, 4)
+	save(8, raftpb.Entry{Term: 3, Index: 8})
+	advance(8, 3, 6)
+	f.expect("[3/7 3/8]")
+}
