@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,16 +50,22 @@ func ignorePings(s *script) time.Duration {
 	}
 }
 
+// listenInMemory returns a network of one node, and that node's end of each connection.
+func listenInMemory(t *testing.T) (Network, <-chan *websocket.Conn) {
+	listener, sockets := pipes{accepted: make(chan net.Conn, 1)}, make(chan *websocket.Conn, 1)
+	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if socket, err := websocket.Accept(w, r, nil); err == nil {
+			sockets <- socket
+		}
+	}))
+	t.Cleanup(func() { close(listener.accepted) })
+	return Network{URLs: []string{"http://node"}, Dial: listener.dial}, sockets
+}
+
 func TestPatienceDoublesWhileConnectionsEndInSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		listener, sockets := pipes{accepted: make(chan net.Conn, 1)}, make(chan *websocket.Conn)
-		go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if socket, err := websocket.Accept(w, r, nil); err == nil {
-				sockets <- socket
-			}
-		}))
-		t.Cleanup(func() { close(listener.accepted) })
-		p, _ := start(t, Network{URLs: []string{"http://node"}, Dial: listener.dial})
+		network, sockets := listenInMemory(t)
+		p, _ := start(t, network)
 
 		var waits []time.Duration
 		for i := range 8 {
@@ -77,4 +84,30 @@ func TestPatienceDoublesWhileConnectionsEndInSilence(t *testing.T) {
 			t.Errorf("the device waited %d seconds, want %d", waits, want)
 		}
 	})
+}
+
+// A pusher always has one edit to send.
+type pusher struct {
+	probe
+	body string
+}
+
+func (p *pusher) Fill(b *Batch) { b.Add(&wire.Run{Space: space, Launch: 1, Seq: 1}, p.body) }
+
+func TestASilentNodeIsLeftSoonerIfOnlyASmallPushIsWaiting(t *testing.T) {
+	for size, want := range map[int][]time.Duration{100: {3, 20}, 2 * smallPushBytes: {10, 20}} {
+		synctest.Test(t, func(t *testing.T) {
+			network, sockets := listenInMemory(t)
+			t.Cleanup(New(network, &pusher{body: strings.Repeat("x", size)}).Start(t.Context()))
+			var waits []time.Duration
+			for range want {
+				s := &script{t: t, socket: next(t, sockets)}
+				waits = append(waits, ignorePings(s)/time.Second)
+				s.socket.CloseNow()
+			}
+			if !slices.Equal(waits, want) {
+				t.Errorf("with a push of %d bytes, the device waited %d seconds, want %d", size, waits, want)
+			}
+		})
+	}
 }

@@ -19,7 +19,11 @@ const (
 	// link a Ping may be waiting behind a large push.
 	pingTimeout = 10 * time.Second
 	maxSilences = 4
-	minRenewal  = time.Second // between two calls for a new token
+	// shortPingTimeout replaces it while a Ping can be behind nothing but a push of up to
+	// smallPushBytes, unless the last connection ended in silence too.
+	shortPingTimeout = 3 * time.Second
+	smallPushBytes   = 2 << 10
+	minRenewal       = time.Second // between two calls for a new token
 )
 
 var (
@@ -143,10 +147,12 @@ func (c *connection) planPing(now time.Time) (time.Time, error) {
 	heard := c.opened.Add(time.Duration(c.heard.Load()))
 	due := c.sent.Add(idlePing)
 	switch {
-	case c.pinged.After(heard) && now.Sub(c.pinged) >= pingTimeout<<c.route.silences:
-		return now, errSilent
 	case c.pinged.After(heard):
-		return now.Add(waitingPing), nil
+		left := c.patience() - now.Sub(c.pinged)
+		if left <= 0 {
+			return now, errSilent
+		}
+		return now.Add(min(left, waitingPing)), nil
 	case !c.waiting():
 	case c.sent.After(heard):
 		due = c.sent.Add(waitingPing)
@@ -161,8 +167,19 @@ func (c *connection) planPing(now time.Time) (time.Time, error) {
 	return now.Add(waitingPing), nil
 }
 
+// patience is how long a Ping may bring nothing.
+func (c *connection) patience() time.Duration {
+	if c.route.silences == 0 && c.batch.edits > 0 && len(c.batch.data) <= smallPushBytes && !c.catchingUp() {
+		return shortPingTimeout
+	}
+	return pingTimeout << c.route.silences
+}
+
 // waiting reports whether the server owes an answer.
-func (c *connection) waiting() bool {
-	return c.welcomed.IsZero() || c.batch.edits > 0 || c.syncSent > c.syncAnswered ||
+func (c *connection) waiting() bool { return c.batch.edits > 0 || c.catchingUp() }
+
+// catchingUp reports whether it owes any but verdicts.
+func (c *connection) catchingUp() bool {
+	return c.welcomed.IsZero() || c.syncSent > c.syncAnswered ||
 		slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.open && !f.caughtUp })
 }

@@ -285,12 +285,22 @@ describe("connecting", () => {
     const { line, server } = await editing();
     await pass(2000);
     expect(line.sent("ping")).toHaveLength(1);
-    await pass(10_000);
+    await pass(3000);
     expect(line.closed).toBe(true);
     const slow = await server.accept();
     await slow.welcome();
     await pass(21_000);
     expect(slow.closed).toBe(false);
+  });
+
+  test("a Ping that may be behind a large push is given longer", async () => {
+    const { line, inspections } = await editing();
+    await line.say(verdicts([{ through: 2 }]));
+    await inspections.update("a", { notes: "x".repeat(4000) });
+    await pass(11_000);
+    expect([line.sent("push").length, line.closed]).toEqual([2, false]);
+    await pass(1000);
+    expect(line.closed).toBe(true);
   });
 
   test("the device goes round its URLs, and comes back from a move that fails", async () => {

@@ -21,6 +21,8 @@ export type SocketClass = new (url: string) => Socket;
 const TICK_MS = 500;
 const IDLE_PING_MS = 30_000;
 const WAITING_PING_MS = 2000;
+/** A push of up to this size does not hold up a Ping, even on a slow link. */
+const SMALL_PUSH_BYTES = 2 << 10;
 /** The least wait after Verdicts that have decided nothing. */
 const MIN_PAUSE_MS = 50;
 /** A token is renewed when this much of its life has passed. */
@@ -42,6 +44,8 @@ export interface ConnectionOptions {
   hello: DeviceFrame;
   /** How long the socket may take to open, or a Ping to bring anything. */
   patienceMs: number;
+  /** The same, for a Ping that can be behind nothing but a small push. */
+  shortPatienceMs: number;
   wants(): ReadonlyMap<string, Want>;
   /** Returns a new token for the same user. */
   renew(): Promise<string>;
@@ -68,6 +72,7 @@ export class Connection {
   /** Undefined unless the socket is opening, or a Ping has brought nothing yet. */
   private unansweredMs?: number = 0;
   private renewInMs = Infinity;
+  private lastPushBytes = 0;
 
   constructor(
     private readonly store: Store,
@@ -121,7 +126,9 @@ export class Connection {
   private send(frames: DeviceFrame[]): void {
     if (frames.length === 0 || this.state !== "open") return;
     this.sinceSentMs = 0;
-    this.socket.send(encodeFrames(frames) as Uint8Array<ArrayBuffer>);
+    const message = encodeFrames(frames) as Uint8Array<ArrayBuffer>;
+    if (frames.some((frame) => frame.kind === "push")) this.lastPushBytes = message.length;
+    this.socket.send(message);
   }
 
   private receive(message: ArrayBuffer): void {
@@ -171,12 +178,18 @@ export class Connection {
     }
   }
 
+  private get patienceMs(): number {
+    const { waiting, catchingUp } = this.session;
+    const light = waiting && !catchingUp && this.lastPushBytes <= SMALL_PUSH_BYTES;
+    return light ? this.options.shortPatienceMs : this.options.patienceMs;
+  }
+
   private tick(): void {
     this.sinceSentMs += TICK_MS;
     this.sinceHeardMs = this.session.waiting ? this.sinceHeardMs + TICK_MS : 0;
     if (this.unansweredMs !== undefined) {
       this.unansweredMs += TICK_MS;
-      if (this.unansweredMs < this.options.patienceMs) return;
+      if (this.unansweredMs < this.patienceMs) return;
       return this.end({ cause: SILENT, reason: `${this.options.url} does not answer` });
     }
     if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= WAITING_PING_MS) {

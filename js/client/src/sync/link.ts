@@ -205,6 +205,7 @@ export class Link {
         url: route.url,
         hello: session.hello(token, route.home),
         patienceMs: route.patienceMs,
+        shortPatienceMs: route.shortPatienceMs,
         wants: () => this.peers.wants(),
         renew: () => credentials.token(),
         onProgress: () => {

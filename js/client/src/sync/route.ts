@@ -6,6 +6,7 @@ const FIRST_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 10_000;
 /** The part of a server's wait that is added at random, in case it tells everybody the same. */
 const WAIT_JITTER = 0.25;
+const SHORT_PATIENCE_MS = 3000;
 const FIRST_PATIENCE_MS = 10_000;
 const MAX_PATIENCE_MS = 160_000;
 /** How long a device stays at its own URLs after a move that failed. */
@@ -31,6 +32,11 @@ export class Route {
     private readonly homeSpace = "",
   ) {
     this.index = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Short only until a connection has ended in silence, since the link may be that slow. */
+  get shortPatienceMs(): number {
+    return this.patienceMs === FIRST_PATIENCE_MS ? SHORT_PATIENCE_MS : this.patienceMs;
   }
 
   get url(): string {

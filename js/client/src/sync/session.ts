@@ -86,8 +86,13 @@ export class Session {
 
   /** Reports whether the server owes an answer. */
   get waiting(): boolean {
-    const catchingUp = [...this.feeds.values()].some((feed) => !feed.caughtUp);
-    return !this.welcomed || catchingUp || this.inFlight !== undefined || this.syncs.size > 0;
+    return this.inFlight !== undefined || this.catchingUp;
+  }
+
+  /** Reports whether it owes any but verdicts. */
+  get catchingUp(): boolean {
+    const behind = [...this.feeds.values()].some((feed) => !feed.caughtUp);
+    return !this.welcomed || behind || this.syncs.size > 0;
   }
 
   get progress(): Progress {
