@@ -39,6 +39,7 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | [The fence](fence.md) | What stops a node with an old or empty disk from voting data away? |
 | [Placement](placement.md) | How are replicas spread and rebuilt, with no operator? |
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
+| [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? |
 | [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 

@@ -89,7 +89,7 @@ A zone's return costing more than its loss was a surprise. We reasoned that node
 handed leadership, so `d5df16c` syncs the applied state each second, to shorten the replay, and hands over only to a node that is
 ready. **That guess was wrong, or not the whole cause:** recovery from losing everything got quicker, and the zone's return did not.
 Throughput fell by half for 8 s, while the returning nodes took 15 to over 20 s to be ready. We took profiles in a third run, and it did
-not happen; they were ready in 4 and 10 s. It is not explained. Nor is the slow delivery in that third run, though
+not happen; they were ready in 4 and 10 s. [We later found causes](returning-nodes.md). The slow delivery in that third run is not explained, though
 devices on a silent node would account for it.
 
 A destroyed machine refuses nothing, so its devices wait for their pings to time out before they move.
