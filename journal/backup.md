@@ -35,6 +35,10 @@ are in. The last step is refused until that list is full, and publishing waits w
 makes a restore resumable. While closed, a shard also refuses to tell its catalog, so callers get 503, and not
 "that version is not published".
 
+Because every step can be repeated, a whole restore could be too: it did nothing, and printed "Restored". An operator who
+wanted to undo a day's edits would have believed it. It now fails, and says why. So does a run after one that was cut off
+just as it finished; the message tells that operator that the cluster is whole.
+
 Every item is decoded before it is proposed. A bad value would otherwise reach all three replicas, each of
 which would take it for damage to its own disk and rebuild itself from the others.
 

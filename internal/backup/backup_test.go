@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -244,10 +245,12 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
 	fresh.holds(want)
 
-	// Once more, after new edits, it changes nothing.
+	// Once more, after new edits, it changes nothing, and says so.
 	fresh.write(crew, "cy", edit(1, "update", "a", fields{"title": "newer"}))
 	want = fresh.contents()
-	must.Do(t, b.Restore(fresh.ctx, fresh.Client, quiet))
+	if err := b.Restore(fresh.ctx, fresh.Client, quiet); !errors.Is(err, backup.ErrRestored) {
+		t.Errorf("a second restore got %v", err)
+	}
 	fresh.holds(want)
 	if err := b.Restore(old.ctx, old.Client, quiet); !admin.Is(err, model.Refused) {
 		t.Errorf("a cluster with data got %v", err)

@@ -16,6 +16,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/schema"
 )
 
+// ErrRestored is the error of a restore that finished before. The cluster has served since, so it
+// may no longer be as the backup has it.
+var ErrRestored = errors.New("nothing was changed: this cluster was restored from this backup before, " +
+	"and keeps whatever was written since. To go back to the backup, restore into new data directories")
+
 // A Backup is a directory whose manifest is sound.
 type Backup struct {
 	Manifest
@@ -75,8 +80,8 @@ func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
 }
 
 // Restore fills an empty cluster, which serves nobody until all is in. Called again after a failure,
-// it sends only the parts that are missing. Call [Backup.Verify] first: a cluster that has begun on
-// one backup takes no other.
+// it sends only the parts that are missing, and after a success it fails with [ErrRestored]. Call
+// [Backup.Verify] first: a cluster that has begun on one backup takes no other.
 func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(Progress)) error {
 	var state model.Restore
 	err := persevere(ctx, func() (err error) {
@@ -85,6 +90,8 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	})
 	if err != nil {
 		return err
+	} else if state.Finished {
+		return ErrRestored
 	}
 	err = eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
 		if slices.Contains(state.Imported, part) {

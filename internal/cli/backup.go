@@ -54,7 +54,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Fill an empty cluster, of any size, from a backup",
 		Long: `Check a backup, and fill an empty cluster from it. Start its nodes without --migrations: the backup
 has the catalog. Devices and HTTP callers are told to wait until all is in. If the restore is
-interrupted, run it again, and it goes on from the shards that are missing.`,
+interrupted, run it again, and it goes on from the shards that are missing. A cluster that has
+data, even from this backup, is left as it is, and the command fails.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			b, err := backup.Open(args[0])
