@@ -69,3 +69,9 @@ Each is the whole command, from process start. The smaller cluster is probably s
 edits were still in the tails; that was not measured. `--all` reads one shard at a time, about 85,000
 records a second, so that it takes one core of the cluster. Ten million would take about two minutes
 at that rate.
+
+## Files given at the start
+
+`--migrations` first skipped the check, in silence. Refusing there was considered, and rejected: a node that will not
+start is an outage, where a wrong lens destroys nothing and can be amended. So the check runs, the node logs a warning for
+each mistake that it is about to publish, and `dev` prints them at every start.

@@ -114,7 +114,7 @@ func (s *Server) amend(c *call) error {
 		return err
 	}
 	amend := func(catalog *schema.Catalog) (schema.Entry, bool, error) { return migration.Amend(catalog, file) }
-	return s.evolveOne(c, file.Version, "amended", vetted(in.AllowLoss, amend))
+	return s.evolveOne(c, file.Version, "amended", s.vetted(in.AllowLoss, amend))
 }
 
 func (s *Server) rollback(c *call) error {
@@ -138,9 +138,10 @@ func (s *Server) rollback(c *call) error {
 	if line := catalog.Descendants(in.Version); len(line) > 1 {
 		done += fmt.Sprintf(", with what descends from it (%s)", strings.Trim(fmt.Sprint(line[1:]), "[]"))
 	}
-	return s.evolveOne(c, in.Version, done, vetted(in.AllowLoss, func(catalog *schema.Catalog) (schema.Entry, bool, error) {
+	rollBack := func(catalog *schema.Catalog) (schema.Entry, bool, error) {
 		return migration.Rollback(catalog, in.Version, amended)
-	}))
+	}
+	return s.evolveOne(c, in.Version, done, s.vetted(in.AllowLoss, rollBack))
 }
 
 func (s *Server) retire(c *call) error {
@@ -192,10 +193,8 @@ func (s *Server) Publish(
 			commands, entries = append(commands, planned(entry)), append(entries, entry)
 		}
 	}
-	if !allowLoss {
-		if err := vet(catalog, entries...); err != nil {
-			return nil, refused(err)
-		}
+	if err := s.vet(allowLoss, catalog, entries...); err != nil {
+		return nil, refused(err)
 	}
 	if len(commands) == 0 {
 		// An earlier run may have been cut off before every shard had its entries.

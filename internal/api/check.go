@@ -8,21 +8,28 @@ import (
 	"github.com/shapeshift-sync/shapeshift/schema"
 )
 
-// vet refuses entries for the catalog if one has a lens that is a plain mistake.
-func vet(catalog *schema.Catalog, entries ...schema.Entry) error {
-	trial, err := check.NewTrial(check.Proposal{Present: catalog.Entries(), Proposed: entries})
+// vet refuses entries for the catalog if one has a lens that is a plain mistake. If loss is allowed,
+// it logs each such lens instead.
+func (s *Server) vet(allowLoss bool, catalog *schema.Catalog, entries ...schema.Entry) error {
+	report, err := check.Proposal{Present: catalog.Entries(), Proposed: entries}.Report()
 	if err != nil {
 		return err
+	} else if !allowLoss {
+		return check.Refusal(report)
 	}
-	return check.Refusal(trial.Report())
+	for _, mistake := range check.Mistakes(report) {
+		s.Logger.Warn("accepting a lens that loses data; if that is not intended, run `shapeshift migrate amend`",
+			"lens", mistake)
+	}
+	return nil
 }
 
-// vetted returns a command that vets what another makes, unless loss is allowed.
-func vetted(allowLoss bool, unvetted command) command {
+// vetted returns a command that vets what another makes.
+func (s *Server) vetted(allowLoss bool, unvetted command) command {
 	return func(catalog *schema.Catalog) (schema.Entry, bool, error) {
 		entry, changed, err := unvetted(catalog)
-		if err == nil && changed && !allowLoss {
-			err = vet(catalog, entry)
+		if err == nil && changed {
+			err = s.vet(allowLoss, catalog, entry)
 		}
 		return entry, changed, err
 	}

@@ -112,9 +112,17 @@ func (t *Trial) Report() model.Checked {
 	return report
 }
 
-// Refusal returns an error that names every lens in a report that is a mistake, or nil.
-func Refusal(report model.Checked) error {
-	var mistakes []string
+// Report is [Trial.Report], for a caller that has no other use for the trial.
+func (p Proposal) Report() (model.Checked, error) {
+	trial, err := NewTrial(p)
+	if err != nil {
+		return model.Checked{}, err
+	}
+	return trial.Report(), nil
+}
+
+// Mistakes names every lens in a report that is a mistake, and says why.
+func Mistakes(report model.Checked) (mistakes []string) {
 	for _, v := range report.Versions {
 		for _, l := range v.Lenses {
 			if l.Mistake != "" {
@@ -123,6 +131,12 @@ func Refusal(report model.Checked) error {
 			}
 		}
 	}
+	return mistakes
+}
+
+// Refusal returns an error that names the mistakes in a report, or nil.
+func Refusal(report model.Checked) error {
+	mistakes := Mistakes(report)
 	if mistakes == nil {
 		return nil
 	}

@@ -13,9 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/check"
 	"github.com/shapeshift-sync/shapeshift/internal/console"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
 )
 
@@ -67,7 +69,7 @@ A node that is killed stays down. To start it again: shapeshift dev --dir DIR --
 
 func (o *devOptions) run(ctx context.Context, out, notes io.Writer) error {
 	isNew := !local.Exists(o.Dir)
-	cluster, err := o.layOut()
+	cluster, err := o.layOut(notes)
 	if err != nil {
 		return err
 	}
@@ -128,7 +130,7 @@ func awaitNode(ctx context.Context, notes io.Writer, n *local.Node) error {
 	}
 }
 
-func (o *devOptions) layOut() (*local.Cluster, error) {
+func (o *devOptions) layOut(notes io.Writer) (*local.Cluster, error) {
 	switch {
 	case o.Nodes < 0:
 		return nil, errors.New("--nodes must be at least 1")
@@ -137,11 +139,8 @@ func (o *devOptions) layOut() (*local.Cluster, error) {
 	case o.only != nil && !local.Exists(o.Dir):
 		return nil, fmt.Errorf("--only: there is no cluster in %s; name its directory with --dir", o.Dir)
 	}
-	if o.Migrations != "" {
-		// A file that is not YAML is better reported once, and before anything starts.
-		if _, err := migration.Load(o.Migrations); err != nil {
-			return nil, fmt.Errorf("--migrations: %w", err)
-		}
+	if err := o.checkMigrations(notes); err != nil {
+		return nil, fmt.Errorf("--migrations: %w", err)
 	}
 	cluster, err := local.New(o.Config)
 	if err != nil || o.only == nil {
@@ -155,6 +154,27 @@ func (o *devOptions) layOut() (*local.Cluster, error) {
 		chosen[cluster.Nodes[i]] = true
 	}
 	return cluster.Only(func(n *local.Node) bool { return chosen[n] }), nil
+}
+
+// checkMigrations reports a file that is not YAML once, before anything starts, and warns here of
+// lenses that lose data, since nobody is watching the nodes' logs.
+func (o *devOptions) checkMigrations(notes io.Writer) error {
+	if o.Migrations == "" {
+		return nil
+	}
+	files, err := migration.Load(o.Migrations)
+	if err != nil {
+		return err
+	}
+	// Files that make no catalog alone may continue the cluster's, so their errors are left to the nodes.
+	if proposal, err := check.Propose(schema.NewCatalog(), files, false); err == nil {
+		report, _ := proposal.Report()
+		for _, mistake := range check.Mistakes(report) {
+			fmt.Fprintf(notes, "WARNING: --migrations has a lens that loses data, which `migrate publish` would refuse: %s\n",
+				mistake)
+		}
+	}
+	return nil
 }
 
 func (o *devOptions) announce(out io.Writer, cluster *local.Cluster) {

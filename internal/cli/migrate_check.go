@@ -103,11 +103,7 @@ func checkOffline(request model.Check, dir string) (report model.Checked, err er
 	if err != nil {
 		return report, err
 	}
-	trial, err := check.NewTrial(proposal)
-	if err != nil {
-		return report, err
-	}
-	return trial.Report(), nil
+	return proposal.Report()
 }
 
 // catalogBefore returns the catalog that the files in dir make, as it is just before another file

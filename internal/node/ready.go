@@ -52,7 +52,7 @@ func (n *Node) watchCluster(ctx context.Context) {
 func (n *Node) publish(ctx context.Context, files []migration.File) {
 	var refusedAt *uint64
 	for len(files) > 0 {
-		_, err := n.api.Publish(ctx, "", files, true) // a node has nobody to ask whether a loss is intended
+		_, err := n.api.Publish(ctx, "", files, true) // with nobody to ask, a loss is only logged
 		if err == nil {
 			break
 		}
