@@ -3,7 +3,9 @@ package api
 import (
 	"errors"
 	"net/http"
+	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,6 +81,10 @@ func (s *Server) crossOrigin(next http.Handler) http.Handler {
 		MaxAge:         int(preflightLife.Seconds()),
 	})
 	return policy.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !s.answersTo(r.Host) {
+			writeProblem(w, model.Forbidden.With("this node has no auth, and is not known as %.200s: see --public-url", r.Host))
+			return
+		}
 		if origin := r.Header.Get("Origin"); origin != "" && !policy.OriginAllowed(r) {
 			if u, err := url.Parse(origin); err != nil || u.Host != r.Host {
 				writeProblem(w, model.Forbidden.With("pages from %.200s may not call this node: see --cors-origins", origin))
@@ -87,4 +93,16 @@ func (s *Server) crossOrigin(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	}))
+}
+
+// answersTo keeps out a page that has pointed its own name at this node (DNS rebinding). To its
+// browser that page is of the node's own origin, so only the Host header gives it away.
+func (s *Server) answersTo(host string) bool {
+	if len(s.Names) == 0 {
+		return true
+	}
+	name := strings.ToLower(strings.TrimSuffix((&url.URL{Host: host}).Hostname(), "."))
+	_, notAddress := netip.ParseAddr(name)
+	return notAddress == nil || name == "" || strings.HasSuffix("."+name, ".localhost") ||
+		slices.ContainsFunc(s.Names, func(own string) bool { return strings.EqualFold(own, name) })
 }

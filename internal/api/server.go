@@ -42,6 +42,9 @@ type Options struct {
 	// Origins are the web origins that may call the API; * stands for any text. The default is any
 	// origin, since a page gains nothing without a token. With no auth, it is pages on loopback.
 	Origins []string
+	// Names, if there are any, are the only host names by which the node may be called, besides localhost.
+	// It may always be called by an IP address.
+	Names []string
 	// RequestsPerSecond is what one subject may ask of one node. The default is [DefaultRequestsPerSecond].
 	RequestsPerSecond int
 	// Wait is how long a request waits for a shard. The default is [DefaultWait].

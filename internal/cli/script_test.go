@@ -74,7 +74,7 @@ func ports(ts *testscript.TestScript, _ bool, names []string) {
 	}
 }
 
-// http URL [BODY] gets, or posts a body, and prints the status and the answer. It succeeds on 200.
+// http [-host NAME] URL [BODY] gets, or posts a body, and prints the status and the answer. It succeeds on 200.
 func request(ts *testscript.TestScript, negated bool, args []string) {
 	if err := send(ts, args); (err != nil) != negated {
 		ts.Fatalf("unexpected outcome: %v", err)
@@ -84,10 +84,14 @@ func request(ts *testscript.TestScript, negated bool, args []string) {
 func send(ts *testscript.TestScript, args []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
+	var host string
+	if args[0] == "-host" {
+		host, args = args[1], args[2:]
+	}
 	method := []string{http.MethodGet, http.MethodPost}[len(args)-1]
 	request, err := http.NewRequestWithContext(ctx, method, args[0], strings.NewReader(strings.Join(args[1:], "")))
 	ts.Check(err)
-	request.Close = true
+	request.Host, request.Close = host, true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err

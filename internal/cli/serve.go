@@ -80,7 +80,8 @@ func serve(ctx context.Context, s *settings, logs io.Writer, adjust []func(*node
 		defer held.Close()
 	}
 
-	config.Cluster.URL = s.publicURL(listener.Addr().(*net.TCPAddr))
+	listening := listener.Addr().(*net.TCPAddr)
+	config.Cluster.URL, config.API.Names = s.publicURL(listening), s.names(listening)
 	for _, change := range adjust {
 		change(&config)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"net"
 	"testing"
 	"time"
 )
@@ -19,5 +20,16 @@ func TestANodeThatCannotCloseStillEnds(t *testing.T) {
 	defer close(node)
 	if closeWithin(node, time.Millisecond) == nil {
 		t.Error("a close that hangs was reported as done")
+	}
+}
+
+func TestOnlyANodeOnLoopbackWithNoAuthLimitsItsNames(t *testing.T) {
+	for _, noAuth := range []bool{false, true} {
+		for address, loopback := range map[string]bool{"127.0.0.1": true, "::1": true, "::": false, "10.0.0.7": false} {
+			s := settings{noAuth: noAuth, listen: net.JoinHostPort(address, "7400")}
+			if names := s.names(&net.TCPAddr{IP: net.ParseIP(address)}); (names != nil) != (noAuth && loopback) {
+				t.Errorf("on %s, with --no-auth=%v, the names are %q", address, noAuth, names)
+			}
+		}
 	}
 }

@@ -218,6 +218,19 @@ func (s *settings) publicURL(listening *net.TCPAddr) string {
 	return cmp.Or(strings.TrimSuffix(s.publicBase, "/"), derived)
 }
 
+// names returns the host names of a node that only loopback protects. Any other node gets none, and
+// so answers to all: it cannot know what its network and its proxies call it.
+func (s *settings) names(listening *net.TCPAddr) []string {
+	if !s.noAuth || !listening.IP.IsLoopback() {
+		return nil
+	}
+	host, _, _ := net.SplitHostPort(s.listen)
+	if public, err := url.Parse(s.publicBase); err == nil {
+		return []string{host, public.Hostname()}
+	}
+	return []string{host}
+}
+
 // warn speaks of settings that are safe only on a network that nobody else can reach.
 func (s *settings) warn(logger *slog.Logger) {
 	if s.noAuth && !isLoopback(s.listen) {
