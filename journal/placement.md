@@ -16,7 +16,8 @@ These were reasoned about. Only the last was built.
 - **A controller that commands each step** must remember what it has sent, across its own failover.
 - **A map of what should be, which each group's leader makes true.** The planner is a pure function from a map and the
   last heartbeats to the next map. A new directory leader starts from nothing. Every step is safe to repeat, or to take
-  from an old map, because a decision is never undone: a member marked as leaving stays so, and an id is never reused.
+  from an old map, because an id is never reused, and a member marked as leaving stays so
+  ([with one exception](#a-removal-that-never-finished)).
 
 Smaller choices:
 
@@ -51,8 +52,14 @@ A first. B was then one of only three voters, so it could not go, and its own no
 replacement. No data was at risk, but the cluster never settled. Now a replica that works waits for the earlier move.
 With 16 such clusters on 6 cores, 4 of about 90 removals hung before, and none of 112 after.
 
-By reasoning, the same end is still possible if A is dead as well as removed. The shard keeps its three voters, and
-settles when another node joins.
+The same end was still possible if A was dead as well as removed, and also if the node that died was the new one. In
+`TestRemovingADeadNodeDuringARebalance` neither had settled after 90 s, and nor did 45 of the 80 cases in the planner's test.
+The dead node was gone and the shard had three voters, but B's was marked as leaving for ever.
+
+One cure was to drop B before the dead A, and then copy the shard back to B's node. That was rejected on paper: it leaves two
+working copies where there were three. Instead the planner *recalls* B, which copies nothing. It is the one decision that is
+ever undone, and only when the group has no voter to spare, so that Raft cannot have acted on it. Both cases now settle in 4
+to 9 s, 3 s of grace included.
 
 ## What does not scale
 

@@ -127,6 +127,24 @@ func TestRemoveAndAddAgain(t *testing.T) {
 	f.verifyReplicas()
 }
 
+// Node 3 takes replicas from node 0. With either it or a bystander gone, node 0 must keep them.
+func TestRemovingADeadNodeDuringARebalance(t *testing.T) {
+	t.Parallel()
+	for who, victim := range map[string]int{"a bystander": 1, "the new node": 3} {
+		t.Run(who, func(t *testing.T) {
+			f := newFleet(t, 3, cluster.Config{Shards: 8, DeadAfter: 3 * time.Second})
+			f.write(2, 5)
+			f.start(3)
+			f.awaitStatus("a move", func(s cluster.Status) bool { return holds(s, 3) })
+			f.crash(victim)
+			must.Do(t, f.node(2).RemoveNode(f.context(), address(victim)))
+			f.awaitGone(victim)
+			f.settle()
+			f.verifyReplicas()
+		})
+	}
+}
+
 // A disk from before the moves lists members that have all been replaced since.
 func TestOldDiskWithAnOldMemberList(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1})

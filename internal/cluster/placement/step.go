@@ -179,6 +179,8 @@ func (p *planner) repair(group int) {
 	if len(staying) < p.Replicas {
 		if to := p.target(group, staying); to != "" {
 			p.add(g, to, false)
+		} else {
+			p.recall(g)
 		}
 		return
 	}
@@ -197,6 +199,25 @@ func (p *planner) repair(group int) {
 			g.Members[i].Leaving = true
 		}
 		return
+	}
+}
+
+// recall keeps a voter whose move can no longer end: the group has lost another member, and the only
+// node left for a replacement may be this voter's own.
+//
+// With no voter to spare, Raft cannot have removed it. A leader with an older map still may, once
+// there is one to spare again. That is a move like any other, and the member is then replaced.
+func (p *planner) recall(g *Group) {
+	if len(g.Voters()) > p.Replicas {
+		return
+	}
+	for i, member := range g.Members {
+		welcome := p.view.Nodes[member.Address].Health == Live && !p.Node(member.Address).Leaving
+		if member.Voter && member.Leaving && welcome {
+			g.Members[i].Leaving = false
+			p.load[member.Address]++
+			return
+		}
 	}
 }
 

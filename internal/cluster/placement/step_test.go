@@ -41,11 +41,13 @@ func (w *world) view() View {
 	view := View{Nodes: w.nodes, Groups: map[int]GroupView{}}
 	for i, g := range w.Groups {
 		seen, voters := GroupView{Led: true}, len(g.Voters())
+		working := len(g.where(func(m Member) bool { return m.Voter && w.nodes[m.Address].Health == Live }))
 		for _, m := range g.Members {
-			if w.nodes[m.Address].Health == Live {
+			live := w.nodes[m.Address].Health == Live
+			if live {
 				seen.Current = append(seen.Current, m.ID)
 			}
-			if m.Leaving && (!m.Voter || voters > w.Replicas) {
+			if m.Leaving && (!m.Voter || voters > w.Replicas && (!live || working > w.Replicas)) {
 				seen.Removed = append(seen.Removed, m.ID)
 				voters = w.Replicas
 			}
@@ -190,6 +192,32 @@ func TestRemovingANodeWhileAnotherTakesItsShare(t *testing.T) {
 			}
 		}
 		w.settle(1)
+	}
+}
+
+// Whichever node it is, and however far the moves have got, the rest are just enough.
+func TestRemovingADeadNodeWhileAnotherTakesItsShare(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		for victim := range replicas + 1 {
+			for steps := range 8 {
+				t.Run(fmt.Sprintf("%d replicas, node %d, after %d steps", replicas, victim, steps+1), func(t *testing.T) {
+					w := found(t, replicas, 8, replicas)
+					w.join(1)
+					for addr, node := range w.nodes {
+						node.Zone = ""
+						w.nodes[addr] = node
+					}
+					for range steps + 1 {
+						w.step()
+					}
+					w.set(victim, Dead)
+					w.Node(name(victim)).Leaving = true
+					if w.settle(1); w.Node(name(victim)) != nil {
+						t.Error("the node is still listed")
+					}
+				})
+			}
+		}
 	}
 }
 
