@@ -74,12 +74,15 @@ function loosen(text: string): string {
  */
 function convert(nodes: Node[] = []): LensFunction {
   const programs: ReturnType<typeof compile>[] = [];
-  return (inputs) =>
-    nodes.map((node, i) => {
+  return (inputs) => {
+    const outputs = Array<unknown>(nodes.length);
+    for (let i = 0; i < nodes.length; i++) {
       try {
-        return (programs[i] ??= compile(node))(inputs);
+        outputs[i] = (programs[i] ??= compile(nodes[i]))(inputs);
       } catch {
-        return undefined;
+        outputs[i] = undefined;
       }
-    });
+    }
+    return outputs;
+  };
 }

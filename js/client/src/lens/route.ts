@@ -89,11 +89,12 @@ function plot({ route, marks }: SlotNode, edges: Edge[]): void {
 
 /** Carries values across one lens. It holds all the rules for nulls, defaults and failures. */
 export function cross({ from, to, run }: Hop): void {
-  const inputs: Value[] = [];
+  const inputs = Array<Value>(from.length);
   let allNull = true;
   let untranslated = false;
-  for (const node of from) {
-    inputs.push(node.value);
+  for (let i = 0; i < from.length; i++) {
+    const node = from[i];
+    inputs[i] = node.value;
     allNull &&= node.value === null;
     untranslated ||= node.untranslated;
   }
