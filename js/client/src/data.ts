@@ -25,7 +25,9 @@ export function equal(a: unknown, b: unknown): boolean {
 /** Freezes a JSON value all the way down. */
 export function freeze<T>(value: T): T {
   if (typeof value !== "object" || value === null || Object.isFrozen(value)) return value;
-  for (const key in value) freeze(value[key]);
+  if (Array.isArray(value))
+    value.forEach(freeze); // for-in would make a string of each index
+  else for (const key in value) freeze(value[key]);
   return Object.freeze(value);
 }
 

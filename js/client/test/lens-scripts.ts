@@ -65,7 +65,7 @@ export class Player implements Source {
   }
 
   children(table: number) {
-    return this.tables.get(table) ?? [];
+    return Array.from(this.tables.get(table) ?? [], ([id, record]) => ({ id, record }));
   }
 
   /** Plays one step and returns its answer. */
@@ -123,8 +123,8 @@ export class Player implements Source {
         return Object.fromEntries(flagged.map(({ field, written }) => [field, written.map(offer)]));
       }
       case "lists":
-        return [...this.children(shape.slot)]
-          .map(([id]) => id)
+        return this.children(shape.slot)
+          .map(({ id }) => id)
           .filter(read)
           .sort(byBytes);
       default:

@@ -1,8 +1,14 @@
 import { readFileSync } from "node:fs";
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { CREATE, DELETE, type Op, type Value } from "../src/lens/index.js";
-import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import { CREATE, DELETE, text, type Op, type Value } from "../src/lens/index.js";
+import {
+  decodeEdit,
+  decodeRecord,
+  decodeText,
+  encodeEdit,
+  encodeRecord,
+} from "../src/wire/bodies.js";
 import { ProtocolError, Reader, Writer } from "../src/wire/codec.js";
 import { decodeFrames, encodeFrames, isSpaceName, PROTOCOL } from "../src/wire/frames.js";
 import type { DeviceFrame, ServerFrame } from "../src/wire/frames.js";
@@ -116,6 +122,21 @@ test("edit and record bodies are as specified", () => {
   expect(decodeRecord(golden("record body"))).toEqual(record);
 });
 
+test("one slot's text is read from a record's body as it is from its cells", () => {
+  const anyCell = fc.record({
+    position: fc.integer({ min: 1, max: 300 }),
+    version: fc.constant(1),
+    author: fc.string({ unit: "binary" }),
+    slot: fc.constantFrom(4097, 4098),
+    value: fc.jsonValue({ stringUnit: "binary" }) as fc.Arbitrary<Value>,
+  });
+  const property = fc.property(fc.array(anyCell), (cells) => {
+    const body = encodeRecord({ born: 4096, deleted: false, cells });
+    expect(decodeText(body, 4097)).toEqual(text(decodeRecord(body), 4097));
+  });
+  fc.assert(property, { seed: 1 });
+});
+
 test("every value comes back as it went", () => {
   const awkward = [JSON.parse('{"__proto__": 1}'), "\ufeffmarked", "\ufeff".repeat(9), 2 ** 53];
   const comesBack = (value: unknown) => {
@@ -123,6 +144,7 @@ test("every value comes back as it went", () => {
     expect(new Reader(new Writer().value(json).finish()).value()).toEqual(json);
   };
   awkward.forEach(comesBack);
+  for (let n = 0; n < 200; n++) comesBack(["x".repeat(n), `${"x".repeat(n)}é`]);
   fc.assert(fc.property(fc.jsonValue({ stringUnit: "binary" }), comesBack), { seed: 1 });
 });
 

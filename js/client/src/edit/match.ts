@@ -2,7 +2,7 @@
 // keeps the item, and with it the fields that this version cannot see.
 
 import { equal, valueAt } from "../data.js";
-import type { Fields, Item, Shape } from "../lens/index.js";
+import { position, type Fields, type Item, type Shape } from "../lens/index.js";
 
 /**
  * Returns the match of each wanted item, if it has one. Items match by id. One that has no id, as
@@ -30,8 +30,8 @@ export function match(
       if (matches[i]) continue;
       const alike = [...free.values()].filter((item) => agrees(shape, wanted[i], shown.get(item)!));
       // Among equals, the next in order, so that removing one moves no other.
-      matches[i] = take(alike.find((item) => item.position > after) ?? alike[0]);
-      after = matches[i]?.position ?? after;
+      matches[i] = take(alike.find((item) => position(item) > after) ?? alike[0]);
+      if (matches[i]) after = position(matches[i]!);
     }
   }
   return matches;

@@ -6,7 +6,7 @@
 import { equal, isPlain, valueAt, type Plain } from "../data.js";
 import { invalid } from "../errors.js";
 import { CREATE, DELETE, MAX_OPS, RESTORE, UPDATE } from "../lens/index.js";
-import { items, text, visible } from "../lens/index.js";
+import { items, position, text, visible } from "../lens/index.js";
 import type { Item, Op, OpKind, Shape, SlotValue, Value } from "../lens/index.js";
 import { newId } from "../random.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
@@ -77,8 +77,8 @@ export class OpBuilder {
 
   private lists(shape: Shape, id: string, wanted: unknown): this {
     for (const child of shape.lists) {
-      const { path, scalar } = child.list!;
-      const given = valueAt(wanted, path.split("."));
+      const { scalar } = child.list!;
+      const given = valueAt(wanted, child.keys);
       if (given === undefined && this.absent === "keep") continue;
       const list = given ?? [];
       if (!Array.isArray(list)) throw invalid(`${child.name} must be an array`);
@@ -99,7 +99,7 @@ export class OpBuilder {
 
     // An item that comes back, or comes from another list, has an old position to be rid of.
     const standings = matches.map((item, i) => {
-      if (item) return standing(shape, item);
+      if (item) return standing(item);
       const id = valueAt(wanted[i], ["id"]);
       return typeof id === "string" && this.view.record(shape.slot, id).born ? "astray" : "new";
     });
@@ -117,9 +117,9 @@ export class OpBuilder {
   }
 
   /** Adds an item that the list did not have. If it is still in another list, this is a copy. */
-  private add(shape: Shape, parent: string, wanted: unknown, position: SlotValue[]): void {
+  private add(shape: Shape, parent: string, wanted: unknown, order: SlotValue[]): void {
     if (!isPlain(wanted)) throw invalid(`each item of ${shape.name} must be an object`);
-    const links = [{ slot: shape.link!.slot, value: parent }, ...position];
+    const links = [{ slot: shape.link!.slot, value: parent }, ...order];
     const id = (wanted.id as string | undefined) ?? newId();
     const record = this.view.record(shape.slot, id);
     const first = !this.added.has(keyOf(shape, id));
@@ -157,9 +157,9 @@ export class OpBuilder {
 
 const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
 
-function standing(shape: Shape, { record, position }: Item): Standing {
-  const pending = record.born >= FIRST_PENDING_POSITION * MAX_OPS;
-  return { position, provisional: pending && !text(record, shape.list!.order) };
+function standing(item: Item): Standing {
+  const pending = item.record.born >= FIRST_PENDING_POSITION * MAX_OPS;
+  return { position: position(item), provisional: pending && !item.placed };
 }
 
 /** Throws if the record has a field that the version lacks, which would otherwise be lost. */

@@ -1,7 +1,7 @@
 // Records and their parents: which are hidden, how lists are ordered, and whether an edit applies.
 
 import type { Slot } from "./catalog.js";
-import { CREATE, DELETE, RESTORE, position, text } from "./record.js";
+import { bornKey, CREATE, DELETE, RESTORE, text } from "./record.js";
 import type { Code, Op, StoredRecord } from "./record.js";
 import type { Shape } from "./shape.js";
 import type { Translator } from "./translator.js";
@@ -10,7 +10,12 @@ import type { Translator } from "./translator.js";
 export interface Source {
   record(table: Slot, id: string): StoredRecord | undefined;
   /** The records of table whose link slot holds parent, in any order, and perhaps others too. */
-  children(table: Slot, link: Slot, parent: string): Iterable<[id: string, record: StoredRecord]>;
+  children(table: Slot, link: Slot, parent: string): Child[];
+}
+
+export interface Child {
+  id: string;
+  record: StoredRecord;
 }
 
 type Records = Pick<Source, "record">;
@@ -26,21 +31,32 @@ export function visible(shape: Shape, record: StoredRecord | undefined, source: 
   return parent?.born ? visible(shape.parent!, parent, source) : !shape.list;
 }
 
-export interface Item {
-  id: string;
-  record: StoredRecord;
-  position: string;
+export interface Item extends Child {
+  /** Its position, or "" if nobody has placed it. */
+  placed: string;
 }
 
 /** Returns the live items of one parent's list, in order. */
 export function items({ slot, link, list }: Shape, parent: string, source: Source): Item[] {
   const found: Item[] = [];
-  for (const [id, record] of source.children(slot, link!.slot, parent)) {
+  for (const { id, record } of source.children(slot, link!.slot, parent)) {
     if (record.born && !record.deleted && text(record, link!.slot) === parent) {
-      found.push({ id, record, position: position(record, list!.order) });
+      found.push({ id, record, placed: text(record, list!.order) });
     }
   }
-  return found.sort((a, b) => compare(a.position, b.position) || compare(a.id, b.id));
+  return found.sort(inListOrder);
+}
+
+/** Returns the key that places an item in its list. */
+export function position({ placed, record }: Item): string {
+  return placed || bornKey(record.born);
+}
+
+/** Most items are never placed, and their keys, which are dear to make, sort as their births do. */
+function inListOrder(a: Item, b: Item): number {
+  const anyPlaced = a.placed || b.placed;
+  const order = anyPlaced ? compare(position(a), position(b)) : a.record.born - b.record.born;
+  return order || compare(a.id, b.id);
 }
 
 /** Compares by code point, as Go does. The < operator would put emoji before U+E000. */

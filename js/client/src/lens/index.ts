@@ -13,4 +13,5 @@ export * from "./record.js";
 export { holds, put, zero } from "./values.js";
 export { Translator } from "./translator.js";
 export type { Shape, ShapeField } from "./shape.js";
-export { decide, items, visible, type Item, type Rejection, type Source } from "./family.js";
+export { decide, items, position, visible } from "./family.js";
+export type { Child, Item, Rejection, Source } from "./family.js";

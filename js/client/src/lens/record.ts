@@ -104,11 +104,6 @@ export function text(record: StoredRecord | undefined, slot: Slot): string {
   return "";
 }
 
-/** Returns the key that places an item in its list, whose order slot is given. */
-export function position(record: StoredRecord, order: Slot): string {
-  return text(record, order) || bornKey(record.born);
-}
-
 const DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
 /**

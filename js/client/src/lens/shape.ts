@@ -20,6 +20,8 @@ export interface Shape {
   readonly name: string;
   readonly link?: Link;
   readonly list?: List;
+  /** The list's path, split at its dots. */
+  readonly keys: string[];
   /** Set if link is. */
   readonly parent?: Shape;
   /** The lists that appear inside this table's records. */
@@ -44,7 +46,8 @@ export function compileShapes(version: Version, nodes: Map<Slot, SlotNode>): Map
     const fields = named.map((field) => allow(field.slot, field.path));
     const blank = Object.fromEntries(["id", ...fields.map((f) => f.keys[0])].map((k) => [k, null]));
     const parent = link && shapes.get(link.table);
-    const shape = { slot, name, link, list, parent, lists: [], fields, bySlot, blank };
+    const keys = list?.path.split(".") ?? [];
+    const shape = { slot, name, link, list, keys, parent, lists: [], fields, bySlot, blank };
     if (list) {
       allow(link!.slot, "parent");
       allow(list.order, "position");

@@ -137,7 +137,7 @@ export class Translator {
         }
         return scalar ? fields[child.fields[0].path] : fields;
       });
-      put(view.fields, path.split("."), values);
+      put(view.fields, child.keys, values);
     }
     return view;
   }

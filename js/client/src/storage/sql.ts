@@ -53,12 +53,18 @@ class SqlStorage implements OpenStorage {
   load() {
     return this.transaction("BEGIN", async () => {
       const revision = await this.revision();
-      const found = await this.query<{ bucket: string; key: string; value: string | Uint8Array }>(
-        "SELECT bucket, key, value FROM shapeshift_rows ORDER BY bucket, key",
-      );
-      const rows = found.map(({ bucket, key, value }): Row => {
-        return [bucket, key, typeof value === "string" ? JSON.parse(value) : value];
-      });
+      const rows: Row[] = [];
+      // Bucket by bucket, so that its rows share one string for its name, which is hashed once.
+      const buckets = "SELECT DISTINCT bucket FROM shapeshift_rows";
+      for (const { bucket } of await this.query<{ bucket: string }>(buckets)) {
+        const found = await this.query<{ key: string; value: string | Uint8Array }>(
+          "SELECT key, value FROM shapeshift_rows WHERE bucket=? ORDER BY key",
+          [bucket],
+        );
+        for (const { key, value } of found) {
+          rows.push([bucket, key, typeof value === "string" ? JSON.parse(value) : value]);
+        }
+      }
       return { revision, rows };
     });
   }

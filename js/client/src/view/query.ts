@@ -77,7 +77,7 @@ export class Result {
   private candidates(): Iterable<string> {
     const { parent } = this.query;
     if (parent === undefined) return this.view.ids(this.table);
-    return Array.from(this.view.children(this.table, this.link, parent), ([id]) => id);
+    return this.view.childIds(this.table, this.link, parent);
   }
 
   private get link(): Slot {

@@ -4,14 +4,18 @@
 // show it (its own, those of the parents whose lists hold it, and those of children that it hides
 // or reveals) and tells the queries which they were. A document that comes out the same keeps its
 // identity, so a pending edit that turns into the server's cells makes nothing render.
+//
+// Most records are only ever shown. Their cells are decoded to make the document and then dropped,
+// since keeping them too would slow a first query, and take a third of its memory.
 
 import { entry, equal, freeze } from "../data.js";
 import { text } from "../lens/index.js";
-import type { Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
+import type { Child, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import { device, records } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
-import type { Rows } from "../store/rows.js";
-import { decodeRecord } from "../wire/bodies.js";
+import type { Bucket, Rows } from "../store/rows.js";
+import { decodeRecord, decodeText } from "../wire/bodies.js";
+import { Links } from "./links.js";
 
 /** The device's own edits take positions from here up, beyond the end of any real log. */
 export const FIRST_PENDING_POSITION = 2 ** 40;
@@ -29,14 +33,17 @@ export type Observer = (id?: string) => void;
 class TableCache {
   /** The layers that write to each record, oldest first, with the indexes of their ops. */
   readonly layers = new Map<string, Map<Layer, number[]>>();
-  /** With the layers applied. */
+  /** With the layers applied. It has every record that hides or reveals another's document. */
   readonly records = new Map<string, StoredRecord>();
   /** Records that have changed since they were cached. */
   readonly dirty = new Set<string>();
   readonly documents = new Map<string, { view: View | undefined; stale: boolean }>();
-  /** Ids by parent, some of which may have moved away. Built on first use. */
-  children?: Map<string, Set<string>>;
+  /** Built on first use. */
+  links?: Links;
   readonly observers = new Set<Observer>();
+
+  /** The bucket is named once, since a new string would be hashed again for every record. */
+  constructor(readonly bucket: Bucket<Uint8Array>) {}
 }
 
 export class SpaceView implements Source {
@@ -54,30 +61,37 @@ export class SpaceView implements Source {
   }
 
   record(table: Slot, id: string): StoredRecord {
-    return entry(this.table(table).records, id, () => this.merge(table, id));
+    const cached = this.table(table).records;
+    let record = cached.get(id);
+    if (!record) cached.set(id, (record = this.merge(table, id)));
+    return record;
   }
 
-  *children(table: Slot, link: Slot, parent: string): Iterable<[string, StoredRecord]> {
+  children(table: Slot, link: Slot, parent: string): Child[] {
+    return this.childIds(table, link, parent).map((id) => ({ id, record: this.peek(table, id) }));
+  }
+
+  childIds(table: Slot, link: Slot, parent: string): string[] {
     const cache = this.table(table);
-    if (!cache.children) {
-      cache.children = new Map();
-      for (const id of this.ids(table)) this.index(cache, text(this.record(table, id), link), id);
+    if (!cache.links) {
+      cache.links = new Links();
+      for (const id of this.ids(table)) cache.links.set(id, this.parentOf(table, link, id));
     }
-    for (const id of cache.children.get(parent) ?? []) yield [id, this.record(table, id)];
+    return cache.links.children(parent);
   }
 
   /** Includes those of records that are hidden. */
-  *ids(table: Slot): Iterable<string> {
-    const stored = this.rows.all(records(this.name, table));
-    yield* stored.keys();
-    for (const id of this.table(table).layers.keys()) if (!stored.has(id)) yield id;
+  ids(table: Slot): string[] {
+    const { bucket, layers } = this.table(table);
+    const stored = this.rows.all(bucket);
+    return [...stored.keys()].concat([...layers.keys()].filter((id) => !stored.has(id)));
   }
 
   document(table: Slot, id: string): View | undefined {
     const { documents } = this.table(table);
     const cached = documents.get(id);
     if (cached && !cached.stale) return cached.view;
-    const view = this.lenses.reader.document(this.shape(table)!, id, this.record(table, id), this);
+    const view = this.lenses.reader.document(this.shape(table)!, id, this.peek(table, id), this);
     if (view) {
       const before = cached?.view?.fields;
       view.fields = before && equal(before, view.fields) ? before : freeze(view.fields);
@@ -136,7 +150,7 @@ export class SpaceView implements Source {
     for (const cache of this.tables.values()) {
       cache.records.clear();
       cache.dirty.clear();
-      cache.children = undefined;
+      cache.links = undefined;
       for (const document of cache.documents.values()) document.stale = true;
       for (const observer of cache.observers) observer();
     }
@@ -146,7 +160,8 @@ export class SpaceView implements Source {
   refresh(): void {
     for (const [table, cache] of this.tables) {
       for (const id of cache.dirty) {
-        const inUse = cache.records.has(id) || cache.children || cache.observers.size > 0;
+        const cached = cache.records.has(id) || cache.documents.has(id);
+        const inUse = cached || cache.links || cache.observers.size > 0;
         if (inUse) this.replace(table, id, this.merge(table, id));
       }
       cache.dirty.clear();
@@ -154,27 +169,38 @@ export class SpaceView implements Source {
   }
 
   private table(table: Slot): TableCache {
-    return entry(this.tables, table, () => new TableCache());
+    let cache = this.tables.get(table);
+    if (!cache) this.tables.set(table, (cache = new TableCache(records(this.name, table))));
+    return cache;
+  }
+
+  /** Returns a record without caching it. */
+  private peek(table: Slot, id: string): StoredRecord {
+    return this.table(table).records.get(id) ?? this.merge(table, id);
+  }
+
+  private parentOf(table: Slot, link: Slot, id: string): string {
+    const { bucket, layers } = this.table(table);
+    const asStored = !layers.has(id) && this.lenses.firstForeignSlot === Infinity;
+    return asStored
+      ? decodeText(this.rows.get(bucket, id)!, link)
+      : text(this.peek(table, id), link);
   }
 
   private merge(table: Slot, id: string): StoredRecord {
+    const { bucket, layers } = this.table(table);
     const limit = this.lenses.firstForeignSlot;
-    const body = table < limit ? this.rows.get(records(this.name, table), id) : undefined;
-    const record = decodeRecord(body);
+    const record = decodeRecord(table < limit ? this.rows.get(bucket, id) : undefined);
     if (limit < Infinity) record.cells = record.cells.filter((cell) => cell.slot < limit);
-    for (const [layer, indexes] of this.table(table).layers.get(id) ?? []) {
+    layers.get(id)?.forEach((indexes, layer) => {
       for (const index of indexes) this.apply(record, layer, index);
-    }
+    });
     return record;
   }
 
   private apply(record: StoredRecord, { ops, position, version }: Layer, index: number): void {
     const stamp = { position, version, author: device(this.rows).author };
     this.lenses.reader.apply(record, ops[index], index, stamp);
-  }
-
-  private index(cache: TableCache, parent: string, id: string): void {
-    if (cache.children) entry(cache.children, parent, () => new Set()).add(id);
   }
 
   private replace(table: Slot, id: string, after: StoredRecord): void {
@@ -184,9 +210,10 @@ export class SpaceView implements Source {
     const shape = this.shape(table);
     if (!shape) return;
     const [from, to] = [before, after].map((r) => (shape.link ? text(r, shape.link.slot) : ""));
-    this.index(cache, to, id);
+    const shownIn = cache.links?.parent(id);
+    cache.links?.set(id, to);
     this.expire(shape, id);
-    if (shape.list && from && from !== to) this.expire(shape.parent!, from);
+    if (shape.list && shownIn && shownIn !== to) this.expire(shape.parent!, shownIn);
     // If it was not cached, no child's document can have depended on it.
     const moved = from !== to || !before?.born !== !after.born || before?.deleted !== after.deleted;
     if (before && moved) this.expireChildren(shape, id);
@@ -206,7 +233,7 @@ export class SpaceView implements Source {
   private expireChildren(parent: Shape, id: string): void {
     for (const shape of this.lenses.reader.shapes(this.lenses.version)) {
       if (shape.parent !== parent) continue;
-      for (const [child] of this.children(shape.slot, shape.link!.slot, id)) {
+      for (const child of this.childIds(shape.slot, shape.link!.slot, id)) {
         if (!shape.list) this.expire(shape, child);
         this.expireChildren(shape, child);
       }

@@ -2,7 +2,8 @@
 // in, so a snapshot is stored without being decoded.
 
 import { CREATE, RESTORE } from "../lens/index.js";
-import type { Cell, Conflict, Op, OpKind, SlotValue, Stamp, StoredRecord } from "../lens/index.js";
+import type { Cell, Conflict, Op, OpKind, Slot, SlotValue } from "../lens/index.js";
+import type { Stamp, StoredRecord } from "../lens/index.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 
 /** An atomic list of ops, and the cursor that its author had reached. */
@@ -56,6 +57,24 @@ export function joinPieces(earlier: Uint8Array | undefined, body: Uint8Array): U
   joined.set(earlier);
   joined.set(cells, earlier.length);
   return joined;
+}
+
+/** Returns what `text` would of the decoded record, and makes no cell and no other string. */
+export function decodeText(body: Uint8Array, slot: Slot): string {
+  const r = new Reader(body);
+  let text = "";
+  r.number(); // born
+  r.flag(); // deleted
+  while (r.more) {
+    r.number(); // position
+    r.number(); // version
+    r.skipText(); // author
+    for (let n = r.number(); n > 0; n--) {
+      if (r.number() === slot) text = (r.value() as string | null) ?? "";
+      else r.skipValue();
+    }
+  }
+  return text;
 }
 
 export function readConflict(r: Reader): Conflict {

@@ -15,7 +15,9 @@ const [NULL, FALSE, TRUE, UINT, NEGATIVE, FLOAT, STRING, ARRAY, OBJECT] = [
 /** How many arrays and objects may enclose a value. */
 const MAX_DEPTH = 32;
 /** Up to this many bytes, a loop decodes ASCII faster than a call to TextDecoder. */
-const SHORT_TEXT_BYTES = 12;
+const SHORT_TEXT_BYTES = 64;
+/** Room for a short text of each length, so that it becomes a string in one step. */
+const shortTexts = Array.from({ length: SHORT_TEXT_BYTES + 1 }, (_, n) => Array<number>(n).fill(0));
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
@@ -38,6 +40,7 @@ export class Reader {
   }
 
   number(): number {
+    if (this.data[this.at] < 128) return this.data[this.at++];
     let n = 0;
     for (let scale = 1; this.more && scale < 2 ** 56; scale *= 128) {
       const byte = this.data[this.at++];
@@ -60,14 +63,13 @@ export class Reader {
   text(): string {
     const length = this.count();
     if (length <= SHORT_TEXT_BYTES) {
-      let text = "";
-      const end = this.at + length;
-      for (let i = this.at; i < end && this.data[i] < 128; i++) {
-        text += String.fromCharCode(this.data[i]);
-      }
-      if (text.length === length) {
-        this.at = end;
-        return text;
+      const { data, at } = this;
+      const codes = shortTexts[length];
+      let bits = 0;
+      for (let i = 0; i < length; i++) bits |= codes[i] = data[at + i];
+      if (bits < 128) {
+        this.at += length;
+        return String.fromCharCode(...codes);
       }
     }
     return decoder.decode(this.bytes(length));
@@ -111,6 +113,18 @@ export class Reader {
       }
     }
     throw new ProtocolError(`no value has tag ${tag}`);
+  }
+
+  skipText(): void {
+    const length = this.count();
+    this.at += length;
+  }
+
+  /** Only text is common and dear enough to be worth not decoding. */
+  skipValue(): void {
+    if (this.data[this.at] !== STRING) return void this.value();
+    this.at++;
+    this.skipText();
   }
 
   /** Each item takes at least a byte, so a count cannot cause more work than its sender did. */
