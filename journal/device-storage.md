@@ -59,6 +59,47 @@ without being decoded.
 2,659 ms awaited one by one, and 83 to 97 ms when not. So edits made during a commit share the next, and
 frames from the server share one too. A tablet's fsync will be slower than this machine's.
 
+## The cold open with photos
+
+The profile was flat, but for garbage collection, a fifth to a quarter of it. A heap profile said why: after the first
+query, 10 of the 27 MB that were kept were decoded cells, which nothing would read again. Every record was cached beside
+its document, and to index a list's items by parent, every item was decoded first.
+
+Now a record that is only shown is decoded, made into its document and dropped. The index reads each item's link straight from
+its bytes, and remembers it, so an item that moves can still expire the document that it left. `views.test.ts` checks that against
+a fresh view. The price is that when one item changes, the rest of its list are decoded again. With some smaller savings (short
+strings made in one step, no keys made to sort items that nobody placed, one SQL query for each bucket) the heap after
+the query fell from 32 to 21 MB.
+
+The shared machine drifted by more than the gain. In four alternating runs of the whole benchmark, the medians were 309, 286, 375 and
+478 ms before, and 311, 319, 216 and 251 after. So its probe was also run old and new in turn, process by process, on 3 cores. Median
+(range) of 25, with two photos a record:
+
+| ms | Before | After | Over 300 ms, of 25 |
+|---|---|---|---|
+| Cold open | 394 (299–532) | **308** (259–397) | 24, then 14 |
+| | 390 (283–611) | **311** (248–539) | 23, then 13 |
+| | 428 (324–553) | **325** (250–548) | 25, then 19 |
+| Minutes later | 312 (277–447) | 259 (230–370) | 16, then 5 |
+| | 309 (257–379) | 248 (216–353) | 15, then 5 |
+| Offline upgrade | 296 (220–422) | 226 (186–322) | not counted |
+
+That is a fifth less in every set. At the median the target is met in two sets, and **still missed** in the
+three when the machine was slowest. Half of the query's time is V8 warming up: repeated in one process, it took about half as long.
+
+Tried and dropped:
+
+- Fetching each bucket as one blob, with `group_concat`, saved about 20 ms more. But it is a function for text, and we would not
+  trust every driver's SQLite with zero bytes in it, on the way to a device's only copy of its edits.
+- Indexed loops in place of `for…of`, not sorting lists that are in order, and keeping cells' positions unboxed: no gain that
+  stood out from the noise.
+
+**Edits through Fernhollow's five lenses** have a flat profile too. Sizing a lens's arrays once gained 6, 7 and 12% in three runs that
+interleave old and new in one process: 341,000 to 377,000 a second before, and 386,000 to 402,000 after. In the benchmark itself that is
+lost in the noise: medians of 291, 310, 336 and 332 thousand before, and 347, 311, **296** and 305 after, with a worst run of 204.
+It is still borderline. A table in place of the map of slots, and views not copied from a blank, gained nothing. Remembering each lens's last inputs was
+not built: it would speed the benchmark, which edits one record, far more than a device, which edits many.
+
 ## Showing an edit before it is saved
 
 There is one exception to the rule about the mirror. A second call must build on the first even if nobody

@@ -48,5 +48,5 @@ has. With 128 bytes that was 284 MB, and 265 on the idle machine; without TLS, 2
 
 **The SDK's cold open.** Each record's view began as `{ ...blank }`. In Node 20 nearly every such copy gets a hidden class of its
 own once it is added to and frozen; with `Object.assign` they share one. With two photos a record, the median of 11 alternating runs on a busy
-machine fell from 419 to 364 ms. A last set of seven had a median of 336 (264 to 494), so this case **still misses** 300 ms.
+machine fell from 419 to 364 ms. A last set of seven had a median of 336 (264 to 494), so this case still missed 300 ms. [More was done later](device-storage.md#the-cold-open-with-photos).
 Caching the names of buckets made no difference that we could measure, and was dropped.
