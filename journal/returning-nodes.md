@@ -20,7 +20,7 @@ and stores no entry. We keep one, since it lets one fsync serve every group, and
 
 To check a message from its leader, a follower needs the term of one of its own entries. Dragonboat gets that by reading the
 entry. On the stuck node that took about 3 ms; we think because the seek unpacked large blocks, which the log's small cache does not keep.
-Leaders go on sending one or two thousand messages a second until they hear a rejection, and that is sent only when the step ends.
+Leaders go on sending 600 to 2,200 messages a second until they hear a rejection, and that is sent only when the step ends.
 So each step found more waiting than the last. The node spent 99% of its time on 300 reads a second, and answered nothing for up to 14 s.
 
 The log store now keeps, in memory, where each term begins ([`terms.go`](../internal/cluster/raftlog/terms.go)).
@@ -29,7 +29,7 @@ The log store now keeps, in memory, where each term begins ([`terms.go`](../inte
 
 When that step ended, the node answered hundreds of heartbeats at once. For each answer from a follower that has rejected
 entries, Dragonboat reads and sends up to 2 MiB of them again. One healthy node read 440,000 entries in a second, and did nothing else;
-another lost its quorum. **That was the stall that users felt,** and it came when the returning node woke, 15 to 25 s after it started.
+another lost its quorum. **That was the stall that users felt,** and it came when the returning node woke, 16 to 26 s after it started.
 
 A leader now hears one such answer in 300 ms from that follower, until it acknowledges something
 ([`probe.go`](../internal/cluster/probe.go)). The rest are dropped, as a network may drop them. Dropping the repeats on their way
@@ -81,6 +81,6 @@ the longest stall of a shard fell from 12.6 s to 5.1 s.
 
 - The slowest ack of that drill was still 14 s. A device may go next to another silent node, where it waits 5 s or more to connect.
 - A device that sends nothing notices a silent node only after 40 s, and gets no changes meanwhile.
-- After every node has been down for 5 s, devices are backing off, for up to 10 s. Half were back 1 to 2 s after the nodes
-  were, and the slowest ack was 15 s.
+- After every node has been down for 5 s, devices are backing off, for up to 10 s. Two thirds were back when the nodes
+  were ready, and the slowest ack was 15 s.
 - With 3 of 6 nodes killed for 10 s, the longest stall was 12.8 s before and 12.5 s after. We did not reproduce the 29 s of the real machines.
