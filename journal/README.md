@@ -24,6 +24,7 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 |---|---|
 | [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? |
 | [When to fold](when-to-fold.md) | When should the work that apply puts off be done? |
+| [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
 | [Snapshots](snapshots.md) | How can a download resume on another node, and still be exact? |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
@@ -40,6 +41,7 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | [Placement](placement.md) | How are replicas spread and rebuilt, with no operator? |
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
 | [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? |
+| [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? |
 | [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
 

@@ -60,8 +60,8 @@ The runs were not alternated, and each met more data than those before it. Steer
 storms had a p99 ack of 57 to 85 ms, so trust the medians more than the tails.
 
 Both stay. Forwarding needs only a load balancer, so it is the default. Steering needs every node to be
-reachable by name. Devices are not moved again when a leader changes: they fall back on forwarding, which is
-why it can never be removed.
+reachable by name. When a leader changes, devices fall back on forwarding until they [have followed it](slow-nodes.md#devices-must-follow),
+which is why it can never be removed.
 
 ## What pacing costs
 
