@@ -34,6 +34,7 @@ Four things had to be settled beyond the prototype. They were reasoned, not meas
   ancestor. Each space has a set of 128-bit hashes of its ids in memory, loaded from one small key a
   record. The prototype kept that set as one stored value, but 5% of edits create a record, so nearly every
   fold would have rewritten 85 KB. Hashes rather than strings leave the garbage collector nothing to follow.
+  They have random seeds, since [a writer could make XXH3 collide](review.md#a-review-of-the-last-changes).
 - **Validation happens before the proposal**, on the node that took the edit, and its rejections travel in
   the command. It runs once rather than three times, and a release that validates more strictly cannot make
   two replicas disagree.

@@ -3,12 +3,12 @@ package space
 import (
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
@@ -38,12 +38,12 @@ type state struct {
 	// Ids are held as 128-bit hashes, which leave the garbage collector nothing to follow.
 	// deleted is a subset of exists. They have every record that was created, deleted or restored
 	// since the fold that this state was loaded after, so any other is right in the stored index.
-	exists, deleted map[xxh3.Uint128]struct{}
+	exists, deleted map[idHash]struct{}
 	whole           bool   // they also have all of the stored index
 	stored, lookups uint64 // until then: about how many ids it has, and how many were looked up
 	// parents has every write to a link slot since the fold that this state was loaded after. So a
 	// parent that is not here is right in the stored record.
-	parents map[xxh3.Uint128]string
+	parents map[idHash]string
 	// writers has every writer that has written since this state was loaded.
 	writers map[Writer]progress
 
@@ -52,10 +52,14 @@ type state struct {
 	err     error  // the first failed read
 }
 
-func hashID(slot schema.Slot, id string) xxh3.Uint128 {
-	h := xxh3.HashString128(id)
-	h.Lo ^= uint64(slot)
-	return h
+// An idHash stands for an id in a table or a link slot. Two ids with one hash would get verdicts that
+// depend on what a replica has in memory, so its seeds are random, and no writer can aim at that.
+type idHash [2]uint64
+
+var idSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func hashID(slot schema.Slot, id string) idHash {
+	return idHash{maphash.String(idSeeds[0], id), maphash.String(idSeeds[1], id) ^ uint64(slot)}
 }
 
 // state returns the state of a space that has some edits to decide, loading it if need be.
@@ -83,8 +87,8 @@ func (m *machine) state(name string, edits int) (*state, error) {
 func (s *state) load(r *Reader) error {
 	v := r.Space(s.name)
 	s.head, s.stored, s.whole = v.head, v.records, v.head == 0
-	s.exists, s.deleted = map[xxh3.Uint128]struct{}{}, map[xxh3.Uint128]struct{}{}
-	s.parents, s.writers = map[xxh3.Uint128]string{}, map[Writer]progress{}
+	s.exists, s.deleted = map[idHash]struct{}{}, map[idHash]struct{}{}
+	s.parents, s.writers = map[idHash]string{}, map[Writer]progress{}
 	if s.head == 0 {
 		return nil
 	}
@@ -98,7 +102,7 @@ func (s *state) load(r *Reader) error {
 
 func (s *state) loadIndex(r *Reader) error {
 	known, prefix := s.exists, s.key(kindIndex)
-	s.exists, s.whole = make(map[xxh3.Uint128]struct{}, min(s.stored, maxPresizedIDs)), true
+	s.exists, s.whole = make(map[idHash]struct{}, min(s.stored, maxPresizedIDs)), true
 	maps.Copy(s.exists, known)
 	for k, stored := range r.scan(prefix, nil) {
 		record := k.recordID(len(prefix))
@@ -113,7 +117,7 @@ func (s *state) loadIndex(r *Reader) error {
 // storedDeleted is what the stored index holds for a deleted record.
 const storedDeleted = "\x01"
 
-func (s *state) setStatus(h xxh3.Uint128, deleted bool) {
+func (s *state) setStatus(h idHash, deleted bool) {
 	if s.exists[h] = struct{}{}; deleted {
 		s.deleted[h] = struct{}{}
 	}
@@ -151,7 +155,7 @@ func (s *state) Status(table schema.Slot, id string) lens.Status {
 }
 
 // lookUp takes in one record from the stored index, and reports whether it is there.
-func (s *state) lookUp(record recordID, h xxh3.Uint128) bool {
+func (s *state) lookUp(record recordID, h idHash) bool {
 	s.lookups++
 	stored, found := s.get(s.key(kindIndex).record(record))
 	if found {

@@ -55,3 +55,23 @@ func TestAFewEditsAfterARestartDoNotReadAWholeIndex(t *testing.T) {
 	}
 	probe("0", "1", "7", "3", "5", "none")
 }
+
+// If one id could be taken for another, the verdict would depend on what a replica has in memory.
+func TestAWriterCannotChooseIDsThatCollide(t *testing.T) {
+	// These have the same XXH3 of 128 bits.
+	const id, twin = "\u538ca\U00064000!qav%!f\"-and-the-same-16", "\u538cc\U00064000!qat%!f\"-and-the-same-16"
+	for _, restarted := range []bool{false, true} {
+		r, ops := startRig(t, fernhollow()), []lens.NamedOp{create(id)}
+		for i := range 2 * lookupIDs {
+			ops = append(ops, create(fmt.Sprint(i)))
+		}
+		r.submit(tablet, r.run(1, 1, ops...))
+		if r.foldAll(); restarted {
+			r.check(r.Sync())
+			r.crash()
+		}
+		if rejections := rejectionsIn(r.submit(Writer{"bo", "office", 1}, r.run(1, 1, note(twin, "x")))); rejections == nil {
+			t.Errorf("restarted: %v, and an edit to a record that nobody made was applied", restarted)
+		}
+	}
+}
