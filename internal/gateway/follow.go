@@ -215,6 +215,10 @@ func (f *follow) pull() (head uint64, ok bool) {
 		c.mu.Unlock()
 		page, err := f.fetch()
 		c.mu.Lock()
+		// A page with a large record waits its turn: two could be more than may wait for a device.
+		for len(page.Frames) > roomyBytes && c.queued >= roomyBytes && !c.closing && !f.left {
+			c.roomy.Wait()
+		}
 		c.pulls--
 		c.roomy.Broadcast()
 		if err != nil {
