@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
@@ -49,6 +50,23 @@ func answer(t testing.TB, c *Client, e *Edit, outcome wire.Outcome) {
 	run.Launch, run.Seq = e.Number()
 	if err := (*device)(c).Outcome(&run, &outcome); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Another copy of the device may hold any of these edits, and will send it under its first number.
+func TestAGapChangesNoNumberAndDecidesNothing(t *testing.T) {
+	c, edits := queued(t, 5)
+	first, _ := edits[0].Number()
+	answer(t, c, edits[3], wire.Outcome{Rejections: []wire.Rejection{{Seq: 4, Count: 1, Code: "invalid"}}})
+	answer(t, c, edits[1], wire.Outcome{Status: wire.Gap, Next: 1})
+	create(t, c.Space("a:b"), map[string]any{"title": "Made after the gap"})
+	var got [][2]uint64
+	for _, e := range c.Pending() {
+		launch, seq := e.Number()
+		got = append(got, [2]uint64{launch, seq})
+	}
+	if want := [][2]uint64{{first, 1}, {first, 2}, {first, 3}, {first, 5}, {first, 6}}; !slices.Equal(got, want) {
+		t.Errorf("the pending edits are numbered %v, want %v", got, want)
 	}
 }
 

@@ -215,8 +215,9 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 		wait = max(wait, minPushWait)
 	}
 	c.mu.Lock()
+	skip := last == wire.Gap || len(f.Outcomes) == 0 && c.batch.push.Skip
 	c.batch.reset()
-	c.batch.push.Skip = last == wire.Gap // the next push starts with the run that met it
+	c.batch.push.Skip = skip // the next push starts with the run that met the gap
 	c.pushAt = time.Now().Add(wait)
 	c.mu.Unlock()
 	c.Wake()

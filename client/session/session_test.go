@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -186,6 +187,54 @@ func TestSyncOutlivesAConnection(t *testing.T) {
 	s.send(&wire.Synced{ID: barrier.ID})
 	if err := next(t, synced); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// holed is a device whose queue lacks some numbers, before its first edit and between the two.
+type holed struct {
+	*probe
+	mu   sync.Mutex
+	seqs []uint64
+}
+
+func (h *holed) Fill(batch *Batch) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, seq := range h.seqs {
+		batch.Add(&wire.Run{Space: space, Launch: 1, Seq: seq}, "edit")
+	}
+}
+
+func (h *holed) Outcome(_ *wire.Run, outcome *wire.Outcome) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if outcome.Status == wire.Decided {
+		h.seqs = h.seqs[1:]
+	}
+	return nil
+}
+
+// A node that limits a subject's rate may never take two pushes in a row.
+func TestEachGapIsSkippedEvenIfTheDeviceIsToldToWait(t *testing.T) {
+	url, accept := listen(t)
+	t.Cleanup(New(Network{URLs: []string{url}}, &holed{probe: new(probe), seqs: []uint64{2, 4, 6}}, space).Start(t.Context()))
+	s, gap, decided := accept(), wire.Outcome{Status: wire.Gap}, wire.Outcome{}
+	welcome(s)
+	for i, step := range []struct {
+		first  uint64
+		skip   bool
+		answer []wire.Outcome
+	}{
+		{2, false, []wire.Outcome{gap}},
+		{2, true, nil},
+		{2, true, []wire.Outcome{decided, gap}},
+		{4, true, []wire.Outcome{decided}},
+		{6, false, nil},
+	} {
+		if push := expect[*wire.Push](s); push.Runs[0].Seq != step.first || push.Skip != step.skip {
+			t.Fatalf("push %d is %+v", i, push)
+		}
+		s.send(&wire.Verdicts{Outcomes: step.answer})
 	}
 }
 

@@ -231,6 +231,16 @@ describe("snapshots and spaces", () => {
     expect(next.sent("push").map(({ skip }) => skip)).toEqual([undefined, true]);
     expect(next.runs).toMatchObject([{ launch: run.launch, seq: 2 }]);
   });
+
+  test("a gap is skipped even if the device is first told to wait", async () => {
+    const { line, inspections } = await editing();
+    await line.say(verdicts([{ status: GAP, next: 1 }]));
+    await line.say(verdicts([], 700));
+    await pass(700);
+    await line.say(verdicts([{ through: 2 }]));
+    await inspections.update("a", { title: "Later" });
+    expect(line.sent("push").map(({ skip }) => skip)).toEqual([undefined, true, true, undefined]);
+  });
 });
 
 describe("connecting", () => {

@@ -152,7 +152,7 @@ export class Session {
         return;
       case "verdicts":
         this.blocked = frame.outcomes.at(-1)?.status === UNPUBLISHED;
-        this.skip = frame.outcomes.at(-1)?.status === GAP;
+        if (frame.outcomes.length > 0) this.skip = frame.outcomes.at(-1)?.status === GAP;
         this.paused = this.blocked || frame.wait > 0 || frame.outcomes.length === 0;
         this.inFlight = undefined;
         return;
