@@ -52,34 +52,35 @@ func DecodePage(encoded []byte) (Page, error) {
 	return p, r.Err()
 }
 
+// appendHead encodes all but the frames, which follow it.
+func (p *Page) appendHead(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Revision), p.Head), p.Forked)
+	return wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume)
+}
+
 func (v *View) page(p *Pull) []byte {
 	forked, unsure := v.checkCursor(p)
-	start := func(cursor uint64, resume string, frameBytes int) []byte {
-		b := wire.AppendUint(make([]byte, 0, 32+len(resume)+frameBytes), v.reader.translator.Catalog().Revision())
-		return wire.AppendString(wire.AppendUint(wire.AppendBool(wire.AppendUint(b, v.head), forked), cursor), resume)
-	}
+	page := Page{Revision: v.reader.translator.Catalog().Revision(), Head: v.head, Forked: forked, Cursor: p.Cursor}
+	var frames []byte
 	switch {
 	case p.Tail:
-		return start(v.head, "", 0)
+		page.Cursor = v.head
 	case forked:
-		return start(p.Cursor, "", 0)
 	case p.Snapshot || p.Resume != "" || unsure || !v.logSuits(p.Cursor):
-		page := v.snapshotPage(p)
-		if page.Resume != "" {
-			return wire.AppendFrame(start(p.Cursor, page.Resume, pageBytes+pageBytes/4), page)
+		snapshot := v.snapshotPage(p)
+		if page.Resume = snapshot.Resume; page.Resume == "" {
+			page.Cursor = snapshot.Cursor
+			return wire.AppendFrame(page.appendHead(nil), snapshot)
 		}
-		return wire.AppendFrame(start(page.Cursor, "", 0), page)
-	case p.Cursor == v.head:
-		return start(v.head, "", 0)
-	}
-	var frames []byte
-	cursor := p.Cursor
-	for k, frame := range v.frames(p.Cursor) {
-		if frames, cursor = append(frames, frame...), k.lastNumber(); len(frames) >= pageBytes {
-			break
+		return wire.AppendFrame(page.appendHead(make([]byte, 0, pageBytes+pageBytes/4)), snapshot)
+	case p.Cursor < v.head:
+		for k, frame := range v.frames(p.Cursor) {
+			if frames, page.Cursor = append(frames, frame...), k.lastNumber(); len(frames) >= pageBytes {
+				break
+			}
 		}
 	}
-	return append(start(cursor, "", len(frames)), frames...)
+	return append(page.appendHead(make([]byte, 0, 32+len(frames))), frames...)
 }
 
 // checkCursor compares the change at a device's cursor with the one that it has seen there. It is

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/lens"
-	"github.com/shapeshift-sync/shapeshift/schema"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -22,72 +21,9 @@ const (
 	wholeRecordPieces = 7
 	// cellBytes is about what a cell takes besides its author and its value.
 	cellBytes = 16
-
-	// A snapshot that is trimmed past, having sent maxSnapshotCopies times its space, is not gaining.
-	// It starts again, since a device may keep every page until the last.
-	maxSnapshotCopies = 4
 )
 
-// A snapshot holds nothing open on the server, so any replica can continue it, however much later.
-// Its pages are therefore read at different moments, and it goes through three phases to end up
-// exact all the same:
-//
-//  1. Every record, in order, each as it is when its page is read.
-//  2. The device's conflicts, up to the position at which phase 1 began.
-//  3. Every record that the log has touched since then, again, and the conflicts that came of it,
-//     until one page reaches the head.
-//
-// A record's last copy is thus never older than its last change before that head, and no page was
-// read after it. That holds for a record in pieces too: if it changes between them, it is sent again.
-//
-// If the log is trimmed past what phase 3 needs, the phases begin again, but phase 1 now passes over
-// the records that have not changed since the pages were exact.
-type resume struct {
-	phase     uint64
-	exact     uint64   // the pages so far hold every change through this position
-	since     uint64   // phase 1 sends the records that changed after this position
-	after     recordID // the last record of what a page ended within: phase 1, a stretch, an edit's conflicts
-	until     uint64   // the end of the stretch of the log that phase 3 is part way through, or 0
-	conflicts uint64   // conflicts through this position have been sent
-	sent      uint64   // bytes of records
-	opening   uint64   // of a lone replica's store, which may be an older copy when it is next opened
-	split     place    // a record whose cells after this position are yet to be sent, or zero
-}
-
-const (
-	phaseRecords = iota + 1
-	phaseConflicts
-	phaseChanged
-)
-
-// numbers lists what a token holds, before its two records.
-func (s *resume) numbers() []*uint64 {
-	return []*uint64{&s.phase, &s.exact, &s.since, &s.conflicts, &s.until, &s.sent, &s.opening, &s.split.position}
-}
-
-func (s *resume) String() string {
-	var b []byte
-	for _, n := range s.numbers() {
-		b = wire.AppendUint(b, *n)
-	}
-	for _, id := range []recordID{s.after, s.split.recordID} {
-		b = wire.AppendString(wire.AppendUint(b, id.table), id.id)
-	}
-	return wire.Freeze(b)
-}
-
-func parseResume(token string) (s resume, ok bool) {
-	r := wire.NewReader(token)
-	for _, n := range s.numbers() {
-		*n = r.Uint()
-	}
-	for _, id := range []*recordID{&s.after, &s.split.recordID} {
-		*id = recordID{schema.Slot(r.Uint32()), r.Text()}
-	}
-	return s, r.Done() == nil && phaseRecords <= s.phase && s.phase <= phaseChanged
-}
-
-// A pager fills one page of a snapshot.
+// A pager fills one page of a snapshot, in the phases that [resume] describes.
 type pager struct {
 	*View
 	resume
@@ -99,7 +35,7 @@ type pager struct {
 
 func (v *View) snapshotPage(pull *Pull) *wire.Snapshot {
 	p := &pager{View: v, pull: pull, room: pageBytes, page: wire.Snapshot{Space: v.name, Total: v.records}}
-	p.begin()
+	p.resume, p.page.First = v.resumeFor(pull)
 	if p.split.position > 0 {
 		p.addPiece(p.find(p.split.recordID))
 	}
@@ -112,30 +48,9 @@ func (v *View) snapshotPage(pull *Pull) *wire.Snapshot {
 	if p.phase == phaseChanged && p.addChanged() && p.split.position == 0 {
 		p.finish()
 	} else {
-		for i := range p.page.Records {
-			p.sent += uint64(len(p.page.Records[i].Body))
-		}
-		p.page.Resume = p.resume.String()
+		p.page.Resume = p.token(v.scopeOf(pull))
 	}
 	return &p.page
-}
-
-// begin takes up the snapshot where its token says, or starts one.
-func (p *pager) begin() {
-	fresh := resume{phase: phaseRecords, exact: p.head, conflicts: p.pull.Cursor}
-	if p.pull.Lone {
-		fresh.opening = p.reader.machine.store.opening
-	}
-	var ok bool
-	p.resume, ok = parseResume(p.pull.Resume)
-	trimmed := p.phase == phaseChanged && p.exact < p.floor
-	switch {
-	case !ok, p.opening != fresh.opening, max(p.exact, p.until) > p.head,
-		trimmed && p.sent > maxSnapshotCopies*p.recordBytes:
-		p.resume, p.page.First = fresh, true
-	case trimmed:
-		p.phase, p.since, p.exact, p.until, p.after = phaseRecords, p.exact, p.head, 0, recordID{}
-	}
 }
 
 // Each phase reports whether it has finished.
@@ -169,10 +84,15 @@ func (p *pager) add(found unmerged) {
 	record := p.keyed(found, &p.record)
 	if p.pull.Pieces && len(record.Body) > wholeRecordPieces*p.reader.machine.store.config.pieceBytes {
 		p.addPiece(found)
-		return
+	} else {
+		p.put(*record)
 	}
-	p.page.Records = append(p.page.Records, *record)
+}
+
+func (p *pager) put(record wire.KeyedRecord) {
+	p.page.Records = append(p.page.Records, record)
 	p.room -= len(record.ID) + len(record.Body)
+	p.sent += uint64(len(record.Body))
 }
 
 // addPiece adds the next cells of a record. It takes all the room, so one record is split at a time.
@@ -192,8 +112,7 @@ func (p *pager) addPiece(found unmerged) {
 		}
 		room -= cellBytes + len(cell.Author) + len(cell.Value)
 	}
-	body := wire.Freeze(wire.AppendRecord(nil, piece))
-	p.page.Records = append(p.page.Records, wire.KeyedRecord{Table: found.table, ID: found.id, Body: body})
+	p.put(wire.KeyedRecord{Table: found.table, ID: found.id, Body: wire.Freeze(wire.AppendRecord(nil, piece))})
 }
 
 func (p *pager) find(id recordID) unmerged {

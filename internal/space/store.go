@@ -15,8 +15,8 @@
 //
 // A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
 // from the index in state.go; folder.go says when to fold, and fold.go does it; reader.go, view.go,
-// pull.go and snapshot.go answer queries; keys.go is the format on the disk, and pace.go slows
-// the store's compactions.
+// pull.go, snapshot.go and resume.go answer queries; keys.go is the format on the disk, and pace.go
+// slows the store's compactions.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
 package space

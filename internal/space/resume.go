@@ -1,0 +1,96 @@
+package space
+
+import (
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/schema"
+	"github.com/shapeshift-sync/shapeshift/wire"
+)
+
+// maxSnapshotCopies is how many times its space a snapshot may have sent, and still go on when the
+// log is trimmed past it. After that it is not gaining, and a device may keep every page until the last.
+const maxSnapshotCopies = 4
+
+// A resume is how far a snapshot has got. The device carries it from page to page, as a token.
+//
+// A snapshot holds nothing open on the server, so any replica can continue it, however much later.
+// Its pages are therefore read at different moments, and it goes through three phases to end up
+// exact all the same:
+//
+//  1. Every record, in order, each as it is when its page is read.
+//  2. The device's conflicts, up to the position at which phase 1 began.
+//  3. Every record that the log has touched since then, again, and the conflicts that came of it,
+//     until one page reaches the head.
+//
+// A record's last copy is thus never older than its last change before that head, and no page was
+// read after it. That holds for a record in pieces too: if it changes between them, it is sent again.
+//
+// If the log is trimmed past what phase 3 needs, the phases begin again, but phase 1 now passes over
+// the records that have not changed since the pages were exact.
+type resume struct {
+	phase     uint64
+	exact     uint64   // the pages so far hold every change through this position
+	since     uint64   // phase 1 sends the records that changed after this position
+	after     recordID // the last record of what a page ended within: phase 1, a stretch, an edit's conflicts
+	until     uint64   // the end of the stretch of the log that phase 3 is part way through, or 0
+	conflicts uint64   // conflicts through this position have been sent
+	sent      uint64   // bytes of records
+	split     place    // a record whose cells after this position are yet to be sent, or zero
+}
+
+const (
+	phaseRecords = iota + 1
+	phaseConflicts
+	phaseChanged
+)
+
+// resumeFor takes up a snapshot where the pull's token says, or else starts one, and reports that.
+func (v *View) resumeFor(pull *Pull) (s resume, first bool) {
+	s, ok := parseResume(v.scopeOf(pull), pull.Resume)
+	trimmed := s.phase == phaseChanged && s.exact < v.floor
+	switch {
+	case !ok, max(s.exact, s.until) > v.head, trimmed && s.sent > maxSnapshotCopies*v.recordBytes:
+		return resume{phase: phaseRecords, exact: v.head, conflicts: pull.Cursor}, true
+	case trimmed:
+		s.phase, s.since, s.exact, s.until, s.after = phaseRecords, s.exact, v.head, 0, recordID{}
+	}
+	return s, false
+}
+
+// scopeOf returns how the tokens that a pull can use begin. Pages that may hold pieces are of no use
+// to a device that takes none, and a lone replica's store may be an older copy when it is next opened.
+func (v *View) scopeOf(pull *Pull) string {
+	var opening uint64
+	if pull.Lone {
+		opening = v.reader.machine.store.opening
+	}
+	return wire.Freeze(wire.AppendUint(wire.AppendBool(nil, pull.Pieces), opening))
+}
+
+// numbers lists what a token holds, between its scope and its two records.
+func (s *resume) numbers() []*uint64 {
+	return []*uint64{&s.phase, &s.exact, &s.since, &s.conflicts, &s.until, &s.sent, &s.split.position}
+}
+
+func (s *resume) token(scope string) string {
+	b := []byte(scope)
+	for _, n := range s.numbers() {
+		b = wire.AppendUint(b, *n)
+	}
+	for _, id := range []recordID{s.after, s.split.recordID} {
+		b = wire.AppendString(wire.AppendUint(b, id.table), id.id)
+	}
+	return wire.Freeze(b)
+}
+
+func parseResume(scope, token string) (s resume, ok bool) {
+	token, ok = strings.CutPrefix(token, scope)
+	r := wire.NewReader(token)
+	for _, n := range s.numbers() {
+		*n = r.Uint()
+	}
+	for _, id := range []*recordID{&s.after, &s.split.recordID} {
+		*id = recordID{schema.Slot(r.Uint32()), r.Text()}
+	}
+	return s, ok && r.Done() == nil && phaseRecords <= s.phase && s.phase <= phaseChanged
+}
