@@ -60,7 +60,7 @@ func (c *conn) serve() {
 	err := c.readAll()
 	if refusal, ok := errors.AsType[*wire.Close](err); ok {
 		c.close(refusal)
-	} else {
+	} else if c.ctx.Err() == nil { // or else it is closing already, and the reason may be on its way
 		c.abort()
 	}
 	c.sightAgain(0)

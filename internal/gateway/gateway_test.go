@@ -55,6 +55,16 @@ func TestADeviceOfProtocol1IsSentNoTime(t *testing.T) {
 	}
 }
 
+// A device that is only hung up on comes back with the same cursor.
+func TestADeviceThatIsStillSendingIsToldToStartOver(t *testing.T) {
+	dial := startNodes(t, 1, nil)[0].piped(t)
+	frames := []wire.Frame{hello("ana:north", 5), &wire.Follow{Space: crew, Cursor: 1, Time: 1}}
+	frames = append(frames, slices.Repeat([]wire.Frame{&wire.Ping{}}, 4*wire.MaxFollows)...)
+	for range 20 {
+		dial(t, frames...).awaitClose(wire.Restored)
+	}
+}
+
 func TestWhoIsTurnedAway(t *testing.T) {
 	s := startNodes(t, 1, nil)[0]
 	s.evolve(t, func(c *schema.Catalog) (schema.Entry, bool, error) { return migration.Retire(c, 1) })

@@ -165,16 +165,28 @@ func FuzzConnection(f *testing.F) {
 	must.Get(s.Shards.Submit(f.Context(), shards.Submission{
 		Subject: "ana", Author: "ana", Caller: 1, Runs: []shards.Run{{Run: run(vault, 1, 1, create("a", secret))}},
 	}))
+	// A token that claims a snapshot's last phase. A lone node takes it only from a device of protocol 1,
+	// since the tokens of others hold a random number.
+	forged, old := "\x00\x00\x03"+strings.Repeat("\x00", 10), hello("eve:north", 1)
+	old.Protocol = 1
+	page := must.Get(s.Shards.Pull(f.Context(), &space.Pull{Space: vault, Resume: forged}))
+	if frame, _, _ := wire.NextFrame(page.Frames); frame.(*wire.Snapshot).First {
+		f.Fatal("the forged token is out of date")
+	}
 	for _, name := range []string{crew, vault} {
 		var message []byte
 		for _, frame := range []wire.Frame{
-			&wire.Follow{Space: name, Cursor: 1, Resume: "\x03" + strings.Repeat("\x00", 11)},
+			&wire.Follow{Space: name, Cursor: 1, Resume: forged},
 			&wire.Push{Runs: []wire.Run{run(name, 1, 1, create("a", "a"), ""), run(name, 3, 5, create("b", 2))}},
 			&wire.Token{Token: "eve:south"}, &wire.Sync{ID: 1}, &wire.Leave{Space: name}, &wire.Ping{},
 		} {
 			message = wire.AppendFrame(message, frame)
 			f.Add(true, wire.AppendFrame(nil, frame))
+			f.Add(false, wire.AppendFrame(wire.AppendFrame(nil, old), frame))
 		}
+		f.Add(false, append(wire.AppendFrame(nil, old), message...))
+		f.Add(true, wire.AppendFrame(nil, &wire.Follow{Space: name, Cursor: 1, Time: 1}))
+		f.Add(true, wire.AppendFrame(nil, &wire.Push{Runs: []wire.Run{run(name, value.MaxSafeInt-1, 1, "")}, Skip: true}))
 		f.Add(true, message)
 		f.Add(false, append(wire.AppendFrame(nil, hello("eve:north", 1)), message...))
 	}
