@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -206,15 +207,31 @@ func TestForeignDirectoriesAreRefusedAndLeftUntouched(t *testing.T) {
 	<-f.node(2).Done()
 
 	newer := f.config(3)
-	if err := writeFile(newer.FS, "/data/NODE", []byte("{\"format\":2}\n843390fa\n")); err != nil {
+	if err := writeFile(newer.FS, "/data/NODE", []byte("{\"format\":3}\n9d28a1bb\n")); err != nil {
 		t.Fatal(err)
 	}
 	_, err := cluster.Start(newer, nil)
-	if err := wantError(err, "has format 2"); err != nil {
+	if err := wantError(err, "has format 3"); err != nil {
 		t.Error(err)
 	}
 	if names, _ := newer.FS.List("/data"); len(names) != 1 {
 		t.Errorf("the directory now holds %v", names)
+	}
+}
+
+// The label must change before anything is stored that the release of format 1 would stop at.
+func TestADirectoryOfFormat1IsReadAndLabelledAnew(t *testing.T) {
+	f := newFleet(t, 1, cluster.Config{Shards: 1})
+	f.write(0, 5)
+	f.crash(0)
+	label := must.Get(readFile(f.disks[0], "/data/NODE"))
+	line, _, _ := strings.Cut(strings.Replace(string(label), `"format":2`, `"format":1`, 1), "\n")
+	old := fmt.Sprintf("%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+	must.Do(t, writeFile(f.disks[0], "/data/NODE", []byte(old)))
+	f.start(0)
+	f.verify()
+	if now := must.Get(readFile(f.disks[0], "/data/NODE")); old == string(label) || string(now) != string(label) {
+		t.Errorf("the label was %q, and is %q", old, now)
 	}
 }
 

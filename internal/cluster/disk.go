@@ -19,8 +19,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/peer"
 )
 
-// diskFormat numbers the layout of the data directory and of everything that this package stores.
-const diskFormat = 1
+// diskFormat numbers the layout of the data directory and of everything in it, the Machines' commands
+// and state too. Format 1 only lacks some of those, so it is read as it is. It is labelled anew
+// before any replica starts.
+const diskFormat = 2
 
 // What the data directory holds, beside the Machines' own "state".
 const (

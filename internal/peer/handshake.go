@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// protocolVersion numbers the handshake and the frames.
-	protocolVersion = 2
+	// protocolVersion numbers the handshake, the frames, and all that they carry: a shard's commands
+	// and queries too. Nodes that differ in it refuse each other.
+	protocolVersion = 3
 
 	// handshakeTimeout bounds dialling, TLS and the exchange of hellos together.
 	handshakeTimeout = 1500 * time.Millisecond
@@ -26,6 +27,7 @@ const (
 var (
 	errRenewed   = errors.New("link replaced")
 	errRestarted = errors.New("peer restarted")
+	errProtocol  = errors.New("another release")
 )
 
 // hello is the first frame in each direction. The dialler speaks first.
@@ -48,10 +50,10 @@ func readHello(r *frameReader) (hello, error) {
 	switch {
 	case err != nil:
 		return hello{}, err
+	case m.kind == kindHello && m.id != protocolVersion:
+		return hello{}, fmt.Errorf("%w: %.80q speaks protocol %d, not %d", errProtocol, m.method, m.id, protocolVersion)
 	case m.kind != kindHello || len(m.body) != 24:
 		return hello{}, errMalformed
-	case m.id != protocolVersion:
-		return hello{}, fmt.Errorf("peer speaks protocol %d, not %d", m.id, protocolVersion)
 	}
 	number := binary.BigEndian.Uint64
 	return hello{number(m.body), number(m.body[8:]), number(m.body[16:]), m.method}, nil
@@ -137,6 +139,9 @@ func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello,
 		}
 	} else if theirs, err = readHello(reader); err == nil {
 		_, err = conn.Write(ours.frame())
+	}
+	if errors.Is(err, errProtocol) {
+		n.refusals.Do(func() { n.config.Logger.Error("a node is refused: upgrade them all together", "error", err) })
 	}
 	if err != nil {
 		return theirs, fmt.Errorf("handshake: %w", err)

@@ -10,8 +10,8 @@
 //   - No sender ever blocks. Queues have byte limits, and overflow is an error.
 //   - Large messages are cut into pieces, and small ones pass between the pieces.
 //   - A link that hears nothing for about 1.5 s is closed, and its calls and streams fail.
-//   - Nodes of different clusters never talk. A node that has no cluster yet, or is in another
-//     era of it, can reach only the methods registered with HandleGuest.
+//   - Nodes of different clusters, or protocols, never talk. A node that has no cluster yet, or is
+//     in another era of it, can reach only the methods registered with HandleGuest.
 //   - Once anything from a restarted peer has been delivered, no post from its earlier process
 //     ever is. The fence in package cluster relies on this.
 //
@@ -30,6 +30,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -43,6 +45,8 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// refusalWait is how long Gone waits for a dial to be refused.
 	refusalWait = 50 * time.Millisecond
+	// refusalLogInterval is the least time between two reports of a node of another protocol.
+	refusalLogInterval = 10 * time.Second
 	// defaultPace is the default of Config.Pace.
 	defaultPace = time.Millisecond
 )
@@ -91,6 +95,7 @@ type Network struct {
 	era      atomic.Uint64
 	handlers sync.Map // method name -> handler
 	traffic  traffic
+	refusals rate.Sometimes // logs those of another protocol, which dial again and again
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -118,6 +123,7 @@ func Listen(config Config) (*Network, error) {
 	n := &Network{
 		listener: config.Listener,
 		process:  rand.Uint64() | 1,
+		refusals: rate.Sometimes{Interval: refusalLogInterval},
 		remotes:  map[string]*remote{},
 		links:    map[*link]struct{}{},
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -221,6 +223,26 @@ func TestOnlyOneClusterTalks(t *testing.T) {
 	}
 	guest.SetCluster(1)
 	callUntilAnswered(t, guest, ours)
+}
+
+func TestANodeOfAnotherProtocolIsRefusedAndReported(t *testing.T) {
+	var log bytes.Buffer
+	n := start(t, 1, Config{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	conn, err := net.Dial("tcp", n.Address())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	old := message{kind: kindHello, id: protocolVersion - 1, method: "old:1", body: make([]byte, 24)}
+	if _, err := conn.Write(appendFrame(nil, old)); err != nil {
+		t.Fatal(err)
+	}
+	if answered, _ := conn.Read(make([]byte, 1)); answered > 0 {
+		t.Error("it was answered")
+	}
+	if n.Close(); !strings.Contains(log.String(), "old:1") {
+		t.Errorf("the log has %q", log.String())
+	}
 }
 
 func TestEarlierProcessIsNotHeardAfterALaterOne(t *testing.T) {
