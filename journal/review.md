@@ -51,3 +51,29 @@ browser should not pay. `sqlite()` now says what to install.
   first read after each change. Both cost as much as the backlog is long.
 - An applied edit to a space whose copy is kept but not fed (denied, or left out of `spaces`) stays queued
   until that space is followed or left.
+
+# A review of the last changes
+
+Somebody else again read the changes that skip lost numbers, check a lone node's cursors, send records in pieces, look ids
+up lazily, keep Raft's terms in memory and drop answers to heartbeats. Each finding had a failing test before its fix.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| **A writer could make replicas disagree.** Ids were held as XXH3 hashes, and two ids with one hash take minutes to work out by hand. An edit to the twin of a record was applied by a replica that had the index in memory, and rejected by one that looked it up. | Hashes have random seeds. | `TestAWriterCannotChooseIDsThatCollide` |
+| A device with a 34 MB record in each of two spaces was dropped, since both pages were queued at once. Even over loopback it took up to 22 connections. | A large page waits until the queue has room. | `TestLargeRecordsOfSeveralSpacesReachANewDevice` |
+| A device that was still sending when a feed told it to start over was often hung up on before it heard why. | The reader leaves a closing connection to its writer. | `TestADeviceThatIsStillSendingIsToldToStartOver` |
+| Both clients forgot `skip` when a push was told to wait, so a gap needed two pushes in a row past a rate limit. | They keep it until the run has an outcome. | `TestEachGapIsSkippedEvenIfTheDeviceIsToldToWait`, `sync.test.ts` |
+| An app that was downgraded during a snapshot was sent a piece, which it would take for the whole record. | A token serves only a device that takes pieces as the first did. | `TestASnapshotInPiecesDoesNotGoOnForADeviceThatTakesNone` |
+| Commands and pulls had changed with no new number. A replica of the old release would have stopped at the first skip in its log. (Reasoned; the tests check the numbers.) | Peer protocol 3 and disk format 2. | `TestCommandsAndPullsChangeOnlyWithTheirNumbers`, `TestADirectoryOfFormat1IsReadAndLabelledAnew` |
+
+The upgrade was tried once by hand, with both binaries and three nodes. Two old nodes went on taking edits beside a new one, which said
+why it refused them. With all upgraded, one after a kill, every edit was there, and the old binary refused the directory.
+
+Of the tests that changed with those commits, the two that had expected renumbering are as strict as before. The one that was removed was the only test of
+a hole in the middle of a queue, which `TestAGapChangesNoNumberAndDecidesNothing` and the test of skips above now cover. The
+forged token in `FuzzConnection` had become weaker, since a lone node threw it away unread. The test now checks that it is taken.
+
+## Known and not fixed (reasoned, not reproduced)
+
+- The conflicts of one edit with one record go in one page. If it overwrites more than 64 MiB unseen, neither author's device can take a snapshot from before it.
+- While a quorum needs a follower that has rejected entries and acknowledged none since, a read can wait 0.4 s, as most answers to heartbeats are dropped.
