@@ -77,6 +77,20 @@ is the verdicts on a small push. A link that really is that slow costs one recon
 With a zone paused for 10 s, its devices' edits used to wait until the processes were killed. Now many were acknowledged after 5.2 s, and
 the longest stall of a shard fell from 12.6 s to 5.1 s.
 
+## On real machines
+
+Six servers of 4 cores in three zones, with 36,000 devices, 17,000 edits a second and 1.1 million records. A zone lost power, and was started
+again 10 s later. Neither run had a violation.
+
+| | Its nodes were ready in | Worst second's ack p99 after its return |
+|---|---|---|
+| Before, first zone | 8.7 and 37 s | 21 s |
+| Before, second zone | 3.6 and 5.6 s | 0.6 s |
+| After, three zones in turn | 1.0 to 2.1 s | 0.26, 0.41 and 0.20 s |
+
+The loss itself cost 1.5 to 2.5 s. With all six down for 5 s, they were ready 3 to 8 s after they started, and the slowest ack took 15 s, where
+ten nodes had taken 17 and 24 s.
+
 ## What is left
 
 - The slowest ack of that drill was still 14 s. A device may go next to another silent node, where it waits 5 s or more to connect.

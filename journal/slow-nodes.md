@@ -44,12 +44,16 @@ between them, and a sick disk shows in it as well as a busy host. Healthy nodes 
 |---|---|---|
 | It stays the leader | 131 ms | The host took another 38% for half of the run. Over 90% of its acks then took more than 20 ms |
 | It gives up every shard, at 2 ms and twice a follower's time | 61 ms | A second node, with 10 s of bad luck, gave up all of its shards too, and then idled. A third was left with 15,500 devices |
-| **One shard each 5 s, at 3 ms and three times** | 67 ms | Slowed by 50%. It stayed just under the threshold, and nothing moved |
+| One shard each 5 s, at 3 ms and three times | 67 ms | Slowed by 50%. It stayed just under the threshold, and nothing moved |
 | The same again | 95 ms | The host took 30% more. Each second's p99 was 315 to 643 ms until the shards moved, and 33 to 75 afterwards |
 
 The noise is as large as the effect between runs, so the evidence is the change within the last one. The second row was our first
 design. It shows the danger: shedding load makes a node look well and its heirs look ill. So a node sheds one shard and looks again, and
-is given none back for five minutes. Giving way rescues the fleet from a machine that is very sick. **It does nothing for one that is
+is given none back for five minutes.
+
+That was still too eager. In a drill of four minutes, in which nodes lost power in turn, four of the six gave way at some time, and only one had
+a disk that we had capped. Its syncs took 8 to 10 ms, and once its shards had moved, the fleet's p99 went from about 95 ms to 25.
+**The threshold is now 5 ms, and four times a follower's.** Giving way rescues the fleet from a machine that is very sick. **It does nothing for one that is
 merely slow**, and on these machines that is what sets the steady p99.
 
 ## Devices must follow

@@ -11,8 +11,8 @@ import (
 const (
 	// That is when each recent second's syncs took at least strainedSync, and strainRatio times as
 	// long as in the follower's worst second.
-	strainedSync = 3 * time.Millisecond
-	strainRatio  = 3
+	strainedSync = 5 * time.Millisecond
+	strainRatio  = 4
 	// A node gives up one shard in each giveWayEvery, since that may be enough.
 	giveWayEvery = 5 * time.Second
 	// restFor is how long it is then given none back. It may look well only because it has shed them.
