@@ -46,12 +46,17 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 	return l.(*lanes)
 }
 
-// backlog runs work in its turn, or fails at once if the queue is full.
-func (a *admission) backlog(ctx context.Context, shard uint32, bytes int, work func(context.Context) error) error {
+// hold runs work while bytes count as waiting, or fails at once if too many are.
+func (a *admission) hold(bytes int, work func() error) error {
 	if !a.waiting.TryAcquire(int64(bytes)) {
 		return errOverloaded
 	}
 	defer a.waiting.Release(int64(bytes))
+	return work()
+}
+
+// backlog runs work in its turn. The queue is bounded by hold.
+func (a *admission) backlog(ctx context.Context, shard uint32, work func(context.Context) error) error {
 	return a.lanesOf(shard).backlogs.run(ctx, work)
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shards"
@@ -99,10 +100,32 @@ func (c *conn) submit(p *push) (outcomes []wire.Outcome, err error) {
 		return g.Shards.Submit(ctx, p.Submission)
 	}
 	err = c.subject.budget.hold(p.bytes, func() error {
-		return g.admission.backlog(c.ctx, g.Shards.Of(p.Runs[0].Space), p.bytes, func(ctx context.Context) (err error) {
-			outcomes, err = g.Shards.Submit(ctx, p.Submission)
+		return g.admission.hold(p.bytes, func() (err error) {
+			outcomes, err = c.submitInTurns(p.Submission)
 			return err
 		})
 	})
+	return outcomes, err
+}
+
+// submitInTurns is Submit for a backlog. It queues anew at each change of shard, so that it holds no
+// place in one shard's lane while it waits for another.
+func (c *conn) submitInTurns(rest shards.Submission) (outcomes []wire.Outcome, err error) {
+	g := c.gateway
+	for len(rest.Runs) > 0 {
+		shard, part := g.Shards.Of(rest.Runs[0].Space), rest
+		if n := slices.IndexFunc(rest.Runs, func(run shards.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
+			part.Runs = rest.Runs[:n]
+		}
+		err = g.admission.backlog(c.ctx, shard, func(ctx context.Context) error {
+			decided, err := g.Shards.Submit(ctx, part)
+			outcomes = append(outcomes, decided...)
+			return err
+		})
+		if err != nil || outcomes[len(outcomes)-1].Status != wire.Decided {
+			break
+		}
+		rest.Runs, rest.Skip = rest.Runs[len(part.Runs):], false
+	}
 	return outcomes, err
 }
