@@ -33,14 +33,21 @@ func (r *replica) giveWay() {
 		return
 	}
 	tenure, heirs := r.tenure.Load(), r.heirs(func(placement.Member) bool { return true })
-	heir, best := uint64(0), own/strainRatio
-	for _, id := range heirs.ids() {
-		if a := heirs.answers[id]; a.Ready && !a.Resting && a.Sync.Most < best {
-			heir, best = id, a.Sync.Most
-		}
-	}
+	heir, best := heirs.quickest(own / strainRatio)
 	if heir != 0 && n.gaveWay.CompareAndSwap(last, new(time.Now())) {
 		r.logger.Warn("giving way to a quicker node", "sync", own, "its_sync", best)
 		r.transfer(tenure, heir)
 	}
+}
+
+// quickest returns the member whose syncs are quickest and take less than limit, if there is one.
+// One that has had a second with nothing to sync may only look quick.
+func (r round) quickest(limit time.Duration) (heir uint64, sync time.Duration) {
+	sync = limit
+	for _, id := range r.ids() {
+		if a := r.answers[id]; a.Ready && !a.Resting && a.Sync.Least > 0 && a.Sync.Most < sync {
+			heir, sync = id, a.Sync.Most
+		}
+	}
+	return heir, sync
 }
