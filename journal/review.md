@@ -77,3 +77,23 @@ forged token in `FuzzConnection` had become weaker, since a lone node threw it a
 
 - The conflicts of one edit with one record go in one page. If it overwrites more than 64 MiB unseen, neither author's device can take a snapshot from before it.
 - While a quorum needs a follower that has rejected entries and acknowledged none since, a read can wait 0.4 s, as most answers to heartbeats are dropped.
+
+# A review of the changes for speed
+
+Somebody else then read the changes for returning and slow nodes, the recall of a leaving voter, the gateway's lanes, the
+pacing of compactions and the SDK's views. Nothing lost an edit or gave a wrong answer. Both findings had a failing test.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| A backlog kept its place in its first shard's lane while it waited for a later shard. If that had no quorum, two such backlogs held the healthy lane for 10 s, and then all behind them were sent away. | It queues anew at each change of shard. | `TestBacklogsThatGoOnToAShardWithNoQuorumHoldUpNoOthers` |
+| A follower with nothing to sync reported a time of zero. So on equal disks that take 3 ms, a busy node would give it shards, and be shown as slow for five minutes. | A follower must have been timed in each recent second. | `TestAFollowerThatHasSyncedNothingIsNotTakenForAQuickOne` |
+
+Two trials, which are not kept as tests, found nothing.
+
+- With `replayedEntries` at 0, so that their short logs are trimmed at a start too, `TestRandomFaults` passed 48 runs of
+  12 rounds (seeds 201 to 212), with about 400 such trims.
+- In 18,000 random histories of stored records, pieces, pending edits and watched queries, a view read as a new one did.
+
+Three tests had been changed, and each is as strict as it was. The planner's model of Raft now keeps a working voter while
+another is dead, as `reshape.go` does. Only the new test reaches that case, and all pass with the old model too. The test of a
+second restore still checks that nothing changes. The SDK's test of a silent link allows less time, and its old form still passes.
