@@ -53,7 +53,8 @@ is given none back for five minutes.
 
 That was still too eager. In a drill of four minutes, in which nodes lost power in turn, four of the six gave way at some time, and only one had
 a disk that we had capped. Its syncs took 8 to 10 ms, and once its shards had moved, the fleet's p99 went from about 95 ms to 25.
-**The threshold is now 5 ms, and four times a follower's.** Giving way rescues the fleet from a machine that is very sick. **It does nothing for one that is
+At 5 ms and four times, for 4 s, it still fired ten times on six overloaded nodes of 2 cores, and left one with 9,100 devices and another with 3,700.
+**So it must now be that slow for 10 s on end.** Giving way rescues the fleet from a machine that is very sick. **It does nothing for one that is
 merely slow**, and on these machines that is what sets the steady p99.
 
 ## Devices must follow

@@ -7,7 +7,7 @@ import (
 )
 
 // timedSeconds is how far back a SyncTime looks.
-const timedSeconds = 4
+const timedSeconds = 10
 
 // A SyncTime is the least and the most that a sync has taken on average, in each of the last few
 // seconds. It includes waiting for a core, so it is high on any machine that is struggling.
