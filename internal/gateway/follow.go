@@ -71,7 +71,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.noteHome(f.next.Space)
+	c.guessHome(f.next.Space)
 	if c.follows == nil {
 		c.follows = map[string]*follow{}
 	}

@@ -28,8 +28,8 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
-	if url, ok := g.homeOf(hello); ok {
-		return &wire.Close{Cause: wire.Moved, Reason: "another node holds " + hello.Home, URL: url}
+	if moved := c.steer(hello.Home); moved != nil {
+		return moved
 	}
 	if hello.Epoch != 0 && hello.Epoch != c.epoch {
 		return restored(c.epoch)

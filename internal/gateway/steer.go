@@ -11,12 +11,16 @@ import (
 // arrive together.
 const resteerSpread = 10 * time.Second
 
-// homeOf returns the URL of a node that holds the device's home space, unless this one will do.
-func (g *Gateway) homeOf(hello *wire.Hello) (url string, ok bool) {
-	if !g.Steer || hello.Home == "" {
-		return "", false
-	}
-	leader, _ := g.Cluster.Route(g.Shards.Of(hello.Home))
+// steering is the shard whose leader a device should be with. It is guarded by conn.mu.
+type steering struct {
+	hasHome bool
+	home    uint32
+	leaveAt time.Time // set while another node leads it
+}
+
+// leaderURL returns where to send the devices of a shard, unless this node will do.
+func (g *Gateway) leaderURL(shard uint32) (url string, ok bool) {
+	leader, _ := g.Cluster.Route(shard)
 	if leader == g.Cluster.Self().Address {
 		return "", false
 	}
@@ -28,18 +32,27 @@ func (g *Gateway) homeOf(hello *wire.Hello) (url string, ok bool) {
 	return "", false
 }
 
-// steering is what a connection knows of why the device is here. It is guarded by conn.mu.
-type steering struct {
-	atHome  bool // this node led the home shard when the device came
-	home    uint32
-	leaveAt time.Time // set while another node leads it
+// steer returns the Close that sends a device to the leader of the home that it names, or else nil.
+// One that is kept for want of a leader goes on later.
+func (c *conn) steer(home string) *wire.Close {
+	g := c.gateway
+	if !g.Steer || home == "" {
+		return nil
+	}
+	if url, ok := g.leaderURL(g.Shards.Of(home)); ok {
+		return &wire.Close{Cause: wire.Moved, Reason: "another node holds " + home, URL: url}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hasHome, c.home = true, g.Shards.Of(home)
+	return nil
 }
 
-// noteHome remembers the shard of the first space that a device follows, if it may have been
-// steered here for that. The caller holds c.mu.
-func (c *conn) noteHome(space string) {
-	if g := c.gateway; g.Steer && c.follows == nil && g.Cluster.Leads(g.Shards.Of(space)) {
-		c.home, c.atHome = g.Shards.Of(space), true
+// guessHome is for a device that names no home, as one that was sent here does not. It takes the
+// first space that it follows, if this node leads that. The caller holds c.mu.
+func (c *conn) guessHome(space string) {
+	if g := c.gateway; g.Steer && !c.hasHome && c.follows == nil && g.Cluster.Leads(g.Shards.Of(space)) {
+		c.hasHome, c.home = true, g.Shards.Of(space)
 	}
 }
 
@@ -48,12 +61,11 @@ func (c *conn) noteHome(space string) {
 func (c *conn) resteer(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	g := c.gateway
-	if !c.atHome {
+	if !c.hasHome {
 		return
 	}
-	switch leader, _ := g.Cluster.Route(c.home); {
-	case leader == "" || leader == g.Cluster.Self().Address:
+	switch _, elsewhere := c.gateway.leaderURL(c.home); {
+	case !elsewhere:
 		c.leaveAt = time.Time{}
 	case c.leaveAt.IsZero():
 		c.leaveAt = now.Add(rand.N(resteerSpread))

@@ -31,14 +31,46 @@ func steered(t *testing.T, servers []server) (*device, server) {
 func TestADeviceFollowsTheLeaderOfItsShard(t *testing.T) {
 	t.Parallel()
 	servers := startNodes(t, 3, func(config *node.Config) { config.Steer = true })
-	for !must.Get(servers[0].Cluster.Status(t.Context())).Settled {
-		time.Sleep(10 * time.Millisecond)
-	}
+	awaitSettled(t, servers[0])
 	d, first := steered(t, servers)
 
 	must.Do(t, first.Cluster.Drain(t.Context())) // its gateway stays open
 	d.awaitClose(wire.Busy)
 	if _, second := steered(t, servers); second.URL == first.URL {
 		t.Error("the device was sent back to a node that does not lead")
+	}
+}
+
+func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
+	t.Parallel()
+	servers := startNodes(t, 3, func(config *node.Config) { config.Steer = true })
+	awaitSettled(t, servers[0])
+	_, leader := steered(t, servers)
+	must.Do(t, leader.Cluster.Close())
+	survivors := slices.DeleteFunc(servers, func(s server) bool { return s.URL == leader.URL })
+
+	// Whichever survivor loses must let its device go, unless it has sent it away already.
+	greeting := hello("ana:north", 5)
+	greeting.Home = crew
+	var devices []*device
+	for _, s := range survivors {
+		for at, _ := s.Cluster.Route(s.Shards.Of(crew)); at == leader.Cluster.Self().Address; {
+			time.Sleep(time.Millisecond)
+			at, _ = s.Cluster.Route(s.Shards.Of(crew))
+		}
+		devices = append(devices, s.dial(t, greeting))
+	}
+	winner := -1
+	for ; winner < 0; time.Sleep(time.Millisecond) {
+		winner = slices.IndexFunc(survivors, func(s server) bool { return s.Cluster.Leads(s.Shards.Of(crew)) })
+	}
+	if closed := await[*wire.Close](devices[1-winner]); closed.Cause != wire.Busy && closed.Cause != wire.Moved {
+		t.Errorf("closed with %v", closed)
+	}
+}
+
+func awaitSettled(t *testing.T, s server) {
+	for !must.Get(s.Cluster.Status(t.Context())).Settled {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
