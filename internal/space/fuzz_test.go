@@ -122,12 +122,15 @@ func FuzzPull(f *testing.F) {
 	for phase := range uint64(phaseChanged + 1) {
 		for _, split := range []place{{}, {1, recordID{1, "nobody"}}, {1, recordID{r.catalog().Version(1).Tables[0].Slot, "a"}}} {
 			s := resume{phase: phase, exact: 2, since: split.position, after: recordID{1, "a"}, split: split}
-			f.Add(phase, s.token(""), split.position > 0)
+			f.Add(phase, s.token(""), split.position > 0, true)
 		}
 	}
-	f.Fuzz(func(t *testing.T, cursor uint64, token string, recent bool) {
-		pull := Pull{Space: crew, Author: "tablet", Subject: "bo", Cursor: cursor >> 11, Pieces: recent, Lone: recent}
-		r.view(crew, func(v *View) { pull.Resume = v.scopeOf(&pull) + token }) // which any page tells a device
+	f.Add(uint64(1<<11), "", true, false) // with no token, a page of the log
+	f.Fuzz(func(t *testing.T, cursor uint64, token string, recent, scoped bool) {
+		pull := Pull{Space: crew, Author: "tablet", Subject: "bo", Cursor: cursor >> 11, Resume: token, Pieces: recent, Lone: recent}
+		if scoped {
+			r.view(crew, func(v *View) { pull.Resume = v.scopeOf(&pull) + token }) // which any page tells a device
+		}
 		answer, err := r.Query(pull.Query())
 		if err != nil || bytes.Contains(answer, []byte(neighbour)) {
 			t.Fatalf("got %q, %v", answer, err)
