@@ -75,6 +75,7 @@ audit: PROBES = probes/*.test.js
 audit: test-audit
 	cd audit && node main.js --seed $(SEED) --nodes 3
 	cd audit && node main.js --seed $(SEED) --nodes 5
+	cd audit && node main.js --seed $(SEED) --nodes 5 --steer
 
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:

@@ -36,6 +36,7 @@ const { values: flags } = parseArgs({
     seed: { type: "string", default: "1" },
     short: { type: "boolean", default: false },
     nodes: { type: "string" },
+    steer: { type: "boolean", default: false },
     keep: { type: "boolean", default: false },
     check: { type: "string" },
   },
@@ -45,6 +46,7 @@ const dir = flags.check ?? mkdtempSync(`${tmpdir()}/shapeshift-audit-`);
 console.log(`seed ${flags.seed}, recorded in ${dir}`);
 const plan = PLANS[flags.short ? "short" : "full"];
 if (flags.nodes) plan.nodes = Number(flags.nodes);
+plan.steer = flags.steer;
 if (!flags.check) await new Scenario(dir, flags.seed, plan).run();
 
 const clients = load(dir);

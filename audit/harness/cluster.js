@@ -29,7 +29,7 @@ class Node {
   }
 
   async start() {
-    const { dir, nodes } = this.cluster;
+    const { dir, nodes, steer } = this.cluster;
     this.front.target = await freePorts(2);
     this.peer.target = this.front.target + 1;
     const flags = {
@@ -40,6 +40,7 @@ class Node {
       seeds: nodes.map((node) => node.peer.address).join(),
       "auth-key": `${dir}/key.pub`,
       "dead-after": DEAD_AFTER,
+      ...(steer && { steer, "public-url": this.url }),
     };
     const args = Object.entries(flags).map(([name, value]) => `--${name}=${value}`);
     const log = openSync(`${this.data}.log`, "a");
@@ -73,8 +74,9 @@ export class Cluster {
   /** The nodes that stopped with no fault to explain it. */
   crashes = [];
 
-  constructor(dir, size) {
+  constructor(dir, size, steer) {
     this.dir = dir;
+    this.steer = steer;
     this.nodes = Array.from({ length: size }, (_, index) => new Node(this, index));
     this.proxies = this.nodes.flatMap((node) => [node.front, node.peer]);
   }

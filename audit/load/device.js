@@ -14,7 +14,7 @@ const EDIT_GAP_MS = 30;
 /** Short, so that tokens keep expiring in mid-sync. */
 const TOKEN_SECONDS = 5;
 
-const { dir, name, launch, version, urls, spaces, seed, hermit, drain, last } = JSON.parse(
+const { dir, name, launch, version, urls, spaces, home, seed, hermit, drain, last } = JSON.parse(
   process.argv[2],
 );
 const record = recorder(dir, name);
@@ -25,6 +25,7 @@ const db = await open({
   url: urls,
   schema,
   spaces,
+  home,
   storage: sqlite(`${dir}/${name}/app.db`),
   token: () => mint(key, { sub: name, spaces: { write: spaces } }, TOKEN_SECONDS),
   connect: !hermit,

@@ -20,7 +20,9 @@ export class Tablet {
     const { name, version, spaces } = this;
     const { dir, seed, cluster } = this.world;
     const launch = `${name}.${++this.#launches}`;
-    const options = { dir, seed, urls: cluster.urls, name, launch, version, spaces, ...mode };
+    const home = cluster.steer ? spaces[0] : undefined;
+    const { urls } = cluster;
+    const options = { dir, seed, urls, name, launch, version, spaces, home, ...mode };
     const child = fork(new URL("device.js", import.meta.url), [JSON.stringify(options)]);
     const app = { child, said: new Set(), ended: false };
     child.on("message", (message) => app.said.add(message));

@@ -1,0 +1,137 @@
+// What a node does about names and lenses that it should not trust, and how it steers.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
+import http from "node:http";
+import { test } from "node:test";
+import { parseLines, until } from "../harness/basics.js";
+import { WebSocket } from "../harness/sdk.js";
+import { call } from "../harness/surface.js";
+import { Bench, MUSEUM, SPACE } from "./bench.js";
+
+const EDIT_GAP_MS = 50;
+const UPGRADE = {
+  connection: "Upgrade",
+  upgrade: "websocket",
+  "sec-websocket-version": 13,
+  "sec-websocket-key": "AAAAAAAAAAAAAAAAAAAAAA==",
+};
+
+/** `fetch` would not let a caller choose the Host. */
+async function statusOf(url, headers) {
+  const request = http.get(url, { headers, agent: false });
+  const [response] = await Promise.race([once(request, "response"), once(request, "upgrade")]);
+  response.socket.destroy();
+  return response.statusCode;
+}
+
+test("a node on loopback with no auth answers only to its own names", async (t) => {
+  const { url, port } = await Bench.start(t, { migrations: MUSEUM });
+  const answers = async (name) => {
+    const host = `${name}:${port}`;
+    const page = { host, origin: `http://${host}` };
+    return [
+      await statusOf(`${url}/v1/spaces/${SPACE}/log`, { host }),
+      await statusOf(`${url}/v1/admin/devices`, page),
+      await statusOf(`${url}/metrics`, { host }),
+      await statusOf(`${url}/v1/sync`, { ...page, ...UPGRADE }),
+    ];
+  };
+  for (const name of ["127.0.0.1", "[::1]", "localhost", "LOCALHOST", "app.localhost"]) {
+    assert.deepEqual(await answers(name), [200, 200, 200, 101], name);
+  }
+  for (const name of ["evil.test", "localhost.evil.test", "127.0.0.1.evil.test", "xlocalhost"]) {
+    assert.deepEqual(await answers(name), [403, 403, 403, 403], name);
+  }
+});
+
+test("a lens that loses data is published at start-up, with a warning", async (t) => {
+  const bench = await Bench.start(t);
+  const migrations = `${bench.dir}/migrations`;
+  cpSync(MUSEUM, migrations, { recursive: true });
+  const lens = readFileSync(`${MUSEUM}/5.yaml`, "utf8");
+  writeFileSync(`${migrations}/5.yaml`, lens.replace("/ 10.0", "/ 100.0"));
+  assert.equal((await bench.cli("migrate", "publish", migrations)).ok, false);
+  await bench.stop();
+  bench.flags.push("--migrations", migrations);
+  await bench.dev();
+  assert.equal((await bench.get("records/works?version=6")).status, 200);
+  assert.match(readFileSync(`${bench.dir}/cluster/node-0.log`, "utf8"), /WARN.*height_/);
+});
+
+// Of many devices, some are sure to reconnect in the middle of the election.
+for (const [signal, count] of [
+  ["SIGKILL", 3],
+  ["SIGTERM", 3],
+  ["SIGKILL", 24],
+]) {
+  test(`${count} steered devices follow a leader that gets ${signal} and returns`, async (t) => {
+    const flags = ["--shards", 1, "--", "--steer"];
+    const bench = await Bench.start(t, { migrations: MUSEUM, nodes: 3, flags });
+    const leader = async () => {
+      const status = await bench.must("cluster", "status", "--json", "--url", bench.urls.join());
+      return bench.urls.indexOf(JSON.parse(status).nodes.find((node) => node.leaders > 0)?.url);
+    };
+    const tablets = await Promise.all(
+      Array.from({ length: count }, (_, i) => busyTablet(t, bench, i)),
+    );
+    const followed = (what, accept) =>
+      until(what, async () => {
+        const node = await leader();
+        return accept(node) && tablets.every((tablet) => tablet.node() === node);
+      });
+
+    await until("the cluster is settled", async () => {
+      return JSON.parse(await bench.must("cluster", "status", "--json")).settled;
+    });
+    const first = await leader();
+    await followed("all are at the leader", (node) => node === first);
+    process.kill(Number(readFileSync(`${bench.dir}/cluster/node-${first}.pid`, "utf8")), signal);
+    await followed("all are at the next leader", (node) => node >= 0 && node !== first);
+    await until("it has stopped", async () => !(await call(`${bench.urls[first]}/healthz`)).status);
+    await bench.dev();
+    await followed("all are back at the first", (node) => node === first);
+
+    const made = await Promise.all(tablets.map((tablet) => tablet.finish()));
+    const log = parseLines(await bench.must("log", SPACE, "--json"));
+    const ids = log.filter(({ type }) => type === "edit").map(({ ops }) => ops[0].id);
+    assert.equal(ids.length, made.flat().length);
+    for (const own of made)
+      assert.deepEqual(
+        ids.filter((id) => own.includes(id)),
+        own,
+      );
+  });
+}
+
+/** A device that keeps editing, and knows which node it is synced with. */
+async function busyTablet(t, bench, i) {
+  let port;
+  class Watched extends WebSocket {
+    constructor(url, ...rest) {
+      super(url, ...rest);
+      this.once("open", () => (port = Number(new URL(url).port)));
+    }
+  }
+  const db = await bench.device(`tablet-${i}`, [1, 4, 6][i % 3], {
+    url: bench.urls,
+    home: SPACE,
+    WebSocket: Watched,
+  });
+  const [made, saves] = [[], []];
+  const timer = setInterval(() => {
+    made.push(`${i}-${made.length}`);
+    saves.push(db.space(SPACE).drafts.create({ id: made.at(-1) }));
+  }, EDIT_GAP_MS);
+  t.after(() => clearInterval(timer));
+  return {
+    node: () => (["synced", "syncing"].includes(db.status) ? port - bench.port : undefined),
+    async finish() {
+      clearInterval(timer);
+      await Promise.all(saves);
+      await db.synced();
+      assert.deepEqual([db.pending, db.rejected], [[], []]);
+      return made;
+    },
+  };
+}
