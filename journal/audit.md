@@ -31,7 +31,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 1 | P1: an acknowledged edit survives | Load |
 | 2 | P2: later reads show it at every version; reads are linearizable; no view goes back | Load |
 | 3 | P3: one verdict, unchanging, with a reason; applied once or with no effect | Load, `interface` |
-| 4 | Only the five grounds reject. A lens, a lost answer or an expired token never does | Load, `hostile`. **Finding 1** |
+| 4 | Only the listed grounds reject. A lens, a lost answer or an expired token never does | Load, `hostile`. **Findings 1 and 9** |
 | 5 | A rejected edit is kept until dismissed or retried | Load, `stories`. Not dismissal |
 | 6 | P4: hidden fields, item fields, unheard-of items and tails are preserved | Load, `stories` |
 | 7 | P5: a device's order holds across spaces, shards, restarts and upgrades | Load |
@@ -74,7 +74,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | | **Added by the second auditor, from the finished documents** | |
 | 40 | The README's example, and `make demo` | By hand |
 | 41 | Pacing holds others' changes for at most a second, and never a verdict or a sync | Load with `--fan-out 1`. By hand: 1.01 s, against 4 ms for a verdict and 7 ms with a sync |
-| 42 | With `--steer`, a device that names a `home` is moved, and syncs | By hand: 10 of 12 moved, on four nodes. Not under faults |
+| 42 | With `--steer`, a device that names a `home` is moved, and syncs | By hand: 10 of 12 moved, on four nodes. Load with `--steer` |
 | 43 | A killed leader is replaced at once, and a silent one after a timeout | Load, for the answers. Not the times |
 | 44 | Reads are the same whether or not a tail has been folded | Load, which does not control when folding happens |
 | 45 | Damaged state is kept as `state.damaged`, and `dev --only` brings the node back whole | By hand |
@@ -88,6 +88,19 @@ device is known. A read that begins after that must hold it, which covers order 
 | | **Added by the third auditor** | |
 | 53 | A node with no auth refuses the socket to a foreign page | By hand |
 | 54 | The figures on [the performance page](../docs/performance.md) | Read against the runs' reports. Not measured again |
+| | **Added by the fourth auditor, from what changed after `70e0ce0`** | |
+| 55 | After a restore, no older copy of a device applies an edit twice. A lost edit is applied again if it comes first | `past`, on one node and three. Not under load |
+| 56 | If it comes after later ones it is `overtaken`, stays with the app, and is among the space's rejections | `past` |
+| 57 | A restore that has finished fails when repeated, after a restart too, and changes nothing | `past` |
+| 58 | A lone node on an old disk starts over a device that is ahead or overtaken, counts it, and keeps its pending edits | `past` |
+| 59 | A node on loopback with no auth refuses foreign host names | `nodes`. The name in `--public-url` by hand |
+| 60 | `--migrations` publishes a lens that loses data, and warns | `nodes` |
+| 61 | Steered devices follow a leader that is killed or stopped, and that returns, with every edit applied once and in order | `nodes`, and load with `--steer`. Not the time. **Finding 8** |
+| 62 | A snapshot goes on when the log is trimmed past it, and ends exact | `snapshots` |
+| 63 | A record of more than 56 MiB comes in pieces | `snapshots` |
+| 64 | Older data directories, backups and devices are served. Newer ones are refused, as is a node of another release | By hand, with the binary and SDK of `70e0ce0`, on three nodes |
+| 65 | A replica trims its log at a start; a leaving voter stays if nothing can replace it | Load restarts replicas and moves them, and judges only the answers |
+| 66 | A slow node gives way; compactions are paced; a silent node is left after 5 s | No: the first needs a slow disk, and the others are speeds |
 
 ## Findings
 
@@ -107,12 +120,20 @@ device is known. A read that begins after that must hold it, which covers order 
    are. They are. *Corrected.*
 5. **A node with no auth is open to web pages.** It refuses HTTP from a foreign origin, but accepts that origin's
    WebSocket, where it asks for no token. It also takes any `Host`. The HTTP page said that it takes only pages from
-   loopback. *The socket now has the same rule, with a test. Any `Host` is still taken, and the documents say so.*
+   loopback. *The socket now has the same rule, with a test. A node on loopback has since come to refuse a foreign `Host`.*
 6. Restoring a backup into a cluster that was already restored from it reports success, and leaves later edits in
-   place. *The operations page now says so.*
+   place. *It now fails, and says why.*
 7. No page said that a busy node holds changes for a second, or that replicas are compared. Some had the old time for an
    election, left `cluster abandon` out of what changes the epoch, or forgot that certificates need a clock. An id
    that is too long is `invalid`, where the promises implied `too_large`. *Corrected.*
+8. **Steered devices that reconnected during an election never followed a leader again.** A node watched only the devices that
+   came while it led. Of 30 devices, 5 were astray 15 s after the leader was killed, and 14 in a second run; after SIGTERM,
+   none. Nothing was lost. *Fixed:* it watches any device that names a home. Both runs then left none, and `nodes` has the case.
+9. **There is a third way to finding 1.** A device made a label at version 2, where labels are a collection and have no
+   position. With that still pending it was upgraded to version 6, and inserted a label behind it, which had to give the first a
+   position. The first had been applied unheard and then deleted, so the insertion was rejected as `record_deleted`, and stayed with the app.
+   It happened once, with seed 7307 on five nodes. [The SDK's page](../docs/sdk.md#writing) has this exception, but the app changed
+   nothing that was deleted, so the checker does not excuse it. ***Not fixed.***
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -174,7 +195,7 @@ and nothing was run again. Findings 5 to 7 came from reading the documents and t
 The last run is an addition: eight devices are too few to reach the default rate at which pacing begins. Each time,
 all 90 probes passed and the short run caught its ten tamperings. All seven planted bugs were caught.
 
-## The last repeat, on the final code
+## The second repeat
 
 The fix for finding 5 came after those runs, so a third auditor ran `make audit` on `3b1e0a9`, once with each of two
 seeds, side by side in fresh clones. Nothing failed. Each time, all 90 probes passed and the ten tamperings were caught.
@@ -188,4 +209,32 @@ seeds, side by side in fresh clones. Nothing failed. Each time, all 90 probes pa
 
 The fix was also tried by hand on `shapeshift dev`. An upgrade of `/v1/sync` got 403 from `https://evil.example`, `null` and
 `http://localhost.evil.example`, and 101 from a loopback origin or none. A foreign origin with a `Host` to match still gets
-101, as the security page warns.
+101, as the security page then warned.
+
+## The third repeat
+
+Much changed after that: numbers are skipped after a restore, snapshots outlive the log, and devices follow leaders. A fourth
+auditor, who wrote none of it, added promises 55 to 66, 15 probes, and `--steer` for the run under faults. Runs went two at a time
+on six cores. None was run again on the same commit.
+
+| Commit | Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|---|
+| `d394a1c` | 3 | 1 | 62,824 | 2,556 | 7,752 | 0 |
+| | 5 | 1 | 65,764 | 2,800 | 7,841 | 0 |
+| | 5, steered | 7301 | 67,964 | 2,238 | 8,892 | 0 |
+| | 3, steered | 7302 | 60,425 | 2,636 | 7,417 | 0 |
+| | 5 | 7303 | 65,351 | 2,373 | 8,719 | 0 |
+| | 3 | 7304 | 72,321 | 2,917 | 9,635 | 0 |
+| | 3, steered | 7305 | 68,602 | 2,613 | 8,935 | 0 |
+| `0dd6b22`, which fixes finding 8 | 3 | 1 | 64,486 | 3,320 | 7,683 | 0 |
+| | 5 | 1 | 64,543 | 3,211 | 7,430 | 0 |
+| | 5, steered | 1 | 67,545 | 3,120 | 8,779 | 0 |
+| | 3, steered | 7306 | 67,749 | 3,190 | 8,520 | 0 |
+| | 5 | 7307 | 61,762 | 2,681 | 6,896 | **1: finding 9** |
+| | 3 | 7308 | 66,662 | 2,780 | 8,265 | 0 |
+
+On `d394a1c` 103 of the 105 probes passed, and the two that kill a steered leader failed. On `0dd6b22` all passed. Both times
+the ten tamperings were caught. Against the binary and SDK of `70e0ce0`, a new probe failed for each of promises 56 to 63. Those for 55 passed there too.
+
+The steering probe first failed for faults of its own: it wrote to a collection that versions 2 and 3 lack, and then waited for an app on the
+withdrawn version to say `synced`. Once it had shown finding 8, a case with 24 devices was put beside that with three, which can pass by luck.

@@ -233,3 +233,14 @@ Each was read by somebody who did not write it. Four were weaker than they looke
 | After a kill during an edit, the newest pending edit is taken for it only if its number is new | Yes, and the old rule was wrong (seed 1033). With edits 1 and 2 rejected and 3 applied, the feed gives 3 its verdict first. If edit 4 then dies unsaved, the newest pending is 2, which the old rule recorded a second time. We tried the real client with and without that feed, and with 4 saved and not: the rules differ only in that case, and both find a saved 4. The old one could also trip on a client that had lost its last edit, which the checker reports anyway, as an edit with no verdict. A saved edit that the new one missed would be in the log with no author, which fails P3. |
 
 The four gaps were found by reading. With them closed, five runs of every kind passed, and all seven planted bugs were caught.
+
+The fourth auditor checked the tests that [the last reviews](review.md#a-review-of-the-last-changes) changed. One was weaker.
+
+| Change | As strict? |
+|---|---|
+| `FuzzPull` puts the right scope before every token | **No.** It reaches further into snapshots, but a token could no longer be empty or of another scope, so no input asked for a page of the log. A panic planted there outlived 100,000 inputs, and was found in 2 s with the token sent as it is. The scope is now the fuzzer's choice, and a seed with no token finds the panic. |
+| `FuzzConnection` has a new forged token, and more seeds | Yes. What it asserts is unchanged. The old token was thrown away unread, as the new one still is under protocol 2. Under protocol 1 it is taken, and the test fails if it stops being. |
+| The golden bytes of a peer's frames | Yes. Only the protocol's number and the checksum differ, and the old bytes pass with the number put back to 2. |
+| The label of a newer format is 3, not 2 | Yes. It is again one past the current, its checksum is right, and the directory must still be left untouched. |
+| The large record's test shares a helper | Stricter. It has the same 68 fields of a million bytes and compares them all, and now allows one connection. |
+| The admission tests pass no size | Yes. The size was one byte, far from any limit, and the counts and times are the same. The outage test only moved its set-up. |
