@@ -56,4 +56,11 @@ Edits a CPU-second in `backlog.yaml`, single runs on a busy machine:
 | Blocks of 32 KB | 75,900 |
 | Blocks of 16 KB, and walking | 73,500; 69,900; 85,900, each beside one of the last three above |
 
-Larger blocks make a lone read dearer, so we took the smaller of the two sizes that did as well. [The peers](peers.md) has the change timed properly.
+Larger blocks make a lone read dearer, so we took the smaller of the two sizes that did as well.
+
+Then all of it was timed in turn, on a machine that ran nothing else, with the server on 4 cores:
+
+| | Edits a CPU-second | Median |
+|---|---|---|
+| `70e0ce0` | 45,500; 42,700; 51,500; 47,000 | 46,300 |
+| `d394a1c` | 85,300; 76,900; 92,600; 82,500 | 83,900 |

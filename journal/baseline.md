@@ -53,12 +53,31 @@ runs made at this size.
   generator, fell by 17%: 1,357, 1,247 and 1,228 s then, and 1,054, 1,035 and 1,029 s now.
 - The generator was not the limit: it used 141 to 146 CPU seconds, and was at most 1.7 ms late at p99.
 
+### At `0dd6b22`
+
+The same again, after [background work](background-work.md) was cut. The generator is now the baseline's in both, since the
+baseline's server does not speak the newer protocol. That generator does not time delivery.
+
+| Run, in order | Synced p50 / p99 / slowest, ms | Ack p50 / p99 / slowest, ms | Server CPU, s | Fold, s | Violations |
+|---|---|---|---|---|---|
+| Then 1 | 13.0 / 52.6 / 180 | 6.2 / 22.8 / 72 | 428.3 | 10.0 | 0 |
+| Now 1 | 9.0 / 33.0 / 115 | 4.5 / 15.7 / 42 | 269.5 | 3.2 | 0 |
+| Then 2 | 12.8 / 60.7 / 231 | 6.0 / 26.2 / 93 | 418.5 | 10.0 | 0 |
+| Now 2 | 8.9 / 30.8 / 152 | 4.4 / 15.0 / 36 | 251.6 | 2.6 | 0 |
+| Then 3 | 12.8 / 50.3 / 200 | 6.0 / 26.6 / 77 | 415.4 | 9.8 | 0 |
+| Now 3 | 9.6 / 57.7 / 397 | 4.8 / 30.2 / 111 | 279.0 | 3.6 | 0 |
+
+Server CPU is down by 36%, and the medians of sync and ack by 30% and 25%, with no overlap. Both p99s are down by about 40% at the
+median, but **the third run's tails are worse than the baseline's**, and we do not know why.
+
+### Limits, and repeating it
+
 This is not the full storm. It lasts a third as long, and a crew has 1,000 records, not 5,000. Fewer devices are
 away, so more are connected at the start. The nodes share one disk and talk over loopback, and each holds every
 shard. No TypeScript clients ride along; all the other checks ran.
 
 Check the two commits out side by side as `start/` and `candidate/`, run `make build` in both, and then this in
-each in turn:
+each in turn. For a commit that speaks protocol 2, take the generator and the scenario from `start/`.
 
 ```bash
 gen=$PWD/../candidate/bin/shapeshift; dir=$(mktemp -d); ulimit -n $(ulimit -Hn)
