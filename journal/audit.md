@@ -113,6 +113,7 @@ device is known. A read that begins after that must hold it, which covers order 
    they were pending inserted between them. That had to give X a position. If X's own edit was rejected, or X was
    applied unheard and then deleted, the insertion was rejected too. *Fixed:* [a device places its appends](drafts.md#positions).
    The other cure, letting a move of a missing item do nothing, would have changed the rules for verdicts.
+   A third way, once in 61,762 edits, made us [change them after all](drafts.md#positions).
 2. Neither the HTTP page nor the SDK's said that a space must be named `group:name`. *Added.*
 3. The security page said that a token writes only at versions that are not retired. An edit may name a
    retired one. *Corrected.*

@@ -39,3 +39,12 @@ The trap is an unplaced item that is still pending, which a version that sees th
 end up on the wrong side once it is confirmed. Such items are never used as neighbours: if something has to go
 between them they get positions too, below any that the log can still give out. A property test rewrites lists
 offline, and checks the order both before and after the server confirms it.
+
+That left a third way to the same rejection, which the audit met once in 61,762 edits: such an item was given a
+position, and had been deleted. Having closed two ways one at a time, we changed the rule. An update that only
+places a deleted or missing item is dropped when the edit is decided, and the log gets the other ops. We reasoned
+about two other cures, and built neither. Logging the op and ignoring it keeps the log exactly as written, but the
+fold, snapshots, history and every device would each have to ignore it alike, and the change feed does not know
+whether a record was deleted at the time. Sending the positions as edits of their own shows the app rejections of
+edits that it never made. The price is that a deleted item which is restored has its old place, not the dropped one.
+A live item in a deleted parent still rejects the edit, as any late write to that parent does.

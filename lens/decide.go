@@ -14,25 +14,42 @@ type Index interface {
 	Parent(table schema.Slot, id string, link schema.Slot) string
 }
 
-// Decide judges a valid edit of a version against the records of its space. It returns an empty
-// code if the edit applies. Each op sees the effects of those before it, and records belong to
-// parents by the links of the writer's version. An edit of one op that applies allocates nothing.
-func Decide(version *schema.Version, ops []Op, index Index) (code Code, reason string) {
+// Decide judges a valid edit of a version against the records of its space. If the edit applies, it
+// returns an empty code and the ops to log and apply: all of them, but for any that only gives a
+// position to an item that is gone. Each op sees the effects of those before it, and records belong
+// to parents by the links of the writer's version. An edit of one op that applies allocates nothing.
+func Decide(version *schema.Version, ops []Op, index Index) (kept []Op, code Code, reason string) {
 	d := decision{version: version, index: index}
+	kept = ops
 	for i := range ops {
 		op := &ops[i]
 		table := version.TableBySlot(op.Table)
 		if table == nil {
-			return Invalid, fmt.Sprintf("version %d has no collection %d", version.Number, op.Table)
+			return nil, Invalid, fmt.Sprintf("version %d has no collection %d", version.Number, op.Table)
+		}
+		if onlyPlaces(table, op) && d.status(table, op.ID) != Live {
+			if len(kept) == len(ops) {
+				kept = ops[:i:i] // with no room, so that appending leaves ops alone
+			}
+			continue
 		}
 		if code, reason = d.judge(table, op); code != "" {
-			return code, reason
+			return nil, code, reason
+		}
+		if len(kept) < len(ops) {
+			kept = append(kept, *op)
 		}
 		if i < len(ops)-1 {
 			d.remember(table, op)
 		}
 	}
-	return "", ""
+	return kept, "", ""
+}
+
+// onlyPlaces reports whether op gives an item a position and nothing else. A device writes such ops
+// to make room beside items that its user never touched, so one is no reason to reject an edit.
+func onlyPlaces(table *schema.Table, op *Op) bool {
+	return op.Kind == Update && table.List != nil && len(op.Sets) == 1 && op.Sets[0].Slot == table.List.Order
 }
 
 type key struct {

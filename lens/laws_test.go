@@ -176,7 +176,7 @@ func (w *world) edit(step lenstest.Step) {
 		return
 	}
 	w.applied, w.conflicts = append(w.applied, step), append(w.conflicts, w.player.Conflicts...)
-	for i, op := range step.Ops {
+	for i, op := range w.player.Kept {
 		k := recordKey{op.Table, op.ID}
 		for _, set := range op.Sets {
 			w.log[k] = append(w.log[k], lens.Cell{Stamp: step.Stamp(), Set: set})

@@ -111,10 +111,11 @@ func (s *State) Edit(ops []Op, at Stamp, seen uint64) ([]Conflict, error) {
 	if err := s.translator.Validate(at.Version, ops); err != nil {
 		return nil, err
 	}
-	if code, reason := Decide(s.translator.catalog.Version(at.Version), ops, s); code != "" {
+	kept, code, reason := Decide(s.translator.catalog.Version(at.Version), ops, s)
+	if code != "" {
 		return nil, &Error{code, reason}
 	}
-	return s.Apply(ops, at, seen), nil
+	return s.Apply(kept, at, seen), nil
 }
 
 // Get returns one record of a collection or list as a version sees it, or nil if it does not.

@@ -55,7 +55,8 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 		request.Edits = append(request.Edits, edit)
 		ops, at := must.Get(translator.Resolve(edit.Version, edit.Ops)),
 			lens.Stamp{Position: position, Version: edit.Version, Author: "w"}
-		if code, _ := lens.Decide(translator.Catalog().Version(edit.Version), ops, state); code != "" {
+		ops, code, _ := lens.Decide(translator.Catalog().Version(edit.Version), ops, state)
+		if code != "" {
 			continue
 		}
 		seen := map[uint32][]lens.Change{1: {}, 2: {}, 5: {}}

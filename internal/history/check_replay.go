@@ -74,8 +74,10 @@ func (r *replay) step(p *place) {
 		made, err := r.resolve(e.Version, e.Ops)
 		if !p.applied() {
 			r.checkRejection(e, made, err)
-		} else if !reflect.DeepEqual(made, logged) {
+		} else if kept := r.state.Kept(t, e.Version, made); !reflect.DeepEqual(kept, logged) {
 			r.fail(Durable, "an edit is not logged as it was written", e, p)
+		} else if err == nil && e.Expect == "" && string(p.Ops) == "[]" {
+			return // every op was rightly dropped
 		}
 	}
 	if !p.applied() {
@@ -108,7 +110,8 @@ func (r *replay) checkRejection(e *edit, ops []reference.Op, invalid error) {
 	if ground == "" && invalid != nil {
 		ground = reference.Invalid
 	} else if ground == "" {
-		ground, id = r.state.Decide(r.versions.latest(), e.Version, ops), ops[0].ID
+		t := r.versions.latest()
+		ground, id = r.state.Decide(t, e.Version, r.state.Kept(t, e.Version, ops)), ops[0].ID
 	}
 	if ground == "" {
 		r.fail(OneVerdict, "an edit was rejected on no ground", r.story(id, e, e.place, e.verdict)...)

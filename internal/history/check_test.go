@@ -179,6 +179,31 @@ func TestGoodHistoriesPass(t *testing.T) {
 	}
 }
 
+func TestOnlyThePositionOfAnItemThatIsGoneMayBeLeftOutOfTheLog(t *testing.T) {
+	placing := Op{Op: "update", Collection: "inspections.photos", ID: "gone", Position: "a0"}
+	captioning := placing
+	captioning.Set = fields{"caption": "Rust"}
+	deleting := Op{Op: "delete", Collection: "inspections", ID: "i2"}
+	for name, test := range map[string]struct {
+		made, logged []Op
+		ok           bool
+	}{
+		"it is dropped":            {[]Op{placing, deleting}, []Op{deleting}, true},
+		"it was all there was":     {[]Op{placing}, []Op{}, true},
+		"it is kept":               {[]Op{placing, deleting}, []Op{placing, deleting}, false},
+		"another op goes with it":  {[]Op{placing, deleting}, []Op{}, false},
+		"a field is dropped too":   {[]Op{captioning, deleting}, []Op{deleting}, false},
+		"it gets an edit rejected": {[]Op{placing, deleting}, nil, false},
+	} {
+		s := newStory(t)
+		s.drop("offline verdict")
+		s.events["offline"].Edit.Ops, s.events["offline logged"].Logged.Ops = test.made, test.logged
+		if report := s.check(t, 1); (report.Broken[Durable]+report.Broken[OneVerdict] == 0) != test.ok {
+			t.Errorf("%s: %s", name, report)
+		}
+	}
+}
+
 func TestAReadThatAChangeOverlapsMustShowOnePosition(t *testing.T) {
 	s := newStory(t)
 	r := s.events["bo final"].Read

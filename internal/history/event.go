@@ -152,8 +152,8 @@ type Logged struct {
 	Version  uint32 `json:"version"`
 	Revision uint64 `json:"revision"` // of the shard's catalog when the edit was decided
 	Seen     uint64 `json:"seen,omitempty"`
-	Ops      []Op   `json:"ops,omitempty"` // none if it was rejected
-	Time     Time   `json:"time"`          // after the witness was shown it
+	Ops      []Op   `json:"ops,omitzero"` // nil if it was rejected
+	Time     Time   `json:"time"`         // after the witness was shown it
 }
 
 // An Audit is how a space stood once all edits had stopped.

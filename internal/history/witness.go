@@ -137,6 +137,9 @@ func (w *Witness) note(space string, e model.Logged, at Time) {
 	id := EditID{Space: space, Author: e.Author, Launch: e.Launch, Seq: e.Seq}
 	logged := Logged{EditID: id, Position: e.Position, Version: e.Version, Revision: e.Revision,
 		Seen: e.Seen, Ops: Ops(e.Ops), Time: at}
+	if e.Status == model.Applied && len(e.Ops) == 0 {
+		logged.Ops = []Op{}
+	}
 	w.recorder.Record(Event{Logged: &logged})
 	w.mu.Lock()
 	defer w.mu.Unlock()

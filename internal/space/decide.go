@@ -130,7 +130,7 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 }
 
 // judge decides the edits numbered from next, and appends them to the log. A rejected edit keeps
-// its place, with an empty body.
+// its place, with an empty body. An op that is dropped is left out, so nothing else need know of it.
 func (d *decision) judge(next uint64) {
 	version, refused := d.catalog().Version(d.run.Version), wire.Rejections(d.run.Refused)
 	d.bodies = d.bodies[:0]
@@ -139,6 +139,7 @@ func (d *decision) judge(next uint64) {
 		if seq < next {
 			continue
 		}
+		var kept []lens.Op
 		var code lens.Code
 		var reason string
 		switch known := refused.Seek(seq); {
@@ -147,13 +148,14 @@ func (d *decision) judge(next uint64) {
 		case d.edit.Decode(body) != nil:
 			code, reason = lens.Invalid, "the edit is malformed"
 		default:
-			code, reason = lens.Decide(version, d.edit.Ops, d.space)
+			kept, code, reason = lens.Decide(version, d.edit.Ops, d.space)
 		}
-		if code == "" {
-			d.space.note(d.edit.Ops)
-		} else {
+		d.space.note(kept)
+		if code != "" {
 			d.reject(seq, 1, code, reason)
 			body = ""
+		} else if len(kept) < len(d.edit.Ops) {
+			body = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Ops: kept}).Append(nil))
 		}
 		if d.bodies = wire.AppendString(d.bodies, body); len(d.bodies) >= changeBytes || i == d.run.Edits.Count-1 {
 			d.appendChange(next, wire.Edits{Count: int(seq + 1 - next), Data: wire.Freeze(d.bodies)})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -191,4 +192,36 @@ func TestADamagedTransferChangesNothing(t *testing.T) {
 			t.Errorf("a stream that was %s was taken", name)
 		}
 	}
+}
+
+func TestAPositionForAnItemThatIsGoneIsLeftOutOfTheLog(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{})
+	defer r.close()
+	photo := func(kind, id, parent, position string) lens.NamedOp {
+		return lens.NamedOp{Op: kind, Collection: "inspections.photos", ID: id, Parent: parent, Position: position}
+	}
+	setUp := []lens.NamedOp{create("a"), photo("create", "live", "a", ""), photo("create", "deleted", "a", ""),
+		photo("delete", "deleted", "", "")}
+	insert, move := photo("create", "new", "a", "a1"), photo("update", "live", "", "a3")
+	deleted, missing := photo("update", "deleted", "", "a0"), photo("update", "missing", "", "a2")
+	written := [][]lens.NamedOp{setUp, {deleted, insert, missing, move}, {missing}}
+	logged := [][]lens.NamedOp{setUp, {insert, move}, {}}
+
+	translator := must.Get(lens.New(r.catalog()))
+	encode := func(edits [][]lens.NamedOp) (bodies []string) {
+		for _, named := range edits {
+			edit := wire.Edit{Seen: 1}
+			if len(named) > 0 {
+				edit.Ops = must.Get(translator.Resolve(1, named))
+			}
+			bodies = append(bodies, string(edit.Append(nil)))
+		}
+		return bodies
+	}
+	r.submit(tablet, Run{Space: crew, Launch: 1, Seq: 1, Version: 1, Edits: wire.MakeEdits(encode(written)...)})
+	r.view(crew, func(v *View) {
+		if got := slices.Collect(v.Log(0)); len(got) != 1 || got[0].Edits != wire.MakeEdits(encode(logged)...) {
+			t.Errorf("the log is not the edits without those positions: %+v", got)
+		}
+	})
 }

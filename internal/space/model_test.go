@@ -62,7 +62,8 @@ type sent struct {
 	rejections []wire.Rejection
 }
 
-func drawOp(t *rapid.T) (version uint32, named lens.NamedOp) {
+// drawOps returns the ops of one edit.
+func drawOps(t *rapid.T) (version uint32, named []lens.NamedOp) {
 	id := rapid.SampledFrom([]string{"a", "ab", "b", "c", "d", "e"})
 	// Some values are large, so that snapshots take several pages.
 	text := fmt.Sprint(rapid.IntRange(0, 99).Draw(t, "text"),
@@ -80,9 +81,16 @@ func drawOp(t *rapid.T) (version uint32, named lens.NamedOp) {
 		{3, op("restore", "inspections", target, nil)},
 		{4, op("create", "photos", target, map[string]any{"inspection_id": id.Draw(t, "parent")})},
 		{1, op("update", "inspections.photos", target, map[string]any{"caption": "c"})},
+		{1, op("delete", "inspections.photos", target, nil)},
 	}
 	choice := rapid.SampledFrom(choices).Draw(t, "op")
-	return choice.version, choice.op
+	named = []lens.NamedOp{choice.op}
+	if choice.version < 4 && rapid.Bool().Draw(t, "places") {
+		// The item may be live, deleted or missing.
+		placing := lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: id.Draw(t, "item"), Position: "a0"}
+		named = append([]lens.NamedOp{placing}, named[:rapid.IntRange(0, 1).Draw(t, "others")]...)
+	}
+	return choice.version, named
 }
 
 func (m *model) write(t *rapid.T) {
@@ -90,10 +98,10 @@ func (m *model) write(t *rapid.T) {
 	batch := Batch{Author: author, Caller: 5}
 	var want []lens.Code
 	for range rapid.IntRange(1, 6).Draw(t, "runs") {
-		version, named := drawOp(t)
+		version, named := drawOps(t)
 		edit := wire.Edit{
 			Seen: rapid.Uint64Range(0, m.head).Draw(t, "seen"),
-			Ops:  must.Get(m.plain.Translator().Resolve(version, []lens.NamedOp{named})),
+			Ops:  must.Get(m.plain.Translator().Resolve(version, named)),
 		}
 		m.next[author]++
 		m.head++

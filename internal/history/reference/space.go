@@ -82,7 +82,22 @@ func (s *Space) record(k Key) *record {
 	return s.under.record(k)
 }
 
-// Decide returns the ground on which an edit must be rejected, or "" if it must be applied.
+// Kept returns the ops of an edit that are judged and logged: all but the updates that set only the
+// position of an item that is deleted or missing.
+func (s *Space) Kept(t *Translator, version uint32, ops []Op) (kept []Op) {
+	trial := s.Layer()
+	for i, op := range ops {
+		list := t.versions[version].TableBySlot(op.Table).List
+		places := op.Kind == Update && list != nil && len(op.Sets) == 1 && op.find(list.Order) == 0
+		if !places || trial.record(op.Key).live() {
+			kept = append(kept, op)
+			trial.apply(t, op, i, Stamp{Position: 1, Version: version})
+		}
+	}
+	return kept
+}
+
+// Decide returns the ground on which an edit's kept ops must be rejected, or "" if they apply.
 func (s *Space) Decide(t *Translator, version uint32, ops []Op) string {
 	trial, v := s.Layer(), t.versions[version]
 	for i, op := range ops {

@@ -97,9 +97,10 @@ export class Player implements Source {
     const ops = sparse.map((op) => ({ sets: [], ...op }));
     this.conflicts = [];
     if (this.translator.validate(version, ops)) return "invalid";
-    const rejection = decide(this.translator, version, ops, this);
+    const kept: Op[] = [];
+    const rejection = decide(this.translator, version, ops, this, kept);
     if (rejection) return rejection.code;
-    ops.forEach((op, i) => {
+    kept.forEach((op, i) => {
       const table = this.tables.get(op.table) ?? new Map<string, StoredRecord>();
       const record = table.get(op.id) ?? { born: 0, deleted: false, cells: [] };
       this.tables.set(op.table, table.set(op.id, record));

@@ -92,6 +92,40 @@ test("rejected edits stay on the device, and hold up none behind them", async ()
   expect(other.inspections.get("a").notes).toBe("Too late");
 });
 
+test.each(["deleted", "missing"])("an insertion outlives a neighbour that is %s", async (fate) => {
+  const { space, online } = crew();
+  const storage = memory();
+  const old = await launch(4, { ...online, storage });
+  await old.inspections.create({ id: "a", title: "Valve" });
+  await old.db.synced();
+  old.db.disconnect();
+  // Version 4 sees photos as a collection, so it places neither. The first will be rejected.
+  const url = fate === "missing" ? "x".repeat(2 << 20) : "first";
+  await old.photos.create({ id: "first", inspection_id: "a", url });
+  await old.photos.create({ id: "last", inspection_id: "a" });
+  await old.db.close();
+  if (fate === "deleted") {
+    const other = await launch(4, online);
+    await other.photos.create({ id: "first", inspection_id: "a" });
+    await other.photos.delete("first");
+    await other.db.synced();
+  }
+
+  const { db, inspections } = await launch(3, { ...online, storage, connect: false });
+  const edit = await inspections.update("a", (draft) => {
+    draft.photos.splice(1, 0, { id: "middle" });
+  });
+  db.connect();
+  expect(await edit.verdict).toEqual({ status: "applied" });
+  await db.synced();
+  expect(db.rejected).toHaveLength(1); // the create
+  expect(inspections.get("a").photos).toMatchObject([{ id: "middle" }, { id: "last" }]);
+  expect(inspections.list()).toEqual(await cluster.records(space, 3));
+  expect((await cluster.log(space)).at(-1)!.ops).not.toContainEqual(
+    expect.objectContaining({ id: "first" }),
+  );
+});
+
 test("a lost acknowledgement does not apply a write twice", async () => {
   const { space, online } = crew();
   let losses = 0;

@@ -65,6 +65,35 @@ vectors:
     - v1 reads: {l: [{id: q, s: null}]}
     - v1 restores c.l/p
     - v1 reads: {l: [{id: p, s: null}, {id: q, s: null}]}
+  a position for a deleted item is dropped:
+    - v1 creates: {l: [{id: p}, {id: q}]}
+    - v1 deletes c.l/q
+    - v1 updates c.l/q at a0
+    - v1 reads: {l: [{id: p, s: null}]}
+    - v1 restores c.l/q
+    - v1 reads: {l: [{id: p, s: null}, {id: q, s: null}]}
+  a position for a missing item is dropped:
+    - v1 creates c.l/p in r: {}
+    - v1 updates c.l/q at a0
+    - v1 restores c.l/q
+    - rejected: record_missing
+    - v1 creates c.l/q in r: {}
+    - v1 reads: {l: [{id: p, s: null}, {id: q, s: null}]}
+  a position does not excuse a field:
+    - v1 updates c.l/p at a0: {s: x}
+    - rejected: record_missing
+    - v1 creates c.l/p in r: {}
+    - v1 deletes c.l/p
+    - v1 updates c.l/p at a0: {s: x}
+    - rejected: record_deleted
+  a position does not excuse a parent:
+    - v1 updates c.l/p in r at a0
+    - rejected: record_missing
+  an item cannot be moved within a deleted parent:
+    - v1 creates c.l/p in r: {}
+    - v1 deletes
+    - v1 updates c.l/p at a0
+    - rejected: record_deleted
   lenses work inside items:
     - v1 creates c.l/p in r: {s: x z}
     - v2 reads: {l: [{id: p, a: x, b: z, n: 1}]}

@@ -3,8 +3,8 @@
 // An item that nobody has placed, such as one from HTTP or from a version that sees the list as a
 // collection, stands by when it was created, in log order. A device places its own items, with
 // fractional indexes between neighbours whose positions will not change. It places even an append:
-// otherwise a later insertion beside it would have to move it, and an edit that moves an item is
-// rejected if that item has been deleted or was never created.
+// otherwise a later insertion beside it would have to move it, which could undo another's move.
+// Moving an item that turns out to be deleted or missing is harmless: the server drops that op.
 
 import { generateKeyBetween, generateNKeysBetween } from "fractional-indexing";
 import { bornKey, MAX_OPS } from "../lens/index.js";

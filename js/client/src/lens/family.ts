@@ -1,7 +1,7 @@
 // Records and their parents: which are hidden, how lists are ordered, and whether an edit applies.
 
 import type { Slot } from "./catalog.js";
-import { bornKey, CREATE, DELETE, RESTORE, text } from "./record.js";
+import { bornKey, CREATE, DELETE, RESTORE, text, UPDATE } from "./record.js";
 import type { Code, Op, StoredRecord } from "./record.js";
 import type { Shape } from "./shape.js";
 import type { Translator } from "./translator.js";
@@ -74,12 +74,14 @@ export interface Rejection {
 /**
  * Judges a valid edit as the server would, and returns nothing if it applies. Each op sees the
  * effects of those before it, and records belong to parents by the links of the writer's version.
+ * If given `kept`, it adds the ops to apply: all but those that only place an item that is gone.
  */
 export function decide(
   translator: Translator,
   version: number,
   ops: readonly Op[],
   source: Records,
+  kept?: Op[],
 ): Rejection | undefined {
   const changed = new Map<string, StoredRecord>();
   const records: Records = {
@@ -88,13 +90,19 @@ export function decide(
   for (const op of ops) {
     const shape = translator.shape(version, op.table)!;
     const before = records.record(op.table, op.id);
+    if (onlyPlaces(shape, op) && (!before?.born || before.deleted)) continue;
     const link = op.sets.find((set) => set.slot === shape.link?.slot);
     const rejection = judge(shape, op, before, (link?.value as string | null) ?? "", records);
     if (rejection) return rejection;
     const cells = link ? [{ ...link, position: 0, version, author: "" }] : (before?.cells ?? []);
     changed.set(`${op.table} ${op.id}`, { born: 1, deleted: op.kind === DELETE, cells });
+    kept?.push(op);
   }
   return undefined;
+}
+
+function onlyPlaces({ list }: Shape, { kind, sets }: Op): boolean {
+  return kind === UPDATE && sets.length === 1 && sets[0].slot === list?.order;
 }
 
 function judge(
