@@ -5,6 +5,8 @@ import { acceptDeviceAccounts, createJazz, createJazzClient, sqlite } from "jazz
 import { testApp } from "jazz-tools/testing";
 import { EDITS, records } from "../workload.mjs";
 
+const OWNERS_PER_QUERY = 100;
+
 const text = "string";
 const columns = { owner: text, status: text, address: text, inspector: text, asset: text };
 const app = testApp({
@@ -57,6 +59,15 @@ async function count(server, where) {
   return (await reader.all(app.rec.where(where), { tier: "remote" })).length;
 }
 
-export const countEdited = (server) => count(server, { status: "done" });
+/** Asks about a few owners at a time, since one query for them all can time out. */
+export async function countEdited(server, owners) {
+  let edited = 0;
+  for (let i = 0; i < owners.length; i += OWNERS_PER_QUERY) {
+    const owner = { in: owners.slice(i, i + OWNERS_PER_QUERY) };
+    edited += await count(server, { status: "done", owner });
+  }
+  return edited;
+}
+
 export const upload = async (server, owner, count) => insert(await connect(server), owner, count);
 export const download = (server, owner) => count(server, { owner });
