@@ -87,6 +87,9 @@ The shared machine drifted by more than the gain. In four alternating runs of th
 That is a fifth less in every set. At the median the target is met in two sets, and **still missed** in the
 three when the machine was slowest. Half of the query's time is V8 warming up: repeated in one process, it took about half as long.
 
+On a machine that ran nothing else, in turn, the whole benchmark's medians were 292, 314 and 301 ms before, and **225, 280 and 261** after.
+Three of those 21 opens were still over 300 ms, the worst at 338. The five lenses went from 286, 212 and 224 thousand a second to 317, 275 and 284.
+
 Tried and dropped:
 
 - Fetching each bucket as one blob, with `group_concat`, saved about 20 ms more. But it is a function for text, and we would not
