@@ -204,3 +204,19 @@ func FuzzEdits(f *testing.F) {
 		caller.get(space + "/changes?version=1&follow=false")
 	})
 }
+
+func TestAnEditWhoseOpsAreAllDroppedIsApplied(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	const placing = `{"op": "update", "collection": "inspections.photos", "id": "p", "position": "a0"}`
+	s.write(1, "w", 1, placing, placing+","+create("i1", `{"title": "x", "photos": [{"id": "p"}]}`)).
+		verdicts("applied", "applied")
+	s.get(crew + "/log").has(`{"edits": [{"status": "applied", "ops": []},
+		{"status": "applied", "ops": [{"op": "create", "id": "i1"}, {"op": "create", "id": "p"}]}]}`)
+	s.get(crew + "/changes?version=5&follow=false&limit=1").has(`{"position": 1, "ops": []}`)
+
+	t.Log("a repeat is known by what was sent, and is not decided again now that the item exists")
+	s.write(1, "w", 1, placing).verdicts("applied")
+	s.write(1, "w", 1, strings.Replace(placing, "a0", "a1", 1)).fails(model.NumberUsed)
+	s.get(crew + "/log").has(`{"head": 2}`)
+}
