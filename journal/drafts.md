@@ -48,3 +48,6 @@ fold, snapshots, history and every device would each have to ignore it alike, an
 whether a record was deleted at the time. Sending the positions as edits of their own shows the app rejections of
 edits that it never made. The price is that a deleted item which is restored has its old place, not the dropped one.
 A live item in a deleted parent still rejects the edit, as any late write to that parent does.
+
+The new rule at first applied to old commands too. A replica that caught up after an upgrade would then have applied
+an edit that the others had rejected. So the rule has a command of its own, and the old command keeps the old rule.

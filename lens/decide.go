@@ -19,15 +19,25 @@ type Index interface {
 // position to an item that is gone. Each op sees the effects of those before it, and records belong
 // to parents by the links of the writer's version. An edit of one op that applies allocates nothing.
 func Decide(version *schema.Version, ops []Op, index Index) (kept []Op, code Code, reason string) {
+	d := decision{version: version, index: index, drops: true}
+	return d.decide(ops)
+}
+
+// DecideWhole is [Decide] by the older rule, which drops no op and rejects the edit instead.
+func DecideWhole(version *schema.Version, ops []Op, index Index) (kept []Op, code Code, reason string) {
 	d := decision{version: version, index: index}
+	return d.decide(ops)
+}
+
+func (d *decision) decide(ops []Op) (kept []Op, code Code, reason string) {
 	kept = ops
 	for i := range ops {
 		op := &ops[i]
-		table := version.TableBySlot(op.Table)
+		table := d.version.TableBySlot(op.Table)
 		if table == nil {
-			return nil, Invalid, fmt.Sprintf("version %d has no collection %d", version.Number, op.Table)
+			return nil, Invalid, fmt.Sprintf("version %d has no collection %d", d.version.Number, op.Table)
 		}
-		if onlyPlaces(table, op) && d.status(table, op.ID) != Live {
+		if d.drops && onlyPlaces(table, op) && d.status(table, op.ID) != Live {
 			if len(kept) == len(ops) {
 				kept = ops[:i:i] // with no room, so that appending leaves ops alone
 			}
@@ -61,6 +71,7 @@ type key struct {
 type decision struct {
 	version  *schema.Version
 	index    Index
+	drops    bool
 	statuses map[key]Status
 	parents  map[key]string
 }

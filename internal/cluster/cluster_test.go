@@ -207,11 +207,11 @@ func TestForeignDirectoriesAreRefusedAndLeftUntouched(t *testing.T) {
 	<-f.node(2).Done()
 
 	newer := f.config(3)
-	if err := writeFile(newer.FS, "/data/NODE", []byte("{\"format\":3}\n9d28a1bb\n")); err != nil {
+	if err := writeFile(newer.FS, "/data/NODE", []byte("{\"format\":4}\nd269377c\n")); err != nil {
 		t.Fatal(err)
 	}
 	_, err := cluster.Start(newer, nil)
-	if err := wantError(err, "has format 3"); err != nil {
+	if err := wantError(err, "has format 4"); err != nil {
 		t.Error(err)
 	}
 	if names, _ := newer.FS.List("/data"); len(names) != 1 {
@@ -225,7 +225,7 @@ func TestADirectoryOfFormat1IsReadAndLabelledAnew(t *testing.T) {
 	f.write(0, 5)
 	f.crash(0)
 	label := must.Get(readFile(f.disks[0], "/data/NODE"))
-	line, _, _ := strings.Cut(strings.Replace(string(label), `"format":2`, `"format":1`, 1), "\n")
+	line, _, _ := strings.Cut(strings.Replace(string(label), `"format":3`, `"format":1`, 1), "\n")
 	old := fmt.Sprintf("%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 	must.Do(t, writeFile(f.disks[0], "/data/NODE", []byte(old)))
 	f.start(0)

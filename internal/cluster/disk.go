@@ -20,9 +20,9 @@ import (
 )
 
 // diskFormat numbers the layout of the data directory and of everything in it, the Machines' commands
-// and state too. Format 1 only lacks some of those, so it is read as it is. It is labelled anew
+// and state too. An older format only lacks some of those, so it is read as it is. It is labelled anew
 // before any replica starts.
-const diskFormat = 2
+const diskFormat = 3
 
 // What the data directory holds, beside the Machines' own "state".
 const (

@@ -9,10 +9,11 @@ import (
 
 // The first byte of a command.
 const (
-	commandBatch = iota + 1
+	commandWholeBatch = iota + 1 // no longer proposed, but Raft logs from before disk format 3 hold it
 	commandCatalog
 	commandSightings
 	commandImport
+	commandBatch
 )
 
 // A Writer numbers its edits to each space. The subject is part of it, so no subject can use up
@@ -30,6 +31,10 @@ type Batch struct {
 	Time            uint64 // Unix milliseconds; it orders nothing
 	Runs            []Run
 	Skip            bool // the writer gives up the numbers that the shard lacks before the first run
+
+	// whole says that no op may be dropped. A command keeps the rule that it was proposed under, or a
+	// replica that met it only after an upgrade would give another verdict than the rest.
+	whole bool
 }
 
 // A Run is consecutive edits of one writer that have been through validation.

@@ -10,6 +10,7 @@ import (
 
 // A change here needs a new protocolVersion in package peer. One to a command also needs a new
 // diskFormat in package cluster, and the old bytes must still be read, since Raft logs hold them.
+// So does a change to the verdict that a command gets.
 func TestCommandsAndPullsChangeOnlyWithTheirNumbers(t *testing.T) {
 	batch := Batch{Subject: "s", Author: "a", Caller: 1, Time: 2, Runs: []Run{{
 		Space: "n:c", Launch: 3, Seq: 4, Version: 5, Edits: wire.MakeEdits(""), Digests: []uint64{6},
@@ -19,10 +20,10 @@ func TestCommandsAndPullsChangeOnlyWithTheirNumbers(t *testing.T) {
 	skipping.Skip = true
 	pull := Pull{Space: "n:c", Subject: "s", Author: "a", Cursor: 1, Resume: "r", Tail: true, Lone: true, Time: 2}
 	page := Page{Revision: 1, Head: 2, Forked: true, Cursor: 3, Resume: "r"}
-	const ofFormat1 = "01 0173 0161 01 02 01 036e3a63 03 04 05 010100 01 0401 0163 0172 00 01 0006"
+	const plain = "05 0173 0161 01 02 01 036e3a63 03 04 05 010100 01 0401 0163 0172 00 01 0006"
 	for want, got := range map[string][]byte{
-		ofFormat1:         batch.Command(),
-		ofFormat1 + " 01": skipping.Command(),
+		plain:         batch.Command(),
+		plain + " 01": skipping.Command(),
 		"01 036e3a63 0173 0161 01 0172 00 01 00 01 02": pull.Query(),
 		"01 02 01 03 0172": page.appendHead(nil),
 	} {

@@ -32,7 +32,7 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	}
 	for i := range b.Runs {
 		run := &b.Runs[i]
-		d := decision{machine: m, run: run, time: b.Time, writer: Writer{b.Subject, b.Author, run.Launch}}
+		d := decision{machine: m, run: run, time: b.Time, whole: b.whole, writer: Writer{b.Subject, b.Author, run.Launch}}
 		if result.Refusal, err = d.decide(b.Skip && i == 0); err != nil {
 			return Result{}, err
 		}
@@ -50,6 +50,7 @@ type decision struct {
 	*machine
 	run    *Run
 	time   uint64
+	whole  bool
 	writer Writer
 
 	space    *state
@@ -147,6 +148,8 @@ func (d *decision) judge(next uint64) {
 			code, reason = known.Code, known.Reason
 		case d.edit.Decode(body) != nil:
 			code, reason = lens.Invalid, "the edit is malformed"
+		case d.whole:
+			kept, code, reason = lens.DecideWhole(version, d.edit.Ops, d.space)
 		default:
 			kept, code, reason = lens.Decide(version, d.edit.Ops, d.space)
 		}

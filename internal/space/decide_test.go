@@ -225,3 +225,12 @@ func TestAPositionForAnItemThatIsGoneIsLeftOutOfTheLog(t *testing.T) {
 		}
 	})
 }
+
+// Other replicas may have decided the command before the upgrade, and told its writer.
+func TestACommandOfAnOlderFormatDropsNothing(t *testing.T) {
+	r := startRig(t, fernhollow())
+	placing := lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: "missing", Position: "a0"}
+	command := (&Batch{Author: "ana", Caller: 1, Runs: []Run{r.run(1, 1, placing, create("a"))}}).Command()
+	command[0] = 1
+	expect(t, r.execute(command), "next 3; 1 record_missing")
+}

@@ -148,8 +148,8 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 
 func (m *machine) execute(command []byte) (Result, error) {
 	switch {
-	case len(command) > 0 && command[0] == commandBatch:
-		var b Batch
+	case len(command) > 0 && (command[0] == commandBatch || command[0] == commandWholeBatch):
+		b := Batch{whole: command[0] == commandWholeBatch}
 		r := wire.NewReader(wire.Freeze(command[1:]))
 		b.read(&r)
 		if err := r.Done(); err != nil {
