@@ -244,3 +244,11 @@ The fourth auditor checked the tests that [the last reviews](review.md#a-review-
 | The label of a newer format is 3, not 2 | Yes. It is again one past the current, its checksum is right, and the directory must still be left untouched. |
 | The large record's test shares a helper | Stricter. It has the same 68 fields of a million bytes and compares them all, and now allows one connection. |
 | The admission tests pass no size | Yes. The size was one byte, far from any limit, and the counts and times are the same. The outage test only moved its set-up. |
+
+The change that [drops a position for an item that is gone](drafts.md#positions) was checked by somebody who did not write it. One part was weaker.
+
+| Change | As strict? |
+|---|---|
+| The checker lets such an op be missing from the log | Yes. The reference works out which ops are kept, without package `lens`. In an edit with no such op it keeps all, and every check is as before. Otherwise the log must hold exactly the kept ops. To log such an op, to reject an edit for it or to drop another is a violation, and each has a test. The fault suite's own writers never give a position without a field, so its runs do not exercise the new rule. |
+| The witness tells an applied edit with no ops from a rejected one | Yes. It used to take one for rejected. One now passes only if a recorded client made it, it is valid, no rejection was expected, and every op had to be dropped. |
+| The laws skip the ops that were dropped | **No.** They asked `Decide` which those were, so whatever it dropped was excused. With a planted bug that dropped every update of one field of an item, all the laws held. They now work out the dropped ops themselves, and `TestLaws` catches that bug in 0.3 s. |

@@ -176,8 +176,11 @@ func (w *world) edit(step lenstest.Step) {
 		return
 	}
 	w.applied, w.conflicts = append(w.applied, step), append(w.conflicts, w.player.Conflicts...)
-	for i, op := range w.player.Kept {
+	for i, op := range step.Ops {
 		k := recordKey{op.Table, op.ID}
+		if w.onlyPlaces(step.Version, &op) && before[k].Status() != lens.Live {
+			continue
+		}
 		for _, set := range op.Sets {
 			w.log[k] = append(w.log[k], lens.Cell{Stamp: step.Stamp(), Set: set})
 		}
@@ -193,6 +196,12 @@ func (w *world) edit(step lenstest.Step) {
 			w.catchUp(k)
 		}
 	}
+}
+
+// onlyPlaces does not ask Decide, which could then excuse any write from the laws by dropping it.
+func (w *world) onlyPlaces(version uint32, op *lens.Op) bool {
+	list := w.model.catalog.Version(version).TableBySlot(op.Table).List
+	return op.Kind == lens.Update && list != nil && len(op.Sets) == 1 && op.Sets[0].Slot == list.Order
 }
 
 func (w *world) checkWrite(version uint32, op *lens.Op, before, after view) {

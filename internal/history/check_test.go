@@ -194,6 +194,11 @@ func TestOnlyThePositionOfAnItemThatIsGoneMayBeLeftOutOfTheLog(t *testing.T) {
 		"another op goes with it":  {[]Op{placing, deleting}, []Op{}, false},
 		"a field is dropped too":   {[]Op{captioning, deleting}, []Op{deleting}, false},
 		"it gets an edit rejected": {[]Op{placing, deleting}, nil, false},
+		"alone, it is rejected":    {[]Op{placing}, nil, false},
+		"alone, it is kept":        {[]Op{placing}, []Op{placing}, false},
+		"another op is dropped":    {[]Op{deleting}, []Op{}, false},
+		"an empty edit is applied": {[]Op{}, []Op{}, false},
+		"an invalid one is":        {[]Op{{Op: "update", Collection: "none", ID: "gone"}}, []Op{}, false},
 	} {
 		s := newStory(t)
 		s.drop("offline verdict")

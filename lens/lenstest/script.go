@@ -71,7 +71,6 @@ type Player struct {
 
 	State     *lens.State
 	Conflicts []lens.Conflict // of the last edit
-	Kept      []lens.Op       // the ops of the last edit, if it applied, but for any that were dropped
 }
 
 // Play plays a script, and returns an error for the first wrong answer.
@@ -141,16 +140,17 @@ func (p *Player) migrate(e schema.Entry) error {
 }
 
 func (p *Player) edit(step Step) string {
+	var kept []lens.Op
 	if t := p.State.Translator(); t.Validate(step.Version, step.Ops) == nil {
-		p.Kept, _, _ = lens.Decide(t.Catalog().Version(step.Version), step.Ops, p.State)
+		kept, _, _ = lens.Decide(t.Catalog().Version(step.Version), step.Ops, p.State)
 	}
 	var err error
 	p.Conflicts, err = p.State.Edit(step.Ops, step.Stamp(), step.Seen)
 	if rejection, ok := errors.AsType[*lens.Error](err); ok {
 		return string(rejection.Code)
 	}
-	for i := 0; p.Trim != nil && i < len(p.Kept); i++ {
-		p.Trim(p.State.Record(p.Kept[i].Table, p.Kept[i].ID))
+	for i := 0; p.Trim != nil && i < len(kept); i++ {
+		p.Trim(p.State.Record(kept[i].Table, kept[i].ID))
 	}
 	return Applied
 }
