@@ -20,8 +20,8 @@ import (
 )
 
 // diskFormat numbers the layout of the data directory and of everything in it, the Machines' commands
-// and state too. An older format only lacks some of those, so it is read as it is. It is labelled anew
-// before any replica starts.
+// and state too. An older format only lacks some of those, so it is read as it is. It is labelled
+// anew before any replica starts.
 const diskFormat = 3
 
 // What the data directory holds, beside the Machines' own "state".

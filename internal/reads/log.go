@@ -35,7 +35,7 @@ func (p place) position() uint64 { return p.change.Position + uint64(p.index) }
 
 func (p place) stamp() lens.Stamp { return p.change.Stamp(p.index) }
 
-// decode fills edit, and returns it. A rejected edit has no ops.
+// decode fills edit, and returns it. It has no ops if it was rejected, or if all were dropped.
 func (p place) decode(edit *wire.Edit) *wire.Edit {
 	if p.body == "" {
 		edit.Seen, edit.Ops = 0, edit.Ops[:0]

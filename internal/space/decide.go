@@ -131,7 +131,7 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 }
 
 // judge decides the edits numbered from next, and appends them to the log. A rejected edit keeps
-// its place, with an empty body. An op that is dropped is left out, so nothing else need know of it.
+// its place, with an empty body. A dropped op is left out, so no reader need know of it.
 func (d *decision) judge(next uint64) {
 	version, refused := d.catalog().Version(d.run.Version), wire.Rejections(d.run.Refused)
 	d.bodies = d.bodies[:0]

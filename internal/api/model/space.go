@@ -63,7 +63,8 @@ type Origin struct {
 	Seq      uint64    `json:"seq"`
 }
 
-// A Logged edit is one place in the log, as it was written. A rejected edit has no ops.
+// A Logged edit is one place in the log, as it was written but for dropped positions. A rejected
+// edit has no ops, but an applied one may have none too, so only Status tells them apart.
 type Logged struct {
 	Origin
 	Status string         `json:"status"`
