@@ -252,3 +252,4 @@ The change that [drops a position for an item that is gone](drafts.md#positions)
 | The checker lets such an op be missing from the log | Yes. The reference works out which ops are kept, without package `lens`. In an edit with no such op it keeps all, and every check is as before. Otherwise the log must hold exactly the kept ops. To log such an op, to reject an edit for it or to drop another is a violation, and each has a test. The fault suite's own writers never give a position without a field, so its runs do not exercise the new rule. |
 | The witness tells an applied edit with no ops from a rejected one | Yes. It used to take one for rejected. One now passes only if a recorded client made it, it is valid, no rejection was expected, and every op had to be dropped. |
 | The laws skip the ops that were dropped | **No.** They asked `Decide` which those were, so whatever it dropped was excused. With a planted bug that dropped every update of one field of an item, all the laws held. They now work out the dropped ops themselves, and `TestLaws` catches that bug in 0.3 s. |
+| The model test of a replica draws edits of two ops | Stricter, but wrong now and then (`-rapid.seed=10245167857043669690`). A replica lists one edit's conflicts by record, as `tail.go` says, and the model listed them by op. The model now sorts them likewise, and still compares the whole list in order. |

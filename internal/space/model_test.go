@@ -109,6 +109,8 @@ func (m *model) write(t *rapid.T) {
 			Space: crew, Launch: 1, Seq: m.next[author], Version: version, Edits: wire.MakeEdits(string(edit.Append(nil))),
 		})
 		conflicts, err := m.plain.Edit(edit.Ops, lens.Stamp{Position: m.head, Version: version, Author: author}, edit.Seen)
+		// A replica lists one edit's conflicts by record, and not by op.
+		slices.SortStableFunc(conflicts, func(a, b lens.Conflict) int { return placeOf(&a).compare(placeOf(&b)) })
 		if m.conflicts = append(m.conflicts, conflicts...); err != nil {
 			want = append(want, err.(*lens.Error).Code)
 		}
