@@ -62,8 +62,8 @@ test("an edit of a version that was never published is rejected, and stays reada
   expect([db.pending.length, inspections.get("a")]).toEqual([1, undefined]);
   const behind = await inspections.create({ id: "b", title: "Pump", lat: 1, lon: 2 });
   expect(await behind.verdict).toEqual({ status: "applied" });
+  await db.synced(); // the feed can bring a later edit's verdict before the rejection comes
   expect(db.rejected).toMatchObject([{ code: "invalid", ops: [{ set: { mood: "calm" } }] }]);
-  await db.synced();
   expect(beta.inspections.get("b")).toMatchObject({ title: "Pump", mood: null });
 });
 
