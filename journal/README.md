@@ -58,7 +58,7 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | | The question |
 |---|---|
 | [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? |
-| [The review](review.md) | What did somebody who had not written the server find in it? |
+| [The reviews](review.md) | What did people who had not written the code find in it? |
 | [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? |
 | [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |
 | [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |
