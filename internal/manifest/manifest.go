@@ -26,8 +26,9 @@ import (
 const (
 	manifestPrefix = "MANIFEST-"
 	// markerPrefix begins the name of Pebble's file that ends in the name of the current MANIFEST.
-	markerPrefix = "marker.manifest."
-	sealPrefix   = "seal."
+	markerPrefix  = "marker.manifest."
+	sealPrefix    = "seal."
+	optionsPrefix = "OPTIONS-"
 )
 
 // Open is pebble.Open for a store whose MANIFEST is guarded. If that is damaged, the error is
@@ -46,12 +47,18 @@ func sealName(manifest string, length int64, sum uint32) string {
 }
 
 // check compares the current MANIFEST with its seal, and removes the seals of others.
+//
+// It also removes the OPTIONS file, which Pebble writes anew at each open. That has no checksum, and
+// Pebble takes a flipped bit in it for a change of settings, and refuses to open a sound store.
 func check(files vfs.FS, dir string) error {
 	names, err := files.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range names {
+		if strings.HasPrefix(name, optionsPrefix) {
+			err = errors.Join(err, files.Remove(files.PathJoin(dir, name)))
+		}
 		sealed, isSeal := strings.CutPrefix(name, sealPrefix)
 		manifest, rest, _ := strings.Cut(sealed, ".")
 		isMarker := func(n string) bool { return strings.HasPrefix(n, markerPrefix) && strings.HasSuffix(n, "."+manifest) }

@@ -38,10 +38,17 @@ func crashed(t *testing.T, open opener) *vfs.MemFS {
 
 // reopen changes the MANIFEST on a copy of the disk, and returns the keys that the store then has.
 func reopen(t *testing.T, disk *vfs.MemFS, open opener, change func([]byte) []byte) (keys string, err error) {
+	return reopenWith(t, disk, open, manifestPrefix, change)
+}
+
+// reopenWith is reopen for a change to the file whose name has a prefix.
+func reopenWith(
+	t *testing.T, disk *vfs.MemFS, open opener, prefix string, change func([]byte) []byte,
+) (keys string, err error) {
 	files := disk.CrashClone(vfs.CrashCloneCfg{})
 	names, err := files.List("db")
 	must.Do(t, err)
-	path := "db/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasPrefix(n, manifestPrefix) })]
+	path := "db/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasPrefix(n, prefix) })]
 	file, err := files.Open(path)
 	must.Do(t, err)
 	data, err := io.ReadAll(file)
@@ -92,5 +99,15 @@ func TestATornWriteIsNotDamage(t *testing.T) {
 	tear := func(data []byte) []byte { return append(data, data[:10]...) }
 	if keys, err := reopen(t, crashed(t, Open), Open, tear); keys != "abc" || err != nil {
 		t.Errorf("the store has %q, and the error is %v", keys, err)
+	}
+}
+
+func TestDamageToTheOptionsFileIsHarmless(t *testing.T) {
+	disk := crashed(t, Open)
+	for i, length := 0, 1; i < length; i++ {
+		flip := func(data []byte) []byte { length = len(data); data[i] ^= 0x80; return data }
+		if keys, err := reopenWith(t, disk, Open, optionsPrefix, flip); keys != "abc" || err != nil {
+			t.Fatalf("damaged at byte %d, the store has %q, and the error is %v", i, keys, err)
+		}
 	}
 }
