@@ -26,6 +26,7 @@ export class Bench {
   #processes = [];
   #devices = [];
   #writers = 0;
+  #launches = 0;
 
   static async start(t, { migrations, nodes = 1, flags = [] } = {}) {
     const bench = new Bench();
@@ -102,7 +103,7 @@ export class Bench {
 
   /** Launches an app. Launches with one name share a storage. */
   async device(name, version, options) {
-    const out = `${this.dir}/schema-${version}-${this.#devices.length}.mjs`;
+    const out = `${this.dir}/schema-${version}-${++this.#launches}.mjs`;
     await mustRun(["gen", "--migrations", this.migrations, "--version", version, "--out", out]);
     const { schema } = await import(out);
     const storage = sqlite(`${this.dir}/${name}.db`);
