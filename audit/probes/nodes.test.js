@@ -4,12 +4,14 @@ import { once } from "node:events";
 import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseLines, until } from "../harness/basics.js";
 import { WebSocket } from "../harness/sdk.js";
 import { call } from "../harness/surface.js";
 import { Bench, MUSEUM, SPACE } from "./bench.js";
 
 const EDIT_GAP_MS = 50;
+const ELECTION_DELAY_MS = 2000;
 const UPGRADE = {
   connection: "Upgrade",
   upgrade: "websocket",
@@ -59,13 +61,16 @@ test("a lens that loses data is published at start-up, with a warning", async (t
   assert.match(readFileSync(`${bench.dir}/cluster/node-0.log`, "utf8"), /WARN.*height_/);
 });
 
-// Of many devices, some are sure to reconnect in the middle of the election.
-for (const [signal, count] of [
+// An election is often over before any device reconnects. So in the last case a follower is paused,
+// and there can be none until it wakes.
+for (const [signal, count, delayed] of [
   ["SIGKILL", 3],
   ["SIGTERM", 3],
   ["SIGKILL", 24],
+  ["SIGKILL", 24, true],
 ]) {
-  test(`${count} steered devices follow a leader that gets ${signal} and returns`, async (t) => {
+  const name = `${count} steered devices follow a leader that gets ${signal} and returns`;
+  test(delayed ? `${name}, after a slow election` : name, async (t) => {
     const flags = ["--shards", 1, "--", "--steer"];
     const bench = await Bench.start(t, { migrations: MUSEUM, nodes: 3, flags });
     const leader = async () => {
@@ -86,7 +91,11 @@ for (const [signal, count] of [
     });
     const first = await leader();
     await followed("all are at the leader", (node) => node === first);
-    process.kill(Number(readFileSync(`${bench.dir}/cluster/node-${first}.pid`, "utf8")), signal);
+    const pid = (node) => Number(readFileSync(`${bench.dir}/cluster/node-${node}.pid`, "utf8"));
+    const follower = pid((first + 1) % 3);
+    if (delayed) process.kill(follower, "SIGSTOP");
+    process.kill(pid(first), signal);
+    if (delayed) await sleep(ELECTION_DELAY_MS).then(() => process.kill(follower, "SIGCONT"));
     await followed("all are at the next leader", (node) => node >= 0 && node !== first);
     await until("it has stopped", async () => !(await call(`${bench.urls[first]}/healthz`)).status);
     await bench.dev();
