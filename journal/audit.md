@@ -31,7 +31,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 1 | P1: an acknowledged edit survives | Load |
 | 2 | P2: later reads show it at every version; reads are linearizable; no view goes back | Load |
 | 3 | P3: one verdict, unchanging, with a reason; applied once or with no effect | Load, `interface` |
-| 4 | Only the listed grounds reject. A lens, a lost answer or an expired token never does | Load, `hostile`. **Findings 1 and 9** |
+| 4 | Only the listed grounds reject. A lens, a lost answer or an expired token never does | Load, `hostile`, `positions`. **Findings 1 and 9** |
 | 5 | A rejected edit is kept until dismissed or retried | Load, `stories`. Not dismissal |
 | 6 | P4: hidden fields, item fields, unheard-of items and tails are preserved | Load, `stories` |
 | 7 | P5: a device's order holds across spaces, shards, restarts and upgrades | Load |
@@ -98,9 +98,14 @@ device is known. A read that begins after that must hold it, which covers order 
 | 61 | Steered devices follow a leader that is killed or stopped, and that returns, with every edit applied once and in order | `nodes`, and load with `--steer`. Not the time. **Finding 8** |
 | 62 | A snapshot goes on when the log is trimmed past it, and ends exact | `snapshots` |
 | 63 | A record of more than 56 MiB comes in pieces | `snapshots` |
-| 64 | Older data directories, backups and devices are served. Newer ones are refused, as is a node of another release | By hand, with the binary and SDK of `70e0ce0`, on three nodes |
+| 64 | Older data directories, backups and devices are served. Newer ones are refused, as is a node of another release | By hand, with the binary and SDK of `70e0ce0`, on three nodes. **Finding 10** |
 | 65 | A replica trims its log at a start; a leaving voter stays if nothing can replace it | Load restarts replicas and moves them, and judges only the answers |
 | 66 | A slow node gives way; compactions are paced; a silent node is left after 5 s | No: the first needs a slow disk, and the others are speeds |
+| | **Added by the fifth auditor, from `ffa042b`** | |
+| 67 | A position for a deleted or missing item is dropped. The rest is applied and logged, even if there is none | `positions`, from a device and by HTTP. Load, rarely |
+| 68 | That edit is still known when it is sent again, and the item does not get the position later | `positions`, across a restart |
+| 69 | A field, a parent, a deleted parent or another op still rejects it | `positions` |
+| 70 | An upgrade of the nodes, one at a time, keeps P1 and P3 | By hand, from `0dd6b22`. **Finding 10** |
 
 ## Findings
 
@@ -133,8 +138,24 @@ device is known. A read that begins after that must hold it, which covers order 
 9. **There is a third way to finding 1.** A device made a label at version 2, where labels are a collection and have no
    position. With that still pending it was upgraded to version 6, and inserted a label behind it, which had to give the first a
    position. The first had been applied unheard and then deleted, so the insertion was rejected as `record_deleted`, and stayed with the app.
-   It happened once, with seed 7307 on five nodes. [The SDK's page](../docs/sdk.md#writing) has this exception, but the app changed
-   nothing that was deleted, so the checker does not excuse it. ***Not fixed.***
+   It happened once, with seed 7307 on five nodes. The SDK's page had this exception, but the app changed
+   nothing that was deleted, so the checker did not excuse it. *Fixed in `ffa042b`:* [such a position is dropped](drafts.md#positions).
+   The checker is unchanged, and `positions` has the case.
+10. **That fix changes a verdict across an upgrade.** Each replica decides an edit when it applies the Raft log. `ffa042b` changed
+    the rule, but neither the number of the protocol between nodes nor that of the data directory. It takes an older build and
+    an edit with a position to drop; one build alone is not affected. From `0dd6b22`, by hand:
+
+    | | First answer | Then |
+    |---|---|---|
+    | A lone node is killed, and started on the new build | Rejected | Applied |
+    | The same, but stopped with SIGTERM | Rejected | Rejected |
+    | Of three nodes, the followers are upgraded, and the leader stops | Rejected | Applied |
+    | Only the leader is upgraded, and it stops | Applied | **Rejected, and the write is gone** |
+
+    *Fixed by `65b009d`:* an old command keeps the old rule, and both numbers rose. From `0dd6b22`, a killed lone node kept its verdict five times
+    in five. One of three that was upgraded alone was refused, and all three kept the verdict once they were upgraded together.
+    What remains is `ffa042b` itself, which wrote the old command under the new rule. Killed and started on `65b009d`, it turned an applied edit
+    into a rejected one three times in five. Do not upgrade a data directory that it wrote.
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -239,3 +260,40 @@ the ten tamperings were caught. Against the binary and SDK of `70e0ce0`, a new p
 
 The steering probe first failed for faults of its own: it wrote to a collection that versions 2 and 3 lack, and then waited for an app on the
 withdrawn version to say `synced`. Once it had shown finding 8, a case with 24 devices was put beside that with three, which can pass by luck.
+
+## The fourth repeat
+
+A fifth auditor, who wrote none of the system, added promises 67 to 70 and `positions`, whose cases all fail on the binary of `0dd6b22`.
+The checker was not changed. Runs went about three at a time on six cores, and none was run twice on one commit. The runs on `65b009d`
+used its binary with the same SDK and driver, which it does not change.
+
+| Commit | Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|---|
+| `ffa042b` | 3 | 1 | 60,196 | 2,945 | 6,763 | 0 |
+| | 5 | 1 | 62,949 | 3,183 | 7,135 | 0 |
+| | 5, steered | 1 | 51,408 | 2,733 | 5,157 | 0 |
+| | 5, steered | 7301 | 62,198 | 2,542 | 7,264 | 0 |
+| | 3, steered | 7302 | 54,333 | 2,324 | 6,122 | 0 |
+| | 5 | 7303 | 47,541 | 2,704 | 4,425 | 0 |
+| | 3 | 7304 | 44,376 | 2,361 | 4,196 | 0 |
+| | 3, steered | 7305 | 56,398 | 2,509 | 6,473 | 0 |
+| | 3, steered | 7306 | 48,925 | 2,090 | 5,492 | 0 |
+| | 5 | 7307 | 52,947 | 2,732 | 5,183 | 0 |
+| | 3 | 7308 | 61,803 | 2,577 | 7,247 | 0 |
+| | 5, steered | 5501 | 60,694 | 2,989 | 6,981 | 0 |
+| | 3 | 5502 | 64,871 | 2,604 | 8,099 | 0 |
+| | 5 | 5503 | 68,677 | 2,567 | 8,586 | 0 |
+| `65b009d`, which fixes finding 10 | 3 | 1 | 42,021 | 2,020 | 3,706 | 0 |
+| | 5 | 1 | 43,693 | 2,202 | 3,783 | 0 |
+| | 5, steered | 1 | 41,339 | 1,798 | 3,692 | 0 |
+| | 5 | 7307 | 40,721 | 1,993 | 3,442 | 0 |
+| | 5, steered | 5501 | 57,690 | 3,648 | 5,932 | 0 |
+| | 3 | 5502 | 52,863 | 2,309 | 5,577 | 0 |
+| | 5 | 5503 | 82,883 | 2,893 | 12,443 | 0 |
+
+Finding 9 came once in 61,762 edits, and a seed does not fix the scheduling, so it is the probe that shows the fix, not seed 7307.
+Finding 10 came from reading the change and trying it. No run under load mixes builds.
+
+**The first `make audit` on `ffa042b` failed,** in one probe of 112, and hung until that probe was killed. The fault was the probes' own: devices that
+were launched together shared one file for `gen` to write, and one imported it half written. Each launch now has its own. With that one change all 112
+passed. On `65b009d` all 113 passed, with [a new case for steering](fault-testing.md#changes-to-the-tests-checked). Both times the ten tamperings were caught.

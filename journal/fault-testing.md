@@ -253,3 +253,12 @@ The change that [drops a position for an item that is gone](drafts.md#positions)
 | The witness tells an applied edit with no ops from a rejected one | Yes. It used to take one for rejected. One now passes only if a recorded client made it, it is valid, no rejection was expected, and every op had to be dropped. |
 | The laws skip the ops that were dropped | **No.** They asked `Decide` which those were, so whatever it dropped was excused. With a planted bug that dropped every update of one field of an item, all the laws held. They now work out the dropped ops themselves, and `TestLaws` catches that bug in 0.3 s. |
 | The model test of a replica draws edits of two ops | Stricter, but wrong now and then (`-rapid.seed=10245167857043669690`). A replica lists one edit's conflicts by record, as `tail.go` says, and the model listed them by op. The model now sorts them likewise, and still compares the whole list in order. |
+The fifth auditor checked the fourth's own changes. Both are as strict as what they replaced, but one proved less than it claimed.
+
+| Change | As strict? |
+|---|---|
+| `FuzzPull` leaves the scope to the fuzzer (`268343d`) | Stricter. With the scope it is the test before, with all its seeds. Without, it takes every input of the one before that. It asserts the same. A panic planted in the page of the log fails its seeds, and passed the old ones. |
+| The steering probe reads the log another way, and no longer rotates its URLs | Yes. Its first form was never committed, so it was judged as it stands. The log must hold as many edits as were made, and each device's exactly and in order, with none pending or rejected. The SDK starts at a random URL, so rotating them added nothing. |
+| It has a case with 24 devices | Yes, since the cases with three remain, and the one that kills still failed on `d394a1c`. But it was said to be sure of meeting the election, and it **passed there four times in five**. Devices that edit less often were no cure: four passes in six. A fourth case now pauses a follower, so that the election must wait. It failed four times in four on `d394a1c`, and passed five in five on `65b009d`. |
+
+That case, and a schema file for each launch of a probe's device, are the fifth auditor's own changes. They have had no second reader.

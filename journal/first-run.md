@@ -42,6 +42,10 @@ side, with the Go linters at a lower priority. Some work was also waste:
 A wrong guess: `GOGC=400` did not make the compiler cheaper (192 CPU seconds against 181). Leaving out debug information,
 with the collector off, gave 147, but the tests would then not run the binary that we ship.
 
+The README's two commands were timed again on `ffa042b`, one after the other, in a fresh clone with an empty Go build cache and no
+`node_modules`. Go's modules and npm's cache were already on the machine, so downloads are not counted. On two cores, with a load of up to 95 on 32,
+`make demo` took **103 s**, of which the story was 2 s, and `make test` passed in **362 s**.
+
 ## A browser for the tests
 
 The browser tests may not skip, and must set themselves up.
