@@ -1,8 +1,8 @@
 # One node against PouchDB and Jazz 2
 
 The target is 5 times PouchDB's edits for each second of server CPU, and 25 times Jazz 2's, with folding paid.
-**On the final code both are met: 9.2 and 29 times, in one run at the scenario's size of 1,000 devices.** Three runs with 300
-met them too, Jazz's barely. An earlier commit missed both with 100 devices.
+**Both are met: 9.6 to 10.3 times PouchDB in three runs at the scenario's size of 1,000 devices, and 40 times Jazz in the one of
+them that Jazz finished.** An early commit missed both with 100 devices.
 [bench/README.md](../bench/README.md) has the method.
 
 ## Figures
@@ -35,7 +35,7 @@ a busy machine: 1,588, pinned, with every edit read back.
 Small sizes mislead both ways. Our figure includes 10 s of a running node, which made up most of the 0.54 CPU-seconds of a
 run with 20 devices. And a small store has little to compact.
 
-### On the final code
+### Later
 
 Three rounds with 300 devices, and one with 1,000, side by side on a machine with little other work. Each was pinned to its own 4 cores,
 and in each the systems took turns.
@@ -46,6 +46,20 @@ and in each the systems took turns.
 | 300 | 59,289 | 7,282 | 2,208 | 8.1 | 26.9 |
 | 300 | 55,762 | 7,526 | 2,218 | 7.4 | 25.1 |
 | 1,000 | 61,200 | 6,631 | 2,109 | 9.2 | 29.0 |
+
+### At `0dd6b22`
+
+After [background work](background-work.md#doing-less-of-it) was cut. Three rounds with 1,000 devices, side by side, each pinned to its own
+4 cores. Other work ran on other cores.
+
+| Shapeshift | PouchDB 9 | Jazz 2 | Times PouchDB | Times Jazz |
+|---|---|---|---|---|
+| 75,075 | 7,825 | 1,865 | 9.6 | 40 |
+| 78,500 | 7,790 | none | 10.1 | |
+| 86,100 | 8,390 | none | 10.3 | |
+
+In two, Jazz took the edits and then timed out when they were read back, so it has no figure. They are now read back in parts, which has
+been tried only with 20 devices.
 
 ## Where our CPU goes
 
