@@ -297,3 +297,18 @@ Finding 10 came from reading the change and trying it. No run under load mixes b
 **The first `make audit` on `ffa042b` failed,** in one probe of 112, and hung until that probe was killed. The fault was the probes' own: devices that
 were launched together shared one file for `gen` to write, and one imported it half written. Each launch now has its own. With that one change all 112
 passed. On `65b009d` all 113 passed, with [a new case for steering](fault-testing.md#changes-to-the-tests-checked). Both times the ten tamperings were caught.
+
+## The fifth repeat
+
+A sixth auditor, who wrote none of the system or the driver, ran each part of `make audit` once on `1d6268c`, which opens a store
+whose OPTIONS file is damaged. The probes were those of `5320a43`, which changes no product code. The first two runs went side by side
+on three cores of a busy machine, then the probes, then the third. Nothing failed, and nothing was run again.
+
+| Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|
+| 3 | 1 | 46,521 | 2,263 | 4,202 | 0 |
+| 5, steered | 1 | 48,188 | 2,669 | 4,119 | 0 |
+| 5 | 1 | 62,909 | 3,209 | 7,201 | 0 |
+
+Each had 17 faults, and 45 to 65 kills of devices. All 113 probes passed, and the short run had no violation and caught its ten tamperings.
+No probe aims at the OPTIONS file, so it is `TestDamageToTheOptionsFileIsHarmless` that tests that fix.

@@ -253,6 +253,7 @@ The change that [drops a position for an item that is gone](drafts.md#positions)
 | The witness tells an applied edit with no ops from a rejected one | Yes. It used to take one for rejected. One now passes only if a recorded client made it, it is valid, no rejection was expected, and every op had to be dropped. |
 | The laws skip the ops that were dropped | **No.** They asked `Decide` which those were, so whatever it dropped was excused. With a planted bug that dropped every update of one field of an item, all the laws held. They now work out the dropped ops themselves, and `TestLaws` catches that bug in 0.3 s. |
 | The model test of a replica draws edits of two ops | Stricter, but wrong now and then (`-rapid.seed=10245167857043669690`). A replica lists one edit's conflicts by record, as `tail.go` says, and the model listed them by op. The model now sorts them likewise, and still compares the whole list in order. |
+
 The fifth auditor checked the fourth's own changes. Both are as strict as what they replaced, but one proved less than it claimed.
 
 | Change | As strict? |
@@ -261,4 +262,16 @@ The fifth auditor checked the fourth's own changes. Both are as strict as what t
 | The steering probe reads the log another way, and no longer rotates its URLs | Yes. Its first form was never committed, so it was judged as it stands. The log must hold as many edits as were made, and each device's exactly and in order, with none pending or rejected. The SDK starts at a random URL, so rotating them added nothing. |
 | It has a case with 24 devices | Yes, since the cases with three remain, and the one that kills still failed on `d394a1c`. But it was said to be sure of meeting the election, and it **passed there four times in five**. Devices that edit less often were no cure: four passes in six. A fourth case now pauses a follower, so that the election must wait. It failed four times in four on `d394a1c`, and passed five in five on `65b009d`. |
 
-That case, and a schema file for each launch of a probe's device, are the fifth auditor's own changes. They have had no second reader.
+A sixth auditor, who wrote none of them, read the fifth's own two changes and these others since `ffa042b`. No bug was planted.
+One asks less than it did, but only of something that was never promised.
+
+| Change | As strict? |
+|---|---|
+| The model sorts one edit's conflicts by record | Yes. Only the expected list is sorted, within one edit, and stably. The replica's must still equal it, in order. The sort borrows the replica's comparison of records, so it would not notice a change to that. |
+| `operations.test.ts` waits for `synced()` before it looks at `rejected` | For what is promised, yes: exactly one rejection, with the same code and ops. It no longer requires the rejection to have come before a later edit's verdict. That was wrong: P5 orders the decisions, and [the protocol](../docs/protocol.md#reading) lets the feed bring the later verdict first. The SDK's page does not warn of this. |
+| The laws work out the dropped ops, and `Player` no longer tells them | Stricter. They skip only a lone position for an item that is not live at that point in the edit. If `Decide` drops another op, or keeps that one, the cells differ from the model's. `Trim` gets the same records as before. |
+| The golden bytes of a peer's frames | Yes. Only the protocol's number, now 4, and the checksum differ. Both checksums were worked out again. |
+| The golden bytes of a command | Yes. Only the first byte differs, 5 for 1, and `TestACommandOfAnOlderFormatDropsNothing` executes a command that begins with 1. It builds that with today's encoder, so whoever next changes the layout must keep the old bytes in a test. |
+| The label of a newer format is 4, and format 1 is made from 3 | Yes. It is one past the current, its checksum is right, and the same is asserted. No test opens a label of format 2, which takes the same path as 1. |
+| Each launch in a probe has its own schema file | Yes. Only the file's name changes, and it is now chosen from a count that rises before any wait. |
+| The steering probe with a slow election | Stricter. It is an addition with the same assertions, and the other three cases keep their signals, counts and limits. |
