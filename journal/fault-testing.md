@@ -217,6 +217,28 @@ system is no worse, and the tests of each fix show the rest.
 Losing one node stalled a shard for 4.8 s at most, which leaves little slack under the limit of 5. One node with a slow
 disk, which is not lost, stalled a shard for 5.9 s.
 
+## The long run, after the work on slow and returning nodes
+
+Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is here.
+
+| Commit | Runs | Failed | |
+|---|---|---|---|
+| `d394a1c` | 200 | 0 | |
+| `ffa042b` | 61 | 0 | Stopped, since the code had changed |
+| `65b009d` | 200 | **1** | Seed 122 |
+| `1d6268c` | 200 | 0 | 5,000 faults on nodes and 23,608 on devices, with 52,623,488 edits and 1,254,427 reads checked |
+
+**Seed 122 flipped a bit in Pebble's OPTIONS file, and the node never started again.** That file has no checksum. The newline after
+`wal_dir=` had become part of its value, and Pebble refused a sound store whose directory of logs seemed to have moved. The error was not
+one of corruption, so nothing set the store aside. The file is written anew at each open, so it is now removed first, and
+`TestDamageToTheOptionsFileIsHarmless` flips each of its bytes. The node that had failed then started on the disk that was kept.
+
+That run also reported 232 violations, of P1, P3 and P12. They are the rig's: a run that has failed does not wait for its devices, so one's last
+push was decided after the logs had been copied. We started the kept cluster, and found all 214 of those edits just past the end of the copy, with the
+verdicts that the device had been given. Sixteen reads and two conflicts had seen past it too. The rig is left so, since it can only add to a run that has failed already.
+
+At `1d6268c`, losing one node stalled a shard for 4.5 s at most, a killed leader for 1.7 s, and a slow disk for 5.5 s.
+
 ## Changes to the tests, checked
 
 Each was read by somebody who did not write it. Four were weaker than they looked, and were mended.
