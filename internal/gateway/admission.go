@@ -48,11 +48,7 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 
 // hold runs work while bytes count as waiting, or fails at once if too many are.
 func (a *admission) hold(bytes int, work func() error) error {
-	if !a.waiting.TryAcquire(int64(bytes)) {
-		return errOverloaded
-	}
-	defer a.waiting.Release(int64(bytes))
-	return work()
+	return ifRoom(a.waiting, bytes, work)
 }
 
 // backlog runs work in its turn. The queue is bounded by hold.
@@ -124,5 +120,14 @@ func inTurn(ctx context.Context, turns *semaphore.Weighted, work func() error) e
 		return err
 	}
 	defer turns.Release(1)
+	return work()
+}
+
+// ifRoom runs work while it holds bytes of room. Unlike inTurn it never waits.
+func ifRoom(room *semaphore.Weighted, bytes int, work func() error) error {
+	if !room.TryAcquire(int64(bytes)) {
+		return errOverloaded
+	}
+	defer room.Release(int64(bytes))
 	return work()
 }

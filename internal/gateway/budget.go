@@ -81,11 +81,7 @@ func (b *budget) hold(bytes int, work func() error) error {
 	if b == nil {
 		return work()
 	}
-	if !b.backlog.TryAcquire(int64(bytes)) {
-		return errOverloaded
-	}
-	defer b.backlog.Release(int64(bytes))
-	return work()
+	return ifRoom(b.backlog, bytes, work)
 }
 
 // pull runs work once it is among the subject's first pulls from a shard.
