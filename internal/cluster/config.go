@@ -57,8 +57,9 @@ type Config struct {
 	// TrimBytes is how far a shard's Raft log grows before it is trimmed. Up to twice as much is
 	// kept. The default is 32 MiB.
 	TrimBytes uint64
-	// GiveWay lets the node hand its shards to followers that are far quicker.
-	GiveWay bool
+	// Steered says that devices follow their shard's leader, so that moving a leader moves load.
+	// Leaders are then spread by traffic, and a slow one gives way to a follower that is far quicker.
+	Steered bool
 
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config

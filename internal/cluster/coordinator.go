@@ -29,6 +29,7 @@ type coordinator struct {
 	term   uint64
 	nodes  map[string]*contact
 	digest *digest
+	meter  meter
 }
 
 type contact struct {
@@ -48,7 +49,7 @@ func (n *Node) directoryLeader() *replica {
 func (c *coordinator) enter(term uint64) {
 	c.mu.Lock()
 	if c.term != term || c.nodes == nil {
-		c.term, c.nodes, c.digest = term, map[string]*contact{}, nil
+		c.term, c.nodes, c.digest, c.meter = term, map[string]*contact{}, nil, meter{}
 	}
 }
 
@@ -82,7 +83,7 @@ func (n *Node) coordinate() {
 			continue
 		}
 		m, tenure := n.layout.Load(), r.tenure.Load()
-		view := n.coordinator.survey(m, tenure.term, n.config.DeadAfter)
+		view := n.coordinator.survey(m, tenure.term, &n.config)
 		if m == restingMap && reflect.DeepEqual(view, restingView) {
 			continue
 		}
@@ -110,7 +111,7 @@ func (n *Node) appliedMap() *placement.Map {
 }
 
 // survey lets one step of time pass, and sums up the heartbeats for the planner and for the nodes.
-func (c *coordinator) survey(m *placement.Map, term uint64, deadAfter time.Duration) placement.View {
+func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) placement.View {
 	c.enter(term)
 	defer c.mu.Unlock()
 	for _, node := range m.Nodes {
@@ -120,14 +121,15 @@ func (c *coordinator) survey(m *placement.Map, term uint64, deadAfter time.Durat
 	}
 	view := placement.View{Nodes: map[string]placement.NodeView{}, Groups: map[int]placement.GroupView{}}
 	d := &digest{ID: rand.Uint64(), Leaders: make([]leadership, len(m.Groups))}
+	applied := make([]uint64, len(m.Groups))
 	for _, addr := range slices.Sorted(maps.Keys(c.nodes)) {
 		contact := c.nodes[addr]
 		contact.silence += planInterval
-		seen := contact.view(deadAfter)
+		seen := contact.view(config.DeadAfter)
 		view.Nodes[addr] = seen
 		switch {
 		case seen.Health == placement.Live:
-			contact.state.addTo(view, d)
+			contact.state.addTo(view, d, applied)
 		case m.Node(addr) == nil:
 			delete(c.nodes, addr)
 		case seen.Health != placement.Unknown:
@@ -136,6 +138,10 @@ func (c *coordinator) survey(m *placement.Map, term uint64, deadAfter time.Durat
 	}
 	if c.digest == nil || !slices.Equal(d.Leaders, c.digest.Leaders) || !slices.Equal(d.Silent, c.digest.Silent) {
 		c.digest = d
+	}
+	if config.Steered {
+		view.Measured = c.meter.step(applied)
+		view.Traffic = c.meter.traffic
 	}
 	return view
 }
@@ -155,7 +161,7 @@ func (c *contact) view(deadAfter time.Duration) placement.NodeView {
 	}
 }
 
-func (s *state) addTo(view placement.View, d *digest) {
+func (s *state) addTo(view placement.View, d *digest, applied []uint64) {
 	for _, r := range s.Replicas {
 		if r.Group >= uint64(len(d.Leaders)) {
 			continue
@@ -169,7 +175,7 @@ func (s *state) addTo(view placement.View, d *digest) {
 			g.Damaged = append(g.Damaged, r.ID)
 		}
 		if r.Leads && r.Term > d.Leaders[r.Group].Term {
-			g.Led, d.Leaders[r.Group] = true, leadership{r.ID, r.Term}
+			g.Led, d.Leaders[r.Group], applied[r.Group] = true, leadership{r.ID, r.Term}, r.Applied
 		}
 		view.Groups[int(r.Group)] = g
 	}

@@ -250,7 +250,7 @@ func TestReadsAtANodeWithAHungDiskGoElsewhere(t *testing.T) {
 }
 
 func TestALeaderWithASlowDiskGivesWayAndIsNotGivenItsShardBack(t *testing.T) {
-	f := newFleet(t, 3, cluster.Config{Shards: 1, GiveWay: true})
+	f := newFleet(t, 3, cluster.Config{Shards: 1, Steered: true})
 	slow, second, _ := f.roles(0)
 	f.disks[slow].syncTime.Store(int64(100 * time.Millisecond))
 	f.awaitStatus("the slow node to give way", func(s cluster.Status) bool {

@@ -29,7 +29,7 @@ func (n *Node) gaveWayWithin(span time.Duration) bool {
 func (r *replica) giveWay() {
 	n := r.node
 	last, own := n.gaveWay.Load(), n.log.SyncTime().Least
-	if !n.config.GiveWay || r.group == placement.Directory || own < strainedSync || n.gaveWayWithin(giveWayEvery) {
+	if !n.config.Steered || r.group == placement.Directory || own < strainedSync || n.gaveWayWithin(giveWayEvery) {
 		return
 	}
 	tenure, heirs := r.tenure.Load(), r.heirs(func(placement.Member) bool { return true })

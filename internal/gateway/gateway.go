@@ -171,10 +171,11 @@ func (g *Gateway) Run(ctx context.Context) {
 				c.evolve()
 			}
 		case now := <-sweep.C:
+			elsewhere := g.ledElsewhere()
 			for _, c := range g.all() {
 				c.checkTimeouts(now)
 				c.sightAgain(sightEvery)
-				c.resteer(now)
+				c.resteer(now, elsewhere)
 			}
 		}
 	}

@@ -32,6 +32,17 @@ func (g *Gateway) leaderURL(shard uint32) (url string, ok bool) {
 	return "", false
 }
 
+// ledElsewhere returns a function that says whether a shard has a leaderURL. It asks once for each.
+func (g *Gateway) ledElsewhere() func(shard uint32) bool {
+	known := map[uint32]bool{}
+	return func(shard uint32) bool {
+		if _, ok := known[shard]; !ok {
+			_, known[shard] = g.leaderURL(shard)
+		}
+		return known[shard]
+	}
+}
+
 // steer returns the Close that sends a device to the leader of the home that it names, or else nil.
 // One that is kept for want of a leader goes on later.
 func (c *conn) steer(home string) *wire.Close {
@@ -58,14 +69,14 @@ func (c *conn) guessHome(space string) {
 
 // resteer lets go of a device whose shard is now led elsewhere, so that it is steered again.
 // Without that, a rolling restart would leave every device on a node that has to forward for it.
-func (c *conn) resteer(now time.Time) {
+func (c *conn) resteer(now time.Time, elsewhere func(shard uint32) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.hasHome {
 		return
 	}
-	switch _, elsewhere := c.gateway.leaderURL(c.home); {
-	case !elsewhere:
+	switch {
+	case !elsewhere(c.home):
 		c.leaveAt = time.Time{}
 	case c.leaveAt.IsZero():
 		c.leaveAt = now.Add(rand.N(resteerSpread))

@@ -78,7 +78,7 @@ func Start(config Config) (*Node, error) {
 	config.Cluster.FS = disk
 	registry := prometheus.NewRegistry()
 	config.Cluster.Metrics = registry
-	config.Cluster.GiveWay = config.Steer // unless its devices follow, that gains little
+	config.Cluster.Steered = config.Steer
 	if err := cluster.Check(config.Cluster); err != nil {
 		return nil, err
 	}

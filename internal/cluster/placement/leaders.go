@@ -1,31 +1,65 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// leaderships maps a node's address to the shards' groups that it should lead.
-type leaderships map[string][]*Group
+// Shards differ in their traffic, so leaders are spread by that once it matters. Every handover makes
+// a shard's devices reconnect, so they are few and must be worth it. journal/leaders.md has the figures.
+const (
+	// busyTraffic is the commands a second that the mean node must lead for traffic to count.
+	busyTraffic = 200
+	// marginPercent of the mean node's traffic is a difference too small to act on.
+	marginPercent = 10
+	// nodesPerRelief is how many nodes there are for each that is relieved at one time.
+	nodesPerRelief = 8
+)
 
-// balanceLeaders gives each group a preferred leader, and evens out the number that each node
-// has. It ignores who is alive: a node that returns takes back its shards, and the map need not
-// change for a restart.
-func balanceLeaders(m *Map) {
-	led := leaderships{}
+// A balance is the work of choosing preferred leaders. It ignores who is alive: a node that returns
+// takes back its shards, and the map need not change for a restart.
+type balance struct {
+	*Map
+	weights []int            // by group
+	margin  int              // how far below a relieved node its helpers must stay
+	least   int              // the lightest group that is worth handing over
+	led     map[string][]int // each node's groups, lightest first, without the directory
+}
+
+// byCount weighs every shard the same.
+func byCount(m *Map) *balance {
+	return newBalance(m, slices.Repeat([]int{1}, len(m.Groups)), 1, 1)
+}
+
+// byTraffic weighs each shard by its traffic. It returns nil if that is unknown or slight.
+func byTraffic(m *Map, traffic []int) *balance {
+	if len(traffic) != len(m.Groups) {
+		return nil
+	}
+	total := 0
+	for _, commands := range traffic[Directory+1:] {
+		total += commands
+	}
+	if total < busyTraffic*len(m.Nodes) {
+		return nil
+	}
+	margin := max(total/len(m.Nodes)*marginPercent/100, 1)
+	return newBalance(m, traffic, margin, min(margin, total/len(m.Groups)/2+1))
+}
+
+// newBalance gives each group that lacks a preferred leader its least loaded candidate.
+func newBalance(m *Map, weights []int, margin, least int) *balance {
+	b := &balance{m, weights, margin, least, map[string][]int{}}
+	for i, g := range m.Groups {
+		b.give(i, g.Leader)
+	}
 	for i := range m.Groups {
 		g := &m.Groups[i]
-		options := candidates(g)
-		if len(options) > 0 && !slices.Contains(options, g.Leader) {
-			g.Leader = slices.MinFunc(options, func(a, b string) int { return len(led[a]) - len(led[b]) })
-		}
-		if i != Directory {
-			led[g.Leader] = append(led[g.Leader], g)
+		if options := candidates(g); len(options) > 0 && !slices.Contains(options, g.Leader) {
+			b.handOver(i, slices.MinFunc(options, b.lighter))
 		}
 	}
-	for shed := true; shed; {
-		shed = false
-		for _, node := range m.Nodes {
-			shed = led.shed(node.Address) || shed
-		}
-	}
+	return b
 }
 
 func candidates(g *Group) (addrs []string) {
@@ -37,34 +71,80 @@ func candidates(g *Group) (addrs []string) {
 	return addrs
 }
 
-// shed looks for a chain of handovers from start to a node that leads at least two fewer, and
-// makes them. The nodes in between each give one and take one.
-func (led leaderships) shed(start string) bool {
-	takes := map[string]*Group{start: nil} // the group that each node reached would take
+func (b *balance) lighter(x, y string) int { return cmp.Compare(b.load(x), b.load(y)) }
+
+// even makes every handover that helps.
+func (b *balance) even() {
+	for shed := true; shed; {
+		shed = false
+		for _, node := range b.Nodes {
+			shed = b.shed(node.Address) || shed
+		}
+	}
+}
+
+// relieve makes handovers from a few of the busiest nodes.
+func (b *balance) relieve() {
+	busiest := slices.Clone(b.Nodes)
+	slices.SortStableFunc(busiest, func(x, y Node) int { return b.lighter(y.Address, x.Address) })
+	left := 1 + len(b.Nodes)/nodesPerRelief
+	for _, node := range busiest[:(len(busiest)+1)/2] {
+		if left > 0 && b.shed(node.Address) {
+			left--
+		}
+	}
+}
+
+// shed looks for a chain of handovers from start, and makes them. The nodes in between each take one
+// group and give one. Any node that gains weight must end a margin below where start was, so no
+// run of chains can come back to where it began.
+func (b *balance) shed(start string) bool {
+	limit := b.load(start) - b.margin
+	takes := map[string]int{start: Directory} // the group that each node reached would take
 	for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
-		for _, g := range led[queue[0]] {
-			for _, addr := range candidates(g) {
-				if _, reached := takes[addr]; reached {
+		from, mustGive := queue[0], b.least
+		if from != start {
+			taken := b.weights[takes[from]]
+			mustGive = min(taken, b.load(from)+taken-limit)
+		}
+		for _, group := range b.led[from] {
+			for _, to := range candidates(&b.Groups[group]) {
+				if _, reached := takes[to]; reached || b.weights[group] < mustGive {
 					continue
 				}
-				takes[addr] = g
-				if len(led[addr])+1 < len(led[start]) {
-					for addr != start {
-						addr = led.handOver(takes[addr], addr)
+				takes[to] = group
+				if b.load(to)+b.weights[group] <= limit {
+					for to != start {
+						to = b.handOver(takes[to], to)
 					}
 					return true
 				}
-				queue = append(queue, addr)
+				queue = append(queue, to)
 			}
 		}
 	}
 	return false
 }
 
-// handOver makes to the leader of g, and returns the leader that it had.
-func (led leaderships) handOver(g *Group, to string) (from string) {
-	from, g.Leader = g.Leader, to
-	led[from] = slices.DeleteFunc(led[from], func(other *Group) bool { return other == g })
-	led[to] = append(led[to], g)
+// handOver makes to the leader of a group, and returns the leader that it had.
+func (b *balance) handOver(group int, to string) (from string) {
+	from = b.Groups[group].Leader
+	b.led[from] = slices.DeleteFunc(b.led[from], func(other int) bool { return other == group })
+	b.give(group, to)
 	return from
+}
+
+func (b *balance) give(group int, to string) {
+	if b.Groups[group].Leader = to; group != Directory {
+		b.led[to] = append(b.led[to], group)
+		slices.SortStableFunc(b.led[to], func(x, y int) int { return b.weights[x] - b.weights[y] })
+	}
+}
+
+// load returns the weight of the shards that a node leads.
+func (b *balance) load(addr string) (sum int) {
+	for _, group := range b.led[addr] {
+		sum += b.weights[group]
+	}
+	return sum
 }

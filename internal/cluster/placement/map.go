@@ -9,7 +9,7 @@
 // Member ids are never reused. The fence depends on all four.
 //
 // Replicas move by adding before removing, so a group never has fewer voters than Map.Replicas.
-// The package knows nothing of sizes or traffic: every shard weighs the same.
+// Every replica weighs the same. Only leaders are spread by traffic.
 package placement
 
 import "slices"

@@ -49,6 +49,10 @@ type GroupView struct {
 type View struct {
 	Nodes  map[string]NodeView
 	Groups map[int]GroupView
+	// Traffic is each group's commands a second, or nil. Measured is set in the first view that has it,
+	// and only then are leaders moved for its sake.
+	Traffic  []int
+	Measured bool
 }
 
 // A planner changes one map.
@@ -84,7 +88,7 @@ func Found(epoch uint64, shards, replicas int, nodes map[string]NodeView) *Map {
 			}
 		}
 	}
-	balanceLeaders(m)
+	byCount(m).even()
 	return m
 }
 
@@ -103,17 +107,30 @@ func Step(m *Map, view View) *Map {
 		}
 	}
 	p.dropLeavers()
-	balanceLeaders(p.Map)
 
+	reshaped := false
 	for i := range p.Groups {
 		if !slices.Equal(p.Groups[i].Members, m.Groups[i].Members) {
-			p.Groups[i].Revision = p.Revision
+			p.Groups[i].Revision, reshaped = p.Revision, true
 		}
 	}
+	p.chooseLeaders(reshaped)
 	if slices.Equal(p.Nodes, m.Nodes) && reflect.DeepEqual(p.Groups, m.Groups) {
 		return nil
 	}
 	return p.Map
+}
+
+// chooseLeaders leaves a quiet cluster's leaders alone unless its members have changed, since they may
+// have been placed for the traffic that is to come back.
+func (p *planner) chooseLeaders(reshaped bool) {
+	if busy := byTraffic(p.Map, p.view.Traffic); busy == nil {
+		if quiet := byCount(p.Map); reshaped {
+			quiet.even()
+		}
+	} else if p.view.Measured {
+		busy.relieve()
+	}
 }
 
 // newPlanner enters into m the nodes that are new in the view, and any changes to the others.

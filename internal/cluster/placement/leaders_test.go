@@ -1,0 +1,119 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// depots returns the traffic of shards over which equal depots are hashed.
+func depots(dice *rand.Rand, shards, count, each int) []int {
+	traffic := make([]int, shards+1)
+	for range count {
+		traffic[1+dice.IntN(shards)] += each
+	}
+	return traffic
+}
+
+// measure takes one step with traffic that is newly measured, and returns how many leaders moved.
+func (w *world) measure(traffic []int) (moved int) {
+	view := w.view()
+	view.Traffic, view.Measured = traffic, true
+	next := Step(w.Map, view)
+	if next == nil {
+		return 0
+	}
+	for i, g := range next.Groups {
+		if !slices.Contains(candidates(&g), g.Leader) {
+			w.Fatalf("group %d is to be led by a stranger: %+v", i, g)
+		}
+		if g.Leader != w.Groups[i].Leader {
+			moved++
+		}
+	}
+	w.Map = next
+	return moved
+}
+
+// rest measures the same traffic until no leader moves.
+func (w *world) rest(traffic []int) {
+	for steps := 0; w.measure(traffic) > 0; steps++ {
+		if steps > 100 {
+			w.Fatal("the leaders never rest")
+		}
+	}
+}
+
+// peak returns the traffic that the busiest node leads.
+func (w *world) peak(traffic []int) (most int) {
+	for _, node := range w.Nodes {
+		most = max(most, byTraffic(w.Next(), traffic).load(node.Address))
+	}
+	return most
+}
+
+func TestLeadersAreSpreadByTraffic(t *testing.T) {
+	const perNode, each = 20, 67
+	for _, c := range [][2]int{{3, 16}, {3, 128}, {30, 128}} {
+		founded := found(t, c[0], c[1], 3)
+		for seed := range uint64(10) {
+			w, traffic := *founded, depots(rand.New(rand.NewPCG(seed, 0)), c[1], perNode*c[0], each)
+			if w.rest(traffic); w.peak(traffic) > perNode*each*12/10 {
+				t.Errorf("%v, seed %d: a node leads %d, where the mean is %d", c, seed, w.peak(traffic), perNode*each)
+			}
+		}
+	}
+}
+
+func TestAHotShardGetsANodeToItself(t *testing.T) {
+	w, traffic := found(t, 6, 32, 3), slices.Repeat([]int{400}, 33)
+	traffic[7] = 4000
+	if w.rest(traffic); w.peak(traffic) != traffic[7] {
+		t.Errorf("its node leads %d", w.peak(traffic))
+	}
+}
+
+func TestNoiseMovesFewLeaders(t *testing.T) {
+	w, dice := found(t, 30, 128, 3), rand.New(rand.NewPCG(1, 0))
+	traffic, moved := depots(dice, 128, 600, 67), 0
+	w.rest(traffic)
+	for range 60 {
+		noisy := slices.Clone(traffic)
+		for i := range noisy {
+			noisy[i] += int(0.04 * dice.NormFloat64() * float64(noisy[i]))
+		}
+		moved += w.measure(noisy)
+	}
+	if moved > 10 {
+		t.Errorf("%d leaders moved", moved)
+	}
+}
+
+func TestLeadersStayWhereTrafficPutThem(t *testing.T) {
+	w, traffic := found(t, 6, 32, 3), slices.Repeat([]int{200}, 33)
+	traffic[7] = 2000
+	w.rest(traffic)
+	if w.step() || w.measure(make([]int, 33)) > 0 {
+		t.Error("they moved when the traffic was unknown, or had stopped")
+	}
+	traffic[7], traffic[8] = traffic[8], traffic[7]
+	view := w.view()
+	if view.Traffic = traffic; Step(w.Map, view) != nil {
+		t.Error("they moved twice for one measurement")
+	}
+	if w.measure(traffic) == 0 {
+		t.Error("they did not follow the traffic")
+	}
+}
+
+func TestABusyClusterReplacesADeadLeaderAndUsesANewNode(t *testing.T) {
+	w, traffic := found(t, 6, 32, 3), slices.Repeat([]int{200}, 33)
+	w.set(0, Dead)
+	w.join(1)
+	for range 200 {
+		w.measure(traffic)
+	}
+	if led := byTraffic(w.Next(), traffic).led; len(led[name(0)]) > 0 || len(led[name(6)]) < 4 {
+		t.Errorf("the leaders are %v", led)
+	}
+}
