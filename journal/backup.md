@@ -67,6 +67,9 @@ That leaves the copy's 5 and 6, which come after 7. No rule can both apply them 
 set one field, applying 5 late puts the old value back, with no conflict, since they have one author. So they are rejected, as
 `overtaken`: the app has them and can retry them. They had been given up with the restore in any case.
 
+Devices of protocol 1 still renumbered, and sent nothing by which a lone node could check their cursors. No release spoke it, so it is
+no longer served. Such a device is told `upgrade_required`, keeps its queue, and sends it once its app has today's SDK.
+
 ## Figures
 
 One run, on a shared machine of 32 cores with a load of about 55. One node with 8 shards held 400,000 records of about 250

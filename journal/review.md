@@ -63,7 +63,7 @@ up lazily, keep Raft's terms in memory and drop answers to heartbeats. Each find
 | A device with a 34 MB record in each of two spaces was dropped, since both pages were queued at once. Even over loopback it took up to 22 connections. | A large page waits until the queue has room. | `TestLargeRecordsOfSeveralSpacesReachANewDevice` |
 | A device that was still sending when a feed told it to start over was often hung up on before it heard why. | The reader leaves a closing connection to its writer. | `TestADeviceThatIsStillSendingIsToldToStartOver` |
 | Both clients forgot `skip` when a push was told to wait, so a gap needed two pushes in a row past a rate limit. | They keep it until the run has an outcome. | `TestEachGapIsSkippedEvenIfTheDeviceIsToldToWait`, `sync.test.ts` |
-| An app that was downgraded during a snapshot was sent a piece, which it would take for the whole record. | A token serves only a device that takes pieces as the first did. | `TestASnapshotInPiecesDoesNotGoOnForADeviceThatTakesNone` |
+| An app that was downgraded during a snapshot was sent a piece, which it would take for the whole record. | Such an SDK is no longer served. | `TestWhoIsTurnedAway` |
 | Commands and pulls had changed with no new number. A replica of the old release would have stopped at the first skip in its log. (Reasoned; the tests check the numbers.) | Peer protocol 3 and disk format 2. | `TestCommandsAndPullsChangeOnlyWithTheirNumbers`, `TestADirectoryOfFormat1IsReadAndLabelledAnew` |
 
 The upgrade was tried once by hand, with both binaries and three nodes. Two old nodes went on taking edits beside a new one, which said

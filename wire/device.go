@@ -16,7 +16,7 @@ type Hello struct {
 }
 
 // Understood reports whether this release speaks the device's protocol.
-func (f *Hello) Understood() bool { return OldestProtocol <= f.Protocol && f.Protocol <= Protocol }
+func (f *Hello) Understood() bool { return f.Protocol == Protocol }
 
 func (*Hello) kind() byte { return kindHello }
 

@@ -8,12 +8,9 @@ import (
 	"strings"
 )
 
-// Protocol is the number of this protocol. Any change to the bytes needs a new one. A server also
-// speaks those back to OldestProtocol, whose frames only lack some last fields.
-const (
-	Protocol       = 2
-	OldestProtocol = 1
-)
+// Protocol is the number of this protocol. Any change to the bytes needs a new one. Protocol 1 was
+// never released, and is not served: its devices could apply an edit twice after a restore.
+const Protocol = 2
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"

@@ -50,7 +50,7 @@ const fingerprint = "0123456789abcdef"
 
 var frames = []wire.Frame{
 	&wire.Hello{
-		Protocol: 1, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint,
+		Protocol: 2, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint,
 		Level: 1, Epoch: 99, Revision: 5, Home: "n:c",
 	},
 	&wire.Follow{Space: "n:c", Cursor: 300, Resume: "\x01\xff", Tail: true},

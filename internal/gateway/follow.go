@@ -63,10 +63,8 @@ func (c *conn) follow(frame *wire.Follow) error {
 	f := &follow{conn: c, pulling: true, next: space.Pull{
 		Space: strings.Clone(frame.Space), Subject: grant.Subject, Author: c.hello.Author,
 		Cursor: frame.Cursor, Resume: strings.Clone(frame.Resume), Snapshot: frame.Cursor == 0, Tail: frame.Tail,
+		Lone: c.gateway.Cluster.Identity().Replicas == 1, Time: frame.Time,
 	}}
-	if c.hello.Protocol > 1 {
-		f.next.Pieces, f.next.Lone, f.next.Time = true, c.gateway.Cluster.Identity().Replicas == 1, frame.Time
-	}
 	f.cancel = c.gateway.Hub.Subscribe(f.next.Space, f)
 
 	c.mu.Lock()

@@ -42,19 +42,6 @@ func TestABadEditHoldsUpNothing(t *testing.T) {
 	}
 }
 
-// It would take a field that it does not know for a broken frame.
-func TestADeviceOfProtocol1IsSentNoTime(t *testing.T) {
-	s := startNodes(t, 1, nil)[0]
-	s.dial(t, hello("ana:north", 5)).push(run(crew, 1, 5, create("a", "fine")))
-	for protocol, want := range map[uint32]bool{1: false, wire.Protocol: true} {
-		h := hello("bo:north", 5)
-		h.Protocol = protocol
-		if page := await[*wire.Snapshot](s.dial(t, h, &wire.Follow{Space: crew})); (page.Time != 0) != want {
-			t.Errorf("protocol %d was sent the time %d", protocol, page.Time)
-		}
-	}
-}
-
 // A device that is only hung up on comes back with the same cursor.
 func TestADeviceThatIsStillSendingIsToldToStartOver(t *testing.T) {
 	dial := startNodes(t, 1, nil)[0].piped(t)
@@ -75,6 +62,7 @@ func TestWhoIsTurnedAway(t *testing.T) {
 		"no token":            {func(h *wire.Hello) { h.Token = "" }, wire.NeedsAuth},
 		"no author":           {func(h *wire.Hello) { h.Author = "" }, wire.Malformed},
 		"another protocol":    {func(h *wire.Hello) { h.Protocol++ }, wire.UpgradeRequired},
+		"protocol 1":          {func(h *wire.Hello) { h.Protocol = 1 }, wire.UpgradeRequired},
 		"an old SDK":          {func(h *wire.Hello) { h.Level = 0 }, wire.UpgradeRequired},
 		"a retired version":   {func(h *wire.Hello) { *h = *hello(h.Token, 1) }, wire.UpgradeRequired},
 		"a future version":    {func(h *wire.Hello) { *h = *hello(h.Token, 6) }, wire.Held},

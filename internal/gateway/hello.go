@@ -40,7 +40,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 	g.know(c)
 	// The message that the Hello came in is not kept, and neither is the token.
 	c.hello = wire.Hello{
-		Protocol: hello.Protocol, Author: strings.Clone(hello.Author), Version: hello.Version,
+		Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
 	}
 	if g.Shards.Translator().Catalog().Version(hello.Version) == nil {

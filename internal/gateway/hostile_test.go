@@ -157,6 +157,23 @@ func TestStrangersCannotFillANode(t *testing.T) {
 	await[*wire.Pong](early)
 }
 
+// forgeResume returns a token that claims the last phase of a snapshot, and checks that a lone node
+// takes it. It begins with the node's random number, which any device can read in a token of its own.
+func (s server) forgeResume(t testing.TB, target string) string {
+	const own = "north:large"
+	must.Get(s.Shards.Submit(t.Context(), shards.Submission{
+		Subject: "eve", Author: "eve", Caller: 1,
+		Runs: []shards.Run{{Run: run(own, 1, 1, create("a", strings.Repeat("x", 900<<10)), create("b", "b"))}},
+	}))
+	given := wire.NewReader(must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: own, Snapshot: true, Lone: true})).Resume)
+	forged := string(wire.AppendUint(nil, given.Uint())) + "\x03" + strings.Repeat("\x00", 10)
+	page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: target, Resume: forged, Lone: true}))
+	if frame, _, _ := wire.NextFrame(page.Frames); frame.(*wire.Snapshot).First {
+		t.Fatal("the forged token is out of date")
+	}
+	return forged
+}
+
 // FuzzConnection sends any bytes to a real node, with or without a good Hello before them. The node
 // must answer or hang up, and neither show nor change a space that the token does not cover.
 func FuzzConnection(f *testing.F) {
@@ -165,14 +182,8 @@ func FuzzConnection(f *testing.F) {
 	must.Get(s.Shards.Submit(f.Context(), shards.Submission{
 		Subject: "ana", Author: "ana", Caller: 1, Runs: []shards.Run{{Run: run(vault, 1, 1, create("a", secret))}},
 	}))
-	// A token that claims a snapshot's last phase. A lone node takes it only from a device of protocol 1,
-	// since the tokens of others hold a random number.
-	forged, old := "\x00\x00\x03"+strings.Repeat("\x00", 10), hello("eve:north", 1)
+	forged, old := s.forgeResume(f, vault), hello("eve:north", 1)
 	old.Protocol = 1
-	page := must.Get(s.Shards.Pull(f.Context(), &space.Pull{Space: vault, Resume: forged}))
-	if frame, _, _ := wire.NextFrame(page.Frames); frame.(*wire.Snapshot).First {
-		f.Fatal("the forged token is out of date")
-	}
 	for _, name := range []string{crew, vault} {
 		var message []byte
 		for _, frame := range []wire.Frame{
@@ -182,7 +193,6 @@ func FuzzConnection(f *testing.F) {
 		} {
 			message = wire.AppendFrame(message, frame)
 			f.Add(true, wire.AppendFrame(nil, frame))
-			f.Add(false, wire.AppendFrame(wire.AppendFrame(nil, old), frame))
 		}
 		f.Add(false, append(wire.AppendFrame(nil, old), message...))
 		f.Add(true, wire.AppendFrame(nil, &wire.Follow{Space: name, Cursor: 1, Time: 1}))

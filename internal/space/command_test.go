@@ -24,8 +24,8 @@ func TestCommandsAndPullsChangeOnlyWithTheirNumbers(t *testing.T) {
 	for want, got := range map[string][]byte{
 		plain:         batch.Command(),
 		plain + " 01": skipping.Command(),
-		"01 036e3a63 0173 0161 01 0172 00 01 00 01 02": pull.Query(),
-		"01 02 01 03 0172": page.appendHead(nil),
+		"01 036e3a63 0173 0161 01 0172 00 01 01 02": pull.Query(),
+		"01 02 01 03 0172":                          page.appendHead(nil),
 	} {
 		if fmt.Sprintf("%x", got) != strings.ReplaceAll(want, " ", "") {
 			t.Errorf("%s is now %x", want, got)

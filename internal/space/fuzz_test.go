@@ -126,8 +126,8 @@ func FuzzPull(f *testing.F) {
 		}
 	}
 	f.Add(uint64(1<<11), "", true, false) // with no token, a page of the log
-	f.Fuzz(func(t *testing.T, cursor uint64, token string, recent, scoped bool) {
-		pull := Pull{Space: crew, Author: "tablet", Subject: "bo", Cursor: cursor >> 11, Resume: token, Pieces: recent, Lone: recent}
+	f.Fuzz(func(t *testing.T, cursor uint64, token string, lone, scoped bool) {
+		pull := Pull{Space: crew, Author: "tablet", Subject: "bo", Cursor: cursor >> 11, Resume: token, Lone: lone}
 		if scoped {
 			r.view(crew, func(v *View) { pull.Resume = v.scopeOf(&pull) + token }) // which any page tells a device
 		}

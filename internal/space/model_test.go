@@ -29,7 +29,7 @@ func TestNoReaderCanTellHowAReplicaKeepsItsData(t *testing.T) {
 		config.pieceBytes = rapid.SampledFrom([]int{1, recordPieceBytes}).Draw(t, "piece")
 		m := &model{rig: newRig(t, catalog, config), plain: lens.NewState(translator), next: map[string]uint64{}}
 		defer func() { m.close() }()
-		m.device = device{state: lens.NewState(translator), pull: Pull{Space: crew, Author: "ana", Snapshot: true, Pieces: true}}
+		m.device = device{state: lens.NewState(translator), pull: Pull{Space: crew, Author: "ana", Snapshot: true}}
 		t.Repeat(map[string]func(*rapid.T){
 			"write":      m.write,
 			"write more": m.write,

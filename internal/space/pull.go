@@ -13,7 +13,6 @@ type Pull struct {
 	Resume          string // continues a snapshot
 	Snapshot        bool   // start a snapshot, even if the log would do
 	Tail            bool   // send nothing, and move the cursor to the head
-	Pieces          bool   // the device can take a record in pieces
 	// Lone says that the shard has one replica, so no fence would notice an older copy of its disk.
 	// Cursor is then checked against Time, as in [wire.Follow], and a snapshot ends with its own.
 	Lone bool
@@ -25,13 +24,13 @@ func (p *Pull) Query() []byte {
 	b := wire.AppendString(append(make([]byte, 0, 128), queryPull), p.Space)
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Subject), p.Author), p.Cursor)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendString(b, p.Resume), p.Snapshot), p.Tail)
-	return wire.AppendUint(wire.AppendBool(wire.AppendBool(b, p.Pieces), p.Lone), p.Time)
+	return wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time)
 }
 
 func (p *Pull) read(r *wire.Reader) {
 	p.Space, p.Subject, p.Author, p.Cursor = r.Text(), r.Text(), r.Text(), r.Uint()
 	p.Resume, p.Snapshot, p.Tail = r.Text(), r.Bool(), r.Bool()
-	p.Pieces, p.Lone, p.Time = r.Bool(), r.Bool(), r.Uint()
+	p.Lone, p.Time = r.Bool(), r.Uint()
 }
 
 // A Page answers a [Pull].

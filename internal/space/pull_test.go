@@ -81,17 +81,3 @@ func TestASnapshotThatIsNotGainingStartsAgain(t *testing.T) {
 		t.Errorf("it started %d times", starts)
 	}
 }
-
-// An app may be downgraded part way, to an SDK that would take a piece for the whole record.
-func TestASnapshotInPiecesDoesNotGoOnForADeviceThatTakesNone(t *testing.T) {
-	r := newRig(t, fernhollow(), Config{pieceBytes: 1})
-	defer r.close()
-	r.submit(tablet, r.run(1, 1, create("a"), note("a", "in the second piece")))
-	first, _ := r.pull(Pull{Pieces: true, Snapshot: true})
-	for _, pieces := range []bool{true, false} {
-		if _, next := r.pull(Pull{Pieces: pieces, Resume: first.Resume}); next.First == pieces ||
-			next.Records[0].Continues() != pieces {
-			t.Errorf("pieces: %v, and the next page is %+v", pieces, next)
-		}
-	}
-}

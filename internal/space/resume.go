@@ -57,14 +57,14 @@ func (v *View) resumeFor(pull *Pull) (s resume, first bool) {
 	return s, false
 }
 
-// scopeOf returns how the tokens that a pull can use begin. Pages that may hold pieces are of no use
-// to a device that takes none, and a lone replica's store may be an older copy when it is next opened.
+// scopeOf returns how the tokens that a pull can use begin. A lone replica's store may be an older
+// copy when it is next opened.
 func (v *View) scopeOf(pull *Pull) string {
 	var opening uint64
 	if pull.Lone {
 		opening = v.reader.machine.store.opening
 	}
-	return wire.Freeze(wire.AppendUint(wire.AppendBool(nil, pull.Pieces), opening))
+	return wire.Freeze(wire.AppendUint(nil, opening))
 }
 
 // numbers lists what a token holds, between its scope and its two records.

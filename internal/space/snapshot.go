@@ -82,7 +82,7 @@ func (p *pager) lastChange(found unmerged) (position uint64) {
 
 func (p *pager) add(found unmerged) {
 	record := p.keyed(found, &p.record)
-	if p.pull.Pieces && len(record.Body) > wholeRecordPieces*p.reader.machine.store.config.pieceBytes {
+	if len(record.Body) > wholeRecordPieces*p.reader.machine.store.config.pieceBytes {
 		p.addPiece(found)
 	} else {
 		p.put(*record)

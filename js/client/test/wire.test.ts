@@ -42,7 +42,7 @@ const identity = { token: "t", author: "ana", level: 1, epoch: 99, revision: 5, 
 const writer = { subject: "tech-1", author: "ana", launch: 12, seq: 4, version: 2 };
 
 const fromDevice: DeviceFrame[] = [
-  { kind: "hello", protocol: 1, ...app, ...identity },
+  { kind: "hello", protocol: 2, ...app, ...identity },
   { kind: "follow", space, cursor: 300, resume: "\x01\xff", tail: true },
   { kind: "leave", space },
   { kind: "push", runs: [{ space, launch: MAX, seq: 4, ...app, edits }] },
