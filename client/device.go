@@ -18,6 +18,9 @@ func (d *device) Hello(hello *wire.Hello) {
 	defer d.mu.Unlock()
 	hello.Author, hello.Version, hello.Fingerprint = d.identity.Author, d.version.Number, d.version.Fingerprint
 	hello.Epoch, hello.Revision = d.identity.Epoch, d.catalog.Revision()
+	if hello.Revision > 0 {
+		hello.Digest = d.catalog.Entries()[hello.Revision-1].Digest
+	}
 }
 
 func (d *device) Follow(follow *wire.Follow) {

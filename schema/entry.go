@@ -17,6 +17,8 @@ type Entry struct {
 	Kind     EntryKind `json:"kind"`
 	Number   uint32    `json:"number"`
 	Version  *Version  `json:"version,omitempty"`
+	// Digest is set only in what a device is sent. It stands for this entry and all before it.
+	Digest uint64 `json:"digest,omitempty"`
 
 	// The rest is for people, and is not sent to devices.
 	Source string `json:"source,omitempty"` // the migration file

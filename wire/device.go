@@ -13,6 +13,9 @@ type Hello struct {
 	// Home, unless empty, is the space that the device uses most, and says that the device would
 	// move to a node that holds it. See [Moved].
 	Home string
+	// Digest is that of the entry at Revision, or 0 if it came with none. It tells the device's entries
+	// from others that took their place after a lone node was put back to an older copy.
+	Digest uint64
 }
 
 // Understood reports whether this release speaks the device's protocol.
@@ -23,7 +26,7 @@ func (*Hello) kind() byte { return kindHello }
 func (f *Hello) append(b []byte) []byte {
 	b = AppendString(AppendString(AppendUint(b, f.Protocol), f.Token), f.Author)
 	b = AppendUint(AppendString(AppendUint(b, f.Version), f.Fingerprint), f.Level)
-	return AppendString(AppendUint(AppendUint(b, f.Epoch), f.Revision), f.Home)
+	return appendOptional(AppendString(AppendUint(AppendUint(b, f.Epoch), f.Revision), f.Home), f.Digest)
 }
 
 func (f *Hello) read(r *Reader) {
@@ -33,7 +36,7 @@ func (f *Hello) read(r *Reader) {
 	}
 	f.Token, f.Author = r.Text(), r.Text()
 	f.Version, f.Fingerprint, f.Level = r.Uint32(), r.Text(), r.Uint32()
-	f.Epoch, f.Revision, f.Home = r.Uint(), r.Uint(), r.Text()
+	f.Epoch, f.Revision, f.Home, f.Digest = r.Uint(), r.Uint(), r.Text(), readOptional(r)
 }
 
 // Follow asks for everything in a space after Cursor, and then for its changes as they happen.

@@ -87,6 +87,10 @@ var frames = []wire.Frame{
 
 // since2 are the frames that gained a last field in protocol 2. Where it is zero it is left out.
 var since2 = []wire.Frame{
+	&wire.Hello{
+		Protocol: 2, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint,
+		Level: 1, Epoch: 99, Revision: 5, Home: "n:c", Digest: value.MaxSafeInt,
+	},
 	&wire.Follow{Space: "n:c", Cursor: 300, Time: 1798761600000},
 	&wire.Snapshot{Space: "n:c", Cursor: 9, Time: 1798761600000},
 	&wire.Push{Runs: []wire.Run{{Space: "n:c", Launch: 12, Seq: 4, Version: 2, Fingerprint: fingerprint, Edits: edits}}, Skip: true},

@@ -43,6 +43,9 @@ func (c *conn) greet(hello *wire.Hello) error {
 		Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
 	}
+	if err := c.checkCatalog(hello); err != nil {
+		return err
+	}
 	if g.Shards.Translator().Catalog().Version(hello.Version) == nil {
 		if err := c.learnCatalog(); err != nil {
 			return busy("the catalog cannot be read just now")

@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		ahead: with.NewCounter(prometheus.CounterOpts{
 			Name: "shapeshift_cursors_past_head_total",
-			Help: "Devices found to have seen changes that a log does not hold: a sign of an old copy of the data.",
+			Help: "Devices found to have seen changes or catalog entries that the cluster does not hold: a sign of an old copy of the data.",
 		}),
 		applied: edits.WithLabelValues("applied"), rejected: edits.WithLabelValues("rejected"),
 		liveAck: ack.WithLabelValues("live"), backlogAck: ack.WithLabelValues("backlog"),

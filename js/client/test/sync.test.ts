@@ -24,6 +24,16 @@ async function editing(version = 1) {
 
 const deleted = { seq: 1, count: 1, code: "record_deleted", reason: "gone" } as const;
 
+test("a device says which catalog it holds, by the digest that its last entry came with", async () => {
+  const { db, line, server, storage } = await editing();
+  expect(line.hello.digest).toBeUndefined();
+  const entry = JSON.stringify({ revision: 6, kind: "retire", number: 2, digest: 77 });
+  await line.say({ kind: "catalog", entry });
+  await db.close();
+  await launch(1, { storage, ...server.options });
+  expect((await server.accept()).hello).toMatchObject({ revision: 6, digest: 77 });
+});
+
 describe("verdicts and the feed", () => {
   test("a verdict that comes before the change does not make the view flicker", async () => {
     const { db, line, edit, titles, run } = await editing();

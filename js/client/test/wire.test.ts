@@ -84,6 +84,7 @@ const fromServer: ServerFrame[] = [
 
 /** The frames that gained a last field in protocol 2. */
 const fromDevice2: DeviceFrame[] = [
+  { kind: "hello", protocol: 2, ...app, ...identity, digest: MAX },
   { kind: "follow", space, cursor: 300, resume: "", tail: false, time: 1798761600000 },
   { kind: "push", runs: [{ space, launch: 12, seq: 4, ...app, edits }], skip: true },
 ];

@@ -115,6 +115,8 @@ export interface Entry {
   kind: "publish" | "amend" | "rollback" | "retire";
   number: number;
   version?: Version;
+  /** Stands for this entry and all before it. Only the server makes or compares one. */
+  digest?: number;
 }
 
 /** What an app carries: its version, and every version that this one needs, oldest first. */

@@ -80,8 +80,9 @@ export class Session {
     const { author, epoch } = device(this.rows);
     const { version, fingerprint } = this.lenses();
     const revision = this.rows.all(CATALOG).size;
+    const digest = this.rows.get(CATALOG, numbered(revision))?.digest;
     const app = { protocol: PROTOCOL, version, fingerprint, level: LEVEL };
-    return { kind: "hello", ...app, token, author, epoch, revision, home };
+    return { kind: "hello", ...app, token, author, epoch, revision, home, digest };
   }
 
   /** Reports whether the server owes an answer. */

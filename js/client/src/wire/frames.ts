@@ -23,6 +23,8 @@ export interface Hello {
   epoch: number;
   revision: number;
   home: string;
+  /** Of the last catalog entry, if it came with one. */
+  digest?: number;
 }
 
 /** Consecutive edits that one launch made to one space under one version. */
@@ -124,7 +126,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
   switch (f.kind) {
     case "hello":
       w.number(f.protocol).text(f.token).text(f.author).number(f.version).text(f.fingerprint);
-      return w.number(f.level).number(f.epoch).number(f.revision).text(f.home);
+      w.number(f.level).number(f.epoch).number(f.revision).text(f.home);
+      return f.digest ? w.number(f.digest) : w;
     case "follow":
       w.text(f.space).number(f.cursor).opaque(f.resume).flag(f.tail);
       return f.time ? w.number(f.time) : w;

@@ -78,6 +78,7 @@ const READERS: ((r: Reader) => DeviceFrame)[] = [
     epoch: r.number(),
     revision: r.number(),
     home: r.text(),
+    digest: r.more ? r.number() : undefined,
   }),
   (r) => ({
     kind: "follow",
