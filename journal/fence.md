@@ -86,6 +86,10 @@ The clock need not be right: the check fails only if two histories have the same
 trimmed cannot be checked, so the device takes a snapshot, as it would have for any position before that one. An unfinished snapshot
 has no such position, so a lone node begins it again after a restart.
 
+HTTP cursors carry the same time, in every cluster, and get 410 if it is wrong (`TestASingleNodeNoticesAnHTTPCursorFromALostHistory`).
+Before, one that the log had overtaken skipped the changes up to its position. A cursor at the very floor of a trimmed log
+cannot be checked, so the feed calls it trimmed, one position sooner than it need.
+
 A lost migration moves no cursor. A device kept its entries, and passed over those that took their revisions, so it read the log
 through other lenses than the server's (`TestASingleNodeNoticesALostMigration`). The fingerprint in Hello covers only the app's own
 version. So each entry now comes with a digest of it and all before it, which the device sends back and never computes. It is of content

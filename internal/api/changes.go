@@ -113,29 +113,28 @@ func (f *follower) catchUp() error {
 		}
 		answer, err := askSpace(f.Server, f.call, reads.Changes, f.question)
 		if err == nil {
-			err = f.send(answer.Bytes, answer.Body.Positions)
+			err = f.send(answer.Bytes, answer.Body.Cursors)
 		}
 		if err != nil {
 			return err
 		}
-		f.question.After, f.left = answer.Body.Through, f.left-len(answer.Body.Positions)
-		f.revision = answer.Revision
-		if end = cmp.Or(end, answer.Head); f.question.After >= end {
+		f.question.After, f.left = answer.Body.Through, f.left-len(answer.Body.Cursors)
+		f.question.AfterTime, f.revision = 0, answer.Revision // only the caller's cursor needs checking
+		if end = cmp.Or(end, answer.Head.Position); f.question.After >= end {
 			break
 		}
 	}
 	return nil
 }
 
-// send passes on lines of changes, which are at these positions.
-func (f *follower) send(lines []byte, positions []uint64) error {
+// send passes on lines of changes, which have these cursors.
+func (f *follower) send(lines []byte, cursors []model.Cursor) error {
 	if f.format == ndjson {
 		return f.call.stream(f.format, lines)
 	}
 	var events []byte
 	for line := range bytes.Lines(lines) {
-		cursor := model.Cursor{Position: positions[0], Epoch: f.question.Epoch}
-		events, positions = fmt.Appendf(events, "id: %s\ndata: %s\n", cursor, line), positions[1:]
+		events, cursors = fmt.Appendf(events, "id: %s\ndata: %s\n", cursors[0], line), cursors[1:]
 	}
 	return f.call.stream(f.format, events)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/lens"
 )
 
@@ -162,4 +163,25 @@ func TestEventsResumeByTheirID(t *testing.T) {
 	s.get(crew + "/changes?version=3&after=" + cursor.String()).fails(model.Restored)
 	s.get(crew + "/changes?version=3&after=4").fails(model.BadRequest)
 	s.get(crew + "/changes?version=3&after=soon").fails(model.BadRequest)
+}
+
+// The change at the floor is gone, so nothing says that it was the one which the caller saw.
+func TestACursorThatCannotBeCheckedIsTrimmed(t *testing.T) {
+	t.Parallel()
+	s := start(t, func(c *node.Config) { c.LogBytes = 1 })
+	s.write(1, "w", 1, create("i1", `{"title": "a"}`))
+	path := crew + "/changes?version=1&follow=false&after="
+	first := s.get(path).header.Get(model.CursorHeader)
+	s.write(1, "w", 2, update("i1", `{"title": "b"}`))
+	for deadline := time.Now().Add(patience); decode[model.Log](s.get(crew+"/log").body).Floor == 0; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the log was not trimmed")
+		}
+	}
+	s.get(path + first).fails(model.Trimmed)
+	rest := s.get(path + decode[model.Problem](s.get(path+first).body).Oldest.String())
+	rest.holds(`{"position": 2}`)
+	if atHead := s.get(path + rest.header.Get(model.CursorHeader)); atHead.status != 200 {
+		t.Errorf("a reader that is level got %s", atHead.body)
+	}
 }

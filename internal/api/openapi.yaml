@@ -651,7 +651,7 @@ components:
 
   schemas:
     Version: { type: integer, minimum: 1 }
-    Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr }
+    Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
     Code: { type: string, enum: [invalid, record_missing, record_deleted, forbidden, too_large, overtaken] }

@@ -49,20 +49,20 @@ func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 		q.AfterKey = c.after()
 	}
 	if form&afterCursor != 0 {
-		q.After, err = positionOf(cmp.Or(c.after(), "0"), q.Epoch)
+		q.After, q.AfterTime, err = placeOf(cmp.Or(c.after(), "0"), q.Epoch)
 	}
 	return q, err
 }
 
-func positionOf(text string, epoch uint64) (uint64, error) {
+func placeOf(text string, epoch uint64) (position, time uint64, err error) {
 	cursor, err := model.ParseCursor(text)
 	switch {
 	case err != nil:
-		return 0, model.BadRequest.With("%v", err)
+		return 0, 0, model.BadRequest.With("%v", err)
 	case cursor.Epoch != 0 && cursor.Epoch != epoch:
-		return 0, pastEpoch()
+		return 0, 0, pastEpoch()
 	}
-	return cursor.Position, nil
+	return cursor.Position, cursor.Time, nil
 }
 
 func pastEpoch() error {
@@ -89,7 +89,7 @@ func askSpace[T any](
 		return answer, pastEpoch()
 	}
 	if !c.streaming {
-		c.w.Header().Set(model.CursorHeader, model.Cursor{Position: answer.Head, Epoch: q.Epoch}.String())
+		c.w.Header().Set(model.CursorHeader, answer.Head.String())
 		c.w.Header().Set(model.RevisionHeader, strconv.FormatUint(answer.Revision, 10))
 	}
 	if answer.Problem != nil {

@@ -1,10 +1,16 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/local"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
@@ -41,5 +47,50 @@ func TestASingleNodeNoticesALostMigration(t *testing.T) {
 	s.agree("kept0 offline0 offline1", overtaken, ahead, innocent)
 	if told := s.metric(only, "shapeshift_cursors_past_head_total"); told != 0 {
 		t.Errorf("a restart made %v devices start over", told)
+	}
+}
+
+// read returns the body of a read of the crew's space, and the cursor in its header.
+func (s *site) read(path string) (body, cursor string, err error) {
+	response, err := s.Do(s.ctx, http.MethodGet, "/v1/spaces/"+crew+"/"+path, nil)
+	if err != nil {
+		return "", "", err
+	}
+	all, err := io.ReadAll(response.Body)
+	return string(all), response.Header.Get(model.CursorHeader), errors.Join(err, response.Body.Close())
+}
+
+func TestASingleNodeNoticesAnHTTPCursorFromALostHistory(t *testing.T) {
+	t.Parallel()
+	const changes = "changes?version=1&follow=false&after="
+	s := start(t, local.Config{Shards: 1, Migrations: migrations})
+	only := s.local.Nodes[0]
+	s.write("kept", 1)
+	_, kept, err := s.read("records/inspections?version=1")
+	s.check(err)
+	putBack := s.copyDisks(only)
+	s.up(only)
+	s.write("lost", 2)
+	lines, ofHeader, err := s.read(changes + kept)
+	s.check(err)
+	ofLine := strings.Split(lines, `"`)[3] // a line begins with its cursor
+	ofPage := must.Get(admin.Get[model.Log](s.ctx, s.Client, "/v1/spaces/"+crew+"/log?limit=2")).Next.String()
+	putBack()
+	s.up(only)
+
+	refused := func(when string) {
+		for _, cursor := range []string{ofHeader, ofLine, ofPage} {
+			for _, path := range []string{changes, "log?after="} {
+				if _, _, err := s.read(path + cursor); !admin.Is(err, model.Restored) {
+					t.Errorf("%s, %s%s got %v", when, path, cursor, err)
+				}
+			}
+		}
+	}
+	refused("ahead of the log")
+	s.write("new", 3)
+	refused("overtaken")
+	if lines, _, err := s.read(changes + kept); err != nil || strings.Count(lines, "\n") != 3 {
+		t.Errorf("a cursor from before the copy got %q, %v", lines, err)
 	}
 }

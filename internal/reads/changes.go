@@ -8,14 +8,15 @@ import (
 
 // A Stretch is the applied edits of a log up to a position.
 type Stretch struct {
-	Positions []uint64 // of the answer's lines, each a model.Change
-	Through   uint64
+	Cursors []model.Cursor // of the answer's lines, each a model.Change
+	Through uint64
 }
 
 // Changes reads the applied edits after After, as the reader's version sees them.
 var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 	stretch := Stretch{Through: s.After}
-	if s.After < s.Floor() {
+	// A cursor at the floor cannot be checked against its change.
+	if s.After < s.Floor() || s.After == s.Floor() && s.AfterTime != 0 {
 		problem := model.Trimmed.With("the log of %s is trimmed through position %d: "+
 			"read the records again, and follow from the cursor of the first page", s.Space, s.Floor())
 		problem.Oldest = s.cursor(s.Floor())
@@ -31,7 +32,8 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		if edit.body == "" {
 			continue
 		}
-		change := model.Change{Cursor: *s.cursor(edit.position()), Origin: edit.origin(), Ops: []model.Translated{}}
+		cursor := model.Cursor{Position: edit.position(), Epoch: s.Epoch, Time: edit.change.Time}
+		change := model.Change{Cursor: cursor, Origin: edit.origin(), Ops: []model.Translated{}}
 		for i := range edit.ops {
 			op := &edit.ops[i]
 			if translated := s.translate(records[keyOf(op)], op, edit.place); translated != nil {
@@ -40,7 +42,7 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 			s.advance(records[keyOf(op)], op, i, edit.place)
 		}
 		room.take(s.write(&change))
-		stretch.Positions = append(stretch.Positions, edit.position())
+		stretch.Cursors = append(stretch.Cursors, cursor)
 	}
 	return stretch, nil
 })

@@ -38,15 +38,18 @@ type Question struct {
 	After    uint64
 	AfterKey string
 	Limit    int
+	// AfterTime is the time that the cursor gave for the change at After, or 0.
+	AfterTime uint64
 	// Epoch is the cluster's, for the cursors in the answer.
 	Epoch uint64
 }
 
 // An Answer has a body unless it has a problem, and in both cases says when it was true.
 type Answer[T any] struct {
-	Head, Revision uint64
-	Problem        *model.Problem
-	Body           T
+	Head     model.Cursor
+	Revision uint64
+	Problem  *model.Problem
+	Body     T
 	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
 	// once, here, as the API will send them.
 	space.Verbatim
@@ -66,7 +69,7 @@ type scene struct {
 func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read[Question, Answer[T]] {
 	answer := func(r *space.Reader, q Question) (Answer[T], error) {
 		s := &scene{Question: q, View: r.Space(q.Space), t: r.Translator()}
-		a := Answer[T]{Head: s.Head(), Revision: s.t.Catalog().Revision(), Problem: s.resolve()}
+		a := Answer[T]{Head: *s.cursor(s.Head()), Revision: s.t.Catalog().Revision(), Problem: s.resolve()}
 		if a.Problem == nil {
 			a.Body, a.Problem = run(s)
 		}
@@ -88,6 +91,9 @@ func (s *scene) resolve() *model.Problem {
 	catalog := s.t.Catalog()
 	version := catalog.Version(s.Version)
 	switch {
+	case s.AfterTime != 0 && s.After > s.Floor() && s.TimeAt(s.After) != s.AfterTime:
+		return model.Restored.With("the log no longer holds the change at the cursor, " +
+			"so the cluster has been put back to an older copy of its data: read the records again")
 	case s.After > s.Head():
 		return model.BadRequest.With("the cursor is past the end of the log, which is at %d", s.Head())
 	case s.Version == 0:
@@ -124,5 +130,5 @@ func Retired(catalog *schema.Catalog, version uint32) *model.Problem {
 }
 
 func (s *scene) cursor(position uint64) *model.Cursor {
-	return &model.Cursor{Position: position, Epoch: s.Epoch}
+	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position)}
 }

@@ -91,13 +91,17 @@ func (v *View) checkCursor(p *Pull) (forked, unsure bool) {
 	if p.Cursor <= v.floor {
 		return false, true
 	}
-	return v.timeAt(p.Cursor) != p.Time, false
+	return v.TimeAt(p.Cursor) != p.Time, false
 }
 
-// timeAt returns the time of the change that holds a position, or 0 if the log does not.
-func (v *View) timeAt(position uint64) uint64 {
+// TimeAt returns the time of the change that holds a position, or 0 if the log does not.
+func (v *View) TimeAt(position uint64) uint64 {
 	if position > v.floor {
-		for change := range v.Log(position - 1) {
+		for _, frame := range v.frames(position - 1) {
+			var change wire.Change // of which nothing is kept, so that a large one need not be copied
+			if _, err := wire.DecodeChange(wire.Freeze(frame), &change); err != nil {
+				v.reader.fail(corrupt(err))
+			}
 			return change.Time
 		}
 	}

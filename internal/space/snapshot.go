@@ -183,7 +183,7 @@ func (p *pager) addChanged() bool {
 
 func (p *pager) finish() {
 	if p.page.Cursor = p.head; p.pull.Lone {
-		p.page.Time = p.timeAt(p.head)
+		p.page.Time = p.TimeAt(p.head)
 	}
 	for w, progress := range p.writers(p.pull.Author) {
 		if w.Subject == p.pull.Subject && w.Launch != 0 && progress.through > p.pull.Cursor {

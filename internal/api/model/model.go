@@ -76,26 +76,34 @@ func (k Kind) With(format string, args ...any) *Problem {
 }
 
 // A Cursor is a place in a space's log. It carries the cluster's epoch, because after a restore
-// from backup the same position holds another edit. As text it is "17.e3k9"; a bare position
-// means the present epoch.
-type Cursor struct{ Position, Epoch uint64 }
+// from backup the same position holds another edit. It also carries the time of the change there, if
+// the log has it, because putting back an older copy of a disk begins no epoch. As text it is
+// "17.e3k9.tm5x2"; a bare position means the present history.
+type Cursor struct{ Position, Epoch, Time uint64 }
 
-// epochBase keeps cursors short.
-const epochBase = 36
+// cursorBase keeps cursors short.
+const cursorBase = 36
 
 func (c Cursor) String() string {
 	text := strconv.FormatUint(c.Position, 10)
 	if c.Epoch != 0 {
-		text += ".e" + strconv.FormatUint(c.Epoch, epochBase)
+		text += ".e" + strconv.FormatUint(c.Epoch, cursorBase)
+	}
+	if c.Time != 0 {
+		text += ".t" + strconv.FormatUint(c.Time, cursorBase)
 	}
 	return text
 }
 
 // ParseCursor reads what [Cursor.String] wrote.
 func ParseCursor(text string) (c Cursor, err error) {
-	position, epoch, hasEpoch := strings.Cut(text, ".e")
+	front, time, hasTime := strings.Cut(text, ".t")
+	position, epoch, hasEpoch := strings.Cut(front, ".e")
 	if c.Position, err = strconv.ParseUint(position, 10, 64); err == nil && hasEpoch {
-		c.Epoch, err = strconv.ParseUint(epoch, epochBase, 64)
+		c.Epoch, err = strconv.ParseUint(epoch, cursorBase, 64)
+	}
+	if err == nil && hasTime {
+		c.Time, err = strconv.ParseUint(time, cursorBase, 64)
 	}
 	if err != nil || c.Position > value.MaxSafeInt {
 		return Cursor{}, fmt.Errorf("%.40q is not a cursor", text)
