@@ -75,7 +75,6 @@ forged token in `FuzzConnection` had become weaker, since a lone node threw it a
 
 ## Known and not fixed (reasoned, not reproduced)
 
-- The conflicts of one edit with one record go in one page. If it overwrites more than 64 MiB unseen, neither author's device can take a snapshot from before it.
 - While a quorum needs a follower that has rejected entries and acknowledged none since, a read can wait 0.4 s, as most answers to heartbeats are dropped.
 
 # A review of the changes for speed

@@ -48,6 +48,11 @@ So a record can go in pieces, cut between one edit's cells and the next. Pieces 
 but that needs no rule: a record that changed is sent again. It also means that one which changes faster than it
 downloads never arrives, so only those over 56 MiB are cut.
 
+What one edit overwrites of such a record is as large, and each value is a conflict for both authors. They all went in one page, which
+no device would take (`TestTheConflictsOfOneEditWithOneRecordComeInPages`). Every replica finds one edit's conflicts with one record in
+the same order, so a token can count how many have been sent. They are cut every 8 MiB, and not at the usual size of a page, since
+each page reads them all again.
+
 ## How it is tested
 
 The model test in `internal/space` pulls one page at a time between random writes, folds, trims, crashes

@@ -166,7 +166,7 @@ func (s server) forgeResume(t testing.TB, target string) string {
 		Runs: []shards.Run{{Run: run(own, 1, 1, create("a", strings.Repeat("x", 900<<10)), create("b", "b"))}},
 	}))
 	given := wire.NewReader(must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: own, Snapshot: true, Lone: true})).Resume)
-	forged := string(wire.AppendUint(nil, given.Uint())) + "\x03" + strings.Repeat("\x00", 10)
+	forged := string(wire.AppendUint(nil, given.Uint())) + "\x03" + strings.Repeat("\x00", 11)
 	page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: target, Resume: forged, Lone: true}))
 	if frame, _, _ := wire.NextFrame(page.Frames); frame.(*wire.Snapshot).First {
 		t.Fatal("the forged token is out of date")

@@ -3,12 +3,15 @@ package space
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -114,6 +117,38 @@ func TestTheConflictsOfOneEditComeInPages(t *testing.T) {
 	r.view(crew, func(v *View) { want = slices.Collect(v.Conflicts(0)) })
 	if _, got := r.snapshot(func(int) { must.Get(r.foldOnce(crew)) }); len(want) != largeRecords ||
 		!slices.Equal(got, want) {
+		t.Errorf("got %d conflicts of %d", len(got), len(want))
+	}
+}
+
+// A record can be larger than a message, and so can what one edit overwrites of it.
+func TestTheConflictsOfOneEditWithOneRecordComeInPages(t *testing.T) {
+	const fields = 24
+	file, all := "version: 1\nsteps:\n  - create: scans\n    fields:\n", map[string]any{}
+	for i := range fields {
+		file += fmt.Sprintf("      f%d: string\n", i)
+		all[fmt.Sprint("f", i)] = "blank"
+	}
+	dir := t.TempDir()
+	must.Do(t, os.WriteFile(filepath.Join(dir, "001_scans.yaml"), []byte(file), 0o600))
+	r := newRig(t, must.Get(migration.Catalog(dir)), Config{pieceBytes: largeRecordBytes})
+	defer r.close()
+	var blanks []lens.NamedOp
+	seq := uint64(0)
+	for _, id := range []string{"a", "b"} {
+		for field := range all {
+			seq++
+			set := map[string]any{field: strings.Repeat(".", largeRecordBytes)}
+			r.submit(tablet, r.run(seq, 1, op("create", "scans", id, set)))
+		}
+		blanks = append(blanks, op("update", "scans", id, all))
+	}
+	edit := wire.Edit{Ops: must.Get(r.translator.Load().Resolve(1, blanks))}
+	r.submit(Writer{"bo", "office", 1}, Run{Space: crew, Seq: 1, Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+
+	var want []lens.Conflict
+	r.view(crew, func(v *View) { want = slices.Collect(v.Conflicts(0)) })
+	if _, got := r.snapshot(func(int) { r.foldAll() }); len(want) != 2*fields || !slices.Equal(got, want) {
 		t.Errorf("got %d conflicts of %d", len(got), len(want))
 	}
 }

@@ -31,9 +31,10 @@ type resume struct {
 	phase     uint64
 	exact     uint64   // the pages so far hold every change through this position
 	since     uint64   // phase 1 sends the records that changed after this position
-	after     recordID // the last record of what a page ended within: phase 1, a stretch, an edit's conflicts
+	after     recordID // the last record of phase 1 or of a stretch, or the next of an edit's conflicts
 	until     uint64   // the end of the stretch of the log that phase 3 is part way through, or 0
 	conflicts uint64   // conflicts through this position have been sent
+	within    uint64   // and so have this many of the next edit's with the record after
 	sent      uint64   // bytes of records
 	split     place    // a record whose cells after this position are yet to be sent, or zero
 }
@@ -52,7 +53,7 @@ func (v *View) resumeFor(pull *Pull) (s resume, first bool) {
 	case !ok, max(s.exact, s.until) > v.head, trimmed && s.sent > maxSnapshotCopies*v.recordBytes:
 		return resume{phase: phaseRecords, exact: v.head, conflicts: pull.Cursor}, true
 	case trimmed:
-		s.phase, s.since, s.exact, s.until, s.after = phaseRecords, s.exact, v.head, 0, recordID{}
+		s.phase, s.since, s.exact, s.until, s.after, s.within = phaseRecords, s.exact, v.head, 0, recordID{}, 0
 	}
 	return s, false
 }
@@ -69,7 +70,7 @@ func (v *View) scopeOf(pull *Pull) string {
 
 // numbers lists what a token holds, between its scope and its two records.
 func (s *resume) numbers() []*uint64 {
-	return []*uint64{&s.phase, &s.exact, &s.since, &s.conflicts, &s.until, &s.sent, &s.split.position}
+	return []*uint64{&s.phase, &s.exact, &s.since, &s.conflicts, &s.until, &s.sent, &s.split.position, &s.within}
 }
 
 func (s *resume) token(scope string) string {

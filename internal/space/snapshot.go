@@ -127,23 +127,36 @@ func (p *pager) addConflicts() bool {
 	if p.conflicts >= p.exact {
 		return true
 	}
-	sent := place{p.conflicts + 1, p.after}
-	for c := range p.conflictsAfter(sent) {
+	from := place{p.conflicts + 1, p.after}
+	at, passed := from, uint64(0)
+	for c := range p.conflictsFrom(from) {
 		if c.Won.Position > p.exact {
 			break
 		}
-		if p.room <= 0 && placeOf(&c) != sent {
-			p.conflicts, p.after = sent.position-1, sent.recordID
+		if placeOf(&c) != at {
+			at, passed = placeOf(&c), 0
+		}
+		switch {
+		case at == from && passed < p.within: // an earlier page had it
+		case p.room <= 0 && passed == 0, p.room <= -p.reader.machine.store.config.pieceBytes:
+			// Each page that holds a part of a place reads all of it, so only a large one is cut.
+			p.conflicts, p.after, p.within = at.position-1, at.recordID, passed
 			return false
+		default:
+			p.addConflict(c)
 		}
-		sent, p.room = placeOf(&c), p.room-conflictScanBytes
-		if c.Won.Author == p.pull.Author || c.Lost.Author == p.pull.Author {
-			p.page.Conflicts = append(p.page.Conflicts, c)
-			p.room -= len(c.ID) + len(c.Won.Value) + len(c.Lost.Value)
-		}
+		passed++
 	}
-	p.conflicts, p.after = p.exact, recordID{}
+	p.conflicts, p.after, p.within = p.exact, recordID{}, 0
 	return true
+}
+
+func (p *pager) addConflict(c lens.Conflict) {
+	p.room -= conflictScanBytes
+	if c.Won.Author == p.pull.Author || c.Lost.Author == p.pull.Author {
+		p.page.Conflicts = append(p.page.Conflicts, c)
+		p.room -= len(c.ID) + len(c.Won.Value) + len(c.Lost.Value)
+	}
 }
 
 func (p *pager) authorHasWritten() bool {

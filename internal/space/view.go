@@ -171,24 +171,24 @@ func (v *View) indexedChildren(table, link schema.Slot, parent string) iter.Seq2
 
 // Conflicts ranges over the conflicts whose winning write is after a position, in log order.
 func (v *View) Conflicts(after uint64) iter.Seq[lens.Conflict] {
-	return v.conflictsAfter(place{position: min(after, v.head) + 1})
+	return v.conflictsFrom(place{position: min(after, v.head) + 1})
 }
 
-func (v *View) conflictsAfter(after place) iter.Seq[lens.Conflict] {
+func (v *View) conflictsFrom(from place) iter.Seq[lens.Conflict] {
 	return func(yield func(lens.Conflict) bool) {
 		each := func(conflicts []lens.Conflict) bool {
 			for _, c := range conflicts {
-				if placeOf(&c).compare(after) > 0 && !yield(c) {
+				if placeOf(&c).compare(from) >= 0 && !yield(c) {
 					return false
 				}
 			}
 			return true
 		}
-		if after.position > v.head {
+		if from.position > v.head {
 			return
 		}
 		prefix := v.key(kindConflicts)
-		for _, stored := range v.reader.scan(prefix, prefix.clone().place(after)) {
+		for _, stored := range v.reader.scan(prefix, prefix.clone().place(from)) {
 			var kept keptConflicts
 			v.reader.fail(decode(string(stored), kept.read))
 			if !each(kept.conflicts) {
