@@ -20,6 +20,24 @@ One budget for the whole node would have been simpler than one for each subject,
 stall everyone. For the same reason a subject's pulls are counted by shard: in one pool, those stuck on a shard
 with no quorum would hold up the rest. The budgets for frames, backlogs and pulls are reasoned, and have no test of their own.
 
+## A subject that reads nothing
+
+Each connection could have about 3 MiB waiting, and more with large records, so one subject could hold 3 GiB. Now what waits beyond 32 KiB
+for each is paid for from 128 MiB for the subject ([`unread.go`](../internal/gateway/unread.go)).
+
+| One subject, reading nothing | Before | After |
+|---|---|---|
+| 128 connections follow four spaces of 900 KiB | 451 MiB | 131 MiB |
+| 512 connections are sent one change of 900 KiB | 458 MiB | 131 MiB |
+
+These were only reasoned about. Dropping the connections that hold most would drop honest slow devices too. A shorter write timeout would
+do the same, and bound nothing. Reserving room before each pull would make a device that has missed nothing wait behind downloads, and
+would not cover a page of 56 MiB. So a page is read first, and let go if there is no room: a subject that is short of room reads
+some pages twice. A change that there is no room for is pulled later, as for any device that falls behind, and verdicts become a request to wait.
+Sending a change to a device that keeps up costs two more comparisons, and takes no shared lock.
+
+The price is that a thousand slow devices which share one subject and one node have about 250 pages on their way at once, and take turns.
+
 ## Fuzzing
 
 No input from a device or an HTTP caller crashed anything. Commands did, which only a node can propose, but which

@@ -33,7 +33,8 @@ const (
 type budget struct {
 	frames         *rate.Limiter
 	large, backlog *semaphore.Weighted
-	pulls          sync.Map // shard -> *semaphore.Weighted
+	unread         *semaphore.Weighted // see unread.go
+	pulls          sync.Map            // shard -> *semaphore.Weighted
 }
 
 func newBudget() *budget {
@@ -41,6 +42,7 @@ func newBudget() *budget {
 		frames:  rate.NewLimiter(subjectFramesPerSecond, subjectFrameBurst),
 		large:   semaphore.NewWeighted(largePerSubject),
 		backlog: semaphore.NewWeighted(subjectBacklogBytes),
+		unread:  semaphore.NewWeighted(subjectUnreadBytes),
 	}
 }
 

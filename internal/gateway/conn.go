@@ -44,6 +44,7 @@ type conn struct {
 	revision uint64      // of the catalog, as far as it has been queued for the device
 	pushing  bool
 	outbox
+	tab
 	feeds
 	steering
 }
@@ -65,6 +66,7 @@ func (c *conn) serve() {
 	}
 	c.sightAgain(0)
 	c.leaveAll()
+	c.awaitSettled()
 	c.gateway.subjects.release(c.subject)
 }
 

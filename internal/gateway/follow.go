@@ -156,7 +156,7 @@ func (f *follow) Changed(u feed.Update) {
 	f.head = max(f.head, u.Head)
 	switch {
 	case f.left || f.pulling || u.Head <= f.next.Cursor:
-	case u.First == f.next.Cursor+1 && u.Revision <= c.revision && c.queued < roomyBytes:
+	case u.First == f.next.Cursor+1 && u.Revision <= c.revision && c.queued < roomyBytes && c.afford(len(u.Frame)):
 		c.offer(u.Frame)
 		f.next.Cursor = u.Head
 	default:
@@ -212,15 +212,13 @@ func (f *follow) pull() (head uint64, ok bool) {
 			return 0, false
 		}
 		c.pulls++
-		c.mu.Unlock()
-		page, err := f.fetch()
-		c.mu.Lock()
-		// A page with a large record waits its turn: two could be more than may wait for a device.
-		for len(page.Frames) > roomyBytes && c.queued >= roomyBytes && !c.closing && !f.left {
-			c.roomy.Wait()
-		}
+		page, err := f.fetchAfforded()
+		f.awaitTurn(len(page.Frames))
 		c.pulls--
 		c.roomy.Broadcast()
+		if err != nil || f.left {
+			c.settle()
+		}
 		if err != nil {
 			// The pause is outside the limit, so that feeds whose shards work get their turn.
 			c.mu.Unlock()
@@ -235,10 +233,42 @@ func (f *follow) pull() (head uint64, ok bool) {
 		}
 		c.evolveLocked()
 		c.enqueue(page.Frames)
+		c.settle()
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)
 		f.next.Snapshot, f.next.Tail, f.next.Time = false, false, 0
 		return page.Head, true
 	}
+}
+
+// fetchAfforded fetches a page that the subject can afford. Nobody knows its size beforehand, so one
+// that is too much is let go, and fetched again once there is room. The caller holds conn.mu.
+func (f *follow) fetchAfforded() (space.Page, error) {
+	c := f.conn
+	for wanted := 0; ; {
+		var page space.Page
+		c.mu.Unlock()
+		reserved, err := c.subject.budget.reserve(c.ctx, wanted)
+		if err == nil {
+			page, err = f.fetch()
+		}
+		c.mu.Lock()
+		if c.paid += reserved; err != nil || f.left || c.afford(len(page.Frames)) {
+			return page, err
+		}
+		c.settle()
+		wanted = len(page.Frames) + len(page.Frames)/4 // it may have grown by then
+	}
+}
+
+// awaitTurn holds back a page with a large record: two could be more than may wait for a device.
+// The caller holds conn.mu.
+func (f *follow) awaitTurn(bytes int) {
+	c := f.conn
+	c.fetched += bytes
+	for bytes > roomyBytes && c.queued >= roomyBytes && !c.closing && !f.left {
+		c.roomy.Wait()
+	}
+	c.fetched -= bytes
 }
 
 // pastHead deals with a device that has seen what a log does not hold. With one replica, that is what

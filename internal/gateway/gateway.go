@@ -8,8 +8,8 @@
 // write, a push to decide or a space to catch up on, and what each may hold has a limit.
 //
 // A guide to the files: conn.go reads frames, and hands them to hello.go, push.go and follow.go;
-// outbox.go and pacer.go write; admission.go has the node's limits, and subjects.go and budget.go
-// those of one subject; steer.go sends a device to the leader of its shard.
+// outbox.go and pacer.go write; admission.go has the node's limits, and subjects.go, budget.go and
+// unread.go those of one subject; steer.go sends a device to the leader of its shard.
 package gateway
 
 import (

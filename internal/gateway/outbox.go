@@ -102,6 +102,7 @@ func (c *conn) refill(buffer *bytes.Buffer) (more, closing bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queued -= buffer.Len()
+	c.settle()
 	c.roomy.Broadcast()
 	buffer.Reset()
 	taken := 0
@@ -137,6 +138,8 @@ func (c *conn) closeLocked(reason *wire.Close) {
 func (c *conn) abort() {
 	c.mu.Lock()
 	c.stop()
+	c.aborted = true
+	c.settle()
 	c.mu.Unlock()
 	go c.socket.CloseNow() // it waits for the socket's other users
 }

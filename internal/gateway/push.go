@@ -89,7 +89,11 @@ func (c *conn) decide(p *push) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pushing = false
-	c.enqueue(encode(&verdicts))
+	answer := encode(&verdicts)
+	if !c.afford(len(answer)) { // the device sends the runs again, and they get the same verdicts
+		answer = encode(&wire.Verdicts{Wait: jitter(busyWait)})
+	}
+	c.enqueue(answer)
 }
 
 func (c *conn) submit(p *push) (outcomes []wire.Outcome, err error) {
