@@ -24,6 +24,7 @@ const (
 	crew        = "north:crew-12"
 	records     = 5000 // each with two photos, and written at version 1
 	pageRecords = 100
+	pageChanges = 500
 	readers     = 16
 	// tailEdits is about the longest tail that lasts under readers, who have a longer one folded.
 	tailEdits = 120
@@ -63,6 +64,8 @@ func measureReads() {
 				get(reader, fmt.Sprintf("changes?follow=false&version=%d", version), `{"cursor"`, int(w.seq))
 			})
 			fmt.Printf("the feed of %d edits at v%d: %.2f CPU-seconds\n", w.seq, version, spent)
+			spent = s.cpu(func() { pageThrough(reader, version, int(w.seq)) })
+			fmt.Printf("  in requests of %d: %.2f\n", pageChanges, spent)
 		}
 	}
 }
@@ -105,6 +108,14 @@ func readRecords(reader *admin.Client, i, size, version int) {
 		get(reader, path, `"url"`, 2*size)
 	} else { // photos have left the record
 		get(reader, path, `"pressure_kpa"`, size)
+	}
+}
+
+// pageThrough reads a feed of so many changes, with a request for each page.
+func pageThrough(reader *admin.Client, version, changes int) {
+	for after := 0; after < changes; after += pageChanges {
+		path := fmt.Sprintf("changes?follow=false&version=%d&limit=%d&after=%d", version, pageChanges, after)
+		get(reader, path, `{"cursor"`, min(pageChanges, changes-after))
 	}
 }
 
