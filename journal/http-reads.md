@@ -30,8 +30,10 @@ and two of `461e6f1`, side by side.
 
 ## The change feed
 
-A page may replay the log before it ([translating-the-past.md](translating-the-past.md)), so a whole feed was quadratic.
-At first we only made every page of a stream after the first ten times as large, which divides the quadratic part by up to ten.
+A page may replay the log before it ([translating-the-past.md](translating-the-past.md)), so a whole feed is quadratic.
+We considered keeping each reader's replayed records on the replica. That is linear, but it is a cache as large as a space, for
+each reader, that must be dropped on an amendment, a trim or a restore. Instead every page after the first is ten times as large,
+which divides the quadratic part by up to ten. It is still there, and would return with a much larger `--log-bytes`.
 
 | CPU-seconds for the whole feed at v5 | 30,000 edits | 105,000 edits |
 |---|---|---|
@@ -39,12 +41,10 @@ At first we only made every page of a stream after the first ten times as large,
 | After, on the same | 0.77 | 2.73 |
 | After, on the idle one | 0.65; 0.52 | 1.88; 1.78 |
 
-That did nothing for a caller who asks for one small page at a time. So a replica now keeps a [bookmark](../internal/reads/bookmark.go) for a feed that is read
-from the start of its log: the records as the last page left them, which the next takes up in place of a replay. We had feared that such a cache must be dropped at
-an amendment, a trim or a restore. It need not: its key holds the catalog's revision and the cursor's epoch and time, and a trim changes no past.
-An index from records to positions was rejected on paper, since a page that touches most records would still replay most of the log.
+That does nothing for a caller who asks for one small page at a time, so we did build the cache (`a0a2da2`). A replica kept the records as the
+last page left them, for the next to take up. It need not be dropped as we had feared, if its key holds the catalog's revision and the cursor's epoch and time.
 
-| CPU-seconds, median of three alternating runs on a busy machine | Before | With bookmarks |
+| CPU-seconds, median of three alternating runs on a busy machine | Replaying | With the cache |
 |---|---|---|
 | 30,000 edits at v5, in requests of 500 | 0.96 | 0.70 |
 | 105,000 edits at v5, in requests of 500 | 4.52 | 2.56 |
@@ -52,8 +52,8 @@ An index from records to positions was rejected on paper, since a page that touc
 | At v1, which never replays: in requests of 500 | 2.18 | 2.37 |
 | The same in one stream | 1.56 | 1.72 |
 
-So a reader that had no need of one pays about a tenth more. A feed still replays for each page if it starts in the middle of the log, if the
-catalog changes or another replica answers part way, or if its bookmark is pushed out: a node keeps 256, of 64 MiB in all.
+**It was removed.** It helped only a feed read from the very start of its log, from one replica, and a consumer that resumes is neither. Readers with
+no need of it paid a tenth more. And it was a second way to reach an answer that must be the same everywhere.
 
 ## Two other findings
 

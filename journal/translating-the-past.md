@@ -45,8 +45,9 @@ busy shared machine: one run of each whole stream, and the median of nine for th
 | All 200,000 | 4.1 s | 7.6 s |
 | One record's history | not run | 27 ms |
 
-Replay made a whole stream quadratic in the length of the log, of which a space keeps 16 MiB. One that is read from the start now
-carries its records from page to page. [http-reads.md](http-reads.md#the-change-feed) has the figures, and says when it still replays.
+Replay makes a whole stream quadratic in the length of the log. That is bearable only because a space keeps
+16 MiB of it. A much larger `--log-bytes` would want an index from records to positions, which every fold would
+then pay for. [http-reads.md](http-reads.md) has later figures, with larger pages.
 
 ## What cannot be had
 

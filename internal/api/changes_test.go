@@ -2,13 +2,10 @@ package api_test
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,12 +83,8 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 			count := 0
 			for after, more := "", true; more; {
 				more = false
-				path := fmt.Sprintf("%s/changes?version=%d&follow=false&limit=%d&after=%s", crew, reader, limit, after)
-				body := s.get(path).body
-				// The first reading has taken the bookmark, so the second replays the log.
-				if again := s.get(path).body; string(again) != string(body) {
-					t.Fatalf("%s:\nfirst %s\nthen  %s", path, body, again)
-				}
+				body := s.get(fmt.Sprintf("%s/changes?version=%d&follow=false&limit=%d&after=%s",
+					crew, reader, limit, after)).body
 				for line := range strings.Lines(string(body)) {
 					change := decode[model.Change]([]byte(line))
 					if got := string(must.Get(json.Marshal(change.Ops))); got != want[reader][change.Position] {
@@ -105,33 +98,6 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 				t.Errorf("version %d, %d at a time: got %d changes, want %d", reader, limit, count, len(want[reader]))
 			}
 		}
-	}
-}
-
-// It measures the process, so it does not run beside others.
-func TestALaterPageOfAFeedIsNoMoreWork(t *testing.T) {
-	const pages, each = 60, 20
-	s := start(t)
-	s.write(5, "w", 1, create("i1", `{"title": "a"}`))
-	for page := range pages {
-		moves := make([]string, each)
-		for i := range moves {
-			moves[i] = update("i1", fmt.Sprintf(`{"site.city": "%d", "notes": "%2000d"}`, i, page))
-		}
-		s.write(5, "w", 2+page*each, moves...)
-	}
-	var allocated []uint64
-	for after := ""; len(allocated) < pages; {
-		var before, now runtime.MemStats
-		runtime.ReadMemStats(&before)
-		body := s.get(fmt.Sprintf("%s/changes?version=1&follow=false&limit=%d&after=%s", crew, each, after)).body
-		runtime.ReadMemStats(&now)
-		allocated = append(allocated, now.TotalAlloc-before.TotalAlloc)
-		after = decode[model.Change](slices.Collect(bytes.Lines(body))[each-1]).Cursor.String()
-	}
-	// The least of several is one during which the node did nothing else.
-	if early, late := slices.Min(allocated[:pages/4]), slices.Min(allocated[pages*3/4:]); late > 2*early {
-		t.Errorf("an early page allocates %d bytes, and a late one %d", early, late)
 	}
 }
 

@@ -22,8 +22,8 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		problem.Oldest = s.cursor(s.Floor())
 		return stretch, problem
 	}
-	edits, mark := s.nextEdits(), s.takeBookmark()
-	records, room := s.pastsFor(edits, mark), s.budget()
+	edits := s.nextEdits()
+	records, room := s.pastsFor(edits), s.budget()
 	for _, edit := range edits {
 		if room.spent() {
 			break // a small edit can be a large change
@@ -44,7 +44,6 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		room.take(s.write(&change))
 		stretch.Cursors = append(stretch.Cursors, cursor)
 	}
-	s.leaveBookmark(mark, records, stretch.Through)
 	return stretch, nil
 })
 
@@ -66,9 +65,9 @@ func (s *scene) nextEdits() (edits []decoded) {
 	return edits
 }
 
-// pastsFor returns the records that the edits touch, as they were before them. Without a bookmark it
-// replays, but only those that need it, so a follower that keeps up seldom reads the log twice.
-func (s *scene) pastsFor(edits []decoded, mark *bookmark) map[recordKey]*past {
+// pastsFor returns the records that the edits touch, as they were before them. It replays only
+// those that need it, so a follower that keeps up seldom reads the log twice.
+func (s *scene) pastsFor(edits []decoded) map[recordKey]*past {
 	records, replayed := map[recordKey]*past{}, map[recordKey]*past{}
 	for _, edit := range edits {
 		for i := range edit.ops {
@@ -76,13 +75,11 @@ func (s *scene) pastsFor(edits []decoded, mark *bookmark) map[recordKey]*past {
 			p, again := records[keyOf(op)]
 			if !again {
 				p = s.pastOf(s.Record(op.Table, op.ID).Clone())
-				if p.then = mark.recall(keyOf(op)); p.then == nil {
-					p.rewind(s.After)
-				}
+				p.rewind(s.After)
 				records[keyOf(op)] = p
 			}
 			overwritten := again || p.lastWrite > edit.position()
-			if mark == nil && overwritten && p.then.Born != 0 && (s.throughLens(op) || p.lostLink(s.t)) {
+			if overwritten && p.then.Born != 0 && (s.throughLens(op) || p.lostLink(s.t)) {
 				replayed[keyOf(op)] = p
 			}
 		}

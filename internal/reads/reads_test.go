@@ -39,21 +39,3 @@ func TestAnItemIsOneLineThatDecodesToItself(t *testing.T) {
 		}
 	})
 }
-
-func TestTheOldestBookmarksGiveWay(t *testing.T) {
-	at := func(i int) bookmarkKey { return bookmarkKey{revision: uint64(i)} }
-	for bytes, kept := range map[int]int{1: maxBookmarks, maxBookmarkBytes / 3: 3, maxBookmarkBytes + 1: 0} {
-		var s shelf
-		for i := range 2 * maxBookmarks {
-			s.put(&bookmark{at: at(i), bytes: bytes})
-		}
-		for i := range 2 * maxBookmarks {
-			if found := s.take(at(i)) != nil; found != (i >= 2*maxBookmarks-kept) {
-				t.Fatalf("of %d bytes each, bookmark %d is kept: %v", bytes, i, found)
-			}
-		}
-		if s.bytes != 0 {
-			t.Errorf("an empty shelf counts %d bytes", s.bytes)
-		}
-	}
-}
