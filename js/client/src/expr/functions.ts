@@ -28,7 +28,7 @@ type Definition = [least: number, most: number, body: Body];
 
 export function call(body: Body, args: Evaluator[]): Evaluator {
   return (run) => {
-    const evaluated = Array<unknown>(args.length);
+    const evaluated = new Array<unknown>(args.length);
     for (let i = 0; i < args.length; i++) evaluated[i] = run.weigh(args[i](run));
     const result = body(evaluated, run);
     if (typeof result !== "number") return run.weigh(result);

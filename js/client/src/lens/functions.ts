@@ -64,9 +64,10 @@ function loosen(text: string): string {
   while (start < end && SPACES.includes(text[start])) start++;
   while (start < end && SPACES.includes(text[end - 1])) end--;
   text = text.slice(start, end);
-  const lower = (ascii: string) => ascii.toLowerCase();
   return /[^\0-\x7f]/.test(text) ? text.replace(/[A-Z]+/g, lower) : lower(text);
 }
+
+const lower = (ascii: string) => ascii.toLowerCase();
 
 /**
  * Expressions compile when first used, inside the guard: one that is too new for this SDK makes its
@@ -75,7 +76,7 @@ function loosen(text: string): string {
 function convert(nodes: Node[] = []): LensFunction {
   const programs: ReturnType<typeof compile>[] = [];
   return (inputs) => {
-    const outputs = Array<unknown>(nodes.length);
+    const outputs = new Array<unknown>(nodes.length);
     for (let i = 0; i < nodes.length; i++) {
       try {
         outputs[i] = (programs[i] ??= compile(nodes[i]))(inputs);

@@ -89,7 +89,8 @@ function plot({ route, marks }: SlotNode, edges: Edge[]): void {
 
 /** Carries values across one lens. It holds all the rules for nulls, defaults and failures. */
 export function cross({ from, to, run }: Hop): void {
-  const inputs = Array<Value>(from.length);
+  // Without `new`, V8 never learns what such an array will hold, and converts each one as it fills.
+  const inputs = new Array<Value>(from.length);
   let allNull = true;
   let untranslated = false;
   for (let i = 0; i < from.length; i++) {

@@ -29,7 +29,10 @@ export interface Shape {
   readonly fields: ShapeField[];
   /** All that the version may write: the fields, and a list's link and order. */
   readonly bySlot: Map<Slot, ShapeField>;
-  /** Every view starts as a copy of this, so that the engine gives them all one layout. */
+  /**
+   * A view's keys, in order. It is kept, not read: V8 makes a hash table of an object that is
+   * given more than about 16 keys one by one, unless another with the same keys is alive.
+   */
   readonly blank: Fields;
 }
 

@@ -33,7 +33,7 @@ function bySeparator({ separator = "", rest }: TextLens, count: number): Splitte
       for (let at = 0; (at = whole.indexOf(separator, at)) >= 0; at += separator.length)
         ends.push(at);
       const surplus = Math.max(0, ends.push(whole.length) - count);
-      const parts: Parts = Array(count);
+      const parts: Parts = new Array(count);
       for (let i = 0, start = 0; i < count; i++) {
         const end: number | undefined = ends[i < rest ? i : i + surplus];
         // The last piece stays even if it is empty, or joining would lose the last separator.

@@ -74,10 +74,9 @@ export class Translator {
 
   /** Returns the fields of one record, with its id but without its lists. */
   view(shape: Shape, id: string, cells: readonly Cell[]): View {
-    // Not a spread: V8 gives each such copy a hidden class of its own once it is added to or frozen.
-    const view = this.read(shape.fields, cells, Object.assign({}, shape.blank));
-    view.fields.id = id;
-    return view;
+    const fields: Fields = {}; // `{ id }` would not grow into the layout of shape.blank
+    fields.id = id;
+    return this.read(shape.fields, cells, fields);
   }
 
   /** Returns a record with its lists, if it is visible. */
