@@ -76,6 +76,7 @@ export function dropApplied(tx: Transaction): void {
 /** Records who has signed in, and gives them the edits that were nobody's. */
 export function signIn(tx: Transaction, user: string): void {
   updateDevice(tx, { user });
+  if (user === "") return;
   for (const bucket of [QUEUE, REJECTED]) {
     for (const [key, edit] of tx.all<WrittenEdit>(bucket)) {
       if (edit.user === "") tx.put<WrittenEdit>(bucket, key, { ...edit, user });

@@ -26,13 +26,18 @@ export class Rows implements Readable {
     return (this.buckets.get(bucket) as Map<string, T> | undefined) ?? EMPTY;
   }
 
+  /** Like `all`, but the map shows every later write, even if the bucket is empty now. */
+  follow<T extends RowValue>(bucket: Bucket<T>): ReadonlyMap<string, T> {
+    return this.bucket(bucket) as Map<string, T>;
+  }
+
   names(): string[] {
     return [...this.buckets.keys()];
   }
 
   apply(writes: readonly RowWrite[]): void {
     for (const [bucket, key, value] of writes) {
-      if (value) entry(this.buckets, bucket, () => new Map()).set(key, value);
+      if (value) this.bucket(bucket).set(key, value);
       else this.buckets.get(bucket)?.delete(key);
     }
   }
@@ -52,6 +57,10 @@ export class Rows implements Readable {
     for (const [bucket, rows] of this.buckets) {
       for (const [key, value] of rows) yield [bucket, key, value];
     }
+  }
+
+  private bucket(name: string): Map<string, RowValue> {
+    return entry(this.buckets, name, () => new Map());
   }
 }
 

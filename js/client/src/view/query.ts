@@ -94,7 +94,8 @@ export class Result {
   }
 
   private update(id: string, inPlace: boolean): void {
-    const [before, after] = [this.byId.get(id), this.match(id)];
+    const before = this.byId.get(id);
+    const after = this.match(id);
     if (before === after) return;
     if (after) this.byId.set(id, after);
     else this.byId.delete(id);
@@ -136,17 +137,13 @@ function compileOrder(shape: Shape, orderBy: Query<any>["orderBy"]): Compare {
     if (typeof order !== "string") return Object.entries(order);
     return [order.startsWith("-") ? [order.slice(1), "desc"] : [order, "asc"]];
   });
-  const columns = terms.map(([path, direction]) => {
+  const columns = terms.map(([path, direction]): Compare => {
     if (direction !== "asc" && direction !== "desc") throw invalid('an order is "asc" or "desc"');
-    return { read: getter(shape, path), sign: direction === "asc" ? 1 : -1 };
+    const read = getter(shape, path);
+    const sign = direction === "asc" ? 1 : -1;
+    return (a, b) => sign * compareValues(read(a), read(b));
   });
-  return (a, b) => {
-    for (const { read, sign } of columns) {
-      const order = compareValues(read(a), read(b));
-      if (order !== 0) return sign * order;
-    }
-    return 0;
-  };
+  return columns.reduceRight((rest, first) => (a, b) => first(a, b) || rest(a, b));
 }
 
 /** A field that the version lacks is an error, since a query on it would quietly match nothing. */

@@ -13,7 +13,7 @@ import { text } from "../lens/index.js";
 import type { Child, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import { device, records } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
-import type { Bucket, Rows } from "../store/rows.js";
+import type { Rows } from "../store/rows.js";
 import { decodeRecord, decodeText } from "../wire/bodies.js";
 import { Links } from "./links.js";
 
@@ -42,8 +42,8 @@ class TableCache {
   links?: Links;
   readonly observers = new Set<Observer>();
 
-  /** The bucket is named once, since a new string would be hashed again for every record. */
-  constructor(readonly bucket: Bucket<Uint8Array>) {}
+  /** `stored` has the server's cells, as record bodies by id. */
+  constructor(readonly stored: ReadonlyMap<string, Uint8Array>) {}
 }
 
 export class SpaceView implements Source {
@@ -72,18 +72,12 @@ export class SpaceView implements Source {
   }
 
   childIds(table: Slot, link: Slot, parent: string): string[] {
-    const cache = this.table(table);
-    if (!cache.links) {
-      cache.links = new Links();
-      for (const id of this.ids(table)) cache.links.set(id, this.parentOf(table, link, id));
-    }
-    return cache.links.children(parent);
+    return (this.table(table).links ??= this.index(table, link)).children(parent);
   }
 
   /** Includes those of records that are hidden. */
   ids(table: Slot): string[] {
-    const { bucket, layers } = this.table(table);
-    const stored = this.rows.all(bucket);
+    const { stored, layers } = this.table(table);
     return [...stored.keys()].concat([...layers.keys()].filter((id) => !stored.has(id)));
   }
 
@@ -170,7 +164,10 @@ export class SpaceView implements Source {
 
   private table(table: Slot): TableCache {
     let cache = this.tables.get(table);
-    if (!cache) this.tables.set(table, (cache = new TableCache(records(this.name, table))));
+    if (!cache) {
+      cache = new TableCache(this.rows.follow(records(this.name, table)));
+      this.tables.set(table, cache);
+    }
     return cache;
   }
 
@@ -179,18 +176,20 @@ export class SpaceView implements Source {
     return this.table(table).records.get(id) ?? this.merge(table, id);
   }
 
-  private parentOf(table: Slot, link: Slot, id: string): string {
-    const { bucket, layers } = this.table(table);
-    const asStored = !layers.has(id) && this.lenses.firstForeignSlot === Infinity;
-    return asStored
-      ? decodeText(this.rows.get(bucket, id)!, link)
-      : text(this.peek(table, id), link);
+  /** Reads each link straight from the server's bytes, and then corrects those that were edited. */
+  private index(table: Slot, link: Slot): Links {
+    const { stored, layers } = this.table(table);
+    const links = new Links();
+    const foreign = link >= this.lenses.firstForeignSlot;
+    stored.forEach((body, id) => links.set(id, foreign ? "" : decodeText(body, link)));
+    for (const id of layers.keys()) links.set(id, text(this.peek(table, id), link));
+    return links;
   }
 
   private merge(table: Slot, id: string): StoredRecord {
-    const { bucket, layers } = this.table(table);
+    const { stored, layers } = this.table(table);
     const limit = this.lenses.firstForeignSlot;
-    const record = decodeRecord(table < limit ? this.rows.get(bucket, id) : undefined);
+    const record = decodeRecord(table < limit ? stored.get(id) : undefined);
     if (limit < Infinity) record.cells = record.cells.filter((cell) => cell.slot < limit);
     layers.get(id)?.forEach((indexes, layer) => {
       for (const index of indexes) this.apply(record, layer, index);

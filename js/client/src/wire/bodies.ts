@@ -2,8 +2,7 @@
 // in, so a snapshot is stored without being decoded.
 
 import { CREATE, RESTORE } from "../lens/index.js";
-import type { Cell, Conflict, Op, OpKind, Slot, SlotValue } from "../lens/index.js";
-import type { Stamp, StoredRecord } from "../lens/index.js";
+import type { Cell, Conflict, Op, OpKind, Slot, SlotValue, StoredRecord } from "../lens/index.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 
 /** An atomic list of ops, and the cursor that its author had reached. */
@@ -42,8 +41,12 @@ export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
   const r = new Reader(body);
   const record: StoredRecord = { born: r.number(), deleted: r.flag(), cells: [] };
   while (r.more) {
-    const stamp = readStamp(r);
-    for (let n = r.number(); n > 0; n--) record.cells.push(readCell(r, stamp));
+    const position = r.number();
+    const version = r.number();
+    const author = r.text();
+    for (let n = r.number(); n > 0; n--) {
+      record.cells.push({ position, version, author, slot: r.number(), value: r.value() });
+    }
   }
   return record;
 }
@@ -88,12 +91,9 @@ function readOp(r: Reader): Op {
   return { kind, table: r.number(), id: r.text(), sets: r.list(readSet) };
 }
 
-function readStamp(r: Reader): Stamp {
-  return { position: r.number(), version: r.number(), author: r.text() };
-}
-
-function readCell(r: Reader, { position, version, author } = readStamp(r)): Cell {
-  return { position, version, author, slot: r.number(), value: r.value() };
+function readCell(r: Reader): Cell {
+  const stamp = { position: r.number(), version: r.number(), author: r.text() };
+  return { ...stamp, slot: r.number(), value: r.value() };
 }
 
 function writeSet(w: Writer, { slot, value }: SlotValue): void {

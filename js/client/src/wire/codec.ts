@@ -40,14 +40,13 @@ export class Reader {
   }
 
   number(): number {
-    if (this.data[this.at] < 128) return this.data[this.at++];
-    let n = 0;
-    for (let scale = 1; this.more && scale < 2 ** 56; scale *= 128) {
-      const byte = this.data[this.at++];
-      n += (byte & 127) * scale;
-      if (byte < 128 && n <= Number.MAX_SAFE_INTEGER) return n;
+    const { data, at } = this;
+    if (data[at] < 128) return data[this.at++];
+    if (data[at + 1] < 128) {
+      this.at += 2; // as most slots take
+      return (data[at] & 127) | (data[at + 1] << 7);
     }
-    throw new ProtocolError("a number is cut short or too large");
+    return this.longNumber();
   }
 
   flag(): boolean {
@@ -125,6 +124,16 @@ export class Reader {
     if (this.data[this.at] !== STRING) return void this.value();
     this.at++;
     this.skipText();
+  }
+
+  private longNumber(): number {
+    let n = 0;
+    for (let scale = 1; this.more && scale < 2 ** 56; scale *= 128) {
+      const byte = this.data[this.at++];
+      n += (byte & 127) * scale;
+      if (byte < 128 && n <= Number.MAX_SAFE_INTEGER) return n;
+    }
+    throw new ProtocolError("a number is cut short or too large");
   }
 
   /** Each item takes at least a byte, so a count cannot cause more work than its sender did. */
