@@ -51,6 +51,7 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | | The question |
 |---|---|
 | [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? |
+| [The SDK's margins](sdk-margins.md) | Where does the time go in a cold open, and through five lenses? |
 | [Drafts](drafts.md) | How does saving a whole form leave hidden fields alone? |
 | [Tabs](tabs.md) | How do tabs on different versions share one queue? |
 

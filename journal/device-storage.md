@@ -100,8 +100,10 @@ Tried and dropped:
 **Edits through Fernhollow's five lenses** have a flat profile too. Sizing a lens's arrays once gained 6, 7 and 12% in three runs that
 interleave old and new in one process: 341,000 to 377,000 a second before, and 386,000 to 402,000 after. In the benchmark itself that is
 lost in the noise: medians of 291, 310, 336 and 332 thousand before, and 347, 311, **296** and 305 after, with a worst run of 204.
-It is still borderline. A table in place of the map of slots, and views not copied from a blank, gained nothing. Remembering each lens's last inputs was
+That was still borderline. A table in place of the map of slots, and views not copied from a blank, seemed to gain nothing. Remembering each lens's last inputs was
 not built: it would speed the benchmark, which edits one record, far more than a device, which edits many.
+
+[A second pass](sdk-margins.md) over both targets took up the joined blob and the blank again, with other results.
 
 ## Showing an edit before it is saved
 

@@ -94,7 +94,10 @@ ten nodes had taken 17 and 24 s.
 ## What is left
 
 - The slowest ack of that drill was still 14 s. A device may go next to another silent node, where it waits 5 s or more to connect.
-- A device that sends nothing notices a silent node only after 40 s, and gets no changes meanwhile.
+- A device that sends nothing notices a silent node only after 40 s, and gets no changes meanwhile. We left that alone, by reasoning
+  and not by measurement. No edit waits on it. A mobile radio stays awake for some seconds after each packet, so a Ping every 15 s would about double
+  what an idle tablet spends on its connection, all day, to notice a rare fault in 25 s. And an app that needs fresh data, as when it comes to
+  the front, can call `synced()`: the device is then waiting for an answer, and leaves a silent node after 12 s.
 - After every node has been down for 5 s, devices are backing off, for up to 10 s. Two thirds were back when the nodes
   were ready, and the slowest ack was 15 s.
 - With 3 of 6 nodes killed for 10 s, the longest stall was 12.8 s before and 12.5 s after. We did not reproduce the 29 s of the real machines.
