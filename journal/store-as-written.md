@@ -64,8 +64,8 @@ The chosen design moves the cost to readers, so that was measured against target
 
 Go figures are medians of seven runs (`go test ./lens -bench .`). TypeScript figures are the best and
 the worst median of five from several sittings (`npx tsx bench/lens.ts` in `js/client`). The last row is
-harder than the target asks, since every read runs all of the record's lenses again; it is below 300,000
-on a busy machine, and its profile is flat. The TypeScript core is 5.5 KB minified and gzipped, without
+harder than the target asks, since every read runs all of the record's lenses again; it was below 300,000
+on a busy machine until [a later pass](sdk-margins.md#five-lenses). The TypeScript core is 5.5 KB minified and gzipped, without
 expressions.
 
 One wrong guess: a hash map from slot to route seemed constant enough. With it, a field with no lens
