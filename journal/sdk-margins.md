@@ -83,3 +83,18 @@ The benchmark itself, old and new in turn. Median (worst) of 7:
 
 That is a sixth less. Of 56 opens, five were over 300 ms before and one after, at a load of 47. In three of those four rounds the first download
 at version 1 looked slower. Process by process it is not: 227 ms before and 225 after, and 311 and 305 on SQLite at version 5, as medians of 21.
+
+## On a machine that ran nothing else
+
+`8aa8ce6` and `3d9b58f` in turn, four times each. It was slower than ours, and drifted as much. Median (worst):
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Fernhollow, thousands of edits a second, before | **288** (267) | 300 (281) | **289** (280) | **273** (197) |
+| After | 410 (392) | 362 (**236**) | 342 (320) | 375 (331) |
+| Cold open with photos, ms, before | **313** (377) | 243 (282) | **323** (343) | **328** (348) |
+| After | 209 (227) | 232 (264) | 250 (269) | 273 (292) |
+| Offline upgrade, before | 224 (284) | 210 (222) | 259 (304) | 264 (288) |
+| After | 168 (200) | 173 (199) | 206 (234) | 229 (248) |
+
+So on that machine the old code missed both targets in three runs of four.
