@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/shapeshift-sync/shapeshift/internal/space"
 )
 
 const (
@@ -17,9 +19,6 @@ const (
 	fullDiskPause = 200 * time.Millisecond
 	// fullDiskNotice is how often the log says that writes are waiting.
 	fullDiskNotice = time.Minute
-
-	// compaction is what Pebble calls the files that a compaction writes.
-	compaction vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 // A patientDisk makes a write that finds no space wait for some, since neither Pebble nor Dragonboat
@@ -111,7 +110,7 @@ func (patientFile) Preallocate(_, _ int64) error { return nil }
 func (f patientFile) finish(write func(done int) (int, error)) (done int, err error) {
 	for {
 		n, err := write(done)
-		if done += n; !f.disk.waits(err) || f.category == compaction {
+		if done += n; !f.disk.waits(err) || f.category == space.CompactionFile {
 			return done, err
 		}
 	}

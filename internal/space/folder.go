@@ -79,13 +79,11 @@ type tail struct {
 func (t *tail) edits() int64 { return int64(t.head - t.folded) }
 func (t *tail) urgent() bool { return t.read || t.bytes >= maxTailBytes }
 
-func startFolder(logger *slog.Logger) *folder {
-	f := &folder{
+func newFolder(logger *slog.Logger) *folder {
+	return &folder{
 		logger: logger, tails: map[tailID]*tail{},
 		wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
 	}
-	go f.run()
-	return f
 }
 
 func (f *folder) stop() {
@@ -115,6 +113,13 @@ func (f *folder) owe(id tailID, first, last uint64, bytes int, now time.Time) {
 		ahead := max(f.calm.Sub(now), 0) + time.Duration(edits)*time.Second/stormEdits
 		f.calm = now.Add(min(ahead, maxStormLead))
 	}
+}
+
+// quiet reports whether edits have stopped arriving.
+func (f *folder) quiet(now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return now.Sub(f.lastEdit) >= quietAfter
 }
 
 // nextDue is jittered, so that spaces that were written together are not folded together.
@@ -159,9 +164,9 @@ func (f *folder) run() {
 // due returns the next tails to fold, and how many to fold at once: one, unless nothing else is
 // going on or the tails are getting out of hand. It also says whether to rest between folds.
 func (f *folder) due(now time.Time) (due []*tail, workers int, gently bool) {
+	quiet, cutoff := f.quiet(now), now
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	quiet, cutoff := now.Sub(f.lastEdit) >= quietAfter, now
 	if f.calm.Sub(now) > stormOnset {
 		cutoff = now.Add(-stormDelay)
 	}

@@ -19,7 +19,7 @@ type diary struct {
 }
 
 func newDiary(t *testing.T) *diary {
-	return &diary{&folder{tails: map[tailID]*tail{}}, t, time.Now(), map[string]uint64{}}
+	return &diary{newFolder(nil), t, time.Now(), map[string]uint64{}}
 }
 
 func (d *diary) change(space string, edits uint64, bytes int) {

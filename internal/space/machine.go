@@ -177,9 +177,6 @@ func (m *machine) commit() error {
 	m.batch.Reset()
 	m.store.unsynced.Store(true)
 	now := time.Now()
-	if len(m.appended) > 0 {
-		m.store.disk.lastEdit.Store(&now)
-	}
 	for _, a := range m.appended {
 		m.store.config.Observer.Appended(m.shard, a.space, a.frame)
 		m.store.folder.owe(tailID{m, a.space}, a.first, a.last, len(a.frame), now)

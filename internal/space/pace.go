@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,22 +25,21 @@ const (
 	paceEvery = time.Second
 	// tableWriteBytes is how much of a table is written at once. Pebble would write each block.
 	tableWriteBytes = 256 << 10
-
-	// compactionFile is what Pebble calls the files that a compaction writes.
-	compactionFile vfs.DiskWriteCategory = "pebble-compaction"
 )
+
+// CompactionFile is what Pebble calls the files that a compaction writes.
+const CompactionFile vfs.DiskWriteCategory = "pebble-compaction"
 
 // A pacedDisk is the store's file system. It slows compactions down while edits are arriving.
 type pacedDisk struct {
 	vfs.FS
-	cores    int
-	limit    *rate.Limiter // of bytes
-	lastEdit atomic.Pointer[time.Time]
+	cores int
+	limit *rate.Limiter            // of bytes
+	quiet func(now time.Time) bool // whether edits have stopped
 }
 
-func newPacedDisk(files vfs.FS, cores int) *pacedDisk {
-	d := &pacedDisk{FS: files, cores: cores, limit: rate.NewLimiter(0, tableWriteBytes)}
-	d.lastEdit.Store(new(time.Time))
+func newPacedDisk(files vfs.FS, cores int, quiet func(time.Time) bool) *pacedDisk {
+	d := &pacedDisk{FS: files, cores: cores, limit: rate.NewLimiter(0, tableWriteBytes), quiet: quiet}
 	d.keepUpWith(0)
 	return d
 }
@@ -53,7 +51,7 @@ func (d *pacedDisk) keepUpWith(sublevels int32) {
 
 // delay returns how long a compaction should pause after writing so many bytes.
 func (d *pacedDisk) delay(now time.Time, bytes int) time.Duration {
-	if now.Sub(*d.lastEdit.Load()) >= quietAfter {
+	if d.quiet(now) {
 		return 0
 	}
 	return d.limit.ReserveN(now, min(bytes, tableWriteBytes)).DelayFrom(now)
@@ -64,7 +62,7 @@ func (d *pacedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	if category == compactionFile {
+	if category == CompactionFile {
 		file = pacedFile{file, d}
 	}
 	return bufferedFile{file, bufio.NewWriterSize(file, tableWriteBytes)}, nil

@@ -21,21 +21,18 @@ func TestOnlyCompactionsAreSlowedAndOnlyWhileThatIsSafeAndUseful(t *testing.T) {
 		sublevels int32
 		want      time.Duration
 	}{
-		{"a compaction", compactionFile, true, easySublevels, time.Second},
-		{"falling behind", compactionFile, true, easySublevels + 2*doublingSublevels, time.Second / 4},
-		{"far behind", compactionFile, true, 1000, 0},
-		{"with no edits", compactionFile, false, 0, 0},
+		{"a compaction", CompactionFile, true, easySublevels, time.Second},
+		{"falling behind", CompactionFile, true, easySublevels + 2*doublingSublevels, time.Second / 4},
+		{"far behind", CompactionFile, true, 1000, 0},
+		{"with no edits", CompactionFile, false, 0, 0},
 		{"a flush", "pebble-memtable-flush", true, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			d, start := newPacedDisk(vfs.NewMem(), 1), time.Now()
+			d, start := newPacedDisk(vfs.NewMem(), 1, func(time.Time) bool { return !c.edits }), time.Now()
 			d.keepUpWith(c.sublevels)
 			file := must.Get(d.Create("1.sst", c.category))
 			block := make([]byte, 16<<10)
 			for range compactionBytesPerCore / len(block) {
-				if c.edits {
-					d.lastEdit.Store(new(time.Now()))
-				}
 				must.Get(file.Write(block))
 			}
 			if took := time.Since(start); (took - c.want).Abs() > time.Second/10 {
@@ -47,7 +44,7 @@ func TestOnlyCompactionsAreSlowedAndOnlyWhileThatIsSafeAndUseful(t *testing.T) {
 
 func TestATableIsWholeOnTheDiskOnceItIsSynced(t *testing.T) {
 	memory := vfs.NewCrashableMem()
-	file := must.Get(newPacedDisk(memory, 1).Create("1.sst", compactionFile))
+	file := must.Get(newPacedDisk(memory, 1, newFolder(nil).quiet).Create("1.sst", CompactionFile))
 	want := bytes.Repeat([]byte("block"), tableWriteBytes/3)
 	for block := range slices.Chunk(want, 1000) {
 		must.Get(file.Write(bytes.Clone(block)))

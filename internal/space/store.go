@@ -112,12 +112,13 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{
-		config: config, disk: newPacedDisk(config.FS, runtime.GOMAXPROCS(0)),
+		config: config, folder: newFolder(config.Logger),
 		opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{},
 	}
 	for _, read := range config.Reads {
 		s.reads[read.name()] = read
 	}
+	s.disk = newPacedDisk(config.FS, runtime.GOMAXPROCS(0), s.folder.quiet)
 	s.options = s.pebbleOptions()
 	var err error
 	if s.db, err = manifest.Open(config.Dir, s.options); err != nil {
@@ -126,7 +127,7 @@ func Open(config Config) (*Store, error) {
 	if err := config.FS.RemoveAll(s.incomingDir()); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
-	s.folder = startFolder(config.Logger)
+	go s.folder.run()
 	var ctx context.Context
 	ctx, s.stopSyncing = context.WithCancel(context.Background())
 	s.using.Go(func() { s.keepSynced(ctx) })
