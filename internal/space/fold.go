@@ -20,6 +20,8 @@ const (
 	// foldRecordBytes is how much of the records one fold may rewrite. Small edits can touch large
 	// records, so a fold that gets this far starts again, and stops within a change or an edit.
 	foldRecordBytes = 64 << 20
+	// foldLocks is the most spaces of one shard that can be folded at once.
+	foldLocks = 32
 
 	// A conflict is kept until both of these have passed since it: the count is there so that no
 	// wrong clock can drop one early.
@@ -53,8 +55,9 @@ func (m *machine) fold(name string) (uint64, error) {
 
 // foldOnce is one atomic write, to keys that Apply never writes once the space exists.
 func (m *machine) foldOnce(name string) (next header, err error) {
-	m.folding.Lock()
-	defer m.folding.Unlock()
+	lock := &m.folding[hashID(0, name)[0]%foldLocks]
+	lock.Lock()
+	defer lock.Unlock()
 	batch := m.store.db.NewBatch()
 	defer batch.Close()
 	err = m.read(func(r *Reader) error {

@@ -57,6 +57,7 @@ type folder struct {
 
 	mu       sync.Mutex
 	tails    map[tailID]*tail
+	sweep    []*tail // those that are next to be folded, in order
 	lastEdit time.Time
 	// calm is when the backlogs so far would be over, had they come at the least rate of a storm.
 	calm time.Time
@@ -65,6 +66,11 @@ type folder struct {
 type tailID struct {
 	machine *machine
 	space   string
+}
+
+// compare orders spaces as their keys are ordered.
+func (a tailID) compare(b tailID) int {
+	return cmp.Or(cmp.Compare(a.machine.shard, b.machine.shard), cmp.Compare(a.space, b.space))
 }
 
 // A tail is the positions of a space after folded, through head.
@@ -174,8 +180,6 @@ func (f *folder) due(now time.Time) (due []*tail, workers int, gently bool) {
 	for _, t := range f.tails {
 		if t.urgent() {
 			urgent = append(urgent, t)
-		} else if len(due) < foldRound && (quiet || t.due.Before(cutoff)) {
-			due = append(due, t)
 		}
 	}
 	slices.SortFunc(urgent, func(a, b *tail) int { return cmp.Compare(b.bytes, a.bytes) })
@@ -183,8 +187,27 @@ func (f *folder) due(now time.Time) (due []*tail, workers int, gently bool) {
 		workers = max(runtime.GOMAXPROCS(0)/2, 1)
 	}
 	gently = !quiet && len(urgent) == 0 && runtime.GOMAXPROCS(0) < spareCores
-	due = append(urgent, due...)
-	return due[:min(len(due), foldRound)], workers, gently
+	urgent = urgent[:min(len(urgent), foldRound)]
+	ripe := func(t *tail) bool { return !t.urgent() && (quiet || t.due.Before(cutoff)) }
+	return append(urgent, f.next(foldRound-len(urgent), ripe)...), workers, gently
+}
+
+// next returns up to n ripe tails. They come in sweeps, in order of key, so that the tables that a
+// sweep writes lie side by side. At random each would lie over the rest, and every few of them would
+// have the store rewrite all its records.
+func (f *folder) next(n int, ripe func(*tail) bool) (next []*tail) {
+	f.sweep = slices.DeleteFunc(f.sweep, func(t *tail) bool { return t.edits() == 0 || !ripe(t) })
+	if len(f.sweep) == 0 {
+		for _, t := range f.tails {
+			if ripe(t) {
+				f.sweep = append(f.sweep, t)
+			}
+		}
+		slices.SortFunc(f.sweep, func(a, b *tail) int { return a.compare(b.tailID) })
+	}
+	n = min(n, len(f.sweep))
+	next, f.sweep = f.sweep[:n], f.sweep[n:]
+	return next
 }
 
 // fold folds a tail as far as it went when this was called.

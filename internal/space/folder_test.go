@@ -16,14 +16,15 @@ type diary struct {
 	t     *testing.T
 	now   time.Time
 	heads map[string]uint64
+	shard *machine // of the next change
 }
 
 func newDiary(t *testing.T) *diary {
-	return &diary{newFolder(nil), t, time.Now(), map[string]uint64{}}
+	return &diary{newFolder(nil), t, time.Now(), map[string]uint64{}, &machine{}}
 }
 
 func (d *diary) change(space string, edits uint64, bytes int) {
-	d.owe(tailID{space: space}, d.heads[space]+1, d.heads[space]+edits, bytes, d.now)
+	d.owe(tailID{d.shard, space}, d.heads[space]+1, d.heads[space]+edits, bytes, d.now)
 	d.heads[space] += edits
 }
 
@@ -83,8 +84,8 @@ func TestALargeTailOrALongOneThatIsReadDoesNotWait(t *testing.T) {
 	d.change("long", readTailEdits, 1)
 	d.change("short", readTailEdits-1, 1)
 	d.expect("with no reader", "large")
-	d.merged(tailID{space: "long"})
-	d.merged(tailID{space: "short"})
+	d.merged(tailID{d.shard, "long"})
+	d.merged(tailID{d.shard, "short"})
 	d.expect("with readers", "large", "long")
 }
 
@@ -99,12 +100,47 @@ func TestARoundTakesTheLargestTails(t *testing.T) {
 	}
 }
 
+func TestASweepGoesInOrderOfKeyAndEndsBeforeTheNextBegins(t *testing.T) {
+	d := newDiary(t)
+	var want, got []string
+	for shard := range uint32(3) {
+		d.shard = &machine{shard: shard}
+		for i := range foldRound {
+			want = append(want, fmt.Sprintf("%02d of shard %d", i, shard))
+			d.change(want[len(want)-1], 1, 1)
+		}
+	}
+	d.shard = &machine{}
+	for range 3 {
+		d.change("", 1, 1) // ahead of all the rest, and owed again at once
+		d.now = d.now.Add(quietAfter)
+		due, _, _ := d.due(d.now)
+		for _, tail := range due {
+			got = append(got, tail.space)
+			d.pay(tail, tail.head)
+		}
+	}
+	if want = slices.Insert(want, 0, "")[:3*foldRound]; !slices.Equal(got, want) {
+		t.Errorf("folded %q, want %q", got, want)
+	}
+}
+
+func TestASweepStopsWhenEditsComeAgain(t *testing.T) {
+	d := newDiary(t)
+	for i := range 2 * foldRound {
+		d.change(fmt.Sprint(i), 1, 1)
+	}
+	d.due(d.now.Add(quietAfter))
+	d.pass(time.Second, "a", 1)
+	d.expect("in the middle of a sweep")
+}
+
 func TestDebtIsTheEditsInTails(t *testing.T) {
 	d := newDiary(t)
 	d.change("a", 10, 1000)
 	d.change("b", 5, 1)
-	d.owe(tailID{space: "a"}, 1, 10, 0, d.now) // as when a shard is loaded again
-	a := d.tails[tailID{space: "a"}]
+	d.owe(tailID{d.shard, "a"}, 1, 10, 0, d.now) // as when a shard is loaded again
+	a := d.tails[tailID{d.shard, "a"}]
 	for _, step := range []struct {
 		folded  uint64
 		further bool

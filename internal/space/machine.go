@@ -25,9 +25,9 @@ type machine struct {
 	translator atomic.Pointer[lens.Translator]
 	links      atomic.Pointer[links]
 
-	// folding is held through a fold. swapping is held to start a read. Whoever replaces or closes
-	// the shard holds both, in that order.
-	folding  sync.Mutex
+	// A fold holds the lock in folding that its space hashes to. swapping is held to start a read.
+	// Whoever replaces or closes the shard holds them all, in that order.
+	folding  [foldLocks]sync.Mutex
 	swapping sync.RWMutex
 	live     bool // open, and not yet closed
 	imported importState
@@ -70,8 +70,10 @@ func (m *machine) Close() error {
 // swap forgets all that is known of the shard, and runs next while no fold runs and no read starts.
 func (m *machine) swap(next func() error) error {
 	defer m.store.config.Observer.Skipped(m.shard)
-	m.folding.Lock()
-	defer m.folding.Unlock()
+	for i := range m.folding {
+		m.folding[i].Lock()
+		defer m.folding[i].Unlock()
+	}
 	m.swapping.Lock()
 	defer m.swapping.Unlock()
 	m.live = false
