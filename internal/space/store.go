@@ -54,6 +54,9 @@ const (
 // syncEvery is how often what has been applied is made durable.
 const syncEvery = time.Second
 
+// maxSplitShards is the most shards whose tables are split. Each costs a flush two files, and their syncs.
+const maxSplitShards = 64
+
 // Config describes the store that holds all of a node's replicas.
 type Config struct {
 	Dir string
@@ -201,10 +204,22 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].BlockSize = 16 << 10
 	options.Experimental.ReadSamplingMultiplier = -1 // or a fold's reads would start compactions
+	options.Experimental.SpanPolicyFunc = s.splitTables
 	// A storm drains sooner with no compression: see journal/when-to-fold.md.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	return options
+}
+
+// splitTables gives each shard's records tables of their own. A table with the logs of two shards
+// would span the records between them, and compacting it would rewrite those too.
+func (s *Store) splitTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.open); n > 0 && n <= maxSplitShards { // none are open while a restart flushes
+		end = stretchEnd(first)
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // reportCorruption names every open shard that has keys in the damaged file.
