@@ -178,13 +178,19 @@ func (r *Reader) Spaces(after string) iter.Seq[string] {
 
 // get returns a copy of the value of k.
 func (r *Reader) get(k key) (string, bool) {
-	if r.err != nil || !r.iterator.SeekPrefixGE(k) {
-		r.fail(r.iterator.Error())
-		return "", false
+	stored, found := r.value(r.iterator, r.iterator.SeekPrefixGE(k))
+	return string(stored), found
+}
+
+// value returns what an iterator has found, if anything. It is valid until the iterator moves.
+func (r *Reader) value(it *pebble.Iterator, found bool) ([]byte, bool) {
+	if r.err != nil || !found {
+		r.fail(it.Error())
+		return nil, false
 	}
-	stored, err := r.iterator.ValueAndErr()
+	stored, err := it.ValueAndErr()
 	r.fail(err)
-	return string(stored), err == nil
+	return stored, err == nil
 }
 
 // ascending returns a get for keys that start with prefix, come in order, and are close together. It
@@ -196,13 +202,8 @@ func (r *Reader) ascending(prefix key) (get func(key) (string, bool), done func(
 	}
 	it.SetBounds(prefix, prefix.end())
 	get = func(k key) (string, bool) {
-		if r.err != nil || !it.SeekGE(k) || !bytes.Equal(it.Key(), k) {
-			r.fail(it.Error())
-			return "", false
-		}
-		stored, err := it.ValueAndErr()
-		r.fail(err)
-		return string(stored), err == nil
+		stored, found := r.value(it, it.SeekGE(k) && bytes.Equal(it.Key(), k))
+		return string(stored), found
 	}
 	return get, func() { r.spares = append(r.spares, it) }
 }
