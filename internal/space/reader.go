@@ -14,6 +14,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
+// seekSteps is how many keys an iterator looks at before it would rather seek.
+const seekSteps = 4
+
 // The first byte of a query.
 const (
 	queryPull = iota + 1
@@ -202,10 +205,21 @@ func (r *Reader) ascending(prefix key) (get func(key) (string, bool), done func(
 	}
 	it.SetBounds(prefix, prefix.end())
 	get = func(k key) (string, bool) {
-		stored, found := r.value(it, it.SeekGE(k) && bytes.Equal(it.Key(), k))
+		stored, found := r.value(it, advance(it, k) && bytes.Equal(it.Key(), k))
 		return string(stored), found
 	}
 	return get, func() { r.spares = append(r.spares, it) }
+}
+
+// advance moves an iterator on to the first key at or after k, and reports whether there is one.
+func advance(it *pebble.Iterator, k key) bool {
+	for steps := 0; it.Valid() && steps < seekSteps; steps++ {
+		if bytes.Compare(it.Key(), k) >= 0 {
+			return true
+		}
+		it.Next()
+	}
+	return it.SeekGE(k)
 }
 
 // decode reads the value of k, if it has one.
