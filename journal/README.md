@@ -25,6 +25,7 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? |
 | [When to fold](when-to-fold.md) | When should the work that apply puts off be done? |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? |
+| [Sweeps](sweeps.md) | In what order should spaces be folded? |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
 | [Snapshots](snapshots.md) | How can a download resume on another node, and still be exact? |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |

@@ -194,7 +194,7 @@ func (f *folder) due(now time.Time) (due []*tail, workers int, gently bool) {
 
 // next returns up to n ripe tails. They come in sweeps, in order of key, so that the tables that a
 // sweep writes lie side by side. At random each would lie over the rest, and every few of them would
-// have the store rewrite all its records.
+// have the store rewrite all its records. journal/sweeps.md has the measurements.
 func (f *folder) next(n int, ripe func(*tail) bool) (next []*tail) {
 	f.sweep = slices.DeleteFunc(f.sweep, func(t *tail) bool { return t.edits() == 0 || !ripe(t) })
 	if len(f.sweep) == 0 {
