@@ -52,13 +52,13 @@ func (a *admission) hold(bytes int, work func() error) error {
 }
 
 // backlog runs work in its turn. The queue is bounded by hold.
-func (a *admission) backlog(ctx context.Context, shard uint32, work func(context.Context) error) error {
-	return a.lanesOf(shard).backlogs.run(ctx, work)
+func (a *admission) backlog(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
+	return a.lanesOf(shard).backlogs.run(ctx, space, work)
 }
 
 // pull runs work in its turn. The queue is bounded by the number of connections.
-func (a *admission) pull(ctx context.Context, shard uint32, work func(context.Context) error) error {
-	return a.lanesOf(shard).pulls.run(ctx, work)
+func (a *admission) pull(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
+	return a.lanesOf(shard).pulls.run(ctx, space, work)
 }
 
 // A lane is a queue for one shard. Nothing in it has a deadline for as long as it moves.
@@ -66,26 +66,29 @@ func (a *admission) pull(ctx context.Context, shard uint32, work func(context.Co
 // Were the wait counted, then in a long queue all work would begin just before its deadline. The
 // shard would do it, nobody would take the answer, and the device would send it again.
 type lane struct {
-	places *semaphore.Weighted
+	places *rota
 
 	mu     sync.Mutex
 	moving context.Context // ends, and is replaced, when the shard does not answer in time
 	stall  context.CancelFunc
 }
 
-func newLane(places int64) *lane {
-	l := &lane{places: semaphore.NewWeighted(places)}
+func newLane(places int) *lane {
+	l := &lane{places: newRota(places)}
 	l.moving, l.stall = context.WithCancel(context.Background())
 	return l
 }
 
 // run gives work its turn, and shardTimeout from then on. If that runs out, all who wait behind it
 // fail too, so that a shard which is down holds no memory.
-func (l *lane) run(ctx context.Context, work func(context.Context) error) error {
-	if err := l.enter(ctx); err != nil {
+func (l *lane) run(ctx context.Context, space string, work func(context.Context) error) error {
+	l.mu.Lock()
+	moving := l.moving
+	l.mu.Unlock()
+	if err := l.places.take(ctx, moving, space); err != nil {
 		return err
 	}
-	defer l.places.Release(1)
+	defer l.places.release()
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
 	err := work(ctx)
@@ -93,19 +96,6 @@ func (l *lane) run(ctx context.Context, work func(context.Context) error) error 
 		l.dismiss()
 	}
 	return err
-}
-
-func (l *lane) enter(ctx context.Context) error {
-	if l.places.TryAcquire(1) {
-		return nil
-	}
-	l.mu.Lock()
-	moving := l.moving
-	l.mu.Unlock()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(moving, cancel)()
-	return l.places.Acquire(ctx, 1)
 }
 
 func (l *lane) dismiss() {

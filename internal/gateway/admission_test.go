@@ -18,7 +18,7 @@ func queueBacklogs(t *testing.T, a *admission, count int, each time.Duration) (b
 	var starts, answers atomic.Int32
 	for range count {
 		all.Go(func() {
-			err := a.backlog(t.Context(), 0, func(ctx context.Context) error {
+			err := a.backlog(t.Context(), 0, "north:crew", func(ctx context.Context) error {
 				starts.Add(1)
 				pause.For(ctx, each)
 				return ctx.Err()

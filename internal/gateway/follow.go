@@ -288,7 +288,7 @@ func (f *follow) fetch() (page space.Page, err error) {
 	turn, cancel := context.WithTimeout(f.conn.ctx, shardTimeout)
 	defer cancel()
 	err = f.conn.subject.budget.pull(turn, shard, func() error {
-		return g.admission.pull(f.conn.ctx, shard, func(ctx context.Context) (err error) {
+		return g.admission.pull(f.conn.ctx, shard, f.next.Space, func(ctx context.Context) (err error) {
 			page, err = g.Shards.Pull(ctx, &f.next)
 			return err
 		})

@@ -121,7 +121,7 @@ func (c *conn) submitInTurns(rest shards.Submission) (outcomes []wire.Outcome, e
 		if n := slices.IndexFunc(rest.Runs, func(run shards.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
 			part.Runs = rest.Runs[:n]
 		}
-		err = g.admission.backlog(c.ctx, shard, func(ctx context.Context) error {
+		err = g.admission.backlog(c.ctx, shard, part.Runs[0].Space, func(ctx context.Context) error {
 			decided, err := g.Shards.Submit(ctx, part)
 			outcomes = append(outcomes, decided...)
 			return err
