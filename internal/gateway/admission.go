@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
 const (
@@ -28,7 +30,7 @@ const (
 
 var errOverloaded = errors.New("too many backlogs are waiting")
 
-// admission queues backlogs and pulls, before any work is done on them, in order of arrival.
+// admission queues backlogs and pulls, before any work is done on them.
 type admission struct {
 	waiting *semaphore.Weighted // bytes of backlogs
 	lanes   sync.Map            // shard -> *lanes
@@ -61,12 +63,13 @@ func (a *admission) pull(ctx context.Context, shard uint32, space string, work f
 	return a.lanesOf(shard).pulls.run(ctx, space, work)
 }
 
-// A lane is a queue for one shard. Nothing in it has a deadline for as long as it moves.
+// A lane is a queue for one shard. Groups take turns in it, and so do the spaces of each group, so that
+// a hot depot or crew waits mostly for itself. Nothing in it has a deadline for as long as it moves.
 //
 // Were the wait counted, then in a long queue all work would begin just before its deadline. The
 // shard would do it, nobody would take the answer, and the device would send it again.
 type lane struct {
-	places *rota
+	places rota
 
 	mu     sync.Mutex
 	moving context.Context // ends, and is replaced, when the shard does not answer in time
@@ -74,7 +77,7 @@ type lane struct {
 }
 
 func newLane(places int) *lane {
-	l := &lane{places: newRota(places)}
+	l := &lane{places: rota{free: places}}
 	l.moving, l.stall = context.WithCancel(context.Background())
 	return l
 }
@@ -85,7 +88,7 @@ func (l *lane) run(ctx context.Context, space string, work func(context.Context)
 	l.mu.Lock()
 	moving := l.moving
 	l.mu.Unlock()
-	if err := l.places.take(ctx, moving, space); err != nil {
+	if err := l.places.take(ctx, moving, wire.Group(space), space); err != nil {
 		return err
 	}
 	defer l.places.release()

@@ -7,55 +7,70 @@ import (
 	"sync"
 )
 
-// A rota shares a few places among parties. The parties that are waiting take turns, and each serves
-// its own in order of arrival. So the first of a party waits for at most one of each other party,
-// however many they have queued, and nobody starves.
+// A rota shares a few places among parties, which take turns for as long as they have anybody
+// waiting. A party shares its own turns in the same way among the parties within it, and the
+// innermost serves its waiters in order of arrival. So a party gains no turns by queueing more, and
+// nobody starves: whoever comes later joins each circle at the back.
 type rota struct {
-	mu      sync.Mutex
-	free    int                      // places; 0 if anybody waits
-	order   list.List                // of *party, the next to be served first
-	parties map[string]*list.Element // in order, by name
+	mu   sync.Mutex
+	free int // places; 0 if anybody waits
+	all  party
 }
 
+// A party is one waiter, or a circle of parties. It leaves its own circle once nobody in it waits.
 type party struct {
-	name    string
-	waiters list.List // of chan struct{}, which is closed to give a place; never empty
+	name   string
+	within *party
+	seat   *list.Element // in within.circle
+
+	circle list.List // of *party, the next to be served first
+	named  map[string]*party
+	given  chan struct{} // a waiter's, which is closed to give it a place
 }
 
-func newRota(places int) *rota { return &rota{free: places, parties: map[string]*list.Element{}} }
+// take waits for a place, which must be released, or fails once either context has ended. The names
+// are those of the waiter's parties, the outermost first.
+func (r *rota) take(ctx, moving context.Context, names ...string) error {
+	waiter := r.join(names)
+	if waiter == nil {
+		return nil
+	}
+	select {
+	case <-waiter.given:
+		return nil
+	case <-ctx.Done():
+	case <-moving.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case <-waiter.given: // just now
+		r.pass()
+	default:
+		waiter.leave()
+	}
+	return cmp.Or(ctx.Err(), moving.Err())
+}
 
-// take waits for a place, which must be released, or fails once ctx or moving has ended.
-func (r *rota) take(ctx, moving context.Context, name string) error {
+// join returns a new waiter, or nil if it could take a free place.
+func (r *rota) join(names []string) *party {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.free > 0 {
 		r.free--
 		return nil
 	}
-	if r.parties[name] == nil {
-		r.parties[name] = r.order.PushBack(&party{name: name})
-	}
-	p, given := r.parties[name].Value.(*party), make(chan struct{})
-	waiter := p.waiters.PushBack(given)
-
-	r.mu.Unlock()
-	select {
-	case <-given:
-	case <-ctx.Done():
-	case <-moving.Done():
-	}
-	r.mu.Lock()
-
-	ended := cmp.Or(ctx.Err(), moving.Err())
-	select {
-	case <-given:
-		if ended != nil {
-			r.pass()
+	p := &r.all
+	for _, name := range names {
+		if p.named == nil {
+			p.named = map[string]*party{}
 		}
-	default:
-		r.remove(p, waiter)
+		if p.named[name] == nil {
+			p.named[name] = p.add(&party{name: name})
+		}
+		p = p.named[name]
 	}
-	return ended
+	return p.add(&party{given: make(chan struct{})})
 }
 
 func (r *rota) release() {
@@ -64,23 +79,30 @@ func (r *rota) release() {
 	r.pass()
 }
 
-// pass gives a place to the party whose turn it is, and sends that party to the back.
+// pass gives a place to the next waiter, and sends each of its parties to the back.
 func (r *rota) pass() {
-	next := r.order.Front()
-	if next == nil {
+	if r.all.circle.Len() == 0 {
 		r.free++
 		return
 	}
-	r.order.MoveToBack(next)
-	p := next.Value.(*party)
-	first := p.waiters.Front()
-	close(first.Value.(chan struct{}))
-	r.remove(p, first)
+	p := &r.all
+	for p.given == nil {
+		next := p.circle.Front()
+		p.circle.MoveToBack(next)
+		p = next.Value.(*party)
+	}
+	close(p.given)
+	p.leave()
 }
 
-func (r *rota) remove(p *party, waiter *list.Element) {
-	if p.waiters.Remove(waiter); p.waiters.Len() == 0 {
-		r.order.Remove(r.parties[p.name])
-		delete(r.parties, p.name)
+func (p *party) add(member *party) *party {
+	member.within, member.seat = p, p.circle.PushBack(member)
+	return member
+}
+
+func (p *party) leave() {
+	for ; p.within != nil && p.circle.Len() == 0; p = p.within {
+		p.within.circle.Remove(p.seat)
+		delete(p.within.named, p.name)
 	}
 }
