@@ -27,6 +27,10 @@ const (
 	MaxAuthorBytes        = 128      // the id of a device or of an HTTP writer
 )
 
+// CompressBytes is the smallest message that is compressed, on a connection that compresses. It leaves
+// out live edits and their verdicts, which fit in a few packets anyway.
+const CompressBytes = 4 << 10
+
 // A Frame is one unit of the protocol. A WebSocket message holds one or more.
 type Frame interface {
 	kind() byte

@@ -75,7 +75,9 @@ func (s *server) useTLS() {
 func (s *server) connect(i int, version *schema.Version) (*websocket.Conn, error) {
 	name, depot := fmt.Sprint("device-", i), fmt.Sprint("depot-", i%depots)
 	spaces := []string{fmt.Sprint(depot, ":crew-", i), depot + ":shared"}
-	socket, _, err := websocket.Dial(ctx, s.URL+wire.Path, &websocket.DialOptions{HTTPClient: s.admin.HTTP})
+	socket, _, err := websocket.Dial(ctx, s.URL+wire.Path, &websocket.DialOptions{
+		HTTPClient: s.admin.HTTP, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: 1,
+	})
 	if err != nil {
 		return nil, err
 	}

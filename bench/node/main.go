@@ -21,9 +21,10 @@ import (
 )
 
 var (
-	binary  = flag.String("binary", "bin/shapeshift", "the server to measure")
-	each    = flag.Duration("time", 3*time.Second, "how long to repeat each kind of read")
-	profile = flag.String("profile", "", "a `directory` for a CPU profile of each kind of read")
+	binary   = flag.String("binary", "bin/shapeshift", "the server to measure")
+	each     = flag.Duration("time", 3*time.Second, "how long to repeat each kind of read")
+	compress = flag.Bool("compress", false, "give the node --compress, and have idle devices compress all that they send")
+	profile  = flag.String("profile", "", "a `directory` for a CPU profile of each kind of read")
 )
 
 var ctx = context.Background()
@@ -72,7 +73,7 @@ func newServer() *server {
 	s.signer = must(auth.NewSigner(key))
 	s.Node = must(local.New(local.Config{
 		Binary: *binary, Dir: s.dir, AuthKey: key, Migrations: "examples/fernhollow/migrations",
-		Args: []string{"--http-rate", "1000000"},
+		Args: []string{"--http-rate", "1000000", fmt.Sprint("--compress=", *compress)},
 	})).Nodes[0]
 	s.admin = admin.New(s.URL, s.token(auth.Grant{Subject: "ops", Admin: true}))
 	s.admin.Patience = time.Minute

@@ -31,6 +31,8 @@ type connection struct {
 	raw    net.Conn
 	opened time.Time
 	heard  atomic.Int64 // when bytes last arrived, as a duration since opened
+	// compressed is whether the node took up the offer to compress.
+	compressed bool
 
 	// These belong to the sender.
 	out          []byte
@@ -96,7 +98,7 @@ func (s *Session) token(ctx context.Context) (string, error) {
 
 // dial opens the WebSocket, and keeps the connection under it. Deadlines on that cost far less
 // than a context for each message.
-func (c *connection) dial(ctx context.Context, url string) (err error) {
+func (c *connection) dial(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout+time.Duration(min(c.route.failures, 25))*time.Second)
 	defer cancel()
 	dial := c.route.Dial
@@ -119,9 +121,13 @@ func (c *connection) dial(ctx context.Context, url string) (err error) {
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
 	url = strings.TrimSuffix(url, "/") + wire.Path
-	if c.socket, _, err = websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client}); err != nil {
+	socket, response, err := websocket.Dial(ctx, url, &websocket.DialOptions{
+		HTTPClient: client, CompressionMode: websocket.CompressionNoContextTakeover, CompressionThreshold: wire.CompressBytes,
+	})
+	if err != nil {
 		return fmt.Errorf("connect to %s: %w", url, err)
 	}
+	c.socket, c.compressed = socket, response.Header.Get("Sec-WebSocket-Extensions") != ""
 	c.socket.SetReadLimit(wire.MaxServerMessageBytes)
 	c.raw, c.opened = <-dialed, time.Now()
 	return nil

@@ -36,7 +36,13 @@ func (c *connection) send(ctx context.Context) error {
 	timer := time.NewTimer(idlePing)
 	defer timer.Stop()
 	for {
-		c.renewToken(ctx)
+		// All that is queued here is a token. It goes alone, or the size of the message would show
+		// whether something else in it, which an attacker may have chosen, matches part of the token.
+		if c.renewToken(ctx); c.compressed && len(c.out) > 0 {
+			if err := c.flush(); err != nil {
+				return err
+			}
+		}
 		next, err := c.plan(time.Now())
 		if err == nil && len(c.out) > 0 {
 			err = c.flush()

@@ -31,10 +31,12 @@ type script struct {
 }
 
 // listen returns the URL of a server, and a function that waits for its next connection.
-func listen(t *testing.T) (string, func() *script) {
+func listen(t *testing.T) (string, func() *script) { return listenWith(t, nil) }
+
+func listenWith(t *testing.T, options *websocket.AcceptOptions) (string, func() *script) {
 	accepted := make(chan *script, 16)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if socket, err := websocket.Accept(w, r, nil); err == nil {
+		if socket, err := websocket.Accept(w, r, options); err == nil {
 			accepted <- &script{t: t, socket: socket}
 		}
 	}))
@@ -266,6 +268,16 @@ func TestTheTokenIsRenewedBeforeItExpires(t *testing.T) {
 	if second := expect[*wire.Token](s).Token; first != "token-1" || second != "token-2" {
 		t.Errorf("the tokens were %s and %s", first, second)
 	}
+}
+
+func TestATokenIsNotCompressedWithOtherFrames(t *testing.T) {
+	url, accept := listenWith(t, &websocket.AcceptOptions{CompressionMode: websocket.CompressionNoContextTakeover})
+	start(t, Network{URLs: []string{url}})
+	s := accept()
+	if expect[*wire.Hello](s); s.unread != "" {
+		t.Errorf("the Hello shared its message with %q", s.unread)
+	}
+	expect[*wire.Follow](s)
 }
 
 func TestASilentServerIsPingedAndThenLeft(t *testing.T) {

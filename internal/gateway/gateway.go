@@ -9,7 +9,8 @@
 //
 // A guide to the files: conn.go reads frames, and hands them to hello.go, push.go and follow.go;
 // outbox.go and pacer.go write; admission.go has the node's limits, and subjects.go, budget.go and
-// unread.go those of one subject; steer.go sends a device to the leader of its shard.
+// unread.go those of one subject; rota.go says whose turn it is; steer.go sends a device to the leader
+// of its shard.
 package gateway
 
 import (
@@ -65,6 +66,9 @@ type Config struct {
 	// Steer sends each device that offers to move to a node that holds its home space. It needs
 	// every node's URL to be reachable by devices.
 	Steer bool
+	// Compress accepts permessage-deflate from devices that offer it. Every limit counts inflated
+	// bytes. journal/compression.md says why it is not the default.
+	Compress bool
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -105,7 +109,11 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	// The token travels in Hello, so a page gains nothing from its cookies. A node with no auth
 	// checks the origin before the request comes here.
-	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	options := &websocket.AcceptOptions{InsecureSkipVerify: true}
+	if g.Compress { // each message by itself, since a context would cost each connection 1.2 MB
+		options.CompressionMode, options.CompressionThreshold = websocket.CompressionNoContextTakeover, wire.CompressBytes
+	}
+	socket, err := websocket.Accept(w, r, options)
 	if err != nil {
 		return
 	}

@@ -47,9 +47,7 @@ func (s server) piped(t testing.TB) (dial func(*testing.T, ...wire.Frame) *devic
 		if err != nil {
 			t.Fatal(err)
 		}
-		socket.SetReadLimit(wire.MaxServerMessageBytes)
-		t.Cleanup(func() { _ = socket.CloseNow() })
-		d := &device{t: t, socket: socket, cursors: map[string]uint64{}}
+		d := newDevice(t, socket)
 		if len(frames) > 0 {
 			d.send(frames...)
 		}

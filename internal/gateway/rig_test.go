@@ -86,11 +86,15 @@ func (s server) dial(t *testing.T, frames ...wire.Frame) *device {
 	if err != nil {
 		t.Fatal(err)
 	}
-	socket.SetReadLimit(wire.MaxServerMessageBytes)
-	t.Cleanup(func() { _ = socket.CloseNow() })
-	d := &device{t: t, socket: socket, cursors: map[string]uint64{}}
+	d := newDevice(t, socket)
 	d.send(frames...)
 	return d
+}
+
+func newDevice(t *testing.T, socket *websocket.Conn) *device {
+	socket.SetReadLimit(wire.MaxServerMessageBytes)
+	t.Cleanup(func() { _ = socket.CloseNow() })
+	return &device{t: t, socket: socket, cursors: map[string]uint64{}}
 }
 
 func (d *device) send(frames ...wire.Frame) {

@@ -47,6 +47,7 @@ type Config struct {
 	MaxConnections int
 	FanOut         int
 	Steer          bool
+	Compress       bool
 }
 
 // A Node is a running node. It serves devices and the HTTP API as an [http.Handler].
@@ -101,7 +102,7 @@ func Start(config Config) (*Node, error) {
 	sightings := presence.New(member)
 	n.gateway = gateway.New(gateway.Config{
 		Cluster: member, Shards: n.Shards, Hub: hub, Presence: sightings, Verifier: config.Verifier,
-		MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
+		MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer, Compress: config.Compress,
 		Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.api = api.New(api.Config{
