@@ -31,6 +31,8 @@ If you read three, read [store as written](store-as-written.md), [apply](apply.m
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
 | [Presence](presence.md) | Who would retiring a version shut out? |
 | [Hostile clients](hostile-clients.md) | What can one token make a node spend? |
+| [Fairness](fairness.md) | Who waits when one crew or depot brings far more than the others on its shard? |
+| [Compression](compression.md) | Is it worth compressing what crosses a slow link? |
 | [The console](console.md) | How does a binary built with Go alone serve a web app? |
 
 ## The cluster
