@@ -53,8 +53,9 @@ type answer struct {
 	Closed bool
 	// Ready is set once every replica on that node has caught up.
 	Ready bool
-	// Sync and Resting say whether it would be a quick leader.
+	// Sync, Cores and Resting say whether it would be a quick leader.
 	Sync    raftlog.SyncTime
+	Cores   coreUse
 	Resting bool
 }
 
@@ -68,7 +69,7 @@ func (n *Node) answerQuestion(ctx context.Context, q question) (answer, error) {
 	// The gate must already refuse what this revision retires when it is asked what it has heard.
 	m := n.layout.Load()
 	a := answer{MapRevision: m.Revision, GroupRevision: m.Groups[q.Group].Revision, Closed: n.closedToWork()}
-	a.Ready, a.Sync, a.Resting = n.Ready() == nil, n.log.SyncTime(), n.gaveWayWithin(restFor)
+	a.Ready, a.Sync, a.Cores, a.Resting = n.Ready() == nil, n.log.SyncTime(), n.coreUse(), n.strain.resting(time.Now())
 	if r, engine := n.running(q.Group, q.Member); r != nil && r.inspected.Load() {
 		a.Report = &fence.Report{Heard: r.gate.Heard(q.Asker), Leads: r.leads(), Disk: r.disk()}
 		a.Running, a.Current, a.Orphaned = engine != nil, r.current(), r.orphaned()

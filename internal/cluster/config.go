@@ -63,9 +63,10 @@ type Config struct {
 
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config
-	// FS and Dial replace the file system and TCP dialling. Faults go in through them.
-	FS   vfs.FS
-	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// FS, Dial and Cores replace the file system, TCP dialling and /proc/stat. Faults go in through them.
+	FS    vfs.FS
+	Dial  func(ctx context.Context, addr string) (net.Conn, error)
+	Cores func() CoreTimes
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -91,6 +92,9 @@ func (c Config) complete() (_ Config, err error) {
 	c.DeadAfter = cmp.Or(c.DeadAfter, defaultDeadAfter)
 	c.TrimBytes = cmp.Or(c.TrimBytes, defaultTrimBytes)
 	c.FS = cmp.Or(c.FS, vfs.Default)
+	if c.Cores == nil {
+		c.Cores = readCoreTimes
+	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
 	case c.Shards < 1 || c.Shards > MaxShards:

@@ -81,6 +81,8 @@ func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // A fleet is a cluster in one process, and a record of the words that it has acknowledged.
 type fleet struct {
+	robbed sync.Map // the addresses of nodes whose hosts steal their time
+
 	t     testing.TB
 	wires *wires
 	base  cluster.Config
@@ -156,6 +158,14 @@ func (f *fleet) config(i int) cluster.Config {
 	c := f.base
 	c.Dir, c.FS, c.Zone = "/data", f.disks[i], fmt.Sprintf("zone%d", i%3)
 	c.Advertise, c.Dial = address(i), f.wires.dialer(address(i))
+	var times cluster.CoreTimes
+	c.Cores = func() cluster.CoreTimes {
+		times.Busy, times.Idle = times.Busy+1, times.Idle+1
+		if _, robbed := f.robbed.Load(address(i)); robbed {
+			times.Stolen += 2
+		}
+		return times
+	}
 	if *verbose {
 		c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", i)
 	}

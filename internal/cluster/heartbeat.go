@@ -61,7 +61,7 @@ func (n *Node) answerState(context.Context, struct{}) (state, error) { return n.
 func (n *Node) state() state {
 	s := state{
 		Address: n.config.Advertise, URL: n.config.URL, Zone: n.config.Zone, Process: n.process,
-		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, Resting: n.gaveWayWithin(restFor),
+		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, Resting: n.strain.resting(time.Now()),
 		MapRevision: n.layout.Load().Revision,
 	}
 	for _, r := range n.replicas() {

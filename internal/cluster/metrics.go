@@ -41,6 +41,9 @@ func newMetrics(n *Node) *metrics {
 	m.gauge("log_sync_seconds", "The mean time of a sync of the Raft log, in the best of the last few seconds.", func() float64 {
 		return n.log.SyncTime().Least.Seconds()
 	})
+	m.gauge("stolen_ratio", "The share of the processor time that this machine asked for lately, and its host withheld.", func() float64 {
+		return n.coreUse().Stolen
+	})
 	m.gauge("disk_pressure", "0 with room on the disk, 1 when it is low, 2 when it is full.", func() float64 {
 		return float64(n.room.Load())
 	})

@@ -32,7 +32,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lni/dragonboat/v4"
 
@@ -85,9 +84,10 @@ type Node struct {
 	news     signal // the directory's leader should hear from this node soon
 
 	coordinator coordinator
-	silent      atomic.Pointer[[]string]  // the nodes that the directory's leader does not hear
-	gaveWay     atomic.Pointer[time.Time] // when it last gave up a shard for being slow
-	room        atomic.Int32              // on the disk: roomy, low or full
+	silent      atomic.Pointer[[]string] // the nodes that the directory's leader does not hear
+	cores       atomic.Pointer[coreUse]
+	strain      strain
+	room        atomic.Int32 // on the disk: roomy, low or full
 	draining    atomic.Bool
 	waiver      atomic.Pointer[waiver]
 	overrides   atomic.Pointer[overrides]
@@ -167,7 +167,7 @@ func (n *Node) run() (err error) {
 	n.serve()
 	close(n.formed)
 	n.logger.Info("cluster formed", "epoch", n.Identity().Epoch, "shards", n.Identity().Shards)
-	for _, worker := range []func(){n.followMap, n.sendHeartbeats, n.coordinate, n.watchRoom} {
+	for _, worker := range []func(){n.followMap, n.sendHeartbeats, n.coordinate, n.watchRoom, n.watchCores} {
 		n.workers.Go(worker)
 	}
 	return nil

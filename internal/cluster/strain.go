@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
@@ -9,45 +10,116 @@ import (
 // One machine with a busy host or a sick disk sets the whole fleet's slowest acks. So a leader that
 // is far slower than a follower gives way to it. journal/slow-nodes.md has the measurements.
 const (
-	// That is when each recent second's syncs took at least strainedSync, and strainRatio times as
-	// long as in the follower's worst second.
+	// A node is slow when each recent second's syncs took at least strainedSync, and strainRatio times
+	// as long as in the follower's worst second.
 	strainedSync = 5 * time.Millisecond
 	strainRatio  = 4
+	// It is also slow when its host has stolen robbedShare of its time, and the follower's under
+	// calmShare. That follower must have spareShare of its own time idle, so that no machine is handed
+	// more than it can carry.
+	robbedShare = 0.3
+	calmShare   = 0.15
+	spareShare  = 0.25
+
 	// A node gives up one shard in each giveWayEvery, since that may be enough.
 	giveWayEvery = 5 * time.Second
-	// restFor is how long it is then given none back. It may look well only because it has shed them.
-	restFor = 5 * time.Minute
+	// After slow syncs it is given none back for syncRest, since it may look well only for having shed
+	// them. Its host it can still judge, so for that it rests until it has had hostRest of calm.
+	syncRest = 5 * time.Minute
+	hostRest = time.Minute
 )
 
-// gaveWayWithin reports whether the node has given up a shard so lately.
-func (n *Node) gaveWayWithin(span time.Duration) bool {
-	last := n.gaveWay.Load()
-	return last != nil && time.Since(*last) < span
+// strain is a node's record of giving way.
+type strain struct {
+	mu        sync.Mutex
+	gaveWay   time.Time
+	restUntil time.Time
 }
 
-// giveWay hands the shard to the quickest follower, if that is far quicker than this node.
+// resting reports whether the node should be given no shards.
+func (s *strain) resting(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Before(s.restUntil)
+}
+
+// due reports whether it may give up another.
+func (s *strain) due(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Sub(s.gaveWay) >= giveWayEvery
+}
+
+// begin notes that it gives up a shard and rests for a while, and reports whether that is due.
+func (s *strain) begin(now time.Time, rest time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.gaveWay) < giveWayEvery {
+		return false
+	}
+	s.gaveWay = now
+	s.restFor(now, rest)
+	return true
+}
+
+// prolong keeps a node resting while its host is not calm.
+func (s *strain) prolong(now time.Time, use coreUse) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Before(s.restUntil) && use.Stolen >= calmShare {
+		s.restFor(now, hostRest)
+	}
+}
+
+func (s *strain) restFor(now time.Time, rest time.Duration) {
+	if until := now.Add(rest); until.After(s.restUntil) {
+		s.restUntil = until
+	}
+}
+
+// giveWay hands the shard to a follower, if that is far quicker than this node.
 func (r *replica) giveWay() {
 	n := r.node
-	last, own := n.gaveWay.Load(), n.log.SyncTime().Least
-	if !n.config.Steered || r.group == placement.Directory || own < strainedSync || n.gaveWayWithin(giveWayEvery) {
+	sync, stolen := n.log.SyncTime().Least, n.coreUse().Stolen
+	if !n.config.Steered || r.group == placement.Directory || sync < strainedSync && stolen < robbedShare || !n.strain.due(time.Now()) {
 		return
 	}
 	tenure, heirs := r.tenure.Load(), r.heirs(func(placement.Member) bool { return true })
-	heir, best := heirs.quickest(own / strainRatio)
-	if heir != 0 && n.gaveWay.CompareAndSwap(last, new(time.Now())) {
-		r.logger.Warn("giving way to a quicker node", "sync", own, "its_sync", best)
+	var heir uint64
+	rest := hostRest
+	if stolen >= robbedShare {
+		heir = heirs.calmest()
+	}
+	if heir == 0 && sync >= strainedSync {
+		heir, rest = heirs.quickest(sync/strainRatio), syncRest
+	}
+	if heir != 0 && n.strain.begin(time.Now(), rest) {
+		a := heirs.answers[heir]
+		r.logger.Warn("giving way to a quicker node", "sync", sync, "its_sync", a.Sync.Most, "stolen", stolen, "its_stolen", a.Cores.Stolen)
 		r.transfer(tenure, heir)
 	}
 }
 
 // quickest returns the member whose syncs are quickest and take less than limit, if there is one.
 // One that has had a second with nothing to sync may only look quick.
-func (r round) quickest(limit time.Duration) (heir uint64, sync time.Duration) {
-	sync = limit
+func (r round) quickest(limit time.Duration) (heir uint64) {
 	for _, id := range r.ids() {
-		if a := r.answers[id]; a.Ready && !a.Resting && a.Sync.Least > 0 && a.Sync.Most < sync {
-			heir, sync = id, a.Sync.Most
+		if a := r.answers[id]; a.Ready && !a.Resting && a.Sync.Least > 0 && a.Sync.Most < limit {
+			heir, limit = id, a.Sync.Most
 		}
 	}
-	return heir, sync
+	return heir
+}
+
+// calmest returns the member with the most time to spare of those whose hosts are calm and whose disks
+// are well, if any has enough.
+func (r round) calmest() (heir uint64) {
+	most := spareShare
+	for _, id := range r.ids() {
+		a := r.answers[id]
+		if a.Ready && !a.Resting && a.Sync.Least < strainedSync && a.Cores.Stolen < calmShare && a.Cores.Idle >= most {
+			heir, most = id, a.Cores.Idle
+		}
+	}
+	return heir
 }

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+)
+
+// coreSeconds is how far back a coreUse looks.
+const coreSeconds = 10
+
+// CoreTimes are the seconds that all of a machine's cores have spent so far: at work, with nothing to
+// do, and kept waiting by the host of a virtual machine.
+type CoreTimes struct{ Busy, Idle, Stolen float64 }
+
+// readCoreTimes returns zeros on any system but Linux.
+func readCoreTimes() CoreTimes {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return CoreTimes{}
+	}
+	stat, _ := proc.Stat()
+	t := stat.CPUTotal
+	return CoreTimes{t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ, t.Idle + t.Iowait, t.Steal}
+}
+
+// A coreUse says how a machine's cores have fared lately.
+type coreUse struct {
+	// Stolen is the share of the time that it asked for and did not get. Unlike a delay, that does not
+	// rise with its own work or fall when it sheds some.
+	Stolen float64
+	// Idle is the share of its time that it had no use for.
+	Idle float64
+}
+
+func useBetween(from, to CoreTimes) coreUse {
+	busy, idle, stolen := to.Busy-from.Busy, to.Idle-from.Idle, to.Stolen-from.Stolen
+	total := busy + idle + stolen
+	if total <= 0 {
+		return coreUse{}
+	}
+	// A machine that asks for very little says little of its host.
+	return coreUse{Stolen: stolen / max(busy+stolen, total/4), Idle: idle / total}
+}
+
+func (n *Node) coreUse() coreUse {
+	if use := n.cores.Load(); use != nil {
+		return *use
+	}
+	return coreUse{}
+}
+
+func (n *Node) watchCores() {
+	var recent []CoreTimes
+	for live := true; live; live = pause.For(n.ctx, time.Second) {
+		if recent = append(recent, n.config.Cores()); len(recent) > coreSeconds {
+			use := useBetween(recent[0], recent[coreSeconds])
+			n.cores.Store(&use)
+			n.strain.prolong(time.Now(), use)
+			recent = recent[1:]
+		}
+	}
+}
