@@ -1,10 +1,14 @@
 package space
 
 import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
 func TestAShardsRecordsHaveTablesOfTheirOwnUnlessShardsAreMany(t *testing.T) {
@@ -23,6 +27,18 @@ func TestAShardsRecordsHaveTablesOfTheirOwnUnlessShardsAreMany(t *testing.T) {
 		}
 		if slices.Sort(got); !slices.Equal(got, want) {
 			t.Errorf("with %d shards the tables span %q, want %q", shards, got, want)
+		}
+	}
+}
+
+// Such a key would outlive its shard, and one with no kind would stop the node at each compaction.
+func TestATransferWithAKeyOutsideTheShardsSpanIsRefused(t *testing.T) {
+	r := startRig(t, fernhollow())
+	for _, k := range []key{shardKey(r.shard, 0)[:4], shardKey(r.shard, 0xff)} {
+		stream := append(wire.AppendString(wire.AppendString(nil, string(k)), "value"), 0)
+		stream = binary.BigEndian.AppendUint32(stream, crc32.Checksum(stream, castagnoli))
+		if r.Restore(bytes.NewReader(stream)) == nil {
+			t.Errorf("the key %x was taken", k)
 		}
 	}
 }

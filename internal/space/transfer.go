@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,9 +64,7 @@ func (t transfer) WriteTo(w io.Writer) (written int64, err error) {
 // Restore writes the stream to table files, and swaps them for the shard's keys in one step.
 func (m *machine) Restore(r io.Reader) error {
 	s := m.store
-	in := incoming{
-		store: s, prefix: shardKey(m.shard, 0)[:4], dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard)),
-	}
+	in := incoming{store: s, span: shardSpan(m.shard), dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard))}
 	defer s.config.FS.RemoveAll(in.dir)
 	if err := errors.Join(in.receive(bufio.NewReaderSize(r, transferBufferBytes)), in.closeFile()); err != nil {
 		return err
@@ -88,7 +87,7 @@ func (s *Store) incomingDir() string { return s.config.FS.PathJoin(s.config.Dir,
 // incoming is a shard on its way into table files.
 type incoming struct {
 	store     *Store
-	prefix    key // of every key of the shard
+	span      pebble.KeyRange
 	dir       string
 	paths     []string
 	file      *sstable.Writer
@@ -100,8 +99,8 @@ func (in *incoming) receive(r *bufio.Reader) error {
 		return err
 	}
 	return readTransfer(r, func(k, stored []byte) error {
-		if !bytes.HasPrefix(k, in.prefix) {
-			return fmt.Errorf("%w: an incoming key is of another shard", wire.ErrMalformed)
+		if bytes.Compare(k, in.span.Start) < 0 || bytes.Compare(k, in.span.End) >= 0 {
+			return fmt.Errorf("%w: an incoming key is outside the shard", wire.ErrMalformed)
 		}
 		return in.add(k, stored)
 	})
