@@ -22,7 +22,7 @@ type tab struct {
 // afford reports whether so many more bytes may wait for the device. The caller holds c.mu, and if it
 // does not then queue them, it settles.
 func (c *conn) afford(bytes int) bool {
-	if c.queued+c.fetched+bytes <= c.paid+freeBytes || c.closing || c.subject.budget == nil {
+	if c.queued+c.fetched+bytes <= c.paid+freeBytes || bytes == 0 || c.closing || c.subject.budget == nil {
 		return true
 	}
 	if !c.subject.budget.unread.TryAcquire(int64(bytes)) {
