@@ -155,21 +155,45 @@ func TestStrangersCannotFillANode(t *testing.T) {
 	await[*wire.Pong](early)
 }
 
-// forgeResume returns a token that claims the last phase of a snapshot, and checks that a lone node
-// takes it. It begins with the node's random number, which any device can read in a token of its own.
-func (s server) forgeResume(t testing.TB, target string) string {
+// A lone node's resume tokens begin with a random number, their scope. Each process that fuzzes has a
+// node of its own, so an input has anyScope in its place.
+const anyScope = "scope"
+
+// lastPhase follows the scope in a forged token that claims the last phase of a snapshot.
+var lastPhase = "\x03" + strings.Repeat("\x00", 11)
+
+// scope reads the node's in a token, as any device can, and checks that the forged token is then taken.
+func (s server) scope(t testing.TB, target string) string {
 	const own = "north:large"
 	must.Get(s.Shards.Submit(t.Context(), shards.Submission{
 		Subject: "eve", Author: "eve", Caller: 1,
 		Runs: []shards.Run{{Run: run(own, 1, 1, create("a", strings.Repeat("x", 900<<10)), create("b", "b"))}},
 	}))
 	given := wire.NewReader(must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: own, Snapshot: true, Lone: true})).Resume)
-	forged := string(wire.AppendUint(nil, given.Uint())) + "\x03" + strings.Repeat("\x00", 11)
-	page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: target, Resume: forged, Lone: true}))
+	scope := string(wire.AppendUint(nil, given.Uint()))
+	page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: target, Resume: scope + lastPhase, Lone: true}))
 	if frame, _, _ := wire.NextFrame(page.Frames); frame.(*wire.Snapshot).First {
 		t.Fatal("the forged token is out of date")
 	}
-	return forged
+	return scope
+}
+
+// withScope puts a scope in place of anyScope in each Follow, and leaves all other bytes as they are.
+func withScope(message, scope string) []byte {
+	var scoped []byte
+	for {
+		frame, rest, err := wire.NextDeviceFrame(message)
+		if err != nil {
+			return append(scoped, message...)
+		}
+		if follow, ok := frame.(*wire.Follow); ok && strings.HasPrefix(follow.Resume, anyScope) {
+			follow.Resume = scope + follow.Resume[len(anyScope):]
+			scoped = wire.AppendFrame(scoped, follow)
+		} else {
+			scoped = append(scoped, message[:len(message)-len(rest)]...)
+		}
+		message = rest
+	}
 }
 
 // FuzzConnection sends any bytes to a real node, with or without a good Hello before them. The node
@@ -180,17 +204,18 @@ func FuzzConnection(f *testing.F) {
 	must.Get(s.Shards.Submit(f.Context(), shards.Submission{
 		Subject: "ana", Author: "ana", Caller: 1, Runs: []shards.Run{{Run: run(vault, 1, 1, create("a", secret))}},
 	}))
-	forged, old := s.forgeResume(f, vault), hello("eve:north", 1)
+	scope, old := s.scope(f, vault), hello("eve:north", 1)
 	old.Protocol = 1
 	for _, name := range []string{crew, vault} {
 		var message []byte
 		for _, frame := range []wire.Frame{
-			&wire.Follow{Space: name, Cursor: 1, Resume: forged},
+			&wire.Follow{Space: name, Cursor: 1, Resume: anyScope + lastPhase},
 			&wire.Push{Runs: []wire.Run{run(name, 1, 1, create("a", "a"), ""), run(name, 3, 5, create("b", 2))}},
 			&wire.Token{Token: "eve:south"}, &wire.Sync{ID: 1}, &wire.Leave{Space: name}, &wire.Ping{},
 		} {
 			message = wire.AppendFrame(message, frame)
 			f.Add(true, wire.AppendFrame(nil, frame))
+			f.Add(false, wire.AppendFrame(wire.AppendFrame(nil, hello("eve:north", 1)), frame))
 		}
 		f.Add(false, append(wire.AppendFrame(nil, old), message...))
 		f.Add(true, wire.AppendFrame(nil, &wire.Follow{Space: name, Cursor: 1, Time: 1}))
@@ -204,7 +229,7 @@ func FuzzConnection(f *testing.F) {
 			strings.Contains(string(message), "gate code") {
 			return // it may hold a token for the vault, or be quoted
 		}
-		if greet {
+		if message = withScope(string(message), scope); greet {
 			message = append(wire.AppendFrame(nil, hello("eve:north", 1)), message...)
 		}
 		d := dial(t)
