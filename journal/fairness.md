@@ -34,7 +34,7 @@ The rate is over the time to drain, which is at least 10 s, so about 293,000 is 
 rules treat the rest alike, so the gap between them shows how noisy the machine was.
 
 **By group alone is worse than no rule** for a hot crew's own depot, which stays behind it and now has fewer turns. **By space alone** was our first
-design: "gateway: take turns between spaces in a shard's queues" (HASH). It gives a depot a turn for each of its crews, and a token for `north:*` as many as it
+design (`f24449c`). It gives a depot a turn for each of its crews, and a token for `north:*` as many as it
 cares to name. It did somewhat better beside the hot crew, and that was the close call. We chose [both levels](../internal/gateway/rota.go), since
 they were three times better beside the hot depot, and no number of spaces gains a group a turn. The hot devices pay: their slowest took about a second longer.
 

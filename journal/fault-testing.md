@@ -297,3 +297,17 @@ One asks less than it did, but only of something that was never promised.
 | The label of a newer format is 4, and format 1 is made from 3 | Yes. It is one past the current, its checksum is right, and the same is asserted. No test opens a label of format 2, which takes the same path as 1. |
 | Each launch in a probe has its own schema file | Yes. Only the file's name changes, and it is now chosen from a count that rises before any wait. |
 | The steering probe with a slow election | Stricter. It is an addition with the same assertions, and the other three cases keep their signals, counts and limits. |
+
+A seventh reader, who wrote none of them, read every test that was changed or removed from `8aa8ce6` to `329173b`. One was weaker.
+
+| Change | As strict? |
+|---|---|
+| `FuzzConnection` forges its token with the node's random number, and has fewer seeds | **No.** Each process that fuzzes has its own node and number, so under `make fuzz` the token was thrown away. A panic planted where it is taken outlived 2,000 inputs. The number is now put in by the process that sends it, and a seed finds the panic. The seeds of a Hello and one frame are back, in protocol 2. |
+| The test that protocol 1 is sent no time is removed | Yes. Protocol 1 is now turned away, which is tested. It also required a time under protocol 2: with that planted as 0, `TestASingleNodeNoticesACursorFromALostHistory` fails. |
+| The test of a device that takes no pieces is removed | Yes. No such device is served. The model test and that of large records still go on from piece to piece. |
+| `FuzzPull` and the model test no longer ask for pieces | Yes. Every pull gets them. The seeds and assertions are the same. |
+| The golden bytes of a pull, a peer's frames and a Hello | Yes. A pull lacks one flag, and the peers' protocol is 5 for that. The Hello differs only in its protocol's number, and there is a second with a digest. |
+| The test of pacing is told whether edits have stopped | Yes. Its cases and times are the same. What counts as stopped is now the folder's rule, which the folder's tests cover. |
+| The folder's, admission's, the slow disk's and the full disk's tests, and the rigs | Yes. They pass a new argument, use a new name or share a helper. No count, time or assertion changed. |
+
+The change to `FuzzConnection` in the first row is this reader's own, and has yet to be read by another.

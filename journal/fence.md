@@ -94,7 +94,8 @@ A lost migration moves no cursor. A device kept its entries, and passed over tho
 through other lenses than the server's (`TestASingleNodeNoticesALostMigration`). The fingerprint in Hello covers only the app's own
 version. So each entry now comes with a digest of it and all before it, which the device sends back and never computes. It is of content
 alone, so publishing the same files again costs nobody a download. The protocol keeps its number, since a device sends a digest
-only if it was given one. A release that changed an entry's JSON would make a lone node's devices start over once.
+only if it was given one. A release that changed an entry's JSON would make a lone node's devices start over once, so
+`TestTheDigestOfACatalogDoesNotChange` pins one.
 
 It is still no substitute for a new epoch. A push sent with the Follow may be decided first, with a `seen` from the lost history, and so hide a conflict.
 [The cluster](../docs/cluster.md) lists what else goes unnoticed.

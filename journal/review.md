@@ -96,3 +96,27 @@ Two trials, which are not kept as tests, found nothing.
 Three tests had been changed, and each is as strict as it was. The planner's model of Raft now keeps a working voter while
 another is dead, as `reshape.go` does. Only the new test reaches that case, and all pass with the old model too. The test of a
 second restore still checks that nothing changes. The SDK's test of a silent link allows less time, and its old form still passes.
+
+# A review of sweeps, turns and digests
+
+Somebody else then read the changes from `8aa8ce6` to `329173b`: concurrent folds, split tables, a subject's unread bytes, turns,
+compression, the catalog's digest, cursors with a time, leaders by traffic and the SDK's joined load. Nothing lost an edit or gave
+a wrong answer. The first two findings had a failing test.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| A transferred shard could hold a key with no kind. Choosing where a table ends then stopped the node, in a compaction. Only a faulty peer could send one. | A key must be within its shard's span. | `TestATransferWithAKeyOutsideTheShardsSpanIsRefused` |
+| A device with a long catalog waiting could not afford even an empty page, while its subject was short of room. Its feed had nothing to wait for, so it would pull again at once until the device had read. | An empty page needs no room. | `TestAnEmptyPageNeedsNoRoom` |
+| Nothing would have noticed a release that changed the digests, and so made a lone node's devices start over. | One is pinned, as published and as read back. | `TestTheDigestOfACatalogDoesNotChange` |
+
+Two trials, which are not kept as tests, found nothing.
+
+- Six goroutines folded 40 spaces of one shard at random, under the race detector, during 6,000 runs of edits. Flushes, compactions,
+  transfers, discarded shards and range deletions across shards came between. In both runs every record had its last value.
+- The joined load gave the same rows as the plain one, with empty values, and with keys of zeros, quotes and lone surrogates.
+
+## Known and not fixed (reasoned, not reproduced)
+
+- While any shard has no leader, a busy steered cluster measures nothing, so a node that joins meanwhile is not given its share to lead.
+- Leaders that were placed by traffic stay there when `--steer` is turned off, until some shard's members change.
+- A feed that waits for its subject's room keeps one of its connection's four pulls, even after a Leave.
