@@ -45,4 +45,6 @@ node in eight is relieved at most. A cluster that goes quiet keeps its leaders w
 - Nothing moved unless every node was live. A dead node stays listed until it is removed, so that was for ever, and its replacement led nothing.
 - The search offered a node's heaviest shard first, and then counted the taker as tried. A hot shard kept its small neighbours.
 
+Leaders that are placed by traffic take no account of a node that has [given way](slow-nodes.md#giving-way). Its shards go to whichever follower is idlest.
+
 One shard is still one leader's work. A depot that outgrows a node needs more groups, not another planner.

@@ -54,8 +54,35 @@ is given none back for five minutes.
 That was still too eager. In a drill of four minutes, in which nodes lost power in turn, four of the six gave way at some time, and only one had
 a disk that we had capped. Its syncs took 8 to 10 ms, and once its shards had moved, the fleet's p99 went from about 95 ms to 25.
 At 5 ms and four times, for 4 s, it still fired ten times on six overloaded nodes of 2 cores, and left one with 9,100 devices and another with 3,700.
-**So it must now be that slow for 10 s on end.** Giving way rescues the fleet from a machine that is very sick. **It does nothing for one that is
-merely slow**, and on these machines that is what sets the steady p99.
+**So it must now be that slow for 10 s on end.** Giving way rescues the fleet from a machine that is very sick. It did nothing for one that is
+merely slow, and on these machines that was what set the steady p99.
+
+## Ask the kernel
+
+Then a steady run on six servers showed the whole problem by itself. For a minute every host was calm, and each second's p99 was 11 to 25 ms.
+Then one host began to take a third of its machine's time. A quarter of that node's acks took over 20 ms, against under 1% on the other five, and the
+run's p99 was 54 ms, which misses the target. **Its syncs took 0.8 ms.** A host takes its time in slices of many milliseconds, which few syncs meet and
+many acks do. No threshold on syncs could have found it.
+
+| Signal | |
+|---|---|
+| A node's own slow acks, or how late its timers fire | Reasoned: they see every cause, and so also a storm, a fold, and the load that it has just been handed. That is what misfired above |
+| **Stolen time, from `/proc/stat`** | The kernel counts the time that it wanted a core and the host withheld it. As a share of what it asked for, that does not depend on the node's own load |
+
+So a node that has lost 30% of its time over 10 s also gives way, to a follower that has lost under 15% and is a quarter idle. The last condition is
+what stops a bad day from piling every shard on the few calm machines. Since the signal survives shedding, the node need not guess when it is well. It rests
+until it has had a minute of calm, and so does not take its shards back every five minutes only to shed them again.
+
+We ran the new build on the same machines five minutes later, and the same host was still stealing.
+
+| Steady, 6 servers | That host took | Ack p50 / p99 / slowest | That node's acks over 20 ms | The others' |
+|---|---|---|---|---|
+| It stays a leader | 35% | 8.0 / 54 / 156 ms | 25% | 0 to 0.7% |
+| It gives way | 40%, for two thirds of the run | 6.9 / **20** / 83 ms | It had none | 0 to 0.9% |
+
+Its shards were gone within 20 s of the first edit, in the warm-up. An episode that begins during a run costs those 20 s, and 10 more for its devices to follow.
+That is one run of each, since nobody can order a host to steal. The price was five nodes doing the work of six, and others' edits arriving in 0.99 s at p99
+where it was 0.67. It does nothing for a slow processor, for a container's quota, or where no follower is calm.
 
 ## Devices must follow
 
