@@ -16,6 +16,7 @@ func TestScenariosHaveTheirSizes(t *testing.T) {
 		"long-offline":  "180000 devices, 45000 return with 90000000 edits, 40000 live, 30s",
 		"rollback":      "180000 devices, 19000 return with 14600000 edits, 40000 live, 2m0s",
 		"backlog":       "1000 devices, 1000 return with 500000 edits, 0 live, 0s",
+		"hot-crew":      "150 devices, 150 return with 225000 edits, 0 live, 1s",
 	} {
 		s, err := Load(dir+name+".yaml", 1)
 		if err != nil {
