@@ -113,5 +113,12 @@ func (v *View) logSuits(cursor uint64) bool {
 	if cursor < v.floor || cursor > v.head {
 		return false
 	}
-	return cursor >= v.folded || (v.folded-cursor)*(v.logBytes/(v.folded-v.floor)) <= v.recordBytes+pageBytes
+	return cursor >= v.folded || (v.folded-cursor)*(v.logBytes/(v.folded-v.floor)) <= v.snapshotBytes()+pageBytes
+}
+
+// snapshotBytes guesses how much a snapshot would send: every record, and again those that change
+// meanwhile. The tail stands for how busy the space is, and each page would have to merge it too.
+func (v *View) snapshotBytes() uint64 {
+	again := min(v.head-v.folded, v.records)
+	return v.recordBytes + again*(v.recordBytes/max(v.records, 1))
 }

@@ -25,8 +25,8 @@ const maxSnapshotCopies = 4
 // A record's last copy is thus never older than its last change before that head, and no page was
 // read after it. That holds for a record in pieces too: if it changes between them, it is sent again.
 //
-// If the log is trimmed past what phase 3 needs, the phases begin again, but phase 1 now passes over
-// the records that have not changed since the pages were exact.
+// If the log is trimmed past what phase 3 needs, or has run far ahead of it, the phases begin again,
+// but phase 1 now passes over the records that have not changed since the pages were exact.
 type resume struct {
 	phase     uint64
 	exact     uint64   // the pages so far hold every change through this position
@@ -52,10 +52,16 @@ func (v *View) resumeFor(pull *Pull) (s resume, first bool) {
 	switch {
 	case !ok, max(s.exact, s.until) > v.head, trimmed && s.sent > maxSnapshotCopies*v.recordBytes:
 		return resume{phase: phaseRecords, exact: v.head, conflicts: pull.Cursor}, true
-	case trimmed:
+	case trimmed, s.phase == phaseChanged && v.outruns(s.exact):
 		s.phase, s.since, s.exact, s.until, s.after, s.within = phaseRecords, s.exact, v.head, 0, recordID{}, 0
 	}
 	return s, false
+}
+
+// outruns reports whether the log after a position is more to read than passing over every record.
+// Phase 3 would send a record for each stretch of that log that touches it, and a pass sends it once.
+func (v *View) outruns(position uint64) bool {
+	return (v.head-position)*typicalEditBytes > v.records*recordScanBytes+v.recordBytes/scanShare+pageBytes
 }
 
 // scopeOf returns how the tokens that a pull can use begin. A lone replica's store may be an older
