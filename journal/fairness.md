@@ -58,10 +58,13 @@ The ranges overlap in every column. None of this has been run at full size.
 
 ## What turns do not cure
 
-**A hot crew is dear under any rule.** Its 225,000 edits kept the servers' cores full for half a minute, where the hot depot's 2.4 million took 8 s. Its time
-went with the number of snapshots: 6 s in a run with 7 of them, 12 s with 45, and 30 to 41 s with 105 to 126. So each costs about a second of CPU. Why
-was not profiled. Turns share a queue, not the cores, and the rest's live ack p99 stayed at about 200 ms.
+**A hot crew was dear under any rule.** Its 225,000 edits kept the servers' cores full for half a minute, where the hot depot's 2.4 million took 8 s. Its time
+went with the number of snapshots: 6 s in a run with 7 of them, 12 s with 45, and 30 to 41 s with 105 to 126. Turns share a queue, not the cores,
+and the rest's live ack p99 stayed at about 200 ms.
 
-We guessed that the crew had outrun its 16 MiB of log, and ran it again with 64 MiB. That was wrong: there were as many snapshots, which a device is also
+Each snapshot cost a second of CPU because it sent the space about six times over. That is [since cured](hot-crew.md), and a hot crew alone now takes 4 to 7 s.
+The figures for a hot crew on this page are from before, and the rules have not been compared again.
+
+We guessed that the crew had outrun its 16 MiB of log, and ran it again with 64 MiB. That was wrong: there were as many snapshots, which a device was also
 sent when the log that it lacks is larger than the space. Those runs were also **less kind to turns**. The rest's p50 was 0.22-0.36 s against 0.38-2.9,
 but their p99 was 1.7-8.3 s against 2.5-6.0, and the slowest hot device took 32-44 s against 27-34. So beside a hot crew the gain at the median is sure, and at the p99 it is not.

@@ -38,6 +38,8 @@ records once more, and sends those with a position after S. A delete or a restor
 a key of its own: one small write, for those ops alone. The price is a read of the whole space on the server, a page at a time.
 The SDK keeps every page until the last, so a snapshot that has sent four times its space does start again.
 
+It also takes that way when the log has only run far ahead, since following it would send a busy record [many times](hot-crew.md).
+
 ## A record too large for a message
 
 Nothing limits a record, and a device takes no message over 64 MiB. One of 68 fields of 1 MB kept every new device out of
