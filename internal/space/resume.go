@@ -8,7 +8,7 @@ import (
 )
 
 // maxSnapshotCopies is how many times its space a snapshot may have sent, and still go on when the
-// log is trimmed past it. After that it is not gaining, and a device may keep every page until the last.
+// log has left it behind. After that it is not gaining, and a device may keep every page until the last.
 const maxSnapshotCopies = 4
 
 // A resume is how far a snapshot has got. The device carries it from page to page, as a token.
@@ -48,11 +48,11 @@ const (
 // resumeFor takes up a snapshot where the pull's token says, or else starts one, and reports that.
 func (v *View) resumeFor(pull *Pull) (s resume, first bool) {
 	s, ok := parseResume(v.scopeOf(pull), pull.Resume)
-	trimmed := s.phase == phaseChanged && s.exact < v.floor
+	behind := s.phase == phaseChanged && (s.exact < v.floor || v.outruns(s.exact))
 	switch {
-	case !ok, max(s.exact, s.until) > v.head, trimmed && s.sent > maxSnapshotCopies*v.recordBytes:
+	case !ok, max(s.exact, s.until) > v.head, behind && s.sent > maxSnapshotCopies*v.recordBytes:
 		return resume{phase: phaseRecords, exact: v.head, conflicts: pull.Cursor}, true
-	case trimmed, s.phase == phaseChanged && v.outruns(s.exact):
+	case behind:
 		s.phase, s.since, s.exact, s.until, s.after, s.within = phaseRecords, s.exact, v.head, 0, recordID{}, 0
 	}
 	return s, false
@@ -61,7 +61,7 @@ func (v *View) resumeFor(pull *Pull) (s resume, first bool) {
 // outruns reports whether the log after a position is more to read than passing over every record.
 // Phase 3 would send a record for each stretch of that log that touches it, and a pass sends it once.
 func (v *View) outruns(position uint64) bool {
-	return (v.head-position)*typicalEditBytes > v.records*recordScanBytes+v.recordBytes/scanShare+pageBytes
+	return (v.head-min(position, v.head))*typicalEditBytes > v.records*recordScanBytes+v.recordBytes/scanShare+pageBytes
 }
 
 // scopeOf returns how the tokens that a pull can use begin. A lone replica's store may be an older
