@@ -63,6 +63,13 @@ Edits a CPU-second in `backlog.yaml`, timed in turn, with the server on 4 cores:
 | Before | 79,600; 63,000; 69,100; 77,200; 74,900 | 74,900 |
 | After | 123,500; 95,400; 119,300; 104,200; 93,800 | 104,200 |
 
+Then `8aa8ce6` and `f7ea5f5` in turn, on a machine that ran nothing else but whose speed drifted. The new one won every pair, by 4% to 57%, but the ranges overlap:
+
+| | | Median |
+|---|---|---|
+| Before | 73,200; 48,100; 56,400; 59,700; 84,300; 89,100 | 66,400 |
+| After | 76,300; 70,000; 88,700; 78,200; 102,200; 109,600 | 83,400 |
+
 That wave still pays for 350 to 440 MB of compactions, where a round's share is 175. Over eight rounds on 2 cores, compactions fell from 7,275 MB to
 1,396, and a round from 5.8 CPU-seconds to 4.0.
 

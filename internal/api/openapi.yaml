@@ -115,7 +115,7 @@ paths:
       summary: Follow a space's applied edits, translated
       description: >
         One change to a line, or to an event if Accept has text/event-stream. The stream may end at
-        any time; resume it after the last cursor received. A cursor that the log no longer reaches
+        any time; resume it after the last cursor received. A cursor whose own edit has been trimmed
         gets 410.
       parameters:
         - $ref: "#/components/parameters/space"
