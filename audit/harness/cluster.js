@@ -29,7 +29,7 @@ class Node {
   }
 
   async start() {
-    const { dir, nodes, steer } = this.cluster;
+    const { dir, nodes, steer, compress } = this.cluster;
     this.front.target = await freePorts(2);
     this.peer.target = this.front.target + 1;
     const flags = {
@@ -41,6 +41,7 @@ class Node {
       "auth-key": `${dir}/key.pub`,
       "dead-after": DEAD_AFTER,
       ...(steer && { steer, "public-url": this.url }),
+      ...(compress && { compress }),
     };
     const args = Object.entries(flags).map(([name, value]) => `--${name}=${value}`);
     const log = openSync(`${this.data}.log`, "a");
@@ -74,10 +75,9 @@ export class Cluster {
   /** The nodes that stopped with no fault to explain it. */
   crashes = [];
 
-  constructor(dir, size, steer) {
-    this.dir = dir;
-    this.steer = steer;
-    this.nodes = Array.from({ length: size }, (_, index) => new Node(this, index));
+  constructor(dir, { nodes, steer, compress }) {
+    Object.assign(this, { dir, steer, compress });
+    this.nodes = Array.from({ length: nodes }, (_, index) => new Node(this, index));
     this.proxies = this.nodes.flatMap((node) => [node.front, node.peer]);
   }
 

@@ -34,7 +34,7 @@ export class Scenario {
 
   constructor(dir, seed, plan) {
     Object.assign(this, { dir, seed, plan });
-    this.cluster = new Cluster(dir, plan.nodes, plan.steer);
+    this.cluster = new Cluster(dir, plan);
     this.record = recorder(dir, "operator");
     this.spaces = Array.from({ length: plan.spaces }, (_, i) => `gallery-${i}:floor`);
   }
