@@ -5,12 +5,11 @@ import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { parseLines, until } from "../harness/basics.js";
-import { WebSocket } from "../harness/sdk.js";
+import { until } from "../harness/basics.js";
 import { call } from "../harness/surface.js";
 import { Bench, MUSEUM, SPACE } from "./bench.js";
+import { assertLogged, busyTablet } from "./steered.js";
 
-const EDIT_GAP_MS = 50;
 const ELECTION_DELAY_MS = 2000;
 const UPGRADE = {
   connection: "Upgrade",
@@ -101,46 +100,6 @@ for (const [signal, count, delayed] of [
     await bench.dev();
     await followed("all are back at the first", (node) => node === first);
 
-    const made = await Promise.all(tablets.map((tablet) => tablet.finish()));
-    const log = parseLines(await bench.must("log", SPACE, "--json"));
-    const ids = log.filter(({ type }) => type === "edit").map(({ ops }) => ops[0].id);
-    assert.equal(ids.length, made.flat().length);
-    for (const own of made)
-      assert.deepEqual(
-        ids.filter((id) => own.includes(id)),
-        own,
-      );
+    await assertLogged(bench, SPACE, tablets);
   });
-}
-
-/** A device that keeps editing, and knows which node it is synced with. */
-async function busyTablet(t, bench, i) {
-  let port;
-  class Watched extends WebSocket {
-    constructor(url, ...rest) {
-      super(url, ...rest);
-      this.once("open", () => (port = Number(new URL(url).port)));
-    }
-  }
-  const db = await bench.device(`tablet-${i}`, [1, 4, 6][i % 3], {
-    url: bench.urls,
-    home: SPACE,
-    WebSocket: Watched,
-  });
-  const [made, saves] = [[], []];
-  const timer = setInterval(() => {
-    made.push(`${i}-${made.length}`);
-    saves.push(db.space(SPACE).drafts.create({ id: made.at(-1) }));
-  }, EDIT_GAP_MS);
-  t.after(() => clearInterval(timer));
-  return {
-    node: () => (["synced", "syncing"].includes(db.status) ? port - bench.port : undefined),
-    async finish() {
-      clearInterval(timer);
-      await Promise.all(saves);
-      await db.synced();
-      assert.deepEqual([db.pending, db.rejected], [[], []]);
-      return made;
-    },
-  };
 }
