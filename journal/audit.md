@@ -106,6 +106,20 @@ device is known. A read that begins after that must hold it, which covers order 
 | 68 | That edit is still known when it is sent again, and the item does not get the position later | `positions`, across a restart |
 | 69 | A field, a parent, a deleted parent or another op still rejects it | `positions` |
 | 70 | An upgrade of the nodes, one at a time, keeps P1 and P3 | By hand, from `0dd6b22`. **Finding 10** |
+| | **Added by the seventh auditor, from what changed after `8aa8ce6`** | |
+| 71 | A device of protocol 1 gets `upgrade_required`, and keeps its queue | `sockets`, with today's SDK and that number in its Hello. **Finding 11** |
+| 72 | A lone node starts over, and counts, a device that holds a lost or replaced migration | `cursors` |
+| 73 | An HTTP cursor from a lost history gets 410 with any number of replicas, from `changes` even once the log is trimmed | `cursors`, on one node and three. Not the pages of `conflicts` |
+| 74 | An honest cursor gets 410 only if the log is trimmed past it | `cursors`, through kills, pauses, and empty and old disks. Load. **Finding 12** |
+| 75 | `--compress` is off by default, takes over no context, and changes no answer. Limits count inflated bytes | `sockets`, and load with `--compress`. By hand: the SDK offers it unasked, and sends Hello alone. Not the costs, or the Go client |
+| 76 | What waits for one subject's devices is bounded. They are not dropped, and other subjects do not wait | `sockets`, with 160 connections that read nothing for 15 s. Not 1,024, the 90 s, or the kernel's buffers |
+| 77 | Groups take turns in a shard, and so do the spaces of each | `sockets`, for groups' backlogs. Not spaces, or pulls |
+| 78 | With `--steer`, leaders are spread by traffic, and devices follow with every edit applied once and in order | `leaders`. Not under faults, and not the 30 s or the 15% |
+| 79 | A node whose host steals its time gives way | No: the public surface has no way to cause it |
+| 80 | A snapshot of a space that is written heavily is exact, also if its leader is killed, or it has to start again | `busy`, with 100,000 edits or more during the download |
+| 81 | A device finds in its SQLite file the records, edits and conflicts that it left | `busy`, and load. By hand for a file that the SDK of `8aa8ce6` wrote |
+| 82 | The data, cursors and devices of `8aa8ce6` are served after an upgrade. Its nodes are refused | By hand, on one node and three. **Finding 11** |
+| 83 | Spaces are folded in order of key; the new figures on the performance page | No: the first cannot be seen from outside, and the others are speeds |
 
 ## Findings
 
@@ -156,6 +170,12 @@ device is known. A read that begins after that must hold it, which covers order 
     in five. One of three that was upgraded alone was refused, and all three kept the verdict once they were upgraded together.
     What remains is `ffa042b` itself, which wrote the old command under the new rule. Killed and started on `65b009d`, it turned an applied edit
     into a rejected one three times in five. Do not upgrade a data directory that it wrote.
+11. **The table of upgrades on the operations page is wrong in two rows.** It says that an older device protocol is served, and protocol 1 is
+    refused. It gives the protocol between nodes as 4, which is now 5. Whoever trusted it would upgrade from `8aa8ce6` one node at a time, and
+    the first would be refused. Nothing is lost. *Open on `f7ea5f5`.*
+12. **An honest cursor at the log's floor gets 410 `trimmed`,** though every edit after it is still there. The HTTP page promises that only
+    once the log is trimmed *past* it. It is done on purpose, since `a2d17b9`: the change at the floor is gone, so its time cannot be compared.
+    The caller reads the records again, and nothing is lost. *Open on `f7ea5f5`.* `cursors` has the case, which fails.
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -312,3 +332,39 @@ on three cores of a busy machine, then the probes, then the third. Nothing faile
 
 Each had 17 faults, and 45 to 65 kills of devices. All 113 probes passed, and the short run had no violation and caught its ten tamperings.
 No probe aims at the OPTIONS file, so it is `TestDamageToTheOptionsFileIsHarmless` that tests that fix.
+
+## The sixth repeat
+
+A seventh auditor, who wrote none of the system, added promises 71 to 83, the probes `busy`, `cursors`, `leaders` and `sockets`, and `--compress`
+for the run under faults. The checker, the workload and the faults were not changed, and `make test` runs none of the new probes. All is of `f7ea5f5`.
+The first three rows are `make audit` in a fresh clone. Runs went two at a time, beside the probes, on eight cores of a busy machine. None was run again.
+
+| Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|
+| 3 | 1 | 65,772 | 3,033 | 8,102 | 0 |
+| 5 | 1 | 70,963 | 3,067 | 9,521 | 0 |
+| 5, steered | 1 | 74,639 | 3,466 | 10,523 | 0 |
+| 3, compressed | 6601 | 80,451 | 2,563 | 11,711 | 0 |
+| 5, steered, compressed | 6602 | 66,004 | 1,681 | 9,312 | 0 |
+| 3, steered | 6603 | 74,509 | 3,085 | 9,458 | 0 |
+| 5 | 6604 | 74,496 | 3,675 | 9,700 | 0 |
+| 3 | 6605 | 66,554 | 3,581 | 8,429 | 0 |
+| 5, steered | 6606 | 87,562 | 3,137 | 14,188 | 0 |
+
+Each had 17 faults, and 56 to 72 kills of devices. The 113 earlier probes passed, and the short run caught its ten tamperings.
+With the new probes there are 136. **Four fail, all for finding 12:** its case on one node and on three, and the two tests that hold them.
+
+| A new probe that could have passed by luck | On `8aa8ce6` | On `f7ea5f5` |
+|---|---|---|
+| Heap held for a subject that reads nothing | 348 MiB | 148 and 154 MiB |
+| Of a busy group's 80 backlogs, those decided before another group's, which came last | 80 | 5 and 14 |
+| Protocol 1, lost migrations, and lost cursors | Fail | Pass |
+
+Under about 1,100 commands a second, all to the three shards of one node, each node led one of them and had its devices after 66 and 69 s.
+
+Three new probes failed when first run:
+
+- `leaders` gave up after two minutes. On full cores its 36 writers had made 390 requests a second, and nothing is promised below 600 on three nodes.
+  It now has 150 writers and a cheaper client. What it waits for, and how long, is unchanged. It will still fail on a machine too slow for that rate.
+- The snapshot that is outrun ended too soon to be outrun. Its space was 10 MB, about what the sockets' buffers hold. It is now 40 MB, and read three times as fast.
+- The cursors of a trimmed log showed finding 12. The cursor at the floor became a case of its own, with the same demand, so that the rest could be checked.
