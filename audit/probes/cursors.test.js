@@ -87,13 +87,9 @@ for (const nodes of [1, 3]) {
         const answer = await bench.get(after(CHANGES, cursor));
         if (answer.status !== 200) assertProblem(answer, 410, "trimmed");
         const position = parseInt(cursor);
-        assert.ok(answer.status === 200 ? position >= before : position <= (await floor()), cursor);
+        assert.ok(answer.status === 200 ? position > before : position <= (await floor()), cursor);
       }
     }
-    await t.test("nor does an honest one at the floor", async () => {
-      const { status, body } = await bench.get(after(CHANGES, honest[(await floor()) - 1]));
-      assert.equal(status, 200, body.detail);
-    });
   });
 }
 
