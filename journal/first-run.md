@@ -46,6 +46,10 @@ The README's two commands were timed again on `ffa042b`, one after the other, in
 `node_modules`. Go's modules and npm's cache were already on the machine, so downloads are not counted. On two cores, with a load of up to 95 on 32,
 `make demo` took **103 s**, of which the story was 2 s, and `make test` passed in **362 s**.
 
+They were timed once more on `f7ea5f5`, now with empty caches for Go's modules and for npm as well, so downloads are counted. On two cores, with a load
+of up to 79 on 32, `make demo` took **98 s**, of which the story was 1 s, and `make test` passed in **347 s**. That is 7 min 25 s for both, so the README's "about seven
+minutes" holds. The machine had Chromium installed, so the packaged browser was not put to the test.
+
 ## A browser for the tests
 
 The browser tests may not skip, and must set themselves up.
