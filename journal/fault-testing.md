@@ -310,4 +310,9 @@ A seventh reader, who wrote none of them, read every test that was changed or re
 | The test of pacing is told whether edits have stopped | Yes. Its cases and times are the same. What counts as stopped is now the folder's rule, which the folder's tests cover. |
 | The folder's, admission's, the slow disk's and the full disk's tests, and the rigs | Yes. They pass a new argument, use a new name or share a helper. No count, time or assertion changed. |
 
-The change to `FuzzConnection` in the first row is this reader's own, and has yet to be read by another.
+The change to `FuzzConnection` in the first row was that reader's own. An eighth, who wrote neither, read it and one other.
+
+| Change | As strict? |
+|---|---|
+| `FuzzConnection` is given its scope by the process that sends the token (`fe521f2`) | Stricter. It asserts the same, keeps every seed and adds twelve. Only a Follow whose token begins with the placeholder is rewritten, so any other bytes still reach the node as they are. Under `-fuzz`, a panic planted where a device's token is taken was found by the first seed, and outlived over 1,100 inputs of the old test. A Follow with a token that was let past the grant fails two seeds. |
+| The cluster tests' nodes read a made-up `/proc/stat` (`ee2b106`) | Yes. Nothing is stolen unless a test asks, so the others take the path that they took, and none changed a count, a time or an assertion. With both rules for giving way switched off, the tests of a slow disk and of a robbed leader both fail. No test checks what is read from the real file. We read it once by hand, and the figures were sensible. |

@@ -120,3 +120,21 @@ Two trials, which are not kept as tests, found nothing.
 - While any shard has no leader, a busy steered cluster measures nothing, so a node that joins meanwhile is not given its share to lead.
 - Leaders that were placed by traffic stay there when `--steer` is turned off, until some shard's members change.
 - A feed that waits for its subject's room keeps one of its connection's four pulls, even after a Leave.
+
+# A review of robbed leaders and busy snapshots
+
+Somebody else then read `ee2b106`, `4f8c3a8` and `f7ea5f5`, and found no bug. The operations guide said that a node with a slow disk rests for five minutes.
+It rests for longer if its host is not calm, and the guide now says so. These trials are not kept as tests.
+
+- In 300 snapshots, up to 12,000 edits came between pages for a while, with deletes, restores, conflicts, folds and trims. The log outran them 334 times,
+  and 33 times one started again. Each ended with the records and conflicts of a snapshot taken in peace, at most four pages after the edits stopped.
+  A pass that was planted to miss 1,000 edits was caught.
+- 1,000 forged tokens of the last phase, with numbers up to the largest, each led to the end of a snapshot in pages of ordinary size.
+- Three nodes were robbed in turn. Two gave way, and the last kept the shard for the 25 s that we watched, taking writes. When it crashed, a resting node took over.
+- The server builds for macOS on arm64. It was not run there.
+
+## Known and not fixed (reasoned, not reproduced)
+
+- A node whose host always steals 15 to 30% leads until it first gives way, for either reason, and then rests until it is restarted.
+- A leader with a slow disk does not ask whether its heir is robbed.
+- A space that takes over 8,192 edits between every two pages may keep a snapshot going round, even if they touch only a few records.
