@@ -6,7 +6,7 @@
 //   - A Head is published only after it is synced. The commit index is the exception: Raft can
 //     recompute it, so it is written only along with something else.
 //   - A log is contiguous from just after its snapshot to Head.Last. Open checks that, and reads
-//     every entry, so that damage is found before the replica takes part.
+//     every block, so that damage is found before the replica takes part.
 //   - After one failed write nothing is written again, and no write reports success.
 //
 // A node holds at most one replica of a group, so keys name only the group.
@@ -169,10 +169,14 @@ func (s *Store) open(files vfs.FS, dir string) (err error) {
 	options.Levels[0].BlockSize = blockBytes
 	options.TargetFileSizes[0] = memTableBytes
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
 	if s.db, err = manifest.Open(dir, options); err != nil {
 		return err
 	}
-	if err = s.load(); err != nil {
+	if err = s.checkTables(dir, options); err == nil {
+		err = s.load()
+	}
+	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	return nil

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -213,4 +215,32 @@ func TestAdvanceStopsAtWhatIsCommittedAndAtAChangeOfMembers(t *testing.T) {
 	save(8, raftpb.Entry{Term: 3, Index: 8})
 	advance(8, 3, 6)
 	f.expect("[3/7 3/8]")
+}
+
+// A later seek or compaction reads trimmed entries too, and damage that it met would stop the node.
+func TestDamageAmongTrimmedEntriesIsFoundAtOpen(t *testing.T) {
+	f := begin(t)
+	f.append(2, 2, 40, blockBytes/4)
+	f.must(f.store.db.Flush())
+	f.must(f.SaveSnapshots([]raftpb.Update{{ShardID: group, Snapshot: raftpb.Snapshot{Index: 38, Term: 2}}}))
+	f.must(f.RemoveEntriesTo(group, 1, 38))
+	f.append(2, 41, 41, 1)
+	f.losePower()
+	f.expect("[2/39 2/40 2/41]")
+	names, err := f.files.List("log")
+	f.must(err)
+	table := "log/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	for offset := int64(blockBytes / 2); offset < 9*blockBytes; offset += blockBytes {
+		files := f.files.CrashClone(vfs.CrashCloneCfg{})
+		file, err := files.OpenReadWrite(table, vfs.WriteCategoryUnspecified)
+		f.must(err)
+		_, err = file.WriteAt([]byte("damage"), offset)
+		f.must(errors.Join(err, file.Close()))
+		if store, err := Open(files, "log"); err == nil {
+			t.Errorf("damage at %d was not found", offset)
+			f.must(store.Close())
+		} else if !errors.Is(err, ErrDamaged) {
+			t.Errorf("damage at %d: %v", offset, err)
+		}
+	}
 }
