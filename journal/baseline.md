@@ -70,6 +70,22 @@ baseline's server does not speak the newer protocol. That generator does not tim
 Server CPU is down by 36%, and the medians of sync and ack by 30% and 25%, with no overlap. Both p99s are down by about 40% at the
 median, but **the third run's tails are worse than the baseline's**, and we do not know why.
 
+### At `ea88540`
+
+Each commit now has its own generator, since neither server speaks the other's protocol.
+
+| Run, in order | Synced p50 / p99 / slowest, ms | Ack p50 / p99 / slowest, ms | Server CPU, s | Fold, s | Violations |
+|---|---|---|---|---|---|
+| Then 1 | 28.4 / 102.8 / 435 | 14.2 / 44.5 / 98 | 467.8 | 10.1 | 0 |
+| Now 1 | 11.4 / 46.0 / 167 | 5.3 / 17.9 / 69 | 314.2 | 3.2 | 0 |
+| Then 2 | 19.4 / 73.2 / 309 | 9.3 / 35.3 / 90 | 459.6 | 10.0 | 0 |
+| Now 2 | 9.7 / 33.2 / 123 | 4.7 / 10.9 / 28 | 282.0 | 2.9 | 0 |
+| Then 3 | 20.0 / 80.2 / 346 | 9.8 / 40.4 / 115 | 468.0 | 10.1 | 0 |
+| Now 3 | 12.1 / 52.6 / 232 | 5.7 / 20.7 / 56 | 308.5 | 3.4 | 0 |
+
+At the median, server CPU is down by 34%, synced p99 by 43% and ack p99 by 56%, and no ranges overlap. This machine was slower than the last, so the
+table says nothing of the commits in between.
+
 ### Limits, and repeating it
 
 This is not the full storm. It lasts a third as long, and a crew has 1,000 records, not 5,000. Fewer devices are
@@ -77,7 +93,7 @@ away, so more are connected at the start. The nodes share one disk and talk over
 shard. No TypeScript clients ride along; all the other checks ran.
 
 Check the two commits out side by side as `start/` and `candidate/`, run `make build` in both, and then this in
-each in turn. For a commit that speaks protocol 2, take the generator and the scenario from `start/`.
+each in turn. For a commit that no longer serves protocol 1, let each use its own generator and scenario.
 
 ```bash
 gen=$PWD/../candidate/bin/shapeshift; dir=$(mktemp -d); ulimit -n $(ulimit -Hn)

@@ -227,6 +227,7 @@ Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is her
 | `ffa042b` | 61 | 0 | Stopped, since the code had changed |
 | `65b009d` | 200 | **1** | Seed 122 |
 | `1d6268c` | 200 | 0 | 5,000 faults on nodes and 23,608 on devices, with 52,623,488 edits and 1,254,427 reads checked |
+| `f7ea5f5` | 200 | **1** | Seed 185 |
 
 **Seed 122 flipped a bit in Pebble's OPTIONS file, and the node never started again.** That file has no checksum. The newline after
 `wal_dir=` had become part of its value, and Pebble refused a sound store whose directory of logs seemed to have moved. The error was not
@@ -236,6 +237,14 @@ one of corruption, so nothing set the store aside. The file is written anew at e
 That run also reported 232 violations, of P1, P3 and P12. They are the rig's: a run that has failed does not wait for its devices, so one's last
 push was decided after the logs had been copied. We started the kept cluster, and found all 214 of those edits just past the end of the copy, with the
 verdicts that the device had been given. Sixteen reads and two conflicts had seen past it too. The rig is left so, since it can only add to a run that has failed already.
+
+**Seed 185 flipped a bit among the Raft log's trimmed entries, and the node stopped 36 s later.** A start read every entry that it still needed, and so
+passed over that block, three times. Then a scan for a new member strayed into it, and a log that is found damaged while running stops its node. No answer was wrong, but
+in a real cluster that node could have been the second one out, at a moment that nobody chose. A start now checks every block of every table, and puts the log aside while the
+node is not yet counted on. `TestDamageAmongTrimmedEntriesIsFoundAtOpen` fails without that. Opening a log of 800 MB took 2.2 and 1.0 s, against 1.6 and 0.85.
+
+Which scan it was is our inference: the log names only the block. Our first test passed without the fix, because it had made a log that was broken in another way. And our first fix was Pebble's
+`CheckLevels`, which is meant for its own tests, and checks much else. A false alarm there would put aside a sound log, so we check only checksums.
 
 At `1d6268c`, losing one node stalled a shard for 4.5 s at most, a killed leader for 1.7 s, and a slow disk for 5.5 s.
 

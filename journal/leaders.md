@@ -8,7 +8,7 @@ single depot and another eleven, and each node leads only four or five shards. T
 
 ## Options
 
-The figures are from the real planner, given 600 equal depots hashed at random, 40 times over. Each measurement of a shard had 4% of noise,
+The figures are from the real planner, as it stood when each was tried, given 600 equal depots hashed at random, 40 times over. Each measurement of a shard had 4% of noise,
 which is what visits of 20 edits should give. They are the median and the worst of the 40. A handover makes about 1,400 devices reconnect.
 
 | 30 nodes | The busiest node, against the mean | Handovers in the first two minutes | In the rest of the hour |
@@ -25,6 +25,9 @@ And our first margin, 5%, chased the noise all day. One wider margin did as well
 
 Only leaders move, among the three replicas that a shard already has, so no data is copied. When no single handover helps, the planner
 looks for a chain of them, as it always has for counts.
+
+On six real servers that began nearly even, the planner moved one shard, and the busiest node went from 6,600 devices to 6,300. On three local nodes it took
+2,400, 1,200 and 900 to 1,800, 1,500 and 1,200, within 70 s.
 
 ## What is traffic?
 
