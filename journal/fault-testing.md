@@ -228,6 +228,7 @@ Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is her
 | `65b009d` | 200 | **1** | Seed 122 |
 | `1d6268c` | 200 | 0 | 5,000 faults on nodes and 23,608 on devices, with 52,623,488 edits and 1,254,427 reads checked |
 | `f7ea5f5` | 200 | **1** | Seed 185 |
+| `8d3d718` | 200 | **1** | Seed 13, which **lost acknowledged edits**. [The fence](fence.md#damaged-state-took-a-good-log-with-it) has the story |
 
 **Seed 122 flipped a bit in Pebble's OPTIONS file, and the node never started again.** That file has no checksum. The newline after
 `wal_dir=` had become part of its value, and Pebble refused a sound store whose directory of logs seemed to have moved. The error was not

@@ -162,3 +162,25 @@ A single-use token, written at a clean shutdown, could prove a disk current and 
 
 It would be a second way past the fence, for a case that waiting for `cluster status` to settle before a restart avoids.
 It is not built.
+
+## Damaged state took a good log with it
+
+After some 800 runs without one, the fault suite lost acknowledged edits: seed 13, at `8d3d718`. It flipped a bit in a table of one node's state, which nothing read
+just then. In the next fault that node led a shard, one follower was cut off, and the other came back with an old disk. The fence did its work, and the two waited for
+the leader. But 1.2 s after it returned, it read the bad block, and a replica with damaged state was wiped, **log and all**. That log was the only copy of about a
+second of edits. The others then lowered their floors by rule 7, and went on without them.
+
+Two bad disks of three are outside what we promise. But the log was whole, and it was we who deleted it. The rule had counted only the disks that were *known* to be bad, and the
+fence exists because an old one never is.
+
+| | |
+|---|---|
+| Check all of the state at each start | Reasoned: gigabytes to read, and damage that comes while running is as bad |
+| Wait for an operator if the log is committed beyond every sound one | Reasoned: the commit index is stored lazily, so the last edits would still go. And the data is there to be had |
+| Wait until a sound replica is as far on | Reasoned: enough while the others run. If they have restarted, their floor is this very log, and all three wait for ever |
+| **Lend the log** | Built, as rule 8. The replica passes the fence as a sound one, and runs in Raft with no state. It can vote, win and send entries, but answers nobody. Once a sound replica has its last entry, it is wiped |
+
+`TestDamagedStateDoesNotTakeTheOnlyFullLogWithIt` lost 10 of its 20 acknowledged words before, whether the damage was found at the start or while running.
+
+The price is paid with one bad disk too. A damaged leader usually has a few entries that nobody else has, so it now lends them, and if it wins that election there
+must be another. It cannot send a snapshot, so if the others need one, the shard waits for an operator, where before it would have lost the edits in silence.

@@ -21,6 +21,7 @@ type adapter struct {
 	machine Machine
 	applied atomic.Uint64
 	broken  atomic.Bool
+	lending bool // there is no Machine, so it is broken and closed from the start
 
 	// using is held for reading around each call of the Machine, and for writing to close it.
 	using  sync.RWMutex
@@ -126,7 +127,7 @@ func (a *adapter) Update(entries []statemachine.Entry) ([]statemachine.Entry, er
 func (a *adapter) Lookup(any) (any, error) { return nil, errors.ErrUnsupported }
 
 func (a *adapter) Sync() error {
-	a.use(a.machine.Sync)
+	a.use(func() error { return a.machine.Sync() })
 	return nil
 }
 

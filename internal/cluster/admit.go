@@ -156,7 +156,7 @@ func (r *replica) admit(fresh bool) error {
 	for interval := minAskInterval; r.ctx.Err() == nil; interval = min(2*interval, maxAskInterval) {
 		verdict, reports, err := r.judge()
 		if err == nil {
-			if err := r.begin(verdict); err != nil {
+			if err := r.begin(verdict); err != nil || verdict.Lend {
 				return err
 			}
 			return r.shortenReplay(reports)
@@ -204,6 +204,10 @@ func (r *replica) begin(v fence.Verdict) error {
 		if _, err := r.openMachine(); err != nil {
 			return err
 		}
+	} else if v.Lend {
+		if err := r.openNoMachine(); err != nil {
+			return err
+		}
 	}
 	if had := r.disk(); v.Wipe || had.Term != v.Term || had.Vote != v.Vote {
 		if err := n.log.Begin(b); err != nil {
@@ -225,9 +229,37 @@ func (r *replica) begin(v fence.Verdict) error {
 	return nil
 }
 
+// openNoMachine readies a damaged replica to lend its log (rule 8). Its adapter claims all that the log
+// begins after, and passes over every entry.
+func (r *replica) openNoMachine() error {
+	r.logger.Warn("no sound replica has all of this one's log, so it is kept until one does")
+	r.closeMachine()
+	a := &adapter{replica: r, released: make(chan struct{}), closed: true, lending: true}
+	a.broken.Store(true)
+	a.applied.Store(r.node.log.Head(r.group).Snapshot.OnDiskIndex)
+	r.opened.Store(a)
+	return r.forgetSnapshotFile()
+}
+
+// lend keeps a replica with no Machine in the engine for as long as the fence wants its log there.
+func (r *replica) lend() {
+	r.wait("a sound replica to take the end of its log")
+	for pause.Until(r.ctx, tendInterval, r.wake) {
+		r.lowerFloor()
+		if verdict, _, _ := r.judge(); !verdict.Lend {
+			return
+		}
+	}
+}
+
+func (r *replica) forgetSnapshotFile() error {
+	n := r.node
+	return errors.Join(n.log.ForgetSnapshotFile(r.group), n.emptyDir(n.snapshotDir(r.group, r.id), everything))
+}
+
 // inspect opens the Machine, and condemns the replica if its state does not fit its log.
 func (r *replica) inspect() error {
-	n, head := r.node, r.node.log.Head(r.group)
+	head := r.node.log.Head(r.group)
 	if r.damaged.Load() {
 		return nil
 	}
@@ -240,7 +272,7 @@ func (r *replica) inspect() error {
 	case applied > head.Last.Index:
 		r.condemn(fmt.Errorf("the state has entry %d, but the log ends at %d", applied, head.Last.Index))
 	case applied >= head.Snapshot.OnDiskIndex:
-		return errors.Join(n.log.ForgetSnapshotFile(r.group), n.emptyDir(n.snapshotDir(r.group, r.id), everything))
+		return r.forgetSnapshotFile()
 	case !r.canRestore(head):
 		r.condemn(fmt.Errorf("the state ends at entry %d, but the log begins after %d", applied, head.Snapshot.Index))
 	}

@@ -74,6 +74,54 @@ func TestFloorHoldsWhenTheOnlyFullCopyLeavesAgain(t *testing.T) {
 	f.verify()
 }
 
+// The only full copy of the log is on a node whose state turns out to be damaged, at its start or as
+// soon as it applies anything.
+func TestDamagedStateDoesNotTakeTheOnlyFullLogWithIt(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(f *fleet, i int){
+		"at the start": func(f *fleet, i int) { must.Do(f.t, writeFile(f.disks[i], toyPath(0), []byte("?"))) },
+		"while running": func(f *fleet, i int) {
+			f.toys[i] = &toys{files: f.disks[i]}
+			f.toys[i].rotten.Store(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, leader, _ := loseQuorumOfAWrite(t, harms["old disk"])
+			damage(f, leader)
+			f.start(leader)
+			f.verify()
+			f.settle()
+			f.verifyReplicas()
+		})
+	}
+}
+
+// The others now need a snapshot, which it cannot give. That costs time, and not an answer.
+func TestDamagedStateWhoseLogIsTrimmedPastTheOthersWaitsForTheOperator(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1, TrimBytes: 4 << 10})
+	leader, second, lagging := f.roles(0)
+	old := f.disks[second].synced()
+	f.crash(lagging)
+	f.eventually(func() error {
+		_, err := f.put(f.context(), f.node(leader), 0, 8<<10)
+		if first, _ := f.node(leader).LogRange(0); err == nil && first < 6 {
+			err = errors.New("the log is not yet trimmed")
+		}
+		return err
+	})
+	f.crash(leader, second)
+	f.disks[second] = old
+	must.Do(t, writeFile(f.disks[leader], toyPath(0), []byte("?")))
+	f.start(0, 1, 2)
+	f.awaitUnready(leader, "to take the end of its log")
+	f.refusesFor(3*time.Second, lagging)
+	clear(f.acked)
+	must.Do(t, f.node(second).Abandon(f.context(), nil))
+	f.settle()
+	f.write(second, 1)
+	f.verifyReplicas()
+}
+
 func TestAbandonGoesOnWithoutWhatIsLost(t *testing.T) {
 	f, leader, harmed := loseQuorumOfAWrite(t, harms["old disk"])
 	must.Do(t, f.node(harmed).Abandon(f.context(), []string{address(leader)}))

@@ -179,7 +179,11 @@ func (r *replica) live(fresh bool) error {
 		return err
 	}
 	r.engine.Store(a)
-	r.tend()
+	if a.lending {
+		r.lend()
+	} else {
+		r.tend()
+	}
 
 	r.served.Store(false)
 	r.engine.Store(nil)

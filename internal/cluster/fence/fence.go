@@ -38,6 +38,11 @@
 //  7. The floor may be the tip of a tail that is never committed, and later vanishes. So it is not
 //     stored, and it is lowered to the best position of any later complete round.
 //
+//  8. A replica whose state is damaged is wiped, log and all, but not while its log is better than
+//     every sound one. That tail may have been committed with a disk that has since gone back, and
+//     nothing tells it from one that was not. So the replica starts as a sound one would, but with no
+//     state, and lends its log to the group until a sound replica has as much.
+//
 // Reads need no rule of their own: they go through the leader's ReadIndex.
 //
 // The price is that a replica cannot start while another voter is down, until that voter returns
@@ -100,11 +105,13 @@ type Verdict struct {
 	Floor      Position
 	// Wipe says to drop the log and the state, which the leader will then refill.
 	Wipe bool
+	// Lend says to start with the log alone, serve nobody, and ask again (rule 8).
+	Lend bool
 	// Refound says that no replica has anything usable, and this one is to begin the log again.
 	Refound bool
 }
 
-// Decide applies rules 3 to 5 to a complete round of reports. The group has the given number of
+// Decide applies rules 3 to 5, and 8, to a complete round of reports. The group has the given number of
 // replicas when none is moving. An error says what the replica must wait for.
 func Decide(self Disk, reports []Report, replicas int, waived bool) (Verdict, error) {
 	v := Verdict{Term: self.Term, Vote: self.Vote, Floor: Floor(reports), Wipe: self.Damaged || self.blank()}
@@ -130,7 +137,9 @@ func Decide(self Disk, reports []Report, replicas int, waived bool) (Verdict, er
 		if !waived && lost(self, reports) > replicas/2 {
 			return Verdict{}, ErrQuorumLost
 		}
-		if !slices.ContainsFunc(reports, func(r Report) bool { return !r.Damaged && !r.blank() }) {
+		if !waived && bestSound(reports).Less(self.Last) {
+			v.Wipe, v.Lend, held = false, true, self.Last
+		} else if !slices.ContainsFunc(reports, func(r Report) bool { return !r.Damaged && !r.blank() }) {
 			// There is nothing to copy. One replica begins again, and the others wait for it.
 			if slices.ContainsFunc(reports, func(r Report) bool { return r.ID < self.ID }) {
 				return Verdict{}, ErrQuorumLost
@@ -154,23 +163,27 @@ func Floor(reports []Report) (floor Position) {
 	return floor
 }
 
+func bestSound(reports []Report) (best Position) {
+	for _, r := range reports {
+		if !r.Damaged {
+			best = higher(best, r.Last)
+		}
+	}
+	return best
+}
+
 // lost counts the replicas that may have held entries which no sound replica holds.
 func lost(self Disk, reports []Report) (count int) {
 	disks := []Disk{self}
 	for _, r := range reports {
 		disks = append(disks, r.Disk)
 	}
-	var best, bestSound Position
-	for _, d := range disks {
-		if best = higher(best, d.Last); !d.Damaged {
-			bestSound = higher(bestSound, d.Last)
-		}
-	}
-	if best == Genesis && bestSound == Genesis {
+	sound := bestSound(reports) // self is blank or damaged
+	if higher(self.Last, Floor(reports)) == Genesis && sound == Genesis {
 		return 0 // the founding was interrupted, and nothing has been written
 	}
 	for _, d := range disks {
-		if d.blank() || d.Damaged && bestSound.Less(d.Last) {
+		if d.blank() || d.Damaged && sound.Less(d.Last) {
 			count++
 		}
 	}

@@ -50,6 +50,14 @@ func TestDecide(t *testing.T) {
 			self: Disk{ID: 1, Term: 5, Last: at(5, 20), Damaged: true}, reports: []Report{peer(2, 5, at(5, 20)), sound},
 			want: Verdict{Term: 6, Floor: at(5, 20), Wipe: true},
 		},
+		"but first lends a log that is better than every sound one": {
+			self: Disk{ID: 1, Term: 5, Last: at(5, 21), Damaged: true}, reports: []Report{peer(2, 5, at(5, 20)), sound},
+			want: Verdict{Term: 6, Floor: at(5, 20), Lend: true},
+		},
+		"unless the operator has given that up": {
+			self: Disk{ID: 1, Term: 5, Last: at(5, 21), Damaged: true}, reports: []Report{peer(2, 5, at(5, 20)), sound}, waived: true,
+			want: Verdict{Term: 6, Floor: at(5, 20), Wipe: true},
+		},
 		"two empty disks of three wait": {
 			self: Disk{ID: 1}, reports: []Report{peer(2, 5, at(5, 20)), blank}, err: ErrQuorumLost,
 		},
