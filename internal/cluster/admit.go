@@ -121,7 +121,8 @@ func (r *replica) ask(wanted func(placement.Member) bool) round {
 	return result
 }
 
-// askVoters returns a complete round of reports (rules 1 and 2), or says whose are missing.
+// askVoters returns a complete round of reports (rules 1 and 2), or those that came and an error that
+// says whose are missing.
 func (r *replica) askVoters(excused []string) ([]fence.Report, error) {
 	round := r.ask(func(m placement.Member) bool { return m.Voter })
 	var reports []fence.Report
@@ -134,7 +135,7 @@ func (r *replica) askVoters(excused []string) ([]fence.Report, error) {
 		}
 	}
 	if len(silent) > 0 {
-		return nil, fmt.Errorf("%s to answer, or be removed", strings.Join(silent, " and "))
+		return reports, fmt.Errorf("%s to answer, or be removed", strings.Join(silent, " and "))
 	}
 	return reports, nil
 }
@@ -242,11 +243,14 @@ func (r *replica) openNoMachine() error {
 }
 
 // lend keeps a replica with no Machine in the engine for as long as the fence wants its log there.
+// It goes by the voters that answer: once stopped, it could not start again without the rest.
 func (r *replica) lend() {
 	r.wait("a sound replica to take the end of its log")
 	for pause.Until(r.ctx, tendInterval, r.wake) {
 		r.lowerFloor()
-		if verdict, _, _ := r.judge(); !verdict.Lend {
+		excused, waived := r.node.waiver.Load().terms()
+		reports, _ := r.askVoters(excused)
+		if v, _ := fence.Decide(r.disk(), reports, r.node.layout.Load().Replicas, waived); !v.Lend {
 			return
 		}
 	}

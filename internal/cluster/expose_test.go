@@ -11,6 +11,12 @@ func (n *Node) FreezeMap() (thaw func()) {
 // MemberID returns the id of this node's replica of a shard.
 func (n *Node) MemberID(shard uint32) uint64 { return n.replicaOf(shard).id }
 
+// Running reports whether this node's replica of a shard has passed the fence.
+func (n *Node) Running(shard uint32) bool {
+	r := n.replicaOf(shard)
+	return r != nil && r.engine.Load() != nil
+}
+
 // Votes reports whether Raft itself counts a member as a voter.
 func (n *Node) Votes(shard uint32, id uint64) bool { return n.replicaOf(shard).votes(id) }
 

@@ -96,6 +96,37 @@ func TestDamagedStateDoesNotTakeTheOnlyFullLogWithIt(t *testing.T) {
 	}
 }
 
+// The others have the lender's log as their floor, and cannot lower it while a voter is down. Nor
+// could the lender pass the fence again, if it stopped.
+func TestALogIsStillLentWhenAVoterGoesDown(t *testing.T) {
+	f := newFleet(t, 5, cluster.Config{Shards: 1, Replicas: 5})
+	leader, second, third := f.roles(0)
+	f.write(leader, 5)
+	disks := map[int]*disk{}
+	for _, i := range f.running() {
+		disks[i] = f.disks[i].synced()
+	}
+	f.write(leader, 1)
+	f.crash(f.running()...)
+	disks[leader] = f.disks[leader] // as if nobody else had got the last word
+	f.disks = disks
+	must.Do(t, writeFile(f.disks[leader], toyPath(0), []byte("?")))
+	f.start(0, 1, 2, 3, 4)
+	for _, i := range f.running() {
+		f.eventually(func() error {
+			if !f.node(i).Running(0) {
+				return errors.New("a replica is still at the fence")
+			}
+			return nil
+		})
+	}
+	f.crash(second)
+	f.write(third, 1)
+	f.start(second)
+	f.settle()
+	f.verifyReplicas()
+}
+
 // The others now need a snapshot, which it cannot give. That costs time, and not an answer.
 func TestDamagedStateWhoseLogIsTrimmedPastTheOthersWaitsForTheOperator(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1, TrimBytes: 4 << 10})
