@@ -370,3 +370,44 @@ Three new probes failed when first run:
 - The cursors of a trimmed log showed finding 12. The cursor at the floor became a case of its own, with the same demand, so that the rest could be checked.
   Once the pages were corrected, that case demanded what is no longer promised. It was replaced by a rule as exact: 410 at or before the floor, and 200
   after it, on every copy. That passed on one node and on three, with the same binary.
+
+## The seventh repeat
+
+An eighth auditor, who wrote none of the system or the driver, ran `make audit` in a fresh clone, and two runs with new seeds beside it. The product
+is that of `8d3d718`, which checks every block of the Raft log at a start. The driver was not changed. Nothing failed, and nothing was run again.
+
+| Nodes | Seed | Edits | Rejected | Reads compared | Violations |
+|---|---|---|---|---|---|
+| 3 | 1 | 61,106 | 2,915 | 7,075 | 0 |
+| 5 | 1 | 64,013 | 3,147 | 7,589 | 0 |
+| 5, steered | 1 | 74,286 | 3,130 | 11,012 | 0 |
+| 3, steered, compressed | 9701 | 61,867 | 2,857 | 7,517 | 0 |
+| 5 | 9702 | 68,720 | 3,180 | 8,596 | 0 |
+
+Each had 17 faults, and 57 to 67 kills of devices. All 134 probes passed, and the short run caught its ten tamperings. `leaders` made 1,000 requests
+a second, on eight shared cores that were about 93% busy, with a load average of 53 to 79 on 32.
+
+**A second reading of `7d335d2`,** which replaced the case of the cursor at the floor. The new rule is as strict: every cursor has one right answer,
+the floor's included. The probe fails, on one node and on three, for a build that serves the cursor at the floor and for one that refuses the next.
+But the promise was narrowed by one position, and the system was not changed. That is within the requirements, which ask for a resumable stream
+and let logs be trimmed: the caller is told, and loses nothing. The build that serves that cursor also serves one from a lost history, which is a
+wrong answer. To keep both promises, a space would have to store the time of the change at its floor. One cursor at the floor does get 200: the
+`oldest` of a 410, which has no time. That was tried by hand, and no probe has it.
+
+**Can `8d3d718` call a sound log damaged?** No way was found. These were tried with tests that were not kept.
+
+| | Cases | Called damaged |
+|---|---|---|
+| An empty store, opened three times | 1 | 0 |
+| Power lost before each write of 24 flushes and 2 compactions, keeping none, half or all of what was not synced | 426 | 0 |
+| A compaction deletes every table before each operation of the check, on a real file system | 38 | 0 |
+| `EIO` or `EMFILE` at each operation of a start | 267, of which 101 in the check | 0 |
+| The disk is full from each write of a start on | 16 | 0 |
+
+After each error the store opened whole. In six of the last row the start had not returned after 2 s, as also happens without the check.
+Two of these tests were wrong at first. A compaction left to itself never met the check in 64 starts, so it was forced. And Pebble panics on purpose
+if a directory cannot be synced, which ended the test, so that one error is left out.
+
+**The test of that fix finds its absence only half the time.** Without the fix, `TestDamageAmongTrimmedEntriesIsFoundAtOpen` passed 97 times in 200.
+The store has two tables, and it damages whichever is listed first, in a map's order. With the names sorted, it failed 200 times in 200 without the fix.
+With the fix it passed 162 times in 162, until Go's limit of ten minutes ended the run: each takes about 4 s. *Open on `8d3d718`.*
