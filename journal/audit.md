@@ -410,7 +410,7 @@ if a directory cannot be synced, which ended the test, so that one error is left
 
 **The test of that fix finds its absence only half the time.** Without the fix, `TestDamageAmongTrimmedEntriesIsFoundAtOpen` passed 97 times in 200.
 The store has two tables, and it damages whichever is listed first, in a map's order. With the names sorted, it failed 200 times in 200 without the fix.
-With the fix it passed 162 times in 162, until Go's limit of ten minutes ended the run: each takes about 4 s. *Open on `8d3d718`.*
+With the fix it passed 162 times in 162, until Go's limit of ten minutes ended the run: each takes about 4 s. The test now sorts them.
 
 `734110b`, in which a replica with damaged state keeps its log, came meanwhile. Each part of `make audit` was run once on it, two or three at a time,
 at a load average of 67 to 146. All 134 probes passed, and the ten tamperings were caught. Its code was not read, and later commits are not covered.

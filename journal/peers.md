@@ -1,8 +1,7 @@
 # One node against PouchDB and Jazz 2
 
 The target is 5 times PouchDB's edits for each second of server CPU, and 25 times Jazz 2's, with folding paid.
-**Both are met: 9.6 to 10.3 times PouchDB in three runs at the scenario's size of 1,000 devices, and 40 times Jazz in the one of
-them that Jazz finished.** An early commit missed both with 100 devices.
+**Both are met: 12.6 and 13.7 times PouchDB, and 49.9 and 51 times Jazz, in two runs at the scenario's size of 1,000 devices.** An early commit missed both with 100 devices.
 [bench/README.md](../bench/README.md) has the method.
 
 ## Figures
@@ -60,6 +59,18 @@ After [background work](background-work.md#doing-less-of-it) was cut. Three roun
 
 In two, Jazz took the edits and then timed out when they were read back, so it has no figure. They are now read back in parts, which has
 been tried only with 20 devices.
+
+### At `8d3d718`
+
+After [folds went in order](sweeps.md). Two rounds with 1,000 devices, side by side, each pinned to its own 4 cores, while the fault suite ran on the others.
+Jazz was read back whole in both.
+
+| Shapeshift | PouchDB 9 | Jazz 2 | Times PouchDB | Times Jazz |
+|---|---|---|---|---|
+| 94,697 | 6,919 | 1,840 | 13.7 | 51 |
+| 93,809 | 7,474 | 1,881 | 12.6 | 50 (49.9) |
+
+Our own figure has run from 70,000 to 123,000 on this code, so that is at the aim and not safely past it.
 
 ## Where our CPU goes
 

@@ -84,6 +84,10 @@ Its shards were gone within 20 s of the first edit, in the warm-up. An episode t
 That is one run of each, since nobody can order a host to steal. The price was five nodes doing the work of six, and others' edits arriving in 0.99 s at p99
 where it was 0.67. It does nothing for a slow processor, for a container's quota, or where no follower is calm.
 
+**Ten servers showed its worse side.** Three hosts stole during the load, and their nodes were still resting when steady began. One of the other seven had 11,500
+devices. Two rested throughout, with hosts that took only 9% and 16% by then, and the p99 was 36 ms, set by the three busiest of those that led. We cannot say whether
+leaving the shards alone would have been better. Resting until a whole minute is under 15% may be too shy.
+
 ## Devices must follow
 
 A slow node that forwards is little better than one that leads, so giving way comes only with `--steer`, and its devices are let go, over

@@ -229,6 +229,7 @@ func TestDamageAmongTrimmedEntriesIsFoundAtOpen(t *testing.T) {
 	f.expect("[2/39 2/40 2/41]")
 	names, err := f.files.List("log")
 	f.must(err)
+	slices.Sort(names) // the first table is the one with the trimmed entries
 	table := "log/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
 	for offset := int64(blockBytes / 2); offset < 9*blockBytes; offset += blockBytes {
 		files := f.files.CrashClone(vfs.CrashCloneCfg{})
