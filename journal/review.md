@@ -138,3 +138,25 @@ It rests for longer if its host is not calm, and the guide now says so. These tr
 - A node whose host always steals 15 to 30% leads until it first gives way, for either reason, and then rests until it is restarted.
 - A leader with a slow disk does not ask whether its heir is robbed.
 - A space that takes over 8,192 edits between every two pages may keep a snapshot going round, even if they touch only a few records.
+
+# A review of the lent log
+
+Somebody else read `734110b`, which is rule 8 of [the fence](fence.md#damaged-state-took-a-good-log-with-it), and found no lost edit, second vote or panic, but two stalls.
+
+**A lender stopped as soon as any voter was silent,** and could not pass the fence again. With five replicas, one damaged state, a restart of all, and then one node
+down, the other three held its log as their floor and had no leader. It now goes by the voters that answer. Wiping still takes a complete round.
+`TestALogIsStillLentWhenAVoterGoesDown` failed before. The other stall is the first item below.
+
+These trials, on a busy machine, found nothing and are not kept as tests.
+
+- The directory's replica lent its log. A lender was closed, crashed five times, began its log with a snapshot that it had received, and was sent one while lending.
+- A leader was condemned under load, with two to five replicas, with and without a move, mostly after a moment cut off. No lender was seen to start twice.
+  Where it lent, the next write took 2.3 to 2.7 s with three or four replicas, 5.3 s once with five, and up to 6.6 s with two.
+
+## Known and not fixed
+
+- Reproduced, with no bad disk: the map calls a new member a voter, Raft does not yet, and it alone has stored the leader's last entry when all lose power. Its log is the
+  others' floor, and it cannot stand, so the shard has no leader until `cluster abandon`. This is older than rule 8, which extends it to such a member with damaged state.
+  The cure is to leave a learner out of the floor, and that needs a safety argument of its own.
+- Reasoned: a damaged state beside an *empty* disk counts as a lost quorum of three, so nothing is lent, and `cluster abandon` wipes a log that was whole.
+- Reasoned: that a state is damaged is not stored. A lender that crashes trusts its state again, until the damage is found again.
