@@ -420,3 +420,21 @@ at a load average of 67 to 146. All 134 probes passed, and the ten tamperings we
 | 3 | 1 | 64,098 | 3,625 | 7,238 | 0 |
 | 5 | 1 | 62,101 | 2,946 | 6,928 | 0 |
 | 5, steered | 1 | 61,552 | 3,240 | 7,234 | 0 |
+
+## The repeat after the lent log
+
+An auditor who wrote neither rule 8 of the fence nor the driver ran `make audit` once in a fresh clone of `734110b`. The same person then
+[fixed a stall in that rule](review.md#a-review-of-the-lent-log), and ran it once more, with that fix. The two overlapped, on eight cores of a busy machine.
+Nothing failed, and nothing was run again.
+
+| Code | Nodes | Seed | Edits | Rejected | Reads, by devices and HTTP | Violations |
+|---|---|---|---|---|---|---|
+| `734110b` | 3 | 1 | 79,709 | 3,140 | 12,198 | 0 |
+| | 5 | 1 | 112,917 | 4,851 | 15,829 | 0 |
+| | 5, steered | 1 | 77,119 | 3,373 | 11,107 | 0 |
+| With the fix | 3 | 1 | 71,876 | 3,333 | 9,601 | 0 |
+| | 5 | 1 | 82,294 | 3,456 | 12,906 | 0 |
+| | 5, steered | 1 | 85,983 | 3,533 | 13,454 | 0 |
+
+Each had 17 faults, and 68 to 91 kills of devices. Both times all 134 probes passed, and the short run had no violation and caught its ten tamperings.
+Nobody looked whether a replica lent its log in these runs, so it is the tests in `internal/cluster` that test rule 8.
