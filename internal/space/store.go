@@ -123,7 +123,10 @@ func Open(config Config) (*Store, error) {
 	}
 	s.disk = newPacedDisk(config.FS, runtime.GOMAXPROCS(0), s.folder.quiet)
 	s.options = s.pebbleOptions()
-	var err error
+	_, err := config.FS.Stat(s.damagedMark())
+	if err == nil {
+		return nil, corrupt(errors.New("a shard could not be cut out of a damaged table"))
+	}
 	if s.db, err = manifest.Open(config.Dir, s.options); err != nil {
 		return nil, classify(err)
 	}
@@ -240,12 +243,28 @@ func (s *Store) Machine(shard uint32) cluster.Machine {
 	return &machine{store: s, shard: shard, spaces: map[string]*state{}}
 }
 
-// Discard durably deletes a shard.
+// Discard durably deletes a shard. To cut it out of a table that others share, Pebble must read that
+// table. If it cannot, no start would get any further, so the next [Open] is made to fail instead.
 func (s *Store) Discard(shard uint32) error {
-	if err := s.db.Excise(context.Background(), shardSpan(shard)); err != nil {
+	err := s.db.Excise(context.Background(), shardSpan(shard))
+	if pebble.IsCorruptionError(err) {
+		return errors.Join(fmt.Errorf("the state store will be refilled at the next start: %w", err), s.markDamaged())
+	} else if err != nil {
 		return err
 	}
 	return s.sync()
+}
+
+// damagedMark is an empty file in a store that cannot be mended shard by shard. It is not synced,
+// since the damage would be met again.
+func (s *Store) damagedMark() string { return s.config.FS.PathJoin(s.config.Dir, "DAMAGED") }
+
+func (s *Store) markDamaged() error {
+	file, err := s.config.FS.Create(s.damagedMark(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func (s *Store) sync() error { return s.db.LogData(nil, pebble.Sync) }
