@@ -229,6 +229,8 @@ Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is her
 | `1d6268c` | 200 | 0 | 5,000 faults on nodes and 23,608 on devices, with 52,623,488 edits and 1,254,427 reads checked |
 | `f7ea5f5` | 200 | **1** | Seed 185 |
 | `8d3d718` | 200 | **1** | Seed 13, which **lost acknowledged edits**. [The fence](fence.md#damaged-state-took-a-good-log-with-it) has the story |
+| `734110b` | 47 | 0 | Stopped, since the code had changed |
+| `dd7b53f` | 131 | **1** | Seed 83. Stopped, to fix that |
 
 **Seed 122 flipped a bit in Pebble's OPTIONS file, and the node never started again.** That file has no checksum. The newline after
 `wal_dir=` had become part of its value, and Pebble refused a sound store whose directory of logs seemed to have moved. The error was not
@@ -246,6 +248,14 @@ node is not yet counted on. `TestDamageAmongTrimmedEntriesIsFoundAtOpen` fails w
 
 Which scan it was is our inference: the log names only the block. Our first test passed without the fix, because it had made a log that was broken in another way. And our first fix was Pebble's
 `CheckLevels`, which is meant for its own tests, and checks much else. A false alarm there would put aside a sound log, so we check only checksums.
+
+**Seed 83 flipped a bit in a table that four shards shared, and the node stopped at every start.** Each replica was rightly condemned. But to cut a shard out of a table,
+Pebble must open it, and the damage was in the block that it opens first. The store as a whole opened well, so it was never put aside. A store from which a shard cannot be cut is
+now marked, the node stops once more, and its next start refills it. It still needs that restart, so **the suite can fail this way again** if the table is first read long after the flip.
+That run also reported 1,869 violations of P1 and P3, as seed 122 had and for its reason. We started the kept cluster, and all 1,852 edits that had a verdict and were not in the copy
+of the logs were just past its end, with the same verdicts.
+
+Three passes in a row each found something new, and all three began with a flipped bit that nothing read at once. Tables had just been [cut smaller](sweeps.md), which may be why. We expect more there.
 
 At `1d6268c`, losing one node stalled a shard for 4.5 s at most, a killed leader for 1.7 s, and a slow disk for 5.5 s.
 

@@ -27,7 +27,7 @@ Only leaders move, among the three replicas that a shard already has, so no data
 looks for a chain of them, as it always has for counts.
 
 On six real servers that began nearly even, the planner moved one shard, and the busiest node went from 6,600 devices to 6,300. On three local nodes it took
-2,400, 1,200 and 900 to 1,800, 1,500 and 1,200, within 70 s.
+2,400, 1,200 and 900 to 1,800, 1,500 and 1,200, within 70 s. Its gain in latency has not been measured: on ten servers, nodes that gave way undid the balance.
 
 ## What is traffic?
 

@@ -88,6 +88,9 @@ where it was 0.67. It does nothing for a slow processor, for a container's quota
 devices. Two rested throughout, with hosts that took only 9% and 16% by then, and the p99 was 36 ms, set by the three busiest of those that led. We cannot say whether
 leaving the shards alone would have been better. Resting until a whole minute is under 15% may be too shy.
 
+In the doubled storm it looks harmful. Three nodes rested, with hosts that took 9% to 14%, while one of the other seven was 86% busy and gave 78% of its acks after 50 ms. Synced p99 was 8.6 s,
+where 30 nodes without this rule had given 0.5. An heir is checked for room when it takes a shard, and never again. **It should hand shards back once it is busier than their owner is robbed, and that is not built.**
+
 ## Devices must follow
 
 A slow node that forwards is little better than one that leads, so giving way comes only with `--steer`, and its devices are let go, over
