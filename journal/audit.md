@@ -438,3 +438,15 @@ Nothing failed, and nothing was run again.
 
 Each had 17 faults, and 68 to 91 kills of devices. Both times all 134 probes passed, and the short run had no violation and caught its ten tamperings.
 Nobody looked whether a replica lent its log in these runs, so it is the tests in `internal/cluster` that test rule 8.
+
+## The last commits
+
+Two more auditors, who wrote none of it, each ran `make audit` once in a fresh clone. All 134 probes passed both times, and the ten tamperings were caught.
+
+| Commit | Seed | Edits on 3, 5 and 5 steered nodes | Violations |
+|---|---|---|---|
+| `dd7b53f` | 7701 | 73,977; 83,495; 82,820 | 0 |
+| `7678c0c`, the last change to the product | 8802 | 79,349; 87,858; 83,852 | 0 |
+
+Neither showed that a run reaches the code that had changed. The second also read `7678c0c`. It sets aside a store's healthy shards with the damaged one, on the word of a single
+failed read. The Raft log is kept, and the store is renamed and not deleted, until the next such event.

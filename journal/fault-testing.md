@@ -231,6 +231,7 @@ Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is her
 | `8d3d718` | 200 | **1** | Seed 13, which **lost acknowledged edits**. [The fence](fence.md#damaged-state-took-a-good-log-with-it) has the story |
 | `734110b` | 47 | 0 | Stopped, since the code had changed |
 | `dd7b53f` | 131 | **1** | Seed 83. Stopped, to fix that |
+| `7678c0c` | 126 | 0 | Seeds 76 to 200, and 13 |
 
 **Seed 122 flipped a bit in Pebble's OPTIONS file, and the node never started again.** That file has no checksum. The newline after
 `wal_dir=` had become part of its value, and Pebble refused a sound store whose directory of logs seemed to have moved. The error was not
@@ -251,7 +252,7 @@ Which scan it was is our inference: the log names only the block. Our first test
 
 **Seed 83 flipped a bit in a table that four shards shared, and the node stopped at every start.** Each replica was rightly condemned. But to cut a shard out of a table,
 Pebble must open it, and the damage was in the block that it opens first. The store as a whole opened well, so it was never put aside. A store from which a shard cannot be cut is
-now marked, the node stops once more, and its next start refills it. It still needs that restart, so **the suite can fail this way again** if the table is first read long after the flip.
+now marked, the node stops once more, and its next start refills it. The kept node did so, though its cluster settled only at a second start, after 30 s had not been enough. It still needs that restart, so **the suite can fail this way again** if the table is first read long after the flip.
 That run also reported 1,869 violations of P1 and P3, as seed 122 had and for its reason. We started the kept cluster, and all 1,852 edits that had a verdict and were not in the copy
 of the logs were just past its end, with the same verdicts.
 
