@@ -265,13 +265,19 @@ func TestALeaderWithASlowDiskGivesWayAndIsNotGivenItsShardBack(t *testing.T) {
 	f.verifyReplicas()
 }
 
-func TestALeaderWhoseHostStealsItsTimeGivesWay(t *testing.T) {
+func TestALeaderWhoseHostStealsItsTimeGivesWayWhileOthersHaveRoom(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1, Steered: true})
-	robbed, second, _ := f.roles(0)
+	robbed, second, third := f.roles(0)
 	f.robbed.Store(address(robbed), true)
 	f.awaitStatus("the robbed node to give way", func(s cluster.Status) bool {
 		f.write(second, 1)
 		return s.Settled && s.Nodes[robbed].Leaders == 0 && s.Nodes[robbed].Problem == "resting: it was slow"
+	})
+	f.crowded.Store(address(second), true)
+	f.crowded.Store(address(third), true)
+	f.awaitStatus("the shard to be handed back", func(s cluster.Status) bool {
+		f.write(second, 1)
+		return s.Nodes[robbed].Leaders == 1
 	})
 	f.verifyReplicas()
 }

@@ -81,7 +81,8 @@ func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // A fleet is a cluster in one process, and a record of the words that it has acknowledged.
 type fleet struct {
-	robbed sync.Map // the addresses of nodes whose hosts steal their time
+	robbed  sync.Map // the addresses of nodes whose hosts steal their time
+	crowded sync.Map // and of those that have far too much to do
 
 	t     testing.TB
 	wires *wires
@@ -163,6 +164,9 @@ func (f *fleet) config(i int) cluster.Config {
 		times.Busy, times.Idle = times.Busy+1, times.Idle+1
 		if _, robbed := f.robbed.Load(address(i)); robbed {
 			times.Stolen += 2
+		}
+		if _, crowded := f.crowded.Load(address(i)); crowded {
+			times.Busy += 100
 		}
 		return times
 	}

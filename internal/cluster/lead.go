@@ -169,7 +169,7 @@ func (r *replica) handOver(mustGo bool) {
 		a := heirs.answers[id]
 		member, _ := heirs.group.Member(id)
 		// A node that is still replaying other shards would make this one's edits queue behind them.
-		if (a.Ready && !a.Resting || mustGo) && (heir == 0 || member.Address == preferred) {
+		if (mustGo || a.Ready && (!a.Resting || r.node.handsBack(a))) && (heir == 0 || member.Address == preferred) {
 			heir = id
 		}
 	}

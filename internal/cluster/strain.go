@@ -20,6 +20,9 @@ const (
 	robbedShare = 0.3
 	calmShare   = 0.15
 	spareShare  = 0.25
+	// Load can rise afterwards. A node with less than crowdedShare idle is worse off than a robbed one
+	// with time to spare, so it hands shards back, rest or no rest.
+	crowdedShare = 0.2
 
 	// A node gives up one shard in each giveWayEvery, since that may be enough.
 	giveWayEvery = 5 * time.Second
@@ -32,7 +35,7 @@ const (
 // strain is a node's record of giving way.
 type strain struct {
 	mu        sync.Mutex
-	gaveWay   time.Time
+	next      time.Time // when it may give up another shard
 	restUntil time.Time
 }
 
@@ -43,21 +46,21 @@ func (s *strain) resting(now time.Time) bool {
 	return now.Before(s.restUntil)
 }
 
-// due reports whether it may give up another.
+// due reports whether it may give up another. That only saves asking for heirs: begin decides.
 func (s *strain) due(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return now.Sub(s.gaveWay) >= giveWayEvery
+	return !now.Before(s.next)
 }
 
 // begin notes that it gives up a shard and rests for a while, and reports whether that is due.
 func (s *strain) begin(now time.Time, rest time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now.Sub(s.gaveWay) < giveWayEvery {
+	if now.Before(s.next) {
 		return false
 	}
-	s.gaveWay = now
+	s.next = now.Add(giveWayEvery)
 	s.restFor(now, rest)
 	return true
 }
@@ -100,6 +103,14 @@ func (r *replica) giveWay() {
 	}
 }
 
+// handsBack reports whether a shard is to go back now to a preferred leader that is resting.
+func (n *Node) handsBack(owner answer) bool {
+	return n.coreUse().Idle < crowdedShare && owner.hasRoom() && n.strain.begin(time.Now(), 0)
+}
+
+// hasRoom reports whether a member's disk is well and it has time to spare.
+func (a answer) hasRoom() bool { return a.Sync.Least < strainedSync && a.Cores.Idle >= spareShare }
+
 // quickest returns the member whose syncs are quickest and take less than limit, if there is one.
 // One that has had a second with nothing to sync may only look quick.
 func (r round) quickest(limit time.Duration) (heir uint64) {
@@ -111,13 +122,12 @@ func (r round) quickest(limit time.Duration) (heir uint64) {
 	return heir
 }
 
-// calmest returns the member with the most time to spare of those whose hosts are calm and whose disks
-// are well, if any has enough.
+// calmest returns the idlest of the members that have room and calm hosts, if there is one.
 func (r round) calmest() (heir uint64) {
-	most := spareShare
+	var most float64
 	for _, id := range r.ids() {
 		a := r.answers[id]
-		if a.Ready && !a.Resting && a.Sync.Least < strainedSync && a.Cores.Stolen < calmShare && a.Cores.Idle >= most {
+		if a.Ready && !a.Resting && a.hasRoom() && a.Cores.Stolen < calmShare && a.Cores.Idle > most {
 			heir, most = id, a.Cores.Idle
 		}
 	}

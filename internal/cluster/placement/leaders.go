@@ -47,19 +47,22 @@ func byTraffic(m *Map, traffic []int) *balance {
 	return newBalance(m, traffic, margin, min(margin, total/len(m.Groups)/2+1))
 }
 
-// newBalance gives each group that lacks a preferred leader its least loaded candidate.
 func newBalance(m *Map, weights []int, margin, least int) *balance {
 	b := &balance{m, weights, margin, least, map[string][]int{}}
 	for i, g := range m.Groups {
 		b.give(i, g.Leader)
 	}
-	for i := range m.Groups {
-		g := &m.Groups[i]
+	return b
+}
+
+// fill gives each group that lacks a preferred leader its least loaded candidate.
+func (b *balance) fill() {
+	for i := range b.Groups {
+		g := &b.Groups[i]
 		if options := candidates(g); len(options) > 0 && !slices.Contains(options, g.Leader) {
 			b.handOver(i, slices.MinFunc(options, b.lighter))
 		}
 	}
-	return b
 }
 
 func candidates(g *Group) (addrs []string) {

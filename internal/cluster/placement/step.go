@@ -88,7 +88,9 @@ func Found(epoch uint64, shards, replicas int, nodes map[string]NodeView) *Map {
 			}
 		}
 	}
-	byCount(m).even()
+	leaders := byCount(m)
+	leaders.fill()
+	leaders.even()
 	return m
 }
 
@@ -124,12 +126,17 @@ func Step(m *Map, view View) *Map {
 // chooseLeaders leaves a quiet cluster's leaders alone unless its members have changed, since they may
 // have been placed for the traffic that is to come back.
 func (p *planner) chooseLeaders(reshaped bool) {
-	if busy := byTraffic(p.Map, p.view.Traffic); busy == nil {
-		if quiet := byCount(p.Map); reshaped {
-			quiet.even()
-		}
-	} else if p.view.Measured {
-		busy.relieve()
+	b := byTraffic(p.Map, p.view.Traffic)
+	quiet := b == nil
+	if quiet {
+		b = byCount(p.Map)
+	}
+	b.fill()
+	switch {
+	case quiet && reshaped:
+		b.even()
+	case !quiet && p.view.Measured:
+		b.relieve()
 	}
 }
 
