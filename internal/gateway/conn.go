@@ -37,12 +37,13 @@ type conn struct {
 	hello   wire.Hello
 	subject *subject
 
-	mu       sync.Mutex
-	grant    *auth.Grant // nil until the device is welcome
-	heard    time.Time   // when a message last arrived
-	sighted  time.Time   // when presence was last told of the device
-	revision uint64      // of the catalog, as far as it has been queued for the device
-	pushing  bool
+	mu        sync.Mutex
+	grant     *auth.Grant // nil until the device is welcome
+	heard     time.Time   // when a message last arrived
+	sighted   time.Time   // when presence was last told of the device
+	revision  uint64      // of the catalog, as far as it has been queued for the device
+	receiving bool        // part of a message has arrived
+	pushing   bool
 	outbox
 	tab
 	feeds
@@ -143,6 +144,7 @@ func (r heardReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	r.conn.mu.Lock()
 	defer r.conn.mu.Unlock()
+	r.conn.receiving = err == nil
 	if n > 0 && r.conn.grant != nil {
 		r.conn.heard = time.Now()
 	}

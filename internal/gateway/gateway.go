@@ -179,11 +179,11 @@ func (g *Gateway) Run(ctx context.Context) {
 				c.evolve()
 			}
 		case now := <-sweep.C:
-			elsewhere := g.ledElsewhere()
+			leaderURL := g.leaderURLs()
 			for _, c := range g.all() {
 				c.checkTimeouts(now)
 				c.sightAgain(sightEvery)
-				c.resteer(now, elsewhere)
+				c.steer(now, leaderURL)
 			}
 		}
 	}

@@ -28,9 +28,6 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if err != nil {
 		return err
 	}
-	if moved := c.steer(hello.Home); moved != nil {
-		return moved
-	}
 	if hello.Epoch != 0 && hello.Epoch != c.epoch {
 		return restored(c.epoch)
 	}
@@ -59,6 +56,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 		return refusal
 	}
 	c.revision = hello.Revision
+	c.noteHome(hello.Home)
 	c.welcome(grant)
 	c.evolveLocked()
 	return nil

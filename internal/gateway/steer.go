@@ -7,56 +7,50 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
-// resteerSpread is over how long the devices of a shard follow its leader, so that they do not all
-// arrive together.
-const resteerSpread = 10 * time.Second
+// A device is served where it arrives, and sent to the leader of its shard afterwards. Sending it at
+// once would put a second handshake before its backlog. journal/steering.md has the measurements.
+
+// steerSpread is over how long devices go to their leaders, so that they do not all arrive together.
+const steerSpread = 10 * time.Second
 
 // steering is the shard whose leader a device should be with. It is guarded by conn.mu.
 type steering struct {
 	hasHome bool
+	offered bool // it named its home, and so will go where it is sent
 	home    uint32
 	leaveAt time.Time // set while another node leads it
 }
 
-// leaderURL returns where to send the devices of a shard, unless this node will do.
-func (g *Gateway) leaderURL(shard uint32) (url string, ok bool) {
+// leaderURL returns where to send the devices of a shard, or "" if this node will do.
+func (g *Gateway) leaderURL(shard uint32) string {
 	leader, _ := g.Cluster.Route(shard)
 	if leader == g.Cluster.Self().Address {
-		return "", false
+		return ""
 	}
 	for _, node := range g.Cluster.Nodes() {
-		if node.Address == leader && node.Live && !node.Leaving && node.URL != "" {
-			return node.URL, true
+		if node.Address == leader && node.Live && !node.Leaving {
+			return node.URL
 		}
 	}
-	return "", false
+	return ""
 }
 
-// ledElsewhere returns a function that says whether a shard has a leaderURL. It asks once for each.
-func (g *Gateway) ledElsewhere() func(shard uint32) bool {
-	known := map[uint32]bool{}
-	return func(shard uint32) bool {
+// leaderURLs returns a leaderURL that asks once for each shard.
+func (g *Gateway) leaderURLs() func(shard uint32) string {
+	known := map[uint32]string{}
+	return func(shard uint32) string {
 		if _, ok := known[shard]; !ok {
-			_, known[shard] = g.leaderURL(shard)
+			known[shard] = g.leaderURL(shard)
 		}
 		return known[shard]
 	}
 }
 
-// steer returns the Close that sends a device to the leader of the home that it names, or else nil.
-// One that is kept for want of a leader goes on later.
-func (c *conn) steer(home string) *wire.Close {
-	g := c.gateway
-	if !g.Steer || home == "" {
-		return nil
+// noteHome takes up a device's offer to move. The caller holds c.mu.
+func (c *conn) noteHome(space string) {
+	if g := c.gateway; g.Steer && space != "" {
+		c.steering = steering{hasHome: true, offered: true, home: g.Shards.Of(space)}
 	}
-	if url, ok := g.leaderURL(g.Shards.Of(home)); ok {
-		return &wire.Close{Cause: wire.Moved, Reason: "another node holds " + home, URL: url}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.hasHome, c.home = true, g.Shards.Of(home)
-	return nil
 }
 
 // guessHome is for a device that names no home, as one that was sent here does not. It takes the
@@ -67,20 +61,34 @@ func (c *conn) guessHome(space string) {
 	}
 }
 
-// resteer lets go of a device whose shard is now led elsewhere, so that it is steered again.
-// Without that, a rolling restart would leave every device on a node that has to forward for it.
-func (c *conn) resteer(now time.Time, elsewhere func(shard uint32) bool) {
+// steer lets go of a device whose shard is led elsewhere, once it is not in the midst of anything. One
+// that has been moved already is told only to come back, and then offers to move again.
+func (c *conn) steer(now time.Time, leaderURL func(shard uint32) string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.hasHome {
 		return
 	}
-	switch {
-	case !elsewhere(c.home):
+	switch url := leaderURL(c.home); {
+	case url == "":
 		c.leaveAt = time.Time{}
 	case c.leaveAt.IsZero():
-		c.leaveAt = now.Add(rand.N(resteerSpread))
-	case now.After(c.leaveAt) && !c.pushing:
+		c.leaveAt = now.Add(rand.N(steerSpread))
+	case now.Before(c.leaveAt) || c.occupied():
+	case c.offered:
+		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "another node leads this device's shard", URL: url})
+	default:
 		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: "another node now leads this device's shard", Wait: 1})
 	}
+}
+
+// occupied reports whether a device is sending, waits for verdicts or has yet to catch up. The caller
+// holds c.mu.
+func (c *conn) occupied() bool {
+	for _, f := range c.follows {
+		if !f.caughtUp {
+			return true
+		}
+	}
+	return c.receiving || c.pushing
 }

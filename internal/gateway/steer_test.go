@@ -16,15 +16,13 @@ func steered(t *testing.T, servers []server) (*device, server) {
 	greeting.Home = crew
 	for at := servers[0]; ; time.Sleep(10 * time.Millisecond) {
 		d := at.dial(t, greeting)
-		if moved, ok := d.next().(*wire.Close); ok {
-			at = servers[slices.IndexFunc(servers, func(s server) bool { return s.URL == moved.URL })]
-			continue
-		}
 		d.send(&wire.Follow{Space: crew})
 		await[*wire.CaughtUp](d)
 		if at.Cluster.Leads(at.Shards.Of(crew)) {
 			return d, at
 		}
+		moved := await[*wire.Close](d)
+		at = servers[slices.IndexFunc(servers, func(s server) bool { return s.URL == moved.URL })]
 	}
 }
 
