@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -240,4 +241,40 @@ func wantError(err error, text string) error {
 		return fmt.Errorf("got %v, want an error with %q", err, text)
 	}
 	return nil
+}
+
+func TestSmallCommandsPassLargeOnesFromAnyNumberOfNodes(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	leader, second, third := f.roles(0)
+	f.write(leader, 1)
+	_, before := f.node(leader).LogRange(0)
+	var all sync.WaitGroup
+	propose := func(via, padding int) {
+		all.Go(func() {
+			if _, err := f.put(f.context(), f.node(via), 0, padding); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	awaitLogged := func(want uint64) {
+		f.eventually(func() error {
+			if _, last := f.node(leader).LogRange(0); last-before != want {
+				return fmt.Errorf("%d commands are in the log, want %d", last-before, want)
+			}
+			return nil
+		})
+	}
+
+	func() {
+		f.toys[leader].applying.Lock()
+		defer f.toys[leader].applying.Unlock()
+		for _, via := range []int{leader, second, third, leader, second, third} {
+			propose(via, 100<<10)
+		}
+		awaitLogged(2)
+		propose(second, 100)
+		awaitLogged(3)
+	}()
+	all.Wait()
+	f.verifyReplicas()
 }

@@ -32,6 +32,7 @@ type replica struct {
 	logger    *slog.Logger
 	gate      fence.Gate
 	probes    probes
+	large     chan struct{} // holds a place for each large command in flight
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,7 +64,7 @@ type tenure struct {
 
 func (n *Node) startReplica(group, id uint64) {
 	r := &replica{
-		node: n, group: group, id: id, done: make(chan struct{}), wake: newSignal(),
+		node: n, group: group, id: id, done: make(chan struct{}), wake: newSignal(), large: make(chan struct{}, largeInFlight),
 		logger: n.logger.With("group", groupName(group), "replica", id), waiting: "its disk to be read",
 	}
 	r.gate.Retired = func(id uint64) bool { return r.placement().Retired(id) }

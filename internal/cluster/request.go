@@ -20,6 +20,11 @@ const (
 	// MaxCommandBytes bounds one command.
 	MaxCommandBytes = 8 << 20
 
+	// A leader has only largeInFlight commands of over largeBytes in its log and unapplied, so a small
+	// one waits behind no more than that, however many nodes forward them.
+	largeBytes    = 20 << 10
+	largeInFlight = 2
+
 	// proposalTimeout is how long one try of a proposal may take under a leader that stays. It is
 	// long, since trying again only adds to the load that made it slow.
 	proposalTimeout = 30 * time.Second
@@ -201,6 +206,16 @@ func (r *replica) propose(ctx context.Context, cmd []byte) ([]byte, error) {
 	}
 	if n.room.Load() != roomy && r.group != placement.Directory {
 		return nil, errNoRoom
+	}
+	if len(cmd) > largeBytes {
+		select {
+		case r.large <- struct{}{}:
+			defer func() { <-r.large }()
+		case <-tenure.ctx.Done():
+			return nil, errNotHere
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	result, err := r.request(ctx, tenure, func() (*dragonboat.RequestState, error) {
 		return n.host.Propose(n.host.GetNoOPSession(r.group), cmd, proposalTimeout)

@@ -26,6 +26,8 @@ type toys struct {
 	files             vfs.FS
 	open              sync.Map // of *toy
 	flushing, writing sync.Mutex
+	// applying holds up every Apply while it is locked.
+	applying sync.RWMutex
 	// rotten makes every Apply report corruption, until the state is discarded.
 	rotten   atomic.Bool
 	discards atomic.Int64
@@ -78,6 +80,8 @@ func (t *toy) Open() (uint64, error) {
 }
 
 func (t *toy) Apply(entries []cluster.Entry) error {
+	t.applying.RLock()
+	defer t.applying.RUnlock()
 	if t.rotten.Load() {
 		return fmt.Errorf("toy: %w", cluster.ErrCorrupt)
 	}

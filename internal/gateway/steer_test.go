@@ -10,20 +10,24 @@ import (
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
-// steered returns a device that has gone where the cluster sent it, and the node there.
+// steered returns a device that has caught up at a node which does not lead its shard, and has then gone
+// where it was sent, and the node there.
 func steered(t *testing.T, servers []server) (*device, server) {
-	greeting := hello("ana:north", 5)
-	greeting.Home = crew
-	for at := servers[0]; ; time.Sleep(10 * time.Millisecond) {
+	catchUp := func(at server, home string) *device {
+		greeting := hello("ana:north", 5)
+		greeting.Home = home
 		d := at.dial(t, greeting)
 		d.send(&wire.Follow{Space: crew})
 		await[*wire.CaughtUp](d)
-		if at.Cluster.Leads(at.Shards.Of(crew)) {
-			return d, at
-		}
-		moved := await[*wire.Close](d)
-		at = servers[slices.IndexFunc(servers, func(s server) bool { return s.URL == moved.URL })]
+		return d
 	}
+	first := servers[slices.IndexFunc(servers, func(s server) bool { return !s.Cluster.Leads(s.Shards.Of(crew)) })]
+	moved := await[*wire.Close](catchUp(first, crew))
+	if moved.Cause != wire.Moved {
+		t.Fatalf("closed with %v", moved)
+	}
+	at := servers[slices.IndexFunc(servers, func(s server) bool { return s.URL == moved.URL })]
+	return catchUp(at, ""), at
 }
 
 func TestADeviceFollowsTheLeaderOfItsShard(t *testing.T) {
@@ -47,7 +51,7 @@ func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
 	must.Do(t, leader.Cluster.Close())
 	survivors := slices.DeleteFunc(servers, func(s server) bool { return s.URL == leader.URL })
 
-	// Whichever survivor loses must let its device go, unless it has sent it away already.
+	// Whichever survivor loses must send its device on.
 	greeting := hello("ana:north", 5)
 	greeting.Home = crew
 	var devices []*device
@@ -62,7 +66,7 @@ func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
 	for ; winner < 0; time.Sleep(time.Millisecond) {
 		winner = slices.IndexFunc(survivors, func(s server) bool { return s.Cluster.Leads(s.Shards.Of(crew)) })
 	}
-	if closed := await[*wire.Close](devices[1-winner]); closed.Cause != wire.Busy && closed.Cause != wire.Moved {
+	if closed := await[*wire.Close](devices[1-winner]); closed.URL != survivors[winner].URL {
 		t.Errorf("closed with %v", closed)
 	}
 }
