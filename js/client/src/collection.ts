@@ -1,7 +1,7 @@
 // One collection of one space, as the app uses it.
 
-import { valueAt } from "./data.js";
-import { makeDraft } from "./edit/draft.js";
+import { isPlain, valueAt } from "./data.js";
+import { isWithin, makeDraft } from "./edit/draft.js";
 import type { Editor, Write } from "./edit/editor.js";
 import { OpBuilder, type Absent } from "./edit/ops.js";
 import { invalid, ShapeshiftError } from "./errors.js";
@@ -61,8 +61,14 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
         return write(builder("keep").update(shape, id, change).finish());
       }
       const draft = makeDraft(current);
-      mustNotBeAsync(change(draft));
-      write(builder("clear").update(shape, id, draft).finish());
+      const returned: unknown = change(draft);
+      mustNotBeAsync(returned);
+      const ops = builder("clear").update(shape, id, draft).finish();
+      // `(d) => ({ ...d, title })` would be called applied, with nothing written.
+      if (ops.length === 0 && isPlain(returned) && !isWithin(draft, returned)) {
+        throw invalid("the function must change the draft; what it returns is not written");
+      }
+      write(ops);
     },
     delete: (id) => write([{ kind: DELETE, table, id, sets: [] }]),
     restore: (id) => write([{ kind: RESTORE, table, id, sets: [] }]),

@@ -96,11 +96,21 @@ describe("fields", () => {
     ["half an emoji", { notes: "🔧".slice(1) }, /well-formed/],
     ["another id", { id: "b" }, /cannot change/],
     ["an async function", async () => {}, /cannot be async/],
+    ["a changed copy of the draft", (d: object) => ({ ...d, title: "x" }), /change the draft/],
+    ["a patch that is returned", () => ({ title: "x" }), /change the draft/],
   ])("%s is refused at the call", async (_, patch, message) => {
     const { db, inspections } = await launch(5);
     await inspections.create({ id: "a", title: "Valve" });
     const refusal = { code: "invalid", message: expect.stringMatching(message) };
     await expect(inspections.update("a", patch)).rejects.toMatchObject(refusal);
+    expect(db.pending).toHaveLength(1);
+  });
+
+  test("a function that changes nothing may return what it assigned", async () => {
+    const { db, inspections } = await launch(5);
+    await inspections.create({ id: "a", title: "Valve" });
+    await inspections.update("a", (d) => Object.assign(d, { notes: null }));
+    await inspections.update("a", (d) => (d.site = { ...d.site }));
     expect(db.pending).toHaveLength(1);
   });
 });

@@ -31,6 +31,12 @@ export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
   return false;
 }
 
+/** Reports whether an object is the draft or a part of it, as the result of an assignment is. */
+export function isWithin(draft: unknown, object: object): boolean {
+  if (typeof draft !== "object" || draft === null) return false;
+  return draft === object || Object.values(draft).some((part) => isWithin(part, object));
+}
+
 /** Returns a copy that the app cannot change later. What is not JSON is left for validation. */
 export function detach(value: unknown, depth = 0): unknown {
   if (depth > MAX_COPY_DEPTH) return undefined;
