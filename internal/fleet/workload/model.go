@@ -204,7 +204,10 @@ func (m *Model) tableOf(def *schema.Table) *table {
 	for _, slot := range slices.Compact(slots) {
 		f, kind := &field{slot: slot, parent: m.links[slot]}, m.catalog.Slot(slot).Type
 		if f.parent != 0 && m.stocks[f.parent] == nil {
-			return nil
+			if def.Link != nil && def.Link.Slot == slot {
+				return nil
+			}
+			f.parent = 0 // only another version takes it for a link, so here it is any text
 		}
 		if t.fields = append(t.fields, f); f.parent != 0 {
 			continue
@@ -245,7 +248,7 @@ func (m *Model) Lineage(op *lens.Op) (keys []replica.Key) {
 	}
 	visit(replica.Key{Table: op.Table, ID: op.ID})
 	for _, set := range op.Sets {
-		if parent := m.links[set.Slot]; parent != 0 {
+		if parent := m.links[set.Slot]; m.stocks[parent] != nil {
 			visit(replica.Key{Table: parent, ID: set.Value.Text()})
 		}
 	}

@@ -3,6 +3,8 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/value"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
 
@@ -58,6 +61,27 @@ func TestEditsApplyUnlessTheirLineageIsDeleted(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestACollectionMayBeEmbeddedInOneThatStartsEmpty(t *testing.T) {
+	dir := t.TempDir()
+	for name, source := range map[string]string{
+		"1.yaml": "{version: 1, steps: [{create: tasks, fields: {project: string}}]}",
+		"2.yaml": `{version: 2, steps: [{create: projects, fields: {name: string}},
+			{embed: tasks, into: projects.tasks, parent: project}]}`,
+	} {
+		must.Get(0, os.WriteFile(filepath.Join(dir, name), []byte(source), 0o600))
+	}
+	m, err := modelOf(clinic, "migrations=["+dir+"]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A project's name may look like the id of a seeded record, and there is none.
+	op := copyOf(NewEditor().Seed(m, 1))[0]
+	op.Sets[0].Value = must.Get(value.Encode(op.ID))
+	if got := m.Lineage(&op); len(got) != 1 {
+		t.Errorf("the lineage of a task is %v, want the task alone", got)
 	}
 }
 
