@@ -18,10 +18,9 @@ const applied = 1
 // tells the replica, and from then on skips entries and refuses queries until it is stopped.
 type adapter struct {
 	replica *replica
-	machine Machine
+	machine Machine // nil while the log is lent
 	applied atomic.Uint64
 	broken  atomic.Bool
-	lending bool // there is no Machine, so it is broken and closed from the start
 
 	// using is held for reading around each call of the Machine, and for writing to close it.
 	using  sync.RWMutex
@@ -37,11 +36,13 @@ type adapter struct {
 	transfer  [2]uint64 // the sender and index of the snapshot being received
 }
 
+func (a *adapter) works() bool { return a.machine != nil && !a.broken.Load() }
+
 // use runs f, a call of the Machine that must not fail, and reports whether it ran and did not.
 func (a *adapter) use(f func() error) bool {
 	a.using.RLock()
 	defer a.using.RUnlock()
-	if a.closed || a.broken.Load() {
+	if a.closed || !a.works() {
 		return false
 	}
 	err := f()
@@ -67,7 +68,7 @@ func (a *adapter) call(f func() error) error {
 	}
 	a.calling.RLock()
 	defer a.calling.RUnlock()
-	if a.stopped.Load() || a.broken.Load() {
+	if a.stopped.Load() || !a.works() {
 		return errNotHere
 	}
 	return f()
@@ -98,7 +99,7 @@ func (a *adapter) query(req []byte) (answer []byte, err error) {
 func (a *adapter) closeMachine() {
 	a.using.Lock()
 	defer a.using.Unlock()
-	if !a.closed {
+	if !a.closed && a.machine != nil {
 		a.closed = true
 		if err := a.machine.Close(); err != nil {
 			a.replica.logger.Warn("closing a replica's state", "error", err)

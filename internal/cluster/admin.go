@@ -90,14 +90,22 @@ func (n *Node) editMap(ctx context.Context, edit func(*placement.Map) error) err
 // Rebuild stops this node's replica of a shard, and has it filled again from the others. Its data
 // is deleted only once all the other voters have answered that they can do that.
 func (n *Node) Rebuild(shard uint32) error {
+	r, err := n.replaceable(shard)
+	if err == nil {
+		r.condemn(errors.New("a rebuild was asked for"))
+	}
+	return err
+}
+
+// replaceable returns this node's replica of a shard, if it has one and there are others.
+func (n *Node) replaceable(shard uint32) (*replica, error) {
 	r := n.replicaOf(shard)
 	if r == nil {
-		return fmt.Errorf("%w: this node has no replica of shard %d", ErrRefused, shard)
+		return nil, fmt.Errorf("%w: this node has no replica of shard %d", ErrRefused, shard)
 	} else if n.Identity().Replicas == 1 {
-		return fmt.Errorf("%w: shard %d has no other replica", ErrRefused, shard)
+		return nil, fmt.Errorf("%w: shard %d has no other replica", ErrRefused, shard)
 	}
-	r.condemn(errors.New("a rebuild was asked for"))
-	return nil
+	return r, nil
 }
 
 // Drain hands the leadership of every group to other nodes, and takes none back. The node goes on

@@ -79,7 +79,10 @@ func (n *Node) answerQuestion(ctx context.Context, q question) (answer, error) {
 
 func (r *replica) disk() fence.Disk {
 	h := r.node.log.Head(r.group)
-	return fence.Disk{ID: r.id, Term: h.Term, Vote: h.Vote, Last: h.Last, Damaged: r.damaged.Load()}
+	return fence.Disk{
+		ID: r.id, Term: h.Term, Vote: h.Vote, Last: h.Last, Trimmed: h.Snapshot.Index,
+		Committed: h.Committed(), Bystander: h.Bystander(), Damaged: r.damaged.Load(),
+	}
 }
 
 // A round is the answers of a group's other members, by id, on one revision of its list.
@@ -123,8 +126,9 @@ func (r *replica) ask(wanted func(placement.Member) bool) round {
 
 // askVoters returns a complete round of reports (rules 1 and 2), or those that came and an error that
 // says whose are missing.
-func (r *replica) askVoters(excused []string) ([]fence.Report, error) {
-	round := r.ask(func(m placement.Member) bool { return m.Voter })
+func (r *replica) askVoters() ([]fence.Report, error) {
+	excused, _ := r.node.waiver.Load().terms()
+	round := r.askBystandersFirst()
 	var reports []fence.Report
 	var silent []string
 	for _, voter := range round.group.Voters() {
@@ -138,6 +142,23 @@ func (r *replica) askVoters(excused []string) ([]fence.Report, error) {
 		return reports, fmt.Errorf("%s to answer, or be removed", strings.Join(silent, " and "))
 	}
 	return reports, nil
+}
+
+// askBystandersFirst asks the voters, in the order that rule 9 needs. An answer out of order is dropped.
+func (r *replica) askBystandersFirst() round {
+	goesFirst := func(_ uint64, a answer) bool { return a.Report.AskedFirst() }
+	all := r.ask(func(m placement.Member) bool { return m.Voter })
+	first := maps.Clone(all.answers)
+	maps.DeleteFunc(first, func(id uint64, a answer) bool { return !goesFirst(id, a) })
+	if len(first) == 0 {
+		return all
+	}
+	rest := r.ask(func(m placement.Member) bool { return m.Voter && first[m.ID].Report == nil })
+	maps.DeleteFunc(rest.answers, goesFirst)
+	if rest.group.Revision == all.group.Revision {
+		maps.Copy(rest.answers, first)
+	}
+	return rest
 }
 
 // admit returns once the replica may enter the engine, with its Machine open and its log ready.
@@ -173,20 +194,23 @@ func (r *replica) admit(fresh bool) error {
 }
 
 func (r *replica) judge() (fence.Verdict, []fence.Report, error) {
-	m := r.node.layout.Load()
-	if self, _ := m.Groups[r.group].Member(r.id); !self.Voter {
+	if self, _ := r.placement().Member(r.id); !self.Voter {
 		return fence.Verdict{}, nil, errors.New("its interrupted copy to be begun again")
 	}
-	excused, waived := r.node.waiver.Load().terms()
-	reports, err := r.askVoters(excused)
+	reports, err := r.askVoters()
 	if err != nil {
 		return fence.Verdict{}, nil, err
 	}
-	verdict, err := fence.Decide(r.disk(), reports, m.Replicas, waived)
+	verdict, err := r.decide(reports)
 	if verdict.Refound && len(reports)+1 < len(r.placement().Voters()) {
 		return verdict, nil, errors.New("every voter to answer: only the silent ones can have any data")
 	}
 	return verdict, reports, err
+}
+
+func (r *replica) decide(reports []fence.Report) (fence.Verdict, error) {
+	_, waived := r.node.waiver.Load().terms()
+	return fence.Decide(r.disk(), reports, r.node.layout.Load().Replicas, waived)
 }
 
 // begin carries out a verdict.
@@ -196,6 +220,11 @@ func (r *replica) begin(v fence.Verdict) error {
 	if v.Refound {
 		r.logger.Error("every copy is lost: beginning again with no data, as the operator allowed")
 		b.Founders = voterAddresses(r.placement())
+	}
+	if v.SetAside {
+		if err := r.setLogAside(); err != nil {
+			return err
+		}
 	}
 	if v.Wipe {
 		r.closeMachine()
@@ -230,32 +259,6 @@ func (r *replica) begin(v fence.Verdict) error {
 	return nil
 }
 
-// openNoMachine readies a damaged replica to lend its log (rule 8). Its adapter claims all that the log
-// begins after, and passes over every entry.
-func (r *replica) openNoMachine() error {
-	r.logger.Warn("no sound replica has all of this one's log, so it is kept until one does")
-	r.closeMachine()
-	a := &adapter{replica: r, released: make(chan struct{}), closed: true, lending: true}
-	a.broken.Store(true)
-	a.applied.Store(r.node.log.Head(r.group).Snapshot.OnDiskIndex)
-	r.opened.Store(a)
-	return r.forgetSnapshotFile()
-}
-
-// lend keeps a replica with no Machine in the engine for as long as the fence wants its log there.
-// It goes by the voters that answer: once stopped, it could not start again without the rest.
-func (r *replica) lend() {
-	r.wait("a sound replica to take the end of its log")
-	for pause.Until(r.ctx, tendInterval, r.wake) {
-		r.lowerFloor()
-		excused, waived := r.node.waiver.Load().terms()
-		reports, _ := r.askVoters(excused)
-		if v, _ := fence.Decide(r.disk(), reports, r.node.layout.Load().Replicas, waived); !v.Lend {
-			return
-		}
-	}
-}
-
 func (r *replica) forgetSnapshotFile() error {
 	n := r.node
 	return errors.Join(n.log.ForgetSnapshotFile(r.group), n.emptyDir(n.snapshotDir(r.group, r.id), everything))
@@ -264,8 +267,8 @@ func (r *replica) forgetSnapshotFile() error {
 // inspect opens the Machine, and condemns the replica if its state does not fit its log.
 func (r *replica) inspect() error {
 	head := r.node.log.Head(r.group)
-	if r.damaged.Load() {
-		return nil
+	if err := r.recallOverruling(); err != nil || r.damaged.Load() {
+		return err
 	}
 	applied, err := r.openMachine()
 	switch {
@@ -303,14 +306,20 @@ func (r *replica) canRestore(head raftlog.Head) bool {
 	return false
 }
 
-// lowerFloor lifts the floor once the log has reached it, and otherwise lowers it (rule 7).
-func (r *replica) lowerFloor() {
+// tendFloor lifts the floor once the log has reached it, and until then tries to lower it.
+func (r *replica) tendFloor() {
+	if r.disk().Last.Less(r.gate.Floor()) {
+		r.lowerFloor(r.askVoters())
+	} else {
+		r.gate.SetFloor(fence.Position{})
+	}
+}
+
+// lowerFloor applies rule 7 to what askVoters returned.
+func (r *replica) lowerFloor(reports []fence.Report, incomplete error) {
 	floor := r.gate.Floor()
-	if r.disk().Last.Less(floor) {
-		excused, _ := r.node.waiver.Load().terms()
-		if reports, err := r.askVoters(excused); err == nil && fence.Floor(reports).Less(floor) {
-			floor = fence.Floor(reports)
-		}
+	if incomplete == nil && fence.Floor(reports).Less(floor) {
+		floor = fence.Floor(reports)
 	}
 	if !r.disk().Last.Less(floor) {
 		floor = fence.Position{}

@@ -103,7 +103,7 @@ func (n *Node) coordinate() {
 // appliedMap returns the map in this node's replica of the directory, or nil.
 func (n *Node) appliedMap() *placement.Map {
 	if r := n.groups[placement.Directory].replica.Load(); r != nil {
-		if a := r.engine.Load(); a != nil && !a.lending {
+		if a := r.engine.Load(); a != nil && a.machine != nil {
 			return a.machine.(*directoryMachine).answer(directory.Query{Map: true}).Map
 		}
 	}

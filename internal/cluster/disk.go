@@ -26,11 +26,12 @@ const diskFormat = 3
 
 // What the data directory holds, beside the Machines' own "state".
 const (
-	labelFile     = "NODE"        // whose directory this is
-	lockFile      = "LOCK"        // held while a node runs
-	logDir        = "log"         // Raft logs, the map and the directory's state
-	damagedLogDir = "log.damaged" // the last log that could not be read, kept for inspection
-	engineDir     = "engine"      // Dragonboat's own files, and snapshots being received
+	labelFile     = "NODE"          // whose directory this is
+	lockFile      = "LOCK"          // held while a node runs
+	logDir        = "log"           // Raft logs, the map and the directory's state
+	damagedLogDir = "log.damaged"   // the last log that could not be read, kept for inspection
+	abandonedDir  = "log.abandoned" // the entries of logs that an override gave up
+	engineDir     = "engine"        // Dragonboat's own files, and snapshots being received
 )
 
 // How much room the disk has.
@@ -95,19 +96,27 @@ func writeLabel(c Config, l label) error {
 	if err != nil {
 		return err
 	}
-	draft := c.path(labelFile + ".new")
-	file, err := c.FS.Create(draft, vfs.WriteCategoryUnspecified)
+	if err := writeFile(c.FS, c.path(labelFile), sealed(line)); err != nil {
+		return err
+	}
+	return syncDir(c.FS, c.FS.PathDir(c.Dir))
+}
+
+// writeFile replaces a file atomically and durably.
+func writeFile(files vfs.FS, path string, content []byte) error {
+	draft := path + ".new"
+	file, err := files.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(sealed(line))
+	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := c.FS.Rename(draft, c.path(labelFile)); err != nil {
+	if err := files.Rename(draft, path); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(c.FS, c.Dir), syncDir(c.FS, c.FS.PathDir(c.Dir)))
+	return syncDir(files, files.PathDir(path))
 }
 
 func syncDir(files vfs.FS, path string) error {

@@ -32,6 +32,16 @@ func (n *Node) HearFromLeader(shard uint32, from uint64, cmd string) {
 	}))
 }
 
+// HearOneMoreEntry hands a follower an entry that its leader has sent to nobody else, and not synced.
+func (n *Node) HearOneMoreEntry(shard uint32, leader uint64) {
+	r := n.replicaOf(shard)
+	disk := r.disk()
+	n.transport.receive("", raftpb.MustMarshal(&raftpb.Message{
+		Type: raftpb.Replicate, ShardID: r.group, From: leader, To: r.id, Term: disk.Term,
+		LogTerm: disk.Last.Term, LogIndex: disk.Last.Index, Entries: []raftpb.Entry{{Term: disk.Term, Index: disk.Last.Index + 1}},
+	}))
+}
+
 // ReplayedEntries is how many entries a start leaves in a log, of those that nobody needs.
 const ReplayedEntries = replayedEntries
 

@@ -11,17 +11,17 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
-// Rule 2 of the fence. Raft would commit the promotion, though neither follower could tell a
-// restarting replica that there is one more voter to ask.
-func TestNoPromotionUntilAQuorumHasStoredTheList(t *testing.T) {
-	f := newFleet(t, 3, cluster.Config{Shards: 3, DeadAfter: time.Hour})
+// holdPromotion replaces a node with node 3, and holds one shard where the map calls the new member a voter
+// and Raft does not: until thaw, neither follower stores that map.
+func holdPromotion(t *testing.T) (f *fleet, shard uint32, leader, second int, thaw func()) {
+	f = newFleet(t, 3, cluster.Config{Shards: 3, DeadAfter: time.Hour})
 	status := f.settle()
 	withDirectory := func(s cluster.ShardStatus) bool { return s.Leader == status.Directory.Leader }
-	shard := uint32(slices.IndexFunc(status.Placement, withDirectory))
+	shard = uint32(slices.IndexFunc(status.Placement, withDirectory))
 	leader, second, third := f.roles(shard)
 	thawSecond, thawThird := f.node(second).FreezeMap(), f.node(third).FreezeMap()
-	thaw := sync.OnceFunc(func() { thawSecond(); thawThird() })
-	defer thaw()
+	thaw = sync.OnceFunc(func() { thawSecond(); thawThird() })
+	t.Cleanup(thaw)
 
 	f.replace(second, 3)
 	f.eventually(func() error {
@@ -30,12 +30,44 @@ func TestNoPromotionUntilAQuorumHasStoredTheList(t *testing.T) {
 		}
 		return nil
 	})
+	return f, shard, leader, second, thaw
+}
+
+// Rule 2 of the fence. Raft would commit the promotion, though neither follower could tell a
+// restarting replica that there is one more voter to ask.
+func TestNoPromotionUntilAQuorumHasStoredTheList(t *testing.T) {
+	f, shard, leader, second, thaw := holdPromotion(t)
 	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 		if f.node(leader).Votes(shard, f.node(3).MemberID(shard)) {
 			t.Fatal("the new voter was promoted, and only the leader has stored the list that names it")
 		}
 	}
 	thaw()
+	f.awaitGone(second)
+	f.write(leader, 1)
+	f.verifyReplicas()
+}
+
+// Rule 9. The learner cannot stand for election, so its log must not be the others' floor.
+func TestALeaderIsElectedWhenALearnerAloneHasTheLastEntry(t *testing.T) {
+	f, shard, leader, second, thaw := holdPromotion(t)
+	_, err := f.put(f.context(), f.node(leader), shard, 0)
+	must.Do(t, err)
+	for i := range 4 {
+		f.wires.isolate(address(i), true)
+	}
+	f.eventually(func() error {
+		f.node(3).HearOneMoreEntry(shard, f.node(leader).MemberID(shard))
+		_, others := f.node(leader).LogRange(shard)
+		if _, last := f.node(3).LogRange(shard); last <= others {
+			return errors.New("the learner's log is not the longest")
+		}
+		return nil
+	})
+	thaw()
+	f.crash(0, 1, 2, 3)
+	f.start(0, 1, 2, 3)
+	f.verify()
 	f.awaitGone(second)
 	f.write(leader, 1)
 	f.verifyReplicas()

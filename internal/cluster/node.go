@@ -16,8 +16,9 @@
 //   - Clocks only decide when to try something, never what is true.
 //
 // A guide to the files: form.go founds or joins a cluster; replica.go and admit.go take one
-// replica through the fence and into the engine; lead.go, strain.go and reshape.go are what a group's leader
-// does; heartbeat.go and coordinator.go feed package placement; routes.go and request.go carry a
+// replica through the fence and into the engine, and damage.go is for one whose state is not to be
+// trusted; lead.go, strain.go and reshape.go are what a group's leader does;
+// heartbeat.go and coordinator.go feed package placement; routes.go and request.go carry a
 // request to a leader; engine.go, transport.go, probe.go and adapter.go fit Dragonboat to the
 // rest; override.go is for when the guarantees cannot be kept.
 //

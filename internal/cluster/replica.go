@@ -140,7 +140,10 @@ func (n *Node) discard(group, id uint64) error {
 	if group == placement.Directory {
 		return n.log.SetValue(directoryValue, nil)
 	}
-	return n.machines.Discard(uint32(group - 1))
+	if err := n.machines.Discard(uint32(group - 1)); err != nil {
+		return err
+	}
+	return n.forgetOverruling(group)
 }
 
 func everything(string) bool { return true }
@@ -180,7 +183,7 @@ func (r *replica) live(fresh bool) error {
 		return err
 	}
 	r.engine.Store(a)
-	if a.lending {
+	if a.machine == nil {
 		r.lend()
 	} else {
 		r.tend()
@@ -199,7 +202,7 @@ func (r *replica) live(fresh bool) error {
 func (r *replica) tend() {
 	eager := true
 	for ok := true; ok && !r.damaged.Load(); ok = pause.Until(r.ctx, tendInterval, r.wake) {
-		r.lowerFloor()
+		r.tendFloor()
 		r.succeed() // first, since catching up would wait a second for a leader that is gone
 		r.catchUp()
 		r.trim()

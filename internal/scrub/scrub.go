@@ -40,7 +40,7 @@ type Cluster interface {
 	Leads(shard uint32) bool
 	Route(shard uint32) (leader string, replicas []string)
 	QueryReplica(ctx context.Context, address string, shard uint32, query []byte) ([]byte, error)
-	Rebuild(shard uint32) error
+	Overrule(shard uint32) error
 }
 
 // A digest is what one replica holds of a space.
@@ -77,7 +77,7 @@ func New(cluster Cluster, logger *slog.Logger, metrics prometheus.Registerer) *S
 		if err := json.Unmarshal(request, &shard); err != nil {
 			return nil, err
 		}
-		return nil, cluster.Rebuild(shard)
+		return nil, cluster.Overrule(shard)
 	})
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})

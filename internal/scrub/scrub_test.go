@@ -26,9 +26,9 @@ func (r *replicas) address(i int) string {
 	return strconv.Itoa(i)
 }
 
-func (r *replicas) Peers() *peer.Network { return r.network }
-func (r *replicas) Leads(uint32) bool    { return true }
-func (r *replicas) Rebuild(uint32) error { r.rebuilt = true; return nil }
+func (r *replicas) Peers() *peer.Network  { return r.network }
+func (r *replicas) Leads(uint32) bool     { return true }
+func (r *replicas) Overrule(uint32) error { r.rebuilt = true; return nil }
 
 func (r *replicas) Route(uint32) (leader string, all []string) {
 	for i := range r.digests {

@@ -12,6 +12,9 @@ func TestDecide(t *testing.T) {
 	acked := func(r Report, ack Position) Report { r.Ack, r.Leads = ack, true; return r }
 	damaged := func(r Report) Report { r.Damaged = true; return r }
 	heard := func(r Report, term uint64) Report { r.HighestTerm = term; return r }
+	knows := func(r Report, committed Position) Report { r.Committed = committed; return r }
+	bystander := func(r Report) Report { r.Bystander = true; return r }
+	lender := Disk{ID: 1, Term: 5, Last: at(5, 21), Trimmed: 10, Damaged: true}
 	sound, blank := peer(3, 5, at(5, 20)), peer(3, 0, Position{})
 
 	for name, c := range map[string]struct {
@@ -54,9 +57,37 @@ func TestDecide(t *testing.T) {
 			self: Disk{ID: 1, Term: 5, Last: at(5, 21), Damaged: true}, reports: []Report{peer(2, 5, at(5, 20)), sound},
 			want: Verdict{Term: 6, Floor: at(5, 20), Lend: true},
 		},
-		"unless the operator has given that up": {
-			self: Disk{ID: 1, Term: 5, Last: at(5, 21), Damaged: true}, reports: []Report{peer(2, 5, at(5, 20)), sound}, waived: true,
-			want: Verdict{Term: 6, Floor: at(5, 20), Wipe: true},
+		"even beside an empty disk": {
+			self: lender, reports: []Report{knows(peer(2, 5, at(5, 20)), at(5, 11)), blank},
+			want: Verdict{Term: 6, Floor: at(5, 20), Lend: true},
+		},
+		"and whatever the operator has given up": {
+			self: lender, reports: []Report{knows(peer(2, 5, at(5, 20)), at(5, 11)), blank}, waived: true,
+			want: Verdict{Term: 6, Floor: at(5, 20), Lend: true},
+		},
+		"a log that nobody can take waits": {
+			self: lender, reports: []Report{knows(peer(2, 5, at(5, 9)), at(5, 9)), blank}, err: ErrQuorumLost,
+		},
+		"for the operator to have it set aside": {
+			self: lender, reports: []Report{peer(2, 5, at(5, 20)), sound}, waived: true,
+			want: Verdict{Term: 6, Floor: at(5, 20), Wipe: true, SetAside: true},
+		},
+		"a damaged replica does not make a quorum empty": {
+			self: lender, reports: []Report{peer(2, 5, at(5, 21)), blank}, err: ErrRefilling,
+		},
+		"a bystander's tail is no floor": {
+			self:    Disk{ID: 1, Term: 5, Vote: 2, Last: at(5, 15)},
+			reports: []Report{bystander(knows(peer(4, 5, at(5, 30)), at(5, 22))), sound},
+			want:    Verdict{Term: 5, Vote: 2, Floor: at(5, 22)},
+		},
+		"but for what it may yet commit with a lost acknowledgement": {
+			self:    Disk{ID: 1, Term: 5, Vote: 2, Last: at(5, 15)},
+			reports: []Report{acked(bystander(knows(peer(4, 5, at(5, 30)), at(5, 22))), at(5, 25)), sound},
+			want:    Verdict{Term: 6, Floor: at(5, 25)},
+		},
+		"nor is its log a reason to wipe another": {
+			self: lender, reports: []Report{bystander(knows(peer(4, 5, at(5, 30)), at(5, 22))), sound},
+			want: Verdict{Term: 6, Floor: at(5, 22), Lend: true},
 		},
 		"two empty disks of three wait": {
 			self: Disk{ID: 1}, reports: []Report{peer(2, 5, at(5, 20)), blank}, err: ErrQuorumLost,

@@ -28,8 +28,8 @@ type Head struct {
 	// Bytes is the size of the entries written since the snapshot was.
 	Bytes uint64
 
-	terms terms
-	plain uint64 // no entry after the snapshot, up to this index, changes the membership
+	terms   terms
+	changes memberChanges
 }
 
 // Head returns the head of a group's log, which is zero if there is none.
@@ -67,7 +67,6 @@ func (s *Store) loadLog(group uint64, h *Head) error {
 		return err
 	}
 	next := h.Snapshot.Index + 1
-	h.plain = h.Snapshot.Index
 	err = s.scan(entryKey(group, next), entryKey(group, max(next, h.Last.Index+1)), func(key, value []byte) (bool, error) {
 		if binary.BigEndian.Uint64(key[9:]) != next {
 			return false, nil
@@ -75,9 +74,7 @@ func (s *Store) loadLog(group uint64, h *Head) error {
 		var e raftpb.Entry
 		err := e.Unmarshal(value)
 		h.terms = h.terms.with(fence.Position{Term: e.Term, Index: next})
-		if h.plain == next-1 && !e.IsConfigChange() {
-			h.plain = next
-		}
+		h.changes = h.changes.with(&e)
 		next++
 		h.Bytes += uint64(len(value))
 		return true, err
@@ -129,7 +126,7 @@ func (c *change) setSnapshot(group uint64, h *Head, snapshot raftpb.Snapshot) {
 	value := raftpb.MustMarshal(&snapshot)
 	_ = c.batch.Set(groupKey(snapshotPrefix, group), value, nil)
 	// Unmarshalling drops Dragonboat's reference count, which a later reader must not share.
-	h.Snapshot, h.Bytes = raftpb.Snapshot{}, 0
+	h.Snapshot, h.Bytes, h.changes = raftpb.Snapshot{}, 0, h.changes.after(snapshot.Index)
 	raftpb.MustUnmarshal(&h.Snapshot, value)
 	// Dragonboat applies entries before their commit index is stored.
 	h.Commit = max(h.Commit, snapshot.Index)
@@ -140,7 +137,7 @@ func (c *change) setEntry(group uint64, h *Head, e *raftpb.Entry) {
 	value := raftpb.MustMarshalTo(e, c.store.buffer[:e.SizeUpperLimit()])
 	_ = c.batch.Set(entryKey(group, e.Index), value, nil)
 	h.Last = fence.Position{Term: e.Term, Index: e.Index}
-	h.terms, h.plain = h.terms.with(h.Last), min(h.plain, e.Index-1)
+	h.terms, h.changes = h.terms.with(h.Last), h.changes.with(e)
 	h.Bytes += uint64(len(value))
 }
 
@@ -185,6 +182,17 @@ func (s *Store) Begin(beginnings ...Beginning) error {
 	})
 }
 
+// Export returns the entries of a stopped replica's log, as a marshalled raftpb.EntryBatch.
+func (s *Store) Export(group uint64) ([]byte, error) {
+	h := s.Head(group)
+	var batch raftpb.EntryBatch
+	err := s.scan(entryKey(group, h.Snapshot.Index+1), entryKey(group, h.Last.Index+1), func(_, value []byte) (bool, error) {
+		batch.Entries = append(batch.Entries, raftpb.Entry{})
+		return true, batch.Entries[len(batch.Entries)-1].Unmarshal(value)
+	})
+	return raftpb.MustMarshal(&batch), err
+}
+
 // Drop durably deletes a stopped replica's log.
 func (s *Store) Drop(group uint64) error {
 	return s.change(func(c *change) { c.drop(group) })
@@ -205,7 +213,9 @@ func (s *Store) ForgetSnapshotFile(group uint64) error {
 func (s *Store) NoteCommitted(group, index uint64) error {
 	return s.change(func(c *change) {
 		h := s.Head(group)
-		h.Commit = max(h.Commit, min(index, h.Last.Index))
+		if h.commit(min(index, h.Last.Index)) {
+			c.setHead(group, h)
+		}
 		c.heads[group] = h
 	})
 }
@@ -215,7 +225,9 @@ func (s *Store) NoteCommitted(group, index uint64) error {
 func (s *Store) Advance(group, index uint64) error {
 	return s.change(func(c *change) {
 		h := s.Head(group)
-		index = min(index, h.Commit, h.plain)
+		if index = min(index, h.Commit); len(h.changes) > 0 {
+			index = min(index, h.changes[0].index-1)
+		}
 		at := fence.Position{Term: h.terms.at(index), Index: index}
 		if h.Snapshot.Dummy && index > h.Snapshot.Index && at.Term != 0 {
 			c.setSnapshot(group, &h, stateSnapshot(group, at, max(index, h.Snapshot.OnDiskIndex), h.Snapshot.Membership))

@@ -70,14 +70,14 @@ func (c *change) step(u *raftpb.Update) {
 	h := c.store.Head(u.ShardID)
 	promises := len(u.EntriesToSave) > 0
 	if !raftpb.IsEmptyState(u.State) {
-		promises = promises || u.Term != h.Term || u.Vote != h.Vote
-		h.Term, h.Vote, h.Commit = u.Term, u.Vote, max(h.Commit, u.Commit)
+		promises = h.commit(u.Commit) || promises || u.Term != h.Term || u.Vote != h.Vote
+		h.Term, h.Vote = u.Term, u.Vote
 	}
 	if u.Snapshot.Index > h.Snapshot.Index { // from the leader: it replaces the log
 		promises = true
 		c.dropEntries(u.ShardID)
 		c.setSnapshot(u.ShardID, &h, u.Snapshot)
-		h.Last.Term, h.Last.Index, h.terms = u.Snapshot.Term, u.Snapshot.Index, nil
+		h.Last.Term, h.Last.Index, h.terms, h.changes = u.Snapshot.Term, u.Snapshot.Index, nil, nil
 	}
 	for i := range u.EntriesToSave {
 		c.setEntry(u.ShardID, &h, &u.EntriesToSave[i])

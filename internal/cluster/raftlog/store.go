@@ -4,7 +4,7 @@
 // Invariants:
 //
 //   - A Head is published only after it is synced. The commit index is the exception: Raft can
-//     recompute it, so it is written only along with something else.
+//     recompute it, so it is written only along with something else, or as it passes a change of members.
 //   - A log is contiguous from just after its snapshot to Head.Last. Open checks that, and reads
 //     every block, so that damage is found before the replica takes part.
 //   - After one failed write nothing is written again, and no write reports success.
