@@ -184,3 +184,73 @@ fence exists because an old one never is.
 
 The price is paid with one bad disk too. A damaged leader usually has a few entries that nobody else has, so it now lends them, and if it wins that election there
 must be another. It cannot send a snapshot, so if the others need one, the shard waits for an operator, where before it would have lost the edits in silence.
+
+### Beside an empty disk
+
+Rule 8 came after the count of lost disks, and a waiver switched it off. So with one damaged state and one *empty* disk the shard waited, and the
+operator's only remedy deleted the log: `TestALogIsLentBesideAnEmptyDisk` was left with 10 of its 20 words. Now a log is lent whenever a sound replica
+is known to reach into it, whatever else is lost or waived, and that shard recovers with no operator.
+
+- A lender that is done waits for the empty replica to be refilled before it is wiped. Otherwise the two could be empty at once, which looks like a lost quorum.
+  That race is reasoned: the cluster test passed without the wait.
+- Under a waiver, a log that nobody can take must go, or the shard would wait for ever. Its entries are first copied to `log.abandoned`. They follow a gap, or a state
+  that is gone, so we cannot apply them, but they may be all that is left of some edits.
+
+### Damage across a restart
+
+A replica forgot that it was condemned when it crashed, as it may while it lends its log or waits for a voter. That loses no log: to the others it is a replica whose
+damage is yet to be found. And damage that a checksum finds is found again before anything is answered from that block. But a state that **the scrubber** overruled reads well.
+In `TestAnOverruledStateIsNotTrustedAfterARestart` it came back and served its wrong word. That verdict is now stored, until the state is discarded.
+
+To store every condemnation was rejected on paper. If all three nodes started with `state/` not mounted, or each had one bad block, no restart would undo that,
+and the only way on would be to discard every copy.
+
+## A tail that nobody could stand with
+
+The map calls a member a voter before Raft does, so a learner's log was part of the floor. A leader sends entries before it syncs them, so after a power cut the learner may
+have the longest log. Then nobody else reaches the floor, and it cannot stand: no leader, with no bad disk (`TestALeaderIsElectedWhenALearnerAloneHasTheLastEntry`).
+
+| | |
+|---|---|
+| Leave out whom the map has only just made a voter | Reasoned: the map does not know when Raft follows. Leaving out everyone who joined loses entries in the model |
+| Ask the engine whether it is a learner | Reasoned: a voter that is replaying its log says yes, which is unsafe, and a fenced one has no engine |
+| Let the learner stand, or hand on its tail | Reasoned: a change to Raft, for entries that were never committed |
+| **Read it from the log** | Built, as rule 9. A member that is no voter by its own committed log is a *bystander*, and only that part of its log is a floor |
+
+A bystander may be a voter that has not heard so, and its acknowledgements may have counted. The argument is that this costs one member of a quorum, of a group that is one
+too large. Whoever holds a change of members knows that the one before is committed. So in the quorum that committed the latest entry, only the subject of the latest change
+can be a bystander, and it is counted only in the larger group. With three replicas that quorum is three of four. Two are left, and at most one disk is bad.
+
+`TestModel` runs the real `Decide` and `Floor` over a small Raft with promotions, removals, unsynced tails, a lazily stored commit index, and old, empty and damaged disks.
+It requires that no leader lacks an acknowledged entry and, with no bad disk, that a write is committed in the end. Any number of states may be damaged, beyond the disks that may be bad.
+
+    go test ./internal/cluster/fence -run Model -fence.histories 400000
+
+It corrected the first design three times.
+
+| What it found | The fix |
+|---|---|
+| A damaged replica was wiped because a learner knew its entries to be committed. The learner crashed and forgot that, and they were lost | A bystander's log is never the sound one of rule 8 |
+| The same, with a new voter that forgot that its promotion was committed | The commit index is synced as it passes a change of members |
+| A voter that has been **removed**, and is still listed, stalls a shard just as a learner does. We had allowed for that only if no other leader came between, and the rest stalled within 1,000 histories | Every removed voter is a bystander. It may have led, so our acknowledgement to it counts for the floor, and the others are asked after it |
+
+The model's rounds take no time, so the order of asking is reasoned, and no test needs it. Twice the model itself was wrong, and reported a stall that Raft does not have: its
+candidates skipped the pre-vote, and a leader that removed itself never stored its last entries.
+
+The model lost nothing in a million histories for each of 2, 3, 4 and 5 replicas, and always recovered in 400,000 for each of 3 and 5 with no bad disk. To see that it can fail, we broke the rules.
+
+| Break | First history that failed, of 60,000 |
+|---|---|
+| A bystander's whole log counts | No leader, seed 1 |
+| Only learners are bystanders | No leader, seed 52 |
+| Whoever joined is a bystander for good | An entry lost, seed 6,487 |
+| A bystander's log is a sound one | An entry lost, seed 627 |
+| No floor, or no lending | An entry lost, seeds 2 and 340 |
+| The commit of a change is not synced; an acknowledgement to a bystander does not count; no deposing | **None.** Each has a small test of its own. An earlier form of the model found the first at seed 37,345 |
+
+The fault suite then passed 16 runs of 16 (seeds 1 to 16) with only its power cuts, kills of all, moves and harmed disks: 400 faults on nodes and 6,006,193 edits. We did not look whether any had a bystander with a tail.
+
+Raft refuses a change that was made against an old membership, and the log does not say so. Rather than copy Dragonboat's rules, a replica errs towards being a voter: it believes any
+promotion, and only a removal that names the change just before it. So the stall remains if a refused change, a lone tail and a power cut meet. That is reasoned, and not in the model.
+
+The new fields of a report are optional, and one without them counts in full as before. So the peer protocol keeps its number.

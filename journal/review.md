@@ -153,10 +153,9 @@ These trials, on a busy machine, found nothing and are not kept as tests.
 - A leader was condemned under load, with two to five replicas, with and without a move, mostly after a moment cut off. No lender was seen to start twice.
   Where it lent, the next write took 2.3 to 2.7 s with three or four replicas, 5.3 s once with five, and up to 6.6 s with two.
 
-## Known and not fixed
+It left three things, which [have since been fixed](fence.md#a-tail-that-nobody-could-stand-with).
 
-- Reproduced, with no bad disk: the map calls a new member a voter, Raft does not yet, and it alone has stored the leader's last entry when all lose power. Its log is the
-  others' floor, and it cannot stand, so the shard has no leader until `cluster abandon`. This is older than rule 8, which extends it to such a member with damaged state.
-  The cure is to leave a learner out of the floor, and that needs a safety argument of its own.
-- Reasoned: a damaged state beside an *empty* disk counts as a lost quorum of three, so nothing is lent, and `cluster abandon` wipes a log that was whole.
-- Reasoned: that a state is damaged is not stored. A lender that crashes trusts its state again, until the damage is found again.
+- Reproduced, with no bad disk: the map called a new member a voter, Raft did not yet, and it alone had stored the leader's last entry when all lost power. Its log was the
+  others' floor, and it could not stand, so the shard had no leader until `cluster abandon`.
+- A damaged state beside an *empty* disk counted as a lost quorum of three, so nothing was lent, and `cluster abandon` wiped a log that was whole.
+- That a state was damaged was not stored, so a lender that crashed trusted it again.
