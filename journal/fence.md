@@ -250,6 +250,10 @@ The model lost nothing in a million histories for each of 2, 3, 4 and 5 replicas
 
 The fault suite then passed 16 runs of 16 (seeds 1 to 16) with only its power cuts, kills of all, moves and harmed disks: 400 faults on nodes and 6,006,193 edits. We did not look whether any had a bystander with a tail.
 
+The cluster test's first form failed once in a dozen runs, with a word missing on the new member. The test was wrong: it forged empty entries until the learner's log was the longest, so on a
+learner that lagged it forged one where the leader had the word. With a lag brought about, it failed 14 times of 14, and with none it passed 10 of 10. It now waits for the learner, and forges one
+entry after the leader's last. It asserts the same, and passed 96 runs of 96.
+
 Raft refuses a change that was made against an old membership, and the log does not say so. Rather than copy Dragonboat's rules, a replica errs towards being a voter: it believes any
 promotion, and only a removal that names the change just before it. So the stall remains if a refused change, a lone tail and a power cut meet. That is reasoned, and not in the model.
 

@@ -32,12 +32,12 @@ func (n *Node) HearFromLeader(shard uint32, from uint64, cmd string) {
 	}))
 }
 
-// HearOneMoreEntry hands a follower an entry that its leader has sent to nobody else, and not synced.
-func (n *Node) HearOneMoreEntry(shard uint32, leader uint64) {
+// SendUnsyncedEntry hands another node's replica the next entry of this one, which leads and never stores it.
+func (n *Node) SendUnsyncedEntry(shard uint32, to *Node) {
 	r := n.replicaOf(shard)
 	disk := r.disk()
-	n.transport.receive("", raftpb.MustMarshal(&raftpb.Message{
-		Type: raftpb.Replicate, ShardID: r.group, From: leader, To: r.id, Term: disk.Term,
+	to.transport.receive("", raftpb.MustMarshal(&raftpb.Message{
+		Type: raftpb.Replicate, ShardID: r.group, From: r.id, To: to.MemberID(shard), Term: disk.Term,
 		LogTerm: disk.Last.Term, LogIndex: disk.Last.Index, Entries: []raftpb.Entry{{Term: disk.Term, Index: disk.Last.Index + 1}},
 	}))
 }

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -53,17 +54,21 @@ func TestALeaderIsElectedWhenALearnerAloneHasTheLastEntry(t *testing.T) {
 	f, shard, leader, second, thaw := holdPromotion(t)
 	_, err := f.put(f.context(), f.node(leader), shard, 0)
 	must.Do(t, err)
+	awaitLead := func(entries uint64) {
+		f.eventually(func() error {
+			_, others := f.node(leader).LogRange(shard)
+			if _, last := f.node(3).LogRange(shard); last != others+entries {
+				return fmt.Errorf("the learner's log ends at %d, and the leader's at %d", last, others)
+			}
+			return nil
+		})
+	}
+	awaitLead(0)
 	for i := range 4 {
 		f.wires.isolate(address(i), true)
 	}
-	f.eventually(func() error {
-		f.node(3).HearOneMoreEntry(shard, f.node(leader).MemberID(shard))
-		_, others := f.node(leader).LogRange(shard)
-		if _, last := f.node(3).LogRange(shard); last <= others {
-			return errors.New("the learner's log is not the longest")
-		}
-		return nil
-	})
+	f.node(leader).SendUnsyncedEntry(shard, f.node(3))
+	awaitLead(1)
 	thaw()
 	f.crash(0, 1, 2, 3)
 	f.start(0, 1, 2, 3)
