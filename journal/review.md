@@ -159,3 +159,23 @@ It left three things, which [have since been fixed](fence.md#a-tail-that-nobody-
   others' floor, and it could not stand, so the shard had no leader until `cluster abandon`.
 - A damaged state beside an *empty* disk counted as a lost quorum of three, so nothing was lent, and `cluster abandon` wiped a log that was whole.
 - That a state was damaged was not stored, so a lender that crashed trusted it again.
+
+# A review with random schemas
+
+Somebody else drove the binary and the built SDK from outside, with a throwaway driver. Each run made a random tree of ten versions from every step, with
+rollbacks, amendments, reused names and awkward values. Four devices and an HTTP writer made about 450 edits, going offline and changing version as they went.
+The driver compared each write with its writer's next read, and then devices, HTTP and `export` with each other at every version. 169 runs also rebuilt
+the collections from `changes`. 63 more had a log of 4 KB, two devices that stayed online, and a backup and restore. No node was made to fail.
+
+No edit that reached the queue was lost. Both findings had a failing test.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| `update(id, (d) => ({ ...d, title }))` passed the type checker, wrote nothing, and had the verdict `applied`. | A function that changes nothing and returns a new object is refused. One that does change the draft may still return anything. | `edits.test.ts` |
+| `fleet run` refused a schema that embeds a collection in one that a later version creates. | A field that only another version takes for a link gets any text. | `TestACollectionMayBeEmbeddedInOneThatStartsEmpty` |
+
+## Known and not fixed
+
+- Reproduced in 11 of the 169 runs: after an `embed`, a record whose link is null or names nothing is in no list, and so its own children are hidden at that
+  version, even those in a collection. That is [as specified](../spec/lenses.md#44-views), and versions without the list show them. But a write that names such
+  a parent is applied, and its own version cannot read it, which falls short of P6. The writer has to use an id that its version does not show.
