@@ -8,6 +8,8 @@
 // Only something outside the file can tell a torn write from damage. After each sync of a MANIFEST,
 // and before Pebble may act on it, the guard puts the synced length and its checksum in the name of
 // an empty file: the seal. At the next open, the MANIFEST must begin with those bytes.
+//
+// Pebble does find damage to a table, but only in a block that it reads. [CheckTable] reads them all.
 package manifest
 
 import (
@@ -18,6 +20,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +43,13 @@ func Open(dir string, options *pebble.Options) (*pebble.DB, error) {
 	options = options.Clone()
 	options.FS = guard{options.FS}
 	return pebble.Open(dir, options)
+}
+
+// IsDamage reports whether an error from opening a store is due to what its files hold, or to the lack
+// of one. Pebble calls only some of those corruption. The rest are failures of the system's calls.
+func IsDamage(err error) bool {
+	var errno syscall.Errno
+	return err != nil && (!errors.As(err, &errno) || errors.Is(err, fs.ErrNotExist))
 }
 
 func sealName(manifest string, length int64, sum uint32) string {

@@ -42,17 +42,7 @@ func shardSpan(shard uint32) pebble.KeyRange {
 	return pebble.KeyRange{Start: shardKey(shard, 0), End: shardKey(shard, 0xff)}
 }
 
-// stretchEnd returns the first key after k at which a shard's records begin or end.
-func stretchEnd(k key) key {
-	switch shard, kind := binary.BigEndian.Uint32(k), k[4]; {
-	case kind < kindRecord:
-		return shardKey(shard, kindRecord)
-	case kind == kindRecord:
-		return shardKey(shard, kindRecord+1)
-	default:
-		return shardKey(shard+1, kindRecord)
-	}
-}
+func shardOf(k key) uint32 { return binary.BigEndian.Uint32(k) }
 
 // spaceKeys makes the keys of one space.
 type spaceKeys struct {

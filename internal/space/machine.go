@@ -1,6 +1,7 @@
 package space
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type machine struct {
 	live     bool // open, and not yet closed
 	imported importState
 
+	stopPatrol context.CancelFunc // nil until it is open
+
 	// The rest belongs to Apply.
 	applied  uint64
 	spaces   map[string]*state
@@ -55,10 +58,16 @@ func (m *machine) Open() (applied uint64, err error) {
 	m.store.mu.Lock()
 	m.store.open[m.shard] = m
 	m.store.mu.Unlock()
+	var ctx context.Context
+	ctx, m.stopPatrol = context.WithCancel(m.store.ctx)
+	m.store.using.Go(func() { m.store.patrol(ctx, m.shard) })
 	return m.applied, nil
 }
 
 func (m *machine) Close() error {
+	if m.stopPatrol != nil {
+		m.stopPatrol()
+	}
 	m.store.mu.Lock()
 	if m.store.open[m.shard] == m {
 		delete(m.store.open, m.shard)

@@ -11,12 +11,13 @@
 //   - Every command is idempotent, because a proposal that timed out may still be applied.
 //   - Verdicts and logs depend only on the commands. When a replica folds and trims is its own
 //     affair, and no reader can tell, except by how far back the log goes.
+//   - No table of the store has keys of two shards, so damage costs one replica at most.
 //   - No lens function runs here. Edits are stored as they were written.
 //
 // A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
 // from the index in state.go; folder.go says when to fold, and fold.go does it; reader.go, view.go,
-// pull.go, snapshot.go and resume.go answer queries; keys.go is the format on the disk, and pace.go
-// slows the store's compactions.
+// pull.go, snapshot.go and resume.go answer queries; keys.go is the format on the disk, tables.go
+// keeps shards apart in it, patrol.go looks for damage, and pace.go slows the store's compactions.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
 package space
@@ -35,6 +36,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/manifest"
@@ -53,9 +55,6 @@ const (
 
 // syncEvery is how often what has been applied is made durable.
 const syncEvery = time.Second
-
-// maxSplitShards is the most shards whose tables are split. Each costs a flush two files, and their syncs.
-const maxSplitShards = 64
 
 // Config describes the store that holds all of a node's replicas.
 type Config struct {
@@ -96,14 +95,16 @@ type Store struct {
 	options *pebble.Options
 	disk    *pacedDisk
 	db      *pebble.DB
+	patrols *rate.Limiter // of the bytes that they all read
 	reads   map[string]Runner
 	folder  *folder
 	opening uint64         // random, and new each time that the store is opened
 	indexed atomic.Int64   // ids in the loaded indexes of all shards
-	using   sync.WaitGroup // reads and syncs may outlast a machine, but not the database
+	using   sync.WaitGroup // reads, syncs and patrols may outlast a machine, but not the database
 
-	unsynced    atomic.Bool // entries have been applied since the last sync
-	stopSyncing context.CancelFunc
+	unsynced atomic.Bool     // entries have been applied since the last sync
+	ctx      context.Context // of its background work
+	stop     context.CancelFunc
 
 	mu     sync.Mutex
 	open   map[uint32]*machine
@@ -115,7 +116,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{
-		config: config, folder: newFolder(config.Logger),
+		config: config, folder: newFolder(config.Logger), patrols: rate.NewLimiter(patrolBytesPerSecond, patrolBurstBytes),
 		opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{},
 	}
 	for _, read := range config.Reads {
@@ -123,28 +124,26 @@ func Open(config Config) (*Store, error) {
 	}
 	s.disk = newPacedDisk(config.FS, runtime.GOMAXPROCS(0), s.folder.quiet)
 	s.options = s.pebbleOptions()
-	_, err := config.FS.Stat(s.damagedMark())
-	if err == nil {
-		return nil, corrupt(errors.New("a shard could not be cut out of a damaged table"))
+	var err error
+	if s.db, err = manifest.Open(config.Dir, s.options); manifest.IsDamage(err) {
+		return nil, corrupt(err)
+	} else if err != nil {
+		return nil, err
 	}
-	if s.db, err = manifest.Open(config.Dir, s.options); err != nil {
-		return nil, classify(err)
-	}
-	if err := config.FS.RemoveAll(s.incomingDir()); err != nil {
+	if err := errors.Join(config.FS.RemoveAll(s.incomingDir()), s.separateShards()); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	go s.folder.run()
-	var ctx context.Context
-	ctx, s.stopSyncing = context.WithCancel(context.Background())
-	s.using.Go(func() { s.keepSynced(ctx) })
-	s.using.Go(func() { s.keepPace(ctx) })
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.using.Go(s.keepSynced)
+	s.using.Go(s.keepPace)
 	return s, nil
 }
 
 // keepSynced is not for safety, which Raft's log provides. It bounds how much of that log a node has
 // to apply again after it loses power.
-func (s *Store) keepSynced(ctx context.Context) {
-	for pause.For(ctx, syncEvery) {
+func (s *Store) keepSynced() {
+	for pause.For(s.ctx, syncEvery) {
 		if s.unsynced.Swap(false) {
 			if err := s.sync(); err != nil {
 				s.config.Logger.Error("the state store cannot be synced", "error", err)
@@ -154,8 +153,8 @@ func (s *Store) keepSynced(ctx context.Context) {
 }
 
 // keepPace lets compactions go faster as the store falls behind.
-func (s *Store) keepPace(ctx context.Context) {
-	for pause.For(ctx, paceEvery) {
+func (s *Store) keepPace() {
+	for pause.For(s.ctx, paceEvery) {
 		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels)
 	}
 }
@@ -214,57 +213,17 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	return options
 }
 
-// splitTables gives each shard's records tables of their own. A table with the logs of two shards
-// would span the records between them, and compacting it would rewrite those too.
-func (s *Store) splitTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if n := len(s.open); n > 0 && n <= maxSplitShards { // none are open while a restart flushes
-		end = stretchEnd(first)
-	}
-	return pebble.SpanPolicy{}, end, nil
-}
-
-// reportCorruption names every open shard that has keys in the damaged file.
-func (s *Store) reportCorruption(info pebble.DataCorruptionInfo) {
-	s.config.Logger.Error("a file of the state store is corrupt", "path", info.Path, "error", info.Details)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for shard := range s.open {
-		span := shardSpan(shard)
-		if string(span.End) > string(info.Bounds.Start) && string(span.Start) <= string(info.Bounds.End.Key) {
-			s.config.Observer.Corrupt(shard)
-		}
-	}
-}
-
 // Machine returns the state machine of a shard, not yet opened.
 func (s *Store) Machine(shard uint32) cluster.Machine {
 	return &machine{store: s, shard: shard, spaces: map[string]*state{}}
 }
 
-// Discard durably deletes a shard. To cut it out of a table that others share, Pebble must read that
-// table. If it cannot, no start would get any further, so the next [Open] is made to fail instead.
+// Discard durably deletes a shard. That reads none of its tables, so no damage can prevent it.
 func (s *Store) Discard(shard uint32) error {
-	err := s.db.Excise(context.Background(), shardSpan(shard))
-	if pebble.IsCorruptionError(err) {
-		return errors.Join(fmt.Errorf("the state store will be refilled at the next start: %w", err), s.markDamaged())
-	} else if err != nil {
+	if err := s.db.Excise(context.Background(), shardSpan(shard)); err != nil {
 		return err
 	}
 	return s.sync()
-}
-
-// damagedMark is an empty file in a store that cannot be mended shard by shard. It is not synced,
-// since the damage would be met again.
-func (s *Store) damagedMark() string { return s.config.FS.PathJoin(s.config.Dir, "DAMAGED") }
-
-func (s *Store) markDamaged() error {
-	file, err := s.config.FS.Create(s.damagedMark(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
 
 func (s *Store) sync() error { return s.db.LogData(nil, pebble.Sync) }
@@ -295,7 +254,7 @@ func (s *Store) FoldDebt() int64 { return s.folder.debt.Load() }
 // Close closes the store. Its machines must be closed first.
 func (s *Store) Close() error {
 	s.folder.stop()
-	s.stopSyncing()
+	s.stop()
 	s.using.Wait()
 	return s.db.Close()
 }

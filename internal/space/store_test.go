@@ -3,14 +3,10 @@ package space
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/internal/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/wire"
 )
@@ -44,27 +40,5 @@ func TestATransferWithAKeyOutsideTheShardsSpanIsRefused(t *testing.T) {
 		if r.Restore(bytes.NewReader(stream)) == nil {
 			t.Errorf("the key %x was taken", k)
 		}
-	}
-}
-
-func TestAStoreFromWhichAShardCannotBeCutIsDamagedAtItsNextOpen(t *testing.T) {
-	config := Config{Dir: t.TempDir()}
-	s := must.Get(Open(config))
-	for shard := range uint32(3) { // none is open, so they share a table
-		must.Do(t, s.db.Set(shardKey(shard, kindApplied), []byte{1}, nil))
-	}
-	must.Do(t, errors.Join(s.db.Flush(), s.Close()))
-	table := must.Get(filepath.Glob(filepath.Join(config.Dir, "*.sst")))[0]
-	content := must.Get(os.ReadFile(table))
-	content[bytes.Index(content, []byte("rocksdb."))] ^= 1 // among the properties, without which it cannot be opened
-	must.Do(t, os.WriteFile(table, content, 0o600))
-
-	s = must.Get(Open(config))
-	if s.Discard(1) == nil {
-		t.Fatal("the damage did not matter")
-	}
-	must.Do(t, s.Close())
-	if _, err := Open(config); !errors.Is(err, cluster.ErrCorrupt) {
-		t.Errorf("it opens with %v, and would fail in the same way again", err)
 	}
 }

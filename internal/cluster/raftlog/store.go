@@ -16,11 +16,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -90,8 +88,7 @@ func Open(files vfs.FS, dir string) (*Store, error) {
 	case <-s.failed:
 		return nil, s.failure
 	}
-	var errno syscall.Errno
-	if err != nil && (!errors.As(err, &errno) || errors.Is(err, fs.ErrNotExist)) {
+	if manifest.IsDamage(err) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err != nil {
