@@ -1,4 +1,4 @@
-// Package manifest finds damage to a Pebble store's MANIFEST, which Pebble itself passes over.
+// Package manifest finds damage to a Pebble store that Pebble itself passes over, above all in its MANIFEST.
 //
 // Pebble takes a record that fails its checksum for a torn write, and opens the store as it was
 // before that record. The files that the later records named are then deleted, while the newest
@@ -9,7 +9,8 @@
 // and before Pebble may act on it, the guard puts the synced length and its checksum in the name of
 // an empty file: the seal. At the next open, the MANIFEST must begin with those bytes.
 //
-// Pebble does find damage to a table, but only in a block that it reads. [CheckTable] reads them all.
+// The guard also closes a like hole in the write-ahead logs (wal.go). Damage to a table Pebble does
+// find, but only in a block that it reads. [CheckTable] reads them all.
 package manifest
 
 import (
