@@ -153,7 +153,7 @@ func (s *Store) open(files vfs.FS, dir string) (err error) {
 	options := &pebble.Options{
 		FS:                          files,
 		Logger:                      fatalLogger{s},
-		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		FormatMajorVersion:          pebble.FormatTableFormatV6, // the first whose tables have a checksum in the footer
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,

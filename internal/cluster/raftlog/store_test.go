@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strings"
@@ -227,10 +228,7 @@ func TestDamageAmongTrimmedEntriesIsFoundAtOpen(t *testing.T) {
 	f.append(2, 41, 41, 1)
 	f.losePower()
 	f.expect("[2/39 2/40 2/41]")
-	names, err := f.files.List("log")
-	f.must(err)
-	slices.Sort(names) // the first table is the one with the trimmed entries
-	table := "log/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	table := f.firstTable() // the one with the trimmed entries
 	for offset := int64(blockBytes / 2); offset < 9*blockBytes; offset += blockBytes {
 		files := f.files.CrashClone(vfs.CrashCloneCfg{})
 		file, err := files.OpenReadWrite(table, vfs.WriteCategoryUnspecified)
@@ -242,6 +240,35 @@ func TestDamageAmongTrimmedEntriesIsFoundAtOpen(t *testing.T) {
 			f.must(store.Close())
 		} else if !errors.Is(err, ErrDamaged) {
 			t.Errorf("damage at %d: %v", offset, err)
+		}
+	}
+}
+
+func (f *fixture) firstTable() string {
+	names, err := f.files.List("log")
+	f.must(err)
+	slices.Sort(names)
+	return "log/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+}
+
+// Without a checksum there, a flipped bit in the table's version has sound blocks misread, and Pebble panics.
+func TestDamageToATablesFooterIsFoundAtOpen(t *testing.T) {
+	const versionFromEnd = 12
+	f := begin(t)
+	f.append(2, 2, 4, 10)
+	f.must(f.store.db.Flush())
+	f.losePower()
+	for bit := range 8 {
+		files := f.files.CrashClone(vfs.CrashCloneCfg{})
+		file, err := files.OpenReadWrite(f.firstTable(), vfs.WriteCategoryUnspecified)
+		f.must(err)
+		content, err := io.ReadAll(file)
+		f.must(err)
+		at := len(content) - versionFromEnd
+		_, err = file.WriteAt([]byte{content[at] ^ 1<<bit}, int64(at))
+		f.must(errors.Join(err, file.Close()))
+		if _, err := Open(files, "log"); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with bit %d flipped, the error is %v", bit, err)
 		}
 	}
 }
