@@ -20,6 +20,8 @@ const (
 	// fits in the burst, and is checked at once.
 	patrolBytesPerSecond = 8 << 20
 	patrolBurstBytes     = 128 << 20
+	// patrolStepBytes is how much is read between pauses. Waking for each block would cost more than reading it.
+	patrolStepBytes = 256 << 10
 	// patrolRest is the pause between a shard's rounds.
 	patrolRest = 6 * time.Hour
 )
@@ -40,7 +42,13 @@ func (s *Store) patrol(ctx context.Context, shard uint32) {
 func isBadBlock(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) }
 
 func (s *Store) checkShard(ctx context.Context, shard uint32) error {
-	pace := func(bytes int) error { return s.patrols.WaitN(ctx, min(bytes, patrolBurstBytes)) }
+	owed := 0
+	pace := func(bytes int) (err error) {
+		for owed += bytes; owed >= patrolStepBytes && err == nil; owed -= patrolStepBytes {
+			err = s.patrols.WaitN(ctx, patrolStepBytes)
+		}
+		return err
+	}
 	tables, err := s.tables(func(first, _ uint32) bool { return first == shard })
 	for i := 0; i < len(tables) && err == nil; i++ {
 		err = manifest.CheckTable(s.config.Dir, s.options, tables[i], pace)
