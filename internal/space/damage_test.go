@@ -177,6 +177,19 @@ func TestDamageAnywhereInATableIsFoundUnreadAndCostsOneShard(t *testing.T) {
 	}
 }
 
+func TestDamageCannotBeMetInATightLoop(t *testing.T) {
+	disk := filled(t)
+	_, table := tableOfShardOne(disk)
+	s, _, err := openOn(damaged(t, disk, flipAt(len(table)-1)))
+	must.Do(t, err)
+	defer s.Close()
+	began := time.Now()
+	_, _, err = s.db.Get(shardKey(1, kindLog).number(0))
+	if took := time.Since(began); !pebble.IsCorruptionError(err) || took < damagePause {
+		t.Errorf("a read came back after %v, with %v", took, err)
+	}
+}
+
 func TestAPatrolTakesOnlyAnUnreadableSectorForDamage(t *testing.T) {
 	disk := filled(t)
 	path, _ := tableOfShardOne(disk)

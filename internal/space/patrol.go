@@ -56,9 +56,14 @@ func (s *Store) checkShard(ctx context.Context, shard uint32) error {
 	return err
 }
 
+// damagePause holds up whatever has met damage. Pebble's background work tries again at once, for as
+// long as the table is there, which would take a core and fill the disk with complaints.
+const damagePause = 100 * time.Millisecond
+
 // reportCorruption passes on damage that Pebble has met, as in a compaction.
 func (s *Store) reportCorruption(info pebble.DataCorruptionInfo) {
 	s.reportDamage(shardOf(info.Bounds.Start), fmt.Errorf("%s: %w", info.Path, info.Details))
+	time.Sleep(damagePause)
 }
 
 // reportDamage tells the observer only of a shard that is open. The patrol of any other will tell it then.
