@@ -46,7 +46,7 @@ fan-out again bought nothing that we could see. More threads than cores may help
 
 Any node can serve any device, by forwarding. With `--steer`, a node instead sends a device that offers to move to
 the leader of its crew's shard. That removes the first and fourth rows of the table above, and costs the device a
-second handshake.
+second handshake, which [now comes after its backlog](steering.md).
 
 The storm at full size, one run of each:
 

@@ -89,7 +89,15 @@ devices. Two rested throughout, with hosts that took only 9% and 16% by then, an
 leaving the shards alone would have been better. Resting until a whole minute is under 15% may be too shy.
 
 In the doubled storm it looks harmful. Three nodes rested, with hosts that took 9% to 14%, while one of the other seven was 86% busy and gave 78% of its acks after 50 ms. Synced p99 was 8.6 s,
-where 30 nodes without this rule had given 0.5. An heir is checked for room when it takes a shard, and never again. **It should hand shards back once it is busier than their owner is robbed, and that is not built.**
+where 30 nodes without this rule had given 0.5. An heir was checked for room when it took a shard, and never again. That one led 16 shards, against a mean of 6.4.
+
+| Option | |
+|---|---|
+| Show the planner who is resting | Reasoned: it would spread the heirs' load evenly. But it acts on a median of 50 s, and would have to learn to stop honouring a rest as well |
+| Rest for less long | A node that had lost 19% of its time gave a quarter of its acks after 20 ms, with a single shard. The rest is right while there is room |
+| **An heir that is under a fifth idle hands a shard back** | Built. In that storm, nodes that were up to 76% busy gave under a tenth of their acks after 50 ms, those at 80% a quarter, and the one at 86% most of them |
+
+It takes a quarter idle to be given a shard and under a fifth to return one, and a shard was about 2% of a node. So none should go back and forth.
 
 ## Devices must follow
 
