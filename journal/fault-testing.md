@@ -251,12 +251,12 @@ Which scan it was is our inference: the log names only the block. Our first test
 `CheckLevels`, which is meant for its own tests, and checks much else. A false alarm there would put aside a sound log, so we check only checksums.
 
 **Seed 83 flipped a bit in a table that four shards shared, and the node stopped at every start.** Each replica was rightly condemned. But to cut a shard out of a table,
-Pebble must open it, and the damage was in the block that it opens first. The store as a whole opened well, so it was never put aside. A store from which a shard cannot be cut is
-now marked, the node stops once more, and its next start refills it. The kept node did so, though its cluster settled only at a second start, after 30 s had not been enough. It still needs that restart, so **the suite can fail this way again** if the table is first read long after the flip.
+Pebble must open it, and the damage was in the block that it opens first. The store as a whole opened well, so it was never put aside. A store from which a shard cannot be cut was
+then marked, so that the node stopped once more, and its next start refilled it. The kept node did so, though its cluster settled only at a second start, after 30 s had not been enough. That still needed a restart. Now [shards share no tables](latent-damage.md).
 That run also reported 1,869 violations of P1 and P3, as seed 122 had and for its reason. We started the kept cluster, and all 1,852 edits that had a verdict and were not in the copy
 of the logs were just past its end, with the same verdicts.
 
-Three passes in a row each found something new, and all three began with a flipped bit that nothing read at once. Tables had just been [cut smaller](sweeps.md), which may be why. We expect more there.
+Three passes in a row each found something new, and all three began with a flipped bit that nothing read at once. Tables had just been [cut smaller](sweeps.md), which may be why. We expected more there, and [found five](latent-damage.md).
 
 At `1d6268c`, losing one node stalled a shard for 4.5 s at most, a killed leader for 1.7 s, and a slow disk for 5.5 s.
 

@@ -27,7 +27,7 @@ Order alone is not enough. Every flush has a few keys of each shard's logs, and 
 between them. So tables now end where a shard's records begin and end. Pebble marks that option as experimental, but it only chooses where a file ends.
 
 The price is more files, each with a sync: 649 flushed tables in that storm and its loading, against 377. With 256 shards on one node a flush wrote
-up to 286, so a node with more than 64 does not split.
+up to 286, so a node with more than 64 does not split off its records. (Tables now also [end with each shard](latent-damage.md), however many there are.)
 
 We left the sublevels at 4. Eight saved no CPU that we could see, and each is one more place for a read to look. That cost was reasoned, not measured.
 
