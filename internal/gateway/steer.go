@@ -82,13 +82,13 @@ func (c *conn) steer(now time.Time, leaderURL func(shard uint32) string) {
 	}
 }
 
-// occupied reports whether a device is sending, waits for verdicts or has yet to catch up. The caller
-// holds c.mu.
+// occupied reports whether a device is sending, waits for verdicts, has yet to catch up or is being written
+// to: a Close would leave a slow link only closeTimeout for its last page. The caller holds c.mu.
 func (c *conn) occupied() bool {
 	for _, f := range c.follows {
 		if !f.caughtUp {
 			return true
 		}
 	}
-	return c.receiving || c.pushing
+	return c.receiving || c.pushing || c.writing
 }

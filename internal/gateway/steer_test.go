@@ -27,6 +27,9 @@ func steered(t *testing.T, servers []server) (*device, server) {
 		t.Fatalf("closed with %v", moved)
 	}
 	at := servers[slices.IndexFunc(servers, func(s server) bool { return s.URL == moved.URL })]
+	if !at.Cluster.Leads(at.Shards.Of(crew)) {
+		t.Fatalf("the device was sent to %s, which does not lead its shard", at.URL)
+	}
 	return catchUp(at, ""), at
 }
 

@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A feed has caught up as soon as its last page is queued, however long the link takes to carry that.
+func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &conn{gateway: &Gateway{metrics: newMetrics(prometheus.NewRegistry())}}
+		c.ctx, c.cancel = context.WithCancel(t.Context())
+		c.steering = steering{hasHome: true, offered: true}
+		c.follows, c.writing = map[string]*follow{"north:a": {caughtUp: true}}, true
+		elsewhere := func(uint32) string { return "http://leader" }
+		c.steer(time.Now(), elsewhere)
+		if c.steer(time.Now().Add(steerSpread), elsewhere); c.closing {
+			t.Error("it was sent away, and has only closeTimeout to take the page")
+		}
+	})
+}
