@@ -202,8 +202,8 @@ A replica forgot that it was condemned when it crashed, as it may while it lends
 damage is yet to be found. And damage that a checksum finds is found again before anything is answered from that block. But a state that **the scrubber** overruled reads well.
 In `TestAnOverruledStateIsNotTrustedAfterARestart` it came back and served its wrong word. That verdict is now stored, until the state is discarded.
 
-To store every condemnation was rejected on paper. If all three nodes started with `state/` not mounted, or each had one bad block, no restart would undo that,
-and the only way on would be to discard every copy.
+To store every condemnation was rejected on paper. If all three nodes started with `state/` not mounted, no restart would undo that,
+and the only way on would be to discard every copy. A restart does not help if each has a bad block, since the patrol finds those again.
 
 ## A tail that nobody could stand with
 

@@ -13,7 +13,7 @@ import (
 // in the state would show that after a restart, so it is stored.
 //
 // Damage that a read finds is not stored. It gives no wrong answer, since it is found again. And if every
-// replica has some, a restart is the way to get at the rest.
+// replica only seemed to have some, as with a disk that was not mounted, a restart is the way back.
 func (n *Node) Overrule(shard uint32) error {
 	r, err := n.replaceable(shard)
 	if err != nil {
