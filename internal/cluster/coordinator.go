@@ -156,7 +156,8 @@ func (c *contact) view(deadAfter time.Duration) placement.NodeView {
 		return placement.NodeView{Health: placement.Unknown}
 	default:
 		return placement.NodeView{
-			URL: s.URL, Zone: s.Zone, Process: s.Process, Health: placement.Live, Closed: s.Draining || s.LowDisk,
+			URL: s.URL, Zone: s.Zone, Process: s.Process, Health: placement.Live,
+			Closed: s.Draining || s.LowDisk, Resting: s.Resting,
 		}
 	}
 }
@@ -175,7 +176,7 @@ func (s *state) addTo(view placement.View, d *digest, applied []uint64) {
 			g.Damaged = append(g.Damaged, r.ID)
 		}
 		if r.Leads && r.Term > d.Leaders[r.Group].Term {
-			g.Led, d.Leaders[r.Group], applied[r.Group] = true, leadership{r.ID, r.Term}, r.Applied
+			g.Leader, d.Leaders[r.Group], applied[r.Group] = r.ID, leadership{r.ID, r.Term}, r.Applied
 		}
 		view.Groups[int(r.Group)] = g
 	}

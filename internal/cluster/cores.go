@@ -8,8 +8,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
-// coreSeconds is how far back a coreUse looks.
-const coreSeconds = 10
+// How far back a coreUse looks. Most hosts steal for a few seconds now and then, which is over before
+// shards and devices could move.
+const (
+	idleSeconds   = 10
+	stolenSeconds = 30
+)
 
 // CoreTimes are the seconds that all of a machine's cores have spent so far: at work, with nothing to
 // do, and kept waiting by the host of a virtual machine.
@@ -55,11 +59,13 @@ func (n *Node) coreUse() coreUse {
 func (n *Node) watchCores() {
 	var recent []CoreTimes
 	for live := true; live; live = pause.For(n.ctx, time.Second) {
-		if recent = append(recent, n.config.Cores()); len(recent) > coreSeconds {
-			use := useBetween(recent[0], recent[coreSeconds])
+		if recent = append(recent, n.config.Cores()); len(recent) > idleSeconds {
+			recent = recent[max(0, len(recent)-1-stolenSeconds):]
+			last := len(recent) - 1
+			use := useBetween(recent[last-idleSeconds], recent[last])
+			use.Stolen = useBetween(recent[0], recent[last]).Stolen
 			n.cores.Store(&use)
 			n.strain.prolong(time.Now(), use)
-			recent = recent[1:]
 		}
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// calmShare. That follower must have spareShare of its own time idle, so that no machine is handed
 	// more than it can carry.
 	robbedShare = 0.3
-	calmShare   = 0.15
+	calmShare   = 0.2
 	spareShare  = 0.25
 	// Load can rise afterwards. A node with less than crowdedShare idle is worse off than a robbed one
 	// with time to spare, so it hands shards back, rest or no rest.

@@ -21,7 +21,7 @@ func TestOnlyACalmFollowerWithTimeToSpareTakesFromARobbedLeader(t *testing.T) {
 	calm := answer{Ready: true, Cores: coreUse{Stolen: 0.02, Idle: 0.4}}
 	idler := answer{Ready: true, Cores: coreUse{Idle: 0.6}}
 	for name, other := range map[string]answer{
-		"robbed too":  {Ready: true, Cores: coreUse{Stolen: 0.2, Idle: 0.6}},
+		"robbed too":  {Ready: true, Cores: coreUse{Stolen: calmShare, Idle: 0.6}},
 		"busy":        {Ready: true, Cores: coreUse{Idle: 0.1}},
 		"unmeasured":  {Ready: true},
 		"resting":     {Ready: true, Resting: true, Cores: idler.Cores},

@@ -24,6 +24,9 @@ type balance struct {
 	margin  int              // how far below a relieved node its helpers must stay
 	least   int              // the lightest group that is worth handing over
 	led     map[string][]int // each node's groups, lightest first, without the directory
+
+	resting   map[string]bool // nodes that are to be given no more
+	inherited map[string]int  // the weight that each leads for those, and cannot pass on
 }
 
 // byCount weighs every shard the same.
@@ -48,7 +51,10 @@ func byTraffic(m *Map, traffic []int) *balance {
 }
 
 func newBalance(m *Map, weights []int, margin, least int) *balance {
-	b := &balance{m, weights, margin, least, map[string][]int{}}
+	b := &balance{
+		Map: m, weights: weights, margin: margin, least: least,
+		led: map[string][]int{}, resting: map[string]bool{}, inherited: map[string]int{},
+	}
 	for i, g := range m.Groups {
 		b.give(i, g.Leader)
 	}
@@ -62,6 +68,22 @@ func (b *balance) fill() {
 		if options := candidates(g); len(options) > 0 && !slices.Contains(options, g.Leader) {
 			b.handOver(i, slices.MinFunc(options, b.lighter))
 		}
+	}
+}
+
+// allowForRests counts a resting node's shards where they are led meanwhile, so that their heirs are
+// relieved of others. The map still names the owner, to which they go back.
+func (b *balance) allowForRests(view View) {
+	for owner, node := range view.Nodes {
+		if b.resting[owner] = node.Resting; !node.Resting {
+			continue
+		}
+		for _, group := range b.led[owner] {
+			if heir, ok := b.Groups[group].Member(view.Groups[group].Leader); ok {
+				b.inherited[heir.Address] += b.weights[group]
+			}
+		}
+		delete(b.led, owner)
 	}
 }
 
@@ -112,7 +134,7 @@ func (b *balance) shed(start string) bool {
 		}
 		for _, group := range b.led[from] {
 			for _, to := range candidates(&b.Groups[group]) {
-				if _, reached := takes[to]; reached || b.weights[group] < mustGive {
+				if _, reached := takes[to]; reached || b.resting[to] || b.weights[group] < mustGive {
 					continue
 				}
 				takes[to] = group
@@ -145,7 +167,8 @@ func (b *balance) give(group int, to string) {
 }
 
 // load returns the weight of the shards that a node leads.
-func (b *balance) load(addr string) (sum int) {
+func (b *balance) load(addr string) int {
+	sum := b.inherited[addr]
 	for _, group := range b.led[addr] {
 		sum += b.weights[group]
 	}

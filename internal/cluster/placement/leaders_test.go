@@ -46,8 +46,11 @@ func (w *world) rest(traffic []int) {
 
 // peak returns the traffic that the busiest node leads.
 func (w *world) peak(traffic []int) (most int) {
-	for _, node := range w.Nodes {
-		most = max(most, byTraffic(w.Next(), traffic).load(node.Address))
+	loads := map[string]int{}
+	for i := Directory + 1; i < len(w.Groups); i++ {
+		addr := w.leader(w.Groups[i]).Address
+		loads[addr] += traffic[i]
+		most = max(most, loads[addr])
 	}
 	return most
 }
@@ -60,6 +63,30 @@ func TestLeadersAreSpreadByTraffic(t *testing.T) {
 			w, traffic := *founded, depots(rand.New(rand.NewPCG(seed, 0)), c[1], perNode*c[0], each)
 			if w.rest(traffic); w.peak(traffic) > perNode*each*12/10 {
 				t.Errorf("%v, seed %d: a node leads %d, where the mean is %d", c, seed, w.peak(traffic), perNode*each)
+			}
+		}
+	}
+}
+
+func TestTheHeirsOfRestingNodesAreRelieved(t *testing.T) {
+	const nodes, resting, perNode, each = 30, 6, 20, 67
+	for seed := range uint64(10) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		w, traffic := found(t, nodes, 128, 3), depots(dice, 128, perNode*nodes, each)
+		w.rest(traffic)
+		owners := w.Map
+		for _, i := range dice.Perm(nodes)[:resting] {
+			node := w.nodes[name(i)]
+			node.Resting = true
+			w.nodes[name(i)] = node
+		}
+		mean := perNode * each * nodes / (nodes - resting)
+		if w.rest(traffic); w.peak(traffic) > mean*12/10 {
+			t.Errorf("seed %d: a node leads %d, where the mean is %d", seed, w.peak(traffic), mean)
+		}
+		for i, g := range w.Groups {
+			if was := owners.Groups[i].Leader; g.Leader != was && (w.nodes[was].Resting || w.nodes[g.Leader].Resting) {
+				t.Errorf("seed %d: group %d went from %s to %s, of which one rests", seed, i, was, g.Leader)
 			}
 		}
 	}

@@ -35,11 +35,13 @@ type NodeView struct {
 	Health    Health
 	// Closed is set while the node takes no new replicas: it is draining, or short of disk.
 	Closed bool
+	// Resting is set while others lead shards for it, since it was slow.
+	Resting bool
 }
 
 // A GroupView is the latest news of one group.
 type GroupView struct {
-	Led     bool
+	Leader  uint64   // the member that leads, or 0
 	Current []uint64 // members that have caught up
 	Damaged []uint64 // members whose state is not to be trusted
 	Removed []uint64 // members that Raft has removed
@@ -103,7 +105,7 @@ func Step(m *Map, view View) *Map {
 	p.count()
 	for _, plan := range []func(int){p.repair, p.rebalance} {
 		for i := range p.Groups {
-			if view.Groups[i].Led && p.copies < maxCopies {
+			if view.Groups[i].Leader != 0 && p.copies < maxCopies {
 				plan(i)
 			}
 		}
@@ -136,6 +138,7 @@ func (p *planner) chooseLeaders(reshaped bool) {
 	case quiet && reshaped:
 		b.even()
 	case !quiet && p.view.Measured:
+		b.allowForRests(p.view)
 		b.relieve()
 	}
 }
@@ -167,7 +170,7 @@ func (p *planner) count() {
 		for _, member := range g.staying() {
 			p.load[member.Address]++
 			// A copy in a group with no leader is not running, and must not hold up others.
-			if !member.Voter && p.view.Groups[i].Led {
+			if !member.Voter && p.view.Groups[i].Leader != 0 {
 				p.copying[member.Address]++
 				p.copies++
 			}

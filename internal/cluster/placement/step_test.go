@@ -37,10 +37,19 @@ func (w *world) set(i int, health Health) {
 	w.nodes[name(i)] = node
 }
 
+// leader returns the preferred one or, while that rests, the first that does not.
+func (w *world) leader(g Group) Member {
+	preferred, _ := g.At(g.Leader)
+	if heir, ok := g.find(func(m Member) bool { return !w.nodes[m.Address].Resting }); ok && w.nodes[g.Leader].Resting {
+		return heir
+	}
+	return preferred
+}
+
 func (w *world) view() View {
 	view := View{Nodes: w.nodes, Groups: map[int]GroupView{}}
 	for i, g := range w.Groups {
-		seen, voters := GroupView{Led: true}, len(g.Voters())
+		seen, voters := GroupView{Leader: w.leader(g).ID}, len(g.Voters())
 		working := len(g.where(func(m Member) bool { return m.Voter && w.nodes[m.Address].Health == Live }))
 		for _, m := range g.Members {
 			live := w.nodes[m.Address].Health == Live
