@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/raftlog"
@@ -21,7 +22,7 @@ func TestOnlyACalmFollowerWithTimeToSpareTakesFromARobbedLeader(t *testing.T) {
 	calm := answer{Ready: true, Cores: coreUse{Stolen: 0.02, Idle: 0.4}}
 	idler := answer{Ready: true, Cores: coreUse{Idle: 0.6}}
 	for name, other := range map[string]answer{
-		"robbed too":  {Ready: true, Cores: coreUse{Stolen: calmShare, Idle: 0.6}},
+		"robbed too":  {Ready: true, Cores: coreUse{Stolen: 0.2, Idle: 0.6}},
 		"busy":        {Ready: true, Cores: coreUse{Idle: 0.1}},
 		"unmeasured":  {Ready: true},
 		"resting":     {Ready: true, Resting: true, Cores: idler.Cores},
@@ -65,4 +66,23 @@ func TestStolenTimeIsAShareOfWhatWasAskedFor(t *testing.T) {
 			t.Errorf("%+v gives %+v, want %+v", to, got, want)
 		}
 	}
+}
+
+func TestABurstOfStolenTimeDoesNotCountAsRobbery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		n := &Node{config: Config{Cores: func() CoreTimes {
+			seconds := time.Since(began).Seconds()
+			stolen := max(seconds-60, 0) / 2 // after a calm minute, its host takes half
+			return CoreTimes{Busy: seconds - stolen, Stolen: stolen}
+		}}}
+		n.ctx = t.Context()
+		go n.watchCores()
+		if time.Sleep(75 * time.Second); n.coreUse().Stolen >= robbedShare {
+			t.Errorf("after 15 s of that, its use is %+v", n.coreUse())
+		}
+		if time.Sleep(10 * time.Second); n.coreUse().Stolen < robbedShare {
+			t.Errorf("after 25 s of that, its use is %+v", n.coreUse())
+		}
+	})
 }
