@@ -2,25 +2,11 @@
 
 import { describe, expect, test, vi } from "vitest";
 import { CREATE, DELETE, UPDATE } from "../src/lens/index.js";
-import { memory } from "../src/storage/memory.js";
 import { decodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import { GAP, UNPUBLISHED, type Snapshot } from "../src/wire/frames.js";
-import { launch, SPACE, tokenFor } from "./support/device.js";
-import { change, close, op, page, pass, scripted, verdicts } from "./support/script.js";
-
-/** A device that is level with a space of one inspection, "a", and has an edit in flight. */
-async function editing(version = 1) {
-  const [server, storage] = [scripted(), memory()];
-  const device = await launch(version, { storage, ...server.options });
-  const line = await server.accept();
-  await line.welcome();
-  await line.say(page({ a: "Old" }, { cursor: 1 }));
-  await line.level(1);
-  const titles: unknown[] = [];
-  device.inspections.watchOne("a", (record) => titles.push(record?.title));
-  const edit = await device.inspections.update("a", { title: "New" });
-  return { ...device, server, storage, line, edit, titles, run: line.runs[0] };
-}
+import { launch, SPACE } from "./support/device.js";
+import { editing } from "./support/editing.js";
+import { change, close, op, page, pass, verdicts } from "./support/script.js";
 
 const deleted = { seq: 1, count: 1, code: "record_deleted", reason: "gone" } as const;
 
@@ -250,128 +236,5 @@ describe("snapshots and spaces", () => {
     await line.say(verdicts([{ through: 2 }]));
     await inspections.update("a", { title: "Later" });
     expect(line.sent("push").map(({ skip }) => skip)).toEqual([undefined, true, true, undefined]);
-  });
-});
-
-describe("connecting", () => {
-  test.each([
-    ["busy", "offline"],
-    ["malformed", "offline"],
-    ["needs_auth", "needs-auth"],
-    ["held", "held"],
-  ])("%s shows as %s, and the same edit goes again once it is welcome", async (cause, status) => {
-    const { db, line, server, run } = await editing();
-    await line.say(close(cause, { wait: 4000 }));
-    expect([db.status, db.details.reason]).toEqual([status, "because"]);
-    await pass(3999);
-    expect(server.lines).toHaveLength(1);
-    const next = await server.accept();
-    expect(next.runs).toEqual([]);
-    await next.welcome();
-    expect(next.runs).toEqual([run]);
-  });
-
-  test("upgrade_required is the end of trying", async () => {
-    const { db, line, server } = await editing();
-    await line.say(close("upgrade_required"));
-    expect([db.status, db.pending.length]).toEqual(["upgrade-required", 1]);
-    await expect(db.synced()).rejects.toMatchObject({ code: "upgrade_required" });
-    await expect(server.accept()).rejects.toThrow("stopped trying");
-  });
-
-  test.each([0, 60_000])("devices told to wait %i ms do not return together", async (wait) => {
-    const server = scripted();
-    const draws = Array.from({ length: 10 }, (_, i) => (i + 0.5) / 10);
-    for (const _ of draws) await launch(1, server.options);
-    for (const draw of draws) {
-      vi.spyOn(Math, "random").mockReturnValueOnce(draw);
-      await (await server.accept()).say(close("busy", { wait }));
-    }
-    await pass(wait * 1.25 || 250);
-    const returns = server.lines.slice(draws.length).map((line) => line.openedAt);
-    expect(new Set(returns).size).toBeGreaterThanOrEqual(draws.length);
-  });
-
-  test("a backlog on a slow link does not hold up Hello, which both ends time", async () => {
-    const server = scripted();
-    const { db, inspections } = await launch(1, { ...server.options, connect: false });
-    await inspections.create({ title: "Valve" });
-    db.connect();
-    const line = await server.accept();
-    expect([line.messages[0], line.runs.length]).toEqual([[line.hello], 1]);
-  });
-
-  test("a silent link is pinged and then dropped, with more patience the next time", async () => {
-    const { line, server } = await editing();
-    await pass(2000);
-    expect(line.sent("ping")).toHaveLength(1);
-    await pass(3000);
-    expect(line.closed).toBe(true);
-    const slow = await server.accept();
-    await slow.welcome();
-    await pass(21_000);
-    expect(slow.closed).toBe(false);
-  });
-
-  test("a Ping that may be behind a large push is given longer", async () => {
-    const { line, inspections } = await editing();
-    await line.say(verdicts([{ through: 2 }]));
-    await inspections.update("a", { notes: "x".repeat(4000) });
-    await pass(11_000);
-    expect([line.sent("push").length, line.closed]).toEqual([2, false]);
-    await pass(1000);
-    expect(line.closed).toBe(true);
-  });
-
-  test("the device goes round its URLs, and comes back from a move that fails", async () => {
-    const server = scripted();
-    const url = ["http://a.example", "https://b.example/"];
-    await launch(1, { ...server.options, url, home: SPACE });
-    await (await server.accept()).emit("close");
-    await (await server.accept()).say(close("moved", { url: "http://c.example" }));
-    await (await server.accept()).emit("close");
-    await server.accept();
-    const [first, second, moved] = server.lines.map((line) => line.url);
-    expect([first, second].sort()).toEqual(["ws://a.example/v1/sync", "wss://b.example/v1/sync"]);
-    expect(moved).toBe("ws://c.example/v1/sync");
-    expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
-  });
-
-  test("a token is renewed before it expires, and denied spaces are asked for again", async () => {
-    const server = scripted();
-    const { db } = await launch(1, { ...server.options, token: async () => tokenFor("ana") });
-    const line = await server.accept();
-    await line.welcome({ subject: "ana", expiresIn: 10_000 });
-    await line.say({ kind: "denied", space: SPACE, reason: "no" }, { kind: "synced", id: 1 });
-    expect([db.status, db.details.denied]).toEqual(["synced", { [SPACE]: "no" }]);
-    await pass(9000);
-    expect(line.sent("token")).toHaveLength(1);
-    await line.say({ kind: "welcome", epoch: 1, subject: "ana", expiresIn: 10_000 });
-    expect(line.sent("follow")).toHaveLength(2);
-  });
-
-  test("another user's edits are held for them, unseen, and block nobody", async () => {
-    const [server, storage] = [scripted(), memory()];
-    const nobody = await launch(1, { storage });
-    await nobody.inspections.create({ title: "Before signing in" });
-    await nobody.db.close();
-    const { db, inspections } = await launch(1, {
-      storage,
-      ...server.options,
-      token: tokenFor("ana"),
-    });
-    const anas = (await server.accept()).runs;
-    expect(anas).toHaveLength(1);
-
-    db.setToken(tokenFor("bo"));
-    expect([db.user, db.pending, inspections.list()]).toEqual(["bo", [], []]);
-    await inspections.create({ title: "Bo's" });
-    const line = await server.accept();
-    expect([line.hello.token, line.runs.length]).toEqual([tokenFor("bo"), 1]);
-    expect(line.runs[0].launch).not.toBe(anas[0].launch);
-
-    db.setToken(async () => tokenFor("ana"));
-    expect((await server.accept()).runs).toEqual(anas);
-    expect(inspections.list()).toMatchObject([{ title: "Before signing in" }]);
   });
 });

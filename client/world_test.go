@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"context"
+	"reflect"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/local"
+	"github.com/shapeshift-sync/shapeshift/internal/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/schema/migration"
+)
+
+const (
+	migrations  = "../examples/fernhollow/migrations"
+	badSixth    = "../examples/fernhollow/incident/006-bad.yaml"
+	inspections = "inspections"
+)
+
+type fields = map[string]any
+
+// A world is a real node, and one space of it.
+type world struct {
+	*testing.T
+	ctx   context.Context
+	url   string
+	space string
+}
+
+func startNode(t *testing.T) string {
+	return localtest.Start(t, local.Config{Shards: 2, Migrations: migrations}).URLs()[0]
+}
+
+func (w *world) config(version uint32, storage client.Storage) client.Config {
+	return client.Config{
+		Network: session.Network{URLs: []string{w.url}},
+		Bundle:  must.Get(migration.Catalog(migrations, badSixth)).Bundle(version),
+		Storage: storage, Spaces: []string{w.space}, Offline: true,
+	}
+}
+
+// open opens a device that is offline until it is synced.
+func (w *world) open(config client.Config) (*client.Client, *client.Space) {
+	c := must.Get(client.Open(config))
+	w.Cleanup(func() { c.Close() })
+	return c, c.Space(w.space)
+}
+
+// sync syncs each device in turn, and leaves it offline.
+func (w *world) sync(clients ...*client.Client) {
+	w.Helper()
+	for _, c := range clients {
+		c.Connect()
+		if err := c.Sync(w.ctx); err != nil {
+			w.Fatalf("%v, with status %v", err, c.Status())
+		}
+		c.Disconnect()
+	}
+}
+
+func (w *world) await(c *client.Client, state session.State) {
+	for changed := c.Changed(); c.Status().State != state; changed = c.Changed() {
+		select {
+		case <-changed:
+		case <-w.ctx.Done():
+			w.Fatalf("the status is %v, want %s", c.Status(), state)
+		}
+	}
+}
+
+func (w *world) shows(s *client.Space, id, field string, want any) {
+	w.Helper()
+	if doc, _ := s.Get(inspections, id); !reflect.DeepEqual(doc[field], want) {
+		w.Errorf("%s of %s is %v, want %v", field, id, doc[field], want)
+	}
+}
+
+// TestClient runs its cases in order on one node. The last ones change the catalog.

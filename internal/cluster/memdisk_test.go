@@ -1,0 +1,51 @@
+package cluster_test
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// A disk is a file system in memory that can lose power, fail and fill up.
+type disk struct {
+	vfs.FS
+	memory   *vfs.MemFS
+	failSync atomic.Bool
+	full     atomic.Bool
+	syncTime atomic.Int64 // of the log, as a time.Duration
+	hang     sync.RWMutex // syncs of the log wait while it is locked
+}
+
+func newDisk(memory *vfs.MemFS) *disk {
+	d := &disk{memory: memory}
+	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+		if !syncs || !strings.HasSuffix(op.Path, ".log") {
+			return nil
+		}
+		time.Sleep(time.Duration(d.syncTime.Load()))
+		d.hang.RLock()
+		defer d.hang.RUnlock()
+		if d.failSync.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	return d
+}
+
+func emptyDisk() *disk { return newDisk(vfs.NewCrashableMem()) }
+
+// synced returns a new disk with only what has been synced to this one.
+func (d *disk) synced() *disk { return newDisk(d.memory.CrashClone(vfs.CrashCloneCfg{})) }
+
+func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
+}
