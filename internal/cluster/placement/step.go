@@ -15,48 +15,6 @@ const (
 	maxCopies = 32
 )
 
-// Health is what the directory's leader makes of a node's heartbeats.
-type Health int
-
-const (
-	// Unknown is a node not yet heard by a new leader. Nothing is moved to it or from it.
-	Unknown Health = iota
-	Live
-	// Silent is a node that has missed heartbeats, and keeps its replicas for now.
-	Silent
-	// Dead is a node that has been silent for so long that its replicas are rebuilt elsewhere.
-	Dead
-)
-
-// A NodeView is the latest news of one node.
-type NodeView struct {
-	URL, Zone string
-	Process   uint64
-	Health    Health
-	// Closed is set while the node takes no new replicas: it is draining, or short of disk.
-	Closed bool
-	// Resting is set while others lead shards for it, since it was slow.
-	Resting bool
-}
-
-// A GroupView is the latest news of one group.
-type GroupView struct {
-	Leader  uint64   // the member that leads, or 0
-	Current []uint64 // members that have caught up
-	Damaged []uint64 // members whose state is not to be trusted
-	Removed []uint64 // members that Raft has removed
-}
-
-// A View is what the nodes have reported, by address and by group.
-type View struct {
-	Nodes  map[string]NodeView
-	Groups map[int]GroupView
-	// Traffic is each group's commands a second, or nil. Measured is set in the first view that has it,
-	// and only then are leaders moved for its sake.
-	Traffic  []int
-	Measured bool
-}
-
 // A planner changes one map.
 type planner struct {
 	*Map
