@@ -11,7 +11,7 @@ type Hello struct {
 	Epoch       uint64 // that the device's cursors and catalog come from; 0 if it has none
 	Revision    uint64 // the last catalog entry that the device holds
 	// Home, unless empty, is the space that the device uses most, and says that the device would
-	// move to a node that holds it. See [Moved].
+	// move to the node that leads its shard. See [Moved].
 	Home string
 	// Digest is that of the entry at Revision, or 0 if it came with none. It tells the device's entries
 	// from others that took their place after a lone node was put back to an older copy.

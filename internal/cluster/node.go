@@ -17,8 +17,8 @@
 //
 // A guide to the files: form.go founds or joins a cluster; replica.go and admit.go take one
 // replica through the fence and into the engine, and damage.go is for one whose state is not to be
-// trusted; lead.go, strain.go and reshape.go are what a group's leader does;
-// heartbeat.go and coordinator.go feed package placement; routes.go and request.go carry a
+// trusted; lead.go, strain.go and reshape.go are what a group's leader does; heartbeat.go,
+// coordinator.go and traffic.go feed package placement; routes.go and request.go carry a
 // request to a leader; engine.go, transport.go, probe.go and adapter.go fit Dragonboat to the
 // rest; override.go is for when the guarantees cannot be kept.
 //

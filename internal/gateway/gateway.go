@@ -63,8 +63,8 @@ type Config struct {
 	// FanOut is how many times a second the node writes to devices only to bring them changes,
 	// before it makes changes wait and share a write.
 	FanOut int
-	// Steer sends each device that offers to move to a node that holds its home space. It needs
-	// every node's URL to be reachable by devices.
+	// Steer sends each device that offers to move to the leader of its home space's shard. It
+	// needs every node's URL to be reachable by devices.
 	Steer bool
 	// Compress accepts permessage-deflate from devices that offer it. Every limit counts inflated
 	// bytes. journal/compression.md says why it is not the default.

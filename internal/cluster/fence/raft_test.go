@@ -7,8 +7,8 @@ import (
 )
 
 // This is the Raft of TestModel. It keeps what the fence must cope with in Dragonboat's: a leader sends
-// entries before it syncs them, the commit index is seldom stored by itself, and a
-// change of members takes effect as each replica applies it.
+// entries before it syncs them, the commit index is seldom stored by itself, and a change of members
+// takes effect as each replica applies it.
 
 // An entry may promote or remove a member. The first of a log is Genesis.
 type entry struct{ term, promotes, removes uint64 }

@@ -21,7 +21,7 @@ const (
 type balance struct {
 	*Map
 	weights []int            // by group
-	margin  int              // how far below a relieved node its helpers must stay
+	margin  int              // how far below a relieved node those that take from it must stay
 	least   int              // the lightest group that is worth handing over
 	led     map[string][]int // each node's groups, lightest first, without the directory
 

@@ -20,7 +20,7 @@ type NodeView struct {
 	Health    Health
 	// Closed is set while the node takes no new replicas: it is draining, or short of disk.
 	Closed bool
-	// Resting is set while others lead shards for it, since it was slow.
+	// Resting is set while it is to be given no shards, since it was slow. Others lead some for it.
 	Resting bool
 }
 
