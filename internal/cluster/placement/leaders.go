@@ -72,18 +72,22 @@ func (b *balance) fill() {
 }
 
 // allowForRests counts a resting node's shards where they are led meanwhile, so that their heirs are
-// relieved of others. The map still names the owner, to which they go back.
+// relieved of others. The map still names the owner, to which they go back. Those that the owner leads
+// itself may be moved like any others, since a rest can last for ever.
 func (b *balance) allowForRests(view View) {
 	for owner, node := range view.Nodes {
 		if b.resting[owner] = node.Resting; !node.Resting {
 			continue
 		}
+		var kept []int
 		for _, group := range b.led[owner] {
-			if heir, ok := b.Groups[group].Member(view.Groups[group].Leader); ok {
-				b.inherited[heir.Address] += b.weights[group]
+			if leader, ok := b.Groups[group].Member(view.Groups[group].Leader); leader.Address == owner {
+				kept = append(kept, group)
+			} else if ok {
+				b.inherited[leader.Address] += b.weights[group]
 			}
 		}
-		delete(b.led, owner)
+		b.led[owner] = kept
 	}
 }
 

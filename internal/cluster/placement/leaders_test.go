@@ -144,3 +144,17 @@ func TestABusyClusterReplacesADeadLeaderAndUsesANewNode(t *testing.T) {
 		t.Errorf("the leaders are %v", led)
 	}
 }
+
+// A node rests from when it gives up one shard, and for as long as its host is not calm.
+func TestARestingNodeIsRelievedOfWhatItStillLeads(t *testing.T) {
+	w, traffic := found(t, 6, 32, 3), slices.Repeat([]int{400}, 33)
+	traffic[7] = 4000
+	view, owner := w.view(), w.Groups[7].Leader
+	node := w.nodes[owner]
+	node.Resting = true
+	view.Nodes[owner], view.Traffic, view.Measured = node, traffic, true
+	before := byTraffic(w.Next(), traffic).load(owner)
+	if next := Step(w.Map, view); next == nil || byTraffic(next, traffic).load(owner) >= before {
+		t.Error("it is by far the busiest, and keeps all its shards")
+	}
+}
