@@ -1,9 +1,8 @@
 // Package scrub compares the replicas of each shard in the background, a space at a time.
 //
 // Checksums find bytes that changed on a disk. They cannot find a record that was wrong when it was
-// written, through bad memory or a bug, and they find nothing in data that nobody reads. So the
-// leader of a shard asks every replica for a digest of each space in turn, which also makes each
-// read its records. A replica that a majority contradicts is thrown away and rebuilt. Without such
+// written, through bad memory or a bug. So the leader of a shard asks every replica for a digest of
+// each space in turn. A replica that a majority contradicts is thrown away and rebuilt. Without such
 // a majority nothing is thrown away, since the odd one out may be the right one.
 package scrub
 
