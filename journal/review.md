@@ -32,7 +32,7 @@ The same was done to `js/client`, `js/react` and `client/`. Again nothing lost a
 
 | What went wrong | Fix | Test |
 |---|---|---|
-| The SDK sent Hello in one message with up to 1 MiB of backlog. On a link too slow to carry that in 12 s it would hang up before Welcome, and only a welcomed connection earns more patience, so it would never sync. (Reasoned; the test checks only the messages.) | Hello goes alone. | `sync.test.ts` |
+| The SDK sent Hello in one message with up to 1 MiB of backlog. On a link too slow to carry that in 12 s it would hang up before Welcome, and only a welcomed connection earns more patience, so it would never sync. (Reasoned; the test checks only the messages.) | Hello goes alone. | `connecting.test.ts` |
 | A tab that missed a rejection and its dismissal called the edit applied. | [Dismissed verdicts are remembered](tabs.md#a-rejection-that-a-tab-never-saw). | `tabs.test.ts` |
 | A suspended tab stopped the others' syncing, or their writes. | [They go on without it](tabs.md#a-tab-that-is-suspended). | `tabs.test.ts` |
 | Each change and verdict searched the whole queue. 50,000 edits that alternate between two spaces had not synced after 50 s in the SDK, and took Go 44 s with no network at all. | A search stops at the last edit that can matter: 3.3 s, and 0.4 s. | `backlog.test.ts`, `BenchmarkBacklog` |
