@@ -50,6 +50,10 @@ They were timed once more on `f7ea5f5`, now with empty caches for Go's modules a
 of up to 79 on 32, `make demo` took **98 s**, of which the story was 1 s, and `make test` passed in **347 s**. That is 7 min 25 s for both, so the README's "about seven
 minutes" holds. The machine had Chromium installed, so the packaged browser was not put to the test.
 
+On `c8a2e43`, in the same way and with a load of about 20 to 35, `make demo` took **91 s** and `make test` passed in **339 s**: 7 min 10 s for both.
+A script of its own then followed the tutorial in that clone, on the page's own ports and in its order. Every step showed what the page says,
+in 29 s with the server already built, and `git status` was clean afterwards.
+
 ## A browser for the tests
 
 The browser tests may not skip, and must set themselves up.
