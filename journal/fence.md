@@ -114,7 +114,7 @@ nine ways. At the end every replica must hold every acknowledged write.
 | With the fix for a restarted leader (`engine.md`) | 60 | 1,615 | 544 | 344 | 201 | 720,955 | 0 |
 
 The first row passed with two bugs present, both found on real processes: that deadlock, and a flipped bit in Pebble's
-manifest (see `internal/manifest`). A toy state in memory is no substitute for them.
+manifest (see `internal/integrity`). A toy state in memory is no substitute for them.
 
 To see that the tests can fail, we broke the code in six ways.
 

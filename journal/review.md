@@ -1,6 +1,6 @@
 # An adversarial review of the server
 
-Somebody who had not written it read `internal/{space,shards,feed,gateway,node,cluster,peer,manifest}`
+Somebody who had not written it read `internal/{space,shards,feed,gateway,node,cluster,peer,integrity}`
 for ways to lose an edit, change a verdict, split replicas, stall a feed or stop a node. Each finding
 below had a failing test before its fix. Timings are from a busy shared machine.
 

@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"schema"},
 	{"lens"},
 	{"wire"},
-	{"client", "internal/api/model", "internal/auth", "internal/console", "internal/manifest", "internal/peer"},
+	{"client", "internal/api/model", "internal/auth", "internal/console", "internal/integrity", "internal/peer"},
 	{"internal/cluster", "internal/local"},
 	{"internal/admin", "internal/space"},
 	{"internal/feed", "internal/pulse", "internal/reads", "internal/scrub", "internal/shards"},

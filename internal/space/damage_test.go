@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/integrity"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
@@ -79,7 +79,7 @@ func filledByAnOlderRelease(t *testing.T) *vfs.MemFS {
 	files := vfs.NewCrashableMem()
 	options := &pebble.Options{FS: files, FormatMajorVersion: pebble.FormatNewest}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db := must.Get(manifest.Open("state", options))
+	db := must.Get(integrity.Open("state", options))
 	fill(t, db)
 	must.Do(t, db.Close())
 	return files

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/integrity"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
@@ -51,7 +51,7 @@ func (s *Store) checkShard(ctx context.Context, shard uint32) error {
 	}
 	tables, err := s.tables(func(first, _ uint32) bool { return first == shard })
 	for i := 0; i < len(tables) && err == nil; i++ {
-		err = manifest.CheckTable(s.config.Dir, s.options, tables[i], pace)
+		err = integrity.CheckTable(s.config.Dir, s.options, tables[i], pace)
 	}
 	return err
 }

@@ -39,7 +39,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/integrity"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/lens"
 	"github.com/shapeshift-sync/shapeshift/schema"
@@ -125,7 +125,7 @@ func Open(config Config) (*Store, error) {
 	s.disk = newPacedDisk(config.FS, runtime.GOMAXPROCS(0), s.folder.quiet)
 	s.options = s.pebbleOptions()
 	var err error
-	if s.db, err = manifest.Open(config.Dir, s.options); manifest.IsDamage(err) {
+	if s.db, err = integrity.Open(config.Dir, s.options); integrity.IsDamage(err) {
 		return nil, corrupt(err)
 	} else if err != nil {
 		return nil, err

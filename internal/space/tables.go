@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/integrity"
 )
 
 // No table has keys of two shards. To cut one shard out of a table that others share, Pebble must read
@@ -49,7 +49,7 @@ func (s *Store) separateShards() error {
 	isShared := func(first, last uint32) bool { return first != last }
 	shared, err := s.tables(isShared)
 	for _, table := range shared {
-		if err := manifest.CheckTable(s.config.Dir, s.options, table, manifest.Unpaced); err != nil {
+		if err := integrity.CheckTable(s.config.Dir, s.options, table, integrity.Unpaced); err != nil {
 			return classify(err)
 		}
 	}

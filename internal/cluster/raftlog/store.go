@@ -24,7 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/integrity"
 )
 
 const (
@@ -88,7 +88,7 @@ func Open(files vfs.FS, dir string) (*Store, error) {
 	case <-s.failed:
 		return nil, s.failure
 	}
-	if manifest.IsDamage(err) {
+	if integrity.IsDamage(err) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err != nil {
@@ -167,7 +167,7 @@ func (s *Store) open(files vfs.FS, dir string) (err error) {
 	options.TargetFileSizes[0] = memTableBytes
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
-	if s.db, err = manifest.Open(dir, options); err != nil {
+	if s.db, err = integrity.Open(dir, options); err != nil {
 		return err
 	}
 	if err = s.checkTables(dir, options); err == nil {

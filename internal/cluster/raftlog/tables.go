@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shapeshift-sync/shapeshift/internal/manifest"
+	"github.com/shapeshift-sync/shapeshift/internal/integrity"
 )
 
 // checkTables checks every block of the store's tables. Reading the logs passes over the blocks of
@@ -17,7 +17,7 @@ func (s *Store) checkTables(dir string, options *pebble.Options) error {
 		return err
 	}
 	for _, table := range slices.Concat(levels...) {
-		if err := manifest.CheckTable(dir, options, table, manifest.Unpaced); err != nil {
+		if err := integrity.CheckTable(dir, options, table, integrity.Unpaced); err != nil {
 			return err
 		}
 	}

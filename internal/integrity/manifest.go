@@ -1,4 +1,5 @@
-// Package manifest finds damage to a Pebble store that Pebble itself passes over, above all in its MANIFEST.
+// Package integrity finds damage to a Pebble store that Pebble itself passes over: in its MANIFEST, its
+// write-ahead logs and its tables.
 //
 // Pebble takes a record that fails its checksum for a torn write, and opens the store as it was
 // before that record. The files that the later records named are then deleted, while the newest
@@ -11,7 +12,7 @@
 //
 // The guard also closes a like hole in the write-ahead logs (wal.go). Damage to a table Pebble does
 // find, but only in a block that it reads. [CheckTable] reads them all.
-package manifest
+package integrity
 
 import (
 	"errors"
