@@ -120,6 +120,15 @@ device is known. A read that begins after that must hold it, which covers order 
 | 81 | A device finds in its SQLite file the records, edits and conflicts that it left | `busy`, and load. By hand for a file that the SDK of `8aa8ce6` wrote |
 | 82 | The data, cursors and devices of `8aa8ce6` are served after an upgrade. Its nodes are refused | By hand, on one node and three. **Finding 11** |
 | 83 | Spaces are folded in order of key; the new figures on the performance page | No: the first cannot be seen from outside, and the others are speeds |
+| | **Added from what changed after `7678c0c`** | |
+| 84 | A steered device syncs where it arrives, and is moved once it has caught up and has its verdicts | `arrivals`, under load, and load with `--steer`. The 10 s are measured, not demanded |
+| 85 | Damage in state that nobody reads is found and its file logged. Only that replica is rebuilt, and the node does not stop | `damage`, under load, also with a kill on finding it. Not the 8 MB/s or the 6 hours. **Finding 15** |
+| 86 | A lone node logs such damage, and goes on until a request needs the block | `damage`. **Finding 13** |
+| 87 | A replica with damaged state keeps its log for a sound one, beside an empty disk or with the fence waived | `damage`, under load. Not a waiver that runs out. **Finding 14** |
+| 88 | If the others need a snapshot it waits for `cluster abandon`, and its entries are kept in `log.abandoned` | `damage`, under load |
+| 89 | A draft function that is async, or returns a new object and changes nothing, is `invalid` and queues nothing | `drafts` |
+| 90 | An orphan of an `embed`, and its children, are hidden at versions with the list, kept, and shown at the others | `orphans`. Not under load. **Finding 16** |
+| 91 | A contradicted replica is rebuilt even if it restarts first; giving way and handing back; a move that leaves no leader | No: the public surface has no way to cause them |
 
 ## Findings
 
@@ -176,6 +185,17 @@ device is known. A read that begins after that must hold it, which covers order 
 12. **An honest cursor at the log's floor gets 410 `trimmed`,** though every edit after it is still there. The HTTP page promised that only
     once the log is trimmed *past* it. It is done on purpose, since `a2d17b9`: the change at the floor is gone, so its time cannot be compared.
     The caller reads the records again, and nothing is lost. *Corrected:* the pages now say *through*.
+13. **A lone node with one bad bit in a record stops within a second of every start, with no request at all.** The cluster page says that it
+    goes on until a request needs that block. It logs the file, meets the block again 0.4 s later, and stops. So its sound shards cannot
+    be served or backed up. An idle node stopped in 15 starts of 15. *Open.*
+14. **A read with no cursor can get 410 `restored`** if it is waiting while `cluster abandon` begins an epoch. The pages give that answer only to
+    a cursor. It came once in each of three runs of four, and on `7678c0c` too. Nothing was lost. *Open.*
+15. **One bad bit counts as two rebuilds.** The replica is condemned twice, 0.1 s apart, and takes one snapshot. `rebuilds_total` is 2. *Open.*
+16. **The exception to P6 after an `embed` goes against the requirements,** which say that a device *always* reads its own acknowledged edits. That a
+    version with only the list does not show an orphan is within them, since it cannot represent one. But let a later version extract the orphan's photos into a
+    collection. A device on it can create a photo for the orphan, get `applied`, and never read it, pending or acknowledged, though its version can
+    represent that record. Nothing is lost. The exception is also narrower than the behaviour: it names neither P2, nor a write to the orphan's own fields, nor an
+    orphan that a device made before its upgrade. And `migrate check` gives no warning: it printed an orphan as its example, with an `after` that no read shows. *Open.*
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -439,14 +459,45 @@ Nothing failed, and nothing was run again.
 Each had 17 faults, and 68 to 91 kills of devices. Both times all 134 probes passed, and the short run had no violation and caught its ten tamperings.
 Nobody looked whether a replica lent its log in these runs, so it is the tests in `internal/cluster` that test rule 8.
 
-## The last commits
+## Two later commits
 
 Two more auditors, who wrote none of it, each ran `make audit` once in a fresh clone. All 134 probes passed both times, and the ten tamperings were caught.
 
 | Commit | Seed | Edits on 3, 5 and 5 steered nodes | Violations |
 |---|---|---|---|
 | `dd7b53f` | 7701 | 73,977; 83,495; 82,820 | 0 |
-| `7678c0c`, the last change to the product | 8802 | 79,349; 87,858; 83,852 | 0 |
+| `7678c0c` | 8802 | 79,349; 87,858; 83,852 | 0 |
 
 Neither showed that a run reaches the code that had changed. The second also read `7678c0c`. It sets aside a store's healthy shards with the damaged one, on the word of a single
 failed read. The Raft log is kept, and the store is renamed and not deleted, until the next such event.
+
+## After patrols and late steering
+
+An auditor who wrote none of the system or the driver, and read none of its code, added promises 84 to 91 and the probes `arrivals`, `damage`, `drafts` and `orphans`.
+`make audit` ran once on `c8a2e43`, without them. All 134 probes passed, and the short run had no violation and caught its ten tamperings.
+
+| Nodes | Seed | Edits | Rejected | Reads, by devices and HTTP | Violations |
+|---|---|---|---|---|---|
+| 3 | 9101 | 87,928 | 2,479 | 14,699 | 0 |
+| 5 | 9101 | 95,740 | 2,548 | 17,302 | 0 |
+| 5, steered | 9101 | 94,497 | 2,959 | 16,732 | 0 |
+
+The new probes ran beside those, on 20 cores. `drafts`, `orphans` and `arrivals` passed their one run. In the last, 18 devices with 2,000 edits each were moved
+within 7.4 s of being idle. On the binary of `7678c0c` it fails, as it should.
+
+`damage` has a load of its own, `ledger.js`: 12 HTTP writers, each with a reader, and 3 devices. It ran twice. After the first run its assertions were put in another
+order, so that findings 14 and 15 would not hide the checks for lost edits, and one case was made to stop its devices. No demand, limit or workload changed.
+
+| Case | First run | Second run | On `7678c0c` |
+|---|---|---|---|
+| One bad bit | **Finding 15** | **Finding 15** | Two rebuilds and two snapshots |
+| The same, and killed on finding it | Passed | Passed | Not run |
+| One bad bit, beside an empty disk | Passed | Passed | Passed |
+| Every file of the state spoiled, beside an empty disk | Passed | Passed | Passed |
+| One bad bit, beside an abandoned node | **Finding 14** | **Finding 14** | Finding 14 |
+| Every file spoiled, beside an abandoned node | Passed | **Finding 14** | Passed |
+| A log that nobody can take | Failed by its own fault: its devices wrote after they were closed | Passed | No `log.abandoned` |
+| A lone node | **Finding 13** | **Finding 13** | Failed likewise |
+
+In the second run the first six cases checked 53,206 HTTP edits and as many reads, or nearly. No acknowledged edit was lost, and no read was stale.
+Finding 13 was then followed up by hand, on nine lone nodes with no load. **`make audit` fails until findings 13 to 15 are fixed.** `make test` runs none of the new probes.

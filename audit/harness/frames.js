@@ -2,7 +2,16 @@
 import { once } from "node:events";
 import { WebSocket } from "./sdk.js";
 
-export const KINDS = { hello: 1, follow: 2, push: 4, snapshot: 68, caughtUp: 69, verdicts: 70 };
+export const KINDS = {
+  hello: 1,
+  follow: 2,
+  push: 4,
+  welcome: 65,
+  snapshot: 68,
+  caughtUp: 69,
+  verdicts: 70,
+  close: 74,
+};
 
 /** Each frame has its `bytes`, and `fields`, which is a view of their end. */
 export function framesOf(message) {

@@ -41,10 +41,15 @@ export class Bench {
     return bench;
   }
 
-  async dev() {
-    const args = ["dev", "--dir", `${this.dir}/cluster`, ...this.flags].map(String);
+  /** Starts the nodes that are not running, and does not wait for them. */
+  launch(...flags) {
+    const args = ["dev", "--dir", `${this.dir}/cluster`, ...flags, ...this.flags].map(String);
     this.process = spawn(binary, args, { stdio: ["ignore", "ignore", "inherit"] });
     this.#processes.push(this.process);
+  }
+
+  async dev() {
+    this.launch();
     for (const url of this.urls) {
       await until(`${url} is ready`, async () => (await call(`${url}/readyz`)).status === 200);
     }
