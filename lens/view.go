@@ -107,15 +107,16 @@ func put(object map[string]any, keys []string, v any) {
 }
 
 // Visible reports whether a version shows r, which may be nil: it is live, and by that version's
-// links none of its ancestors is deleted. An item of a list also needs its parent to exist.
+// links none of its ancestors is deleted. An item of a list also needs a document to stand in.
 func (t *Translator) Visible(version uint32, table schema.Slot, id string, r *Record, src Source) bool {
 	sh := t.shape(version, table)
-	for sh != nil && r.Status() == Live {
+	for nested := true; sh != nil && r.Status() == Live; {
 		if sh.Link == nil {
 			return true
 		}
+		nested = nested && sh.List != nil
 		if r = src.Record(sh.Link.Table, r.Text(sh.Link.Slot)); r.Status() == Missing {
-			return sh.List == nil
+			return !nested
 		}
 		sh = sh.parent
 	}

@@ -29,14 +29,19 @@ func (s *Space) Read(t *Translator, version uint32, collection, id string) map[s
 
 func (s *Space) visible(v *schema.Version, k Key) bool {
 	r, table := s.record(k), v.TableBySlot(k.Table)
-	if !r.live() || table.Link == nil {
-		return r.live()
+	if !r.live() || s.buried(v, k) {
+		return false
 	}
-	parent := Key{table.Link.Table, r.text(table.Link.Slot)}
-	if p := s.record(parent); p == nil || p.born == 0 {
-		return table.List == nil
+	return table.List == nil || s.visible(v, Key{table.Link.Table, r.text(table.Link.Slot)})
+}
+
+// buried reports whether a record or any of its ancestors is deleted.
+func (s *Space) buried(v *schema.Version, k Key) bool {
+	r, link := s.record(k), v.TableBySlot(k.Table).Link
+	if r == nil || r.born == 0 {
+		return false
 	}
-	return s.visible(v, parent)
+	return !r.live() || link != nil && s.buried(v, Key{link.Table, r.text(link.Slot)})
 }
 
 func (s *Space) keys() []Key {

@@ -232,3 +232,28 @@ vectors:
     - v1 writes d/p: {s: x}
     - v2 writes c.l/p: {s: z}
     - rejected: record_deleted
+---
+about: a collection whose parents are items of an embedded list
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {t: string}}
+      - {create: d, fields: {c_id: string, m: {type: list, of: {s: string}}}}
+  - version: 2
+    steps:
+      - {embed: d, into: c.l, parent: c_id}
+  - version: 3
+    steps:
+      - {extract: c.l.m, into: e, parent: d_id}
+given:
+  - v1 creates: {}
+  - v1 creates d/p: {}
+  - v3 creates e/q: {d_id: p, s: x}
+vectors:
+  a record is shown although its parent is in no list:
+    - v3 lists c.l: []
+    - v3 lists e: [q]
+    - v2 lists c.l.m: []
+  it is still hidden when that parent is deleted:
+    - v1 deletes d/p
+    - v3 lists e: []

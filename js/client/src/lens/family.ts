@@ -22,13 +22,16 @@ type Records = Pick<Source, "record">;
 
 /**
  * Reports whether a shape shows a record: it is live, and by that version's links none of its
- * ancestors is deleted. An item of a list also needs its parent to exist.
+ * ancestors is deleted. An item of a list also needs a document to stand in.
  */
 export function visible(shape: Shape, record: StoredRecord | undefined, source: Records): boolean {
-  if (!record?.born || record.deleted) return false;
-  if (!shape.link) return true;
-  const parent = source.record(shape.link.table, text(record, shape.link.slot));
-  return parent?.born ? visible(shape.parent!, parent, source) : !shape.list;
+  for (let nested = true; record?.born && !record.deleted; shape = shape.parent!) {
+    if (!shape.link) return true;
+    if (!shape.list) nested = false;
+    record = source.record(shape.link.table, text(record, shape.link.slot));
+    if (!record?.born) return !nested;
+  }
+  return false;
 }
 
 export interface Item extends Child {
