@@ -86,6 +86,9 @@ func askSpace[T any](
 		return answer, err
 	}
 	if s.Cluster.Identity().Epoch != q.Epoch {
+		if q.After == 0 && !c.streaming { // the caller holds nothing of the old one
+			return answer, model.Unavailable.With("the cluster began a new epoch during the read")
+		}
 		return answer, pastEpoch()
 	}
 	if !c.streaming {
