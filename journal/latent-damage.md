@@ -55,6 +55,9 @@ A damaged replica counts as a copy until it is read. Seed 13 was that: the damag
 Checking 271 MB from the page cache took 0.18 CPU-seconds unpaced. Paced it took 18 s, and 1.4 CPU-seconds while it woke for each block, so it now wakes for each 256 KB, and takes 0.7.
 We did not measure acks beside it, nor on a cold disk. Of 1,990 bits flipped in the last 1,500 bytes of a table, it found all, and so did the Raft log's check of 1,693 over the whole of one.
 
+[The audit](audit.md) then found two faults beside it. The scrubber read a lone node's bad block within a second of each start, and so stopped it: with one copy it now reads nothing. And a
+shard with unflushed keys kept its tables until the next flush, so the patrol of its empty successor condemned that too. A wipe now waits for the flush.
+
 ## Where damage can be met
 
 By reading, except where a test is named above.

@@ -110,6 +110,9 @@ func (s *Scrubber) step(ctx context.Context, shard uint32) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	leader, replicas := s.cluster.Route(shard)
+	if len(replicas) < 2 {
+		return // there is nothing to compare, and a bad block that it read would stop the only copy
+	}
 	name, err := ask(ctx, s.cluster, leader, shard, nextSpace, s.reached[shard])
 	if err != nil {
 		return

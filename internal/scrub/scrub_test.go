@@ -16,6 +16,7 @@ import (
 type replicas struct {
 	network *peer.Network
 	digests []*digest
+	queried bool
 	rebuilt bool
 }
 
@@ -39,6 +40,7 @@ func (r *replicas) Route(uint32) (leader string, all []string) {
 
 func (r *replicas) QueryReplica(_ context.Context, address string, _ uint32, query []byte) ([]byte, error) {
 	if bytes.Contains(query, []byte(nextSpace.Name)) {
+		r.queried = true // this comes first, and alone
 		return json.Marshal("north:crew-12")
 	}
 	for i, d := range r.digests {
@@ -75,5 +77,17 @@ func TestOnlyAMajorityCanCondemnAReplica(t *testing.T) {
 				t.Errorf("reported %v, rebuilt %v", reported, shard.rebuilt)
 			}
 		})
+	}
+}
+
+func TestAnOnlyCopyIsNotRead(t *testing.T) {
+	network, err := peer.Listen(peer.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	shard := &replicas{network: network, digests: []*digest{{5, 1}}}
+	if New(shard, slog.New(slog.DiscardHandler), nil).step(t.Context(), 0); shard.queried {
+		t.Error("it was read")
 	}
 }

@@ -250,3 +250,14 @@ func TestTheSharedTablesOfAnOlderReleaseAreCheckedAndDivided(t *testing.T) {
 		t.Errorf("the shards are left with %v keys", got)
 	}
 }
+
+func TestADiscardedShardLeavesNoTableForThePatrolOfItsSuccessor(t *testing.T) {
+	s, _, err := openOn(filled(t))
+	must.Do(t, err)
+	defer s.Close()
+	must.Do(t, s.db.Set(shardKey(1, kindLog), []byte("unflushed"), nil))
+	must.Do(t, s.Discard(1))
+	if left := must.Get(s.tablesOf(1)); len(left) > 0 {
+		t.Errorf("%d tables are left", len(left))
+	}
+}

@@ -49,7 +49,7 @@ func (s *Store) checkShard(ctx context.Context, shard uint32) error {
 		}
 		return err
 	}
-	tables, err := s.tables(func(first, _ uint32) bool { return first == shard })
+	tables, err := s.tablesOf(shard)
 	for i := 0; i < len(tables) && err == nil; i++ {
 		err = integrity.CheckTable(s.config.Dir, s.options, tables[i], pace)
 	}

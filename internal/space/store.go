@@ -223,6 +223,10 @@ func (s *Store) Discard(shard uint32) error {
 	if err := s.db.Excise(context.Background(), shardSpan(shard)); err != nil {
 		return err
 	}
+	// If it had unflushed keys, its tables stay until the next flush, and a patrol would blame its successor for them.
+	if left, err := s.tablesOf(shard); err != nil || len(left) > 0 {
+		return errors.Join(err, s.db.Flush())
+	}
 	return s.sync()
 }
 

@@ -43,6 +43,10 @@ func (s *Store) tables(wanted func(first, last uint32) bool) ([]pebble.SSTableIn
 	}), err
 }
 
+func (s *Store) tablesOf(shard uint32) ([]pebble.SSTableInfo, error) {
+	return s.tables(func(first, _ uint32) bool { return first == shard })
+}
+
 // separateShards divides the tables that an older release let shards share, once it has found them
 // sound. It cuts out the empty span between two shards, which rewrites nothing.
 func (s *Store) separateShards() error {
