@@ -48,6 +48,7 @@ node in eight is relieved at most. A cluster that goes quiet keeps its leaders w
 - Nothing moved unless every node was live. A dead node stays listed until it is removed, so that was for ever, and its replacement led nothing.
 - The search offered a node's heaviest shard first, and then counted the taker as tried. A hot shard kept its small neighbours.
 
-Leaders that are placed by traffic take no account of a node that has [given way](slow-nodes.md#giving-way). Its shards go to whichever follower is idlest.
+At first the planner took no account of a node that had [given way](slow-nodes.md#giving-way), whose shards go to whichever follower is idlest. On 30 nodes that
+left one with twice the mean, and [it now does](slow-nodes.md#thirty-nodes).
 
 One shard is still one leader's work. A depot that outgrows a node needs more groups, not another planner.

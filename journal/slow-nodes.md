@@ -93,11 +93,53 @@ where 30 nodes without this rule had given 0.5. An heir was checked for room whe
 
 | Option | |
 |---|---|
-| Show the planner who is resting | Reasoned: it would spread the heirs' load evenly. But it acts on a median of 50 s, and would have to learn to stop honouring a rest as well |
+| Show the planner who is resting | Reasoned: it would spread the heirs' load evenly, but cannot help when all of them are full. We left it out, and [needed it as well](#thirty-nodes) |
 | Rest for less long | A node that had lost 19% of its time gave a quarter of its acks after 20 ms, with a single shard. The rest is right while there is room |
 | **An heir that is under a fifth idle hands a shard back** | Built. In that storm, nodes that were up to 76% busy gave under a tenth of their acks after 50 ms, those at 80% a quarter, and the one at 86% most of them |
 
 It takes a quarter idle to be given a shard and under a fifth to return one, and a shard was about 2% of a node. So none should go back and forth.
+
+On 30 nodes the doubled storm then had a synced p99 of 1.16 s. Ten had been leading little before it, and in it all but one led again.
+
+## Thirty nodes
+
+Steady missed its target there, at 72 ms. We had sampled every node each 5 s, so we sorted the samples of two such runs by what might explain a slow ack. A node's own
+count of acks over 50 ms was 0.85% in all.
+
+| A node that | Had this share of all acks | Of which over 50 ms | And this share of the slow ones |
+|---|---|---|---|
+| Lost under 10% of the time that it asked for | 72% | 0.6% | 52% |
+| Lost 10% to 30% | 25% | 1.1% | 32% |
+| Lost 30% to 40% | 1.9% | 2.4% | 5% |
+| Lost more | 1.2% | 7.7% | 11% |
+| Had under 12,000 devices | 86% | 0.7% | 72% |
+| Had more | 14% | 1.7% | 28% |
+
+We had first blamed the 60,000 reconnections. But nodes that had just taken a shard were no slower than the rest. Giving way was working, since badly robbed nodes had few acks.
+It was working too much: up to a third of the nodes were resting, their heirs had up to 16,000 devices, and the worst samples of the calm nodes were mostly of those heirs.
+
+So we replayed the 30 nodes' stolen time, from four runs, through other rules. That leaves out what a rule does to the load.
+
+| Gives way at | Rests until a minute under | Rests begun | Nodes resting | Time led while losing 30% |
+|---|---|---|---|---|
+| Never | | 0 | 0 | 11.5% |
+| 30% over 10 s, as it was | 15% | 36 | 9.9 | 1.2% |
+| 30% over 30 s | 15% | 22 | 7.4 | 2.1% |
+| **30% over 30 s** | **20%** | 25 | 6.6 | 2.3% |
+| 35% over 30 s | 25%, on average | 25 | 3.8 | 4.3% |
+
+And the planner now counts a resting node's shards against the nodes that lead them, which pass on shards of their own. With six of 30 resting, in ten simulated fleets, the busiest node went
+from between 1.36 and 1.64 times the mean to between 1.04 and 1.12, for 14 to 27 handovers.
+
+| Steady, on the same machines, 12 minutes apart | Most devices on a node | Leading nothing | Ack p50 / p99 |
+|---|---|---|---|
+| Before | 13,100 | 5 | 12.0 / 72 ms |
+| With both changes | 7,800 | 3 or 4 | 10.2 / 46 ms |
+
+The balance is plainly the change's doing. The p99 is one run of each, on hosts that vary by as much. What is left is on the nodes with the slowest processors, at three quarters busy, and the planner takes all
+nodes for equal.
+
+Review then found that a resting node's remaining shards could no longer be moved at all, and a rest can last for ever. That is mended, and has not run on real machines.
 
 ## Devices must follow
 
