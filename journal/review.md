@@ -181,3 +181,30 @@ in a collection. That was as specified, so we first wrote it down as an exceptio
 
 Rejecting such a write would lose an offline edit whose parent was orphaned meanwhile. So the rule changed, in [the spec](../spec/lenses.md#44-views), both languages and the reference. Only a deleted
 ancestor hides a record of a collection, and only an item of a list needs a place to stand. Go, TypeScript and the reference had all agreed on the wrong rule, so no comparison of them could have found it.
+
+# A review of bystanders, patrols and late steering
+
+Somebody else read the changes from `2991079` to `1a43750`. Nothing lost an edit or gave a wrong answer.
+
+| What went wrong | Fix | Test |
+|---|---|---|
+| A feed has caught up once its last page is queued. So a device could be sent to its leader while that page was being written, and 10 s later the socket was cut. Over a pipe that was left unread for 24 s, it got neither the page nor the URL. Through a slow proxy on loopback, the SDK synced all the same. | It is not moved during a write. | `TestADeviceIsNotMovedWhileAPageIsOnItsWay` |
+| We said that a restart gets at the rest of a shard whose replicas all have a bad block. The patrol finds the blocks again, and that shard stops. | The claim is gone. | |
+
+These trials, on a busy machine, found nothing and are not kept as tests.
+
+- The fence's model, with rounds that take time and ask bystanders first, and with both of its corrections undone half the time: 100,000 histories for each of 2 to 5 replicas.
+  It first lost entries, having let a disk go bad while a damaged replica's round was under way. That is one bad disk too many, and was then counted.
+- The model as it is, asked to recover while fewer than half the disks are old, empty or damaged: 100,000 histories for each of 3, 4 and 5.
+- Directories of one node and of three, written by `2991079` and killed three times, were read whole by this release, and nothing was called damaged.
+- The state store was opened after 280 power cuts that tore unsynced writes, and with `ENOMEM` at each of about 110 calls of an open in turn, and at each of a patrol's. None was taken for damage.
+- 36 devices of the SDK wrote and called `synced()` in turn, 26,000 times, while they were steered. Each ended at the node of its space's other devices after at most one move, and no read was stale.
+
+| Changed test | Verdict |
+|---|---|
+| The learner's extra entry | The old form was wrong. It failed 8 times of 11 when the learner lagged, and never in 25 when it did not. With the lag and nothing forged, 12 of 12 passed. The new form fails without rule 9, 4 times of 4 |
+| `TestDecide`, with `SetAside` | As strict: the same disks and verdict, and one more demand |
+| `TestNoPromotionUntilAQuorumHasStoredTheList` | The same test. It still fails with its rule broken, 4 times of 4 |
+| The model's two corrections | Both are what Dragonboat does. An order to stand skips the pre-vote, which the first trial covers |
+| The store from which a shard could not be cut | That state is gone, and its successors ask more. A shard was cut out whole with a bit flipped at each of 501 places, the old test's among them |
+| `steered` | Weaker: it no longer checked that the device arrives at the leader. It does again |
