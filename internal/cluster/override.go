@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/cluster/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/value"
 )
 
@@ -32,6 +33,8 @@ const (
 	// waiverLifetime is how long an override relaxes the fence. It is short, and ends with the
 	// process, so that it cannot excuse some later loss that the operator knows nothing of.
 	waiverLifetime = 10 * time.Second
+	// waiverRetry is the pause before a node that has missed a waiver is tried again.
+	waiverRetry = 200 * time.Millisecond
 )
 
 // errNewEpoch ends a proposal that was made in ignorance of an override.
@@ -101,8 +104,23 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 		return err
 	}
 	others := slices.DeleteFunc(known, func(addr string) bool { return addr == n.config.Advertise })
-	callAll[struct{}](context.WithoutCancel(ctx), n.peers, others, methodWaive, w)
+	told := callAll[struct{}](context.WithoutCancel(ctx), n.peers, others, methodWaive, w)
+	go n.repeatWaiver(w, missing(others, told))
 	return nil
+}
+
+// repeatWaiver goes on trying the nodes that were not reached, for as long as the waiver lasts here. An
+// empty one that has just been started answers its operator a moment before it can hear this.
+func (n *Node) repeatWaiver(w waiver, untold []string) {
+	ctx, cancel := context.WithTimeout(n.ctx, waiverLifetime)
+	defer cancel()
+	untold = slices.DeleteFunc(untold, func(addr string) bool { return slices.Contains(w.Excused, addr) })
+	for len(untold) > 0 && pause.For(ctx, waiverRetry) {
+		untold = missing(untold, callAll[struct{}](ctx, n.peers, untold, methodWaive, w))
+	}
+	if len(untold) > 0 {
+		n.logger.Warn("these nodes were not told that the fence is waived", "nodes", untold)
+	}
 }
 
 func (n *Node) answerWaiver(_ context.Context, w waiver) (struct{}, error) {

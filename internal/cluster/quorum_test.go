@@ -179,6 +179,18 @@ func TestLostQuorumOfDisksWaitsForTheOperator(t *testing.T) {
 	f.verifyReplicas()
 }
 
+func TestAbandonReachesNodesThatWereStillStarting(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.write(0, 5)
+	f.verifyReplicas()
+	f.crash(0, 1)
+	f.disks[0], f.disks[1] = emptyDisk(), emptyDisk()
+	must.Do(t, f.node(2).Abandon(f.context(), nil))
+	f.start(0, 1)
+	f.settle()
+	f.verifyReplicas()
+}
+
 func TestShardWithNoCopyLeftBeginsAgainOnlyWhenAllowed(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1, TrimBytes: 100})
 	f.write(0, 5)
