@@ -64,7 +64,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 31 | Errors are problem documents; awkward values come back as written | `interface`, `hostile` |
 | 32 | A token gets what it names and no more | `hostile`. **Finding 3** |
 | 33 | A backup restores, devices are told, and pending edits survive it | `recovery`. Not under load |
-| 34 | `cluster abandon` tells devices, and HTTP cursors | By hand. **Finding 4** |
+| 34 | `cluster abandon` tells devices, and HTTP cursors | By hand. **Finding 4**. `damage` uses the command: **finding 17** |
 | 35 | TLS, JWKS, CORS, rate limits, the console, `deploy/` | TLS, origins and the HTTP rate by hand. **Finding 5**. Not the rest |
 | | **The SDK** | |
 | 36 | The outline works; transactions are atomic; upgrades and downgrades need no network | Load, `interface`, `recovery` |
@@ -127,7 +127,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 87 | A replica with damaged state keeps its log for a sound one, beside an empty disk or with the fence waived | `damage`, under load. Not a waiver that runs out. **Finding 14** |
 | 88 | If the others need a snapshot it waits for `cluster abandon`, and its entries are kept in `log.abandoned` | `damage`, under load |
 | 89 | A draft function that is async, or returns a new object and changes nothing, is `invalid` and queues nothing | `drafts` |
-| 90 | An orphan of an `embed`, and its children, are hidden at versions with the list, kept, and shown at the others | `orphans`. Not under load. **Finding 16** |
+| 90 | An orphan of an `embed` is in no list, but is kept, and shown at other versions. Records of a collection that link to it are shown, pending too | `orphans`. Not under load. **Finding 16** |
 | 91 | A contradicted replica is rebuilt even if it restarts first; giving way and handing back; a move that leaves no leader | No: the public surface has no way to cause them |
 
 ## Findings
@@ -187,15 +187,20 @@ device is known. A read that begins after that must hold it, which covers order 
     The caller reads the records again, and nothing is lost. *Corrected:* the pages now say *through*.
 13. **A lone node with one bad bit in a record stops within a second of every start, with no request at all.** The cluster page says that it
     goes on until a request needs that block. It logs the file, meets the block again 0.4 s later, and stops. So its sound shards cannot
-    be served or backed up. An idle node stopped in 15 starts of 15. *Open.*
+    be served or backed up. An idle node stopped in 15 starts of 15. *Fixed in `95a6f37`.*
 14. **A read with no cursor can get 410 `restored`** if it is waiting while `cluster abandon` begins an epoch. The pages give that answer only to
-    a cursor. It came once in each of three runs of four, and on `7678c0c` too. Nothing was lost. *Open.*
-15. **One bad bit counts as two rebuilds.** The replica is condemned twice, 0.1 s apart, and takes one snapshot. `rebuilds_total` is 2. *Open.*
+    a cursor. It came once in each of three runs of four, and on `7678c0c` too. Nothing was lost. *Fixed in `7e39a69`,* which has no test of its own.
+15. **One bad bit counts as two rebuilds.** The replica is condemned twice, 0.1 s apart, and takes one snapshot. `rebuilds_total` is 2. *Fixed in `95a6f37`.*
 16. **The exception to P6 after an `embed` goes against the requirements,** which say that a device *always* reads its own acknowledged edits. That a
     version with only the list does not show an orphan is within them, since it cannot represent one. But let a later version extract the orphan's photos into a
     collection. A device on it can create a photo for the orphan, get `applied`, and never read it, pending or acknowledged, though its version can
     represent that record. Nothing is lost. The exception is also narrower than the behaviour: it names neither P2, nor a write to the orphan's own fields, nor an
-    orphan that a device made before its upgrade. And `migrate check` gives no warning: it printed an orphan as its example, with an `after` that no read shows. *Open.*
+    orphan that a device made before its upgrade. And `migrate check` gives no warning: it printed an orphan as its example, with an `after` that no read shows.
+    *Fixed in `0ca3f56`:* a record of a collection is shown, and the exception is reworded. `migrate check` was not changed.
+17. **A `cluster abandon` that reported success left the cluster waiting for an operator.** Two disks of three were emptied, and the command was given as soon as both
+    nodes answered `/healthz`. Both then said for the rest of 90 s that a quorum had lost their data. It happened in one of the two cases of `damage` that do this.
+    The likely cause is from reading, since the probe deletes its logs: `Abandon` sends the waiver to each node once, and ignores a failure. A node that has just started
+    can miss it, as a call fails at once for 100 ms after a failed dial. No wrong answer was seen, but the last checks of that case were not reached. *Open.*
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -500,4 +505,26 @@ order, so that findings 14 and 15 would not hide the checks for lost edits, and 
 | A lone node | **Finding 13** | **Finding 13** | Failed likewise |
 
 In the second run the first six cases checked 53,206 HTTP edits and as many reads, or nearly. No acknowledged edit was lost, and no read was stale.
-Finding 13 was then followed up by hand, on nine lone nodes with no load. **`make audit` fails until findings 13 to 15 are fixed.** `make test` runs none of the new probes.
+Finding 13 was then followed up by hand, on nine lone nodes with no load. `make test` runs none of the new probes.
+
+## After the fixes for findings 13 to 16
+
+Another auditor, who wrote none of the system or the driver, ran `make audit SEED=9101` once on `44997a2`, on 11 cores of a busy machine. **It failed, in one probe of 160: finding 17.**
+That stopped `make`, so the four runs that it had not reached were started by hand, side by side. The short one had no violation and caught its ten tamperings. Nothing that failed was run again.
+
+| Nodes | Seed | Edits | Rejected | Reads, by devices and HTTP | Violations |
+|---|---|---|---|---|---|
+| 3 | 9101 | 63,547 | 2,531 | 7,845 | 0 |
+| 5 | 9101 | 65,503 | 2,510 | 8,761 | 0 |
+| 5, steered | 9101 | 66,684 | 2,207 | 8,552 | 0 |
+
+The cases for findings 13 to 16 all passed. Finding 14 was a race, met in three runs of four, so two passes are only some evidence for its fix.
+
+**`orphans` was replaced first,** since it demanded the old rule. It now demands the whole of version 3, the same from the writer, a new device and HTTP: with the photos pending,
+acknowledged, adopted, and hidden by a deleted ancestor. It fails on the binary of `6adb341`. The load's model needed no change, as the museum has no orphans.
+
+**The new wording on orphans is within the requirements.** It hides only what a version has no place for, as with a field that it lacks, and the edit is applied and kept.
+
+**A second reading of `damage` and `ledger.js`.** Only their second form was committed, so the change itself could not be compared. As they stand, the order loosens nothing: a wrong
+answer or count still fails its case, and every acknowledged edit must be in the log, once and in order, wherever that is promised. They are weaker than P2 in one way. A read must hold
+what was acknowledged, but is not compared with earlier reads, and devices' views are not read. The main load checks both. The lone node is not asked for a sound record of its damaged space.
