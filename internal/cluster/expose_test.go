@@ -1,6 +1,10 @@
 package cluster
 
-import "github.com/lni/dragonboat/v4/raftpb"
+import (
+	"time"
+
+	"github.com/lni/dragonboat/v4/raftpb"
+)
 
 // FreezeMap keeps the node from storing newer maps, while its replicas go on.
 func (n *Node) FreezeMap() (thaw func()) {
@@ -49,4 +53,11 @@ const ReplayedEntries = replayedEntries
 func (n *Node) LogRange(shard uint32) (after, last uint64) {
 	head := n.log.Head(n.replicaOf(shard).group)
 	return head.Snapshot.Index, head.Last.Index
+}
+
+// HearWaiver hands the node a waiver that was given so long ago, and returns the one that it then holds.
+func (n *Node) HearWaiver(id uint64, age time.Duration) (held uint64, until time.Time) {
+	_, _ = n.answerWaiver(n.ctx, waiver{Override: id, Age: age})
+	w := n.waiver.Load()
+	return w.Override, w.until
 }

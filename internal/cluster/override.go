@@ -56,7 +56,9 @@ func (set overrides) era() (era uint64) {
 type waiver struct {
 	Override uint64
 	Excused  []string
-	until    time.Time
+	// Age is how long ago it was given, so that it ends at about the same time on a node that hears it late.
+	Age   time.Duration
+	until time.Time
 }
 
 // terms returns the nodes that need not answer, and whether there is a waiver at all.
@@ -99,23 +101,25 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 	if excused, waived := last.terms(); waived && slices.Equal(excused, w.Excused) {
 		w.Override = last.Override
 	}
+	given := time.Now()
 	// This node goes first, since a new era would break the calls that it had begun.
 	if _, err := n.answerWaiver(ctx, w); err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(known, func(addr string) bool { return addr == n.config.Advertise })
 	told := callAll[struct{}](context.WithoutCancel(ctx), n.peers, others, methodWaive, w)
-	go n.repeatWaiver(w, missing(others, told))
+	go n.repeatWaiver(w, given, missing(others, told))
 	return nil
 }
 
 // repeatWaiver goes on trying the nodes that were not reached, for as long as the waiver lasts here. An
 // empty one that has just been started answers its operator a moment before it can hear this.
-func (n *Node) repeatWaiver(w waiver, untold []string) {
-	ctx, cancel := context.WithTimeout(n.ctx, waiverLifetime)
+func (n *Node) repeatWaiver(w waiver, given time.Time, untold []string) {
+	ctx, cancel := context.WithDeadline(n.ctx, given.Add(waiverLifetime))
 	defer cancel()
 	untold = slices.DeleteFunc(untold, func(addr string) bool { return slices.Contains(w.Excused, addr) })
 	for len(untold) > 0 && pause.For(ctx, waiverRetry) {
+		w.Age = time.Since(given)
 		untold = missing(untold, callAll[struct{}](ctx, n.peers, untold, methodWaive, w))
 	}
 	if len(untold) > 0 {
@@ -128,9 +132,13 @@ func (n *Node) answerWaiver(_ context.Context, w waiver) (struct{}, error) {
 		return struct{}{}, n.Err()
 	}
 	n.logger.Warn("the operator has waived the fence: acknowledged writes may be lost", "abandoned", w.Excused)
-	w.until = time.Now().Add(waiverLifetime)
-	n.waiver.Store(&w)
-	return struct{}{}, nil
+	w.until = time.Now().Add(waiverLifetime - w.Age)
+	for { // one that is repeated must not replace a newer
+		last := n.waiver.Load()
+		if last != nil && last.until.After(w.until) || n.waiver.CompareAndSwap(last, &w) {
+			return struct{}{}, nil
+		}
+	}
 }
 
 // learn merges overrides into the node's own. If it cannot, or a new one abandons it, the node stops.
