@@ -64,7 +64,7 @@ device is known. A read that begins after that must hold it, which covers order 
 | 31 | Errors are problem documents; awkward values come back as written | `interface`, `hostile` |
 | 32 | A token gets what it names and no more | `hostile`. **Finding 3** |
 | 33 | A backup restores, devices are told, and pending edits survive it | `recovery`. Not under load |
-| 34 | `cluster abandon` tells devices, and HTTP cursors | By hand. **Finding 4**. `damage` uses the command: **finding 17** |
+| 34 | `cluster abandon` tells devices, and HTTP cursors | By hand. **Finding 4**. `damage` uses the command: **finding 17**. A waiver for a late node, by hand: **findings 18 and 19** |
 | 35 | TLS, JWKS, CORS, rate limits, the console, `deploy/` | TLS, origins and the HTTP rate by hand. **Finding 5**. Not the rest |
 | | **The SDK** | |
 | 36 | The outline works; transactions are atomic; upgrades and downgrades need no network | Load, `interface`, `recovery` |
@@ -200,7 +200,14 @@ device is known. A read that begins after that must hold it, which covers order 
 17. **A `cluster abandon` that reported success left the cluster waiting for an operator.** Two disks of three were emptied, and the command was given as soon as both
     nodes answered `/healthz`. Both then said for the rest of 90 s that a quorum had lost their data. It happened in one of the two cases of `damage` that do this.
     The likely cause is from reading, since the probe deletes its logs: `Abandon` sends the waiver to each node once, and ignores a failure. A node that has just started
-    can miss it, as a call fails at once for 100 ms after a failed dial. No wrong answer was seen, but the last checks of that case were not reached. *Open.*
+    can miss it, as a call fails at once for 100 ms after a failed dial. No wrong answer was seen, but the last checks of that case were not reached.
+    *Fixed in `69e357b`:* a node that was not reached is tried again for ten seconds. That brought findings 18 and 19.
+18. **An older waiver can replace a newer one.** With two nodes of three down, `cluster abandon` was given with no address, and a second later with one. The other
+    node was then started. Both waivers are repeated, and it keeps whichever it hears last. In 1 try of 12 it went on waiting for the node that was named.
+    No answer was wrong. *Open.*
+19. **A `cluster abandon` 16 s after another lost an acknowledged edit, and began no new epoch.** It was sent to a node that had been started 8 s after the first, and whose
+    own ten seconds had not ended, so it counted as a repeat. Between the two, that node was paused, an edit was acknowledged, and the other two disks were emptied.
+    The operator had accepted the loss, but devices are not told of it. The same steps before `69e357b` begin a new epoch. *Open.*
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -528,3 +535,30 @@ acknowledged, adopted, and hidden by a deleted ancestor. It fails on the binary 
 **A second reading of `damage` and `ledger.js`.** Only their second form was committed, so the change itself could not be compared. As they stand, the order loosens nothing: a wrong
 answer or count still fails its case, and every acknowledged edit must be in the log, once and in order, wherever that is promised. They are weaker than P2 in one way. A read must hold
 what was acknowledged, but is not compared with earlier reads, and devices' views are not read. The main load checks both. The lone node is not asked for a sound record of its damaged space.
+
+## After the fix for finding 17
+
+Another auditor, who wrote none of the system or the driver, ran `make audit SEED=9101` once, unchanged, on `e3ac03c`, on 11 cores of a busy machine.
+All 160 probes passed, and the short run had no violation and caught its ten tamperings.
+
+| Nodes | Seed | Edits | Rejected | Reads, by devices and HTTP | Violations |
+|---|---|---|---|---|---|
+| 3 | 9101 | 83,475 | 2,627 | 13,372 | 0 |
+| 5 | 9101 | 92,619 | 2,571 | 16,084 | 0 |
+| 5, steered | 9101 | 89,790 | 2,278 | 16,002 | 0 |
+
+Finding 17 was a race, so its fix was also tried without one, on three nodes with no load, by a script that was not kept. The script's first run had a
+wrong name for its space, so it showed only which nodes became ready.
+
+| After `cluster abandon` | What happened |
+|---|---|
+| Two empty nodes start 2 s or 8 s later | Ready in about 5 s, with the data. An old cursor gets `restored`. Before the fix, after 2 s, they still waited 20 s later |
+| They start 15 s later | They wait, and requests get 503, until the command is repeated |
+| They hear the waiver, and are emptied again | They wait |
+| A node that was named returns with its old disk | It stops, and says why |
+| A node that was not named does | It serves every edit. An old cursor gets `restored` |
+| A second command, with an address | **Finding 18** |
+| A second loss and command, after 16 s, at a node that heard late | **Finding 19** |
+
+**A second reading of `65076fc`,** which replaced `orphans`. It is at least as strict. Each old demand is kept, but for the two that the photo be hidden, which are now
+exact demands that it be shown. Its visit now begins with a photo, and its job has a title. The old probe, with only those two demands reversed, also passes.
