@@ -204,10 +204,11 @@ device is known. A read that begins after that must hold it, which covers order 
     *Fixed in `69e357b`:* a node that was not reached is tried again for ten seconds. That brought findings 18 and 19.
 18. **An older waiver can replace a newer one.** With two nodes of three down, `cluster abandon` was given with no address, and a second later with one. The other
     node was then started. Both waivers are repeated, and it keeps whichever it hears last. In 1 try of 12 it went on waiting for the node that was named.
-    No answer was wrong. *Open.*
+    No answer was wrong. *Fixed in `f2f7946`:* the waiver that ends later is kept.
 19. **A `cluster abandon` 16 s after another lost an acknowledged edit, and began no new epoch.** It was sent to a node that had been started 8 s after the first, and whose
     own ten seconds had not ended, so it counted as a repeat. Between the two, that node was paused, an edit was acknowledged, and the other two disks were emptied.
-    The operator had accepted the loss, but devices are not told of it. The same steps before `69e357b` begin a new epoch. *Open.*
+    The operator had accepted the loss, but devices are not told of it. The same steps before `69e357b` begin a new epoch.
+    *Fixed in `f2f7946`:* a node that hears late gets only what is left of the ten seconds.
 
 Of 46 guesses at how to write a step, 40 meant what was intended. Five were refused, each with a line that
 said how to fix it: `fields` for `from`, an unlisted `fallback`, an array with no `of`, and twice an int mixed
@@ -562,3 +563,23 @@ wrong name for its space, so it showed only which nodes became ready.
 
 **A second reading of `65076fc`,** which replaced `orphans`. It is at least as strict. Each old demand is kept, but for the two that the photo be hidden, which are now
 exact demands that it be shown. Its visit now begins with a photo, and its job has a title. The old probe, with only those two demands reversed, also passes.
+
+## After the fixes for findings 18 and 19
+
+Another auditor, who wrote none of the system or the driver, ran `make audit SEED=9101` once, unchanged, on `6e4d8ea`, on 9 cores of a busy machine.
+All 160 probes passed, and the short run had no violation and caught its ten tamperings.
+
+| Nodes | Seed | Edits | Rejected | Reads, by devices and HTTP | Violations |
+|---|---|---|---|---|---|
+| 3 | 9101 | 80,942 | 2,348 | 13,099 | 0 |
+| 5 | 9101 | 88,271 | 2,557 | 15,156 | 0 |
+| 5, steered | 9101 | 89,771 | 2,280 | 15,724 | 0 |
+
+The script that found 18 and 19 was run beside the probes, on three nodes with no load. It was not kept, and `make audit` has neither case.
+
+| Case | Tries | What happened in each |
+|---|---|---|
+| Finding 18 | 24 | Ready within 2.4 s, with the data. In 12 the node heard the older waiver last |
+| Finding 19 | 2 | The second command began a new epoch |
+| The same, with the late node paused rather than down (a new case) | 3 | A new epoch, and an old cursor got `restored` |
+| Two empty nodes start 2 s after the command, or 8 s | 2, and 1 | Ready within 3.6 s, with the data. An old cursor got `restored` |
