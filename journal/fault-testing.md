@@ -219,7 +219,7 @@ disk, which is not lost, stalled a shard for 5.9 s.
 
 ## The long run, after the work on slow and returning nodes
 
-Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is here.
+Seeds 1 to 200 on one machine of 32 cores, 12 to 25 at a time. Every pass is here.
 
 | Commit | Runs | Failed | |
 |---|---|---|---|
@@ -233,6 +233,9 @@ Seeds 1 to 200 on one machine of 32 cores, 12 to 20 at a time. Every pass is her
 | `dd7b53f` | 131 | **1** | Seed 83. Stopped, to fix that |
 | `7678c0c` | 200 | 0 | In two parts. 5,000 faults on nodes and 21,652 on devices, with 43,812,589 edits and 919,853 reads checked |
 | `a299a56` | 200 | 0 | 5,000 faults on nodes and 22,363 on devices, with 47,369,970 edits and 968,384 reads checked |
+| `44997a2` | 97 | 0 | Stopped, since the code had changed |
+| `e3ac03c` | 99 | 0 | The same |
+| `6e4d8ea` | 200 | 0 | 5,000 faults on nodes and 22,591 on devices, with 45,412,757 edits and 885,221 reads checked. One slow disk stalled a shard for 5.2 s, on a machine that was also running the audit |
 
 **Seed 122 flipped a bit in Pebble's OPTIONS file, and the node never started again.** That file has no checksum. The newline after
 `wal_dir=` had become part of its value, and Pebble refused a sound store whose directory of logs seemed to have moved. The error was not
