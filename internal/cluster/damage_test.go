@@ -12,6 +12,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
+// spoilState makes the state of shard 0 unreadable, on the disk of a node that is down.
+func (f *fleet) spoilState(i int) { must.Do(f.t, writeFile(f.disks[i], toyPath(0), []byte("?"))) }
+
 // The only full log is beside a damaged state, and its other copy was on a disk that is now empty.
 func TestALogIsLentBesideAnEmptyDisk(t *testing.T) {
 	t.Parallel()
@@ -25,7 +28,7 @@ func TestALogIsLentBesideAnEmptyDisk(t *testing.T) {
 			f.write(leader, 10)
 			f.crash(0, 1, 2)
 			f.disks[emptied] = emptyDisk()
-			must.Do(t, writeFile(f.disks[leader], toyPath(0), []byte("?")))
+			f.spoilState(leader)
 			f.start(leader, lagging)
 			if abandons {
 				f.awaitUnready(leader, address(emptied))
@@ -46,7 +49,7 @@ func TestALogThatNobodyCanTakeIsSetAside(t *testing.T) {
 	f.write(leader, 5)
 	f.crash(0, 1, 2)
 	for i := range 3 {
-		must.Do(t, writeFile(f.disks[i], toyPath(0), []byte("?")))
+		f.spoilState(i)
 	}
 	f.start(0, 1, 2)
 	f.awaitUnready(leader, "have lost their data")

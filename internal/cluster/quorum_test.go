@@ -79,7 +79,7 @@ func TestFloorHoldsWhenTheOnlyFullCopyLeavesAgain(t *testing.T) {
 func TestDamagedStateDoesNotTakeTheOnlyFullLogWithIt(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(f *fleet, i int){
-		"at the start": func(f *fleet, i int) { must.Do(f.t, writeFile(f.disks[i], toyPath(0), []byte("?"))) },
+		"at the start": (*fleet).spoilState,
 		"while running": func(f *fleet, i int) {
 			f.toys[i] = &toys{files: f.disks[i]}
 			f.toys[i].rotten.Store(true)
@@ -110,7 +110,7 @@ func TestALogIsStillLentWhenAVoterGoesDown(t *testing.T) {
 	f.crash(f.running()...)
 	disks[leader] = f.disks[leader] // as if nobody else had got the last word
 	f.disks = disks
-	must.Do(t, writeFile(f.disks[leader], toyPath(0), []byte("?")))
+	f.spoilState(leader)
 	f.start(0, 1, 2, 3, 4)
 	for _, i := range f.running() {
 		f.eventually(func() error {
@@ -142,7 +142,7 @@ func TestDamagedStateWhoseLogIsTrimmedPastTheOthersWaitsForTheOperator(t *testin
 	})
 	f.crash(leader, second)
 	f.disks[second] = old
-	must.Do(t, writeFile(f.disks[leader], toyPath(0), []byte("?")))
+	f.spoilState(leader)
 	f.start(0, 1, 2)
 	f.awaitUnready(leader, "to take the end of its log")
 	f.refusesFor(3*time.Second, lagging)
@@ -210,7 +210,7 @@ func TestShardWithNoCopyLeftBeginsAgainOnlyWhenAllowed(t *testing.T) {
 	f.write(0, 5)
 	f.crash(0, 1, 2)
 	for i := range 3 {
-		must.Do(t, writeFile(f.disks[i], toyPath(0), []byte("?")))
+		f.spoilState(i)
 	}
 	f.start(0, 1, 2)
 	f.awaitUnready(0, "have lost their data")

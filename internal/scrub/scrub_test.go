@@ -20,6 +20,15 @@ type replicas struct {
 	rebuilt bool
 }
 
+func newReplicas(t *testing.T, digests ...*digest) *replicas {
+	network, err := peer.Listen(peer.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { network.Close() })
+	return &replicas{network: network, digests: digests}
+}
+
 func (r *replicas) address(i int) string {
 	if i == 0 {
 		return r.network.Address()
@@ -40,7 +49,7 @@ func (r *replicas) Route(uint32) (leader string, all []string) {
 
 func (r *replicas) QueryReplica(_ context.Context, address string, _ uint32, query []byte) ([]byte, error) {
 	if bytes.Contains(query, []byte(nextSpace.Name)) {
-		r.queried = true // this comes first, and alone
+		r.queried = true // every step begins with this
 		return json.Marshal("north:crew-12")
 	}
 	for i, d := range r.digests {
@@ -65,13 +74,8 @@ func TestOnlyAMajorityCanCondemnAReplica(t *testing.T) {
 		"two of five are a few": {[]*digest{wrong, right, right, nil, later}, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network, err := peer.Listen(peer.Config{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer network.Close()
 			var log bytes.Buffer
-			shard := &replicas{network: network, digests: c.digests}
+			shard := newReplicas(t, c.digests...)
 			New(shard, slog.New(slog.NewTextHandler(&log, nil)), nil).step(t.Context(), 0)
 			if reported := log.Len() > 0; reported != c.reported || shard.rebuilt != c.rebuilt {
 				t.Errorf("reported %v, rebuilt %v", reported, shard.rebuilt)
@@ -81,12 +85,7 @@ func TestOnlyAMajorityCanCondemnAReplica(t *testing.T) {
 }
 
 func TestAnOnlyCopyIsNotRead(t *testing.T) {
-	network, err := peer.Listen(peer.Config{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer network.Close()
-	shard := &replicas{network: network, digests: []*digest{{5, 1}}}
+	shard := newReplicas(t, &digest{5, 1})
 	if New(shard, slog.New(slog.DiscardHandler), nil).step(t.Context(), 0); shard.queried {
 		t.Error("it was read")
 	}
