@@ -103,7 +103,7 @@ func (c *connection) handle(f wire.Frame) error {
 		c.noteBehind(f)
 		return nil
 	case *wire.Change:
-		return onFeed(c, f.Space, f, (*feed).takeChange, Device.Change)
+		return onFeed(c, f.Space, f, (*feed).takeChange, c.deliverChange)
 	case *wire.Segment:
 		return f.EachChange(func(change *wire.Change) error { return c.handle(change) })
 	case *wire.Snapshot:
@@ -221,10 +221,21 @@ func (f *feed) takeChange(change *wire.Change) (bool, error) {
 		return false, nil
 	}
 	held := f.cursor + 1 - change.Position
+	if f.cursor = change.Last(); held == 0 {
+		return true, nil
+	}
 	edits, err := change.Edits.After(int(held))
-	f.cursor = change.Last()
 	change.Position, change.Seq, change.Edits = change.Position+held, change.Seq+held, edits
 	return true, err
+}
+
+func (c *connection) deliverChange(device Device, change *wire.Change) (err error) {
+	if !c.route.KeepPacked {
+		if change.Edits, err = change.Edits.Unpack(); err != nil {
+			return fmt.Errorf("%w in %s: %w", ErrProtocol, change.Space, err)
+		}
+	}
+	return device.Change(change)
 }
 
 func (f *feed) takeSnapshot(page *wire.Snapshot) (bool, error) {

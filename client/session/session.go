@@ -36,6 +36,8 @@ type Network struct {
 	// Dial opens connections, if it is set.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	TLS  *tls.Config
+	// KeepPacked leaves it to the device to unpack the edits of a change, and to fail if they are damaged.
+	KeepPacked bool
 	// Trace, if it is set, sees every frame once it is whole. It must not keep one, or call the session.
 	Trace func(sent bool, f wire.Frame)
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ import (
 const (
 	// relaunchPause is how long an app that was killed takes to be running again.
 	relaunchPause = time.Second
+	// leavingPerCore bounds the backlogs that are written at once. A few more than the cores, since some devices download first.
+	leavingPerCore = 4
 	// beforehand is when the edits that are made during an absence were due.
 	beforehand = time.Duration(math.MinInt64 / 2)
 )
@@ -39,6 +42,7 @@ type absence struct {
 	returnsWith *schema.Version
 	empty       bool // it returns with no records
 	traffic     traffic
+	stowed      stowed // its backlog, until it is needed; guarded by device.mu
 
 	// An app that is to be killed has relaunchesAs. It dies when it is sent the verdict on the edit
 	// of its backlog that has fatalEdit others after it, and so never learns that verdict.
@@ -89,7 +93,7 @@ func (r *run) passAbsences(ctx context.Context) error {
 			untilNext -= absences[i-1]
 		}
 		r.say("writing the backlogs of %d devices", len(leaving[absence]))
-		err := each(ctx, leaving[absence], connectingDevices, func(step context.Context, d *device) error {
+		err := each(ctx, leaving[absence], leavingPerCore*runtime.GOMAXPROCS(0), func(step context.Context, d *device) error {
 			return d.leave(ctx, step)
 		})
 		if err == nil {
@@ -118,7 +122,9 @@ func (d *device) leave(ctx, step context.Context) error {
 		l.hand.Memory = l.space.memory.Fork()
 	}
 	d.write(d.backlog, d.returnsAt, streamBacklog+uint64(d.index))
-	d.queue, d.bodies = slices.Clone(d.queue), slices.Clone(d.bodies) // without the slack that growing left
+	if err := d.stow(); err != nil {
+		return err
+	}
 	d.backlogLeft = d.backlog
 	for _, l := range d.lanes {
 		if l.hand.Memory = l.space.memory; d.empty {
@@ -267,6 +273,7 @@ func (d *device) giveUp() {
 		d.stopClock(report.Never)
 		d.run.meter.fail("P3", "device %d of %s never synced (%v)", d.index, d.crew.space.name, d.trouble)
 	}
+	d.unstow()
 	d.run.meter.waited(d.queue, d.backlogLeft)
 }
 

@@ -115,6 +115,7 @@ func (d *device) launch(version *schema.Version) {
 		spaces, names = append(spaces, l.space), append(names, l.space.name)
 	}
 	network := r.network(r.urlsFor(d.index), fmt.Sprint("user-", d.index), spaces...)
+	network.KeepPacked = true
 	if network.Dial = d.link.Dialer(); d.absence != nil {
 		network.Dial = d.traffic.count(network.Dial)
 	}

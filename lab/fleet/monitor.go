@@ -176,14 +176,15 @@ func (m *monitor) read(ctx context.Context) (b bill, debt float64, err error) {
 // awaitFold waits until no node that is up has edits left to fold, and returns the bill as of then.
 // That must hold twice running, since a follower may not have applied the last edits yet. The
 // second look also gives every other worker time to take its bill before this one makes more work.
-func (m *monitor) awaitFold(ctx context.Context, workers int) (paid bill, _ error) {
+// The debt need not fall before the time from which no worker makes edits.
+func (m *monitor) awaitFold(ctx context.Context, workers int, quiet time.Time) (paid bill, _ error) {
 	least, progressed := math.Inf(1), time.Now()
 	for {
 		now, debt, err := m.read(ctx)
 		switch {
 		case err != nil && time.Since(progressed) > downAfter:
 			return now, fmt.Errorf("no node shows its metrics: %w", err)
-		case time.Since(progressed) > patience:
+		case min(time.Since(progressed), time.Since(quiet)) > patience:
 			return now, fmt.Errorf("%.0f edits are not folded, and that has not fallen in %v", debt, patience)
 		case err != nil:
 		case debt > 0:

@@ -36,7 +36,7 @@ func (d *device) Follow(follow *wire.Follow) {
 func (d *device) Fill(batch *session.Batch) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.queue) == 0 {
+	if d.unstow(); len(d.queue) == 0 {
 		return
 	}
 	d.queue[0].lane.space.group.waitingSince.CompareAndSwap(0, time.Now().UnixNano())
@@ -90,7 +90,9 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 
 func (d *device) Change(change *wire.Change) (err error) {
 	l := d.lane(change.Space)
-	l.space.ledger.Saw(change)
+	if err := l.space.ledger.Saw(change); err != nil {
+		return broken(err)
+	}
 	d.run.meter.received.Add(int64(change.Edits.Count))
 	if d.absence == nil && d.index%timedFollowers == 0 {
 		d.run.meter.delivered(time.UnixMilli(int64(change.Time)))

@@ -92,6 +92,7 @@ type run struct {
 	origin  time.Time // the start of the timed phase
 	meter   *meter
 	album   *album
+	locker  *locker
 	servers *monitor
 	witness *history.Witness // of the spaces that are recorded, if any are
 	report  *report.Report   // guarded by meter.mu while devices run
@@ -155,6 +156,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	if err := checkFileLimit(len(r.devices)); err != nil {
 		return nil, err
 	}
+	if r.locker, err = newLocker(); err != nil {
+		return nil, err
+	}
+	defer r.locker.file.Close()
 	recording, err := r.record(ctx)
 	if err != nil {
 		return nil, err
@@ -215,7 +220,7 @@ func (r *run) prepare(ctx context.Context) error {
 		waiting, cancel = context.WithDeadline(ctx, r.StartAt.Add(-lastCall))
 		defer cancel()
 	}
-	if _, err = r.servers.awaitFold(waiting, r.Workers); err == nil {
+	if _, err = r.servers.awaitFold(waiting, r.Workers, time.Now()); err == nil {
 		pause.For(waiting, r.scenario.Settle)
 	} else if waiting.Err() != nil {
 		r.say("starting although the servers have not finished folding")
@@ -283,10 +288,15 @@ func (r *run) play(ctx context.Context, riders riders, recording *recording) err
 // pay ends the timed phase, and waits for the work that the servers have put off.
 func (r *run) pay(ctx context.Context, cpuBefore float64) {
 	ended, cpu := time.Now(), cpuSeconds()-cpuBefore
-	paid, err := r.servers.awaitFold(ctx, r.Workers)
+	quiet := ended
+	if r.Workers > 1 { // another worker's devices may go on editing until they are given up on
+		quiet = r.origin.Add(r.scenario.Duration + 2*r.scenario.Timeout)
+	}
+	r.say("waiting for the servers to fold")
+	paid, err := r.servers.awaitFold(ctx, r.Workers, quiet)
 	folded := paid.at
 	if err == nil && r.scenario.Settle > 0 && pause.For(ctx, r.scenario.Settle) {
-		paid, err = r.servers.awaitFold(ctx, r.Workers)
+		paid, err = r.servers.awaitFold(ctx, r.Workers, quiet)
 	}
 	if err != nil {
 		r.meter.fail("fold", "%v", err)

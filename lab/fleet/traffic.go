@@ -36,6 +36,7 @@ func (v *visit) edit(editor *workload.Editor, due time.Duration) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.unstow()
 	edit, start, valid := d.takePhoto(editor, l, due), len(d.bodies), true
 	if edit == nil {
 		edit = editor.Invalid(&l.hand, l.cursor)

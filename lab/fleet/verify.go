@@ -8,6 +8,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
@@ -31,34 +32,31 @@ func (r *run) verify(ctx context.Context, riders riders, recording *recording) {
 	for _, s := range r.spaces {
 		audits[s] = new(ledger.Audit)
 	}
-	steps := []func() error{
-		func() error { return riders.each(ctx, (*rider).settle) },
-		func() error { return r.converge(ctx) },
-		func() error {
-			return each(ctx, r.spaces, checkingSpaces, func(ctx context.Context, s *space) error {
-				return r.audit(ctx, nextAPI(), s, audits[s])
-			})
-		},
-		func() error {
-			return each(ctx, r.devices, checkingSpaces, func(ctx context.Context, d *device) error {
-				return d.compare(ctx, nextAPI)
-			})
-		},
-		func() error { return riders.each(ctx, (*rider).compare) },
-		func() error { return r.checkPhotos(ctx, nextAPI) },
-		func() error { return r.checkHistory(ctx, recording) },
-		func() error {
-			r.disconnect()
-			return each(ctx, r.spaces, checkingSpaces, func(ctx context.Context, s *space) error {
-				return r.tidy(ctx, nextAPI(), s, audits[s])
-			})
-		},
-	}
-	for _, step := range steps {
-		if err := step(); err != nil && ctx.Err() == nil {
+	note := func(err error) {
+		if err != nil && ctx.Err() == nil {
 			r.meter.fail("check", "%v", err)
 		}
 	}
+	eachSpace := func(do func(context.Context, *admin.Client, *space, *ledger.Audit) error) {
+		note(each(ctx, r.spaces, checkingSpaces, func(ctx context.Context, s *space) error {
+			return do(ctx, nextAPI(), s, audits[s])
+		}))
+	}
+	note(riders.each(ctx, (*rider).settle))
+	note(r.converge(ctx))
+
+	var checks sync.WaitGroup // these only read
+	checks.Go(func() { eachSpace(r.audit) })
+	checks.Go(func() {
+		note(each(ctx, r.devices, checkingSpaces, func(ctx context.Context, d *device) error { return d.compare(ctx, nextAPI) }))
+	})
+	checks.Go(func() { note(riders.each(ctx, (*rider).compare)) })
+	checks.Go(func() { note(r.checkPhotos(ctx, nextAPI)) })
+	checks.Go(func() { note(r.checkHistory(ctx, recording)) })
+	checks.Wait()
+
+	r.disconnect()
+	eachSpace(r.tidy)
 }
 
 // converge has every device sync. All must then be at the end of each log, and of the catalog.

@@ -21,6 +21,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+// minRemembered is the fewest edits in a run whose digest is worth keeping.
+const minRemembered = 8
+
 // Config describes a space.
 type Config struct {
 	Space string
@@ -43,6 +46,7 @@ type Ledger struct {
 	mu      sync.Mutex
 	writers map[string]*Writer     // by author
 	places  []uint32               // the digest of each place after Base; 0 until a follower has seen it
+	runs    map[uint64]bool        // the digest of each run that has been checked, as it was packed
 	acked   uint32                 // the last place that any writer has been told of
 	deleted map[replica.Key]uint32 // the place of each delete that a follower has seen
 	foreign int                    // places that others' edits took
@@ -91,7 +95,7 @@ type rejection struct {
 
 // New returns the ledger of a space.
 func New(config Config) *Ledger {
-	return &Ledger{Config: config, writers: map[string]*Writer{}, deleted: map[replica.Key]uint32{}}
+	return &Ledger{Config: config, writers: map[string]*Writer{}, runs: map[uint64]bool{}, deleted: map[replica.Key]uint32{}}
 }
 
 // Writer adds a device, which must be launched before it edits.
@@ -212,17 +216,31 @@ func (l *Ledger) lineage(body string) (keys []replica.Key) {
 
 var decoders = sync.Pool{New: func() any { return new(wire.Edit) }}
 
-// Saw decodes and checks a change that a follower got.
-func (l *Ledger) Saw(change *wire.Change) {
+// Saw decodes and checks a change that a follower got, and fails if it cannot be unpacked. A run of
+// edits that has the very bytes which another follower got is not unpacked again.
+func (l *Ledger) Saw(change *wire.Change) error {
 	decoded := decoders.Get().(*wire.Edit)
 	defer decoders.Put(decoded)
 	stamp := xxh3.HashString(change.Author) + change.Launch + uint64(change.Version)<<20 + change.Seq
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	var run uint64
+	if change.Edits.Count >= minRemembered {
+		if run = digestOf(change, stamp); l.runs[run] {
+			return nil
+		}
+	}
+	edits, err := change.Edits.Unpack()
+	if err != nil {
+		return err
+	}
+	if run != 0 {
+		l.runs[run] = true
+	}
 	if missing := int(l.place(change.Last())) - len(l.places); missing > 0 {
 		l.places = append(l.places, make([]uint32, missing)...)
 	}
-	for i, body := range change.Edits.All {
+	for i, body := range edits.All {
 		position := change.Position + uint64(i)
 		if decoded.Ops = decoded.Ops[:0]; !wire.Rejected(body) && decoded.Decode(body) != nil {
 			l.Fail("P2", "%s: the edit at %d cannot be decoded", l.Space, position)
@@ -240,6 +258,17 @@ func (l *Ledger) Saw(change *wire.Change) {
 			l.Fail("P7", "%s: two devices got different edits at %d", l.Space, position)
 		}
 	}
+	return nil
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// digestOf covers a change's place, its writer and its edits as they are packed.
+func digestOf(change *wire.Change, stamp uint64) uint64 {
+	b := buffers.Get().(*[]byte)
+	defer buffers.Put(b)
+	*b = change.Edits.Append(wire.AppendUint(wire.AppendUint((*b)[:0], change.Position), stamp))
+	return xxh3.Hash(*b)
 }
 
 // identify ties a place to the edit that was sent. ops is empty if the log has it as rejected.

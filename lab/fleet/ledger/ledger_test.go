@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -71,7 +72,9 @@ func (s *story) play() (broken []string, audit Audit) {
 		w.Made(&edits[i], s.bodies[i], i+1 != s.invalid)
 	}
 	for _, change := range slices.Concat(s.feeds[:]...) {
-		l.Saw(&change)
+		if err := l.Saw(&change); err != nil {
+			l.Fail("P2", "%v", err)
+		}
 	}
 	if s.outcome.Status == wire.Decided {
 		w.Decided(&wire.Run{Seq: 1, Edits: wire.MakeEdits(s.bodies...)}, &s.outcome)
@@ -134,6 +137,27 @@ func TestARejectionWithNoDeleteIsUnexplained(t *testing.T) {
 	}
 }
 
+func TestARunThatDiffersFromTheOneCheckedIsCheckedToo(t *testing.T) {
+	run := func(position int, lastID string) *wire.Change {
+		var bodies []string
+		for _, id := range append(slices.Repeat([]string{"a"}, 99), lastID) {
+			edit := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: id}}}
+			bodies = append(bodies, string(edit.Append(nil)))
+		}
+		change := logged(position, 1, bodies...)
+		change.Edits = change.Edits.Pack()
+		return &change
+	}
+	for name, second := range map[string]*wire.Change{"the same": run(1, "b"), "another body": run(1, "c"), "another place": run(2, "b")} {
+		failed := false
+		l := New(Config{Base: base, Shared: true, Fail: func(string, string, ...any) { failed = true }})
+		must.Do(t, l.Saw(run(1, "b")))
+		if must.Do(t, l.Saw(second)); failed == (name == "the same") {
+			t.Errorf("%s: failed is %v", name, failed)
+		}
+	}
+}
+
 // BenchmarkSaw is the cost of an edit to every follower but the first.
 func BenchmarkSaw(b *testing.B) {
 	edit := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 4096, ID: "s9e3779b97000001", Sets: []lens.Set{
@@ -143,7 +167,7 @@ func BenchmarkSaw(b *testing.B) {
 	l := New(Config{Base: base, Shared: true})
 	b.ReportAllocs()
 	for b.Loop() {
-		l.Saw(&change)
+		must.Do(b, l.Saw(&change))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(500*b.N), "ns/edit")
 }
