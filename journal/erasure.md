@@ -46,6 +46,18 @@ Nothing said any longer whose they were: each had been replaced, or was the copy
 Each note, called a mention, is one key of about 100 bytes with a position, a hash, a slot and a record. It stays until that record or field is erased, even if the file is collected.
 Trimming now unpacks each entry that it drops, in the background. The options were reasoned, and that cost was not measured.
 
+Three cases were left, in which the log had never said whose a file was, or had said only half of it. Reading the code found a fourth. In each, Apply now stores what the erasure will need, just before the last other trace goes:
+
+| The file was named by | What is stored, and when |
+|---|---|
+| A rejected edit that is no longer kept, or never was | Its mentions, and the parents that it gave to any record, when its content is dropped |
+| A child that has expired | Its parents, when it expires. If another record has its id by then, only the history before the expiry is erased |
+| A record that has left the space | The space that it went to, when it leaves. That one row replaced three searches: of the addresses, the log and the conflicts |
+| A late edit that followed the record, in a run that the log had to pack again | Its mentions, when it is forwarded. The device uploads the file to the old space |
+
+These rows hold ids and hashes, and no values. Nine short stories test them, each of which runs past the retention and trims the log before it erases. To note every item's parent when the log is trimmed would have needed no
+change to Apply, but would have cost a row for each item of every list, for ever (reasoned).
+
 ## Devices
 
 A device that is far behind is sent pages, and never sees the announcement in the log. It would keep the values in its conflicts, its rejected edits and its replaced chunks. So the last step of a download repeats the announcements since its cursor.

@@ -15,7 +15,7 @@ import (
 
 // BackupFormat numbers the keys and values in a shard's backup, which are those of keys.go. Any
 // change to them needs a new number.
-const BackupFormat = 11
+const BackupFormat = 12
 
 // ErrStale says that a replica has yet to apply what a backup must include.
 var ErrStale = errors.New("the replica is behind")
@@ -149,6 +149,8 @@ func (item *Item) check() error {
 		sound = checkFileItem(rest, &r)
 	case kindMention:
 		sound = isMention(rest)
+	case kindLineage:
+		_, sound = readLineage(rest)
 	case kindLedger:
 		new(ledger).read(&r)
 		sound = rest == ""

@@ -265,7 +265,7 @@ func checkMoves(rest string, r *wire.Reader) bool {
 			new(departure).read(r)
 		}
 		return len(rest) == number || len(rest) >= number+slot
-	case movesGuest, movesHeard, movesKnown:
+	case movesGone, movesGuest, movesHeard, movesKnown:
 		r.Uint()
 	case movesReply:
 		new(Reply).read(r)

@@ -89,39 +89,13 @@ func (v *View) sources() (spaces []string) {
 	return spaces
 }
 
-// leftFor returns those of some records that have moved to a space, and are not yet erased here. An address
-// expires, so it looks in the log too, and then among the conflicts, which outlive both.
+// leftFor returns those of some records that have moved to a space, and are not yet erased here.
 func (v *View) leftFor(space string, records []wire.Key) (left []ErasedRecord) {
-	moved, conflicted := map[wire.Key]uint64{}, map[wire.Key]uint64{}
-	for change := range v.LogAbout(v.floor, records) {
-		if !change.IsMove() || change.Via != space {
-			continue
-		}
-		for _, edit := range v.edits(change) {
-			for i := range edit.Ops {
-				if edit.Ops[i].Kind == lens.Purge {
-					moved[recordOf(&edit.Ops[i])] = change.Last()
-				}
-			}
-		}
-	}
-	for c := range v.encodedConflicts(place{}, "") {
-		conflicted[c.record] = c.position
-	}
 	for _, record := range records {
-		var address numbers
-		v.reader.decode(v.addressKey(record), address.read)
-		for _, position := range address {
-			var d departure
-			if v.reader.decode(v.departureKey(position), d.read); d.to == space {
-				moved[record] = max(moved[record], position)
-			}
-		}
-		through, absent := moved[record], v.Record(record.Table, record.ID) == nil
-		if through > 0 && absent && v.Departure(record).Left <= through {
+		var through uint64
+		v.reader.decode(v.goneKey(space, record), func(r *wire.Reader) { through = r.Uint() })
+		if through > 0 && v.Record(record.Table, record.ID) == nil && v.Departure(record).Left <= through {
 			through = forEver
-		} else if through == 0 && absent && len(address) == 0 {
-			through = conflicted[record]
 		}
 		if through > 0 && !v.IsErased(record) {
 			left = append(left, ErasedRecord{record, through})
@@ -136,7 +110,10 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	if len(records) == 0 {
 		return nil
 	}
-	formerly := map[wire.Key][]wire.Key{}
+	formerly := map[wire.Key][]lineage{}
+	for _, l := range v.lineages() {
+		formerly[l.parent] = append(formerly[l.parent], l)
+	}
 	var note func(ops []lens.Op)
 	note = func(ops []lens.Op) {
 		for _, op := range ops {
@@ -144,7 +121,7 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 				op.Sets = append(slices.Clip(op.Sets), op.Carried.Cells[i].Set)
 			}
 			for _, parent := range v.reader.links.parentsIn(&op) {
-				formerly[parent] = append(formerly[parent], recordOf(&op))
+				formerly[parent] = append(formerly[parent], lineage{position: forEver, record: recordOf(&op)})
 			}
 			note(op.Refused)
 		}
@@ -163,32 +140,45 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 		note(c.Work)
 	}
 
-	known := map[wire.Key]bool{}
+	known := map[wire.Key]uint64{}
 	for _, record := range records {
-		known[record.Key] = true
+		known[record.Key] = max(known[record.Key], record.Through)
 	}
-	add := func(child wire.Key) {
-		if !known[child] && !v.IsErased(child) {
-			known[child], records = true, append(records, ErasedRecord{child, forEver})
+	add := func(child wire.Key, through uint64) {
+		if known[child] < through && !v.IsErased(child) {
+			known[child], records = through, append(records, ErasedRecord{child, through})
 		}
 	}
 	for i := 0; i < len(records); i++ {
 		parent := records[i]
-		if parent.Through != forEver {
-			continue
-		}
 		for table, link := range v.reader.translator.Links(parent.Table) {
+			if parent.Through != forEver {
+				break
+			}
 			for id := range v.Children(table, link, parent.ID) {
-				add(wire.Key{Table: table, ID: id})
+				add(wire.Key{Table: table, ID: id}, forEver)
 			}
 		}
 		for _, child := range formerly[parent.Key] {
-			if !known[child] && v.Record(child.Table, child.ID) == nil && v.Departure(child).To == "" {
-				add(child)
+			switch {
+			case child.position > parent.Through || known[child.record] == forEver:
+			case parent.Through == forEver && v.isVacant(&child):
+				add(child.record, forEver)
+			case child.expired: // another record may have its id now
+				add(child.record, child.position)
 			}
 		}
 	}
 	return records
+}
+
+// isVacant reports whether no record has the id of a former child, but for the empty one that an expiry can leave.
+func (v *View) isVacant(child *lineage) bool {
+	record := v.Record(child.record.Table, child.record.ID)
+	if record == nil {
+		return v.Departure(child.record).To == ""
+	}
+	return child.expired && record.Deleted && len(record.Cells) == 0
 }
 
 // search tries a redaction of some records on all that the space holds, so that it notes the files. It reports

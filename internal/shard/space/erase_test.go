@@ -75,9 +75,8 @@ func TestAnErasureFindsTheFilesThatOnlyTheTrimmedLogNamed(t *testing.T) {
 	r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure}})
 	t.Cleanup(r.close)
 	hash := func(digit string) string { return strings.Repeat(digit, schema.HashDigits) }
-	ref := func(digit string) string { return "sha256:" + hash(digit) + ":9:image/png" }
-	r.submit(tablet, r.run(1, 1, op("create", "inspections", "gone", map[string]any{"title": ref("a")})))
-	r.submit(tablet, r.run(2, 1, op("create", "inspections", "stays", map[string]any{"title": ref("b"), "fax": ref("c")})))
+	r.submit(tablet, r.run(1, 1, op("create", "inspections", "gone", map[string]any{"title": fileRef("a")})))
+	r.submit(tablet, r.run(2, 1, op("create", "inspections", "stays", map[string]any{"title": fileRef("b"), "fax": fileRef("c")})))
 	r.submit(tablet, r.run(3, 1, op("update", "inspections", "gone", map[string]any{"title": "none"})))
 	r.submit(tablet, r.run(4, 1, op("update", "inspections", "stays", map[string]any{"title": "none", "fax": "none"})))
 	r.foldAll()

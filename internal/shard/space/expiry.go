@@ -30,6 +30,8 @@ const (
 	keptDeletes = 1000
 	// expiryStep bounds the records, and the writers, that one command looks at.
 	expiryStep = 512
+	// expiryRead is how many of those it costs to read a record from its page.
+	expiryRead = 8
 )
 
 // TickCommand encodes the command that moves a shard's running time on, if that still stands at from.
@@ -252,6 +254,7 @@ func (e *expiry) bury(record wire.Key, parent string, indexed bool, t tombstone)
 		e.machine.delete(e.key(kindChild).slot(link).text(parent).rest(record.ID))
 	}
 	if indexed {
+		e.keepParents(record, parent)
 		e.machine.delete(e.key(kindIndex).record(record))
 		if e.machine.catalog().Rules() != nil {
 			e.machine.forget(e.key(kindExcerpt).record(record))
@@ -260,6 +263,19 @@ func (e *expiry) bury(record wire.Key, parent string, indexed bool, t tombstone)
 	}
 	e.machine.set(e.key(kindTombstone).record(record), t.append(nil))
 	e.space.aging.tombstones = true
+}
+
+// keepParents notes what an expiring record is below. The index has only its native parent, which is given.
+func (e *expiry) keepParents(record wire.Key, native string) {
+	for _, link := range e.reader.links.above[record.Table] {
+		id := native
+		if link.Slot != e.reader.links.native[record.Table] {
+			id, e.room = e.Record(record.Table, record.ID).Text(link.Slot), e.room-expiryRead
+		}
+		if id != "" {
+			e.space.keepLineage(lineage{e.head, true, wire.Key{Table: link.Table, ID: id}, record})
+		}
+	}
 }
 
 // purgeItems purges the records that every version hides with a record, and reports whether it got

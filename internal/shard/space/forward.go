@@ -69,7 +69,15 @@ func (s *state) address(record wire.Key) (departures numbers) {
 	return departures
 }
 
-func (s *state) addAddress(record wire.Key, departure uint64) {
+// goneKey is the row that leads an erasure back to this space, long after the record's address has expired.
+func (s spaceKeys) goneKey(to string, record wire.Key) key {
+	return s.movesKey(movesGone).text(to).record(record)
+}
+
+func (s *state) addAddress(record wire.Key, departure uint64, to string) {
+	var last uint64
+	s.err = cmp.Or(s.err, s.machine.recall(s.goneKey(to, record), func(r *wire.Reader) { last = r.Uint() }))
+	s.machine.remember(s.goneKey(to, record), wire.AppendUint(nil, max(last, departure)))
 	address := s.address(record)
 	if i, found := slices.BinarySearch(address, departure); !found {
 		address = slices.Insert(address, i, departure)
@@ -415,8 +423,9 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 			d.translator.Load().Reorder(&op.Sets[j], &went.Renumbering)
 		}
 		if op.Follows = op.Follows.Retag(d.run.Space, went.to); op.Kind == lens.Create {
-			d.space.addAddress(record, route)
+			d.space.addAddress(record, route, went.to)
 		}
+		mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
 		f.routes[record], parts[route] = route, append(parts[route], op)
 		logged = append(logged, lens.Op{Kind: lens.Forward, Table: op.Table, ID: op.ID})
 	}

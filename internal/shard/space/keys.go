@@ -25,6 +25,7 @@ type key []byte
 const (
 	kindRepeated   = 'A' // space, a hash of an op that has been made again -> true
 	kindDelivery   = 'E' // space, writer -> Delivery
+	kindLineage    = 'L' // space, position, whether it expired, parent, child -> nothing
 	kindMoves      = 'M' // space, and then one of the kinds in move.go
 	kindMention    = 'N' // space, position, hash, slot, table, id -> nothing
 	kindFile       = 'F' // space, and then what files.go says

@@ -2,7 +2,9 @@ package space
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"iter"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -12,13 +14,16 @@ import (
 // A file outlives the value that named it. Once a photo has been replaced, or its record has moved away, only the log
 // says whose photo it was. So before a replica trims an entry, it stores a mention of each file that the entry names.
 // Replicas trim at different times, but an erasure reads both the log and the mentions, and so finds the same files on each.
+//
+// The log does not hold a rejected edit, or an op that has followed its record to another space, so Apply stores their
+// mentions. It also stores a lineage for each child that goes, so that erasing the parent still reaches the child's files.
 
 // A mention says that the edit at a position gave a file to one slot of a record.
 type mention struct {
 	position uint64
 	hash     string
 	slot     schema.Slot
-	record   wire.Key
+	record   wire.Key // its table is 0 if the edit was too wrong to say
 }
 
 // mentionBytes is the size of a mention in a key, without the record's id.
@@ -60,12 +65,94 @@ func (w *rewrite) keepMentions(edits *wire.Edits, position uint64) {
 		if schema.HashesOfRefs(body) == nil || edit.Decode(body) != nil {
 			continue
 		}
-		eachWrite(edit.Ops, func(record wire.Key, set lens.Set) {
-			for _, hash := range schema.HashesOfRefs(string(set.Value)) {
-				w.set(w.mentionKey(mention{position + uint64(i), hash, set.Slot, record}), nil)
-			}
-		})
+		mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), nil) })
 	}
+}
+
+func mentionsIn(ops []lens.Op, position uint64, f func(mention)) {
+	eachWrite(ops, func(record wire.Key, set lens.Set) {
+		for _, hash := range schema.HashesOfRefs(string(set.Value)) {
+			f(mention{position, hash, set.Slot, record})
+		}
+	})
+}
+
+func (s *state) keepMention(m mention) { s.machine.set(s.mentionKey(m), nil) }
+
+// keepTraces stores the mentions and lineages of a rejected edit whose content the space is dropping.
+func (s *state) keepTraces(kept *Kept) {
+	var edit wire.Edit
+	var ops []any
+	if edit.Decode(kept.Body) == nil {
+		mentionsIn(edit.Ops, kept.Position, s.keepMention)
+		for i := range edit.Ops {
+			for _, parent := range s.machine.links.Load().parentsIn(&edit.Ops[i]) {
+				s.keepLineage(lineage{kept.Position, false, parent, recordOf(&edit.Ops[i])})
+			}
+		}
+	} else if schema.HashesOfRefs(kept.JSON) != nil && json.Unmarshal([]byte(kept.JSON), &ops) == nil {
+		slots := slotsByName(s.machine.catalog().Version(kept.Version))
+		for _, op := range ops {
+			eachNamedFile(op, "", nil, func(hash, name string, item []string) {
+				for _, id := range slices.Concat(idsIn(op), item) {
+					s.keepMention(mention{kept.Position, hash, 0, wire.Key{ID: id}})
+				}
+				for _, slot := range slots[name] {
+					s.keepMention(mention{kept.Position, hash, slot, wire.Key{}})
+				}
+			})
+		}
+	}
+}
+
+// eachNamedFile gives f each file in an HTTP writer's JSON, with its key and the ids of the innermost item around it.
+func eachNamedFile(v any, name string, item []string, f func(hash, name string, item []string)) {
+	switch v := v.(type) {
+	case string:
+		for _, hash := range schema.HashesOfRefs(v) {
+			f(hash, name, item)
+		}
+	case []any:
+		for _, each := range v {
+			eachNamedFile(each, name, item, f)
+		}
+	case map[string]any:
+		if ids := idsIn(v); ids != nil {
+			item = ids
+		}
+		for name, each := range v {
+			eachNamedFile(each, name, item, f)
+		}
+	}
+}
+
+// A lineage says that a record was below another when it expired, or that a rejected edit would have put it there.
+type lineage struct {
+	position       uint64
+	expired        bool
+	parent, record wire.Key
+}
+
+func (s *state) keepLineage(l lineage) {
+	s.machine.set(l.record.Append(l.parent.Append(wire.AppendBool(wire.AppendUint(s.key(kindLineage), l.position), l.expired))), nil)
+}
+
+// readLineage reads the part of its key after the space.
+func readLineage(rest string) (l lineage, sound bool) {
+	r := wire.NewReader(rest)
+	l = lineage{r.Uint(), r.Bool(), wire.ReadKey(&r), wire.ReadKey(&r)}
+	return l, r.Done() == nil
+}
+
+func (v *View) lineages() (all []lineage) {
+	prefix := v.key(kindLineage)
+	for k := range v.reader.scan(prefix, nil) {
+		l, sound := readLineage(string(k[len(prefix):]))
+		if all = append(all, l); !sound {
+			v.reader.fail(corrupt(wire.ErrMalformed))
+		}
+	}
+	return all
 }
 
 // eachWrite gives f every value that some ops hold, with those of rejected ops and of records that have moved.

@@ -37,6 +37,7 @@ const maxAncestors = 64
 const (
 	movesAddress   = 'a' // table, id -> the positions of the record's departures
 	movesDeparture = 'd' // position -> departure; and position, table, id -> nothing, for each address that names it
+	movesGone      = 'o' // another space, table, id -> the position of the record's last departure to it, for ever
 	movesGuest     = 'g' // another space, table, id -> the position there of the move that brought the record
 	movesHeard     = 'h' // another space -> the last of its positions that this one has acted on
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
@@ -409,7 +410,7 @@ func (m *machine) finishMove(s *state, mv *Move, reply *Reply, now uint64) {
 		var purges []lens.Op
 		for _, record := range reply.records {
 			s.unindex(record)
-			s.addAddress(record, s.moves.departed)
+			s.addAddress(record, s.moves.departed, mv.To)
 			purges = append(purges, lens.Op{Kind: lens.Purge, Table: record.Table, ID: record.ID})
 		}
 		m.remember(s.departureKey(s.moves.departed), (&departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering}).append(nil))

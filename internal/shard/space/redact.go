@@ -133,11 +133,23 @@ func (x *redaction) conflict(c *lens.Conflict) (stays, changed bool) {
 
 // mention reports whether a mention goes.
 func (x *redaction) mention(m mention) bool {
-	goes := x.covers(m.record, m.position) || slices.Contains(x.slots, m.slot)
+	goes := x.covers(m.record, m.position) || slices.Contains(x.slots, m.slot) || m.record.Table == 0 && x.coversID(m.record.ID, m.position)
 	if goes {
 		x.files[m.hash] = true
 	}
 	return goes
+}
+
+// coversID reports whether an erased record of any collection has an id.
+func (x *redaction) coversID(id string, position uint64) bool {
+	for _, version := range x.catalog.Versions() {
+		for _, table := range version.Tables {
+			if id != "" && x.covers(wire.Key{Table: table.Slot, ID: id}, position) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // record redacts the body of a record. It takes out only slots, since a whole record goes by an op in the log.
@@ -165,26 +177,18 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 }
 
 // named redacts the ops of an HTTP writer that were too wrong to be encoded. Their names cannot be trusted, so it
-// drops an op whose id is that of an erased record in any collection, and a key that has the name of an erased field.
+// drops an op whose id or parent is that of an erased record in any collection, and a key that has the name of an erased field.
 func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (changed bool) {
 	var ops any
 	decoder := json.NewDecoder(strings.NewReader(d.JSON))
 	if decoder.UseNumber(); decoder.Decode(&ops) != nil {
 		return false
 	}
-	var names []string
-	for _, table := range version.Tables {
-		for _, field := range table.Fields {
-			if slices.Contains(x.slots, field.Slot) {
-				names = append(names, field.Path, field.Path[strings.LastIndex(field.Path, ".")+1:])
-			}
-		}
-	}
+	slots := slotsByName(version)
 	isErased := func(item any) bool {
-		object, _ := item.(map[string]any)
-		id, _ := object["id"].(string)
-		return slices.ContainsFunc(version.Tables, func(t schema.Table) bool { return x.covers(wire.Key{Table: t.Slot, ID: id}, position) })
+		return slices.ContainsFunc(idsIn(item), func(id string) bool { return x.coversID(id, position) })
 	}
+	erases := func(slot schema.Slot) bool { return slices.Contains(x.slots, slot) }
 	var strip func(v any) any
 	strip = func(v any) any {
 		switch v := v.(type) {
@@ -197,7 +201,7 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 			return kept
 		case map[string]any:
 			for name := range v {
-				if v[name] = strip(v[name]); slices.Contains(names, name) {
+				if v[name] = strip(v[name]); slices.ContainsFunc(slots[name], erases) {
 					changed = true
 					delete(v, name)
 				}
@@ -213,4 +217,28 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 		}
 	}
 	return changed
+}
+
+// slotsByName returns the fields that each key in an HTTP writer's ops could stand for.
+func slotsByName(version *schema.Version) map[string][]schema.Slot {
+	slots := map[string][]schema.Slot{}
+	for _, table := range version.Tables {
+		for _, field := range table.Fields {
+			for _, name := range slices.Compact([]string{field.Path, field.Path[strings.LastIndex(field.Path, ".")+1:]}) {
+				slots[name] = append(slots[name], field.Slot)
+			}
+		}
+	}
+	return slots
+}
+
+// idsIn returns the id and the parent that an HTTP writer has given an op or an item.
+func idsIn(item any) (ids []string) {
+	object, _ := item.(map[string]any)
+	for _, name := range []string{"id", "parent"} {
+		if id, _ := object[name].(string); id != "" && len(id) <= lens.MaxIDBytes {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -77,11 +77,12 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 		kept.Caller = d.caller
 	}
 	d.standing.written += kept.size()
-	if draft == (Draft{}) || d.run.Again != 0 {
+	if draft == (Draft{}) {
 		return
 	}
 	held := d.space.keptBytes(d.writer.Subject) + kept.size()
-	if d.of.Quotas.Rejected != 0 && held > d.of.Quotas.Rejected {
+	if d.run.Again != 0 || d.of.Quotas.Rejected != 0 && held > d.of.Quotas.Rejected {
+		d.space.keepTraces(&kept)
 		return
 	}
 	d.space.setKeptBytes(d.writer.Subject, held)
@@ -127,6 +128,7 @@ func (e *expiry) expireKept() bool {
 		if e.space.release(kept); kept.Reapplied != 0 {
 			e.machine.delete(e.key(kindRetried).number(kept.Reapplied))
 		}
+		e.space.keepTraces(kept)
 		e.machine.delete(e.key(kindKept).number(kept.Position))
 		e.space.setKeptBytes(kept.Subject, e.space.keptBytes(kept.Subject)-kept.size())
 	}
