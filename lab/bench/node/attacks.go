@@ -142,6 +142,32 @@ var attacks = []struct {
 		})
 	}},
 
+	// Ops of a few bytes each merge into a text and a set of 60 KB: thousands in one edit, and one in each of thousands.
+	{"merges", func(a *attacker) {
+		const migration = `{version: 6, steps: [{create: logs, fields: {text: {type: string, merge: text}, tags: {type: array, of: int, merge: set}}}]}`
+		must(a.cluster.servers[0].admin.Publish(ctx, model.File{Name: "006.yaml", Source: migration}))
+		op := func(kind string, id int, set, base string) string {
+			return fmt.Sprintf(`{"op":%q,"collection":"logs","id":"%d","set":{%s},"base":{%s}}`, kind, id, set, base)
+		}
+		a.swarm(6, func(member, round int) {
+			tags := make([]string, []int{900, 20_000, 60}[member/2])
+			for i := range tags {
+				tags[i] = fmt.Sprint(i + 2)
+			}
+			text := strings.Repeat("a p ", []int{15_000, 15_000, 900}[member/2])
+			edits := []string{op("create", member, fmt.Sprintf(`"text":%q,"tags":[%s]`, text, strings.Join(tags, ",")), "")}
+			flips := []string{`"text":"q r","tags":[0]`, `"text":"r p","tags":[1]`}
+			for i := range lens.MaxOps {
+				edits = append(edits, op("update", member, flips[i%2], flips[1-i%2]))
+			}
+			if member%2 == 0 {
+				edits = []string{edits[0], strings.Join(edits[1:], ",")}
+			}
+			a.post(member, ownSpace, strings.ReplaceAll(editsJSON(6, fmt.Sprint(member, "-", round), 1, 1, edits...), `"ops"`, `"seen":"1","ops"`))
+			a.get(member, fmt.Sprint(ownSpace, "/records/logs/", member, "?version=6"))
+		})
+	}},
+
 	// Small files come as fast as they can. Each is a row in the shard's log, and several syncs of the nodes' disk.
 	{"photos", func(a *attacker) {
 		a.swarm(600, func(member, round int) { a.upload(member, fmt.Sprint(member, "-", round)) })
