@@ -32,7 +32,7 @@ func (c *Client) Conflicts() (all []Conflict) {
 	defer c.mu.Unlock()
 	for key, found := range c.conflicts {
 		space := c.space(found.space).replica
-		for each := range c.translator.Burials(found.Conflict, space) {
+		for each := range c.translator.Expand(found.Conflict, space) {
 			named, ok := c.translator.TranslateConflict(space.Record(each.Table, each.ID), each, c.version.Number)
 			if ok && each.Concerns(c.identity.Author) {
 				all = append(all, Conflict{Space: found.space, NamedConflict: named, key: key})
@@ -56,7 +56,11 @@ func (c *Client) DismissConflict(dismissed Conflict) error {
 
 // keepConflicts stores the conflicts that concern this device. One that comes twice has one key.
 func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
+	var losses []lens.Conflict
 	for _, found := range conflicts {
+		losses = append(losses, found.Losses()...)
+	}
+	for _, found := range losses {
 		if !found.Concerns(c.identity.Author) {
 			continue
 		}

@@ -34,6 +34,8 @@ const (
 	perEdit = 25 * time.Microsecond
 	perOp   = 10 * time.Microsecond
 	perByte = 100 * time.Nanosecond
+
+	perMergedByte = 5 * time.Nanosecond
 )
 
 // Edits returns the price of deciding edits that come in so many runs, and take so many bytes unpacked.
@@ -43,6 +45,10 @@ func Edits(runs, edits, bytes int) time.Duration {
 
 // Ops returns the price of so many ops, beyond the first of each edit.
 func Ops(count int) time.Duration { return time.Duration(count) * perOp }
+
+// Merges returns the price of merges that may have to read so many stored bytes. It is the most that they can
+// cost, since they are made later, and on other nodes.
+func Merges(bytes int) time.Duration { return time.Duration(bytes) * perMergedByte }
 
 // Frame returns the price of reading a frame of so many bytes from a device.
 func Frame(bytes int) time.Duration { return perFrame + time.Duration(bytes)*perReadByte }
@@ -65,7 +71,7 @@ var Processors = Lane{}
 // Writes returns the lane of the edits for a shard.
 func Writes(shard uint32) Lane { return Lane{'w', shard} }
 
-// Applies returns the lane of those edits that have turned out, once unpacked, to hold many ops.
+// Applies returns the lane of those edits that have turned out, once unpacked, to hold many ops or merges.
 func Applies(shard uint32) Lane { return Lane{'a', shard} }
 
 // Rules returns the lane of those edits that have turned out to take the rules many steps.

@@ -75,8 +75,8 @@ func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 				Saw:  func(s reference.Stamp) bool { return s.Position <= a.seen || s.Author == name },
 				Head: apps.Head(), Latest: apps.Latest(),
 			})
-			shown := slices.DeleteFunc(slices.Clone(conflicts), func(c lens.Conflict) bool { return real.Merged(&c) })
-			merged += len(conflicts) - len(shown)
+			shown := real.Unmerged(conflicts...)
+			merged += max(len(conflicts)-len(shown), 0)
 			compareConflicts(t, shown, possible)
 		}
 		reader, id := pick(d, apps.Versions()).Number, d.record()

@@ -61,7 +61,7 @@ var holdings = space.Read[holdingQuestion, holding]{Name: "holding", Run: func(r
 		}
 	}
 	for c := range v.Conflicts(v.Departure(wire.Key{Table: table.Slot, ID: q.ID}).Left) {
-		if c.ID == q.ID && !t.Merged(&c) {
+		if c.ID == q.ID && len(t.Unmerged(c)) > 0 {
 			h.Conflicts = append(h.Conflicts, c.Lost.Subject+" to "+c.Won.Subject)
 		}
 	}

@@ -22,6 +22,21 @@ func (t *Translator) MayMerge(op *Op) bool {
 	return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != "" && t.usesBase(set.Slot) })
 }
 
+// MergeSlack returns how many bytes an edit's merges may have to read, beyond a few times its own size.
+func (t *Translator) MergeSlack(ops []Op) (bytes int) {
+	for i := range ops {
+		for _, set := range ops[i].Sets {
+			if set.Base == "" {
+				continue
+			}
+			if s := t.slot(set.Slot); s != nil && s.origin.ruled && !schema.MergeSum.Suits(&s.def.Type) {
+				bytes += slackOf(i)
+			}
+		}
+	}
+	return bytes
+}
+
 // Trim drops the bases that the catalog has no use for, and reports whether there were any.
 func (t *Translator) Trim(ops []Op) (trimmed bool) {
 	for _, op := range ops {

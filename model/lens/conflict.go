@@ -29,7 +29,8 @@ type Conflict struct {
 	// Lost and Won are the two writes. A delete, and work that was lost to one, have only a stamp. A
 	// large value is left empty if an earlier conflict holds it.
 	Lost, Won Cell
-	// Before is, for an overwrite that may have merged, the cells that the merge reads.
+	// Before is, for an overwrite that may have merged, the cells that the merge reads. Won may have overwritten those
+	// too, and one conflict then stands for all: see [Conflict.Losses].
 	Before []Cell
 	// Work is, for a burial or a refusal, what Lost's edit wrote.
 	Work []Op
@@ -43,12 +44,66 @@ func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Positio
 
 // Concerns reports whether the device with this id may have made one of the two edits.
 func (c *Conflict) Concerns(author string) bool {
-	return c.Kind == Deletion || c.Lost.Author == author || c.Won.Author == author
+	return c.Kind == Deletion || slices.Contains(c.Authors(), author)
+}
+
+// Authors returns the devices that made the edits of c, and of the overwrites that it stands for.
+func (c *Conflict) Authors() []string {
+	authors := []string{c.Won.Author}
+	for _, lost := range c.losers() {
+		if !slices.Contains(authors, lost.Author) {
+			authors = append(authors, lost.Author)
+		}
+	}
+	return authors
+}
+
+// Losses returns c and the further overwrites that it stands for, each of which stands only for itself.
+//
+// Suppose that twenty writes wait to merge in an address, and a late one meets them all. Each of its twenty conflicts needs
+// those twenty cells to show that it merged. So only the first conflict is stored, and it marks the other losers among its cells.
+func (c Conflict) Losses() (all []Conflict) {
+	losers := c.losers()
+	c.Before = unmarked(c.Before)
+	for _, c.Lost = range losers {
+		all = append(all, c)
+	}
+	return all
+}
+
+// losers returns Lost, and then the writes that are marked in Before: each With, and each cell that is Reported.
+func (c *Conflict) losers() []Cell {
+	losers := []Cell{c.Lost}
+	for i := range c.Before {
+		cell := &c.Before[i]
+		set := Set{Slot: cell.Slot, Value: cell.Value}
+		if cell.Merge != nil && cell.Merge.With.Position != 0 {
+			losers = append(losers, Cell{Stamp: cell.Merge.With, Set: set})
+		}
+		if cell.Reported {
+			losers = append(losers, Cell{Stamp: cell.Stamp, Set: set})
+		}
+	}
+	return losers
+}
+
+// unmarked returns a copy of some cells in which no loser is marked.
+func unmarked(cells []Cell) []Cell {
+	cells = slices.Clone(cells)
+	for i := range cells {
+		c := &cells[i]
+		if c.Reported = false; c.contested() {
+			c.Merge = &Merge{Contested: c.Merge.Contested, Horizon: c.Merge.Horizon}
+		} else {
+			c.Merge = nil
+		}
+	}
+	return cells
 }
 
 // What one write adds in conflicts is bounded by its own size. The first conflict that a cell loses
 // holds its value, which its own writer has paid for, and likewise the first that it wins. All else
-// comes out of an allowance. Without one, many small edits over one large value would each copy it.
+// comes out of an allowance, as do both values of a merge that clashed. Without one, many small edits over one large value would each copy it.
 const (
 	allowanceBytes  = 8 << 10
 	allowanceFactor = 8   // times the size of the write's value
@@ -57,8 +112,9 @@ const (
 )
 
 // findConflicts appends a conflict for each write that this one overwrites unseen, and marks the losers.
-func (w *write) findConflicts(cells []Cell, conflicts []Conflict) []Conflict {
-	allowance, first := allowanceBytes+allowanceFactor*len(w.cell.Value), len(conflicts)
+// written is the size of its value before any merge.
+func (w *write) findConflicts(cells []Cell, written int, conflicts []Conflict) []Conflict {
+	allowance, first := allowanceBytes+allowanceFactor*written, len(conflicts)
 	afford := func(bytes int) bool {
 		if bytes > allowance {
 			return false
@@ -67,14 +123,15 @@ func (w *write) findConflicts(cells []Cell, conflicts []Conflict) []Conflict {
 		return true
 	}
 	side := func(stamp Stamp, set *Set, repeat bool) Cell {
-		if repeat && len(set.Value) > smallValueBytes && !afford(len(set.Value)) {
+		if (repeat || w.clashed) && len(set.Value) > smallValueBytes && !afford(len(set.Value)) {
 			return Cell{Stamp: stamp, Set: Set{Slot: set.Slot}}
 		}
 		return Cell{Stamp: stamp, Set: Set{Slot: set.Slot, Value: set.Value}}
 	}
 	before, beforeBytes := w.context(cells)
+	var shared []Cell // the first conflict's copy of before
 	for _, i := range w.losers(cells) {
-		lost, stamps := &cells[i], []Stamp{cells[i].Stamp}
+		lost, stamps, at := &cells[i], []Stamp{cells[i].Stamp}, slices.Index(before, cells[i])
 		if lost.Merge != nil {
 			stamps = []Stamp{lost.Merge.With, lost.Stamp}
 		}
@@ -82,15 +139,31 @@ func (w *write) findConflicts(cells []Cell, conflicts []Conflict) []Conflict {
 			if w.saw(&stamp) {
 				continue
 			}
+			if shared != nil && at >= 0 {
+				shared[at].mark(lost, stamp)
+				continue
+			}
 			c := Conflict{Table: w.op.Table, ID: w.op.ID, Lost: side(stamp, &lost.Set, lost.Reported)}
 			c.Won = side(w.cell.Stamp, &w.cell.Set, len(conflicts) > first)
 			if before != nil && c.Won.Value != "" && afford(beforeBytes) {
-				c.Won, c.Before = w.cell, before
+				c.Won, c.Before = w.cell, unmarked(before)
+			}
+			if len(conflicts) == first {
+				shared = c.Before
 			}
 			conflicts, lost.Reported = append(conflicts, c), true
 		}
 	}
 	return conflicts
+}
+
+// mark notes in c, a copy of lost, that the write with this stamp has been overwritten.
+func (c *Cell) mark(lost *Cell, stamp Stamp) {
+	if lost.Reported = true; stamp == lost.Stamp {
+		c.Reported = true
+	} else {
+		c.Merge = lost.Merge
+	}
 }
 
 // losers returns, in order, the indexes of the cells whose authors should hear of the write. One who
@@ -124,6 +197,14 @@ func (w *write) context(cells []Cell) (before []Cell, bytes int) {
 		bytes += stampBytes + len(c.Subject) + len(c.Author) + len(c.Value) + len(c.Base)
 	}
 	return before, bytes
+}
+
+// Unmerged returns those of the [Conflict.Losses] of some conflicts that have not merged.
+func (t *Translator) Unmerged(conflicts ...Conflict) (shown []Conflict) {
+	for _, c := range conflicts {
+		shown = append(shown, slices.DeleteFunc(c.Losses(), func(c Conflict) bool { return t.Merged(&c) })...)
+	}
+	return shown
 }
 
 // Merged reports whether an overwrite turned out to lose nothing, under the lenses of t. Every one is

@@ -129,11 +129,13 @@ func (k *contest) resolve(f *fold) (keeps func(*slot) bool) {
 // mergeOwn merges by the rule of the cell's own slot.
 func (t *trial) mergeOwn() (outcome, bool) {
 	base, theirs, ours := t.at(t.base, t.own).value, t.at(t.before, t.own), t.at(t.ours, t.own).value
-	merged, ok := t.ownRule.merge(t.own, base, theirs.value, ours)
+	merged, clashed, ok := t.ownRule.merge(t.own, base, theirs.value, ours, mergeSlackBytes)
 	if !ok || theirs.untranslated {
 		return outcome{}, false
+	} else if clashed {
+		theirs.value = base // their change does not count as kept
 	}
-	return outcome{t.write(t.before, t.own, merged), t.write(t.base, t.own, kept(t.own, base, theirs.value, ours))}, true
+	return outcome{t.write(t.before, t.own, merged), t.write(t.base, t.own, theirs.value)}, true
 }
 
 // mergeOthers makes the write, and then puts back each contested slot that the author did not
@@ -146,7 +148,7 @@ func (t *trial) mergeOthers() outcome {
 		if base.untranslated || theirs.untranslated || ours.untranslated || same(theirs.value, base.value) {
 			continue
 		}
-		wanted, ok := r.rule.merge(r.slot, base.value, theirs.value, ours.value)
+		wanted, clashed, ok := r.rule.merge(r.slot, base.value, theirs.value, ours.value, mergeSlackBytes)
 		if r.rule == Last {
 			wanted, ok = theirs.value, same(ours.value, base.value) || same(ours.value, theirs.value)
 		}
@@ -156,8 +158,11 @@ func (t *trial) mergeOthers() outcome {
 				o.after = next
 			}
 		}
+		if clashed {
+			theirs = base
+		}
 		if ok {
-			o.theirs = t.write(o.theirs, r.slot, kept(r.slot, base.value, theirs.value, ours.value))
+			o.theirs = t.write(o.theirs, r.slot, theirs.value)
 			settled = append(settled, r.slot)
 		}
 	}

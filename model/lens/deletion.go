@@ -58,13 +58,13 @@ func refusal(r *Record, op *Op, from *Origin, conflicts []Conflict) []Conflict {
 	})
 }
 
-// Burials ranges over the conflicts that c stands for. For a Deletion, there is one for each edit and
+// Expand ranges over the conflicts that c stands for. For a Deletion, there is a burial for each edit and
 // record in which it hid an unseen write, and none once the record is restored. Any other conflict
-// stands for itself.
-func (t *Translator) Burials(c Conflict, src Source) iter.Seq[Conflict] {
+// stands for its [Conflict.Losses].
+func (t *Translator) Expand(c Conflict, src Source) iter.Seq[Conflict] {
 	return func(yield func(Conflict) bool) {
 		if c.Kind != Deletion {
-			yield(c)
+			slices.Values(c.Losses())(yield)
 		} else if r := src.Record(c.Table, c.ID); r.Status() == Deleted && r.Deletion.Position == c.Won.Position {
 			b := burial{t, &c, src, map[key]bool{}, yield}
 			b.search(key{c.Table, c.ID}, r)

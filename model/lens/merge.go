@@ -84,24 +84,24 @@ type write struct {
 	cell Cell // as it will be kept
 	op   *Op
 	from Origin
-	// clashed says that it was merged at once, and replaced a change to one of the items.
+	// clashed says that it was merged at once, and may have undone a part of the other side's change.
 	clashed bool
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
-func (t *Translator) join(cells []Cell, set *Set, op *Op, from *Origin, conflicts []Conflict) ([]Cell, []Conflict) {
+func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, conflicts []Conflict) ([]Cell, []Conflict) {
 	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	}
-	merged := set.Base != "" && w.mergeAtOnce(cells, set.Base)
+	merged := set.Base != "" && w.mergeAtOnce(cells, set.Base, slackOf(index))
 	if merged && !w.clashed || !w.meetsUnseen(cells) {
 		return append(cells, w.cell), conflicts
 	}
 	if set.Base != "" && !merged {
 		w.contest(cells, set.Base)
 	}
-	conflicts = w.findConflicts(cells, conflicts)
+	conflicts = w.findConflicts(cells, len(set.Value), conflicts)
 	cells, _ = t.push(cells, w.cell)
 	return cells, conflicts
 }
@@ -162,7 +162,7 @@ func (t *Translator) lastOverwritten(cells []Cell, s *slot) int {
 
 // mergeAtOnce merges the write with the value in its slot, if that is known without a lens. It reports
 // whether it did, in which case there is no conflict unless it clashed.
-func (w *write) mergeAtOnce(cells []Cell, diff value.Diff) bool {
+func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 	rule, overHTTP := w.rule(w.slot, &w.from), w.from.Launch == 0
 	if rule == Last && !overHTTP {
 		return false
@@ -173,17 +173,19 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff) bool {
 	}
 	last := &cells[i]
 	base, ok := w.baseOf(diff)
-	theirs := last.Value.Decode()
-	if !ok || same(theirs, base) {
-		return ok // an HTTP caller need not send a cursor to show that it saw this value
-	}
-	ours := w.cell.Value.Decode()
-	merged, ok := rule.merge(w.slot, base, theirs, ours)
 	if !ok {
 		return false
 	}
-	w.clashed = w.slot.def.Type.Keyed && !same(kept(w.slot, base, theirs, ours), theirs)
-	w.cell.Value, _ = value.Encode(merged) // it fits the slot
+	if ours := w.cell.Value.Decode(); rule != Last && same(ours, base) {
+		w.cell.Value = last.Value // which is not even decoded, since this can be done to it again and again
+	} else if theirs := last.Value.Decode(); same(theirs, base) {
+		return true // an HTTP caller need not send a cursor to show that it saw this value
+	} else if merged, clashed, ok := rule.merge(w.slot, base, theirs, ours, slack); ok {
+		w.cell.Value, _ = value.Encode(merged) // it fits the slot
+		w.clashed = clashed
+	} else {
+		return false
+	}
 	if !w.saw(&last.Stamp) {
 		w.cell.Merge = &Merge{With: last.Stamp}
 	} else if last.Merge != nil && !w.saw(&last.Merge.With) {
@@ -258,7 +260,7 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	continued = own && !passed && same(earlier.Value.Decode(), base)
 	ok := continued
 	if !continued && c.sums() && earlier.sums() {
-		ours, ok = Sum.merge(s, base, earlier.Value.Decode(), ours)
+		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours, mergeSlackBytes)
 	}
 	first := earlier.Base.Apply(earlier.Value)
 	if !ok || !affordable(first.Decode(), ours) {

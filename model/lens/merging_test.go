@@ -61,9 +61,7 @@ func (c *crew) write(t *tablet, op string, set map[string]any) []lens.Conflict {
 	must.Get(t.Edit(ops, from))
 	conflicts := must.Get(c.Edit(ops, from))
 	for _, conflict := range conflicts {
-		if !c.Translator().Merged(&conflict) {
-			c.shown = append(c.shown, conflict)
-		}
+		c.shown = append(c.shown, c.Translator().Unmerged(conflict)...)
 	}
 	return conflicts
 }
@@ -180,6 +178,129 @@ func TestTextAndSetsKeepEveryAdditionAndRemoval(t *testing.T) {
 				t.Fatalf("seed %d: the %s has\n%q, want\n%q", seed, field, words, wanted)
 			}
 		}
+	}
+}
+
+// A tablet that is online shows the server's text merged with its own edits that are still on their way. The server merges
+// those later, with a text that has changed again, so the two may put concurrent insertions in different orders.
+func TestTextKeepsEveryChangeThatIsMadeOnTopOfAnUnconfirmedMerge(t *testing.T) {
+	type edit struct {
+		ops  []lens.Op
+		from lens.Origin
+	}
+	for seed := range uint64(300) {
+		random, want := rand.New(rand.NewPCG(seed, 4)), map[string]bool{}
+		c := newCrew(map[string]any{"text": ""}, "{create: c, fields: {text: {type: string, merge: text}}}")
+		var queues [3][]edit
+		send := func(who int) {
+			e := queues[who][0]
+			queues[who], c.position, e.from.Position = queues[who][1:], c.position+1, c.position+1
+			c.shown = append(c.shown, must.Get(c.Edit(e.ops, &e.from))...)
+		}
+		for n := range 60 {
+			who := random.IntN(len(queues))
+			if len(queues[who]) > 0 && random.IntN(2) == 0 {
+				send(who)
+				continue
+			}
+			tablet := c.tablet(fmt.Sprint("tablet-", who), 1)
+			for i, e := range queues[who] {
+				e.from.Position = c.position + 1 + uint64(i)
+				must.Get(tablet.Edit(e.ops, &e.from))
+			}
+			// The edit removes a word, adds one, or does both.
+			words, kind := strings.Fields(tablet.read()["text"].(string)), random.IntN(5)
+			i := random.IntN(len(words) + 1)
+			if i < len(words) && kind < 2 {
+				delete(want, words[i])
+				words = slices.Delete(words, i, i+1)
+			}
+			if word := fmt.Sprint("w", n); kind > 0 {
+				want[word], words = true, slices.Insert(words, i, word)
+			}
+			op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"text": strings.Join(words, " ")}, Base: tablet.read()}
+			from := lens.Origin{Seen: c.position, Revision: 1, Stamp: lens.Stamp{Version: 1, Author: tablet.name, Launch: 1}}
+			queues[who] = append(queues[who], edit{must.Get(c.Translator().Resolve(1, []lens.NamedOp{op})), from})
+		}
+		for who := range queues {
+			for len(queues[who]) > 0 {
+				send(who)
+			}
+		}
+		got, wanted := strings.Fields(c.tablet("", 1).read()["text"].(string)), slices.Sorted(maps.Keys(want))
+		if slices.Sort(got); !slices.Equal(got, wanted) || len(c.shown) > 0 {
+			t.Errorf("seed %d: with %d conflicts, the text has\n%q, want\n%q", seed, len(c.shown), got, wanted)
+		}
+	}
+}
+
+// Many tablets have been away together, so each of their writes meets all the earlier ones.
+func TestALongLineOfMergesShowsNoConflict(t *testing.T) {
+	c := newCrew(map[string]any{"s": "a,b,c", "text": "", "set": []any{}},
+		"{create: c, fields: {s: string, text: {type: string, merge: text}, set: {type: array, of: string, merge: set}}}",
+		`{split: c.s, into: [p0, p1, p2], separator: ","}, {alter: c.text, default: ""}, {alter: c.set, default: []}`)
+	var tablets []*tablet
+	for i := range 30 {
+		tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", i), uint32(1+i%2)))
+	}
+	var words []string
+	for n, tablet := range tablets {
+		words = append(words, fmt.Sprint("w", n))
+		c.write(tablet, "update", map[string]any{"text": words[n], "set": []any{words[n]}})
+		c.write(tablets[n%3*2], "update", changePart(tablets[n%3*2], n%3, words[n]))
+	}
+	got := c.tablet("", 1).read()
+	if all := strings.Join(words, " "); got["s"] != "w27,w28,w29" || got["text"] != all || fmt.Sprint(got["set"]) != "["+all+"]" || len(c.shown) > 0 {
+		t.Errorf("the record is %v, with %d conflicts", got, len(c.shown))
+	}
+	// A write that does lose something tells every author, although one conflict is stored.
+	stored := c.write(tablets[0], "update", map[string]any{"s": "x,y,z"})
+	if len(stored) != 1 || !slices.Equal(stored[0].Authors(), []string{"tablet-0", "tablet-2", "tablet-4"}) || len(c.shown) != 20 {
+		t.Errorf("%d conflicts are stored and %d shown", len(stored), len(c.shown))
+	}
+}
+
+// A merge reads the value that it meets, which a small write has not paid for. So an edit gets only so much of that.
+func TestOneSmallEditCannotMakeManyLargeMerges(t *testing.T) {
+	many := make([]any, 900)
+	for i := range many {
+		many[i] = fmt.Sprint(i)
+	}
+	for field, values := range map[string][3]any{
+		"text": {strings.Repeat("a ", 30_000), "p", "q"},
+		"set":  {many, []any{"p"}, []any{"q"}},
+	} {
+		c := newCrew(map[string]any{field: values[0]}, "{create: c, fields: {text: {type: string, merge: text}, set: {type: array, of: string, merge: set}}}")
+		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{field: values[1]}, Base: map[string]any{field: values[2]}}
+		ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{op}))
+		edit := func(ops []lens.Op) (conflicts, bytes int) {
+			c.position++
+			from := &lens.Origin{Revision: 1, Stamp: lens.Stamp{Position: c.position, Version: 1, Author: "ana", Launch: 1}}
+			return len(must.Get(c.Edit(ops, from))), len(c.record().Cells[0].Value)
+		}
+		for range 3 {
+			if conflicts, bytes := edit(ops); conflicts > 0 || bytes < 4000 {
+				t.Errorf("an edit of one op does not merge into the %s", field)
+			}
+		}
+		long := slices.Repeat(ops, lens.MaxOps)
+		if conflicts, bytes := edit(long); conflicts != 1 || bytes > 10 {
+			t.Errorf("a long edit leaves %d bytes of the %s, and %d conflicts", bytes, field, conflicts)
+		}
+		if one, all := c.Translator().MergeSlack(ops), c.Translator().MergeSlack(long); one != 64<<10 || all < 16<<20 || all > 17<<20 {
+			t.Errorf("the edits are charged for %d and %d bytes", one, all)
+		}
+	}
+}
+
+// Each small write clashes with a large text, and leaves it large for the next.
+func TestClashesAreBoundedByTheirEdits(t *testing.T) {
+	c := newCrew(map[string]any{"t": "a. b."}, "{create: c, fields: {t: {type: string, merge: text}}}")
+	ana := c.tablet("ana", 1)
+	c.write(c.tablet("bo", 1), "update", map[string]any{"t": ". b. a " + strings.Repeat("x ", 20_000)})
+	conflicts := c.write(ana, "update", map[string]any{"t": ". b."})
+	if len(conflicts) != 1 || len(wire.AppendConflict(&conflicts[0], nil)) > 1000 {
+		t.Errorf("there are %d conflicts, or one is large", len(conflicts))
 	}
 }
 

@@ -10,7 +10,7 @@ const longChain = 32
 
 // Apply applies an op that has been decided as applied. index is the op's place in its edit. It
 // appends to conflicts each cell that the op's author had not seen, and whose slot the op sets
-// directly or through lenses. [Translator.Burials] and [Translator.Merged] say which of them to show.
+// directly or through lenses. [Translator.Expand] and [Translator.Merged] say which of them to show.
 //
 // Apply changes r.Cells in place. It runs no lens, and its result is the same under every later catalog.
 func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts []Conflict) []Conflict {
@@ -35,7 +35,7 @@ func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts
 	plain := true // every cell has simply been added
 	r.Cells = slices.Grow(r.Cells, len(op.Sets))
 	for i := range op.Sets {
-		r.Cells, conflicts = t.join(r.Cells, &op.Sets[i], op, from, conflicts)
+		r.Cells, conflicts = t.join(r.Cells, &op.Sets[i], op, index, from, conflicts)
 		plain = plain && r.Cells[len(r.Cells)-1].Merge == nil
 		if s := t.slot(op.Sets[i].Slot); s != nil && len(s.route) > 0 {
 			lensed = s.graph

@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"math/bits"
 	"reflect"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -23,7 +24,7 @@ const (
 // rules has, for each rule, its name and its three-way merge.
 var rules = [...]struct {
 	name  schema.MergeRule
-	merge func(base, theirs, ours any) (any, bool)
+	merge func(base, theirs, ours any) (merged any, clashed, ok bool)
 }{
 	Last:    {},
 	Text:    {schema.MergeText, threeway.Text},
@@ -41,48 +42,66 @@ func ruleNamed(name schema.MergeRule) Rule {
 }
 
 const (
-	// mergeSlackBytes is how much larger than twice a write the values that it merges with may be. A
-	// small edit that met a huge value would otherwise cost as much as a huge edit, again and again.
+	// mergeSlackBytes is how much larger than a write the values that it merges with may be. A small edit that
+	// met a huge value would otherwise cost as much as a huge edit, again and again.
 	mergeSlackBytes = 64 << 10
+	// leastSlackBytes is what the later ops of a long edit get: see [slackOf].
+	leastSlackBytes = 4 << 10
+	// itemBytes is how many bytes of text take as long to merge as one item of an array.
+	itemBytes = 64
 	// maxMergedBytes keeps a merged value small enough for an edit to write it back.
 	maxMergedBytes = 1000 << 10
 )
 
+// slackOf returns the slack of the op at an index of its edit. It falls, or one small edit could make thousands of costly merges.
+func slackOf(index int) int { return max(mergeSlackBytes/(index+1), leastSlackBytes) }
+
 // merge combines two changes to the value of a slot, each made from base without sight of the other.
-func (r Rule) merge(s *slot, base, theirs, ours any) (merged any, ok bool) {
+func (r Rule) merge(s *slot, base, theirs, ours any, slack int) (merged any, clashed, ok bool) {
 	switch {
 	case int(r) >= len(rules) || r == Last:
-		return nil, false
+		return nil, false, false
 	case same(theirs, base):
-		return ours, true
+		return ours, false, true
 	case same(ours, base), same(ours, theirs) && r != Sum:
-		return theirs, true
-	case !affordable(theirs, ours):
-		return nil, false
+		return theirs, false, true
+	case bulk(theirs) > slack+bulk(base)+2*bulk(ours):
+		return nil, false, false
 	}
+	merge := rules[r].merge
 	if s.def.Type.Keyed {
-		merged, _, ok = threeway.Items(base, theirs, ours)
-	} else {
-		merged, ok = rules[r].merge(base, theirs, ours)
+		merge = threeway.Items
 	}
-	return merged, ok && (merged == nil || fits(&s.def.Type, merged) && size(merged) <= maxMergedBytes)
+	merged, clashed, ok = merge(base, theirs, ours)
+	return merged, clashed, ok && (merged == nil || fits(&s.def.Type, merged) && size(merged) <= maxMergedBytes)
 }
 
-// kept returns theirs, if a merge that gave a result lost none of their changes, and else the base.
-// Only items with ids can merge and still lose one.
-func kept(s *slot, base, theirs, ours any) any {
-	if s.def.Type.Keyed {
-		if _, clashed, _ := threeway.Items(base, theirs, ours); clashed {
-			return base
+// bulk measures the work of merging a value.
+func bulk(v any) int { return size(v) + itemBytes*itemsIn(v) }
+
+// itemsIn counts the items of arrays and the members of objects, at any depth.
+func itemsIn(v any) (count int) {
+	switch v := v.(type) {
+	case []any:
+		for _, item := range v {
+			count += 1 + itemsIn(item)
+		}
+	case map[string]any:
+		for _, member := range v {
+			count += 1 + itemsIn(member)
 		}
 	}
-	return theirs
+	return count
 }
 
-// affordable reports whether a write of ours may pay for work on another value.
-func affordable(other, ours any) bool { return size(other) <= mergeSlackBytes+2*size(ours) }
+// affordable reports whether a cell that holds ours may keep a base.
+func affordable(base, ours any) bool { return size(base) <= mergeSlackBytes+2*size(ours) }
 
+// size returns how many bytes a value takes on the wire.
 func size(v any) int {
+	if s, ok := v.(string); ok {
+		return 1 + (bits.Len(uint(len(s))|1)+6)/7 + len(s) // a tag, a varint and the text
+	}
 	raw, _ := value.Encode(v) // it came from a cell or a fold
 	return len(raw)
 }

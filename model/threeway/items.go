@@ -24,7 +24,7 @@ func Items(base, theirs, ours any) (merged any, clashed, ok bool) {
 		clashed = clashed || revived || o[id] == nil && t[id] != nil && differ(t[id], b[id])
 		return revived
 	})
-	order, _ := Set(ids[0], ids[1], ids[2])
+	order, _, _ := Set(ids[0], ids[1], ids[2])
 	items := order.([]any)
 	for i, id := range items {
 		if t[id] == nil || o[id] == nil {

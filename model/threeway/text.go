@@ -1,6 +1,7 @@
 package threeway
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -12,22 +13,24 @@ import (
 // A word of the base is dropped if either side dropped it, and every word that either side added is
 // kept. So where both changed the same word, both of the new ones appear, theirs first. A word is
 // never cut, since "12.5" changed to "13.5" and to "12.7" must not give "13.7".
-func Text(base, theirs, ours any) (any, bool) {
-	old := words(text(base))
-	sides := [2][]hunk{diffWords(old, words(text(theirs))), diffWords(old, words(text(ours)))}
+//
+// clashed says that the result may still have a word that one side removed: see [follow].
+//
+// Theirs may be far longer than the other two, which the writer has paid for. So it is only scanned, and never
+// cut into a list of words.
+func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
+	old := slices.Collect(words(text(base)))
+	sides := [2][]hunk{diffWords(old, text(theirs)), diffWords(old, text(ours))}
 	slide(old, sides[0], sides[1])
+	clashed = follow(old, sides)
 	var out strings.Builder
-	emit := func(run []string) {
-		if len(run) == 0 {
-			return
-		}
+	out.Grow(len(text(theirs)) + len(text(ours)))
+	emit := func(run string) {
 		// Words that were not neighbours on either side must not run together.
-		if s := out.String(); s != "" && !isSpace(s[len(s)-1]) && !standsApart(run[0], 0) {
+		if s := out.String(); run != "" && s != "" && !isSpace(s[len(s)-1]) && !standsApart(firstWord(run), 0) {
 			out.WriteByte(' ')
 		}
-		for _, word := range run {
-			out.WriteString(word)
-		}
+		out.WriteString(run)
 	}
 	dropped := 0 // the words of the base before this one have been replaced
 	for i := 0; i <= len(old); i++ {
@@ -39,37 +42,42 @@ func Text(base, theirs, ours any) (any, bool) {
 			}
 		}
 		switch their, our := here[0], here[1]; {
-		case hasPrefix(our.words, their.words):
-			emit(our.words)
-		case hasPhrase(their.words, our.words):
-			emit(their.words)
+		case hasPrefix(our.text, their.text):
+			emit(our.text)
+		case hasPhrase(their.text, our.text):
+			emit(their.text)
 		case their.to > i && our.to == i: // what was put before a word goes before what replaced it
-			emit(our.words)
-			emit(their.words)
+			emit(our.text)
+			emit(their.text)
 		default:
-			emit(their.words)
-			emit(our.words)
+			emit(their.text)
+			emit(our.text)
 		}
 		if i < len(old) && i >= dropped {
-			emit(old[i : i+1])
+			emit(old[i])
 		}
 	}
 	if out.Len() == 0 && ours == nil {
-		return nil, true
+		return nil, clashed, true
 	}
-	return out.String(), true
-}
-
-func hasPrefix(all, start []string) bool {
-	return len(start) <= len(all) && slices.Equal(all[:len(start)], start)
+	return out.String(), clashed, true
 }
 
 // hasPhrase reports whether a run of words has another in it, which has at least two real words. One
 // word would prove nothing: "a" may be the first key of "all", and the next key would then change it.
-func hasPhrase(all, phrase []string) bool {
-	real, _ := withoutSpaces(phrase, 0, len(phrase))
-	const mark = "\xff" // which no text has
-	return len(real) > 1 && strings.Contains(mark+strings.Join(all, mark)+mark, mark+strings.Join(phrase, mark)+mark)
+func hasPhrase(all, phrase string) bool {
+	if len(phrase) > len(all) || len(realWords(phrase, 0, len(phrase), 2)) < 2 || !strings.Contains(all, phrase) {
+		return false
+	}
+	marked := func(s string) string {
+		const mark = 0xff // which no text has
+		b := append(make([]byte, 0, 2*len(s)+1), mark)
+		for word := range words(s) {
+			b = append(append(b, word...), mark)
+		}
+		return string(b)
+	}
+	return strings.Contains(marked(all), marked(phrase))
 }
 
 // slide settles which of two equal words somebody is still typing. The base is "a", theirs is "a leak a"
@@ -78,44 +86,88 @@ func hasPhrase(all, phrase []string) bool {
 func slide(old []string, theirs, ours []hunk) {
 	grown := map[int]bool{}
 	for _, h := range ours {
-		grown[h.to] = grown[h.to] || h.to == h.from+1 && len(h.words) > 0 && strings.HasPrefix(h.words[0], old[h.from])
+		grown[h.to] = grown[h.to] || h.to == h.from+1 && strings.HasPrefix(firstWord(h.text), old[h.from])
 	}
 	for i, h := range theirs {
-		last, free := len(h.words)-1, i == 0 || theirs[i-1].to < h.from-1
-		if h.from == h.to && grown[h.to] && free && h.words[last] == old[h.from-1] {
-			theirs[i] = hunk{h.from - 1, h.from - 1, slices.Concat(h.words[last:], h.words[:last])}
+		if free := i == 0 || theirs[i-1].to < h.from-1; h.from != h.to || !grown[h.to] || !free {
+			continue
+		}
+		word := old[h.from-1]
+		if rest := len(h.text) - len(word); hasAt(h.text, rest, word) {
+			theirs[i] = hunk{h.from - 1, h.from - 1, word + h.text[:rest]}
 		}
 	}
 }
 
-// words cuts text into words, and each space counts as one. Punctuation that ends a word is a word of its own,
-// and so is each Chinese or Japanese character, as those are written without spaces. No cut falls
+// words ranges over the words of a text, and each space counts as one. Punctuation that ends a word is a word of
+// its own, and so is each Chinese or Japanese character, as those are written without spaces. No cut falls
 // inside a letter with its accents, or inside an emoji.
-func words(s string) (all []string) {
-	start := 0
-	for i := 1; i <= len(s); i++ {
-		if i == len(s) || isSpace(s[i-1]) || standsApart(s, i) {
-			all, start = append(all, s[start:i]), i
+func words(s string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for s != "" {
+			word := firstWord(s)
+			if s = s[len(word):]; !yield(word) {
+				return
+			}
 		}
 	}
-	return all
 }
+
+func firstWord(s string) string {
+	end := min(1, len(s))
+	for !isCut(s, end) {
+		end++
+	}
+	return s[:end]
+}
+
+// isCut reports whether a word of s starts or ends at i.
+func isCut(s string, i int) bool {
+	return i == 0 || i == len(s) || isSpace(s[i-1]) || standsApart(s, i)
+}
+
+// hasAt reports whether s has these words at i.
+func hasAt(s string, i int, words ...string) bool {
+	for _, word := range words {
+		end := i + len(word)
+		// The same bytes are two words if they end with punctuation that stands apart here.
+		if i < 0 || !strings.HasPrefix(s[i:], word) || !isCut(s, i) || !isCut(s, end) || len(word) > 1 && isCut(s, end-1) {
+			return false
+		}
+		i = end
+	}
+	return true
+}
+
+// hasPrefix reports whether a run of words begins with all the words of another.
+func hasPrefix(all, start string) bool {
+	return strings.HasPrefix(all, start) && hasAt(all, 0, slices.Collect(words(start))...)
+}
+
+const (
+	spaces      = "\t\n\v\f\r "
+	punctuation = ".,;:!?"
+)
 
 func isSpace(b byte) bool { return b == ' ' || '\t' <= b && b <= '\r' }
 
 // standsApart reports whether what starts at s[i] needs no space before it to be a word of its own.
 func standsApart(s string, i int) bool {
-	if s[i] < utf8.RuneSelf {
-		return isSpace(s[i]) || strings.IndexByte(".,;:!?", s[i]) >= 0 && (i+1 == len(s) || isSpace(s[i+1]))
+	switch b := s[i]; {
+	case b >= utf8.RuneSelf:
+		r, _ := utf8.DecodeRuneInString(s[i:])
+		return 0x3041 <= r && r <= 0x3096 || 0x30a1 <= r && r <= 0x30fa || 0x4e00 <= r && r <= 0x9fff
+	case b > '?':
+		return false
+	default:
+		return isSpace(b) || (i+1 == len(s) || isSpace(s[i+1])) && strings.IndexByte(punctuation, b) >= 0
 	}
-	r, _ := utf8.DecodeRuneInString(s[i:])
-	return 0x3041 <= r && r <= 0x3096 || 0x30a1 <= r && r <= 0x30fa || 0x4e00 <= r && r <= 0x9fff
 }
 
 // A hunk replaces the words of the base from one index up to another.
 type hunk struct {
 	from, to int
-	words    []string
+	text     string
 }
 
 // maxDiffSteps bounds the search for the fewest changes. Texts that differ by more words than this
@@ -124,44 +176,50 @@ const maxDiffSteps = 512
 
 // diffWords returns the hunks that turn a into b, in order. Only real words are lined up. If spaces
 // were too, two rewrites of a sentence would be shuffled together word by word.
-func diffWords(a, b []string) (hunks []hunk) {
-	start, end := sharedEnds(a, b)
-	x, y := start, start
-	gap := func(toX, toY int) {
-		first, last := sharedEnds(a[x:toX], b[y:toY])
-		if h := (hunk{x + first, toX - last, b[y+first : toY-last]}); h.from < h.to || len(h.words) > 0 {
-			hunks = append(hunks, h)
+func diffWords(a []string, b string) (hunks []hunk) {
+	// trim sets aside the words that a[x:toX] and b[y:toY] share at their start, and then at their end.
+	trim := func(x, toX, y, toY int) (int, int, int, int) {
+		for x < toX && y+len(a[x]) <= toY && hasAt(b, y, a[x]) {
+			x, y = x+1, y+len(a[x])
 		}
-		x, y = toX+1, toY+1
+		for x < toX && y+len(a[toX-1]) <= toY && hasAt(b, toY-len(a[toX-1]), a[toX-1]) {
+			toX, toY = toX-1, toY-len(a[toX-1])
+		}
+		return x, toX, y, toY
 	}
-	wordsA, atA := withoutSpaces(a, start, len(a)-end)
-	wordsB, atB := withoutSpaces(b, start, len(b)-end)
+	x, endX, y, endY := trim(0, len(a), 0, len(b))
+	gap := func(toX, toY int) {
+		if x, toX, y, toY := trim(x, toX, y, toY); x < toX || y < toY {
+			hunks = append(hunks, hunk{x, toX, b[y:toY]})
+		}
+	}
+	var wordsA, wordsB []string
+	var atA []int
+	for i := x; i < endX; i++ {
+		if !isSpace(a[i][0]) {
+			wordsA, atA = append(wordsA, a[i]), append(atA, i)
+		}
+	}
+	atB := realWords(b, y, endY, len(wordsA)+maxDiffSteps+1) // with so many, nothing can be matched
+	for _, at := range atB {
+		wordsB = append(wordsB, firstWord(b[at:]))
+	}
 	for _, m := range matches(wordsA, wordsB) {
 		gap(atA[m[0]], atB[m[1]])
+		x, y = atA[m[0]]+1, atB[m[1]]+len(wordsB[m[1]])
 	}
-	gap(len(a)-end, len(b)-end)
+	gap(endX, endY)
 	return hunks
 }
 
-// sharedEnds returns how many words two texts share at their start, and then at their end.
-func sharedEnds(a, b []string) (start, end int) {
-	for start < min(len(a), len(b)) && a[start] == b[start] {
-		start++
-	}
-	for start+end < min(len(a), len(b)) && a[len(a)-1-end] == b[len(b)-1-end] {
-		end++
-	}
-	return start, end
-}
-
-// withoutSpaces returns the real words in a stretch of a text, and their indexes.
-func withoutSpaces(all []string, from, to int) (words []string, indexes []int) {
-	for i := from; i < to; i++ {
-		if !isSpace(all[i][0]) {
-			words, indexes = append(words, all[i]), append(indexes, i)
+// realWords returns where the words of s[from:to] start that are not spaces, up to a limit.
+func realWords(s string, from, to, limit int) (starts []int) {
+	for at := from; at < to && len(starts) < limit; at += len(firstWord(s[at:])) {
+		if !isSpace(s[at]) {
+			starts = append(starts, at)
 		}
 	}
-	return words, indexes
+	return starts
 }
 
 // matches returns a longest common subsequence of a and b, as pairs of indexes in order. It is the
@@ -177,8 +235,11 @@ func matches(a, b []string) (found [][2]int) {
 		}
 		return reach[d-1][i-1] + 1, i - 1
 	}
-	for d := 0; d <= maxDiffSteps && min(len(a), len(b)) > 0; d++ {
-		reach = append(reach, make([]int, d+1))
+	if min(len(a), len(b)) == 0 || len(b)-len(a) > maxDiffSteps {
+		return nil
+	}
+	for d := 0; d <= maxDiffSteps; d++ {
+		reach = append(reach, make([]int, min(d, len(a))+1))
 		for i := range reach[d] {
 			x, _ := enter(d, i)
 			y := x + d - 2*i

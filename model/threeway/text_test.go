@@ -26,7 +26,7 @@ func TestABacklogOfKeystrokesKeepsBothSentences(t *testing.T) {
 		var merged any = head + theirs + tail
 		typed := ""
 		for _, key := range ours {
-			merged, _ = Text(head+typed+tail, merged, head+typed+string(key)+tail)
+			merged, _, _ = Text(head+typed+tail, merged, head+typed+string(key)+tail)
 			typed += string(key)
 		}
 		if want := head + theirs + " " + ours + tail; merged != want {

@@ -1,9 +1,9 @@
 // Package threeway combines two changes to one value, each made from the same base without sight of
 // the other. "Theirs" is the one that was logged first, and "ours" the one that meets it.
 //
-// Each function takes values that are null or of one type, and returns false if it cannot keep both
-// changes. spec/lenses.md, section 8.5, is the normative text, and js/client/src/lens has the same
-// functions. Package lens decides when to call them.
+// Each function takes values that are null or of one type, and says whether it has a result. A result
+// that may lack a part of one side's change has clashed, and is a conflict too. spec/lenses.md, section 8.5, is
+// the normative text, and js/client/src/lens has the same functions. Package lens decides when to call them.
 package threeway
 
 import (
@@ -14,19 +14,19 @@ import (
 )
 
 // Sum adds our difference to their value. It takes an empty base for zero. To clear the field is not a difference, so it cannot merge.
-func Sum(base, theirs, ours any) (any, bool) {
+func Sum(base, theirs, ours any) (merged any, clashed, ok bool) {
 	b, _ := base.(float64)
 	t, theirsSet := theirs.(float64)
 	o, oursSet := ours.(float64)
 	sum := t + (o - b)
-	return sum, theirsSet && oursSet && !math.IsInf(sum, 0)
+	return sum, false, theirsSet && oursSet && !math.IsInf(sum, 0)
 }
 
 // Set keeps a member of the base unless a side removed it, and adds what either side added.
 //
 // The order is theirs, with our additions at the end. If we changed which member comes first, or
 // reordered the old ones, it is ours instead: an app from before a wrap sees only the first.
-func Set(base, theirs, ours any) (any, bool) {
+func Set(base, theirs, ours any) (_ any, clashed, ok bool) {
 	b, t, o := membersOf(base), membersOf(theirs), membersOf(ours)
 	lead, other := t, o
 	if len(b.keys) > 0 && len(o.keys) > 0 && o.keys[0] != b.keys[0] || !slices.Equal(b.among(o), o.among(b)) {
@@ -47,9 +47,9 @@ func Set(base, theirs, ours any) (any, bool) {
 		delete(other.items, key)
 	}
 	if len(merged) == 0 && ours == nil {
-		return nil, true
+		return nil, false, true
 	}
-	return merged, true
+	return merged, false, true
 }
 
 // members are the distinct items of an array, by their encoding.

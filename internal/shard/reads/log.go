@@ -142,7 +142,7 @@ func (s *scene) conflicts(end uint64, wanted func(recordKey) bool) (page []lens.
 		if through = c.Position(); s.cameBackWith(&c) {
 			continue
 		}
-		for c := range s.t.Burials(c, s) {
+		for c := range s.t.Expand(c, s) {
 			if named, shown := s.translateConflict(c); shown {
 				room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + len(c.Lost.Value) + len(c.Won.Value) + 2*weighOps(named.Work))
 				page = append(page, named)

@@ -73,7 +73,7 @@ func (s *scene) replay(records map[recordKey]*past, position uint64) {
 
 // advance applies the op with this index in the edit at a place. The shard has found its conflicts.
 func (s *scene) advance(p *past, op *lens.Op, index int, at place) {
-	if p == nil {
+	if s.use(0); p == nil || s.stopped != nil { // a merge can take long, and use no memory
 		return
 	}
 	s.t.Apply(p.then, op, index, at.made(), nil)

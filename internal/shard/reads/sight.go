@@ -26,7 +26,7 @@ var Sighted = define("sighted", func(s *scene) ([]uint64, *model.Problem) {
 	sight, seen := s.sightOf(s.Uncursored.Writer), make([]uint64, len(s.Uncursored.Bodies))
 	for i, body := range s.Uncursored.Bodies {
 		var edit wire.Edit
-		if s.worked < editWork && edit.Decode(string(body)) == nil { // past that, it is better to infer nothing than to fail
+		if s.use(0); !s.omitting() && edit.Decode(string(body)) == nil { // past that, it is better to infer nothing than to fail
 			seen[i] = sight.next(s.Uncursored.Versions[i], edit.Ops)
 		}
 	}

@@ -190,19 +190,19 @@ func (c *Client) submit(ctx context.Context, s Submission) (outcomes []wire.Outc
 }
 
 // A load is what a proposal holds.
-type load struct{ runs, edits, ops, bytes int }
+type load struct{ runs, edits, ops, bytes, mergeSlack int }
 
 // reaches reports whether it has one part in share of what a proposal may hold.
 func (l *load) reaches(share int) bool {
 	return l.runs*share >= proposalRuns || l.ops*share >= proposalOps || l.bytes*share >= proposalBytes
 }
 
-// turn charges for the ops that nobody could count while the edits were packed.
+// turn charges for the ops and merges that nobody could count while the edits were packed.
 func (l *load) turn(ctx context.Context, account *budget.Account, shard uint32) (done func(), err error) {
-	if l.ops <= l.edits {
+	if l.ops <= l.edits && l.mergeSlack == 0 {
 		return func() {}, nil
 	}
-	return account.Turn(ctx, budget.Applies(shard), budget.Ops(l.ops-l.edits))
+	return account.Turn(ctx, budget.Applies(shard), budget.Ops(l.ops-l.edits)+budget.Merges(l.mergeSlack))
 }
 
 func (c *Client) knows(version uint32) bool { return c.Translator().Catalog().Version(version) != nil }
@@ -305,7 +305,7 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 			j.Code, j.Reason = check(t, in.Version, body, &edit)
 		}
 		if work.edits, work.ops = work.edits+1, work.ops+1; j.Code == "" {
-			work.ops += len(edit.Ops) - 1
+			work.ops, work.mergeSlack = work.ops+len(edit.Ops)-1, work.mergeSlack+t.MergeSlack(edit.Ops)
 		} else {
 			j.Reason = strings.ToValidUTF8(j.Reason[:min(len(j.Reason), maxReasonBytes)], "")
 			out.Refused, out.Drafts = append(out.Refused, j), append(out.Drafts, draft)

@@ -43,14 +43,22 @@ type chunk struct {
 }
 
 func (c *chunk) append(b []byte) []byte {
-	b = wire.AppendList(wire.AppendUint(b, c.time), c.authors, func(a *string, b []byte) []byte { return wire.AppendString(b, *a) })
+	b = appendAuthors(wire.AppendUint(b, c.time), c.authors)
 	return c.all.Append(c.common.Append(b))
 }
 
 func (c *chunk) read(r *wire.Reader) {
-	c.time, c.authors = r.Uint(), wire.ReadList(r, func(a *string, r *wire.Reader) { *a = r.Text() })
+	c.time, c.authors = r.Uint(), readAuthors(r)
 	c.common.Read(r)
 	c.all.Read(r)
+}
+
+func appendAuthors(b []byte, authors []string) []byte {
+	return wire.AppendList(b, authors, func(a *string, b []byte) []byte { return wire.AppendString(b, *a) })
+}
+
+func readAuthors(r *wire.Reader) []string {
+	return wire.ReadList(r, func(a *string, r *wire.Reader) { *a = r.Text() })
 }
 
 // unpackConflicts decodes what each conflict has on its outside, and no more.
@@ -147,7 +155,7 @@ func (v *View) encodedConflicts(from place, author string) iter.Seq[foundConflic
 				if c.position > v.conflicted() {
 					return // a large fold has begun to write these
 				}
-				if c.compare(from) >= 0 && (author == "" || c.common || slices.Contains(c.authors[:], author)) && !yield(c) {
+				if c.compare(from) >= 0 && (author == "" || c.common || slices.Contains(c.authors, author)) && !yield(c) {
 					return
 				}
 			}
@@ -160,17 +168,17 @@ func (v *View) encodedConflicts(from place, author string) iter.Seq[foundConflic
 type foundConflict struct {
 	place
 	encoded string
-	authors [2]string
+	authors []string
 	common  bool
 }
 
 func (c *foundConflict) append(b []byte) []byte {
-	b = wire.AppendString(wire.AppendString(c.record.Append(wire.AppendUint(b, c.position)), c.authors[0]), c.authors[1])
+	b = appendAuthors(c.record.Append(wire.AppendUint(b, c.position)), c.authors)
 	return wire.AppendString(wire.AppendBool(b, c.common), c.encoded)
 }
 
 func (c *foundConflict) read(r *wire.Reader) {
-	c.place, c.authors = place{r.Uint(), wire.ReadKey(r)}, [2]string{r.Text(), r.Text()}
+	c.place, c.authors = place{r.Uint(), wire.ReadKey(r)}, readAuthors(r)
 	c.common, c.encoded = r.Bool(), r.Text()
 }
 
@@ -193,7 +201,7 @@ func (s *sorter) add(c *lens.Conflict) {
 	encoded, own := string(s.scratch), lens.Conflict{}
 	r := wire.NewReader(encoded)
 	wire.ReadConflict(&own, &r)
-	s.found = append(s.found, foundConflict{placeOf(&own), encoded, [2]string{own.Lost.Author, own.Won.Author}, c.Concerns("")})
+	s.found = append(s.found, foundConflict{placeOf(&own), encoded, own.Authors(), c.Concerns("")})
 	if s.bytes += len(encoded); s.bytes > 2*s.maxBytes {
 		s.shed()
 	}

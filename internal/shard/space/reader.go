@@ -209,6 +209,15 @@ func (r *Reader) Use(bytes int) error {
 	return nil
 }
 
+// mayGoOn is called before each op that a read replays. Merges take time without memory, and a read that
+// has become slow must wait for its subject's others.
+func (r *Reader) mayGoOn() bool {
+	if r.err == nil {
+		r.err = r.Use(0)
+	}
+	return r.err == nil
+}
+
 // metered runs a read at a subject's expense, on this node's budget. It fails if the subject has no time left.
 func (r *Reader) metered(payer string, run func() ([]byte, error)) (_ []byte, err error) {
 	if payer == "" {

@@ -215,7 +215,7 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 		}
 	}
 	for _, t := range own {
-		if t.from.Position > asOf {
+		if t.from.Position > asOf && v.reader.mayGoOn() {
 			if conflicts = v.reader.translator.Apply(record, &t.op, t.index, t.from, conflicts); t.op.Kind == lens.Arrive {
 				conflicts = append(conflicts, t.op.Carried.Conflicts...)
 			}

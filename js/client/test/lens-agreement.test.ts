@@ -26,7 +26,7 @@ test("agrees with Go on random histories", { timeout: TIME_LIMIT_MS }, async ({ 
   const counts: Record<string, number> = {};
   for await (const script of randomScripts(EDITS, SEED)) {
     play(script);
-    for (const step of script.steps) {
+    for (const step of script.name === "texts" ? [] : script.steps) {
       const empty = ["{}", "[]", "null"].includes(JSON.stringify(step.want));
       const outcome = step.do === "edit" ? `edit: ${step.want}` : step.do + (empty ? ": none" : "");
       counts[outcome] = (counts[outcome] ?? 0) + 1;

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { compose, rowsOf, type Documents } from "../src/lens/composite.js";
-import { NOBODY, Catalog, Translator, decide } from "../src/lens/index.js";
+import { NOBODY, Catalog, Translator, decide, losses } from "../src/lens/index.js";
 import { merged } from "../src/lens/merge.js";
 import type { Conflict, Entry, Op, Source, StoredRecord, Write } from "../src/lens/index.js";
 import { encodeUtf8 } from "../src/platform.js";
@@ -133,7 +133,9 @@ export class Player implements Source {
 
   private shown(): Conflict[] {
     const { nodes, deletions } = this.translator;
-    return this.conflicts.flatMap((c) => (merged(nodes, c) ? [] : deletions.burials(c, this)));
+    return this.conflicts
+      .flatMap(losses)
+      .flatMap((c) => (merged(nodes, c) ? [] : deletions.burials(c, this)));
   }
 
   private edit(step: Step): string {

@@ -97,9 +97,7 @@ func BenchmarkBases(b *testing.B) {
 					}
 					for _, c := range s.conflicts {
 						if c.Kind == lens.Overwrite {
-							if stored++; !m.translator.Merged(&c) {
-								shown++
-							}
+							stored, shown = stored+float64(len(c.Losses())), shown+float64(len(m.translator.Unmerged(c)))
 						}
 					}
 				}

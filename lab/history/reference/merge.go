@@ -104,8 +104,12 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 	return merged, ok && (merged == nil || holds(t.slot(slot).Type, merged))
 }
 
-// clashes reports whether a merge that gave a result still replaced one of their changes.
-func (t *Translator) clashes(slot schema.Slot, base, theirs, ours any) bool {
+// clashes reports whether a merge that gave a result may still lack one of the changes.
+func (t *Translator) clashes(rule schema.MergeRule, slot schema.Slot, base, theirs, ours any) bool {
+	if t.slot(slot).Type.Kind == schema.String {
+		_, clashed, _ := threeway.Text(base, theirs, ours)
+		return clashed && rule == schema.MergeText && !reflect.DeepEqual(ours, theirs)
+	}
 	_, clashed, _ := threeway.Items(base, theirs, ours)
 	return clashed && t.slot(slot).Type.Keyed
 }
@@ -133,7 +137,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 	}
 	m.kept = func(schema.Slot) bool { return false }
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
-		if !t.clashes(c.slot, *set.Base, met[len(met)-1].value, set.Value) {
+		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
 		}
 	} else if set.Base != nil && len(m.rivals) > 0 {
@@ -165,7 +169,7 @@ func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bo
 	if last.slot != c.slot || last.contested != nil {
 		return false
 	}
-	if reflect.DeepEqual(last.value, base) {
+	if unchanged := rule != "" && reflect.DeepEqual(c.value, base); !unchanged && reflect.DeepEqual(last.value, base) {
 		return rule != "" || from.Launch == 0
 	}
 	merged, ok := t.merge(rule, c.slot, base, last.value, c.value)
@@ -320,7 +324,7 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 					return fixed && !same(after[other].value, next[other].value)
 				})
 		}
-		if ok && t.clashes(slot, b.value, th.value, o.value) {
+		if ok && t.clashes(c.contested[slot], slot, b.value, th.value, o.value) {
 			th = b
 		}
 		if ok {
@@ -329,7 +333,7 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	}
 	if merged, ok := t.merge(c.contested[own], own, c.base, before[own].value, c.value); ok && !before[own].untranslated {
 		ownTheirs := write(base, own, before[own].value)
-		if t.clashes(own, c.base, before[own].value, c.value) {
+		if t.clashes(c.contested[own], own, c.base, before[own].value, c.value) {
 			ownTheirs = write(base, own, c.base)
 		}
 		if keepsAll(ownTheirs) || !keepsAll(theirs) {

@@ -61,7 +61,7 @@ var plainWord = regexp.MustCompile(`[A-Za-z0-9]+`)
 // mergeText takes the order of the words from the server's own function. But the result must have each word that a side
 // added, and none that both sides lack. If not, the result is a complaint, which no read can equal.
 func mergeText(base, theirs, ours any) any {
-	merged, _ := threeway.Text(base, theirs, ours)
+	merged, _, _ := threeway.Text(base, theirs, ours)
 	words := func(v any) []string { text, _ := v.(string); return plainWord.FindAllString(text, -1) }
 	old, sides, result := words(base), slices.Concat(words(theirs), words(ours)), words(merged)
 	for _, word := range slices.Concat(sides, result) {

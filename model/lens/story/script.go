@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -180,8 +179,10 @@ func (p *Player) conflicts(step Step) []any {
 	var shown []lens.Conflict
 	t := p.State.Translator()
 	for _, c := range p.Conflicts {
-		if !t.Merged(&c) {
-			shown = slices.AppendSeq(shown, t.Burials(c, p.State))
+		for c := range t.Expand(c, p.State) {
+			if !t.Merged(&c) {
+				shown = append(shown, c)
+			}
 		}
 	}
 	return each(shown, func(c lens.Conflict) any {

@@ -249,6 +249,35 @@ vectors:
     - bo v1 writes: {t: 古い弁が漏れる}
     - dee v1 writes: {t: 弁が少し漏れる}
     - v1 reads: {t: 古い弁が少し漏れる}
+  a removal follows a word that has moved within its clause:
+    - bo v1 writes: {t: valve The leaks.}
+    - ana v1 writes: {t: valve leaks.}
+    - conflicts: []
+    - v1 reads: {t: valve leaks.}
+  and so when the later writer moved it:
+    - bo v1 writes: {t: valve leaks.}
+    - ana v1 writes: {t: valve leaks The.}
+    - conflicts: []
+    - v1 reads: {t: valve leaks.}
+  a keystroke follows a sentence that has moved:
+    - cy v1 writes: {t: "Called Sam at noon. Seal ord"}
+    - dee goes offline
+    - bo v1 writes: {t: "Seal ord Called Sam at noon."}
+    - dee v1 writes: {t: "Called Sam at noon. Seal orde"}
+    - conflicts: []
+    - v1 reads: {t: "Seal orde Called Sam at noon."}
+  a word that turns up in another clause may be a new one, so it stays and is a conflict:
+    - cy v1 writes: {t: Seal not ok. Pump is ok.}
+    - dee goes offline
+    - bo v1 writes: {t: Seal ok. Pump is not ok.}
+    - dee v1 writes: {t: Seal ok. Pump is ok.}
+    - conflicts: [v1 t over v1 t]
+    - v1 reads: {t: Seal ok. Pump is not ok.}
+  a word that both have moved is no conflict:
+    - bo v1 writes: {t: valve leaks The. Now}
+    - ana v1 writes: {t: valve leaks The.}
+    - conflicts: []
+    - v1 reads: {t: valve leaks The. Now}
   a backlog goes on merging with what it has not seen:
     - bo v1 writes: {t: Urgent! The valve leaks.}
     - ana v1 writes: {t: The valve leaks. S}

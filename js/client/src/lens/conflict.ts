@@ -23,7 +23,7 @@ export interface Conflict {
   /** A delete, and work that was lost to one, have only a stamp. */
   lost: Cell;
   won: Cell;
-  /** For an overwrite that may have merged, the cells that the merge reads. */
+  /** For an overwrite that may have merged, the cells that the merge reads. See {@link losses}. */
   before?: Cell[];
   /** For a burial or a refusal, what the losing edit wrote. */
   work?: Op[];
@@ -52,6 +52,22 @@ export function saw(from: Stamp & { seen: number }, write: Stamp, follows: Follo
       seq - write.seq <= seq % SEQ_SPAN,
   );
 }
+
+/**
+ * Returns a conflict and the further overwrites that it stands for, each of which stands only for
+ * itself. Their losers are marked in `before`: each `with`, and each cell that is `reported`.
+ */
+export function losses(conflict: Conflict): Conflict[] {
+  if (!conflict.before) return [conflict];
+  const before = unmarked(conflict.before);
+  const marked = conflict.before.flatMap((c) =>
+    [c.with, c.reported && c].flatMap((stamp) => (stamp ? makeCell(stamp, c.slot, c.value) : [])),
+  );
+  return [conflict.lost, ...marked].map((lost) => ({ ...conflict, lost, before }));
+}
+
+export const unmarked = (cells: Cell[]): Cell[] =>
+  cells.map(({ with: _with, reported: _reported, ...cell }) => cell);
 
 export function stampOf({ position, version, subject, author, launch, seq, time }: Stamp): Stamp {
   return { position, version, subject, author, launch, seq, time };

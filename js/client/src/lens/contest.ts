@@ -11,7 +11,7 @@ import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
 import { cross, type Hop, type SlotNode } from "./route.js";
-import { kept, LAST, merge, type Rule } from "./rules.js";
+import { LAST, merge, type Rule } from "./rules.js";
 
 /** What the fold holds for one slot. */
 interface State {
@@ -121,10 +121,11 @@ export class Contest {
     const { own } = this;
     const [base, theirs, ours] = this.sides(own);
     const merged = merge(this.ownRule, own.def.type, base.value, theirs.value, ours.value);
-    if (merged === undefined || theirs.untranslated) return undefined;
+    if (!merged || theirs.untranslated) return undefined;
+    const [value, clashed] = merged;
     return {
-      after: this.write(this.before, own, merged),
-      theirs: this.write(this.base, own, kept(own.def.type, base.value, theirs.value, ours.value)),
+      after: this.write(this.before, own, value),
+      theirs: this.write(this.base, own, (clashed ? base : theirs).value),
     };
   }
 
@@ -139,15 +140,16 @@ export class Contest {
       const sides = this.sides(node);
       const [base, theirs, ours] = sides.map(({ value }) => value);
       if (sides.some((side) => side.untranslated) || equal(theirs, base)) continue;
-      const unchanged = equal(ours, base) || equal(ours, theirs) ? theirs : undefined;
-      const value = rule === LAST ? unchanged : merge(rule, node.def.type, base, theirs, ours);
+      const unchanged = equal(ours, base) || equal(ours, theirs) ? [theirs] : [];
+      const [value, clashed] =
+        rule === LAST ? unchanged : (merge(rule, node.def.type, base, theirs, ours) ?? []);
       if (value === undefined) continue;
       if (!equal(outcome.after.get(node), { value, untranslated: false })) {
         const next = this.write(outcome.after, node, value);
         if (!this.harmless(node, outcome.after, next, settled)) continue;
         outcome.after = next;
       }
-      outcome.theirs = this.write(outcome.theirs, node, kept(node.def.type, base, theirs, ours));
+      outcome.theirs = this.write(outcome.theirs, node, clashed ? base : theirs);
       settled.add(node);
     }
     return outcome;

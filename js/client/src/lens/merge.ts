@@ -8,13 +8,21 @@
 
 import { equal } from "../data.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
-import { makeCell, OVERWRITE, saw, SEQ_SPAN, stampOf, type Conflict } from "./conflict.js";
+import {
+  makeCell,
+  OVERWRITE,
+  saw,
+  SEQ_SPAN,
+  stampOf,
+  unmarked,
+  type Conflict,
+} from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
 import { repeated, type Cell, type Op, type Origin, type SlotValue, type Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
-import { affordable, kept, LAST, merge, SUM, type Rule } from "./rules.js";
+import { affordable, LAST, merge, SUM, type Rule } from "./rules.js";
 import { holds } from "./values.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
@@ -40,7 +48,7 @@ const MAX_CONTESTED = 32;
 
 // What one write adds in conflicts is bounded by its own size. The first conflict that a cell loses
 // holds its value, which its own writer has paid for, and likewise the first that it wins. All else
-// comes out of an allowance. Without one, many small edits over one large value would each copy it.
+// comes out of an allowance, as do both values of a merge that clashed. Without one, many small edits over one large value would each copy it.
 const ALLOWANCE_BYTES = 8 << 10;
 /** Times the size of the write's value. */
 const ALLOWANCE_FACTOR = 8;
@@ -55,6 +63,7 @@ export function join(
   cells: Cell[],
   set: SlotValue,
   op: Op,
+  index: number,
   from: Origin,
   conflicts?: Conflict[],
 ): void {
@@ -62,13 +71,13 @@ export function join(
   const node = rules.nodes.get(set.slot);
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
   const mayMeetAny = set.base || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
-  if (node && mayMeetAny) new Write(rules, cells, node, cell, op, from).meet(set.base, conflicts);
+  if (node && mayMeetAny) new Write(rules, cells, node, cell, op, from).meet(set, index, conflicts);
   push(rules.nodes, cells, cell);
 }
 
 /** One set of an op, on its way into a record. It fills in its cell. */
 class Write {
-  /** It was merged at once, and replaced a change to one of the items. */
+  /** It was merged at once, and may have undone a part of the other side's change. */
   private clashed = false;
 
   constructor(
@@ -80,13 +89,13 @@ class Write {
     private readonly from: Origin,
   ) {}
 
-  meet(base: Diff | undefined, conflicts: Conflict[] | undefined): void {
-    const merged = base && this.mergeAtOnce(base);
+  meet({ base, value }: SlotValue, index: number, conflicts: Conflict[] | undefined): void {
+    const merged = base && this.mergeAtOnce(base, index);
     if (merged && !this.clashed) return;
     const rivals = this.cells.filter((cell) => this.rivals(cell));
     if (rivals.length === 0) return;
     if (base && !merged) this.contest(base, rivals);
-    if (conflicts) this.findConflicts(conflicts);
+    if (conflicts) this.findConflicts(value, conflicts);
   }
 
   private saw(stamp: Stamp | undefined): boolean {
@@ -122,7 +131,7 @@ class Write {
    * Merges the write with the value in its slot, if that is known without a lens. It reports whether
    * it did, in which case there is no conflict unless it clashed.
    */
-  private mergeAtOnce(diff: Diff): boolean {
+  private mergeAtOnce(diff: Diff, index: number): boolean {
     const { cells, cell, node, from } = this;
     const rule = this.rules.rule(node.slot, from);
     if (rule === LAST && from.launch !== 0) return false;
@@ -130,11 +139,10 @@ class Write {
     const base = last?.slot === node.slot && !last.contested ? this.baseOf(diff) : undefined;
     if (base === undefined) return false;
     // An HTTP caller need not send a cursor to show that it saw this value.
-    if (equal(last.value, base)) return true;
-    const merged = merge(rule, node.def.type, base, last.value, cell.value);
-    if (merged === undefined) return false;
-    this.clashed = kept(node.def.type, base, last.value, cell.value) !== last.value;
-    cell.value = merged;
+    if (equal(last.value, base) && (rule === LAST || !equal(cell.value, base))) return true;
+    const merged = merge(rule, node.def.type, base, last.value, cell.value, index);
+    if (!merged) return false;
+    [cell.value, this.clashed = false] = merged;
     if (!this.saw(last)) cell.with = stampOf(last);
     else if (!this.saw(last.with)) cell.with = last.with;
     return true;
@@ -164,25 +172,32 @@ class Write {
   }
 
   /** Appends a conflict for each write that this one overwrites unseen, and marks the losers. */
-  private findConflicts(conflicts: Conflict[]): void {
+  private findConflicts(written: Value, conflicts: Conflict[]): void {
     const { cells, cell, op } = this;
     const first = conflicts.length;
-    let allowance = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(cell.value);
+    let allowance = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(written);
     const afford = (bytes: number) => bytes <= allowance && (allowance -= bytes) >= 0;
     const side = (stamp: Stamp, { slot, value }: Cell, repeat?: boolean): Cell => {
-      const bytes = repeat ? sizeOf(value, allowance + SMALL_VALUE_BYTES) : 0;
+      const bytes = repeat || this.clashed ? sizeOf(value, allowance + SMALL_VALUE_BYTES) : 0;
       if (bytes <= SMALL_VALUE_BYTES || afford(bytes)) return makeCell(stamp, slot, value);
       return { ...makeCell(stamp, slot, null), omitted: true };
     };
     const [before, beforeBytes] = this.context(allowance);
+    const conflictWith = (loser: Cell, stamp: Stamp): Conflict => {
+      const lost = side(stamp, loser, loser.reported);
+      const won = side(cell, cell, conflicts.length > first);
+      const conflict: Conflict = { kind: OVERWRITE, table: op.table, id: op.id, lost, won };
+      const mayHaveMerged = before.length > 0 && !won.omitted && afford(beforeBytes);
+      return mayHaveMerged ? { ...conflict, won: cell, before: unmarked(before) } : conflict;
+    };
     for (const i of this.losers()) {
-      for (const stamp of [cells[i].with, cells[i]]) {
+      const at = before.indexOf(cells[i]);
+      for (const [n, stamp] of [cells[i].with, cells[i]].entries()) {
         if (this.saw(stamp)) continue;
-        const lost = side(stamp!, cells[i], cells[i].reported);
-        const won = side(cell, cell, conflicts.length > first);
-        const conflict: Conflict = { kind: OVERWRITE, table: op.table, id: op.id, lost, won };
-        const mayHaveMerged = before.length > 0 && !won.omitted && afford(beforeBytes);
-        conflicts.push(mayHaveMerged ? { ...conflict, won: cell, before } : conflict);
+        // The first conflict stands for those with the other cells that it holds.
+        const held = conflicts[first]?.before?.[at];
+        if (held) Object.assign(held, n ? { reported: true } : { with: stamp });
+        else conflicts.push(conflictWith(cells[i], stamp!));
         cells[i] = { ...cells[i], reported: true };
       }
     }
@@ -248,7 +263,7 @@ function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   const continued = own && i === last && equal(earlier.value, base);
   const adds = !continued && sums(cell) && sums(earlier);
-  const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value) : cell.value;
+  const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value)?.[0] : cell.value;
   if (value === undefined || !(continued || adds) || !affordable(first, value)) return false;
 
   const contested = [...new Map([...earlier.contested, ...cell.contested])];

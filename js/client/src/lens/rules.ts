@@ -11,11 +11,14 @@ export type Rule = number;
 
 export const [LAST, TEXT, SUM] = [0, 1, 2];
 
+/** The result of a merge. One that has clashed may lack a part of one side's change, and is a conflict too. */
+export type Merged = [value: Value, clashed?: boolean];
+
 /**
  * Each rule's name, the kinds of field that it suits, and its three-way merge. Each argument is null
  * or of the field's type. A merge returns undefined if it cannot keep both changes.
  */
-const RULES: [MergeRule?, string[]?, ((...sides: Value[]) => Value | undefined)?][] = [
+const RULES: [MergeRule?, string[]?, ((...sides: Value[]) => Merged | undefined)?][] = [
   [],
   ["text", ["string"], mergeText],
   ["sum", ["int", "number"], mergeSum],
@@ -29,38 +32,57 @@ export function ruleFor(name: MergeRule | undefined, { kind }: Type): Rule {
 }
 
 /**
- * How much larger than twice a write the values that it merges with may be. A small edit that met a
+ * How much larger than a write the values that it merges with may be. A small edit that met a
  * huge value would otherwise cost as much as a huge edit, again and again.
  */
 const MERGE_SLACK_BYTES = 64 << 10;
+/** The slack falls to this for the later ops of a long edit. */
+const LEAST_SLACK_BYTES = 4 << 10;
+/** How many bytes of text take as long to merge as one item of an array. */
+const ITEM_BYTES = 64;
 /** Keeps a merged value small enough for an edit to write it back. */
 const MAX_MERGED_BYTES = 1000 << 10;
 
-/** Reports whether a write of ours may pay for work on another value. */
-export const affordable = (other: Value, ours: Value) =>
-  sizeOf(other) <= MERGE_SLACK_BYTES + 2 * sizeOf(ours);
+/** Reports whether a cell that holds ours may keep a base. */
+export const affordable = (base: Value, ours: Value) =>
+  sizeOf(base) <= MERGE_SLACK_BYTES + 2 * sizeOf(ours);
 
-/** Combines two changes to a value, each made from base without sight of the other. */
-export function merge(rule: Rule, type: Type, base: Value, theirs: Value, ours: Value) {
+/** Counts the items of arrays and the members of objects, at any depth. */
+const itemsIn = (v: Value): number =>
+  v && typeof v === "object"
+    ? Object.values(v).reduce((n: number, x) => n + 1 + itemsIn(x!), 0)
+    : 0;
+
+/** Measures the work of merging a value. */
+const bulk = (v: Value) => sizeOf(v) + ITEM_BYTES * itemsIn(v);
+
+/** Combines two changes to a value, each made from base without sight of the other. Ours is in the op at `index` of its edit. */
+export function merge(
+  rule: Rule,
+  type: Type,
+  base: Value,
+  theirs: Value,
+  ours: Value,
+  index = 0,
+): Merged | undefined {
   const combine = RULES[rule]?.[2];
   if (!combine) return undefined;
-  if (equal(theirs, base)) return ours;
-  if (equal(ours, base) || (rule !== SUM && equal(ours, theirs))) return theirs;
-  if (!affordable(theirs, ours)) return undefined;
-  const merged = type.keyed ? mergeItems(base, theirs, ours)?.merged : combine(base, theirs, ours);
-  if (merged === null || merged === undefined) return merged;
-  return holds(type, merged) && sizeOf(merged) <= MAX_MERGED_BYTES ? merged : undefined;
+  if (equal(theirs, base)) return [ours];
+  if (equal(ours, base) || (rule !== SUM && equal(ours, theirs))) return [theirs];
+  const slack = Math.max(MERGE_SLACK_BYTES / (index + 1), LEAST_SLACK_BYTES);
+  if (bulk(theirs) > slack + bulk(base) + 2 * bulk(ours)) return undefined;
+  const merged = (type.keyed ? mergeItems : combine)(base, theirs, ours);
+  const value = merged?.[0] ?? null;
+  return value === null || (holds(type, value) && sizeOf(value) <= MAX_MERGED_BYTES)
+    ? merged
+    : undefined;
 }
-
-/** Returns theirs, if a merge that gave a result lost none of their changes, and else the base. */
-export const kept = (type: Type, base: Value, theirs: Value, ours: Value) =>
-  type.keyed && mergeItems(base, theirs, ours)?.clashed ? base : theirs;
 
 /**
  * Merges objects that have ids, field by field. Where both sides changed one field, or one removed
  * an item that the other changed, ours wins there and nowhere else.
  */
-function mergeItems(...sides: Value[]) {
+function mergeItems(...sides: Value[]): Merged | undefined {
   type Item = Record<string, Value>;
   const arrays = sides.map((side) => (side ?? []) as Item[]);
   const [b, t, o] = arrays.map((items) => new Map(items.map((item) => [item.id, item])));
@@ -76,7 +98,7 @@ function mergeItems(...sides: Value[]) {
     clashed ||= revived || (!o.has(id) && changes(item, t.get(id)).length > 0);
     return !revived;
   });
-  const order = mergeSet([...new Map(old).keys()], [...t.keys()], [...o.keys()]) as Value[];
+  const order = mergeSet([...new Map(old).keys()], [...t.keys()], [...o.keys()])[0] as Value[];
   const items = order.map((id) => {
     const [base = {}, theirs, ours] = [b, t, o].map((side) => side.get(id));
     if (!theirs || !ours) return theirs ?? ours!;
@@ -88,13 +110,13 @@ function mergeItems(...sides: Value[]) {
     }
     return item;
   });
-  return { merged: items.length === 0 && sides[2] === null ? null : items, clashed };
+  return [items.length === 0 && sides[2] === null ? null : items, clashed];
 }
 
 /** An empty base counts as zero. To clear the field is not a difference, so it cannot merge. */
-function mergeSum(base: Value, theirs: Value, ours: Value): Value | undefined {
+function mergeSum(base: Value, theirs: Value, ours: Value): Merged | undefined {
   if (theirs === null || ours === null) return undefined;
-  return (theirs as number) + ((ours as number) - ((base as number | null) ?? 0));
+  return [(theirs as number) + ((ours as number) - ((base as number | null) ?? 0))];
 }
 
 /**
@@ -103,14 +125,14 @@ function mergeSum(base: Value, theirs: Value, ours: Value): Value | undefined {
  * The order is theirs, with our additions at the end. If we changed which member comes first, or
  * reordered the old ones, it is ours instead: an app from before a wrap sees only the first.
  */
-function mergeSet(base: Value, theirs: Value, ours: Value): Value {
+function mergeSet(base: Value, theirs: Value, ours: Value): Merged {
   const [b, t, o] = [base, theirs, ours].map(membersOf);
   const among = (some: Members, other: Members) => [...some.keys()].filter((key) => other.has(key));
   const [[first], [ourFirst]] = [b.keys(), o.keys()];
   const weLead = (first && ourFirst && first !== ourFirst) || !equal(among(b, o), among(o, b));
   const all = new Map(weLead ? [...o, ...t] : [...t, ...o]);
   const merged = [...all].filter(([key]) => !b.has(key) || (t.has(key) && o.has(key)));
-  return merged.length === 0 && ours === null ? null : merged.map(([, item]) => item);
+  return [merged.length === 0 && ours === null ? null : merged.map(([, item]) => item)];
 }
 
 /** The distinct items of an array, each by a text that does not depend on the order of its keys. */

@@ -179,7 +179,7 @@ export class Translator {
       Object.assign(record, { deleted: true, deletion: stampOf(from) });
       conflicts?.push(...this.deletions.deletion(record, op, from, this.era(from).latest));
     }
-    for (const set of op.sets) join(this, cells, set, op, from, conflicts);
+    for (const set of op.sets) join(this, cells, set, op, index, from, conflicts);
     prune(this.nodes, cells);
   }
 

@@ -19,6 +19,7 @@ const MAX_DIFF_STEPS = 512;
 const SPACE = /^[\t-\r ]/;
 /** What needs no space before it to be a word of its own. */
 const APART = /^(?:[\t-\r \u3041-\u3096\u30a1-\u30fa\u4e00-\u9fff]|[.,;:!?](?:[\t-\r ]|$))/;
+const ENDS_CLAUSE = /[.,;:!?\n、。]/;
 
 /**
  * Merges word by word. If the base is "Valve leaks", one side makes it "Old valve leaks" and the
@@ -27,10 +28,11 @@ const APART = /^(?:[\t-\r \u3041-\u3096\u30a1-\u30fa\u4e00-\u9fff]|[.,;:!?](?:[\
  * A word of the base is dropped if either side dropped it, and every word that either side added is
  * kept. So where both changed the same word, both of the new ones appear, theirs first.
  */
-export function mergeText(base: Value, theirs: Value, ours: Value): Value {
+export function mergeText(base: Value, theirs: Value, ours: Value): [Value, clashed: boolean] {
   const old = words(base);
   const sides = [theirs, ours].map((side) => diffWords(old, words(side)));
   slide(old, sides[0], sides[1]);
+  const clashed = follow(old, sides);
   for (const hunks of sides) hunks.reverse();
   const out: string[] = [];
   const emit = (run: string[]) => {
@@ -51,7 +53,7 @@ export function mergeText(base: Value, theirs: Value, ours: Value): Value {
     else [their.words, our.words].forEach(emit);
     if (i < old.length && i >= dropped) emit([old[i]]);
   }
-  return out.length === 0 && ours === null ? null : out.join("");
+  return [out.length === 0 && ours === null ? null : out.join(""), clashed];
 }
 
 /**
@@ -75,10 +77,84 @@ function slide(old: string[], theirs: Hunk[], ours: Hunk[]): void {
   theirs.forEach(({ from, to, words: run }, i) => {
     const free = i === 0 || theirs[i - 1].to < from - 1;
     if (from === to && grown.has(to) && free && run.at(-1) === old[from - 1]) {
-      theirs[i] = { from: from - 1, to: from - 1, words: [old[from - 1], ...run.slice(0, -1)] };
+      theirs[i] = {
+        from: from - 1,
+        to: from - 1,
+        words: recut([old[from - 1], ...run.slice(0, -1)]),
+      };
     }
   });
 }
+
+/**
+ * Makes a change follow words that the other side has moved. The base is "old seal ordered", theirs is
+ * "ordered old seal" and ours is "old seal", so "ordered" is removed at its new place. A word that turns
+ * up in another clause may be a new one, so it stays, and this reports a clash.
+ */
+function follow(old: string[], sides: Hunk[][]): boolean {
+  const removed = sides.map((hunks) =>
+    hunks.reduce(
+      (all, { from, to }) => all.fill(true, from, to),
+      old.map(() => false),
+    ),
+  );
+  // Where each side has added the content words that both removed from one place.
+  const added = new Map<string, [Hunk, number][][]>();
+  old.forEach(
+    (word, i) => removed[0][i] && removed[1][i] && isContent(word) && added.set(word, [[], []]),
+  );
+  // The hunks that add any of those, with their words once the changes have been made.
+  const targets = new Map<Hunk, string[]>();
+  sides.forEach((hunks, side) => {
+    for (const h of hunks) {
+      h.words.forEach((word, at) => {
+        if (added.get(word)?.[side].push([h, at]) && !targets.has(h)) targets.set(h, [...h.words]);
+      });
+    }
+  });
+  let clauses = 0;
+  const clause = ["", ...old].map((word) => (clauses += +ENDS_CLAUSE.test(word)));
+  sides.forEach((hunks, side) => {
+    const moved = removed[1 - side];
+    for (const h of hunks) {
+      let { from, to } = h;
+      while (from < to && SPACE.test(old[from])) from++;
+      while (from < to && SPACE.test(old[to - 1])) to--;
+      const [phrase, places] = [old.slice(from, to), added.get(old[from])];
+      if (targets.has(h) || from === to || places?.[1 - side].length !== 1 || places[side].length)
+        continue;
+      const [[target, at]] = places[1 - side];
+      const [run, result, end] = [target.words, targets.get(target)!, at + to - from];
+      const isThere = (i: number) => run[at + i - from] === old[i];
+      const neighbour = (i: number, between: number) =>
+        moved[i] && isContent(old[i]) && isThere(i) && isThere(between);
+      const surely =
+        phrase.slice(1).some(isContent) ||
+        neighbour(from - 2, from - 1) ||
+        neighbour(to + 1, to) ||
+        (clause[from] === clause[target.from] && !ENDS_CLAUSE.test(run.join("")));
+      if (
+        !surely ||
+        !phrase.every((word, n) => moved[from + n] && isThere(from + n) && result[at + n] === word)
+      )
+        continue;
+      result.fill("", at, end)[at] = h.words
+        .join("")
+        .replace(/^[\t-\r ]+|(?<![\t-\r ])[\t-\r ]+$/g, "");
+      h.words = [];
+      const space = [end, at - 1].find((i) => run[i] === " ");
+      if (!result[at] && space !== undefined) result[space] = "";
+      for (const word of phrase) added.get(word)?.[1 - side].pop();
+    }
+  });
+  for (const [target, result] of targets) target.words = recut(result);
+  return [...added.values()].some(([theirs, ours]) => !theirs.length !== !ours.length);
+}
+
+const isContent = (word: string) => !/^[\t-\r .,;:!?]$/.test(word);
+
+/** Cuts some words again, as a text of their own. */
+const recut = (run: string[]) => words(run.join(""));
 
 /**
  * Cuts text into words, and each space counts as one. Punctuation that ends a word is a word of its own, and
@@ -105,7 +181,7 @@ function diffWords(a: string[], b: string[]): Hunk[] {
   let [x, y] = [start, start];
   const gap = (toX: number, toY: number) => {
     const [first, last] = sharedEnds(a.slice(x, toX), b.slice(y, toY));
-    const hunk = { from: x + first, to: toX - last, words: b.slice(y + first, toY - last) };
+    const hunk = { from: x + first, to: toX - last, words: recut(b.slice(y + first, toY - last)) };
     if (hunk.from < hunk.to || hunk.words.length > 0) hunks.push(hunk);
     [x, y] = [toX + 1, toY + 1];
   };

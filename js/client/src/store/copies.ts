@@ -1,7 +1,7 @@
 // The device's copies of spaces: starting one, and giving one up.
 
 import { equal } from "../data.js";
-import { DELETION, type Conflict, type Version } from "../lens/index.js";
+import { DELETION, losses, type Conflict, type Version } from "../lens/index.js";
 import { doubtApplied } from "./applied.js";
 import {
   BUNDLES,
@@ -54,7 +54,7 @@ const writesIn = ({ won, before = [] }: Conflict) =>
 export function addConflicts(tx: Transaction, space: string, conflicts: Conflict[]): void {
   const { author } = device(tx);
   const added = new Map<Bucket<StoredConflict>, number>();
-  for (const conflict of conflicts) {
+  for (const conflict of conflicts.flatMap(losses)) {
     const { kind, table, id, lost, won } = conflict;
     if (kind !== DELETION && lost.author !== author && won.author !== author) continue;
     const bucket = kind === DELETION ? DELETIONS : CONFLICTS;

@@ -38,6 +38,9 @@ func main() {
 		script, err := lenstest.Random(fmt.Sprintf("seed %d, history %d", *seed, i), dice, editsPerScript)
 		check(err)
 		check(encoder.Encode(script))
+		script, err = lenstest.Texts(dice, editsPerScript)
+		check(err)
+		check(encoder.Encode(script))
 	}
 	check(out.Flush())
 }
