@@ -14,7 +14,7 @@ The shares are of one storm's profile, before the change. What each change saves
 
 | Share | Cause | Change |
 |---|---|---|
-| 9% | The gateway and all three replicas inflated each backlog, with a library that reads a byte at a time | [Our own decoder](../model/wire/inflate.go) works on whole buffers. On the fleet's pushes it took 517 ns an edit, and the library 754 |
+| 9% | The gateway and all three replicas inflated each backlog, with a library that reads a byte at a time | Our own decoder (`97e6d0b`, since removed) worked on whole buffers. On the fleet's pushes it took 517 ns an edit, and the library 754 |
 | | The gateway is usually the leader, and did it twice | It [lends](../internal/shard/space/unpacking.go) the unpacked edits to its own replica while it proposes them |
 | 2.5% | Sealing decoded every edit again, to list the records that it touches | Apply leaves that list in the cache: 4 bytes an op, where it used to leave the whole edit |
 | 2.7% | Segments were compressed with 1.25 MB of tables | Zstandard's fastest level, which has 256 KB. It took 5.2 ns a byte against 7.7, and segments are 1.8% larger |
@@ -23,8 +23,9 @@ The shares are of one storm's profile, before the change. What each change saves
 | 7% | Allocation | Keys stay on the stack, apply reuses its memory, and a pull gathers its answer in a reused buffer |
 | 0.7% | Each push's goroutine outgrew its stack, deep in a call | It grows once, at the start |
 
-The decoder had been [tried and dropped](storm-cost.md) when it gained 23%. It now builds its tables by doubling, and takes up to four literals from one load. It reads hostile
-input, so a test and a fuzzer compare it with Go's own on sound and damaged streams.
+The decoder had been [tried and dropped](storm-cost.md) when it gained 23%. The second one built its tables by doubling, and took up to four literals from one load.
+**We have removed it again.** It should have saved 3% of a node, but the storm below showed no gain, and it was 280 lines that read hostile input. Its one limit, on the number of blocks in
+a stream, is enforced as well by the library's callback at the end of each block.
 
 None of this changes a verdict or a format. The lent edits and the list of records are short cuts only, and a test checks that a replica stores the same bytes without them.
 

@@ -42,7 +42,7 @@ That is 0.91 of the old cost at the median, and three times its waits, which we 
 
 | | Gain | Why not |
 |---|---|---|
-| Our own inflater, which works on whole buffers (`ac9d9cd`) | Measured on the fleet's pushes: 5.3 ns a byte against the library's 6.9. That is 2% of a node | We had guessed at 2.5 times. It was not worth 230 lines that read hostile input, until [a faster one was needed](cache-misses.md) |
+| Our own inflater, which works on whole buffers (`ac9d9cd`) | Measured on the fleet's pushes: 5.3 ns a byte against the library's 6.9. That is 2% of a node | We had guessed at 2.5 times. It was not worth 230 lines that read hostile input. Nor was [a faster one](cache-misses.md) |
 | zstd's fastest level for pages | Measured: 8.1 ns a byte against 12.4, about 7% of a node | Pages are 6.5% larger, and a download is already near its limit |
 | Huffman coding alone, or S2 | Measured: 2.6 ns a byte | Pages are half as large again |
 | Folding half as often | Reasoned: 14% | A download of 5,000 records would reach 1.9 MB |
