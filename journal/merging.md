@@ -127,3 +127,38 @@ One random history of `TestLaws` broke the law that pruning changes no view. Aft
 slots, even a lens of a slot that the contest could not change. That gave the same value again. But if the lens failed on the slot's default, it also
 marked the field as untranslated, and the mark vanished when the cell was pruned. It takes a fork of the versions. Now a later lens runs only if
 one of its inputs may have changed, and [a vector](../spec/vectors/lenses/merging.yaml) shows the case with real lenses.
+
+## A removed word that stayed
+
+[The second audit](second-audit.md) found a word in a text although its author had removed it, and no conflict. A device shows the server's text merged with its pending edits. The server
+merges those edits later, with a text that has changed again, and may put two concurrent insertions in the other order. The device shows "a X b", and the server has "X a b". The device's next edit
+removes X, with "a X b" as its base. Compared with that base, the server's text has removed X too, and has added a new word X. An addition is always kept.
+
+Our law for texts had missed it, because its tablets never received anything while their own edits were on their way. With tablets that do, 272 of 10,000 histories of 60 steps ended wrong.
+
+| Option | |
+|---|---|
+| Order insertions so that both always agree | Impossible without remembering removed words. If the server has "p a r" and the base is "p q r", nothing says whether "a" came before "q" or after it. Reasoned |
+| Give every word an identity, as a CRDT does | Old apps and HTTP callers write plain strings, and lenses pass plain strings. Reasoned |
+| Let the device mark a base that rests on a local merge | This was our first plan. But a form's base comes from a plain copy of the record, which [carries no mark](forms.md). Reasoned |
+| Take any word that both sides removed, and one added elsewhere, for a moved one | It drops real words in silence. Both correct "Seal not ok. Pump is ok." by removing "not", and one also writes "Pump is not ok." Reasoned |
+| **Follow a word that has surely moved, and report a conflict if it may have** | Built. No history of the 10,000 ends wrong or has a conflict |
+
+Words have surely moved if two of them moved together, or if one stayed within its clause. That is a judgement, as every comparison of texts is: "Seal not ok" and "Seal ok but pump not fine" would pass it.
+The rule also serves people who cut and paste. And it ends a second silent case: texts that differ by more than 512 words are not lined up at all, so a removal in the middle used to be undone.
+
+## Conflicts that were none
+
+The same audit counted up to 282 conflicts in a run for writes that had merged. In a run of 7,863 edits we found 46, all of them copies of the conflicts of three writes. Each of those writes had met
+many others that were waiting to merge. Each of its conflicts held its own copy of all those cells, so the cost was quadratic. The allowance ran out, and a conflict with no cells is always shown.
+
+A larger allowance would let one tiny op store 100 KB. To tell only the last author would break P12 if an amendment undid the merge. So the first conflict now holds the cells once, marks the
+other losers among them, and is expanded when it is read. That also stores less than before.
+
+Two cases must stay, and [the promises](../docs/promises.md#what-is-not-promised) state them.
+
+- **The cells are too large for the write.** An address has 1 MB, and 4,400 tiny edits each change its city. Whether one merged depends on the lens, which can be amended, so the conflict must keep what the
+  lens would read. That is 1 MB for each edit, which is [the attack](containment.md) that once stopped every replica. To hide the conflict unseen could lose a value in silence.
+- **A word may have moved.** In the example above, the three texts are the same whether somebody moved "not" or wrote it anew. One reading calls for dropping it and the other for keeping it, so people must decide.
+
+A write that does lose something is shown to the author of every unseen write in that field, even one who had changed only another part. We left that as it is.

@@ -35,8 +35,8 @@ These are the findings as they were made. Most have since been fixed, and [the p
 | 9 | Once a space's log had been trimmed, an erasure left there the photos of a record that had moved on, and photos that had been replaced (P18) | 11 photos in one run, and then a probe |
 | 10 | A form from an older copy, saved on top of an edit that was then rejected, removed a colleague's words from a merged text with no conflict (P12) | Once in a run, and then a probe |
 
-Three more things depart from a promise's plain words, but are stated as limits in the specification or in
-[the guide to moves](../docs/moves.md#limits). The checker counts them, and does not fail on them.
+Three more things departed from a promise's plain words, and the checker at first only counted them. The first two have [since](merging.md#a-removed-word-that-stayed)
+been [fixed](merging.md#conflicts-that-were-none), and it now fails on them.
 
 - **A removed word can stay in a merged text.** A device merged two insertions as "a X b", and the server as "X a b". The
   device then deleted X. To the server X had moved, so it stayed, with no conflict.

@@ -209,16 +209,12 @@ class Check {
     });
     const wanted = outcome(upTo.filter((edit) => edit.applied));
     const isElsewhere = (e) => e.w === device && e.space !== space && !(e.ackedAt < syncedAt);
-    const removed = upTo.filter((edit) => view.notes.includes(edit.dropWord));
     for (const field of isRough(id) ? UNMERGED : [...UNMERGED, ...MERGED]) {
       const wrong = difference(field, view, wanted);
       if (!wrong) continue;
       const what = `${where()} at v${version}: ${wrong}`;
-      const withRemoved = { notes: [...wanted.notes, ...new Set(removed.map((e) => e.dropWord))] };
       if (upTo.some(isElsewhere)) {
         this.limit("a device's own edit is missing from the other copy of a moved record", what);
-      } else if (field === "notes" && !difference(field, view, withRemoved)) {
-        this.limit("a removed word stays in a merged text", what);
       } else this.expect(false, `${promise} ${field}`, what);
     }
     return wanted;
@@ -395,7 +391,7 @@ class Check {
         // The array of parts has no rule until version 4, and nobody writes it before.
         for (const { fields, lost, won } of conflicts) {
           if (fields.includes("reading") || lost.subject === won.subject) continue;
-          this.limit("a merge that lost nothing is reported", `${id}: ${fields}: ${show(won)}`);
+          this.expect(false, "P12 needless conflict", `${id}: ${fields}: ${show(won)}`);
         }
       }
     }
