@@ -36,6 +36,7 @@ const (
 	perByte = 100 * time.Nanosecond
 
 	perMergedByte = 5 * time.Nanosecond
+	perSkippedOp  = 500 * time.Nanosecond
 )
 
 // Edits returns the price of deciding edits that come in so many runs, and take so many bytes unpacked.
@@ -49,6 +50,11 @@ func Ops(count int) time.Duration { return time.Duration(count) * perOp }
 // Merges returns the price of merges that may have to read so many stored bytes. It is the most that they can
 // cost, since they are made later, and on other nodes.
 func Merges(bytes int) time.Duration { return time.Duration(bytes) * perMergedByte }
+
+// Skips returns the price of taking so many ops past so many spaces, which are told of the records that some create.
+func Skips(spaces, ops, creates int) time.Duration {
+	return time.Duration(spaces) * (time.Duration(ops)*perSkippedOp + Ops(creates))
+}
 
 // Frame returns the price of reading a frame of so many bytes from a device.
 func Frame(bytes int) time.Duration { return perFrame + time.Duration(bytes)*perReadByte }

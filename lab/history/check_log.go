@@ -107,6 +107,7 @@ func (c *checker) checkVerdict(e *edit, v *Verdict, audit *Audit) {
 func (c *checker) checkAuthor(a *author) {
 	edits := slices.DeleteFunc(slices.Clone(a.edits), func(e *edit) bool { return c.spaces[e.Space].bounds[e.part] == nil })
 	c.checkOrder(a, edits)
+	c.checkLateOrder(a, edits)
 	if a.settled == nil {
 		return
 	}

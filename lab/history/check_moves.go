@@ -334,6 +334,50 @@ func (j *journeys) join(f *family) {
 	}
 }
 
+// checkLateOrder is [checker.checkOrder] for the places at which edits were decided in the end, which for a late edit
+// are not where it was sent.
+func (c *checker) checkLateOrder(a *author, edits []*edit) {
+	if !slices.ContainsFunc(edits, func(e *edit) bool { return e.forwarded != nil }) {
+		return
+	}
+	next := map[[2]string]*place{} // by queue and space, the first place of a later edit
+	for _, e := range slices.Backward(edits) {
+		if e.place == nil || a.forgot(e.Start, len(a.launches)) {
+			continue
+		}
+		queue := "" // a device has one, and an HTTP writer has one for each space
+		if e.Launch == 0 {
+			queue = e.Space
+		}
+		endings := slices.DeleteFunc(append([]*place{e.place}, e.forwarded...), (*place).onlyForwards)
+		for _, p := range endings {
+			for name, s := range c.spaces {
+				later, own, theirs := next[[2]string{queue, name}], c.spaces[p.Space].bounds[e.part], s.bounds[e.part]
+				switch {
+				case later == nil:
+				case name == p.Space && later.Position < p.Position:
+					c.fail(Ordered, "a late edit and another reached their records in the wrong order", p, later)
+				case name != p.Space && own != nil && theirs != nil && own.absent[p.Position].time > theirs.present[later.Position].time:
+					c.fail(Ordered, "a late edit and another reached their spaces in the wrong order", p, later,
+						"the second was seen to be decided:", theirs.present[later.Position].event,
+						"and after that the first was not:", own.absent[p.Position].event)
+				}
+			}
+		}
+		for _, p := range endings {
+			if k := [2]string{queue, p.Space}; next[k] == nil || p.Position < next[k].Position {
+				next[k] = p
+			}
+		}
+	}
+}
+
+// onlyForwards reports whether a place has passed all of its edit on, and so has decided nothing.
+func (p *place) onlyForwards() bool {
+	ops := decodeOps(p.Ops)
+	return len(ops) > 0 && !slices.ContainsFunc(ops, func(op Op) bool { return op.Op != opForward })
+}
+
 // wasPendingFor reports whether a device still showed an edit as its own when it made a later one. If the two are of
 // different launches, the later can name the earlier only then. Otherwise they are as two devices' edits.
 func (e *edit) wasPendingFor(later *edit) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -79,6 +80,9 @@ type client struct {
 	// returns true, the client loses the answer and all that it was doing, and starts its request again.
 	onStep func() (dies bool)
 	died   bool
+	// rivals, if set, takes the clients that this one starts. Those wait for up to their slowness before each request.
+	rivals   *[]*client
+	slowness time.Duration
 }
 
 func (w *world) spawn(t *lens.Translator, story func(*client)) *client {
@@ -109,6 +113,9 @@ func (w *world) leader(group uint64) *node {
 // request sends a command or a query to the leader of a space's group, until it is answered or the client has died.
 func (c *client) request(name string, message []byte, isCommand bool) (answer []byte) {
 	group := crewGroups[name]
+	if c.slowness > 0 {
+		c.wait(c.between(0, c.slowness))
+	}
 	for answered := false; !answered && !c.died; c.wait(time.Millisecond) {
 		n := c.leader(group)
 		if n == nil {
@@ -165,12 +172,17 @@ func (c *client) persist(request func() (done bool)) {
 	}
 }
 
-// deliver is routing's.
-func (c *client) deliver(name string, w space.Writer) {
-	delivery := space.DeliveryOf(name, w)
-	d := sure(space.DecodeDelivery(delivery, ask(c, name, space.ReadDelivery, delivery.Question(""))))
+// deliver, carry and pickUp are routing's.
+func (c *client) deliver(name space.DeliveryName) {
+	if finish := c.carry(name); finish != nil {
+		c.propose(name.Space, finish)
+	}
+}
+
+func (c *client) carry(name space.DeliveryName) (finish []byte) {
+	d := c.pickUp(name)
 	if d == nil {
-		return
+		return nil
 	}
 	var reply space.Reply
 	if d.Move != nil {
@@ -178,28 +190,69 @@ func (c *client) deliver(name string, w space.Writer) {
 			reply = sure(space.DecodeReply(result))
 		}
 	}
-	for i := range d.Batches {
-		if outcomes := c.decide(&d.Batches[i]); !c.died {
+	for i, trail := range d.Trails {
+		d.Laid(i, c.propose(trail.Space, trail.Command(d.Subject, 1)))
+	}
+	for i, batch := range d.Batches {
+		if outcomes := c.decide(batch); !c.died {
 			d.Decided(i, outcomes[0])
 		}
 	}
-	c.propose(name, d.Finish(reply, 1))
+	return d.Finish(reply, 1)
 }
 
-func (c *client) decide(b *space.Batch) []wire.Outcome {
+func (c *client) pickUp(name space.DeliveryName) *space.Delivery {
+	stays := func(q space.StaysQuestion) (answer space.Verbatim, _ error) {
+		if answer = ask(c, q.Space, space.ReadStays, q); c.died {
+			return answer, errors.New("the client has died")
+		}
+		return answer, nil
+	}
+	for !c.died {
+		d := sure(space.DecodeDelivery(name, ask(c, name.Space, space.ReadDelivery, name.Question(""))))
+		if d == nil || d.IsPinned() {
+			return d
+		}
+		pin, _, err := d.FindWay(c.t, stays)
+		if c.must(c.died || err == nil, "finding the way: %v", err); d.Pinned(c.propose(name.Space, pin)) {
+			return d
+		}
+	}
+	return nil
+}
+
+func (c *client) decide(b space.Batch) []wire.Outcome {
 	for name := b.Runs[0].Space; !c.died; {
-		switch result := c.propose(name, b.Command()); result.Refusal {
+		result := c.propose(name, b.Command())
+		switch b.Finish = ""; result.Refusal {
 		case space.NotRefused:
 			return result.Outcomes
 		case space.Leaving:
-			c.deliver(name, space.Writer{})
+			c.deliver(space.DeliveryOf(name, space.Writer{}))
 		case space.Forwarding:
-			c.deliver(name, b.WriterOf(&b.Runs[0]))
+			delivery := space.DeliveryOf(name, b.WriterOf(&b.Runs[0]))
+			c.rival(delivery)
+			b.Finish = string(c.carry(delivery))
 		default:
 			c.must(false, "%s gives refusal %d", name, result.Refusal)
 		}
 	}
 	return nil
+}
+
+// rival sometimes has another client carry a delivery too, as a shard's leader does. It pauses between its requests,
+// so the record may move on before it is done.
+func (c *client) rival(name space.DeliveryName) {
+	if c.rivals == nil || !c.oneIn(3) {
+		return
+	}
+	*c.rivals = append(*c.rivals, c.spawn(c.t, func(rival *client) {
+		rival.slowness = c.between(0, 500*time.Millisecond)
+		rival.deliver(name)
+	}))
+	if c.oneIn(4) {
+		c.wait(c.between(0, time.Second))
+	}
 }
 
 func (c *client) move(id, from, to string) {
@@ -211,7 +264,7 @@ func (c *client) move(id, from, to string) {
 			return true
 		}
 		c.propose(from, mv.Begin(at.Head, 1))
-		c.deliver(from, space.Writer{})
+		c.deliver(space.DeliveryOf(from, space.Writer{}))
 		return false
 	})
 }
@@ -225,6 +278,7 @@ type tablet struct {
 func (c *client) send(from *tablet, edits ...[]lens.NamedOp) {
 	var bodies []string
 	for _, named := range edits {
+		c.queues.expect(from.author, len(named))
 		bodies = append(bodies, string((&wire.Edit{Seen: from.seen, Ops: sure(c.t.Resolve(2, named))}).Append(nil)))
 	}
 	b := space.Batch{
@@ -233,10 +287,11 @@ func (c *client) send(from *tablet, edits ...[]lens.NamedOp) {
 	}
 	from.seq += uint64(len(edits))
 	c.persist(func() bool {
-		outcomes := c.decide(&b)
+		outcomes := c.decide(b)
 		c.must(c.died || len(outcomes[0].Rejections) == 0 && outcomes[0].Status == wire.Decided, "the edits of %+v got %+v", from, outcomes)
 		return true
 	})
+	c.check(c.queues.finished(from.author))
 }
 
 func (c *client) look(name, id string) (h holding) {
@@ -277,6 +332,24 @@ func (c *client) work(j *job) {
 	}
 	c.send(&j.ana, []lens.NamedOp{hour(j.id), hour("stays-" + j.id)}, []lens.NamedOp{j.photo(j.edits)},
 		[]lens.NamedOp{task("update", j.id, map[string]any{"title": fmt.Sprint(j.edits), "notes": fmt.Sprint(j.edits)}, nil)})
+	if c.rivals != nil { // the photo was created on its way, so only a trail can lead to it
+		again := j.photo(j.edits)
+		again.Op, again.Parent = "update", ""
+		c.send(&j.ana, []lens.NamedOp{again})
+	}
+}
+
+// tour sends one run of edits that go to and fro between some jobs, and the tasks that have stayed.
+func (c *client) tour(bo *tablet, jobs []*job) {
+	var edits [][]lens.NamedOp
+	for range 6 {
+		id := jobs[c.random.IntN(len(jobs))].id
+		if c.oneIn(4) {
+			id = "stays-" + id
+		}
+		edits = append(edits, []lens.NamedOp{task("update", id, nil, nil)})
+	}
+	c.send(bo, edits...)
 }
 
 // verify checks that the task is in one space, with all that was written to it, and that nothing of it is in any other.
@@ -359,7 +432,7 @@ func RunEveryStep(seed uint64, trace io.Writer) Result {
 }
 
 // RunMoves moves some jobs about at random through two storms of faults, while their late edits are sent, and
-// while other clients carry out the same moves, as a shard's leader does.
+// while other clients carry out the same moves and edits, as a shard's leader does.
 func RunMoves(seed uint64, trace io.Writer) Result {
 	dice := rand.New(rand.NewPCG(seed, 2))
 	config := Config{Seed: seed, Nodes: 3 + dice.IntN(3), DeadAfter: 3 * time.Second, KeepBytes: 1 << (12 + dice.IntN(6)), Trace: trace}
@@ -373,10 +446,10 @@ func RunMoves(seed uint64, trace io.Writer) Result {
 				c.work(jobs[i])
 			}
 		}))
-		var clients []*client
+		var clients, rivals []*client
 		busy := func(pause time.Duration, step func(*client)) {
 			clients = append(clients, w.spawn(t, func(c *client) {
-				c.onStep = func() bool { return w.oneIn(30) }
+				c.onStep, c.rivals = func() bool { return w.oneIn(30) }, &rivals
 				for ; !over; c.wait(w.between(0, pause)) {
 					step(c)
 				}
@@ -392,9 +465,11 @@ func RunMoves(seed uint64, trace io.Writer) Result {
 				}
 			})
 		}
+		bo := &tablet{space: crewNames[0], subject: "ana", author: "second tablet", seen: jobs[len(jobs)-1].ana.seen}
+		busy(2*time.Second, func(c *client) { c.tour(bo, jobs) })
 		busy(100*time.Millisecond, func(c *client) {
 			c.died = false
-			c.deliver(crewNames[w.random.IntN(len(crewNames))], space.Writer{})
+			c.deliver(space.DeliveryOf(crewNames[w.random.IntN(len(crewNames))], space.Writer{}))
 		})
 		for range 2 {
 			w.storm()
@@ -402,6 +477,8 @@ func RunMoves(seed uint64, trace io.Writer) Result {
 		}
 		over = true
 		w.awaitClients(clients...)
+		w.awaitClients(rivals...)
+		w.check(w.queues.err)
 		w.awaitClients(w.spawn(t, func(c *client) {
 			for _, j := range jobs {
 				c.verify(j, places[j])

@@ -60,8 +60,8 @@ func create(number uint64) []lens.Op {
 }
 
 func openShards(w *world, disk vfs.FS) machines {
-	store, err := space.Open(space.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: unobserved{},
-		Reads: []space.Runner{tally, holdings, space.Where, space.ReadDelivery}})
+	store, err := space.Open(space.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues,
+		Reads: []space.Runner{tally, holdings, space.Where, space.ReadDelivery, space.ReadStays}})
 	w.check(err)
 	return shards{store, w}
 }
@@ -91,10 +91,3 @@ func (s shards) count(a *cluster.Applier, generation, group uint64) (uint64, err
 }
 
 func (shards) spoil(uint64) {}
-
-type unobserved struct{}
-
-func (unobserved) Appended(uint32, string, []byte) {}
-func (unobserved) Skipped(uint32)                  {}
-func (unobserved) Evolved(*lens.Translator)        {}
-func (unobserved) Corrupt(uint32)                  {}

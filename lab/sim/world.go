@@ -59,6 +59,7 @@ type world struct {
 	links     map[[2]*node]*link
 	directory
 	checker
+	queues queues
 	// storming is set while faults are being inflicted.
 	storming bool
 	// These, if set, are called at the moments when a fault is most likely to do harm: when a node has taken a change

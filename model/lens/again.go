@@ -31,6 +31,14 @@ func (op *Op) Repeats() uint64 {
 	return 0
 }
 
+// SetRepeats gives op a ticket in place of any that it has, unless it already follows as many edits as an op may.
+func (op *Op) SetRepeats(ticket uint64) {
+	follows := slices.DeleteFunc(slices.Collect(op.Follows.All), func(e Followed) bool { return e.Seq == 0 })
+	if len(follows) < MaxFollows {
+		op.Follows = MakeFollows(append(follows, Followed{Launch: ticket})...)
+	}
+}
+
 // Again returns the ops of a rejected edit as they should be when they are made again, as a new edit.
 //
 // ticket is 0 if nobody can tell whether the edit was applied. A write that may be added to a sum then loses its

@@ -73,6 +73,14 @@ func (s *server) move(id, from, to string) answer {
 	return s.do("POST", "/v1/spaces/"+from+"/records/inspections/"+id+"/move?version=1", fmt.Sprintf(`{"to": %q}`, to))
 }
 
+// tour moves a record from each of some spaces to the next.
+func (s *server) tour(id string, spaces ...string) {
+	s.t.Helper()
+	for i, to := range spaces[1:] {
+		s.move(id, spaces[i], to).has(`{}`)
+	}
+}
+
 func (s *server) job(space, id string, version int) answer {
 	s.t.Helper()
 	return s.get(fmt.Sprintf("/v1/spaces/%s/records/inspections/%s?version=%d", space, id, version))
@@ -97,37 +105,44 @@ func TestMoves(t *testing.T) {
 		})
 	}
 
-	run("a late edit reaches only what has moved", func(s *server, a, b, c string) {
-		s.desk("bo", a).send(1, create("older", `{"title": "Older"}`), photo("old", "older", ""))
-		s.move("older", a, b).has(`{}`)
-		mallory, cleo := s.desk("mallory", a), s.desk("cleo", b)
-		mallory.send(1, create("x", `{"title": "Pump"}`), create("y", `{"title": "Valve"}`), photo("mine", "x", ""))
-		cleo.send(1, create("private", `{"title": "Ours"}`), photo("theirs", "private", ""), create("away", `{"title": "Ours"}`), photo("far", "away", ""))
-		mallory.look()
-		s.move("x", a, b).has(`{}`)
-		s.move("y", a, b).has(`{}`)
-		s.move("away", b, c).has(`{}`)
-		cleo.send(1, photo("shared", "x", ""))
-		others := func() string {
-			return string(s.job(b, "private", 1).body) + string(s.job(b, "older", 1).body) + string(s.job(c, "away", 1).body)
-		}
-		under := func(id, parent string) string {
-			return fmt.Sprintf(`{"op": "update", "collection": "inspections.photos", "id": %q, "parent": %q}`, id, parent)
-		}
-		before := others()
-		for _, ops := range []string{
-			photo("theirs", "x", ""), op("delete", "inspections.photos", "theirs", ""), photo("far", "x", ""), photo("old", "x", ""),
-			under("mine", "private"), under("mine", "away"), under("mine", "older"),
-		} {
-			mallory.send(1, ops).holds(`{"verdicts": [{"status": "rejected", "code": "forbidden"}]}`)
-		}
-		if after := others(); after != before {
-			s.t.Errorf("the records were %s, and are %s", before, after)
-		}
-		for _, ops := range []string{photo("shared", "x", ""), photo("new", "x", ""), under("new", "y"), under("new", "x"), under("mine", "y")} {
-			mallory.send(1, ops).holds(`{"verdicts": [{"status": "applied"}]}`)
-		}
-	})
+	// The space that the edit skips has the records that it must not reach, or has sent them on ahead.
+	for name, skips := range map[string]bool{"": false, ", past a space": true} {
+		run("a late edit reaches only what has moved"+name, func(s *server, a, b, c string) {
+			s.desk("bo", a).send(1, create("older", `{"title": "Older"}`), photo("old", "older", ""))
+			s.move("older", a, b).has(`{}`)
+			mallory, cleo := s.desk("mallory", a), s.desk("cleo", b)
+			mallory.send(1, create("x", `{"title": "Pump"}`), create("y", `{"title": "Valve"}`), photo("mine", "x", ""))
+			cleo.send(1, create("private", `{"title": "Ours"}`), photo("theirs", "private", ""), create("away", `{"title": "Ours"}`), photo("far", "away", ""))
+			mallory.look()
+			s.move("x", a, b).has(`{}`)
+			s.move("y", a, b).has(`{}`)
+			s.move("away", b, c).has(`{}`)
+			cleo.send(1, photo("shared", "x", ""))
+			if skips {
+				s.move("x", b, c).has(`{}`)
+				s.move("y", b, c).has(`{}`)
+			}
+			others := func() string {
+				return string(s.job(b, "private", 1).body) + string(s.job(b, "older", 1).body) + string(s.job(c, "away", 1).body)
+			}
+			under := func(id, parent string) string {
+				return fmt.Sprintf(`{"op": "update", "collection": "inspections.photos", "id": %q, "parent": %q}`, id, parent)
+			}
+			before := others()
+			for _, ops := range []string{
+				photo("theirs", "x", ""), op("delete", "inspections.photos", "theirs", ""), photo("far", "x", ""), photo("old", "x", ""),
+				under("mine", "private"), under("mine", "away"), under("mine", "older"),
+			} {
+				mallory.send(1, ops).holds(`{"verdicts": [{"status": "rejected", "code": "forbidden"}]}`)
+			}
+			if after := others(); after != before {
+				s.t.Errorf("the records were %s, and are %s", before, after)
+			}
+			for _, ops := range []string{photo("shared", "x", ""), photo("new", "x", ""), under("new", "y"), under("new", "x"), under("mine", "y")} {
+				mallory.send(1, ops).holds(`{"verdicts": [{"status": "applied"}]}`)
+			}
+		})
+	}
 
 	run("late edits keep their order across records", func(s *server, a, b, _ string) {
 		ana := s.desk("ana", a)
@@ -148,6 +163,40 @@ func TestMoves(t *testing.T) {
 		ana.do("POST", "/v1/spaces/"+a+"/edits", fmt.Sprintf(`{"version": 1, "writer": "other", "edits": [{"seq": 1, "ops": [%s]}, {"seq": 2, "ops": [%s]}]}`,
 			update("x", `{"title": "first"}`), update("stays", `{"title": "second"}`))).fails(model.Quarantined)
 		s.job(a, "stays", 1).has(`{"title": ""}`)
+	})
+
+	run("late edits skip the spaces between, and keep their order", func(s *server, a, b, c string) {
+		ana := s.desk("ana", a)
+		ana.send(1, create("x", `{"title": ""}`), create("y", `{"title": ""}`), create("stays", `{"title": ""}`))
+		ana.look()
+		s.tour("x", a, b, c, a, c, b, a, b, c, b, a)
+		s.tour("y", a, c, b, a)
+		var edits []string
+		for i := range 40 {
+			edits = append(edits, update([]string{"x", "y", "stays", "x"}[i%4], fmt.Sprintf(`{"title": "late %02d"}`, i)))
+		}
+		ana.send(1, edits...)
+		if logged := regexp.MustCompile(`late \d+`).FindAllString(string(s.get("/v1/spaces/"+a+"/log").body), -1); len(logged) != 40 || !slices.IsSorted(logged) {
+			s.t.Errorf("the last space's log has %q", logged)
+		}
+		for _, between := range []string{b, c} {
+			if log := string(s.get("/v1/spaces/" + between + "/log").body); strings.Contains(log, `"via"`) {
+				s.t.Errorf("%s has had to pass edits on: %s", between, log)
+			}
+		}
+	})
+
+	run("a child that skipped a space can be reached through it", func(s *server, a, b, c string) {
+		ana, alsoAna := s.desk("ana", a), s.desk("ana", b)
+		ana.send(1, create("x", `{"title": "Pump"}`))
+		ana.look()
+		s.tour("x", a, b)
+		alsoAna.look()
+		s.tour("x", b, c, a, c)
+		ana.send(1, photo("p", "x", "")).verdicts("applied")
+		s.tour("x", c, b)
+		alsoAna.send(1, op("update", "inspections.photos", "p", `{"caption": "rust"}`)).verdicts("applied")
+		s.job(b, "x", 1).has(`{"photos": [{"id": "p", "caption": "rust"}]}`)
 	})
 
 	run("the old space does not show a record that the new one may have changed", func(s *server, a, b, _ string) {
@@ -242,7 +291,7 @@ func TestMoves(t *testing.T) {
 		s.job(b, "x", 1).has(`{"notes": "GAS LEAK"}`)
 	})
 
-	run("lists keep their order", func(s *server, a, b, _ string) {
+	run("lists keep their order", func(s *server, a, b, c string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("x", `{"title": "Pump"}`), update("x", `{}`), update("x", `{}`), photo("1", "x", ""), photo("3", "x", ""))
 		first, last := lens.BornKey(4*lens.MaxOps), lens.BornKey(5*lens.MaxOps)
@@ -251,6 +300,10 @@ func TestMoves(t *testing.T) {
 		ana.send(1, photo("4", "x", last+"V")).verdicts("applied")
 		s.desk("cy", b).send(1, photo("5", "x", ""))
 		s.job(b, "x", 1).has(`{"photos": [{"id": "0"}, {"id": "1"}, {"id": "2"}, {"id": "2b"}, {"id": "3"}, {"id": "4"}, {"id": "5"}]}`)
+		s.desk("dee", c).send(1, slices.Repeat([]string{create("z", `{"title": ""}`)}, 20)...)
+		s.tour("x", b, c, a, b)
+		ana.send(1, photo("1b", "x", first+"A"), photo("2a", "x", lens.BornKey(5*lens.MaxOps-2))).verdicts("applied", "applied")
+		s.job(b, "x", 1).has(`{"photos": [{}, {"id": "1"}, {"id": "1b"}, {"id": "2"}, {"id": "2a"}, {"id": "2b"}, {"id": "3"}, {}, {}]}`)
 	})
 
 	run("the feeds show a delete and a create", func(s *server, a, b, _ string) {

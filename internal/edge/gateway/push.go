@@ -247,7 +247,7 @@ func (c *conn) repeated(p *push) []wire.Outcome {
 // place in one shard's lane while it waits for another.
 func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outcomes []wire.Outcome, err error) {
 	g := c.gateway
-	for len(rest.Runs) > 0 {
+	for rest.Backlog = true; len(rest.Runs) > 0; {
 		shard, part := g.Shards.Of(rest.Runs[0].Space), rest
 		if n := slices.IndexFunc(rest.Runs, func(run routing.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
 			part.Runs = rest.Runs[:n]

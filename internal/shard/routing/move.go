@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +29,8 @@ const (
 	deliveriesAtOnce = 8
 	// deliveryTimeout is how long it tries one before it gives the others a turn.
 	deliveryTimeout = time.Minute
-	// batchesAtOnce is how many parts of a scattered run are on their way at a time.
-	batchesAtOnce = 16
+	// trailsAtOnce is how many of the spaces that a delivery skips are written to at a time.
+	trailsAtOnce = 16
 )
 
 // Files is what moves and erasures need of the store of files.
@@ -166,19 +165,30 @@ func (c *Client) proposeAbout(ctx context.Context, name string, command []byte) 
 
 // deliver carries a delivery out and finishes it. It returns nil if there was none, and otherwise the reply to a move.
 func (c *Client) deliver(ctx context.Context, name space.DeliveryName, account *budget.Account) (d *space.Delivery, reply space.Reply, err error) {
-	answer, err := AskAbout(ctx, c, name.Space, space.ReadDelivery, name.Question(account.Subject()))
-	if err == nil {
-		d, err = space.DecodeDelivery(name, answer)
+	if d, reply, err = c.carry(ctx, name, account); err == nil && d != nil {
+		_, err = c.proposeAbout(ctx, name.Space, d.Finish(reply, now()))
 	}
-	if err == nil && d != nil && d.Revision > c.Revision() {
-		err = c.Learn(ctx, c.Of(name.Space))
+	return d, reply, err
+}
+
+// forward carries a writer's edits, and returns the command that finishes their delivery, if there still was one.
+func (c *Client) forward(ctx context.Context, name space.DeliveryName, account *budget.Account) (finish string, err error) {
+	d, reply, err := c.carry(ctx, name, account)
+	if err != nil || d == nil {
+		return "", err
 	}
+	return wire.Freeze(d.Finish(reply, now())), nil
+}
+
+// carry does all of a delivery but finish it.
+func (c *Client) carry(ctx context.Context, name space.DeliveryName, account *budget.Account) (d *space.Delivery, reply space.Reply, err error) {
+	d, size, err := c.pickUp(ctx, name, account)
 	if err != nil || d == nil {
 		return nil, reply, err
 	}
 	if d.Move == nil {
 		err = c.carryEdits(ctx, d, account)
-	} else if done, turnErr := account.Turn(ctx, budget.Moves(), budget.Move(d.Records(), answer.Size)); turnErr != nil {
+	} else if done, turnErr := account.Turn(ctx, budget.Moves(), budget.Move(d.Records(), size)); turnErr != nil {
 		return nil, reply, turnErr
 	} else {
 		defer done()
@@ -189,10 +199,40 @@ func (c *Client) deliver(ctx context.Context, name space.DeliveryName, account *
 			err = c.Files.Forward(ctx, name.Space, to, hashes)
 		}
 	}
-	if err == nil {
-		_, err = c.proposeAbout(ctx, name.Space, d.Finish(reply, now()))
-	}
 	return d, reply, err
+}
+
+// pickUp reads a delivery and its size in bytes, and has its space pin it if that has yet to be done.
+func (c *Client) pickUp(ctx context.Context, name space.DeliveryName, account *budget.Account) (d *space.Delivery, size int, _ error) {
+	ask := func(q space.StaysQuestion) (space.Verbatim, error) {
+		if err := account.Pace(ctx, budget.Query); err != nil {
+			return space.Verbatim{}, err
+		}
+		q.Payer = account.Subject()
+		return AskAbout(ctx, c, q.Space, space.ReadStays, q)
+	}
+	for {
+		answer, err := AskAbout(ctx, c, name.Space, space.ReadDelivery, name.Question(account.Subject()))
+		if err == nil {
+			d, err = space.DecodeDelivery(name, answer)
+		}
+		if err == nil && d != nil && d.Revision > c.Revision() {
+			err = c.Learn(ctx, c.Of(name.Space))
+		}
+		if err != nil || d == nil || d.IsPinned() {
+			return d, answer.Size, err
+		}
+		pin, work, err := d.FindWay(c.Translator(), ask)
+		if err == nil {
+			err = account.Pace(ctx, work)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if result, err := c.proposeAbout(ctx, name.Space, pin); err != nil || d.Pinned(result) {
+			return d, answer.Size, err
+		}
+	}
 }
 
 func (c *Client) carryRecords(ctx context.Context, d *space.Delivery) (space.Reply, error) {
@@ -233,32 +273,45 @@ func (c *Client) carryEdits(ctx context.Context, d *space.Delivery, account *bud
 	} else if err != nil {
 		return err
 	}
-	outcomes, senders := make([][]wire.Outcome, len(d.Batches)), make([]Submission, len(d.Batches))
-	carriers, ctx := errgroup.WithContext(ctx)
-	if carriers.SetLimit(1); d.Batches[0].Scattered {
-		carriers.SetLimit(batchesAtOnce)
+	if err := c.layTrails(ctx, d); err != nil {
+		return err
 	}
 	for i, batch := range d.Batches {
 		run := &batch.Runs[0]
-		batch.Time, batch.Quotas, senders[i].Account = now(), c.quotasLike(batch.Quotas), account
-		carriers.Go(func() error {
-			if err := cmp.Or(ctx.Err(), account.Pace(ctx, budget.Edits(2, run.Edits.Count, run.Edits.Size()))); err != nil {
-				return err // no batch may pass one that has failed
+		batch.Time, batch.Quotas = now(), c.quotasLike(batch.Quotas)
+		if err := account.Pace(ctx, budget.Edits(2, run.Edits.Count, run.Edits.Size())); err != nil {
+			return err
+		}
+		err := c.atHome(ctx, run.Space, func(shard uint32) error {
+			outcomes, err := c.decide(ctx, shard, new(batch), &Submission{Account: account})
+			if err == nil {
+				d.Decided(i, outcomes[0])
 			}
-			return c.atHome(ctx, run.Space, func(shard uint32) (err error) {
-				outcomes[i], err = c.decide(ctx, shard, new(batch), &senders[i])
-				return err
-			})
+			return err
 		})
-	}
-	if err := carriers.Wait(); err != nil {
-		return err
-	}
-	for i := range outcomes {
-		d.Decided(i, outcomes[i][0])
-		d.PassedOn = d.PassedOn || senders[i].scattered
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// layTrails comes before the batches are decided, so that whoever finds one of their new records can trace it back.
+func (c *Client) layTrails(ctx context.Context, d *space.Delivery) error {
+	laid := make([]space.Result, len(d.Trails))
+	carriers, ctx := errgroup.WithContext(ctx)
+	carriers.SetLimit(trailsAtOnce)
+	for i, trail := range d.Trails {
+		carriers.Go(func() (err error) {
+			laid[i], err = c.proposeAbout(ctx, trail.Space, trail.Command(d.Subject, now()))
+			return err
+		})
+	}
+	err := carriers.Wait()
+	for i := range laid {
+		d.Laid(i, laid[i])
+	}
+	return err
 }
 
 // quotasLike returns this node's quotas, for a subject that has a daily one only if it had then.

@@ -53,15 +53,13 @@ func (c *Client) supply(ctx context.Context, shard uint32, batch *space.Batch, s
 			return nil, err
 		}
 	case space.Leaving, space.Forwarding:
-		var owner space.Writer
-		if lack.Refusal == space.Forwarding {
-			owner = batch.WriterOf(&batch.Runs[0])
+		if lack.Refusal == space.Leaving {
+			_, _, err = c.deliver(ctx, space.DeliveryOf(name, space.Writer{}), s.Account)
+		} else {
+			batch.Finish, err = c.forward(ctx, space.DeliveryOf(name, batch.WriterOf(&batch.Runs[0])), s.Account)
 		}
-		d, _, err := c.deliver(ctx, space.DeliveryOf(name, owner), s.Account)
 		if err != nil {
 			return nil, err
-		} else if d != nil && d.PassedOn || lack.Refusal == space.Forwarding && batch.Via != "" {
-			batch.Scattered, s.scattered = true, true
 		}
 		// A run that goes to and fro between spaces is proposed, and unpacked, once for each turn.
 		if err := s.Account.Pace(ctx, budget.Edits(1, 0, batch.Runs[0].Edits.Size()/4)); err != nil {

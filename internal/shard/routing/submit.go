@@ -54,9 +54,11 @@ type Submission struct {
 	Claims value.Raw
 	Admin  bool
 
-	// See [space.Batch].
-	retry     uint64
-	scattered bool
+	// Backlog says that the edits may be old enough to follow their records to other spaces. They then need the claims,
+	// which are sent at once and not only when a shard asks for them.
+	Backlog bool
+
+	retry uint64 // see [space.Batch]
 }
 
 // Size returns how many edits the submission has, and their bytes once they are unpacked.
@@ -152,9 +154,9 @@ func (c *Client) submit(ctx context.Context, s Submission) (outcomes []wire.Outc
 		}
 		batch := space.Batch{
 			Subject: s.Subject, Author: s.Author, Caller: s.Caller, Time: now(),
-			Skip: s.Skip && len(outcomes) == 0, Quotas: c.quotasOf(s.Account), Retry: s.retry, Trimmed: s.Trimmed, Scattered: s.scattered,
+			Skip: s.Skip && len(outcomes) == 0, Quotas: c.quotasOf(s.Account), Retry: s.retry, Trimmed: s.Trimmed,
 		}
-		if c.hasRules() {
+		if c.hasRules() || s.Backlog {
 			batch.Writer = s.caller()
 		}
 		var work load
@@ -226,7 +228,7 @@ func (c *Client) decide(ctx context.Context, shard uint32, batch *space.Batch, s
 			outcomes, batch.Runs = append(outcomes, result.Outcomes[:last]...), batch.Runs[last:]
 			batch.Skip, batch.Measured, batch.Prepaid = false, nil, false
 		}
-		batch.Excerpts = nil
+		batch.Excerpts, batch.Finish = nil, ""
 		if done, err = c.supply(ctx, shard, batch, s, result); err != nil {
 			return outcomes, err
 		}

@@ -126,7 +126,10 @@ func (item *Item) check() error {
 	case kindKept:
 		new(Kept).read(&r)
 		sound = len(rest) == number
-	case kindHeld, kindRetried, kindRepeated:
+	case kindRepeated:
+		r.Bool()
+		sound = len(rest) > slot+2*number
+	case kindHeld, kindRetried:
 		r.Uint()
 		sound = len(rest) == number
 	case kindAwaited:

@@ -25,6 +25,8 @@ const (
 	commandHold
 	commandFiles
 	commandErase
+	commandPin
+	commandTrail
 )
 
 // A Writer numbers its edits to each space. The subject is part of it, so no subject can use up
@@ -47,8 +49,9 @@ type Batch struct {
 	Quotas          Quotas
 	// Measured is of the first run's space, if the shard has asked for that.
 	Measured *Measurement
-	// Scattered says that an earlier edit of the same push has had to follow its record through more than one move.
-	Scattered bool
+	// Finish, unless it is empty, is the command that finishes the delivery of the first run's earlier edits. It is
+	// carried out first, which saves a commit.
+	Finish string
 
 	// The rest is for the rules. Excerpts and Prepaid are for the first run, if the shard has asked for them.
 	Writer   Caller
@@ -94,7 +97,7 @@ func (b *Batch) Command() []byte {
 	out = b.Quotas.append(wire.AppendBool(wire.AppendList(out, b.Runs, (*Run).append), b.Skip))
 	out = wire.AppendList(b.Writer.append(out), b.Excerpts, (*Excerpt).append)
 	out = wire.AppendBool(wire.AppendUint(wire.AppendBool(out, b.Prepaid), b.Retry), b.Trimmed)
-	out = b.Forwarded.append(wire.AppendBool(out, b.Scattered))
+	out = b.Forwarded.append(wire.AppendString(out, b.Finish))
 	if b.Measured != nil {
 		out = b.Measured.append(out)
 	}
@@ -124,8 +127,8 @@ func (b *Batch) read(r *wire.Reader) {
 	b.Quotas.read(r)
 	b.Writer.read(r)
 	b.Excerpts, b.Prepaid, b.Retry = wire.ReadList(r, (*Excerpt).read), r.Bool(), r.Uint()
-	b.Trimmed, b.Scattered = r.Bool(), r.Bool()
-	if b.Forwarded.read(r); b.Via != "" && (len(b.Runs) != 1 || b.Runs[0].Edits.Count != len(b.Given)) {
+	b.Trimmed, b.Finish = r.Bool(), r.Text()
+	if b.Forwarded.read(r); b.Via != "" && len(b.Runs) != 1 {
 		r.Fail()
 	}
 	if r.More() {
@@ -206,7 +209,7 @@ type Result struct {
 	Outcomes []wire.Outcome
 	Refusal  Refusal
 	Unread   []rules.Key
-	Reply    string // see [DecodeReply]
+	Reply    string // see [DecodeReply], [Delivery.Pinned] and [Delivery.Laid]
 }
 
 func (res *Result) append(b []byte) []byte {

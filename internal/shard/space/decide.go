@@ -19,6 +19,11 @@ const keptDigests = 1 << 16
 // decideBatch decides runs in order, and stops at the first that it cannot decide, so that no edit
 // is ever decided before an earlier one.
 func (m *machine) decideBatch(b *Batch) (result Result, err error) {
+	if b.Finish != "" {
+		if _, err := m.finish(new(wire.NewReader(b.Finish[1:]))); err != nil {
+			return Result{}, err
+		}
+	}
 	switch catalog := m.catalog(); {
 	case m.imported.unfinished:
 		return Result{Refusal: Restoring}, nil
@@ -105,6 +110,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	if d.of.Via != "" {
 		d.progress.decided = max(d.progress.decided, d.run.Seq-1)
 		d.space.hear(d.of.From, d.of.Position)
+		d.space.hear(stepsOf(d.of.From), d.of.Pin)
 	}
 	if d.readmit(); d.isRetry() {
 		d.run.Seq = d.progress.decided + 1
@@ -205,8 +211,8 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 // judge decides the edits numbered from next, and appends them to the log. A rejected edit keeps
 // its place, with a body that says so. A dropped op is left out, so no reader need know of it.
 //
-// It returns the number at which it stopped, which is the end of the run unless it also returns a refusal, or
-// has set the outcome to [wire.NeedsBases].
+// It returns the number at which it stopped, which is the end of the run unless it also returns a refusal,
+// has set the outcome to [wire.NeedsBases], or has parcels to forward first.
 func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 	version, refused := d.catalog().Version(d.run.Version), wire.Rejections(d.run.Refused)
 	gone := d.forgotten()
@@ -270,13 +276,16 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code = lens.QuotaExceeded
 			}
 		}
+		if d.forwarding.hasParcels() && (code != "" || !d.forwarding.diverted()) {
+			break // this edit would be decided here before those that are on their way
+		}
 		if code != "" && d.isRetry() {
 			d.rejectAgain(code, reason)
 			break
 		}
 		if end++; code != "" {
 			d.reject(seq, code, reason, draft)
-			logged, d.progress.rejected = d.refusal(version, code), d.progress.rejected.with(d.givenSeq(seq), d.givenSeq(seq))
+			logged, d.progress.rejected = d.refusal(version, code), d.progress.rejected.with(seq, seq)
 		} else {
 			d.space.note(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
@@ -293,14 +302,6 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 }
 
 func (d *decision) appendChange(seq uint64, edits wire.Edits) {
-	if d.of.Via != "" {
-		d.appendForwarded(seq, edits)
-	} else {
-		d.appendStretch(seq, edits)
-	}
-}
-
-func (d *decision) appendStretch(seq uint64, edits wire.Edits) {
 	d.log(d.space, &wire.Change{
 		Time: d.time, Subject: d.writer.Subject, Author: d.writer.Author, Launch: d.run.Launch,
 		Seq: d.loggedSeq(seq), Version: d.run.Version, Edits: edits, Via: d.of.Via,

@@ -20,19 +20,20 @@ type Delivery struct {
 	Subject  string // who pays for it
 	// It has one of these.
 	Move    *Move
-	Batches []Batch // each for one space, and to be decided in this order unless they are scattered
+	Batches []Batch // each for one space, and to be decided in this order
+	// Trails are for the spaces that the batches skip.
+	Trails []Trail
 
-	seqs    []numbers // for each batch, those of its edits in this space
-	parts   numbers   // see forwarding
-	lastSeq uint64    // the number of the edit at Position
+	parts   numbers // see forwarding
+	lastSeq uint64  // the number of the edit at Position
 
 	// The rest is not stored. It comes from the read, and from the other spaces' answers.
 	Name       DeliveryName
 	Revision   uint64 // of the catalog that it needs
-	PassedOn   bool   // some other space has forwarded a batch in its turn
+	marks      []mark
 	cargo      string
-	heard      map[string]uint64
-	rejections []wire.Rejection
+	heard      news
+	rejections [][]wire.Rejection // for each batch
 }
 
 func (d *Delivery) append(b []byte) []byte {
@@ -40,7 +41,7 @@ func (d *Delivery) append(b []byte) []byte {
 	if b = wire.AppendBool(b, d.Move != nil); d.Move != nil {
 		b = d.Move.append(b)
 	}
-	b = wire.AppendUint(d.parts.append(wire.AppendList(b, d.seqs, (*numbers).append)), d.lastSeq)
+	b = wire.AppendUint(d.parts.append(wire.AppendList(b, d.Trails, (*Trail).append)), d.lastSeq)
 	return wire.AppendList(b, d.Batches, func(batch *Batch, b []byte) []byte { return wire.AppendString(b, wire.Freeze(batch.Command()[1:])) })
 }
 
@@ -49,13 +50,13 @@ func (d *Delivery) read(r *wire.Reader) {
 		d.Move = new(Move)
 		d.Move.read(r)
 	}
-	d.seqs, d.parts, d.lastSeq = wire.ReadList(r, (*numbers).read), readNumbers(r), r.Uint()
+	d.Trails, d.parts, d.lastSeq = wire.ReadList(r, (*Trail).read), readNumbers(r), r.Uint()
 	d.Batches = wire.ReadList(r, func(batch *Batch, r *wire.Reader) {
 		if decode(r.Text(), batch.read) != nil || batch.Via == "" || len(d.parts) == 0 {
 			r.Fail()
 		}
 	})
-	if !slices.EqualFunc(d.seqs, d.Batches, func(seqs numbers, b Batch) bool { return len(seqs) == len(b.Given) }) || (d.Move == nil) == (d.Batches == nil) {
+	if (d.Move == nil) == (d.Batches == nil) {
 		r.Fail()
 	}
 }
@@ -97,7 +98,8 @@ var ReadDelivery = Read[DeliveryQuestion, Verbatim]{Name: "delivery", Run: func(
 	}
 	answer := wire.AppendUint(d.append(nil), r.translator.Catalog().Revision())
 	if d.Move != nil {
-		answer = append(answer, v.cargo(d.Move.Record)...)
+		cargo, marks := v.cargo(d.Move.Record)
+		answer = append(wire.AppendList(answer, marks, (*mark).append), cargo...)
 	}
 	return Verbatim{Bytes: answer}, nil
 }}
@@ -107,9 +109,11 @@ func DecodeDelivery(name DeliveryName, answer Verbatim) (*Delivery, error) {
 	if len(answer.Bytes) == 0 {
 		return nil, nil
 	}
-	d, r := &Delivery{Name: name, heard: map[string]uint64{}}, wire.NewReader(wire.Freeze(answer.Bytes))
+	d, r := &Delivery{Name: name, heard: news{}}, wire.NewReader(wire.Freeze(answer.Bytes))
 	d.read(&r)
-	d.Revision, d.cargo = r.Uint(), r.Rest()
+	if d.Revision, d.rejections = r.Uint(), make([][]wire.Rejection, len(d.Batches)); d.Move != nil {
+		d.marks, d.cargo = wire.ReadList(&r, (*mark).read), r.Rest()
+	}
 	return d, r.Done()
 }
 
@@ -123,23 +127,13 @@ func (d *Delivery) Records() int {
 // Decided notes the outcome of the batch with this index.
 func (d *Delivery) Decided(batch int, outcome wire.Outcome) {
 	run := &d.Batches[batch].Runs[0]
-	d.heard[run.Space] = max(d.heard[run.Space], outcome.Through)
+	d.heard.note(run.Space, outcome.Through)
 	for _, j := range outcome.Rejections {
-		if j.Seq = d.seqs[batch][j.Seq-run.Seq]; !strings.HasSuffix(j.Reason, keptElsewhere) {
+		if !strings.HasSuffix(j.Reason, keptElsewhere) {
 			j.Reason += " (the record has moved to " + run.Space + keptElsewhere
 		}
-		d.rejections = append(d.rejections, j)
+		d.rejections[batch] = append(d.rejections[batch], j)
 	}
-}
-
-// given returns the number that its author gave the forwarded edit which has this number in the space.
-func (d *Delivery) given(seq uint64) uint64 {
-	for batch, seqs := range d.seqs {
-		if i, found := slices.BinarySearch(seqs, seq); found {
-			return d.Batches[batch].Given[i]
-		}
-	}
-	return seq
 }
 
 const keptElsewhere = ", which keeps this edit)"
@@ -149,46 +143,61 @@ func DecodeReply(result Result) (reply Reply, err error) {
 	return reply, decode(result.Reply, reply.read)
 }
 
-// Finish encodes the command that ends the delivery, once all of it has been decided. reply is for a move.
-func (d *Delivery) Finish(reply Reply, unixMilli uint64) []byte {
-	b := wire.AppendString(wire.AppendString([]byte{commandFinish}, d.Name.Space), d.Name.Writer)
-	b = wire.AppendList(wire.AppendUint(wire.AppendUint(b, d.Position), unixMilli), d.rejections, (*wire.Rejection).Append)
-	b = wire.AppendUint(reply.append(b), len(d.heard))
-	for _, space := range slices.Sorted(maps.Keys(d.heard)) {
-		b = wire.AppendUint(wire.AppendString(b, space), d.heard[space])
-	}
-	return b
+// command begins a command about the delivery, for the space that holds it. It ends with what the carrier has heard.
+func (d *Delivery) command(kind byte) []byte {
+	b := wire.AppendString(wire.AppendString([]byte{kind}, d.Name.Space), d.Name.Writer)
+	return d.heard.append(wire.AppendUint(b, d.Position))
 }
 
-// finish does nothing if the delivery has been finished before. A quarantine does not stop it, since the
-// other space has acted already.
-func (m *machine) finish(r *wire.Reader) (Result, error) {
+// openDelivery reads what [Delivery.command] wrote. It returns no state if that delivery has been finished, or after a
+// refusal. A quarantine is none, since another space may have acted already.
+func (m *machine) openDelivery(r *wire.Reader) (s *state, w Writer, d Delivery, _ Refusal, err error) {
 	name := r.Text()
-	w, err := readWriter(r.Text())
-	position, now, rejections := r.Uint(), r.Uint(), wire.ReadList(r, (*wire.Rejection).Read)
-	var reply Reply
-	reply.read(r)
+	w, err = readWriter(r.Text())
+	position, heard := r.Uint(), readNews(r)
 	if refusal := m.unavailable(name); err != nil || r.Err() != nil || refusal != NotRefused {
-		return Result{Refusal: refusal}, cmp.Or(err, r.Err())
+		return nil, w, d, refusal, cmp.Or(err, r.Err())
 	}
-	var d Delivery
-	k := spaceKeys{m.shard, name}.deliveryKey(w)
-	if err := errors.Join(m.recall(k, d.read), m.commit()); err != nil || d.Position != position {
+	if err := m.recall(spaceKeys{m.shard, name}.deliveryKey(w), d.read); err != nil || d.Position != position {
+		return nil, w, d, NotRefused, err
+	}
+	if s, err = m.state(name, 0); err != nil {
+		return nil, w, d, NotRefused, err
+	}
+	for other, position := range heard {
+		s.hear(other, position)
+	}
+	return s, w, d, NotRefused, nil
+}
+
+// Finish encodes the command that ends the delivery, once all of it has been decided. reply is for a move.
+func (d *Delivery) Finish(reply Reply, unixMilli uint64) []byte {
+	return wire.AppendList(reply.append(wire.AppendUint(d.command(commandFinish), unixMilli)), d.rejections,
+		func(of *[]wire.Rejection, b []byte) []byte { return wire.AppendList(b, *of, (*wire.Rejection).Append) })
+}
+
+// finish does nothing if the delivery has been finished before.
+func (m *machine) finish(r *wire.Reader) (Result, error) {
+	if err := m.commit(); err != nil {
 		return Result{}, err
 	}
-	s, err := m.state(name, 0)
-	if err != nil {
-		return Result{}, err
+	s, w, d, refusal, err := m.openDelivery(r)
+	if s == nil {
+		return Result{Refusal: refusal}, err
 	}
-	for range r.Count() {
-		s.hear(r.Text(), r.Uint())
+	var reply Reply
+	now := r.Uint()
+	reply.read(r)
+	rejections := wire.ReadList(r, func(of *[]wire.Rejection, r *wire.Reader) { *of = wire.ReadList(r, (*wire.Rejection).Read) })
+	if r.Done() != nil || len(rejections) != len(d.Batches) {
+		return Result{}, wire.ErrMalformed
 	}
-	if m.forget(k); d.Move != nil {
+	if m.forget(s.deliveryKey(w)); d.Move != nil {
 		m.finishMove(s, d.Move, &reply, now)
 	} else {
 		m.finishForwarding(s, w, &d, rejections)
 	}
-	return Result{}, cmp.Or(r.Done(), s.err)
+	return Result{}, s.err
 }
 
 // A Listed delivery is one that a replica has yet to finish.
@@ -224,12 +233,48 @@ func (s *Store) Deliveries(shard uint32, after DeliveryName, most int) (all []Li
 // log it has heard, and a [Cut] finds the copies that were taken too early. While those are taken again, the backup
 // holds deliveries back so that it can catch up. Nothing but its progress depends on that.
 
+// news says, for each of some spaces, how far into its log a carrier has seen.
+type news map[string]uint64
+
+func (n news) note(space string, position uint64) { n[space] = max(n[space], position) }
+
+func (n news) append(b []byte) []byte {
+	b = wire.AppendUint(b, len(n))
+	for _, space := range slices.Sorted(maps.Keys(n)) {
+		b = wire.AppendUint(wire.AppendString(b, space), n[space])
+	}
+	return b
+}
+
+func readNews(r *wire.Reader) news {
+	n := news{}
+	for range r.Count() {
+		n.note(r.Text(), r.Uint())
+	}
+	return n
+}
+
 // hear notes that the space has acted on what another holds at a position.
 func (s *state) hear(other string, position uint64) {
-	k := s.movesKey(movesHeard).rest(other)
-	s.err = cmp.Or(s.err, s.machine.recall(k, func(r *wire.Reader) { position = max(position, r.Uint()) }))
-	s.machine.remember(k, wire.AppendUint(nil, position))
+	s.raise(s.movesKey(movesHeard).rest(other), position)
 }
+
+// raise writes a number to a row, unless that has a greater one.
+func (s *state) raise(k key, n uint64) {
+	s.err = cmp.Or(s.err, s.machine.recall(k, func(r *wire.Reader) { n = max(n, r.Uint()) }))
+	s.machine.remember(k, wire.AppendUint(nil, n))
+}
+
+// step counts a step that other spaces will rely on, but that takes no place in the log. It returns the count, which
+// they hear as a position in a log of its own, named by stepsOf.
+func (s *state) step() (count uint64) {
+	k := s.movesKey(movesSteps)
+	s.err = cmp.Or(s.err, s.machine.recall(k, func(r *wire.Reader) { count = r.Uint() }))
+	s.machine.remember(k, wire.AppendUint(nil, count+1))
+	return count + 1
+}
+
+func stepsOf(space string) string { return space + "\x00" }
 
 // A Cut says how far the spaces of one part of a backup had got, and what they had heard of others.
 type Cut struct{ Heads, Heard map[string]uint64 }
@@ -246,6 +291,8 @@ func (c Cut) Add(item Item) {
 	case kindMoves:
 		if rest := item.Key[1+hashBytes+len(name)+1:]; rest[0] == movesHeard {
 			c.Heard[rest[1:]] = max(c.Heard[rest[1:]], r.Uint())
+		} else if rest[0] == movesSteps {
+			c.Heads[stepsOf(name)] = r.Uint()
 		}
 	}
 }
@@ -265,7 +312,7 @@ func checkMoves(rest string, r *wire.Reader) bool {
 			new(departure).read(r)
 		}
 		return len(rest) == number || len(rest) >= number+slot
-	case movesGone, movesGuest, movesHeard, movesKnown:
+	case movesGone, movesGuest, movesHeard, movesKnown, movesPart, movesSteps:
 		r.Uint()
 	case movesReply:
 		new(Reply).read(r)

@@ -204,7 +204,7 @@ func (d *Delivery) eachValue(f func(to, encoded string)) {
 func (d *Delivery) Files() map[string][]string {
 	files := map[string][]string{}
 	d.eachValue(func(to, encoded string) {
-		if hashes := schema.HashesOfRefs(encoded); hashes != nil {
+		if hashes := schema.HashesOfRefs(encoded); hashes != nil && to != d.Name.Space {
 			files[to] = append(files[to], hashes...)
 		}
 	})

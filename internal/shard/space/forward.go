@@ -14,8 +14,9 @@ import (
 )
 
 // Suppose that Ana edits a job offline, and that it moves to another crew's space before her edit arrives. Her
-// space still numbers and logs the edit, but puts each op on that job into a [Delivery]. The new space decides it
-// as it would any edit, under her subject. If the job has moved again, that space forwards it in the same way.
+// space still numbers and logs the edit, but puts each op on that job into a [Delivery]. The space that now has the
+// job decides it as it would any edit, under her subject. way.go finds that space. If the job leaves it before the
+// edit gets there, it forwards the edit in the same way.
 //
 // There is one rule: an op follows the first departure of its record that its author had not seen. It does so
 // even if the record has come back, since each move renumbers what the author had seen (see [lens.Renumbering]).
@@ -23,10 +24,6 @@ import (
 // A delivery's parcels are decided one after another, and until the last has been, the space applies none of that
 // writer's later edits. So its edits stay in order (P5), and a verdict means that the edit has been decided where the
 // record now is.
-//
-// That is too slow for edits that must follow their records through many moves, since each would go the whole way before
-// the next set out. So once one has been passed on, its batch is [Batch.Scattered], and edits to records that left
-// separately go side by side. They then keep their order only for each record. journal/moves.md has the measurements.
 
 // maxParcels is how many parcels a delivery has before it takes no further edit. A carrier that fails starts again
 // from the first, so a delivery must be short enough to finish.
@@ -48,6 +45,16 @@ func (d *departure) append(b []byte) []byte {
 }
 func (d *departure) read(r *wire.Reader) {
 	d.to, d.began, d.Renumbering = r.Text(), r.Uint(), readRenumbering(r)
+}
+
+// renumber makes an op of the space that the records left into one of the space that they went to.
+func (d *departure) renumber(t *lens.Translator, from string, op *lens.Op) {
+	for i := range op.Sets {
+		t.Reorder(&op.Sets[i], &d.Renumbering)
+	}
+	if op.Follows = op.Follows.Retag(from, d.to); op.Repeats() != 0 {
+		op.SetRepeats(d.ticket(from, op.Repeats()))
+	}
 }
 
 func (n *numbers) read(r *wire.Reader) {
@@ -75,9 +82,7 @@ func (s spaceKeys) goneKey(to string, record wire.Key) key {
 }
 
 func (s *state) addAddress(record wire.Key, departure uint64, to string) {
-	var last uint64
-	s.err = cmp.Or(s.err, s.machine.recall(s.goneKey(to, record), func(r *wire.Reader) { last = r.Uint() }))
-	s.machine.remember(s.goneKey(to, record), wire.AppendUint(nil, max(last, departure)))
+	s.raise(s.goneKey(to, record), departure)
 	address := s.address(record)
 	if i, found := slices.BinarySearch(address, departure); !found {
 		address = slices.Insert(address, i, departure)
@@ -163,26 +168,41 @@ type Forwarded struct {
 	Via      string // the space to which their author sent them
 	From     string // the space that has passed them on, and
 	Position uint64 // where they end in its log
-	// Path stands for their launch and all the departures that they have followed. It takes the launch's place
+	// Path stands for their launch, and the departure by which each space that logged them passed them on. It takes the launch's place
 	// in the new space's count of which numbers it has decided.
 	Path uint64
-	// Known is the last position in From at which a move can have begun that their subject may not follow.
-	Known uint64
-	// The batch has one run, whose numbers are made up: they begin at that of its first edit in From, so each run's are
-	// above the last's. Given has the numbers that the author gave its edits, among which those of other edits are gaps.
-	Given numbers
+	// Pin is From's count of unlogged steps when it fixed where the edits go: see [state.step].
+	Pin  uint64
+	Came passage
+}
+
+// A passage is a move, as the space in which it ended needs to know it.
+type passage struct {
+	from  string
+	began uint64 // in the log of from
+	known uint64 // the last position there at which a move can have begun that the edits' subject may not follow
+	base  uint64 // of its renumbering
+}
+
+func (p *passage) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendString(b, p.from), p.began), p.known), p.base)
+}
+
+func (p *passage) read(r *wire.Reader) {
+	p.from, p.began, p.known, p.base = r.Text(), r.Uint(), r.Uint(), r.Uint()
 }
 
 func (f *Forwarded) append(b []byte) []byte {
 	if b = wire.AppendString(b, f.Via); f.Via == "" {
 		return b
 	}
-	return f.Given.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendString(b, f.From), f.Position), f.Path), f.Known))
+	return f.Came.append(wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendString(b, f.From), f.Position), f.Path), f.Pin))
 }
 
 func (f *Forwarded) read(r *wire.Reader) {
 	if f.Via = r.Text(); f.Via != "" {
-		f.From, f.Position, f.Path, f.Known, f.Given = r.Text(), r.Uint(), r.Uint(), r.Uint(), readNumbers(r)
+		f.From, f.Position, f.Path, f.Pin = r.Text(), r.Uint(), r.Uint(), r.Uint()
+		f.Came.read(r)
 	}
 }
 
@@ -191,32 +211,12 @@ func (b *Batch) WriterOf(run *Run) Writer {
 	return Writer{b.Subject, b.Author, cmp.Or(b.Path, run.Launch)}
 }
 
-// givenSeq returns the number that its author gave one of the run's edits.
-func (d *decision) givenSeq(seq uint64) uint64 {
-	if d.of.Via == "" {
-		return seq
-	}
-	return d.of.Given[seq-d.run.Seq]
-}
-
-// appendForwarded appends forwarded edits to the log, in a change for each stretch of their author's numbers.
-func (d *decision) appendForwarded(seq uint64, edits wire.Edits) {
-	var bodies []string
-	for i, body := range edits.All {
-		at := seq + uint64(i)
-		if bodies = append(bodies, body); i == edits.Count-1 || d.givenSeq(at+1) != d.givenSeq(at)+1 {
-			d.appendStretch(at+1-uint64(len(bodies)), wire.MakeEdits(bodies...))
-			bodies = bodies[:0]
-		}
-	}
-}
-
 // loggedSeq returns the number under which the space logs one of the run's edits.
 func (d *decision) loggedSeq(seq uint64) uint64 {
 	if d.of.Via == "" {
 		return seq
 	}
-	return lens.Retag(d.run.Launch, d.givenSeq(seq), d.of.Via, d.run.Space)
+	return lens.Retag(d.run.Launch, seq, d.of.Via, d.run.Space)
 }
 
 // A forwarding is what one run sends after records that have left.
@@ -224,7 +224,6 @@ type forwarding struct {
 	known   uint64   // when the space met the run's subject
 	parcels []parcel // in the order of their edits
 	parts   numbers  // each forwarded edit's number, once for each space that decides a part of it, this one included
-	routes  map[wire.Key]uint64
 	// departures are those that have been looked up, by position.
 	departures map[uint64]*departure
 
@@ -233,11 +232,10 @@ type forwarding struct {
 	awayBy []uint64
 }
 
-// A parcel is the parts of edits that follow one departure: of consecutive edits, unless the batch is scattered.
+// A parcel is the parts of consecutive edits that follow one departure.
 type parcel struct {
 	position uint64
-	unheard  bool // some of its edits were made before their author had heard of the departure
-	seqs     []uint64
+	seq      uint64 // of the first
 	bodies   []string
 }
 
@@ -255,7 +253,7 @@ func (e *expiry) isDelivering(w Writer) bool {
 
 func (d *decision) beginForwarding() *forwarding {
 	if d.forwarding == nil {
-		d.forwarding = &forwarding{routes: map[wire.Key]uint64{}, departures: map[uint64]*departure{}}
+		d.forwarding = &forwarding{departures: map[uint64]*departure{}}
 		if d.of.Via == "" && !d.caller.Admin {
 			d.forwarding.known = d.space.meet(d.writer.Subject)
 		}
@@ -271,7 +269,7 @@ func (d *decision) divert() Refusal {
 		return NotRefused
 	}
 	f, stay := d.beginForwarding(), d.edit.Ops[:0]
-	if len(f.parcels) >= maxParcels && !d.isScattered() {
+	if len(f.parcels) >= maxParcels {
 		return Forwarding
 	}
 	var created map[wire.Key]uint64
@@ -293,8 +291,8 @@ func (d *decision) divert() Refusal {
 			}
 			created[record] = route
 		}
-		switch earlier, sent := f.routes[record]; {
-		case sent && earlier != route, route == 0 && d.mayOvertake():
+		switch {
+		case route == 0 && f.hasParcels(): // it must not overtake them
 			return Forwarding
 		case route == 0 && s.moves.leaving.ID != "" && s.isFrozen(&op):
 			return Leaving
@@ -308,15 +306,6 @@ func (d *decision) divert() Refusal {
 	}
 	d.edit.Ops = stay
 	return NotRefused
-}
-
-func (d *decision) isScattered() bool { return d.of.Scattered || d.of.Via != "" }
-
-// mayOvertake reports whether the edit just decoded must not be applied here before the run's parcels have been decided.
-// In a scattered batch, that is only if it was made after its author had heard of a departure that they follow. If the
-// record has come back, the edit must not get to it, or to its children, before they do.
-func (d *decision) mayOvertake() bool {
-	return slices.ContainsFunc(d.forwarding.parcels, func(p parcel) bool { return !d.isScattered() || p.unheard && p.position <= d.edit.Seen })
 }
 
 // route returns the position of the departure that an op follows, or 0 if it stays. A new record goes with its
@@ -383,19 +372,34 @@ func (d *decision) departureAt(position uint64) *departure {
 	return known[position]
 }
 
-// parcelFor returns the parcel that takes the next edit to follow a departure.
-func (d *decision) parcelFor(position uint64) *parcel {
-	f := d.forwarding
-	open := f.parcels[max(len(f.parcels)-1, 0):]
-	if d.isScattered() {
-		open = f.parcels
+// parcelFor returns the parcel in which an edit follows a departure.
+func (f *forwarding) parcelFor(position, seq uint64) *parcel {
+	if n := len(f.parcels); n == 0 || f.parcels[n-1].position != position {
+		f.parcels = append(f.parcels, parcel{position: position, seq: seq})
 	}
-	if i := slices.IndexFunc(open, func(p parcel) bool { return p.position == position }); i >= 0 {
-		return &open[i]
-	}
-	f.parcels = append(f.parcels, parcel{position: position})
 	return &f.parcels[len(f.parcels)-1]
 }
+
+// pathOf returns the path of the run's edits that follow a departure.
+func (d *decision) pathOf(position uint64) uint64 {
+	return 1 + xxh3.Hash(key(d.run.Space).number(position).number(d.writer.Launch))%(value.MaxSafeInt-1)
+}
+
+func (s spaceKeys) partKey(onPath Writer, seq uint64) key {
+	return s.movesKey(movesPart).writer(onPath).number(seq)
+}
+
+// partWasRejected reports whether an earlier edit of the run's launch was applied, but without the part that followed
+// a departure. The space that rejected that part knows too, but the record may have left it since.
+func (d *decision) partWasRejected(position uint64, e lens.Followed) (found bool) {
+	if e.Launch == 0 || e.Launch == d.run.Launch {
+		k := d.space.partKey(Writer{d.writer.Subject, d.writer.Author, d.pathOf(position)}, e.Seq)
+		d.space.err = cmp.Or(d.space.err, d.recall(k, func(r *wire.Reader) { found = r.Bool() }))
+	}
+	return found
+}
+
+func (f *forwarding) hasParcels() bool { return f != nil && len(f.parcels) > 0 }
 
 // diverted reports whether some ops of the edit just decoded do not stay.
 func (f *forwarding) diverted() bool { return f != nil && len(f.away) > 0 }
@@ -414,29 +418,29 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 	if !f.diverted() {
 		return applied
 	}
-	d.voidBases(f.away)
 	parts := map[uint64][]lens.Op{}
 	for i, op := range f.away {
 		route, record := f.awayBy[i], recordOf(&op)
 		went := d.departureAt(route)
-		for j := range op.Sets {
-			d.translator.Load().Reorder(&op.Sets[j], &went.Renumbering)
+		voidBase(&op, func(e lens.Followed) bool { return d.wasRejected(e) || d.partWasRejected(route, e) })
+		if k, repeats := d.markOf(&op); repeats { // a held edit has no ticket of its own
+			op.SetRepeats(k.ticket)
 		}
-		if op.Follows = op.Follows.Retag(d.run.Space, went.to); op.Kind == lens.Create {
+		if went.renumber(d.translator.Load(), d.run.Space, &op); op.Kind == lens.Create {
 			d.space.addAddress(record, route, went.to)
 		}
 		mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
-		f.routes[record], parts[route] = route, append(parts[route], op)
+		parts[route] = append(parts[route], op)
 		logged = append(logged, lens.Op{Kind: lens.Forward, Table: op.Table, ID: op.ID})
 	}
 	for _, route := range slices.Sorted(maps.Keys(parts)) {
-		p, went := d.parcelFor(route), d.departureAt(route)
+		p, went := f.parcelFor(route, seq), d.departureAt(route)
 		seen := went.Base // if its author had heard of the departure, its copy of the space had none of the cells
 		if d.edit.Seen < route {
-			seen, p.unheard = went.Position(d.edit.Seen), true
+			seen = went.Position(d.edit.Seen)
 		}
 		body := (&wire.Edit{Seen: seen, Time: d.edit.Time, Ops: parts[route]}).Append(nil)
-		p.seqs, p.bodies, f.parts = append(p.seqs, seq), append(p.bodies, wire.Freeze(body)), append(f.parts, seq)
+		p.bodies, f.parts = append(p.bodies, wire.Freeze(body)), append(f.parts, seq)
 	}
 	if len(applied) > 0 {
 		f.parts = append(f.parts, seq)
@@ -446,24 +450,19 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 
 // dispatch stores the run's parcels as a delivery, and reports whether there were any.
 func (d *decision) dispatch() bool {
-	if d.forwarding == nil || len(d.forwarding.parts) == 0 {
+	if !d.forwarding.hasParcels() {
 		return false
 	}
 	delivery := Delivery{Position: d.space.head, Subject: d.of.Subject, parts: d.forwarding.parts}
 	for _, p := range d.forwarding.parcels {
 		went := d.departureAt(p.position)
-		path := xxh3.Hash(key(d.run.Space).number(p.position).number(d.writer.Launch))
-		from := Forwarded{
-			Via: cmp.Or(d.of.Via, d.run.Space), From: d.run.Space, Position: d.space.head,
-			Path: 1 + path%(value.MaxSafeInt-1), Known: min(d.forwarding.known, went.began-1),
-		}
-		for _, seq := range p.seqs {
-			from.Given = append(from.Given, d.givenSeq(seq))
-		}
-		delivery.seqs, delivery.Batches = append(delivery.seqs, p.seqs), append(delivery.Batches, Batch{
+		delivery.Batches = append(delivery.Batches, Batch{
 			Subject: d.of.Subject, Author: d.of.Author, Time: d.time, Heavy: d.of.Heavy, Quotas: d.of.Quotas, Writer: d.caller,
-			Scattered: d.isScattered(), Forwarded: from,
-			Runs: []Run{{Space: went.to, Launch: d.run.Launch, Seq: p.seqs[0], Version: d.run.Version, Edits: wire.MakeEdits(p.bodies...)}},
+			Forwarded: Forwarded{
+				Via: cmp.Or(d.of.Via, d.run.Space), From: d.run.Space, Position: d.space.head, Path: d.pathOf(p.position),
+				Came: passage{d.run.Space, went.began, min(d.forwarding.known, went.began-1), went.Base},
+			},
+			Runs: []Run{{Space: went.to, Launch: d.run.Launch, Seq: p.seq, Version: d.run.Version, Edits: wire.MakeEdits(p.bodies...)}},
 		})
 	}
 	delivery.lastSeq = d.progress.decided
@@ -471,8 +470,9 @@ func (d *decision) dispatch() bool {
 	return true
 }
 
-// finishForwarding gives each edit of a delivery whose parts have all been rejected that as its verdict.
-func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejections []wire.Rejection) {
+// finishForwarding gives each edit of a delivery whose parts have all been rejected that as its verdict. It has the
+// rejections of each batch.
+func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejections [][]wire.Rejection) {
 	b, count := &delivery.Batches[0], map[uint64]int{}
 	for _, seq := range delivery.parts {
 		count[seq]++
@@ -483,10 +483,17 @@ func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejec
 		firstSeq: first, firstPosition: delivery.Position - (delivery.lastSeq - first),
 	}
 	progress, err := s.progressOf(w)
-	for _, j := range rejections {
+	for _, j := range slices.Concat(rejections...) {
 		if count[j.Seq]--; count[j.Seq] == 0 {
 			d.keepRejections([]wire.Rejection{j})
-			progress.rejected = progress.rejected.including(delivery.given(j.Seq))
+			progress.rejected = progress.rejected.including(j.Seq)
+		}
+	}
+	for i, batch := range delivery.Batches {
+		for _, j := range rejections[i] {
+			if count[j.Seq] > 0 {
+				m.remember(s.partKey(batch.WriterOf(&batch.Runs[0]), j.Seq), wire.AppendBool(nil, true))
+			}
 		}
 	}
 	if s.err = cmp.Or(s.err, err); progress.decided > 0 {

@@ -16,13 +16,14 @@ import (
 // So a space notes each record that comes to it from another, which is then a guest from there. A forwarded edit may
 // touch, and put records under, only such guests and what is below them. It may also create new records, which become guests.
 
-func (s spaceKeys) guestKey(from string, record wire.Key) key {
-	return s.movesKey(movesGuest).text(from).record(record)
+// guestKey is followed by the name of the space from which the record came.
+func (s spaceKeys) guestKey(record wire.Key) key {
+	return s.movesKey(movesGuest).slot(record.Table).text(record.ID)
 }
 
 // addGuest notes that a record has come from another space, by the move that began at a position of that space's log.
 func (s *state) addGuest(from string, record wire.Key, move uint64) {
-	s.machine.remember(s.guestKey(from, record), wire.AppendUint(nil, move))
+	s.raise(s.guestKey(record).rest(from), move)
 }
 
 // trespass returns why the edit just decoded may not be applied, if it is forwarded and reaches beyond what has moved.
@@ -47,7 +48,7 @@ func (d *decision) trespass() (reason string) {
 		if !mayTouch {
 			return trespassOn(record)
 		} else if op.Kind == lens.Create {
-			d.space.addGuest(d.of.From, record, cmp.Or(move, d.of.Position))
+			d.space.addGuest(d.of.Came.from, record, cmp.Or(move, d.of.Came.began))
 		}
 	}
 	return ""
@@ -57,13 +58,13 @@ func trespassOn(record wire.Key) string {
 	return fmt.Sprintf("%.80q is the id of a record of the new space, which did not come with the one that moved", record.ID)
 }
 
-// moveOf returns the position of the move that brought a record, or one above it, from the space that has forwarded
-// the run. It returns 0 if there was none since that space met the run's subject.
+// moveOf returns the position of the move that brought a record, or one above it, from the space by which the
+// run's records came. It returns 0 if there was none since that space met the run's subject.
 func (d *decision) moveOf(record wire.Key) (move uint64) {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
-		s.err = cmp.Or(s.err, d.recall(s.guestKey(d.of.From, found[i]), func(r *wire.Reader) { move = r.Uint() }))
-		if move > d.of.Known {
+		s.err = cmp.Or(s.err, d.recall(s.guestKey(found[i]).rest(d.of.Came.from), func(r *wire.Reader) { move = r.Uint() }))
+		if move > d.of.Came.known {
 			return move
 		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue

@@ -23,7 +23,7 @@ type key []byte
 // The kinds of key: what follows the kind, and what the value is. Backups hold them too: see
 // [BackupFormat].
 const (
-	kindRepeated   = 'A' // space, a hash of an op that has been made again -> true
+	kindRepeated   = 'A' // space, the mark of an op that has been made again -> true
 	kindDelivery   = 'E' // space, writer -> Delivery
 	kindLineage    = 'L' // space, position, whether it expired, parent, child -> nothing
 	kindMoves      = 'M' // space, and then one of the kinds in move.go

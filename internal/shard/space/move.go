@@ -38,11 +38,13 @@ const (
 	movesAddress   = 'a' // table, id -> the positions of the record's departures
 	movesDeparture = 'd' // position -> departure; and position, table, id -> nothing, for each address that names it
 	movesGone      = 'o' // another space, table, id -> the position of the record's last departure to it, for ever
-	movesGuest     = 'g' // another space, table, id -> the position there of the move that brought the record
+	movesGuest     = 'g' // table, id, another space -> the position there of the move that brought the record
 	movesHeard     = 'h' // another space -> the last of its positions that this one has acted on
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
+	movesPart      = 'p' // a writer on a path, number -> true, if only that part of the edit was rejected
 	movesReply     = 'r' // another space -> the Reply to its last move here
 	movesSummary   = 's' // -> moves
+	movesSteps     = 't' // -> how many unlogged steps the space has taken
 )
 
 func (s spaceKeys) movesKey(what byte) key { return append(s.key(kindMoves), what) }
@@ -171,8 +173,9 @@ func (s *state) isFrozen(op *lens.Op) bool {
 	return false
 }
 
-// cargo returns the body of an edit that carries a record and all below it, or "" if that is too large to move.
-func (v *View) cargo(root wire.Key) string {
+// cargo returns the body of an edit that carries a record and all below it, and their marks. The body is ""
+// if that is too large to move.
+func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 	var ops []lens.Op
 	carried, size, oldest := map[wire.Key]*lens.Carried{}, 0, v.head
 	var scratch []byte
@@ -181,13 +184,14 @@ func (v *View) cargo(root wire.Key) string {
 			carried[k], oldest = &lens.Carried{Record: *record}, min(oldest, record.Born/lens.MaxOps)
 			ops = append(ops, lens.Op{Kind: lens.Arrive, Table: k.Table, ID: k.ID, Carried: carried[k]})
 			scratch = wire.AppendRecord(scratch[:0], record)
-			size += len(k.ID) + len(scratch) + movedCellBytes*len(record.Cells)
+			own := v.marks(k)
+			marks, size = append(marks, own...), size+len(k.ID)+len(scratch)+movedCellBytes*len(record.Cells)+movedMarkBytes*len(own)
 			v.reader.fail(v.reader.Use(2 * len(scratch)))
 		}
 		return len(ops) <= lens.MaxOps && size <= maxMoveBytes
 	}
 	if !add(root, v.Record(root.Table, root.ID).Clone()) {
-		return ""
+		return "", nil
 	}
 	// A link that has no index is read once for the whole move, and not once for each parent.
 	unindexed := map[schema.Slot]map[string][]string{}
@@ -196,7 +200,7 @@ func (v *View) cargo(root wire.Key) string {
 			if v.reader.links.native[table] == link {
 				for id, child := range v.Children(table, link, ops[i].ID) {
 					if !add(wire.Key{Table: table, ID: id}, child) {
-						return ""
+						return "", nil
 					}
 				}
 				continue
@@ -206,7 +210,7 @@ func (v *View) cargo(root wire.Key) string {
 			}
 			for _, id := range unindexed[link][ops[i].ID] {
 				if !add(wire.Key{Table: table, ID: id}, v.Record(table, id).Clone()) {
-					return ""
+					return "", nil
 				}
 			}
 		}
@@ -217,11 +221,11 @@ func (v *View) cargo(root wire.Key) string {
 		if own := carried[placeOf(&c).record]; c.Position() >= own.Born/lens.MaxOps {
 			scratch = wire.AppendConflict(&c, scratch[:0])
 			if own.Conflicts, size = append(own.Conflicts, c), size+len(scratch)+movedConflictBytes; size > maxMoveBytes {
-				return ""
+				return "", nil
 			}
 		}
 	}
-	return wire.Freeze((&wire.Edit{Ops: ops}).Append(nil))
+	return wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks
 }
 
 // byParent returns the ids of a table's records by the id that each holds in a link slot.
@@ -266,8 +270,11 @@ func (a *Reply) append(b []byte) []byte {
 
 func (a *Reply) read(r *wire.Reader) {
 	a.Obstacle, a.number, a.root = Obstacle(r.Uint32()), r.Uint(), wire.ReadKey(r)
-	a.records = wire.ReadList(r, func(k *wire.Key, r *wire.Reader) { *k = wire.ReadKey(r) })
-	a.Renumbering = readRenumbering(r)
+	a.records, a.Renumbering = readKeys(r), readRenumbering(r)
+}
+
+func readKeys(r *wire.Reader) []wire.Key {
+	return wire.ReadList(r, func(k *wire.Key, r *wire.Reader) { *k = wire.ReadKey(r) })
 }
 
 func appendRenumbering(b []byte, n *lens.Renumbering) []byte {
@@ -285,13 +292,14 @@ func arrivedAt(n *lens.Renumbering) uint64 { return n.Base + uint64(len(n.Old)) 
 // proposer that has found an obstacle must ask for that, since another proposer may have found none.
 func (d *Delivery) Arrive(found Obstacle, unixMilli uint64) []byte {
 	b := wire.AppendUint(wire.AppendUint(d.Move.append([]byte{commandArrive}), d.Position), d.Revision)
-	return append(wire.AppendUint(wire.AppendUint(b, found), unixMilli), d.cargo...)
+	return append(wire.AppendList(wire.AppendUint(wire.AppendUint(b, found), unixMilli), d.marks, (*mark).append), d.cargo...)
 }
 
 func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	var mv Move
 	mv.read(r)
-	number, revision, found, now, cargo := r.Uint(), r.Uint(), Obstacle(r.Uint32()), r.Uint(), r.Rest()
+	number, revision, found, now := r.Uint(), r.Uint(), Obstacle(r.Uint32()), r.Uint()
+	marks, cargo := wire.ReadList(r, (*mark).read), r.Rest()
 	if refusal := m.unavailable(mv.To); r.Done() != nil || refusal != NotRefused {
 		return Result{Refusal: refusal}, r.Done()
 	} else if m.catalog().Revision() < revision {
@@ -302,7 +310,7 @@ func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	err := m.recall(k, reply.read)
 	if err == nil && reply.number < number {
 		reply = Reply{Obstacle: found, number: number, root: mv.Record}
-		err = m.takeRecords(&mv, cargo, now, &reply)
+		err = m.takeRecords(&mv, cargo, marks, now, &reply)
 		m.remember(k, reply.append(nil))
 	} else if reply.number > number || reply.root != mv.Record {
 		reply = Reply{Obstacle: AlreadyOver}
@@ -311,7 +319,7 @@ func (m *machine) arrive(r *wire.Reader) (Result, error) {
 }
 
 // takeRecords logs and indexes the records of a move, unless there is an obstacle. It fills in the reply.
-func (m *machine) takeRecords(mv *Move, cargo string, now uint64, reply *Reply) error {
+func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, reply *Reply) error {
 	var edit wire.Edit
 	var l ledger
 	s, err := m.state(mv.To, 1)
@@ -351,7 +359,12 @@ func (m *machine) takeRecords(mv *Move, cargo string, now uint64, reply *Reply) 
 		s.forgetExcerpt(rulesKey(record), arrivedAt(&reply.Renumbering))
 		reply.records = append(reply.records, record)
 	}
-	bytes := uint64(runBytes + len(cargo) + len(edit.Ops)*opBytes)
+	went := departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering}
+	for _, k := range marks {
+		k.ticket = went.ticket(mv.From, k.ticket)
+		s.addMark(k)
+	}
+	bytes := uint64(runBytes + len(cargo) + len(edit.Ops)*opBytes + len(marks)*movedMarkBytes)
 	if s.head == 0 {
 		standing.written += spaceBytes
 	}

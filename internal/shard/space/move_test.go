@@ -19,7 +19,10 @@ func (r *rig) moveOf(id, from, to string) *Move {
 // begin begins a move, and returns its delivery.
 func (r *rig) begin(mv *Move) *Delivery {
 	r.execute(mv.Begin(1<<40, 0))
-	name := DeliveryOf(mv.From, Writer{})
+	return r.delivery(DeliveryOf(mv.From, Writer{}))
+}
+
+func (r *rig) delivery(name DeliveryName) *Delivery {
 	answer := must.Get(r.Query(must.Get(ReadDelivery.Query(name.Question("")))))
 	return must.Get(DecodeDelivery(name, must.Get(ReadDelivery.Answer(answer))))
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -60,62 +58,28 @@ func (d *decision) needsBases(ops []lens.Op, held bool) bool {
 	return d.outcome.Status == wire.NeedsBases
 }
 
-// repeatKey returns the key that marks an op as made again, or nil if it repeats no rejected edit.
-func (d *decision) repeatKey(op *lens.Op) key {
-	ticket := op.Repeats()
-	if ticket == 0 && d.isRetry() { // the device of a held edit can make it again too
-		ticket = lens.Ticket(d.again.Launch, d.again.Seq, d.again.Position)
-	}
-	if ticket == 0 {
-		return nil
-	}
-	what := key{byte(op.Kind)}.number(ticket).slot(op.Table).text(op.ID)
-	for _, set := range op.Sets {
-		what = what.slot(set.Slot)
-	}
-	return d.space.key(kindRepeated).number(xxh3.Hash(what))
-}
-
-// dropRepeated takes out of the edit just decoded the ops that somebody has made again already, and reports whether
-// there were any.
-func (d *decision) dropRepeated() (found bool) {
-	d.edit.Ops = slices.DeleteFunc(d.edit.Ops, func(op lens.Op) (done bool) {
-		if k := d.repeatKey(&op); k != nil {
-			d.space.err = cmp.Or(d.space.err, d.recall(k, func(r *wire.Reader) { done = r.Bool() }))
-		}
-		found = found || done
-		return done
-	})
-	return found
-}
-
-// noteRepeated marks those of the ops just applied that make a rejected edit again. A mark never expires, since a
-// device may keep its rejected edit for any length of time.
-func (d *decision) noteRepeated(ops []lens.Op) {
-	for i := range ops {
-		if k := d.repeatKey(&ops[i]); k != nil {
-			d.remember(k, wire.AppendBool(nil, true))
-		}
-	}
-}
-
-// voidBases drops the bases of each op that was made on top of a rejected edit, and reports whether
-// there was one. Such an op replaces what it meets, as a conflict. If it merged, the words that its
-// author had carried over from the rejected edit would look as if somebody else had deleted them.
+// voidBases is voidBase for the ops that are applied here. It reports whether it changed any.
 func (d *decision) voidBases(ops []lens.Op) (found bool) {
 	for i := range ops {
-		if !slices.ContainsFunc(ops[i].Sets, func(set lens.Set) bool { return set.Base != "" }) {
-			continue
-		}
-		for e := range ops[i].Follows.All {
-			if e.Shown && d.wasRejected(e) {
-				ops[i].DropBases()
-				found = true
-				break
-			}
-		}
+		found = voidBase(&ops[i], d.wasRejected) || found
 	}
 	return found
+}
+
+// voidBase drops the bases of an op that was made on top of a rejected edit, and reports whether
+// it was. Such an op replaces what it meets, as a conflict. If it merged, the words that its
+// author had carried over from the rejected edit would look as if somebody else had deleted them.
+func voidBase(op *lens.Op, wasRejected func(lens.Followed) bool) bool {
+	if !slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" }) {
+		return false
+	}
+	for e := range op.Follows.All {
+		if e.Shown && wasRejected(e) {
+			op.DropBases()
+			return true
+		}
+	}
+	return false
 }
 
 // wasRejected reports whether an earlier edit of the run's device was rejected.

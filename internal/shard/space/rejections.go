@@ -73,7 +73,7 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 	j := wire.Rejection{Seq: seq, Count: 1, Code: code, Reason: reason}
 	d.outcome.Rejections = append(d.outcome.Rejections, j)
 	kept := Kept{Rejected: Rejected{j, Writer{d.writer.Subject, d.writer.Author, d.run.Launch}, d.run.Version, d.time, d.positionOf(seq)}, Draft: draft}
-	if kept.Seq = d.givenSeq(seq); code == lens.RuleUndecided {
+	if code == lens.RuleUndecided {
 		kept.Caller = d.caller
 	}
 	d.standing.written += kept.size()
@@ -156,11 +156,7 @@ func (d *decision) findAgain() (_ Refusal, found bool, err error) {
 }
 
 func (d *decision) keepRejections(rejections []wire.Rejection) {
-	together := receiptRejections
-	if d.forwarding != nil && len(d.forwarding.parts) > 0 {
-		together = 1 // the verdicts on forwarded edits come later, and may belong between these
-	}
-	for some := range slices.Chunk(rejections, together) {
+	for some := range slices.Chunk(rejections, receiptRejections) {
 		stored := appendReceipt(d.time, d.run.Version, d.positionOf(some[0].Seq), some)
 		end := some[len(some)-1]
 		d.set(d.space.key(kindRejections).writer(d.writer).number(end.Seq+end.Count-1), stored)

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
@@ -115,11 +117,22 @@ var bugs = []bug{
 	},
 	{
 		name: "late-author-saw-all", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite,
-		changes: in("internal/shard/space/forward.go", "= went.Position(d.edit.Seen), true", "= arrivedAt(&went.Renumbering), true"),
+		changes: in("internal/shard/space/forward.go", "= went.Position(d.edit.Seen)", "= arrivedAt(&went.Renumbering)"),
 	},
 	{
 		// Its author had heard that the record had left, and so had none of its cells.
 		name: "informed-author-saw-all", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite,
 		changes: in("internal/shard/space/forward.go", "seen := went.Base //", "seen := arrivedAt(&went.Renumbering) //"),
+	},
+	{
+		name: "late-edits-side-by-side", moves: true, faults: killLeader, breaks: history.Ordered,
+		changes: slices.Concat(
+			in("internal/shard/space/forward.go", "route == 0 && f.hasParcels():", "false:"),
+			in("internal/shard/space/decide.go", "if d.forwarding.hasParcels() && (", "if false && ("),
+			in("internal/shard/space/forward.go", "n == 0 || f.parcels[n-1].position != position {", "n >= 0 {")),
+	},
+	{
+		name: "skip-keeps-cursor", moves: true, faults: []string{"slow-links"}, breaks: history.NoQuietOverwrite,
+		changes: in("internal/shard/space/way.go", "= went.Position(edits[i].Seen)", "= arrivedAt(&went.Renumbering)"),
 	},
 }

@@ -1,18 +1,27 @@
 package main
 
-import "github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
+)
 
 // A bug is a change to the server that the simulator must catch.
 type bug struct {
 	name    string
 	changes []overlay.Change
 	real    bool // it needs real shards
+	moves   bool // and records that move between them
 	// from is the first seed to try on a bug that few seeds catch. A change to the core's messages may call for a new one.
 	from uint64
 }
 
 func in(file, old, new string) []overlay.Change {
 	return []overlay.Change{{File: "internal/replication/" + file, Old: old, New: new}}
+}
+
+func inSpace(file, old, new string) []overlay.Change {
+	return []overlay.Change{{File: "internal/shard/space/" + file, Old: old, New: new}}
 }
 
 var bugs = []bug{
@@ -25,6 +34,17 @@ var bugs = []bug{
 		Old:  "\tif end <= next {\n",
 		New:  "\tif end == next {\n\t\tnext = d.run.Seq\n\t} else if end < next {\n",
 	}}},
+
+	// Each of these takes away one thing that the proof in journal/moves.md rests on.
+	{name: "pinned-twice", moves: true, changes: inSpace("way.go", "if s == nil || d.IsPinned() {", "if s == nil {")},
+	{name: "lost-pin-ignored", moves: true, changes: inSpace("way.go", "d.setPin(stepIn(result))", "d.setPin(1)")},
+	{name: "no-trail", moves: true, changes: inSpace("way.go", "s.addAddress(record, skipped.left, skipped.to)", "")},
+	{name: "skip-keeps-cursor", moves: true, changes: inSpace("way.go", "= went.Position(edits[i].Seen)", "= arrivedAt(&went.Renumbering)")},
+	{name: "delivery-not-awaited", moves: true, changes: inSpace("decide.go", "if d.space.moves.departed != 0 {", "if false {")},
+	{name: "parcels-overtaken", moves: true, changes: slices.Concat(
+		inSpace("forward.go", "route == 0 && f.hasParcels():", "false:"),
+		inSpace("forward.go", "n == 0 || f.parcels[n-1].position != position {", "n >= 0 {"),
+		inSpace("decide.go", "if d.forwarding.hasParcels() && (", "if false && ("))},
 
 	// Each of these takes away one rule of the fence, or one thing that its proof rests on.
 	{name: "no-floor", changes: in("replica/fence.go", "\t\tr.floor = floor\n\t\tr.admit()", "\t\tr.admit()")},
