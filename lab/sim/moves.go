@@ -368,6 +368,17 @@ func (c *client) verify(j *job, at string) {
 	c.must(stayed["hours"] == float64(j.edits), "after %d rounds, the task that stayed is %v", j.edits, stayed)
 }
 
+// overwrite moves a job round all the spaces, and then has the office write over Ana's notes, which it has never seen.
+func (c *client) overwrite(j *job, at string) {
+	for i, n := slices.Index(crewNames, at), len(crewNames); i < slices.Index(crewNames, at)+n; i++ {
+		c.move(j.id, crewNames[i%n], crewNames[(i+1)%n])
+	}
+	office := &tablet{space: crewNames[0], subject: "office", author: "late office of " + j.id, seen: j.ana.seen}
+	c.send(office, []lens.NamedOp{task("update", j.id, map[string]any{"notes": "last"}, nil)})
+	conflicts := c.look(at, j.id).Conflicts
+	c.must(slices.Contains(conflicts, "ana to office"), "after the office's last edit, %s has the conflicts %v", at, conflicts)
+}
+
 // withTasks makes a cluster whose two shards know of tasks, and runs a story in it.
 func withTasks(config Config, story func(*world, *lens.Translator)) (result Result) {
 	config.Real, config.Shards, config.Replicas = true, 2, 3
@@ -482,6 +493,7 @@ func RunMoves(seed uint64, trace io.Writer) Result {
 		w.awaitClients(w.spawn(t, func(c *client) {
 			for _, j := range jobs {
 				c.verify(j, places[j])
+				c.overwrite(j, places[j])
 			}
 		}))
 	})
