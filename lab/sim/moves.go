@@ -159,7 +159,14 @@ func (c *client) propose(name string, command []byte) (result space.Result) {
 }
 
 func ask[Q, A any](c *client, name string, read space.Read[Q, A], question Q) (answer A) {
-	if encoded := c.request(name, sure(read.Query(question)), false); !c.died {
+	query, group := sure(read.Query(question)), crewGroups[name]
+	if n := c.nodes[c.random.IntN(len(c.nodes))]; read.Stale && n.running() && n.process.workers[group] != nil {
+		if encoded, err := n.process.workers[group].Query(0, query); err == nil { // however far behind it is
+			c.wait(c.between(0, 5*time.Millisecond))
+			return sure(read.Answer(encoded))
+		}
+	}
+	if encoded := c.request(name, query, false); !c.died {
 		answer = sure(read.Answer(encoded))
 	}
 	return answer

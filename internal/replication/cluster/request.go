@@ -103,6 +103,20 @@ func (n *Node) QueryLeader(ctx context.Context, shard uint32, req []byte) ([]byt
 	return n.atLeader(ctx, n.peers.Era(), group, methodQuery, (*worker).query, req)
 }
 
+// QueryStale is Query for an answer that may lack the latest commands. It saves the round trips that would rule that out.
+func (n *Node) QueryStale(ctx context.Context, shard uint32, req []byte) ([]byte, error) {
+	group, err := n.awaitShard(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	if v := n.groups[group].view.Load(); v != nil && v.Current {
+		if answer, err := v.worker.peek(ctx, req); !worthRepeating(err) {
+			return answer, err
+		}
+	}
+	return n.atLeader(ctx, n.peers.Era(), group, methodPeek, (*worker).peek, req)
+}
+
 // QueryReplica asks one replica's Machine as it is now, however far behind. It tries once.
 func (n *Node) QueryReplica(ctx context.Context, addr string, shard uint32, req []byte) ([]byte, error) {
 	group, err := n.awaitShard(ctx, shard)

@@ -75,13 +75,17 @@ func AskAbout[Q, A any](ctx context.Context, c *Client, name string, read space.
 	return answer, err
 }
 
-// Ask runs a read on a replica of a shard. It sees all that was acknowledged before the call.
+// Ask runs a read on a replica of a shard. Unless it is [space.Read.Stale], it sees all that was acknowledged before the call.
 func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read space.Read[Q, A], question Q) (answer A, err error) {
 	query, err := read.Query(question)
 	if err != nil {
 		return answer, err
 	}
-	encoded, err := c.node.Query(ctx, shard, query)
+	ask := c.node.Query
+	if read.Stale {
+		ask = c.node.QueryStale
+	}
+	encoded, err := ask(ctx, shard, query)
 	if err != nil {
 		return answer, err
 	}

@@ -36,6 +36,8 @@ const (
 type Read[Q, A any] struct {
 	Name string
 	Run  func(*Reader, Q) (A, error)
+	// Stale says that a replica which is behind may answer.
+	Stale bool
 }
 
 // PaidFor, embedded in a question, names the subject whose budget is charged on the node where the read runs.

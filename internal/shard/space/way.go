@@ -54,7 +54,8 @@ type trace struct {
 }
 
 // ReadStays answers a [StaysQuestion] for [Delivery.FindWay]. A quarantined space tells nothing, and so is not skipped.
-var ReadStays = Read[StaysQuestion, Verbatim]{Name: "stays", Run: func(r *Reader, q StaysQuestion) (Verbatim, error) {
+// A replica that is behind lacks the latest departures, which only ends the way sooner.
+var ReadStays = Read[StaysQuestion, Verbatim]{Name: "stays", Stale: true, Run: func(r *Reader, q StaysQuestion) (Verbatim, error) {
 	r.essential = true // edits wait for it
 	v := r.Space(q.Space)
 	var answer []byte
