@@ -106,11 +106,13 @@ func TestMoves(t *testing.T) {
 	}
 
 	// The space that the edit skips has the records that it must not reach, or has sent them on ahead.
-	for name, skips := range map[string]bool{"": false, ", past a space": true} {
-		run("a late edit reaches only what has moved"+name, func(s *server, a, b, c string) {
+	for name, skips := range map[string]bool{"a late edit": false, "one that skips a space": true} {
+		run(name+" reaches only what has moved", func(s *server, a, b, c string) {
 			s.desk("bo", a).send(1, create("older", `{"title": "Older"}`), photo("old", "older", ""))
 			s.move("older", a, b).has(`{}`)
 			mallory, cleo := s.desk("mallory", a), s.desk("cleo", b)
+			cleo.send(1, create("ahead", `{"title": "Ours"}`), photo("first", "ahead", ""))
+			s.move("ahead", b, c).has(`{}`)
 			mallory.send(1, create("x", `{"title": "Pump"}`), create("y", `{"title": "Valve"}`), photo("mine", "x", ""))
 			cleo.send(1, create("private", `{"title": "Ours"}`), photo("theirs", "private", ""), create("away", `{"title": "Ours"}`), photo("far", "away", ""))
 			mallory.look()
@@ -134,6 +136,9 @@ func TestMoves(t *testing.T) {
 				under("mine", "private"), under("mine", "away"), under("mine", "older"),
 			} {
 				mallory.send(1, ops).holds(`{"verdicts": [{"status": "rejected", "code": "forbidden"}]}`)
+			}
+			if skips { // the space between has never had these with her records
+				mallory.send(1, photo("first", "x", ""), under("mine", "ahead")).verdicts("forbidden", "forbidden")
 			}
 			if after := others(); after != before {
 				s.t.Errorf("the records were %s, and are %s", before, after)

@@ -180,8 +180,14 @@ type Forwarded struct {
 type passage struct {
 	from  string
 	began uint64 // in the log of from
-	known uint64 // the last position there at which a move can have begun that the edits' subject may not follow
+	known uint64 // the last position there at which a move can have begun that is none of the edits' business
 	base  uint64 // of its renumbering
+}
+
+// passage returns the departure as a passage from a space. In the first space of their way, edits have no claim on what
+// left before it met their subject. In any other, they have none on what left before their records came.
+func (d *departure) passage(from string, known uint64) passage {
+	return passage{from, d.began, min(known, d.began-1), d.Base}
 }
 
 func (p *passage) append(b []byte) []byte {
@@ -460,7 +466,7 @@ func (d *decision) dispatch() bool {
 			Subject: d.of.Subject, Author: d.of.Author, Time: d.time, Heavy: d.of.Heavy, Quotas: d.of.Quotas, Writer: d.caller,
 			Forwarded: Forwarded{
 				Via: cmp.Or(d.of.Via, d.run.Space), From: d.run.Space, Position: d.space.head, Path: d.pathOf(p.position),
-				Came: passage{d.run.Space, went.began, min(d.forwarding.known, went.began-1), went.Base},
+				Came: went.passage(d.run.Space, max(d.forwarding.known, d.of.Came.base)),
 			},
 			Runs: []Run{{Space: went.to, Launch: d.run.Launch, Seq: p.seq, Version: d.run.Version, Edits: wire.MakeEdits(p.bodies...)}},
 		})

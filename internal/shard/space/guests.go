@@ -59,7 +59,7 @@ func trespassOn(record wire.Key) string {
 }
 
 // moveOf returns the position of the move that brought a record, or one above it, from the space by which the
-// run's records came. It returns 0 if there was none since that space met the run's subject.
+// run's records came. It returns 0 if there was none that the run has a claim on: see [departure.passage].
 func (d *decision) moveOf(record wire.Key) (move uint64) {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {

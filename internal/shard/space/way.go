@@ -255,7 +255,7 @@ func (d *Delivery) walk(p *party, t *lens.Translator, ask func(StaysQuestion) (V
 			d.addSkip(at, skip{came.from, went.to, came.began, position, p.created})
 		}
 		d.heard.note(at, position)
-		at, came = went.to, passage{from: at, began: went.began, base: went.Base}
+		at, came = went.to, went.passage(at, came.base)
 	}
 	for i := 0; i < len(p.batches) && skips > 0; i++ {
 		var bodies []string
