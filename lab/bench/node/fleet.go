@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -166,11 +168,25 @@ func (c *cluster) options() fleet.Options {
 	return options
 }
 
+// profileSpan is how long each of a run's profiles lasts.
+const profileSpan = 5 * time.Second
+
 // run plays a scenario, which must pass its checks.
 func (c *cluster) run(s *scenario.Scenario) *report.Report {
 	options := c.options()
 	if *profile != "" {
-		options.Began = func() { go c.servers[0].saveProfile(s.Name, s.Duration) }
+		// The folds that a storm puts off come after it, so the profiles follow each other until the run ends.
+		var profiling sync.WaitGroup
+		running, stop := context.WithCancel(ctx)
+		defer profiling.Wait()
+		defer stop()
+		options.Began = func() {
+			profiling.Go(func() {
+				for ; running.Err() == nil; c.profiles++ {
+					c.servers[0].saveProfile(fmt.Sprintf("%s-%03d", s.Name, c.profiles), profileSpan)
+				}
+			})
+		}
 	}
 	return c.passed(must(fleet.Run(ctx, s, options)))
 }

@@ -76,9 +76,10 @@ func must[T any](v T, err error) T {
 // A cluster is fresh nodes with Fernhollow's five versions.
 type cluster struct {
 	*local.Cluster
-	dir     string
-	signer  *auth.Signer
-	servers []*server
+	dir      string
+	signer   *auth.Signer
+	servers  []*server
+	profiles int // how many it has saved of its runs
 }
 
 // A server is one of those nodes.
