@@ -15,7 +15,7 @@ import (
 
 // BackupFormat numbers the keys and values in a shard's backup, which are those of keys.go. Any
 // change to them needs a new number.
-const BackupFormat = 12
+const BackupFormat = 13
 
 // ErrStale says that a replica has yet to apply what a backup must include.
 var ErrStale = errors.New("the replica is behind")
@@ -90,9 +90,12 @@ func (item *Item) check() error {
 		sound = len(rest) == number && len(r.Rest())%4 == 0
 	case kindPage:
 		sound = len(rest) >= slot && isPage(r.Rest(), key(rest).recordKey(0))
-	case kindIndex:
-		new(indexed).read(&r)
-		sound = len(rest) >= slot
+	case kindIndexRow:
+		entry, _, ok := readIndexRow(key(rest))
+		value := r.Rest()
+		sound = ok && (value == "" || soundIndexEntry(entry, value[1:]))
+	case kindIndexBlock:
+		sound = eachInBlock(&r, func(entry, value string) bool { return entry <= rest && soundIndexEntry(entry, value) })
 	case kindDeleted:
 		sound = len(rest) >= number+slot && len(r.Rest()) <= 1
 	case kindTombstone:
@@ -104,8 +107,6 @@ func (item *Item) check() error {
 	case kindForgotten:
 		new(forgotten).read(&r)
 		sound = true
-	case kindChild:
-		sound = len(rest) >= slot
 	case kindConflicts:
 		var kept chunk
 		kept.read(&r)

@@ -227,8 +227,8 @@ func (e *expiry) expireRecords() bool {
 		if position > e.horizon || slices.Compare(k, end) >= 0 {
 			break
 		}
-		var x indexed
-		begun, indexed := len(stored) > 0, e.reader.decode(e.key(kindIndex).record(record), x.read)
+		x, indexed := e.reader.lookUp(e.spaceKeys, record)
+		begun := len(stored) > 0
 		if e.room--; (begun || indexed && x.deletedAt == position) && !e.purged(record) {
 			// Its items may take several commands. Meanwhile it cannot be restored without them.
 			e.bury(record, x.parent, indexed, reserved)
@@ -250,12 +250,9 @@ func (e *expiry) purged(record wire.Key) bool {
 
 // bury takes a record out of the index, if it is there, and leaves a tombstone.
 func (e *expiry) bury(record wire.Key, parent string, indexed bool, t tombstone) {
-	if link := e.reader.links.native[record.Table]; parent != "" {
-		e.machine.delete(e.key(kindChild).slot(link).text(parent).rest(record.ID))
-	}
 	if indexed {
 		e.keepParents(record, parent)
-		e.machine.delete(e.key(kindIndex).record(record))
+		e.space.dropIndexed(record, parent)
 		if e.machine.catalog().Rules() != nil {
 			e.machine.forget(e.key(kindExcerpt).record(record))
 		}
@@ -282,9 +279,8 @@ func (e *expiry) keepParents(record wire.Key, native string) {
 // through them all.
 func (e *expiry) purgeItems(record wire.Key) bool {
 	for _, link := range e.reader.links.owned[record.Table] {
-		prefix := e.key(kindChild).slot(link.slot).text(record.ID)
-		for k := range e.reader.scan(prefix, nil) {
-			item := wire.Key{Table: link.child, ID: string(k[len(prefix):])}
+		for id := range e.reader.indexedIDs(e.spaceKeys, childrenOf(link.slot, record.ID), "") {
+			item := wire.Key{Table: link.child, ID: id}
 			if e.purged(item) {
 				continue
 			} else if e.room--; e.room < 0 || !e.purgeItems(item) {

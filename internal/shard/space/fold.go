@@ -164,6 +164,7 @@ func (w *rewrite) foldTo(goal uint64) {
 	w.next.foldedWeight, w.next.lastCheckpoint = done.foldedWeight, min(goal, done.foldedWeight)
 	w.trim(uint64(w.config.LogBytes), math.MaxUint64)
 	w.expireConflicts()
+	w.packIndex()
 }
 
 // rewritePages applies sorted touches to the pages that lack them, and reports whether it got through

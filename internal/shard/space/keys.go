@@ -43,9 +43,8 @@ const (
 	kindKeptBytes  = 'f' // space, subject -> the bytes of its kept edits
 	kindAging      = 'g' // space -> aging
 	kindHeader     = 'h' // space -> header
-	kindIndex      = 'i' // space, table, id -> indexed
+	kindIndexRow   = 'i' // space, a key of the index, position -> what index.go says
 	kindKept       = 'j' // space, position -> a Kept edit
-	kindChild      = 'k' // space, link slot, parent id, child id -> nothing
 	kindLog        = 'l' // space, last position -> a loose entry of the log
 	kindImport     = 'm' // -> importState
 	kindName       = 'n' // a space's name alone, so that they can be listed in order -> how many records it has
@@ -60,6 +59,7 @@ const (
 	kindRejections = 'x' // space, writer, last number -> time, version, position, rejections
 	kindFilter     = 'y' // space, last position -> a filter of the records that a sealed entry touches
 	kindSealed     = 'z' // space, last position -> a sealed entry of the log
+	kindIndexBlock = '|' // space, the last key of the index in its range -> a block of entries
 	kindPage       = '~' // space, last table and id of its range -> a wire.Page
 )
 
@@ -120,9 +120,13 @@ func (k key) recordKey(skip int) wire.Key {
 	return wire.Key{Table: schema.Slot(binary.BigEndian.Uint32(k[skip:])), ID: string(k[skip+4:])}
 }
 
-// place keeps the order of places although more follows it, by escaping zero bytes and ending with two.
+// A string keeps its order although more follows it, if its zero bytes are escaped and two more end it.
+const escapedZero, escapedEnd = "\x00\x01", "\x00\x00"
+
+func (k key) escaped(s string) key { return k.rest(strings.ReplaceAll(s, "\x00", escapedZero)) }
+
 func (k key) place(p place) key {
-	return k.number(p.position).slot(p.record.Table).rest(strings.ReplaceAll(p.record.ID, "\x00", "\x00\x01")).rest("\x00\x00")
+	return k.number(p.position).slot(p.record.Table).escaped(p.record.ID).rest(escapedEnd)
 }
 
 // end returns the first key after all that start with k.
@@ -197,17 +201,6 @@ func (h *header) read(r *wire.Reader) {
 		r.Fail()
 	}
 }
-
-// indexed is what the index holds for a record: all that a verdict needs to know of it.
-type indexed struct {
-	deletedAt uint64 // the position of its delete, or 0 if it is live
-	parent    string // in its table's native link, if it has one
-}
-
-func (x *indexed) append(b []byte) []byte {
-	return append(wire.AppendUint(b, x.deletedAt), x.parent...)
-}
-func (x *indexed) read(r *wire.Reader) { x.deletedAt, x.parent = r.Uint(), r.Rest() }
 
 // progress is how far a writer has got in one space.
 type progress struct {

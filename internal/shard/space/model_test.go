@@ -26,6 +26,7 @@ func TestNoReaderCanTellHowAReplicaKeepsItsData(t *testing.T) {
 		config.rewriteBytes = rapid.SampledFrom([]int{1, rewriteBytes}).Draw(t, "rewrite")
 		config.lookupIDs = rapid.SampledFrom([]uint64{1, lookupIDs}).Draw(t, "lookup")
 		config.pageBytes = rapid.SampledFrom([]int{1, 200, pageBytes}).Draw(t, "page")
+		config.indexBlockBytes = rapid.SampledFrom([]int{1, 20, indexBlockBytes}).Draw(t, "block")
 		config.pieceBytes = rapid.SampledFrom([]int{100, pieceBytes}).Draw(t, "piece")
 		m := &model{plain: lens.NewState(translator), next: map[string]uint64{}}
 		m.rig, m.other = newRig(t, catalog, config), newRig(t, catalog, config)

@@ -382,15 +382,14 @@ func (s *state) index(k wire.Key, record *lens.Record) {
 	for _, link := range links.above[k.Table] {
 		s.parents[hashID(link.Slot, k.ID)] = strings.Clone(record.Text(link.Slot))
 	}
-	if native := links.native[k.Table]; native != 0 && record.Text(native) != "" {
+	if native := links.native[k.Table]; native != 0 {
 		x.parent = record.Text(native)
-		s.machine.set(s.key(kindChild).slot(native).text(x.parent).rest(k.ID), nil)
 	}
 	if record.Deleted {
 		s.machine.set(s.key(kindDeleted).number(x.deletedAt).record(k), nil)
 	}
 	s.setStatus(hashID(k.Table, k.ID), record.Deleted)
-	s.machine.set(s.key(kindIndex).record(k), x.append(nil))
+	s.putIndexed(k, x, "")
 	s.records++
 }
 
@@ -401,9 +400,6 @@ func (s *state) unindex(k wire.Key) {
 	if !found {
 		return
 	}
-	if x.parent != "" {
-		s.machine.delete(s.key(kindChild).slot(links.native[k.Table]).text(x.parent).rest(k.ID))
-	}
 	if x.deletedAt != 0 {
 		s.machine.delete(s.key(kindDeleted).number(x.deletedAt).record(k))
 	}
@@ -411,7 +407,7 @@ func (s *state) unindex(k wire.Key) {
 		delete(s.parents, hashID(link.Slot, k.ID))
 	}
 	s.statuses.delete(hashID(k.Table, k.ID))
-	s.machine.delete(s.key(kindIndex).record(k))
+	s.dropIndexed(k, x.parent)
 	s.machine.forget(s.excerptKey(rulesKey(k)))
 	s.records--
 }

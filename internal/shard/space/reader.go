@@ -288,10 +288,7 @@ func (r *Reader) scan(prefix, from key) iter.Seq2[key, []byte] {
 	}
 	return func(yield func(key, []byte) bool) {
 		r.within(from, prefix.end(), func(it *pebble.Iterator) {
-			for ok := it.First(); ok && r.err == nil; ok = it.Next() {
-				if r.steps++; r.steps%meterSteps == 0 {
-					r.fail(r.Use(0))
-				}
+			for ok := it.First(); ok && r.step(); ok = it.Next() {
 				stored, err := it.ValueAndErr()
 				if r.fail(err); err != nil || !yield(it.Key(), stored) {
 					return
@@ -299,6 +296,14 @@ func (r *Reader) scan(prefix, from key) iter.Seq2[key, []byte] {
 			}
 		})
 	}
+}
+
+// step counts one more key that a scan has looked at, and reports whether the read may go on.
+func (r *Reader) step() bool {
+	if r.steps++; r.steps%meterSteps == 0 {
+		r.fail(r.Use(0))
+	}
+	return r.err == nil
 }
 
 // within lends f an iterator of its own over a span, so that scans can nest.

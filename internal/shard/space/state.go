@@ -105,15 +105,16 @@ func (s *state) load(r *Reader) error {
 }
 
 func (s *state) loadIndex(r *Reader) error {
-	prefix := s.key(kindIndex)
+	const prefix = string(indexRecord)
 	s.statuses.reserve(int(min(s.records, maxPresizedIDs)))
 	s.whole = true
-	for k, stored := range r.scan(prefix, nil) {
-		record := k.recordKey(len(prefix))
-		h := hashID(record.Table, record.ID)
+	var in wire.Reader
+	for entry, value := range r.index(s.spaceKeys, prefix, prefix) {
+		in = wire.NewReader(entry[len(prefix):])
+		h := hashID(schema.Slot(in.Uint32()), in.Rest())
 		if _, ok := s.statuses.get(h); !ok {
 			var x indexed
-			r.fail(decode(wire.Freeze(stored), x.read))
+			r.fail(decodeWith(&in, value, x.read))
 			s.setStatus(h, x.deletedAt != 0)
 		}
 	}
@@ -163,13 +164,7 @@ func (s *state) reindex(op *lens.Op, position uint64, links *links) {
 	}
 	if status != lens.Live || now != was {
 		s.setStatus(hashID(op.Table, op.ID), now.deletedAt != 0)
-		s.machine.set(s.key(kindIndex).record(recordOf(op)), now.append(nil))
-	}
-	if now.parent != was.parent && was.parent != "" {
-		s.machine.delete(s.key(kindChild).slot(native).text(was.parent).rest(op.ID))
-	}
-	if now.parent != was.parent && now.parent != "" {
-		s.machine.set(s.key(kindChild).slot(native).text(now.parent).rest(op.ID), nil)
+		s.putIndexed(recordOf(op), now, was.parent)
 	}
 }
 
@@ -204,10 +199,10 @@ func (s *state) absence(table schema.Slot, id string) lens.Status {
 
 // lookUp reads one record from the stored index.
 func (s *state) lookUp(table schema.Slot, id string) (x indexed, found bool) {
-	stored, found := s.get(s.key(kindIndex).record(wire.Key{Table: table, ID: id}))
-	if found {
-		s.err = cmp.Or(s.err, decode(stored, x.read))
-	}
+	s.err = cmp.Or(s.err, s.machine.read(func(r *Reader) error {
+		x, found = r.lookUp(s.spaceKeys, wire.Key{Table: table, ID: id})
+		return nil
+	}))
 	return x, found
 }
 

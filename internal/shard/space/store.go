@@ -20,7 +20,8 @@
 //   - Edits are stored as they were written. A lens function runs here only for a rule, on a small excerpt of a record.
 //
 // A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
-// from the index in state.go. log.go, page.go and conflicts.go are the three things that a space
+// from the index, which index.go stores and state.go holds in memory.
+// log.go, page.go and conflicts.go are the three things that a space
 // keeps; upkeep.go says when to rewrite them, and fold.go does it. reader.go, view.go, tail.go and past.go
 // answer queries, and pull.go and download.go catch devices up. expiry.go drops what is old, and handover.go gives
 // spaces to a new shard. rules.go applies the catalog's rules, and held.go keeps the edits that they cannot judge.
@@ -92,8 +93,8 @@ type Config struct {
 	Stepped bool
 
 	// These are the constants of the same names, unless a test sets them.
-	rewriteBytes, pageBytes, pieceBytes, keptDeletes int
-	lookupIDs, conflictRetentionEdits                uint64
+	rewriteBytes, pageBytes, pieceBytes, indexBlockBytes, keptDeletes int
+	lookupIDs, conflictRetentionEdits                                 uint64
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -185,6 +186,7 @@ func (c *Config) setDefaults() {
 	c.rewriteBytes = cmp.Or(c.rewriteBytes, rewriteBytes)
 	c.keptDeletes = cmp.Or(c.keptDeletes, keptDeletes)
 	c.pageBytes = cmp.Or(c.pageBytes, pageBytes)
+	c.indexBlockBytes = cmp.Or(c.indexBlockBytes, indexBlockBytes)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
 	c.conflictRetentionEdits = cmp.Or(c.conflictRetentionEdits, conflictRetentionEdits)
 	c.lookupIDs = cmp.Or(c.lookupIDs, lookupIDs)

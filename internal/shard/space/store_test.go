@@ -12,7 +12,7 @@ import (
 )
 
 func TestAShardsRecordsHaveTablesOfTheirOwnUnlessShardsAreMany(t *testing.T) {
-	for shards, want := range map[uint32][]string{maxSplitShards: {"Mw", "yz", "~~"}, maxSplitShards + 1: {"M~"}} {
+	for shards, want := range map[uint32][]string{maxSplitShards: {"Mw", "yz", "||", "~~"}, maxSplitShards + 1: {"M~"}} {
 		r := startRig(t, fernhollow())
 		for shard := range shards - 1 {
 			must.Get(r.store.Machine(r.shard + 1 + shard).Open())

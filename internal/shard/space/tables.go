@@ -11,11 +11,11 @@ import (
 // of the table and drops the other shards' keys. A table that is all one shard's it deletes unread.
 // journal/latent-damage.md has the story.
 
-// maxSplitShards is the most shards whose pages and sealed logs have tables of their own. That costs a flush two
+// maxSplitShards is the most shards whose pages and sealed logs have tables of their own. That costs a flush three
 // more files for each, and their syncs.
 const maxSplitShards = 64
 
-// splitTables says where a table must end: with its shard, and where the shard's sealed logs and its
+// splitTables says where a table must end: with its shard, and where the shard's sealed logs, the blocks of its indexes and its
 // pages begin. Those are nearly all of the bytes, and would otherwise be rewritten by compactions of
 // the small keys beside them, which change all the time.
 func (s *Store) splitTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
@@ -24,8 +24,10 @@ func (s *Store) splitTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ er
 	switch shard, kind, n := shardOf(first), first[4], len(s.open); {
 	case n == 0 || n > maxSplitShards || kind >= kindPage:
 		end = shardSpan(shard).End
-	case kind >= kindFilter:
+	case kind >= kindIndexBlock:
 		end = shardKey(shard, kindPage)
+	case kind >= kindFilter:
+		end = shardKey(shard, kindIndexBlock)
 	default:
 		end = shardKey(shard, kindFilter)
 	}

@@ -78,15 +78,13 @@ func (v *View) Record(table schema.Slot, id string) *lens.Record {
 
 // Scan ranges over the records of a table, deleted or not, whose ids follow after, in order of id.
 func (v *View) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
-	prefix := v.key(kindIndex).slot(table)
-	return v.recordsUnder(table, prefix, prefix.clone().rest(after).rest("\x00"))
+	return v.recordsUnder(table, recordsOf(table), after)
 }
 
-// recordsUnder ranges over the records whose ids end the keys with a prefix.
-func (v *View) recordsUnder(table schema.Slot, prefix, from key) iter.Seq2[string, *lens.Record] {
+// recordsUnder ranges over the records whose ids follow a prefix in the index, after one of them.
+func (v *View) recordsUnder(table schema.Slot, prefix, after string) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
-		for k := range v.reader.scan(prefix, from) {
-			id := string(k[len(prefix):])
+		for id := range v.reader.indexedIDs(v.spaceKeys, prefix, after) {
 			if record := v.Record(table, id); record != nil && !yield(id, record) {
 				return
 			}
@@ -98,7 +96,7 @@ func (v *View) recordsUnder(table schema.Slot, prefix, from key) iter.Seq2[strin
 // order of id.
 func (v *View) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
 	if v.reader.links.native[table] == link && parent != "" {
-		return v.recordsUnder(table, v.key(kindChild).slot(link).text(parent), nil)
+		return v.recordsUnder(table, childrenOf(link, parent), "")
 	}
 	// Any other link has no index on disk. One scan serves all the parents that a read goes on to ask about.
 	if v.unindexed[link] == nil {

@@ -82,7 +82,7 @@ var ReadStays = Read[StaysQuestion, Verbatim]{Name: "stays", Stale: true, Run: f
 }}
 
 func (v *View) trace(record wire.Key) trace {
-	_, indexed := v.reader.get(v.key(kindIndex).record(record))
+	_, indexed := v.reader.lookUp(v.spaceKeys, record)
 	_, expired := v.reader.get(v.key(kindTombstone).record(record))
 	t, prefix := trace{taken: indexed || expired || v.IsErased(record), guest: news{}}, v.guestKey(record)
 	v.reader.decode(v.addressKey(record), t.address.read)
