@@ -32,6 +32,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/pulse"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -161,6 +162,11 @@ func Start(config Config) (*Node, error) {
 		},
 		func(ctx context.Context) {
 			n.Files.Collect(ctx, member.Leads, cmp.Or(config.Retention, space.DefaultRetention))
+		},
+		func(ctx context.Context) {
+			for pause.For(ctx, space.LeadingEvery) {
+				store.SetLeading(member.Leads)
+			}
 		},
 		func(ctx context.Context) { n.Files.PayDebts(ctx, member.Leads) },
 		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, store}) },

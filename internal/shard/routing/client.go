@@ -92,19 +92,28 @@ func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read space.Read
 	return read.Answer(encoded)
 }
 
+// pullFrom asks this node's replica of a shard if that will do, and otherwise the leader.
+func (c *Client) pullFrom(ctx context.Context, shard uint32, pull space.Pull) (space.Pulled, error) {
+	query := c.node.Query
+	if pull.AtLeader = pull.AtLeader || pull.Snapshot || pull.Resume != ""; pull.AtLeader {
+		query = c.node.QueryLeader
+	}
+	encoded, err := query(ctx, shard, pull.Query())
+	if err != nil {
+		return space.Pulled{}, err
+	}
+	page, err := space.DecodePulled(encoded)
+	if pull.AtLeader = page.AskLeader; pull.AtLeader {
+		return c.pullFrom(ctx, shard, pull)
+	}
+	return page, err
+}
+
 // Pull returns the next page of what a device has missed. By then the node has the catalog that
 // the page needs.
 func (c *Client) Pull(ctx context.Context, pull *space.Pull) (page space.Pulled, err error) {
-	query := c.node.Query
-	if pull.AtLeader {
-		query = c.node.QueryLeader
-	}
-	err = c.atHome(ctx, pull.Space, func(shard uint32) error {
-		encoded, err := query(ctx, shard, pull.Query())
-		if err != nil {
-			return err
-		}
-		if page, err = space.DecodePulled(encoded); err == nil && page.Revision > c.Revision() {
+	err = c.atHome(ctx, pull.Space, func(shard uint32) (err error) {
+		if page, err = c.pullFrom(ctx, shard, *pull); err == nil && page.Revision > c.Revision() {
 			err = c.Learn(ctx, shard)
 		}
 		return err

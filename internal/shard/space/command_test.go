@@ -22,10 +22,10 @@ func TestCommandsAndPullsChangeOnlyWithTheirNumbers(t *testing.T) {
 	page := Pulled{Revision: 1, Head: 2, Forked: true, Cursor: 3, Resume: "r"}
 	const plain = "01 00 0173 0161 01 02 01 036e3a63 03 04 05 0100000100 01 0401 0163 0172 00 00 00 01 0006"
 	for want, got := range map[string][]byte{
-		plain + " 00 00000000 0000 00 00 00 00 00 00":     batch.Command(),
-		plain + " 01 00000000 0000 00 00 00 00 00 00":     skipping.Command(),
-		"01 036e3a63 0173 0161 01 0172 00 01 01 02 00 00": pull.Query(),
-		"01 02 01 03 0172 00 00000000":                    page.appendTo(nil),
+		plain + " 00 00000000 0000 00 00 00 00 00 00":        batch.Command(),
+		plain + " 01 00000000 0000 00 00 00 00 00 00":        skipping.Command(),
+		"01 036e3a63 0173 0161 01 0172 00 01 01 02 00 00 00": pull.Query(),
+		"01 02 01 03 0172 00 00 00000000":                    page.appendTo(nil),
 	} {
 		if fmt.Sprintf("%x", got) != strings.ReplaceAll(want, " ", "") {
 			t.Errorf("%s is now %x", want, got)

@@ -18,6 +18,8 @@ const (
 	// A space is folded each time that its log has grown by one part in foldShare of its pages. That
 	// bounds both what a fold costs for each edit, and how much of the log a download has to carry.
 	foldShare = 4
+	// A follower sends no downloads, so it waits for followerIntervals times as much. journal/storm-cost.md has the measurements.
+	followerIntervals = 3
 	// A small space waits for a log of minFoldWeight, and a large one for no more than maxFoldWeight.
 	minFoldWeight = 16 << 10
 	maxFoldWeight = 8 << 20
@@ -45,19 +47,27 @@ func (h *header) interval(config *Config) uint64 {
 	return min(interval, maxFoldWeight, uint64(config.LogBytes)/maxPacking+1)
 }
 
-// tailIntervals returns how long the sealed part of the tail is, in intervals.
-func (h *header) tailIntervals(config *Config) float64 {
-	return float64(h.sealedWeight-h.foldedWeight) / float64(h.interval(config))
+// tailIntervals returns how long the sealed part of the tail is, in intervals. It leaves out those that only
+// a follower waits for, so a fold falls due at about 1 on any replica.
+func (h *header) tailIntervals(m *machine) float64 {
+	return max(float64(h.sealedWeight-h.foldedWeight)/float64(h.interval(&m.store.config))-float64(m.foldIntervals()-1), 0)
+}
+
+// foldIntervals returns by how many intervals this replica lets a log grow between two folds.
+func (m *machine) foldIntervals() uint64 {
+	if m.follows.Load() {
+		return followerIntervals
+	}
+	return 1
 }
 
 // checkpoint returns how far a space should be folded, as the weight of all that its log has had up to
 // there. No fold is due unless that is past foldedWeight.
 //
-// Checkpoints lie at multiples of an interval, and no clock comes into it. So replicas stop at the
-// same positions whenever they get to the work, and nearly always hold the same pages. Each space's
+// Checkpoints lie at multiples of an interval, and no clock comes into it. Each space's
 // multiples have their own offset, or spaces that were filled together would all be folded together.
-func (h *header) checkpoint(space string, config *Config) uint64 {
-	interval := h.interval(config)
+func (h *header) checkpoint(space string, m *machine) uint64 {
+	interval := h.interval(&m.store.config) * m.foldIntervals()
 	past := (h.sealedWeight + xxh3.HashString(space)%interval) % interval
 	if h.sealedWeight < h.lastCheckpoint+past+(interval+1)/2 { // as it can be when the interval has changed
 		return max(h.foldedWeight, h.purgedWeight)
@@ -119,7 +129,7 @@ func (w *rewrite) spill() {
 }
 
 // fold merges the tail into the pages, as far as the checkpoint.
-func (w *rewrite) fold() { w.foldTo(w.checkpoint(w.name, w.config)) }
+func (w *rewrite) fold() { w.foldTo(w.checkpoint(w.name, w.reader.machine)) }
 
 // foldTo folds the entries that begin before a weight of the log, or goes on with a fold that has begun.
 //

@@ -42,6 +42,7 @@ type machine struct {
 	stopPatrol context.CancelFunc // nil until it is open
 	heldSince  atomic.Pointer[time.Time]
 	recent     recent
+	follows    atomic.Bool // it folds seldom, and leaves downloads to the leader
 	// handedOver is the hash from which spaces have been deleted, until the store has compacted them away.
 	handedOver atomic.Pointer[uint32]
 	// fieldsErased is a loading, and how many erased slots all the spaces had been found to be rid of then.

@@ -30,8 +30,8 @@ type Pull struct {
 	Time uint64
 	// Writes says that the subject may write to the space.
 	Writes bool
-	// AtLeader has the leader answer, even if this node has a replica. Replicas that folded at different moments
-	// hold different pages, so a device that has half of a page could not finish it at another. It is not encoded.
+	// AtLeader has the leader answer, even if this node has a replica. Only the leader keeps its tails short enough for
+	// downloads. And replicas hold different pages, so a device that has half of one could not finish it at another.
 	AtLeader bool
 }
 
@@ -40,13 +40,14 @@ func (p *Pull) Query() []byte {
 	b := wire.AppendString(append(make([]byte, 0, 128), queryPull), p.Space)
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Subject), p.Author), p.Cursor)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendString(b, p.Resume), p.Snapshot), p.Tail)
-	return wire.AppendBool(wire.AppendString(wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time), p.Payer), p.Writes)
+	b = wire.AppendString(wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time), p.Payer)
+	return wire.AppendBool(wire.AppendBool(b, p.Writes), p.AtLeader)
 }
 
 func (p *Pull) read(r *wire.Reader) {
 	p.Space, p.Subject, p.Author, p.Cursor = r.Text(), r.Text(), r.Text(), r.Uint()
 	p.Resume, p.Snapshot, p.Tail = r.Text(), r.Bool(), r.Bool()
-	p.Lone, p.Time, p.Payer, p.Writes = r.Bool(), r.Uint(), r.Text(), r.Bool()
+	p.Lone, p.Time, p.Payer, p.Writes, p.AtLeader = r.Bool(), r.Uint(), r.Text(), r.Bool(), r.Bool()
 }
 
 // Pulled is the answer to a [Pull].
@@ -60,6 +61,8 @@ type Pulled struct {
 	Resume string
 	// Stranger says that the subject writes, and that the space has yet to meet it: see [MeetCommand].
 	Stranger bool
+	// AskLeader says that the device needs a download, and that a follower has therefore sent nothing.
+	AskLeader bool
 }
 
 // appendTo ends an answer that begins with its frames, which are then never copied: it appends the
@@ -67,6 +70,7 @@ type Pulled struct {
 func (p *Pulled) appendTo(frames []byte) []byte {
 	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(frames, p.Revision), p.Head), p.Forked)
 	b = wire.AppendBool(wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume), p.Stranger)
+	b = wire.AppendBool(b, p.AskLeader)
 	return binary.BigEndian.AppendUint32(b, uint32(len(frames)))
 }
 
@@ -78,7 +82,7 @@ func DecodePulled(encoded []byte) (Pulled, error) {
 	}
 	frames := encoded[:binary.BigEndian.Uint32(encoded[end:])]
 	r := wire.NewReader(wire.Freeze(encoded[len(frames):end]))
-	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Bool()}
+	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Bool(), r.Bool()}
 	return p, r.Done()
 }
 
@@ -95,7 +99,9 @@ func (v *View) pull(p *Pull) []byte {
 		answer.Cursor = v.head
 	case forked:
 	case whole || !v.logSuits(p.Cursor):
-		frames = v.sendDownload(p, whole || p.Cursor == 0, &answer)
+		if answer.AskLeader = !p.AtLeader && v.reader.machine.follows.Load(); !answer.AskLeader {
+			frames = v.sendDownload(p, whole || p.Cursor == 0, &answer)
+		}
 	default:
 		gathered := gatherings.Get().(*[]byte)
 		defer gatherings.Put(gathered)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -15,6 +16,8 @@ import (
 )
 
 const (
+	// LeadingEvery is how often a node should call [Store.SetLeading].
+	LeadingEvery = time.Second
 	// upkeepRetry is the pause after a chore has failed.
 	upkeepRetry = time.Second
 	// maxRest bounds the pause after a fold, which may have been slow because the disk stalled.
@@ -108,7 +111,7 @@ func newUpkeep(config *Config) *upkeep {
 	u.load.Store(new(Load))
 	u.seal.due = func(s *tended) bool { return s.headBytes >= s.sealedBytes+uint64(config.segmentBytes()) }
 	u.seal.work = (*rewrite).seal
-	u.fold.due = func(s *tended) bool { return s.unfinished() || s.checkpoint(s.name, config) > s.foldedWeight }
+	u.fold.due = func(s *tended) bool { return s.unfinished() || s.checkpoint(s.name, s.machine) > s.foldedWeight }
 	u.fold.work = (*rewrite).fold
 	u.redact.due = func(s *tended) bool { return s.redactionIsDue() }
 	u.redact.work = (*rewrite).redact
@@ -195,7 +198,7 @@ func (u *upkeep) step(c *chore) (worked bool, tail float64, err error) {
 	case after.rewrites > before.rewrites: // otherwise it waits for the next edit, rather than spin
 		u.update(s, after)
 	}
-	return true, before.tailIntervals(u.config), err
+	return true, before.tailIntervals(s.machine), err
 }
 
 func (u *upkeep) take(c *chore) *tended {
@@ -235,7 +238,7 @@ func (u *upkeep) reviewFor(c *chore, s *tended) {
 	due := c.due(s) && !s.queued[c]
 	if c == &u.fold {
 		s.putOff = due && u.load.Load().Storm && !s.unfinished() && s.purgedWeight <= s.foldedWeight &&
-			s.tailIntervals(u.config) < stormTail
+			s.tailIntervals(s.machine) < stormTail
 		due = due && !s.putOff
 	}
 	if due {
@@ -348,7 +351,7 @@ func (u *upkeep) measureLoad(elapsed time.Duration) {
 	for _, s := range u.spaces {
 		if s.queued[&u.seal] || s.queued[&u.fold] {
 			loose := float64((s.headBytes-min(s.sealedBytes, s.headBytes))/maxPacking) / float64(s.interval(u.config))
-			tails, intervals = tails+1, intervals+min(s.tailIntervals(u.config)+loose, longTail)
+			tails, intervals = tails+1, intervals+min(s.tailIntervals(s.machine)+loose, longTail)
 		}
 	}
 	cores := float64(runtime.GOMAXPROCS(0))
@@ -359,6 +362,33 @@ func (u *upkeep) measureLoad(elapsed time.Duration) {
 	}
 	if u.load.Swap(&load).Storm && !load.Storm {
 		for _, s := range u.spaces {
+			u.reviewFor(&u.fold, s)
+		}
+	}
+}
+
+// SetLeading tells the store which of its shards this node leads, and is called every [LeadingEvery]. Until then it takes all to be led here.
+//
+// A new leader has tails that are too long for downloads. To fold them in a storm would add to the work of
+// nodes that may just have lost a peer, so it goes on folding as a follower until the storm has passed.
+func (s *Store) SetLeading(leads func(shard uint32) bool) {
+	s.mu.Lock()
+	machines := slices.Collect(maps.Values(s.open))
+	s.mu.Unlock()
+	for _, m := range machines {
+		if !leads(m.shard) {
+			m.follows.Store(true)
+		} else if !s.Load().Storm && m.follows.Swap(false) {
+			s.upkeep.reviewFolds(m)
+		}
+	}
+}
+
+func (u *upkeep) reviewFolds(m *machine) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, s := range u.spaces {
+		if s.machine == m {
 			u.reviewFor(&u.fold, s)
 		}
 	}

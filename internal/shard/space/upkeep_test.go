@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -141,5 +142,37 @@ func TestInAStormFoldsWaitForALongerTailAndAreMadeUpAfterwards(t *testing.T) {
 	}
 	if r.steps(); r.headerOf(crew).folded == before || r.store.FoldDebt() != 0 {
 		t.Errorf("after the storm, %d edits are owed", r.store.FoldDebt())
+	}
+}
+
+func TestAFollowerFoldsSeldomAndCatchesUpOnceItLeadsOutsideAStorm(t *testing.T) {
+	r := startBusyRig(t, Config{})
+	lead := func(leads bool) { r.store.SetLeading(func(uint32) bool { return leads }) }
+	tail := func() float64 {
+		r.steps()
+		h := r.headerOf(crew)
+		return float64(h.sealedWeight-h.foldedWeight) / float64(h.interval(&r.store.config))
+	}
+	lead(false)
+	for edits := 0; tail() < followerIntervals-1; edits += 10 {
+		if r.noteEach(10); edits > 100*busyRecords {
+			t.Fatal("a follower keeps its tail short")
+		}
+	}
+	for _, atLeader := range []bool{false, true} {
+		pull := Pull{Space: crew, Snapshot: true, AtLeader: atLeader}
+		if page := must.Get(DecodePulled(must.Get(r.Query(pull.Query())))); page.AskLeader == atLeader || page.AskLeader != (page.Frames == "") {
+			t.Errorf("asked as the leader: %v, and it sent %d bytes", atLeader, len(page.Frames))
+		}
+	}
+	r.store.upkeep.measureLoad(time.Microsecond)
+	if lead(true); tail() < followerIntervals-1 {
+		t.Error("a new leader has folded in a storm")
+	}
+	for r.store.Load().Storm {
+		r.store.upkeep.measureLoad(time.Second)
+	}
+	if lead(true); tail() > 1.5 {
+		t.Errorf("a leader has a tail of %.1f intervals", tail())
 	}
 }
