@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -31,6 +32,8 @@ const (
 	// pageTimeout is how long either end waits for the other. A reader that has stalled would
 	// otherwise keep old files of the store from being deleted.
 	pageTimeout = 2 * time.Minute
+	// A leader waits up to applyTimeout to have applied the index, and looks every applyPoll.
+	applyTimeout, applyPoll = 10 * time.Second, 10 * time.Millisecond
 
 	// windowBytes is how far back compression looks, and so the memory that a reader needs.
 	windowBytes = 4 << 20
@@ -65,7 +68,13 @@ func send(out *pager, store *space.Store) error {
 	if err != nil {
 		return err
 	}
-	if err := store.Backup(shard, index, packer); err != nil {
+	// The index may come from a follower, which can apply an entry before its leader does.
+	patience, cancel := context.WithTimeout(out.ctx, applyTimeout)
+	defer cancel()
+	for err = store.Backup(shard, index, packer); errors.Is(err, space.ErrStale) && pause.For(patience, applyPoll); {
+		err = store.Backup(shard, index, packer)
+	}
+	if err != nil {
 		return err
 	}
 	return packer.Close()
