@@ -58,27 +58,32 @@ func (e Edits) isPlain() bool { return e.packed.Codec == Plain && !e.columns && 
 
 // Unpack returns the same edits with no compression and no patches, so that ranging over them costs
 // nothing more. It fails unless there are exactly Count bodies.
-func (e Edits) Unpack() (Edits, error) { return e.unpack(Packed.AppendUnpacked) }
+func (e Edits) Unpack() (Edits, error) { return e.UnpackIn(nil) }
+
+// UnpackIn is Unpack for a caller who needs the bodies only until it releases an arena.
+func (e Edits) UnpackIn(arena *Arena) (Edits, error) { return e.unpack(Packed.AppendUnpacked, arena) }
 
 // Vet is Unpack for edits that have come from a device. It also fails if they were packed so as to be slow to unpack.
-func (e Edits) Vet() (Edits, error) { return e.unpack(Packed.vet) }
+func (e Edits) Vet() (Edits, error) { return e.unpack(Packed.vet, nil) }
 
-func (e Edits) unpack(open func(Packed, []byte, int) ([]byte, error)) (Edits, error) {
+func (e Edits) unpack(open func(Packed, []byte, int) ([]byte, error), arena *Arena) (Edits, error) {
 	rows, err := e.packed.Data, error(nil)
 	if e.packed.Codec != Plain {
 		buffer := new([]byte)
 		if e.columns { // which are copied into rows
 			buffer = scratch.Get().(*[]byte)
 			defer scratch.Put(buffer)
+		} else {
+			*buffer = e.packed.room(arena, MaxDeviceMessageBytes)
 		}
 		*buffer, err = open(e.packed, (*buffer)[:0], MaxDeviceMessageBytes)
 		rows = Freeze(*buffer)
 	}
 	if err == nil && e.columns {
-		rows, err = fromColumns(e.Count, rows)
+		rows, err = fromColumns(e.Count, rows, arena)
 	}
 	if err == nil && e.patches != "" {
-		rows, err = e.patches.apply(e.Count, rows)
+		rows, err = e.patches.apply(e.Count, rows, arena)
 	}
 	if err != nil {
 		return Edits{}, err
@@ -114,6 +119,9 @@ func (e Edits) All(yield func(i int, body string) bool) {
 		}
 	}
 }
+
+// Joined returns the bodies of edits that have been unpacked, each as a string.
+func (e Edits) Joined() string { return e.packed.Data }
 
 // After returns the edits without the first few, unpacked.
 func (e Edits) After(skipped int) (Edits, error) {
@@ -186,8 +194,8 @@ func (e Edits) Patched(patches Patches) Edits {
 // Patches returns the patches that the edits have.
 func (e Edits) Patches() Patches { return e.patches }
 
-func (p Patches) apply(count int, rows string) (string, error) {
-	out := make([]byte, 0, len(rows)+len(p))
+func (p Patches) apply(count int, rows string, arena *Arena) (string, error) {
+	out := arena.Room(len(rows) + len(p))
 	from, patches := NewReader(rows), NewReader(string(p))
 	for i := range count {
 		body := from.Text()

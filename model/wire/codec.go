@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -83,6 +84,10 @@ func (r *Reader) Done() error {
 
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {
+		r.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	n, size := value.Uvarint(r.rest)
 	if size == 0 {
 		r.Fail()
@@ -113,6 +118,10 @@ func (r *Reader) Bool() bool {
 // Count reads the length of a list. Each item takes at least a byte, so a count cannot make its
 // reader do more work than the sender did.
 func (r *Reader) Count() int {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		r.rest = rest[1:]
+		return int(rest[0])
+	}
 	n := r.Uint()
 	if n > uint64(len(r.rest)) {
 		r.Fail()
@@ -140,6 +149,19 @@ func (r *Reader) Value() value.Raw {
 func (r *Reader) take(n int) (s string) {
 	s, r.rest = r.rest[:n], r.rest[n:]
 	return s
+}
+
+// since returns what has been read since this much was left.
+func (r *Reader) since(left string) string { return left[:len(left)-len(r.rest)] }
+
+// setLength writes the length of b[start:] in front of it, where some bytes have been reserved. Those must not be too many.
+func setLength(b []byte, start, reserved int) []byte {
+	if len(b)-start < 0x80 && reserved == 1 {
+		b[start-1] = byte(len(b) - start)
+		return b
+	}
+	var length [binary.MaxVarintLen64]byte
+	return slices.Replace(b, start-reserved, start, AppendUint(length[:0], len(b)-start)...)
 }
 
 // ReadList reads a count and then that many items.

@@ -1,6 +1,10 @@
 package wire
 
-import "slices"
+import (
+	"cmp"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
 
 // A backlog compresses a quarter better when like is next to like, so its bodies are taken apart into
 // columns: one for the times, one for the ids, one for the values of each slot, and one for all the rest,
@@ -35,7 +39,7 @@ func toColumns(e Edits) (data string, ends []int, ok bool) {
 		ops := r.Count()
 		to[columnShapes] = AppendUint(to[columnShapes], ops+1)
 		for ; ops > 0 && !r.failed; ops-- {
-			moveOp(func(int) *Reader { return &r }, func(column int) *[]byte { return &to[column] })
+			opToColumns(&r, &to)
 		}
 		if r.Done() != nil {
 			return "", nil, false
@@ -56,8 +60,10 @@ func toColumns(e Edits) (data string, ends []int, ok bool) {
 const numbers = 1 << 53
 
 // fromColumns returns the bodies, each as a string.
-func fromColumns(count int, data string) (string, error) {
-	var from [columns]Reader
+//
+// Every replica runs this on every backlog, so it copies the bytes of each field and does not encode it again.
+func fromColumns(count int, data string, arena *Arena) (string, error) {
+	var from [columns]string
 	var lengths [columns]int
 	r := NewReader(data)
 	for i := range lengths {
@@ -67,44 +73,78 @@ func fromColumns(count int, data string) (string, error) {
 		if length > len(r.rest) {
 			return "", ErrMalformed
 		}
-		from[i] = NewReader(r.take(length))
+		from[i] = r.take(length)
 	}
-	rows, body := make([]byte, 0, len(data)+count*rowOverhead), make([]byte, 0, 256)
-	var last [2]uint64
-	for shapes := &from[columnShapes]; count > 0 && !shapes.failed; count-- {
-		body = body[:0]
-		if ops := shapes.Uint(); ops > 0 {
-			for i := range last {
-				last[i] = (last[i] + from[columnTimes].Uint()) % numbers
-				body = AppendUint(body, last[i])
-			}
-			for body = AppendUint(body, ops-1); ops > 1 && !shapes.failed; ops-- {
-				moveOp(func(column int) *Reader { return &from[column] }, func(int) *[]byte { return &body })
-			}
+	rows := arena.Room(len(data) + count*rowOverhead)
+	times, shapes, ids := NewReader(from[columnTimes]), NewReader(from[columnShapes]), NewReader(from[columnIDs])
+	values := (*[valueColumns]string)(from[columnValues:])
+	var seen, time uint64
+	for ; count > 0 && !shapes.failed; count-- {
+		rows = append(rows, 0) // the length of the body, if that is short
+		start, ops := len(rows), shapes.Uint()
+		if ops == 0 {
+			continue
 		}
-		rows = AppendString(rows, Freeze(body))
+		seen = (seen + times.Uint()) % numbers
+		time = (time + times.Uint()) % numbers
+		for rows = AppendUint(AppendUint(AppendUint(rows, seen), time), ops-1); ops > 1 && !shapes.failed; ops-- {
+			rows = appendOpFromColumns(rows, &shapes, &ids, values)
+		}
+		rows = setLength(rows, start, 1)
 	}
-	if r.Done() != nil || slices.ContainsFunc(from[:], func(column Reader) bool { return column.Done() != nil }) {
+	if cmp.Or(r.Done(), times.Done(), shapes.Done(), ids.Done()) != nil || *values != [valueColumns]string{} {
 		return "", ErrMalformed
 	}
 	return Freeze(rows), nil
 }
 
-// moveOp copies one op, field by field. It serves both ways: for a row, every column is the same place.
-func moveOp(from func(column int) *Reader, to func(column int) *[]byte) {
-	shapes, out := from(columnShapes), to(columnShapes)
-	*out = AppendUint(*out, shapes.Uint()) // kind
-	*out = AppendUint(*out, shapes.Uint()) // table
-	id, ids := from(columnIDs).Text(), to(columnIDs)
-	*ids = AppendString(*ids, id)
-	*out = AppendString(*out, shapes.Text()) // follows
+// appendOpFromColumns undoes [opToColumns]. If any column is wrong, shapes or ids has failed.
+func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]string) []byte {
+	shape, id := shapes.rest, ids.rest
+	shapes.Uint() // kind
+	shapes.Uint() // table
+	ids.Text()
+	row = append(append(row, shapes.since(shape)...), ids.since(id)...)
+	shape = shapes.rest
+	shapes.Text() // follows
 	sets := shapes.Count()
-	for *out = AppendUint(*out, sets); sets > 0 && !shapes.failed; sets-- {
+	for row = append(row, shapes.since(shape)...); sets > 0 && !shapes.failed; sets-- {
 		slot := shapes.Uint()
-		*out = AppendUint(*out, slot)
-		column := columnValues + int(slot%valueColumns)
-		values, into := from(column), to(column)
-		*into = append(*into, values.Value()...)
-		*into = appendBase(*into, readBase(values))
+		column := &values[slot%valueColumns]
+		size := setSize(*column)
+		if size == 0 {
+			shapes.Fail()
+		}
+		row, *column = append(AppendUint(row, slot), (*column)[:size]...), (*column)[size:]
 	}
+	return row
+}
+
+// opToColumns moves one op from a row.
+func opToColumns(row *Reader, to *[columns][]byte) {
+	shapes := AppendUint(to[columnShapes], row.Uint()) // kind
+	shapes = AppendUint(shapes, row.Uint())            // table
+	to[columnIDs] = AppendString(to[columnIDs], row.Text())
+	shapes = AppendString(shapes, row.Text()) // follows
+	sets := row.Count()
+	for shapes = AppendUint(shapes, sets); sets > 0 && !row.failed; sets-- {
+		slot := row.Uint()
+		values := &to[columnValues+slot%valueColumns]
+		shapes, *values = AppendUint(shapes, slot), append(*values, row.Value()...)
+		*values = appendBase(*values, readBase(row))
+	}
+	to[columnShapes] = shapes
+}
+
+// setSize returns the length of the value and the base at the front of s, or 0 if it does not start with them.
+func setSize(s string) int {
+	size := value.Size(s)
+	if size == 0 || size == len(s) {
+		return 0
+	} else if s[size] == 0 {
+		return size + 1
+	} else if base := value.DiffSize(s[size:]); base > 0 {
+		return size + base
+	}
+	return 0
 }

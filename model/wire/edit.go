@@ -135,18 +135,20 @@ func appendBase(b []byte, base value.Diff) []byte {
 }
 
 func readBase(r *Reader) value.Diff {
-	if n := value.DiffSize(r.rest); n > 0 {
-		return value.Diff(r.take(n))
+	if r.More() && r.rest[0] == 0 {
+		r.take(1)
+		return ""
 	}
-	if r.Uint() != 0 {
+	n := value.DiffSize(r.rest)
+	if n == 0 {
 		r.Fail()
 	}
-	return ""
+	return value.Diff(r.take(n))
 }
 
 func readFollows(r *Reader) lens.Follows {
 	follows := lens.Follows(r.Text())
-	if !follows.Valid() {
+	if follows != "" && !follows.Valid() {
 		r.Fail()
 	}
 	return follows

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -107,23 +106,30 @@ var frames = map[uint64]func() Frame{
 
 // AppendFrame appends f: its kind, its length and its fields.
 func AppendFrame(b []byte, f Frame) []byte {
-	return endFrame(f.append(append(b, f.kind())), len(b)+1)
+	var room [binary.MaxVarintLen64]byte
+	length := AppendUint(room[:0], leastBytes(f))
+	return setLength(f.append(append(append(b, f.kind()), length...)), len(b)+1+len(length), len(length))
+}
+
+// leastBytes returns no more than the length of a frame. If that takes as many digits, the fields need not be moved to make room for it.
+func leastBytes(f Frame) int {
+	switch f := f.(type) {
+	case *Snapshot:
+		return len(f.Page) + len(f.Log)
+	case *Part:
+		return len(f.Data)
+	}
+	return 0
 }
 
 // AppendFrame is [AppendFrame] without an interface, so that the change can stay on the stack.
 func (f *Change) AppendFrame(b []byte) []byte {
-	return endFrame(f.append(append(b, kindChange)), len(b)+1)
+	return setLength(f.append(append(b, kindChange, 0)), len(b)+2, 1)
 }
 
 // AppendFrame is like [Change.AppendFrame].
 func (f *ShortChange) AppendFrame(b []byte) []byte {
-	return endFrame(f.append(append(b, kindShortChange)), len(b)+1)
-}
-
-// endFrame puts its length in front of the body that begins at start.
-func endFrame(b []byte, start int) []byte {
-	var length [binary.MaxVarintLen64]byte
-	return slices.Insert(b, start, AppendUint(length[:0], len(b)-start)...)
+	return setLength(f.append(append(b, kindShortChange, 0)), len(b)+2, 1)
 }
 
 // NextFrame decodes the frame at the front of message, and returns what follows it.

@@ -51,12 +51,23 @@ func packSections(data string, ends []int) Packed {
 
 // Unpack returns the data, or an error if it has more than limit bytes or is not what it claims.
 // Plain data is returned without a copy.
-func (p Packed) Unpack(limit int) (string, error) {
+func (p Packed) Unpack(limit int) (string, error) { return p.UnpackIn(nil, limit) }
+
+// UnpackIn is Unpack for a caller who needs the data only until it releases an arena.
+func (p Packed) UnpackIn(arena *Arena, limit int) (string, error) {
 	if p.Codec == Plain && p.Size <= limit {
 		return p.Data, nil
 	}
-	data, err := p.AppendUnpacked(nil, limit)
+	data, err := p.AppendUnpacked(p.room(arena, limit), limit)
 	return Freeze(data), err
+}
+
+// room returns memory to unpack into, unless the data is over a limit.
+func (p Packed) room(arena *Arena, limit int) []byte {
+	if p.Size > limit {
+		return nil
+	}
+	return arena.Room(p.Size + zstdSlack)
 }
 
 // AppendUnpacked is Unpack into memory that the caller reuses.

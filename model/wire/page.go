@@ -104,8 +104,11 @@ func DecodePage(encoded string) (p Page, err error) {
 }
 
 // Unpack returns the records, in order of key.
-func (p *Page) Unpack() ([]KeyedRecord, error) {
-	data, err := p.Records.Unpack(MaxUnpackedBytes)
+func (p *Page) Unpack() ([]KeyedRecord, error) { return p.UnpackIn(nil) }
+
+// UnpackIn is Unpack for a caller who needs the records only until it releases an arena.
+func (p *Page) UnpackIn(arena *Arena) ([]KeyedRecord, error) {
+	data, err := p.Records.UnpackIn(arena, MaxUnpackedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -169,11 +172,14 @@ func UnpackedSize(frame string) (int, error) {
 
 // EachChange calls f with every change in frames, each of which is a [Change] or a [Segment]. It
 // stops at the first error.
-func EachChange(frames string, f func(*Change) error) error {
+func EachChange(frames string, f func(*Change) error) error { return EachChangeIn(nil, frames, f) }
+
+// EachChangeIn is EachChange for a caller who needs the changes only until it releases an arena.
+func EachChangeIn(arena *Arena, frames string, f func(*Change) error) error {
 	for frames != "" {
 		frame, rest, err := NextFrame(frames)
 		if segment, ok := frame.(*Segment); ok {
-			err = segment.EachChange(f)
+			err = segment.eachChange(arena, f)
 		} else if change, ok := frame.(*Change); ok {
 			err = f(change)
 		} else if err == nil {
@@ -188,8 +194,10 @@ func EachChange(frames string, f func(*Change) error) error {
 }
 
 // EachChange unpacks the segment, and calls f with each of its changes. It stops at the first error.
-func (f *Segment) EachChange(each func(*Change) error) error {
-	frames, err := f.Frames.Unpack(MaxUnpackedBytes)
+func (f *Segment) EachChange(each func(*Change) error) error { return f.eachChange(nil, each) }
+
+func (f *Segment) eachChange(arena *Arena, each func(*Change) error) error {
+	frames, err := f.Frames.UnpackIn(arena, MaxUnpackedBytes)
 	for frames != "" && err == nil {
 		change := new(Change)
 		if frames, err = DecodeChange(frames, change); err == nil {

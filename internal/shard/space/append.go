@@ -17,7 +17,7 @@ func (d *decision) appendRun(next, end uint64, patches wire.Patches, replaced in
 	edits := d.run.Edits.Patched(patches)
 	if end-next == uint64(edits.Count) && edits.Bounded() && !d.repack && replaced*maxReplacedShare <= d.run.Edits.Size() {
 		if d.appendChange(next, edits); d.of.Via == "" {
-			d.keepSummary()
+			d.keepSummary(patches)
 		}
 		return
 	}

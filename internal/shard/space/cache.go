@@ -19,15 +19,15 @@ type cache struct {
 
 // A cacheKey names a segment by its last position, a page by that of its fold and its last key, and a
 // replayed record by its key. The summary of a change that waits to be sealed has its last position.
-// With none of those it names the loose entries.
+// The filters of a tail have the positions at which it begins and ends. With none of those it names the loose entries.
 type cacheKey struct {
-	loading           uint64 // of the replica, whose content a restore replaces
-	space             string
-	redacted          uint64 // how far the space had been, since an erasure does change the past
-	position          uint64
-	record            wire.Key
-	checksum          uint32
-	replayed, summary bool
+	loading                    uint64 // of the replica, whose content a restore replaces
+	space                      string
+	redacted                   uint64 // how far the space had been, since an erasure does change the past
+	after, position            uint64
+	record                     wire.Key
+	checksum                   uint32
+	replayed, summary, filters bool
 }
 
 // itemBytes is about what the cache spends on an item, besides its value.
@@ -52,15 +52,28 @@ func cached[T any](v *View, name cacheKey, load func() (value T, bytes int)) T {
 	return value
 }
 
+// wanted stands in the cache for something that has been needed once.
+type wanted struct{}
+
+// isFirstUse reports whether something has not been needed lately, and notes that it now has. Among many spaces most pages are
+// read once and then not for a long time, so to keep them would only cost an allocation and push out those that are in use.
+func (v *View) isFirstUse(name cacheKey) bool {
+	if name = v.cacheKey(name); v.reader.machine.store.unpacked.get(name) != nil {
+		return false
+	}
+	v.keep(name, wanted{}, 0)
+	return true
+}
+
 // cacheKey completes a key with the view's space.
 func (v *View) cacheKey(name cacheKey) cacheKey {
 	name.loading, name.space, name.redacted = v.reader.loading, v.name, v.redacted
 	return name
 }
 
-// keep puts something in the cache, unless the read that made it has failed.
+// keep puts something in the cache, unless the read that made it has failed or it is in an arena.
 func (v *View) keep(name cacheKey, value any, bytes int) {
-	if name.space, name.record.ID = strings.Clone(name.space), strings.Clone(name.record.ID); v.reader.err == nil {
+	if name.space, name.record.ID = strings.Clone(name.space), strings.Clone(name.record.ID); v.reader.err == nil && v.arena == nil {
 		v.reader.machine.store.unpacked.put(&cacheItem{name, value, bytes})
 	}
 }

@@ -135,7 +135,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 			return refusal, err
 		}
 	}
-	if d.bodies, err = d.store.vetted.unpack(d.run.Edits); err != nil {
+	if d.bodies, err = d.store.vetted.unpack(d.run.Edits, d.arena); err != nil {
 		d.bodies = d.run.Edits // which then has only empty bodies
 	}
 	d.dropErasedFields()

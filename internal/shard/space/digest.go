@@ -10,6 +10,8 @@ import (
 // Digest hashes every record of the space as of its head. Replicas with the same head have the same
 // digest, however far each has folded. It goes round the cache, which it would only flush.
 func (v *View) Digest() uint64 {
+	v.arena = v.reader.memory()
+	defer func() { v.arena = nil }()
 	var tail touches
 	for _, frame := range v.entries(v.folded) {
 		tail = v.appendTouches(tail, frame)

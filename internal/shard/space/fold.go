@@ -32,6 +32,8 @@ const (
 	// rewriteBytes is about the most that a fold holds of packed pages, or of conflicts. A larger space
 	// is folded in several commits.
 	rewriteBytes = 32 << 20
+	// Pebble reuses the memory of a batch of up to retainedBatchBytes, which holds the pages of an ordinary space.
+	retainedBatchBytes = 4 << 20
 	// foldLocks is the most spaces of one shard that can be rewritten at once.
 	foldLocks = 32
 )
@@ -90,10 +92,11 @@ func (m *machine) rewrite(space string, work func(*rewrite)) (next header, err e
 	lock := &m.folding[hashID(0, space)[0]%foldLocks]
 	lock.Lock()
 	defer lock.Unlock()
-	batch := m.store.db.NewBatch()
+	batch := m.store.db.NewBatch(pebble.WithMaxRetainedSizeBytes(retainedBatchBytes))
 	defer batch.Close()
 	err = m.read(func(r *Reader) error {
 		w := rewrite{View: r.Space(space), config: &m.store.config, batch: batch}
+		w.arena = r.memory()
 		w.next, w.next.usage = w.header, slices.Clone(w.usage)
 		if !w.Quarantined() {
 			work(&w)

@@ -61,8 +61,10 @@ func (v *View) Log(after uint64) iter.Seq[*wire.Change] {
 }
 
 // changesIn decodes an entry, and keeps none of its memory.
-func (v *View) changesIn(frame []byte) (changes []*wire.Change) {
-	err := wire.EachChange(string(frame), func(change *wire.Change) error {
+func (v *View) changesIn(frame []byte) []*wire.Change { return v.changesInto(v.arena, frame) }
+
+func (v *View) changesInto(arena *wire.Arena, frame []byte) (changes []*wire.Change) {
+	err := wire.EachChangeIn(arena, arena.Copy(frame), func(change *wire.Change) error {
 		changes = append(changes, change)
 		return nil
 	})
@@ -114,11 +116,23 @@ func (v *View) TimeAt(position uint64) uint64 {
 	return 0
 }
 
+// bodiesOf unpacks some edits of the log.
+func (v *View) bodiesOf(edits wire.Edits, arena *wire.Arena) wire.Edits {
+	bodies, err := edits.UnpackIn(arena)
+	if err != nil {
+		v.reader.fail(corrupt(err))
+		return wire.Edits{}
+	}
+	return bodies
+}
+
 // edits ranges over the edits of a change that have a body, by index. Each is valid until the next.
 func (v *View) edits(change *wire.Change) iter.Seq2[int, *wire.Edit] {
 	return func(yield func(int, *wire.Edit) bool) {
-		var edit wire.Edit
-		for i, body := range change.Edits.All {
+		edit := v.edit // whose memory is taken, since yield may use the view
+		v.edit = wire.Edit{}
+		defer func() { v.edit = edit }()
+		for i, body := range v.bodiesOf(change.Edits, v.arena).All {
 			if body == "" {
 				continue
 			}
@@ -144,7 +158,7 @@ func (v *View) looseBytes() (size uint64) {
 // seal seals the front of the loose entries. Where a segment ends depends only on the log, so all
 // replicas make the same ones.
 func (w *rewrite) seal() {
-	group := sealing{rewrite: w, frames: make([]byte, 0, segmentBytes+aloneBytes)}
+	group := sealing{rewrite: w, frames: w.arena.Room(segmentBytes + aloneBytes)}
 	for last, frame := range w.entries(w.sealed) {
 		size := w.unpackedSize(frame)
 		alone := size >= aloneBytes && size > len(frame)
@@ -217,8 +231,10 @@ func (w *rewrite) trim(maxUnpacked, maxStored uint64) {
 		if last >= next.folded || within(size) {
 			return
 		}
-		for _, change := range w.changesIn(frame) {
-			w.keepMentions(&change.Edits, change.Position)
+		if stored, _ := w.reader.get(w.key(kindFilter).number(last)); filter(stored).mayHave(namesFiles) {
+			for _, change := range w.changesIn(frame) {
+				w.keepMentions(&change.Edits, change.Position)
+			}
 		}
 		w.delete(w.key(kindSealed).number(last))
 		w.delete(w.key(kindFilter).number(last))

@@ -55,9 +55,10 @@ type machine struct {
 	spaces   map[string]*state
 	rows     rows
 	batch    *pebble.Batch
-	appended []appended // the changes in batch
-	edit     wire.Edit  // scratch
-	scratch  [256]byte  // for a row on its way to the batch
+	appended []appended  // the changes in batch
+	arena    *wire.Arena // for the bodies of edits, which nothing may keep once their entry is applied
+	edit     wire.Edit   // scratch
+	scratch  [256]byte   // for a row on its way to the batch
 	deciding deciding
 }
 
@@ -177,13 +178,15 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 	m.batch = m.store.db.NewBatch()
 	defer m.batch.Close()
 	for i := range entries {
-		m.entry = entries[i].Index
+		m.entry, m.arena = entries[i].Index, wire.NewArena()
 		result, err := m.execute(entries[i].Command)
 		if err != nil {
 			return classify(fmt.Errorf("shard %d, entry %d: %w", m.shard, entries[i].Index, err))
 		}
 		result.Revision = m.catalog().Revision()
 		entries[i].Result = bytes.Clone(result.append(m.scratch[:0]))
+		m.arena.Release()
+		m.arena = nil
 		// These take records out of the index, which a space's state then looks for in the store.
 		if m.applied = entries[i].Index; slices.Contains([]byte{commandExpire, commandFinish, commandErase}, entries[i].Command[0]) {
 			if err := m.commit(); err != nil {

@@ -65,16 +65,19 @@ type openPage struct {
 	wire.Page // without its packed records
 	stored    int
 	records   []wire.KeyedRecord
+	borrowed  bool // its records are in an arena
 }
 
-func (v *View) unpack(p storedPage) *openPage {
-	open := &openPage{Page: p.Page, stored: len(p.encoded)}
+func (v *View) unpack(p storedPage) *openPage { return v.unpackInto(v.arena, p) }
+
+func (v *View) unpackInto(arena *wire.Arena, p storedPage) *openPage {
+	open := &openPage{Page: p.Page, stored: len(p.encoded), borrowed: arena != nil}
 	open.After.ID, open.Through.ID = strings.Clone(p.After.ID), strings.Clone(p.Through.ID)
 	if p.Records.Codec == wire.Plain {
 		p.Records.Data = strings.Clone(p.Records.Data)
 	}
 	var err error
-	if open.records, err = p.Unpack(); err != nil {
+	if open.records, err = p.UnpackIn(arena); err != nil {
 		v.reader.fail(corrupt(err))
 	}
 	open.Records.Data = ""
@@ -92,8 +95,10 @@ func (v *View) pageOf(record wire.Key) *openPage {
 	for p := range v.pagesFrom(record) {
 		if p.Count == 0 {
 			page = v.unpack(p)
+		} else if name := (cacheKey{position: p.AsOf, record: p.Through, checksum: p.checksum()}); v.isFirstUse(name) {
+			page = v.unpackInto(v.reader.memory(), p)
 		} else {
-			page = cached(v, cacheKey{position: p.AsOf, record: p.Through, checksum: p.checksum()}, func() (*openPage, int) {
+			page = cached(v, name, func() (*openPage, int) {
 				return v.unpack(p), p.Records.Size + p.Count*int(unsafe.Sizeof(wire.KeyedRecord{}))
 			})
 		}
@@ -109,6 +114,8 @@ func (p *openPage) body(record wire.Key) string {
 	i, found := slices.BinarySearchFunc(p.records, record, func(r wire.KeyedRecord, k wire.Key) int { return r.Compare(k) })
 	if !found {
 		return ""
+	} else if p.borrowed {
+		return strings.Clone(p.records[i].Body)
 	}
 	return p.records[i].Body
 }
@@ -154,7 +161,7 @@ func (v *View) mergePage(p *openPage, ts touches, found func(*lens.Conflict)) []
 		}
 		if v.scratch.Born != 0 {
 			if room := len(record.Body) + recordGrowth; cap(bodies) < room {
-				bodies = make([]byte, 0, max(room, min(room*(1+len(ts)), bodiesBytes)))
+				bodies = v.arena.Room(max(room, min(room*(1+len(ts)), bodiesBytes)))
 			}
 			bodies = wire.AppendRecord(bodies, &v.scratch)
 			merged, bodies = append(merged, wire.KeyedRecord{Key: record.Key, Body: wire.Freeze(bodies)}), bodies[len(bodies):]

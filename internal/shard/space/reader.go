@@ -151,6 +151,7 @@ type Reader struct {
 	iterator   *pebble.Iterator
 	spares     []*pebble.Iterator // clones that are not lent out
 	meter      *budget.Meter      // nil if nobody pays for the read
+	arena      *wire.Arena        // nil until it is needed
 	essential  bool               // it goes on even if its subject has no memory to spare
 	steps      int                // of all its scans
 	restoring  bool
@@ -187,7 +188,16 @@ func (m *machine) newReader() (*Reader, error) {
 	return r, err
 }
 
+// memory returns an arena that lasts until the read ends.
+func (r *Reader) memory() *wire.Arena {
+	if r.arena == nil {
+		r.arena = wire.NewArena()
+	}
+	return r.arena
+}
+
 func (r *Reader) close() error {
+	r.arena.Release()
 	for _, it := range r.spares {
 		r.fail(it.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"strings"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -32,15 +33,20 @@ type touches []*touch
 
 // appendTouches appends the ops of an entry.
 func (v *View) appendTouches(ts touches, frame []byte) touches {
-	changes, edits, bytes := v.changesIn(frame), 0, 0
+	return v.appendChanges(ts, v.changesIn(frame))
+}
+
+func (v *View) appendChanges(ts touches, changes []*wire.Change) touches {
+	edits, bytes := 0, 0
 	for _, change := range changes {
 		edits, bytes = edits+change.Edits.Count, bytes+change.Edits.Size()
 	}
 	// When one of these grows, what was in it stays where earlier touches point.
-	all, sets := make([]touch, 0, edits), make([]lens.Set, 0, edits)
+	all, sets, origins := make([]touch, 0, edits), make([]lens.Set, 0, 2*edits), make([]lens.Origin, 0, edits)
 	for _, change := range changes {
 		for i, edit := range v.edits(change) {
-			from := change.Origin(i, edit)
+			origins = append(origins, *change.Origin(i, edit))
+			from := &origins[len(origins)-1]
 			for index, op := range edit.Ops {
 				if op.Kind == lens.Erase {
 					continue // it is for devices, and may name no record
@@ -88,6 +94,9 @@ func (ts touches) of(record wire.Key) touches {
 // records with one fingerprint only make a reader open an entry that it does not need.
 type filter []byte
 
+// namesFiles is in the filter of an entry that may name a file, so that the others can be trimmed unopened.
+const namesFiles = 0
+
 func fingerprint(record wire.Key) uint32 {
 	return uint32(xxh3.HashStringSeed(record.ID, uint64(record.Table)))
 }
@@ -111,12 +120,20 @@ type stretch struct {
 	filter  filter  // nil for the loose entries
 	touches touches // sorted, once opened
 	opened  bool
+	peeked  bool // it has been searched for one record, without being opened
 }
 
 // stretches returns the tail, unopened.
 func (v *View) stretches() []stretch {
 	if v.tail == nil {
-		v.tail = append(v.sealedStretches(v.folded, v.sealed), stretch{last: v.head})
+		sealed := cached(v, cacheKey{after: v.folded, position: v.sealed, filters: true}, func() (all []stretch, bytes int) {
+			all = v.sealedStretches(v.folded, v.sealed)
+			for i := range all {
+				bytes += int(unsafe.Sizeof(all[i])) + len(all[i].filter)
+			}
+			return all, bytes
+		})
+		v.tail = append(slices.Clip(sealed), stretch{last: v.head}) // a copy, since the view will open some
 	}
 	return v.tail
 }
@@ -142,16 +159,45 @@ func (v *View) open(s *stretch) touches {
 		s.touches = v.looseTouches()
 	default:
 		s.touches = cached(v, cacheKey{position: s.last}, func() (ts touches, bytes int) {
-			for _, frame := range v.entries(s.last - 1) {
+			v.withEntry(s.last, func(frame []byte) {
 				ts = v.appendTouches(nil, frame).sort()
-				return ts, v.unpackedSize(frame) + len(ts)*touchBytes
-			}
-			v.reader.fail(corrupt(wire.ErrMalformed))
-			return nil, 0
+				bytes = v.unpackedSize(frame) + len(ts)*touchBytes
+			})
+			return ts, bytes
 		})
 	}
 	s.opened = true
 	return s.touches
+}
+
+// withEntry gives f the entry that ends at a position.
+func (v *View) withEntry(last uint64, f func(frame []byte)) {
+	for _, frame := range v.entries(last - 1) {
+		f(frame)
+		return
+	}
+	v.reader.fail(corrupt(wire.ErrMalformed))
+}
+
+// peek returns a sealed entry's ops on one record. It copies and decodes only the edits that have its id in them.
+func (v *View) peek(last uint64, record wire.Key) touches {
+	var found []*wire.Change
+	arena := wire.NewArena()
+	defer arena.Release()
+	v.withEntry(last, func(frame []byte) {
+		for _, change := range v.changesInto(arena, frame) {
+			for i, body := range v.bodiesOf(change.Edits, arena).All {
+				if strings.Contains(body, record.ID) {
+					found = append(found, &wire.Change{
+						Position: change.Position + uint64(i), Seq: change.Seq + uint64(i), Edits: wire.MakeEdits(body),
+						Subject: strings.Clone(change.Subject), Author: strings.Clone(change.Author), Launch: change.Launch,
+						Revision: change.Revision, Version: change.Version, Time: change.Time,
+					})
+				}
+			}
+		}
+	})
+	return v.appendChanges(nil, found).sort().of(record)
 }
 
 // loose is the sorted touches of a space's loose entries, at some moment.
@@ -192,6 +238,10 @@ func (v *View) touchesOf(record wire.Key) (own touches) {
 func (v *View) touchesIn(s *stretch, record wire.Key, fingerprint uint32) touches {
 	if s.filter != nil && !s.filter.mayHave(fingerprint) {
 		return nil
+	}
+	if s.filter != nil && !s.opened && !s.peeked && v.isFirstUse(cacheKey{position: s.last}) {
+		s.peeked = true
+		return v.peek(s.last, record)
 	}
 	return v.open(s).of(record)
 }

@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,12 +93,19 @@ func TestReadingARecordOpensOnlyThePartsOfTheTailThatTouchIt(t *testing.T) {
 	r := startBusyRig(t, Config{})
 	r.noteEach(400)
 	r.sealAll()
-	r.view(crew, func(v *View) {
-		record := v.Record(r.catalog().Version(1).Tables[0].Slot, "0500")
-		if opened := r.store.unpacked.order.Len(); len(v.tail) < 8 || opened != 2 || len(record.Cells) != 2 {
-			t.Errorf("%d pages and segments were unpacked, behind a tail of %d", opened, len(v.tail))
-		}
-	})
+	r.view(crew, func(v *View) { v.stretches() })
+	before := r.store.unpacked.order.Len()
+	for _, kept := range []bool{false, true} { // they stay in the cache only once they are read again
+		r.view(crew, func(v *View) {
+			record := v.Record(r.catalog().Version(1).Tables[0].Slot, "0500")
+			if opened := r.store.unpacked.order.Len() - before; len(v.tail) < 8 || opened != 2 || len(record.Cells) != 2 {
+				t.Errorf("%d pages and segments were unpacked, behind a tail of %d", opened, len(v.tail))
+			}
+			if v.pages[0].borrowed == kept || slices.ContainsFunc(v.tail[:len(v.tail)-1], func(s stretch) bool { return s.opened }) != kept {
+				t.Errorf("they should be kept: %v", kept)
+			}
+		})
+	}
 }
 
 func TestFoldsLagWhenManyTailsAreLongAndNotWhenOneIs(t *testing.T) {

@@ -22,6 +22,8 @@ type View struct {
 	pages       [8]*openPage // the last that were needed
 	scratch     lens.Record
 	edit        wire.Edit // scratch too
+	// arena, if it is set, holds all that the view unpacks. Nothing that it returns can then be kept.
+	arena *wire.Arena
 
 	unindexed map[schema.Slot]map[string][]string // the children of each parent, by a link that has no index
 }
