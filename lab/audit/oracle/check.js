@@ -3,7 +3,7 @@
 // The cluster's log is only a witness to the order of edits. That order is first tested against
 // what clients saw and when. Then the edits, as their clients wrote them down, are replayed in it
 // through the model, and every read must equal the model at a moment that the read could have seen.
-import { mayBePending, placeSight, sightOf } from "./sight.js";
+import { mayHaveMerged, placeSight, sightOf } from "./sight.js";
 import { JOINED } from "./family.js";
 import { digest } from "./history.js";
 import { Model, lines } from "./model.js";
@@ -188,36 +188,58 @@ function checkContents(run, log, reads) {
   }
 }
 
-/** Returns how a read differs from the nearest of the states that it may show. */
+/**
+ * Returns how a read differs from the nearest of the states that it may show. The read does not show
+ * how many of the device's own edits it held to be logged, so that is searched for. Each try replays
+ * them all, so the search starts from the verdicts that the device had, and goes outward both ways.
+ */
 function explain(run, read, models) {
+  const log = run.logs.get(read.space);
   let nearest;
   let candidates = overlaysOf(read).flatMap((overlay) => models.map((model) => [model, overlay]));
-  // To count one more edit as logged changes only its record. That can help only if the record
-  // differed with as many logged edits as were last tried.
-  let lastTried = [];
-  const matter = ({ base, op, version }) => {
-    const matters =
-      Object.keys(base ?? {}).some((path) => JOINED.includes(fieldsOf(version, op.kind)[path])) &&
-      lastTried.some((line) => line.includes(`id:${JSON.stringify(op.id)}`));
-    if (matters) lastTried = [];
-    return matters;
-  };
-  for (const sight of mayBePending(run, read, matter)) {
-    const promising = [];
-    for (const [model, overlay] of candidates) {
-      const differences = compare(read, model, overlay(), sight);
-      if (differences.length === 0) return [];
-      if (!(nearest?.length <= differences.length)) nearest = differences;
-      // How edits merge has no bearing on which of them a view has.
-      if (differences.some((line) => /^ +\w+ marks /.test(line))) continue;
-      promising.push([model, overlay]);
-      lastTried.push(...differences);
+  const attempt = (logged) => {
+    const differing = [];
+    for (const sight of mayHaveMerged(run, read, logged)) {
+      candidates = candidates.filter(([model, overlay]) => {
+        if (nearest?.length === 0) return false;
+        const differences = compare(read, model, overlay(), sight);
+        if (!(nearest?.length <= differences.length)) nearest = differences;
+        // How edits merge has no bearing on which of them a view has.
+        if (differences.some((line) => /^ +\w+ marks /.test(line))) return false;
+        differing.push(...differences);
+        return true;
+      });
     }
-    candidates = promising;
-    // The search is slow, and cannot save a run that has failed already.
-    if (candidates.length === 0 || run.violations.length > 0) break;
+    return differing;
+  };
+
+  let told = read.index;
+  while (told < read.reach && log[told].verdicts[0]?.at <= read.at) told++;
+  const differing = attempt(told);
+  const searches = [+1, -1].map((step) => ({ step, logged: told, differing }));
+  // The search is slow, and cannot save a run that has failed already.
+  while (nearest.length > 0 && candidates.length > 0 && run.violations.length === 0) {
+    const search = searches.shift();
+    if (!search) break;
+    const logged = nextWorthTrying(log, read, search);
+    if (logged !== undefined) searches.push({ ...search, logged, differing: attempt(logged) });
   }
   return nearest;
+}
+
+/**
+ * To count an edit as logged in place of pending, or the reverse, changes only its record. That can help
+ * only if the edit has a base to merge by, and the record differed in the last try.
+ */
+function nextWorthTrying(log, { index, reach }, { step, logged, differing }) {
+  for (logged += step; index <= logged && logged <= reach; logged += step) {
+    const { base = {}, op, version } = log[step > 0 ? logged - 1 : logged];
+    const id = `id:${JSON.stringify(op.id)}`;
+    const merges = (path) => JOINED.includes(fieldsOf(version, op.kind)[path]);
+    if (Object.keys(base).some(merges) && differing.some((line) => line.includes(id)))
+      return logged;
+  }
+  return undefined;
 }
 
 /**

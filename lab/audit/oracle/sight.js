@@ -53,23 +53,18 @@ export function sightOf(run, edit) {
 }
 
 /**
- * Yields each way in which a read may have merged the device's own edits, the likeliest first, as a
- * function that describes an edit for `Model.apply`. The read does not show which of them it still
- * held to be pending, or which catalog it had. Only edits that `matter` are tried both ways.
+ * Yields each way in which a read may have merged the device's own edits, if it held so many edits to be
+ * `logged`, as a function that describes an edit for `Model.apply`. The read does not show which catalog it had.
  */
-export function* mayBePending(run, { space, index, reach, isDevice }, matter) {
-  const log = run.logs.get(space);
-  const eras = isDevice ? run.eras.slice(log[index - 1]?.revision) : [{}];
-  for (let logged = index; logged <= reach; logged++) {
-    if (logged > index && !matter(log[logged - 1])) continue;
-    for (const era of eras) {
-      for (const end of [0, 1]) {
-        yield (edit) => {
-          if (edit.index <= logged) return sightOf(run, edit);
-          const [seen, saw] = [edit.seen ?? edit.cursors?.[end], (by) => by.position === PENDING];
-          return { position: PENDING, seen, saw, author: "", base: edit.base, ...era };
-        };
-      }
+export function* mayHaveMerged(run, { space, index, isDevice }, logged) {
+  const eras = isDevice ? run.eras.slice(run.logs.get(space)[index - 1]?.revision) : [{}];
+  for (const era of eras) {
+    for (const end of [0, 1]) {
+      yield (edit) => {
+        if (edit.index <= logged) return sightOf(run, edit);
+        const [seen, saw] = [edit.seen ?? edit.cursors?.[end], (by) => by.position === PENDING];
+        return { position: PENDING, seen, saw, author: "", base: edit.base, ...era };
+      };
     }
   }
 }
