@@ -54,7 +54,7 @@ func align(r *run, args []any) any {
 			found[i] = takeNearest(r, entries, former, taken)
 		}
 	}
-	return mapItems(found, func(i int) any { return float64(i) })
+	return MapItems(found, func(i int) any { return float64(i) })
 }
 
 // identity returns the text by which an item is known: that of its key field if there is a key,

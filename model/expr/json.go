@@ -59,7 +59,7 @@ func readNumbers(v any) any {
 		require(err == nil, errRange)
 		return x
 	case []any:
-		return mapItems(v, readNumbers)
+		return MapItems(v, readNumbers)
 	case map[string]any:
 		for key, item := range v {
 			v[key] = readNumbers(item)

@@ -42,7 +42,7 @@ func sum(items []any) float64 {
 // sums returns the running totals of some numbers.
 func sums(items []any) []any {
 	total := 0.0
-	return mapItems(items, func(item any) any {
+	return MapItems(items, func(item any) any {
 		total += as[float64](item)
 		require(isFinite(total), errRange)
 		return total

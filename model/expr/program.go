@@ -76,7 +76,7 @@ func export(v any) any {
 	case *Pattern:
 		panic(errType)
 	case []any:
-		return mapItems(typed, export)
+		return MapItems(typed, export)
 	case map[string]any:
 		entries := make(map[string]any, len(typed))
 		for key, item := range typed {

@@ -72,7 +72,7 @@ func lastIndexOf(text, sought string, rest []any) any {
 
 func split(text, separator string, rest []any) any {
 	pieces := strings.SplitN(text, separator, min(limitAt(rest, 0), strings.Count(text, separator)+1))
-	return mapItems(pieces, func(piece string) any { return piece })
+	return MapItems(pieces, func(piece string) any { return piece })
 }
 
 // repeat pays for count copies of s before they are made.

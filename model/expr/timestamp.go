@@ -161,7 +161,7 @@ func toTimestamps(v any) any {
 	case nil:
 		return nil
 	case []any:
-		return mapItems(v, toTimestamps)
+		return MapItems(v, toTimestamps)
 	}
 	return toTimestamp(v)
 }

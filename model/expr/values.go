@@ -175,7 +175,8 @@ func object(_ *run, args []any) any {
 	return entries
 }
 
-func mapItems[T any](items []T, f func(T) any) []any {
+// MapItems returns the list that has f of each item.
+func MapItems[T any](items []T, f func(T) any) []any {
 	results := make([]any, len(items))
 	for i, item := range items {
 		results[i] = f(item)
@@ -230,7 +231,7 @@ func sortItems(_ *run, args []any) any {
 		order[i] = i
 	}
 	slices.SortStableFunc(order, func(i, j int) int { return compare(keys[i], keys[j]) })
-	return mapItems(order, func(i int) any { return items[i] })
+	return MapItems(order, func(i int) any { return items[i] })
 }
 
 func countTo(_ *run, args []any) any {

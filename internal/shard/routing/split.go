@@ -101,6 +101,8 @@ func (c *Client) RunSplits(ctx context.Context, copyShard Copier, logger *slog.L
 			began := time.Now()
 			if err := c.split(ctx, split, copyShard); err == nil {
 				logger.Info("shard split", "shard", split.Parent, "new_shard", split.Child, "took", time.Since(began))
+			} else if errors.Is(err, ErrOccupied) { // the child has begun a later fill, and refuses this one
+				logger.Info("another node has taken over a split", "shard", split.Parent, "new_shard", split.Child)
 			} else if ctx.Err() == nil {
 				logger.Warn("a split will be tried again", "shard", split.Parent, "error", err)
 			}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -128,9 +129,9 @@ func (p *Player) Do(step Step) (any, error) {
 		_, untranslated := p.State.Get(step.Version, step.Collection, step.ID)
 		return flags(untranslated), nil
 	case Lists:
-		return each(p.State.List(step.Version, step.Collection), func(doc map[string]any) any { return doc["id"] }), nil
+		return expr.MapItems(p.State.List(step.Version, step.Collection), func(doc map[string]any) any { return doc["id"] }), nil
 	case Keeps:
-		return each(p.State.Record(table.Slot, step.ID).Clone().Cells, p.label), nil
+		return expr.MapItems(p.State.Record(table.Slot, step.ID).Clone().Cells, p.label), nil
 	}
 	return nil, fmt.Errorf("unknown verb %q", step.Do)
 }
@@ -185,7 +186,7 @@ func (p *Player) conflicts(step Step) []any {
 			}
 		}
 	}
-	return each(shown, func(c lens.Conflict) any {
+	return expr.MapItems(shown, func(c lens.Conflict) any {
 		if step.Do == Conflicts && c.Kind == lens.Burial {
 			lost := lens.Cell{Stamp: c.Lost.Stamp, Set: c.Work[0].Sets[0]}
 			return fmt.Sprintf("v%d delete over %s", c.Won.Version, p.label(lost))
@@ -208,7 +209,7 @@ func label(w lens.Write) string { return fmt.Sprintf("v%d %s", w.Version, w.Fiel
 func flags(untranslated []lens.Untranslated) map[string]any {
 	flagged := map[string]any{}
 	for _, u := range untranslated {
-		flagged[u.Field] = each(u.Written, func(w lens.Write) any { return map[string]any{label(w): w.Value} })
+		flagged[u.Field] = expr.MapItems(u.Written, func(w lens.Write) any { return map[string]any{label(w): w.Value} })
 	}
 	return flagged
 }
@@ -225,14 +226,6 @@ func pick(doc map[string]any, keys []string) map[string]any {
 		}
 	}
 	return picked
-}
-
-func each[T any](items []T, f func(T) any) []any {
-	mapped := make([]any, len(items))
-	for i, item := range items {
-		mapped[i] = f(item)
-	}
-	return mapped
 }
 
 // plain returns v as JSON would deliver it.
