@@ -122,8 +122,9 @@ test-audit: build $(SDK) $(SQLITE)
 	cd lab/audit && node --test --test-reporter=spec $(PROBES) && node main.js --short
 
 SEED ?= 1
-audit: PROBES = probes/*.test.js
+audit: PROBES = $(filter-out probes/leaders.test.js,$(patsubst lab/audit/%,%,$(wildcard lab/audit/probes/*.test.js)))
 audit: test-audit
+	cd lab/audit && node --test --test-reporter=spec probes/leaders.test.js # alone: leaders stay put on a busy machine
 	cd lab/audit && node main.js --seed $(SEED) --nodes 3
 	cd lab/audit && node main.js --seed $(SEED) --nodes 5
 	cd lab/audit && node main.js --seed $(SEED) --nodes 5 --steer

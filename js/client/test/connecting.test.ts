@@ -2,7 +2,7 @@
 
 import { describe, expect, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
-import { launch, SPACE, tokenFor } from "./support/device.js";
+import { intercept, launch, SPACE, tokenFor } from "./support/device.js";
 import { editing } from "./support/editing.js";
 import { close, pass, scripted, verdicts } from "./support/script.js";
 
@@ -133,6 +133,24 @@ describe("connecting", () => {
     expect([first, second].sort()).toEqual(["ws://a.example/v1/sync", "wss://b.example/v1/sync"]);
     expect(moved).toBe("ws://c.example/v1/sync");
     expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
+  });
+
+  test("a device whose disk is slow still takes what came before the socket closed", async () => {
+    const server = scripted();
+    let commitMs = 0;
+    const storage = intercept(memory(), async (commit) => {
+      if (commitMs) await new Promise((resolve) => setTimeout(resolve, commitMs));
+      return commit();
+    });
+    await launch(1, { ...server.options, storage, home: SPACE });
+    const line = await server.accept();
+    commitMs = 20_000;
+    await line.welcome();
+    await line.say(close("moved", { url: "http://c.example" }));
+    await line.emit("close");
+    commitMs = 0;
+    await pass(20_000);
+    expect((await server.accept()).url).toBe("ws://c.example/v1/sync");
   });
 
   test("a token is renewed before it expires, and denied spaces are asked for again", async () => {

@@ -1,6 +1,7 @@
 // With `--steer`, leaders move to even out the traffic, and devices follow them.
 import assert from "node:assert/strict";
 import http from "node:http";
+import { cpus } from "node:os";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -25,6 +26,14 @@ const send = (url, body) =>
       .on("error", () => resolve({ status: 0 }))
       .end(JSON.stringify(body));
   });
+
+/** Returns a function that says what share of the machine's time has been idle since. */
+function watchIdleness() {
+  const sum = (pick) => cpus().reduce((total, { times }) => total + pick(times), 0);
+  const read = () => [sum((t) => t.idle), sum((t) => t.idle + t.user + t.nice + t.sys + t.irq)];
+  const [idle, all] = read();
+  return () => (read()[0] - idle) / (read()[1] - all);
+}
 
 const commandsIn = ({ placement }) =>
   placement.reduce((sum, { replicas }) => sum + replicas[0].applied, 0);
@@ -63,7 +72,7 @@ test("leaders are spread by their traffic, and every edit is applied once and in
 
   let busy = true;
   t.after(() => (busy = false));
-  const start = Date.now();
+  const [start, idleness] = [Date.now(), watchIdleness()];
   const writers = hot.flatMap(({ group }) =>
     Array.from({ length: WRITERS }, async (_, i) => {
       const gapMs = (1000 * WRITERS * hot.length) / COMMANDS_PER_SECOND;
@@ -88,6 +97,7 @@ test("leaders are spread by their traffic, and every edit is applied once and in
     const total = (await Promise.all(writers)).reduce((sum, { seq }) => sum + seq, 0);
     const commands = commandsIn(await status()) - commandsIn(before);
     t.diagnostic(`${total} requests, ${commands} commands in ${(Date.now() - start) / 1000} s`);
+    t.diagnostic(`the machine was ${Math.round(100 * idleness())}% idle; leaders move only at 25%`);
   }
   for (const { problem } of (await status()).nodes) assert.ok(!problem, problem);
 

@@ -163,6 +163,7 @@ export class Connection {
   private async lost(socket: Socket): Promise<void> {
     if (!this.sockets.includes(socket)) return;
     if (this.sockets.length > 1) return void this.sockets.splice(this.sockets.indexOf(socket), 1);
+    clearInterval(this.ticker); // or a slow disk would look like a silent server
     await this.draining;
     this.end({ cause: LOST, reason: `there is no connection to ${this.url}` });
   }
