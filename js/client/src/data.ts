@@ -40,6 +40,14 @@ export function valueAt(object: unknown, keys: readonly string[]): unknown {
   return object;
 }
 
+/**
+ * Returns `{ ...object, ...more }`. Where a spread adds a property, V8 can give each copy a hidden
+ * class of its own, and a loop over thousands of them is then many times slower.
+ */
+export function extended<T extends object, U extends object>(object: T, more: U): T & U {
+  return Object.assign({}, object, more);
+}
+
 /** Returns the map's entry for a key, making it first if there is none. */
 export function entry<K, V>(
   map: Map<K, V> | WeakMap<K & object, V>,

@@ -31,6 +31,9 @@ import { Indexer } from "./view/indexer.js";
 import { Views, type Shown } from "./view/views.js";
 import { isSpaceName } from "./wire/frames.js";
 
+/** While the device catches up, live queries rest for this many times as long as they last took. */
+const QUERY_REST = 9;
+
 /** One device's data, seen through one version. `open` makes one. */
 export class Database<C extends SchemaTypes<C> = Untyped> {
   private readonly views: Views;
@@ -49,6 +52,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private followed: readonly string[];
   /** The user as of the last call to the listeners. Another's records must leave the screen at once. */
   private shownTo?: string;
+  private queriesRestUntil = 0;
   private lastDetails?: Details;
   private closing?: Promise<void>;
 
@@ -377,7 +381,14 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   /** While many new records are being indexed, live queries wait rather than do it all at once. */
   private notify(): void {
-    if (!this.indexer.behind || this.shownTo !== this.user) this.queries.notify();
+    const [{ state, receiving }, start] = [this.link.report, performance.now()];
+    // More is on its way, and brings another call with it.
+    const catchingUp = state === "online" && receiving;
+    const resting = catchingUp && start < this.queriesRestUntil && !isCaughtUp(this.situation);
+    if (!(resting || this.indexer.behind) || this.shownTo !== this.user) {
+      this.queries.notify();
+      this.queriesRestUntil = start + (QUERY_REST + 1) * (performance.now() - start);
+    }
     this.shownTo = this.user;
     this.listeners.notify();
     this.fileKeeper?.update();

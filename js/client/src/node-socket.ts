@@ -22,7 +22,9 @@ function connectAgain({ host = "", port }: { host?: string; port?: number }) {
 /** The WebSocket that Node 20 lacks. */
 export class NodeSocket extends WebSocket {
   constructor(url: string) {
-    super(url, /^wss/i.test(url) ? { createConnection: connectAgain as never } : {});
+    // One message to a task, as in a browser. Otherwise all that one read brought would be one block.
+    const createConnection = /^wss/i.test(url) ? (connectAgain as never) : undefined;
+    super(url, { allowSynchronousEvents: false, createConnection });
   }
 
   /** A polite close would keep the process alive for 30 s when the other end is out of reach. */

@@ -1,7 +1,7 @@
 // The store's chunks, the index over them and the caches of a view, against a model that has none.
 
 import fc from "fast-check";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { CREATE, DELETE, NOBODY, RESTORE, text, UPDATE } from "../src/lens/index.js";
 import type { Fields, Op, Shape, Source, StoredRecord } from "../src/lens/index.js";
 import { chunks, initialize } from "../src/store/layout.js";
@@ -190,6 +190,47 @@ test("a window of a large collection follows its changes, and the chunks stay co
   }
   expect(bytes()).toBeLessThan(2.5 * downloaded);
   expect(world.rows.all(chunks(SPACE)).size).toBeLessThan(40);
+});
+
+test("a long result makes few documents at first, and shows no later change", async () => {
+  const world = new World(fernhollow(1));
+  const [{ view, shapes }, made] = [world, vi.spyOn(world.lenses.reader, "document")];
+  const random = fc.sample(fc.noBias(fc.nat(2499)), { seed: 1, numRuns: 30_000 });
+  const change = (kind: Change["kind"], table = 0, id = `${random.pop()}`): Change => {
+    return { table, id, parent: `${random.pop()}`, value: `${random.pop()}`, kind, purged: false };
+  };
+  const expected = () =>
+    world
+      .expected(shapes[0])
+      .sort((a, b) => +(a.title! < b.title!) - +(a.title! > b.title!))
+      .slice(3);
+  for (const interrupt of [
+    () => world.rows.deferred.idle,
+    () => world.arrive([change(DELETE), change(UPDATE), change(CREATE, 1)]),
+    () => world.layers.push(view.addLayer(1, [world.op(change(CREATE, 1))], 0)),
+    () => view.removeLayer(world.layers.pop()!),
+  ]) {
+    world.arrive(
+      Array.from({ length: 2500 }, (_, i) => change(CREATE, 0, `${i}`)),
+      true,
+    );
+    view.refresh();
+    const all = new Result(view, shapes[0].name, { orderBy: "-title", offset: 3 });
+    const stop = view.observe(shapes[0], all.expire);
+    const before = expected();
+    all.count(); // indexes the download
+    made.mockClear();
+    const records = all.read();
+    expect([records[1200], records.at(-1)]).toEqual([before[1200], before.at(-1)]);
+    expect(made.mock.calls.length).toBeLessThan(10);
+
+    await interrupt();
+    view.refresh();
+    expect(all.read()).toEqual(expected());
+    expect(structuredClone(records)).toEqual(before);
+    expect(Object.isFrozen(records)).toBe(true);
+    stop();
+  }
 });
 
 test("a live query that is run in steps sees what changes between them", () => {

@@ -38,6 +38,9 @@ export function useQuery<T extends CollectionTypes>(
   return useSyncExternalStore(result.subscribe, result.read, result.read);
 }
 
+/** The longest result that is compared with the one on screen, in records. */
+const MAX_COMPARED = 2048;
+
 function liveResult<T extends CollectionTypes>(
   collection: Collection<T>,
   query: Query<T["record"]>,
@@ -48,7 +51,9 @@ function liveResult<T extends CollectionTypes>(
     subscribe: (onChange: () => void) =>
       collection.watch(query, (next) => {
         // The first call usually repeats what was rendered, and a new array would render it again.
-        if (next.length === records.length && next.every((r, i) => r === records[i])) return;
+        // But to compare two long results would make all of their records at once.
+        const comparable = next.length === records.length && next.length <= MAX_COMPARED;
+        if (comparable && next.every((r, i) => r === records[i])) return;
         records = next;
         keepingCaret(onChange);
       }),

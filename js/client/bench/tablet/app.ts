@@ -5,8 +5,8 @@ import { open, type Schema, type Storage } from "../../src/browser.js";
 export const SPACE = "north:crew-12";
 
 export interface Task {
-  /** "sync" watches its query until it is synced; "edit" makes `edits` edits offline. */
-  action: "open" | "sync" | "edit";
+  /** "sync" watches its query until it is synced; "edit" makes `edits` edits offline; "read" reads all of the result. */
+  action: "open" | "read" | "sync" | "edit";
   /** The query has no filter and no limit. */
   all: boolean;
   schema: Schema;
@@ -53,10 +53,10 @@ export async function run({ action, all, schema, url, records, edits }: Task, st
   }
   const asked = performance.now();
   const found = shown ?? inspections.list(query);
+  const screen = (action === "read" ? [...found] : found).slice(0, 50).map(({ title }) => title);
 
   const [ms, queryMs] = [performance.now() - start, performance.now() - asked];
   tick();
-  const screen = found.slice(0, 50).map(({ title }) => title);
   const pending = db.pending.length;
   await db.close();
   clearInterval(ticker);

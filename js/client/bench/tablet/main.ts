@@ -54,7 +54,8 @@ async function bundle(platform: "browser" | "node" | "neutral", contents: string
     plugins: [
       {
         name: "sdk",
-        setup: (b) => b.onResolve({ filter: /src\/core\.js$/ }, () => ({ path: main, external })),
+        setup: (b) =>
+          b.onResolve({ filter: /src\/browser\.js$/ }, () => ({ path: main, external })),
       },
     ],
     external: external ? [sdk("storage/sqlite.js")] : [],
@@ -219,6 +220,7 @@ try {
       await measure("download, watching all", TABLETS[storage](slowdown), "sync", 3, 0, true);
       await measure("cold open", tablet, "open", 3, 0);
       await measure("open and list all", tablet, "open", 3, 0, true);
+      await measure("open, list all and read each", tablet, "read", 3, 0, true);
       await measure("", tablet, "edit", 3, edits);
       await measure("open with backlog", tablet, "open", 3, edits);
       await measure("open after upgrade", tablet, "open", 5, edits);

@@ -6,7 +6,7 @@
 // gap that a pending edit meets. A lost edit is set aside and not sent again by itself, because an
 // operator may have restored the backup in order to be rid of it.
 
-import { entry } from "../data.js";
+import { entry, extended } from "../data.js";
 import { decodeUtf8, encodeUtf8 } from "../platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
 import { applied, device, QUEUE, REJECTED, SPACES, UNCHECKED, type QueuedEdit } from "./layout.js";
@@ -97,7 +97,7 @@ function check(tx: Transaction, space: string, next: (edit: Applied) => number |
 
 function encode(tx: Transaction, key: string, edit: QueuedEdit): NamedBytes {
   const { launch, seq } = edit;
-  const kept: Applied = { ...asWritten(edit), launch, seq, restores: device(tx).restores };
+  const kept: Applied = extended(asWritten(edit), { launch, seq, restores: device(tx).restores });
   return [key, toBytes(kept)];
 }
 

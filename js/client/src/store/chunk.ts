@@ -66,9 +66,15 @@ export class Chunk {
 
   /** Returns nothing if the record is damaged. */
   id(row: number): string | undefined {
-    const start = this.start(row);
-    this.sound[row] ||= +(checksum(this.words, start, wordsFor(this.ends[row])) === this.sums[row]);
-    return this.sound[row] ? new Reader(this.bytes, start * 4).text() : undefined;
+    return this.check(row) ? new Reader(this.bytes, this.start(row) * 4).text() : undefined;
+  }
+
+  /** Reports whether no record that counts is damaged. */
+  isSound(): boolean {
+    for (let row = 0; row < this.count; row++) {
+      if (!this.replaced[row] && !this.check(row)) return false;
+    }
+    return true;
   }
 
   /** Its lowest and highest id, unless those records are damaged. */
@@ -81,6 +87,11 @@ export class Chunk {
     const reader = new Reader(this.bytes, this.start(row) * 4);
     reader.skipText();
     return this.bytes.subarray(reader.position, this.ends[row]);
+  }
+
+  private check(row: number): number {
+    const { words, ends, sums, sound } = this;
+    return (sound[row] ||= +(checksum(words, this.start(row), wordsFor(ends[row])) === sums[row]));
   }
 
   private start(row: number): number {

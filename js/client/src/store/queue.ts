@@ -4,6 +4,7 @@
 // the rejected edits, or once it is applied and nothing that the device shows depends on the queued
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
+import { extended } from "../data.js";
 import { ticketOf } from "../lens/index.js";
 import { noteErasure } from "./layout.js";
 import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
@@ -18,7 +19,7 @@ export const MAX_DISMISSED = 1000;
 export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   const [edits, { author }] = [device(tx).edits + 1, device(tx)];
   updateDevice(tx, { edits });
-  tx.put(QUEUE, numbered(edits), { ...edit, author });
+  tx.put(QUEUE, numbered(edits), extended(edit, { author }));
   if (!tx.get(LAUNCHES, String(edit.launch))) noteLaunch(tx, edit, edits);
   const { space, user } = edit;
   for (const [hash, ref] of filesIn(edit.ops))
@@ -68,7 +69,7 @@ export function asWritten(edit: WrittenEdit): WrittenEdit {
 
 /** Records that the space's log holds an edit, at or before `through`. */
 export function acknowledge(tx: Transaction, key: string, through: number): void {
-  tx.put(QUEUE, key, { ...tx.get(QUEUE, key)!, through });
+  tx.put(QUEUE, key, extended(tx.get(QUEUE, key)!, { through }));
   if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
 }
 

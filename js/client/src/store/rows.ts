@@ -1,6 +1,7 @@
 // The storage's rows in memory, and transactions over them.
 
 import { entry, equal } from "../data.js";
+import { Deferred } from "../pace.js";
 import type { Row, RowValue, RowWrite } from "../storage/storage.js";
 import { DAMAGED, spaceOfChunks, STAGED } from "./layout.js";
 import { RecordWrites } from "./records.js";
@@ -27,6 +28,8 @@ export class Rows implements Readable {
   /** The spaces in which this launch has found damage, until their chunks are replaced. */
   readonly damaged = new Set<string>();
   onDamage: (space: string) => void = () => {};
+  /** Results that are still being read from these rows. */
+  readonly deferred = new Deferred();
 
   private readonly copies = new Map<string, Copy>();
   private readonly downloads = new Map<string, { copy: Copy; spoiled: boolean }>();
@@ -63,6 +66,7 @@ export class Rows implements Readable {
   }
 
   apply(writes: readonly RowWrite[]): void {
+    this.deferred.finish();
     for (const [bucket, key, value] of writes) {
       if (value) entry(this.buckets, bucket, () => new Map()).set(key, value);
       else this.buckets.get(bucket)?.delete(key);

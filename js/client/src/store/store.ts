@@ -88,6 +88,8 @@ export class Store {
           const commit = () => this.storage.commit(expected, writes, erases);
           const found = writes.length > 0 ? await this.noteFailure(guard(commit)) : expected;
           if (found === expected) {
+            const reading = writes.length > 0 && this.rows.deferred.idle;
+            if (reading) await reading; // or `apply` would have to finish that work in one block
             committed?.(result);
             if (writes.length > 0) this.publish(found + 1, writes);
             this.pause = this.pace.spend(start);

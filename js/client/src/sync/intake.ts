@@ -1,7 +1,7 @@
 // What a space's feed does to the store: changes are applied as the server applied them, and
 // snapshots replace what was there. Both say which queued edits the server's cells now hold.
 
-import { entry } from "../data.js";
+import { entry, extended } from "../data.js";
 import { ERASE, FORWARD, REFUSE, ticketOf } from "../lens/index.js";
 import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { checkMarks } from "../store/applied.js";
@@ -79,7 +79,8 @@ function applyOps(
       if (body.length === 0) return;
       const { seen, time, ops } = decodeEdit(body);
       const [position, seq] = [change.position + i, change.seq + i];
-      const stamp = { position, version, subject, author, launch, seq, time: time || change.time };
+      const at = time || change.time;
+      const from = { position, version, subject, author, launch, seq, time: at, seen, revision };
       if (ops[0]?.kind === ERASE)
         return tx.put(ERASING, space, { ops: [...(tx.get(ERASING, space)?.ops ?? []), ...ops] });
       if (launch === RETRY_LAUNCH && author === device(tx).author) dismissHeld(tx, space, ops[0]);
@@ -87,7 +88,7 @@ function applyOps(
         if (position <= target.asOf(op.table, op.id)) return;
         const table = entry(touched, op.table, () => new Map());
         const record = entry(table, op.id, () => decodeRecord(target.get(op.table, op.id)));
-        translator.apply(record, op, index, { ...stamp, seen, revision }, conflicts);
+        translator.apply(record, op, index, from, conflicts);
       });
     });
   }
@@ -159,4 +160,4 @@ export function applyStep(
   }
 }
 
-const absorbed = (edit: QueuedEdit): QueuedEdit => ({ ...edit, absorbed: true });
+const absorbed = (edit: QueuedEdit): QueuedEdit => extended(edit, { absorbed: true });

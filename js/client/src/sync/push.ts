@@ -9,7 +9,7 @@ import type { Transfer } from "../types.js";
 import { encodeEdit } from "../wire/bodies.js";
 import type { Writer } from "../wire/codec.js";
 import { DECIDED, encodeFrames, encodePush, GAP, INCOMPLETE, nameOf } from "../wire/frames.js";
-import { MAX_EDIT_BYTES, MAX_PUSH_EDITS, MAX_PUSH_RUNS } from "../wire/frames.js";
+import { MAX_EDIT_BYTES, MAX_PUSH_RUNS } from "../wire/frames.js";
 import { MAX_KEPT, MAX_PUSHES, MAX_RUN_BYTES, NEEDS_BASES } from "../wire/frames.js";
 import type { DeviceFrame, Outcome, Run } from "../wire/frames.js";
 import type { Inbox } from "./inbox.js";
@@ -21,6 +21,8 @@ import type { Window } from "./window.js";
  */
 const WINDOWS_PER_PUSH = 16;
 const MAX_PUSH_BYTES = 256 << 10;
+/** A server takes more. But a push is built in one block of the main thread, and its verdicts are stored in another. */
+const MAX_PUSH_EDITS = 1024;
 /** How often the size of a push is halved at most, which leaves a single part. */
 const MAX_LOSSES = 8;
 /** Where a run ends. It leaves room for a directory of columns. */

@@ -91,8 +91,11 @@ export class Columns {
     const wanted = [SHOWN, "id", ...this.queried, ...earlier].filter((path) =>
       this.paths.includes(path),
     );
-    state.index ??= this.build(chunk);
-    for (const name of this.shape.link ? [LINK, ...wanted] : wanted) this.get(chunk, name);
+    if (this.shape.link) wanted.push(LINK);
+    state.index ??= this.build(chunk, wanted);
+    for (const name of wanted) this.get(chunk, name);
+    // Damage is best found while the device may still be online, and not when the record is wanted.
+    if (!chunk.isSound()) this.rows.reportDamage(this.space);
     state.ready = true;
   }
 
@@ -107,7 +110,8 @@ export class Columns {
     });
   }
 
-  private build(chunk: Chunk): Chunk {
+  /** It keeps the `wanted` columns, to save decoding them again. */
+  private build(chunk: Chunk, wanted: string[] = []): Chunk {
     const columns: NamedBytes[] = [];
     const add = (name: string, values: unknown[]) => {
       const length = values.reduce<number>(
@@ -115,6 +119,7 @@ export class Columns {
         0,
       );
       const long = length > MAX_MEAN_LENGTH * chunk.count && name !== "id";
+      if (wanted.includes(name)) this.state(chunk).read.set(name, values);
       if (!long) columns.push([name, encodeUtf8(JSON.stringify(values))]);
     };
     if (this.shape.link) add(LINK, this.links(chunk));

@@ -79,12 +79,8 @@ export class Indexer {
     }
   }
 
-  private async inSlices(steps: Iterator<void>): Promise<void> {
-    for (let start = performance.now(); !this.stopped && !steps.next().done;) {
-      const pause = this.pace.spend(start);
-      if (pause) await pause;
-      start = performance.now();
-    }
+  private inSlices(steps: Iterator<void>): Promise<void> {
+    return this.pace.run(steps, () => this.stopped);
   }
 
   private slowQueries(): Result[] {

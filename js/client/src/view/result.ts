@@ -5,6 +5,7 @@ import { text } from "../lens/index.js";
 import type { Fields, Shape } from "../lens/index.js";
 import type { Query } from "../types.js";
 import { isIndexed } from "./columns.js";
+import { lazyArray, sortOnDemand } from "./lazy.js";
 import { Plan, type Row } from "./query.js";
 import type { SpaceView } from "./space-view.js";
 
@@ -14,6 +15,8 @@ const MAX_SINGLE_CHANGES = 256;
 const SPARE_MATCHES = 64;
 /** How many matches `prepare` sorts in one step. */
 const RUN_LENGTH = 2048;
+/** A result that would have to make more documents than this makes them when they are read. */
+const MAX_EAGER_DOCUMENTS = 2048;
 
 export class Result {
   private readonly plan: Plan;
@@ -56,7 +59,7 @@ export class Result {
   /** Does the work of a slow `read` in small steps. It gives up if a read comes first. */
   *prepare(): Iterator<void> {
     if (!this.slow) return;
-    const [{ view, shape }, { compare }] = [this, this.plan];
+    const [{ view }, { compare }] = [this, this.plan];
     const [found, matches, meanwhile] = [[] as Row[], [] as Row[], new Set<string>()];
     this.meanwhile = meanwhile;
     this.scan((row) => found.push(row.slice()));
@@ -66,7 +69,7 @@ export class Result {
         yield;
         view.refresh();
         if (this.meanwhile !== meanwhile) return;
-        if (view.document(shape, row[0] as string) && this.passesFilter(row)) run.push(row);
+        if (this.documentOf(row) && this.passesFilter(row)) run.push(row);
       }
       matches.push(...run.sort(compare)); // the last sort then only has to merge
     }
@@ -82,10 +85,18 @@ export class Result {
     this.changed = undefined; // so that if the app's filter throws, the next read starts afresh
     [this.meanwhile, this.prepared] = [undefined, false];
     if (changed?.size) this.update(changed);
-    if (!changed || (this.horizon && this.matches.length < plan.end)) this.findAll();
+    if (!changed || (this.horizon && this.matches.length < plan.end)) {
+      this.findAll();
+      const deferred = this.defer();
+      if (deferred) {
+        this.changed = new Set();
+        return (this.window = deferred);
+      }
+      this.matches.sort(plan.compare);
+    }
     const window = this.matches
       .slice(plan.start, plan.end)
-      .map((row) => this.document(row[0] as string))
+      .map((row) => this.documentOf(row))
       .filter((record) => record !== undefined); // the index may list one that is now damaged
     this.changed = new Set();
 
@@ -105,25 +116,51 @@ export class Result {
     return this.view.shape(this.name)!;
   }
 
+  /** A match keeps its document after its values. When the record changes, the match is replaced. */
+  private documentOf(match: Row): Fields | undefined {
+    return (match[this.plan.paths.length] ??= this.document(match[0] as string)) as Fields;
+  }
+
   private document(id: string): Fields | undefined {
     const { view, shape } = this;
     return (this.query.deleted ? view.deletedDocument(shape, id) : view.document(shape, id))
       ?.fields;
   }
 
-  /** Keeps the best so far, and sorts and trims them whenever there are twice as many as needed. */
+  /**
+   * Returns the window without making its documents, if they are many. Each is made when the app reads it, or
+   * else in the background. Nothing changes until all are made and the matches are sorted, so it is still a snapshot.
+   */
+  private defer(): readonly Fields[] | undefined {
+    const { view, shape, matches, plan } = this;
+    const length = Math.min(matches.length, plan.end) - plan.start;
+    // One as long as the last may have the same contents, and only its documents can tell.
+    if (length <= MAX_EAGER_DOCUMENTS || length === this.window.length) return undefined;
+    let unmade = 0;
+    matches.some((row) => !view.isMade(shape, row[0] as string) && ++unmade > MAX_EAGER_DOCUMENTS);
+    if (unmade <= MAX_EAGER_DOCUMENTS || !view.isSound(shape)) return undefined;
+
+    const [sorted, made] = [sortOnDemand(matches, plan.compare), new Array<Fields>(length)];
+    const get = (i: number) => (made[i] ??= this.documentOf(sorted(plan.start + i))!);
+    view.rows.deferred.add(
+      (function* () {
+        for (let i = 0; i < matches.length; i++) yield void sorted(i);
+        for (let i = 0; i < length; i++) yield void get(i);
+      })(),
+    );
+    return lazyArray(length, get);
+  }
+
+  /** Keeps the best so far, and sorts and trims them whenever there are twice as many as needed. It leaves the last unsorted. */
   private findAll(): void {
     const { compare, end } = this.plan;
     [this.matches, this.horizon, this.byId] = [[], undefined, undefined];
     this.scan((row) => {
       if ((this.horizon && compare(row, this.horizon) > 0) || !this.passesFilter(row)) return;
-      // These will all be returned, and in the order of their chunks they are quicker to read.
-      if (end === Infinity) this.document(row[0] as string);
       if (this.matches.push(row.slice()) < 2 * (end + SPARE_MATCHES)) return;
       this.matches.sort(compare).length = Math.ceil(end) + SPARE_MATCHES;
       this.horizon = this.matches.at(-1);
     });
-    this.matches.sort(compare);
   }
 
   /** Visits the rows that pass the plan's tests. The visitor must copy a row to keep it. */

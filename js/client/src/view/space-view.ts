@@ -91,7 +91,7 @@ export class SpaceView implements Source {
 
   constructor(
     readonly name: string,
-    private readonly rows: Rows,
+    readonly rows: Rows,
     public lenses: Lenses,
   ) {}
 
@@ -231,6 +231,16 @@ export class SpaceView implements Source {
     return count > MAX_TRACKED_CHANGES;
   }
 
+  /** Reports whether a record's document is at hand. */
+  isMade(shape: Shape, id: string): boolean {
+    return !!shape.sources || this.cache(shape).documents.get(id)?.stale === false;
+  }
+
+  /** Reports whether none of a collection's records is damaged, so that each which the index lists has a document. */
+  isSound({ slot }: Shape): boolean {
+    return [...this.table(slot).stored.chunks.keys()].every((chunk) => chunk.isSound());
+  }
+
   /** Returns the index of every collection and list. */
   allColumns(): Columns[] {
     return this.shapes.map((shape) => this.columns(shape));
@@ -252,6 +262,7 @@ export class SpaceView implements Source {
 
   /** Adds ops to the top layer. Cached records are brought forward, not folded again. */
   extend(layer: Layer, ops: readonly Op[]): void {
+    this.rows.deferred.finish();
     for (const op of ops) {
       const cache = this.table(op.table);
       const index = layer.ops.push(op) - 1;
@@ -270,6 +281,7 @@ export class SpaceView implements Source {
   }
 
   removeLayer(layer: Layer): void {
+    this.rows.deferred.finish();
     for (const { table, id } of layer.ops) {
       const { layers, dirty } = this.table(table);
       layers.get(id)?.delete(layer);

@@ -64,6 +64,7 @@ export class Views {
   /** Takes in writes that have reached the rows, and who the user now is. */
   update(writes: readonly RowWrite[], user: string): void {
     let restack = user !== this.user;
+    if (restack) this.rows.deferred.finish();
     this.user = user;
     if (restack || writes.some(([bucket]) => bucket === READERS)) {
       for (const [name, view] of this.spaces) view.invalidate(!mayRead(this.rows, name, user));

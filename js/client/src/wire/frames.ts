@@ -12,7 +12,6 @@ export const PROTOCOL = 3;
 export const PATH = "/v1/sync";
 
 export { MAX_EDIT_BYTES } from "./bodies.js";
-export const MAX_PUSH_EDITS = 8192;
 export const MAX_PUSH_RUNS = 1024;
 /** A run of more than one edit that takes more than this, unpacked, is cut up again by the server. */
 export const MAX_RUN_BYTES = 64 << 10;
