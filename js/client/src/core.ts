@@ -4,6 +4,7 @@ export type { Database } from "./database.js";
 export { positionBetween } from "./edit/positions.js";
 export { ShapeshiftError, type ErrorCode } from "./errors.js";
 export type { FetchOptions, FileRef, Files, FileStatus, FileUpload } from "./files/types.js";
+export type { UploadError } from "./files/types.js";
 export type { ConflictSide, Untranslated, Write } from "./lens/index.js";
 export { open } from "./open.js";
 export type { OpenStorage, Row, RowValue, RowWrite, Storage, Tabs } from "./storage/storage.js";

@@ -22,6 +22,24 @@ export function equal(a: unknown, b: unknown): boolean {
   );
 }
 
+/** Orders text by code point, as Go does. The < operator would put emoji before U+E000. */
+export function compareText(a: string, b: string): number {
+  let i = 0;
+  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
+  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
+}
+
+/** Returns the index of the first item that passes a test which all later ones pass too, or else the length. */
+export function search<T>(items: readonly T[], passes: (item: T) => boolean): number {
+  let [low, high] = [0, items.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (passes(items[middle])) high = middle;
+    else low = middle + 1;
+  }
+  return low;
+}
+
 /** Freezes a JSON value all the way down. */
 export function freeze<T>(value: T): T {
   if (typeof value !== "object" || value === null || Object.isFrozen(value)) return value;

@@ -46,7 +46,7 @@ export interface SlotDef {
 }
 
 /** Shows one slot at a path within a record. Dots in the path make objects. */
-export interface Field {
+interface Field {
   path: string;
   slot: Slot;
   /** Absent if the later of two concurrent writes simply wins. */
@@ -57,13 +57,13 @@ export interface Field {
 export type MergeRule = "text" | "sum" | "set";
 
 /** Ties records to those of the parent's table, whose id they hold in a slot. */
-export interface Link {
+interface Link {
   table: Slot;
   slot: Slot;
 }
 
 /** How a table's records appear in their parent. A scalar list shows each item's one field. */
-export interface List {
+interface List {
   path: string;
   order: Slot;
   scalar?: boolean;
@@ -72,7 +72,7 @@ export interface List {
 }
 
 /** Says that a field holds another record's id. With `cascade`, the record is hidden with that one. */
-export interface Ref extends Link {
+interface Ref extends Link {
   cascade?: boolean;
 }
 

@@ -8,10 +8,10 @@
 // asks `burials` what was hidden. Nothing can write there until the record is restored, so every
 // reader gets the same answer, whenever it asks.
 
-import { entry } from "../data.js";
+import { compareText, entry } from "../data.js";
 import type { Slot, Version } from "./catalog.js";
 import { BURIAL, DELETION, makeCell, REFUSAL, saw, type Conflict } from "./conflict.js";
-import { compare, type Source } from "./family.js";
+import type { Source } from "./family.js";
 import { CREATE, MAX_OPS, NOBODY, text, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Stamp, StoredRecord } from "./record.js";
 import { parentsOf } from "./shape.js";
@@ -96,7 +96,9 @@ export class Deletions {
         found.push({ kind: BURIAL, ...place, lost: stampOnly(written[0]), won, work: [op] });
       }
       for (const [slot, link] of this.below.get(table) ?? []) {
-        const children = source.children(link.table, slot, id).sort((a, b) => compare(a.id, b.id));
+        const children = source
+          .children(link.table, slot, id)
+          .sort((a, b) => compareText(a.id, b.id));
         for (const { id: child, record } of children) {
           const live = record.born && !record.deleted && text(record, slot) === id;
           if (live && !visited.has(`${link.table} ${child}`)) search(link.table, child, record);

@@ -1,5 +1,6 @@
 // Records and their parents: which are hidden, how lists are ordered, and whether an edit applies.
 
+import { compareText } from "../data.js";
 import type { Slot } from "./catalog.js";
 import { bornKey, CREATE, DELETE, NOBODY, RESTORE, text, UPDATE } from "./record.js";
 import type { Cell, Code, Op, StoredRecord } from "./record.js";
@@ -107,15 +108,8 @@ export function position({ placed, record }: Item): string {
 /** Most items are never placed, and their keys, which are dear to make, sort as their births do. */
 function inListOrder(a: Item, b: Item): number {
   const anyPlaced = a.placed || b.placed;
-  const order = anyPlaced ? compare(position(a), position(b)) : a.record.born - b.record.born;
-  return order || compare(a.id, b.id);
-}
-
-/** Compares by code point, as Go does. The < operator would put emoji before U+E000. */
-export function compare(a: string, b: string): number {
-  let i = 0;
-  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
-  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
+  const order = anyPlaced ? compareText(position(a), position(b)) : a.record.born - b.record.born;
+  return order || compareText(a.id, b.id);
 }
 
 /** Bounds the server's work of following references, which may form a chain of any length. */

@@ -18,5 +18,5 @@ export { Translator } from "./translator.js";
 export type { Shape, ShapeField } from "./shape.js";
 export { checkOp } from "./shape.js";
 export * from "./composite.js";
-export { compare, decide, items, NO_RECORDS, position, visible } from "./family.js";
-export type { Child, Item, Rejection, Source } from "./family.js";
+export { decide, items, NO_RECORDS, position, visible } from "./family.js";
+export type { Child, Item, Source } from "./family.js";

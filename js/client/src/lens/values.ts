@@ -1,5 +1,6 @@
 // Values are what JSON can say, with finite numbers and well-formed text: the same set as in Go.
 
+import { isPlain } from "../data.js";
 import { validBytes, validDecimal, validTimestamp } from "../expr/index.js";
 import type { Type, Value } from "./catalog.js";
 import type { Fields } from "./record.js";
@@ -15,8 +16,6 @@ const ANY: Type = { kind: "json" };
 const LONE_SURROGATE = /[\ud800-\udfff]/u;
 
 export const isText = (v: unknown): v is string => typeof v === "string" && !LONE_SURROGATE.test(v);
-
-const isObject = (v: unknown): v is object => ({}).toString.call(v) === "[object Object]";
 
 /** Reports whether anything at all is a value of a type. No type holds null. */
 export function holds(type: Type, v: unknown, depth = 0): boolean {
@@ -42,7 +41,7 @@ export function holds(type: Type, v: unknown, depth = 0): boolean {
       return typeof v === "string" && FILE.test(v);
     case "map":
       return (
-        isObject(v) &&
+        isPlain(v) &&
         Object.keys(v).every(isText) &&
         holdsItems(type.of!, Object.values(v), depth + 1)
       );
@@ -73,7 +72,7 @@ function holdsItems(type: Type, array: unknown, depth: number): boolean {
 /** Without declared fields, any will do. */
 function holdsFields(fields: Type["fields"], object: unknown, depth: number): boolean {
   return (
-    isObject(object) &&
+    isPlain(object) &&
     Object.entries(object).every(([key, v]) =>
       fields
         ? Object.hasOwn(fields, key) && holdsOrNull(fields[key], v, depth)

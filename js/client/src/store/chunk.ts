@@ -8,8 +8,8 @@
 //   for each record, the hash of its id; then where each ends; then the checksum of each
 //   each record's id and body, padded to a whole word
 
+import { compareText } from "../data.js";
 import { Reader, Writer } from "../wire/codec.js";
-import { compareIds } from "../wire/pages.js";
 
 /** A chunk stops growing at this size, which takes a few milliseconds to index. */
 export const CHUNK_BYTES = 128 << 10;
@@ -127,8 +127,8 @@ export function encodeChunk(table: number, records: readonly NamedBytes[]): Uint
   const words = new Int32Array(bytes.buffer);
   let [lowest, highest] = [0, 0];
   for (let row = 1; row < count; row++) {
-    if (compareIds(records[row][0], records[highest][0]) > 0) highest = row;
-    else if (compareIds(records[row][0], records[lowest][0]) < 0) lowest = row;
+    if (compareText(records[row][0], records[highest][0]) > 0) highest = row;
+    else if (compareText(records[row][0], records[lowest][0]) < 0) lowest = row;
   }
   words.set([table, count, lowest, highest], 1);
   words.set(ends, FIXED_WORDS + count);

@@ -2,7 +2,8 @@
 // source, but each keeps its identity until its content changes.
 
 import { equal, freeze } from "../data.js";
-import { compare, compose, rowsOf, type Row, type Shape } from "../lens/index.js";
+import { compareText } from "../data.js";
+import { compose, rowsOf, type Row, type Shape } from "../lens/index.js";
 import type { SpaceView } from "./space-view.js";
 
 export class Composed {
@@ -18,7 +19,7 @@ export class Composed {
     if (!this.stale) return this.rows;
     const { view, made } = this;
     const rows = compose(shape, {
-      ids: ({ slot }) => [...view.ids(slot)].sort(compare),
+      ids: ({ slot }) => [...view.ids(slot)].sort(compareText),
       has: ({ slot }, id) => view.record(slot, id).born > 0,
       document: (source, id) => view.document(source, id),
       rows(source, id) {

@@ -1,6 +1,6 @@
 // Which records of one table may belong to which parent.
 
-import { entry } from "../data.js";
+import { entry, search } from "../data.js";
 import { hashText, type Chunk } from "../store/chunk.js";
 import { HashIndex } from "../store/hashes.js";
 import type { Table } from "../store/table.js";
@@ -24,7 +24,7 @@ export class Links {
     const hash = hashText(parent);
     for (let at = this.hashes.find(hash); at; at = this.hashes.find(hash, at)) {
       const number = this.hashes.value(at);
-      const i = this.chunkOf(number);
+      const i = search(this.starts, (start) => start > number) - 1;
       const [chunk, row] = [this.chunks[i], number - this.starts[i]];
       const id = chunk.replaced[row] ? undefined : this.table!.id(chunk, row);
       if (id && !edited?.has(id)) ids.push(id);
@@ -50,15 +50,5 @@ export class Links {
       this.starts.push(hashes.size);
       for (let row = 0; row < chunk.count; row++) hashes.add(links[row], hashes.size);
     }
-  }
-
-  private chunkOf(number: number): number {
-    let [low, high] = [0, this.starts.length - 1];
-    while (low < high) {
-      const middle = (low + high + 1) >>> 1;
-      if (this.starts[middle] <= number) low = middle;
-      else high = middle - 1;
-    }
-    return low;
   }
 }

@@ -1,6 +1,7 @@
 // The result of a query. It is found by one pass over the index, and from then on it stays up to
 // date by looking again only at the records that change.
 
+import { search } from "../data.js";
 import { text } from "../lens/index.js";
 import type { Fields, Shape } from "../lens/index.js";
 import type { Query } from "../types.js";
@@ -219,12 +220,6 @@ export class Result {
   }
 
   private search(row: Row): number {
-    let [low, high] = [0, this.matches.length];
-    while (low < high) {
-      const middle = (low + high) >>> 1;
-      if (this.plan.compare(this.matches[middle], row) < 0) low = middle + 1;
-      else high = middle;
-    }
-    return low;
+    return search(this.matches, (match) => this.plan.compare(match, row) >= 0);
   }
 }

@@ -5,10 +5,10 @@ import { Deflate, inflateSync } from "fflate";
 import { decompress } from "fzstd";
 import { ProtocolError, Writer, type Reader } from "./codec.js";
 
-export const PLAIN = 0;
-export const DEFLATE = 1;
+const PLAIN = 0;
+const DEFLATE = 1;
 /** Only a server packs with this one. */
-export const ZSTD = 2;
+const ZSTD = 2;
 
 /** The least that is worth trying to compress. A single live edit is usually smaller. */
 const MIN_PACK_BYTES = 160;

@@ -1,6 +1,7 @@
 // Pages of records and segments of the log. A server stores them packed, with a checksum, and sends
 // them as they are. docs/protocol.md is the normative text.
 
+import { compareText, search } from "../data.js";
 import type { Slot } from "../lens/index.js";
 import { ProtocolError, Reader } from "./codec.js";
 import { readPacked, unpack, type Packed } from "./packed.js";
@@ -60,14 +61,7 @@ export function unpackSegment(fields: Uint8Array): Uint8Array {
 
 /** Orders keys as a server does: by table, and then by the UTF-8 bytes of the id. */
 export function compareKeys(a: Key, b: Key): number {
-  return a.table - b.table || compareIds(a.id, b.id);
-}
-
-export function compareIds(a: string, b: string): number {
-  let i = 0;
-  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
-  // Bytes of UTF-8 are in the order of code points, and units of UTF-16 are not.
-  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
+  return a.table - b.table || compareText(a.id, b.id);
 }
 
 /** Lays a span over others, which are in order of key. It also reports whether it covers any of them. */
@@ -95,17 +89,6 @@ export function spansOver<T extends Range>(spans: readonly T[], first: Key, last
   const start = search(spans, ({ through }) => compareKeys(through, first) >= 0);
   const end = search(spans, ({ after }) => compareKeys(after, last) >= 0);
   return spans.slice(start, end);
-}
-
-/** Returns the index of the first span that passes a test which all later ones pass too. */
-function search(spans: readonly Range[], passes: (span: Range) => boolean): number {
-  let [low, high] = [0, spans.length];
-  while (low < high) {
-    const middle = (low + high) >> 1;
-    if (passes(spans[middle])) high = middle;
-    else low = middle + 1;
-  }
-  return low;
 }
 
 const readKey = (r: Reader): Key => ({ table: r.number(), id: r.text() });
