@@ -83,6 +83,9 @@ func (t *Translator) addFormula(from *schema.Formula) (err error) {
 			own = append(own, t.slot(in.Via))
 		case schema.FromChildren:
 			t.slot(in.Via).link = true
+			if in.Key != 0 {
+				own = append(own, t.slot(in.Key))
+			}
 		}
 		if in.Via != 0 {
 			f.others[i] = t.slot(in.Slot).graph.newReading(t.slot(in.Slot))
@@ -134,7 +137,11 @@ func (t *Translator) inputs(f *formula, of subject, cells []Cell) []any {
 		case schema.FromReferenced:
 			inputs[i], own = t.referenced(f.others[i], text(own[0]), of.src), own[1:]
 		case schema.FromChildren:
-			inputs[i] = t.ofChildren(f.others[i], in.Via, of)
+			parent := of
+			if in.Key != 0 {
+				parent.id, own = text(own[0]), own[1:]
+			}
+			inputs[i] = t.ofChildren(f.others[i], in.Via, parent)
 		}
 	}
 	return inputs
@@ -152,7 +159,7 @@ func (t *Translator) referenced(r *reading, id string, src Source) any {
 
 func (t *Translator) ofChildren(r *reading, link schema.Slot, parent subject) []any {
 	var children []subject
-	if parent.src != nil {
+	if parent.src != nil && parent.id != "" {
 		for id, child := range parent.src.Children(r.slots[0].def.Table, link, parent.id) {
 			if child.Status() == Live && child.Text(link) == parent.id {
 				children = append(children, subject{id, child, parent.src})

@@ -13,7 +13,7 @@ type Dependencies struct {
 	shown     map[schema.Slot][]*shape      // the collections that show its records
 	parents   map[schema.Slot][]schema.Link // the records that list its records, or compute from them
 	children  map[schema.Slot][]schema.Link // the tables whose records are hidden with its own, and by which slot
-	referrers map[schema.Slot][]schema.Slot // the tables that compute from a record of it that they refer to
+	referrers map[schema.Slot][]schema.Slot // the tables that compute from a record of it that they refer to, or join
 	tied      map[schema.Slot][]schema.Slot // the slots by which its records are hidden with others
 }
 
@@ -53,7 +53,7 @@ func (d *Dependencies) addFormulas(formulas []*formula, met map[*formula]bool) {
 			if other == nil {
 				continue
 			}
-			if read := other.slots[0].def.Table; f.Inputs[i].From == schema.FromChildren {
+			if read := other.slots[0].def.Table; f.Inputs[i].From == schema.FromChildren && f.Inputs[i].Key == 0 {
 				relate(d.parents, read, schema.Link{Table: f.slot.def.Table, Slot: f.Inputs[i].Via})
 			} else {
 				relate(d.referrers, read, f.slot.def.Table)

@@ -84,7 +84,7 @@ func (c *Catalog) checkErased() error {
 		}
 		for _, formula := range v.Formulas {
 			for _, input := range formula.Inputs {
-				needs[formula.Slot] = append(needs[formula.Slot], input.Slot, input.Via)
+				needs[formula.Slot] = append(needs[formula.Slot], input.Slot, input.Via, input.Key)
 			}
 		}
 	}

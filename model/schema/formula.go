@@ -32,6 +32,8 @@ type Operand struct {
 	From OperandSource `json:"from"`
 	Slot Slot          `json:"slot,omitempty"`
 	Via  Slot          `json:"via,omitempty"`
+	// Key is a field of the record, whose value its children hold in place of its id.
+	Key Slot `json:"key,omitempty"`
 }
 
 // OperandSource says where an operand's value is.
@@ -43,8 +45,8 @@ const (
 	FromRecord OperandSource = "record" // Slot, in the record
 	// FromReferenced is Slot, in the live record whose id this record's Via holds.
 	FromReferenced OperandSource = "referenced"
-	// FromChildren is an array of Slot, nulls aside, in the live records that hold this one's id in
-	// their Via, in the order that they were created.
+	// FromChildren is an array of Slot, nulls aside, in the live records that hold this one's id, or
+	// its Key, in their Via, in the order that they were created.
 	FromChildren OperandSource = "children"
 )
 
@@ -89,7 +91,7 @@ func (c *Catalog) checkFormula(v *Version, f Formula) error {
 				return fmt.Errorf("it reads records by %s, but %w", c.Slot(in.Via).Name, err)
 			}
 		}
-		if !ok {
+		if !ok || in.Key != 0 && (in.From != FromChildren || !isField(in.Key) || !c.isField(in.Key, table)) {
 			return errors.New("an input is malformed")
 		}
 	}

@@ -46,9 +46,12 @@ func (s *Space) operand(t *Translator, in schema.Operand, id string, own slots, 
 		}
 		return nil
 	}
+	if in.Key != 0 {
+		id, _ = own[in.Key].value.(string)
+	}
 	born := map[Key]uint64{}
 	for _, k := range s.keys() {
-		if r := s.record(k); k.Table == t.slot(in.Slot).Table && r.live() && r.text(in.Via) == id {
+		if r := s.record(k); k.Table == t.slot(in.Slot).Table && r.live() && id != "" && r.text(in.Via) == id {
 			born[k] = r.born
 		}
 	}

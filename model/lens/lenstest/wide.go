@@ -9,6 +9,7 @@ import (
 // WideStepKinds are the steps that reach beyond the fields of one record.
 var WideStepKinds = []string{
 	"derive", "filter", "narrow", "partition", "union", "part", "ref", "position", "items", "entity", "form", "unite",
+	"recompute", "join",
 }
 
 func (d drafter) wide(kind, name string) draft {
@@ -17,6 +18,12 @@ func (d drafter) wide(kind, name string) draft {
 	case "derive":
 		result := choose(d.Dice, schema.String, schema.Number, schema.JSON)
 		return d.computing(object{"add": table + "." + name, "type": result}, "from", result)
+	case "recompute":
+		field := append(d.columns(1), column{name, schema.String})[0]
+		return d.computing(object{"alter": table + "." + field.name}, "from", field.kind)
+	case "join":
+		on := d.path(schema.String) + " == " + choose(d.Dice, append(names(d.columns(2, schema.String)), "id")...)
+		return fixed(object{"add": table + "." + name, "type": "json", "from": "twins.id", "join": object{"twins": on}})
 	case "filter":
 		return d.computing(object{kind: table}, "where", schema.Bool)
 	case "narrow":

@@ -6,9 +6,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-var alterKeys = []string{"required", "default", "older", "merge", "type", "to", "on_delete", "key"}
+var alterKeys = []string{"required", "default", "older", "merge", "type", "to", "on_delete", "key", "from", "join"}
 
-// alter changes what a field promises, and leaves its name and its values alone.
+// alter changes what a field promises or starts from, and leaves its name and its type alone.
 func (c *compiler) alter(step, subject *node) {
 	if typ := step.get("type"); typ != nil && (typ.text == "list" || typ.text == "array") {
 		c.alterForm(step, subject, typ.text == "array")
@@ -21,6 +21,11 @@ func (c *compiler) alter(step, subject *node) {
 	}
 	if !step.mentions(alterKeys...) {
 		step.fail("say what changes, as in `required: true` or `default: 3`", "the step alters nothing")
+	}
+	if step.get("from") != nil {
+		c.recompute(step, subject, p)
+	} else {
+		step.refuse("join", "it goes with `from`")
 	}
 	switch typ := step.get("type"); {
 	case isRef(step) || typ == nil && step.mentions("to", "on_delete"):

@@ -30,6 +30,8 @@ func (c *compiler) consume(n *node, p place, kinds ...schema.Kind) schema.Slot {
 		n.fail("leave it as it is, or rename it", "%s ties each record to its parent, so no lens may consume it", p)
 	case p.table.source != nil && slices.Contains(p.table.source.Fixed, slot):
 		n.fail("add another field that starts from it", "%s says which record this is, so no lens may consume it", p)
+	case slices.ContainsFunc(c.version.Formulas, func(f schema.Formula) bool { return findsBy(f, slot) }):
+		n.fail("leave it as it is, or rename it", "a formula finds records by %s, so no lens may consume it", p)
 	case !c.isNew(slot):
 		if err := c.history.CanConsume(slot); err != nil {
 			n.fail("leave it as it is, or rename it", "%s: %v", p, err)

@@ -67,10 +67,14 @@ func (c *compiler) checkLinkable(n *node, p place) {
 	if !c.isNew(slot) {
 		n.must(c.history.CanLink(slot), fix)
 	}
-	// Another collection of the same records may have consumed it.
-	if c.isComputed(slot) || slices.ContainsFunc(c.version.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Consumes, slot) }) {
+	if c.isLensed(slot) {
 		n.fail(fix, "an earlier step translates %s, so it cannot tie records to their parent", p)
 	}
+}
+
+// isLensed reports whether this version computes a slot, or consumes it for another collection of the same records.
+func (c *compiler) isLensed(slot schema.Slot) bool {
+	return c.isComputed(slot) || slices.ContainsFunc(c.version.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Consumes, slot) })
 }
 
 // showPosition shows, at p, the order that the records had as a list or would have as one.

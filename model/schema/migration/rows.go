@@ -101,7 +101,7 @@ func (c *compiler) checkAlone(n *node, t *table) {
 // condition adds the formula for a step's where. A record for which that fails counts as unsure.
 func (c *compiler) condition(step *node, t *table, unsure bool) schema.Formula {
 	where := step.need(`where: 'kind == "way"'`, "where")
-	f := c.formula(where, t, "where", expr.Bool)
+	f := c.formula(where, step.get("join"), t, "where", expr.Bool)
 	f.Slot = c.hiddenSlot(where, place{table: t}, "condition", schema.SlotDef{Type: schema.Type{Kind: schema.Bool}, Default: unsure})
 	if step.get("for") == nil {
 		f.Then = c.constants(step.get("set"), t, c.implied(f, f.Value, true))

@@ -39,14 +39,16 @@ func (c *compiler) add(step, subject *node) {
 		subject.fail(fmt.Sprintf("name the new field, as in %s.title", p), "%s is a whole collection", p)
 	}
 	if in, name, ok := c.itemField(subject); ok {
+		step.refuse("join", "an item of an array can read only its own fields")
 		c.addToItems(step, in, name)
 		return
 	}
 	step.refuse("key", "only the items of an array need a key")
 	s := parseTyped(subject, step)
-	if from := step.get("from"); from != nil {
-		c.derive(from, p, s)
+	if step.get("from") != nil {
+		c.derive(step, p, s)
 	} else {
+		step.refuse("join", "it goes with `from`")
 		c.declare(p, s)
 	}
 }

@@ -142,7 +142,13 @@ export interface Lens {
 /** Says what a slot holds until it is first written. */
 export interface Formula {
   slot: Slot;
-  inputs: { from: "id" | "record" | "referenced" | "children"; slot?: Slot; via?: Slot }[];
+  /** Children hold the record's id in their `via`, or else the value of its `key`. */
+  inputs: {
+    from: "id" | "record" | "referenced" | "children";
+    slot?: Slot;
+    via?: Slot;
+    key?: Slot;
+  }[];
   value: Node;
   /** What a create writes to make a condition true, and false. */
   then?: { slot: Slot; value: Value }[];

@@ -31,8 +31,8 @@ export class Formulas {
   ) {
     for (const formula of versions.flatMap((v) => v.formulas ?? [])) {
       const { inputs } = formula;
-      const own = inputs.flatMap(({ from, slot, via }) =>
-        from === "record" ? [slot!] : from === "referenced" ? [via!] : [],
+      const own = inputs.flatMap(({ from, slot, via, key }) =>
+        from === "record" ? slot! : from === "referenced" ? via! : (key ?? []),
       );
       const others = inputs.map(({ slot, via }) => (via ? new Reading(this, [slot!]) : undefined));
       this.all.push({ ...formula, own: new Reading(this, own), others });
@@ -93,11 +93,11 @@ export class Reading {
 
   private compute(formula: Compiled, id: string, cells: readonly Cell[], source: Source): Value {
     const own = formula.own.valuesIn(cells);
-    const inputs = formula.inputs.map(({ from, via }, i) => {
+    const inputs = formula.inputs.map(({ from, via, key }, i) => {
       const other = formula.others[i];
       if (!other) return from === "id" ? id : own.shift()!;
-      if (from === "children") return other.ofChildren(via!, id, source);
-      const target = own.shift() as string | null;
+      const target = from === "children" && !key ? id : (own.shift() as string | null);
+      if (from === "children") return target ? other.ofChildren(via!, target, source) : [];
       const record = target && source.record(other.table, target);
       return record && record.born && !record.deleted
         ? other.values(target, record.cells, source)[0]

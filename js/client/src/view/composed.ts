@@ -1,8 +1,7 @@
 // The records of one composite, as the app sees them. They are worked out again after any change to a
 // source, but each keeps its identity until its content changes.
 
-import { equal, freeze } from "../data.js";
-import { compareText } from "../data.js";
+import { compareText, equal, freeze } from "../data.js";
 import { compose, rowsOf, type Row, type Shape } from "../lens/index.js";
 import type { SpaceView } from "./space-view.js";
 
