@@ -22,13 +22,6 @@ export function equal(a: unknown, b: unknown): boolean {
   );
 }
 
-/** Orders text by code point, as Go does. The < operator would put emoji before U+E000. */
-export function compareText(a: string, b: string): number {
-  let i = 0;
-  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
-  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
-}
-
 /** Returns the index of the first item that passes a test which all later ones pass too, or else the length. */
 export function search<T>(items: readonly T[], passes: (item: T) => boolean): number {
   let [low, high] = [0, items.length];

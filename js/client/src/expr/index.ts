@@ -18,3 +18,4 @@ export { Pattern, type PatternCode } from "./pattern.js";
 export { compile, LEVEL, measure, type Node } from "./program.js";
 export { BUDGET, Failure, type Value } from "./run.js";
 export { validTimestamp } from "./timestamp.js";
+export { compareText } from "./values.js";

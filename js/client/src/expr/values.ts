@@ -1,4 +1,3 @@
-import { compareText } from "../data.js";
 import { asDuration, checkDuration } from "./duration.js";
 import { toText } from "./numbers.js";
 import {
@@ -45,6 +44,13 @@ export function compare(a: unknown, b: unknown): number {
   if (typeof a === "bigint") return Number(a - asDuration(b));
   if (a instanceof Instant) return Number(a.nanos - asInstant(b).nanos);
   return Number(asBool(a)) - Number(asBool(b));
+}
+
+/** Orders text by code point, as Go does. The < operator would put emoji before U+E000. */
+export function compareText(a: string, b: string): number {
+  let i = 0;
+  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
+  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
 }
 
 export function typeName(value: unknown): string {

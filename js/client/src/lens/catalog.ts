@@ -46,7 +46,7 @@ export interface SlotDef {
 }
 
 /** Shows one slot at a path within a record. Dots in the path make objects. */
-interface Field {
+export interface Field {
   path: string;
   slot: Slot;
   /** Absent if the later of two concurrent writes simply wins. */
@@ -57,13 +57,13 @@ interface Field {
 export type MergeRule = "text" | "sum" | "set";
 
 /** Ties records to those of the parent's table, whose id they hold in a slot. */
-interface Link {
+export interface Link {
   table: Slot;
   slot: Slot;
 }
 
 /** How a table's records appear in their parent. A scalar list shows each item's one field. */
-interface List {
+export interface List {
   path: string;
   order: Slot;
   scalar?: boolean;
@@ -72,7 +72,7 @@ interface List {
 }
 
 /** Says that a field holds another record's id. With `cascade`, the record is hidden with that one. */
-interface Ref extends Link {
+export interface Ref extends Link {
   cascade?: boolean;
 }
 

@@ -8,7 +8,8 @@
 // asks `burials` what was hidden. Nothing can write there until the record is restored, so every
 // reader gets the same answer, whenever it asks.
 
-import { compareText, entry } from "../data.js";
+import { entry } from "../data.js";
+import { compareText } from "../expr/index.js";
 import type { Slot, Version } from "./catalog.js";
 import { BURIAL, DELETION, makeCell, REFUSAL, saw, type Conflict } from "./conflict.js";
 import type { Source } from "./family.js";

@@ -1,6 +1,6 @@
 // Records and their parents: which are hidden, how lists are ordered, and whether an edit applies.
 
-import { compareText } from "../data.js";
+import { compareText } from "../expr/index.js";
 import type { Slot } from "./catalog.js";
 import { bornKey, CREATE, DELETE, NOBODY, RESTORE, text, UPDATE } from "./record.js";
 import type { Cell, Code, Op, StoredRecord } from "./record.js";

@@ -8,7 +8,7 @@
 //   for each record, the hash of its id; then where each ends; then the checksum of each
 //   each record's id and body, padded to a whole word
 
-import { compareText } from "../data.js";
+import { compareText } from "../expr/index.js";
 import { Reader, Writer } from "../wire/codec.js";
 
 /** A chunk stops growing at this size, which takes a few milliseconds to index. */

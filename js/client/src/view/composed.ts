@@ -1,7 +1,8 @@
 // The records of one composite, as the app sees them. They are worked out again after any change to a
 // source, but each keeps its identity until its content changes.
 
-import { compareText, equal, freeze } from "../data.js";
+import { equal, freeze } from "../data.js";
+import { compareText } from "../expr/index.js";
 import { compose, rowsOf, type Row, type Shape } from "../lens/index.js";
 import type { SpaceView } from "./space-view.js";
 

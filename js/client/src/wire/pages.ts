@@ -1,7 +1,8 @@
 // Pages of records and segments of the log. A server stores them packed, with a checksum, and sends
 // them as they are. docs/protocol.md is the normative text.
 
-import { compareText, search } from "../data.js";
+import { search } from "../data.js";
+import { compareText } from "../expr/index.js";
 import type { Slot } from "../lens/index.js";
 import { ProtocolError, Reader } from "./codec.js";
 import { readPacked, unpack, type Packed } from "./packed.js";
