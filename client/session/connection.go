@@ -35,11 +35,12 @@ type connection struct {
 	pinged time.Time // since when there has been a Ping with no Pong
 
 	// These belong to the receiver.
-	change  wire.Change
-	subject string
-	held    bool
-	proven  bool // a Pong or Verdicts have come, so a later silence is a break and not a slow link
-	useful  bool // the server has said more than Welcome, and the device has failed at none of it
+	heardBytes int
+	change     wire.Change
+	subject    string
+	held       bool
+	proven     bool // a Pong or Verdicts have come, so a later silence is a break and not a slow link
+	useful     bool // the server has said more than Welcome, and the device has failed at none of it
 
 	// These are guarded by Session.mu.
 	window       flow.Window
@@ -68,8 +69,12 @@ func (c *connection) run(ctx context.Context) error {
 	hello := &wire.Hello{Protocol: wire.Protocol, Token: token, Level: expr.Level, Home: c.route.home()}
 	c.device.Hello(hello)
 	c.author = hello.Author
-	c.queue(hello)
-	c.queue(c.reconnect()...)
+	c.queue(c.route.brevity.greeting(hello)...)
+	c.window.Brief = c.route.brevity.brief
+	c.queue(c.reconnect(c.window.Brief)...)
+	if c.window.Brief { // so that the token arrives, even if nothing else does
+		err = c.flush()
+	}
 
 	ctx, end := context.WithCancelCause(ctx)
 	defer context.AfterFunc(ctx, func() { c.raw.Close() })()
@@ -78,7 +83,10 @@ func (c *connection) run(ctx context.Context) error {
 		defer close(received)
 		end(c.receive())
 	}()
-	if err = c.send(ctx); errors.Is(err, errWrite) {
+	if err == nil {
+		err = c.send(ctx)
+	}
+	if errors.Is(err, errWrite) {
 		select {
 		case <-received:
 		case <-time.After(farewellTimeout):
@@ -86,6 +94,10 @@ func (c *connection) run(ctx context.Context) error {
 	}
 	end(err)
 	<-received
+	_, refused := errors.AsType[*wire.Close](context.Cause(ctx))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.route.brevity.ended(refused, !c.welcomed.IsZero(), c.waiting() && c.heardBytes < briefBytes)
 	return context.Cause(ctx)
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -36,6 +38,7 @@ type model struct {
 	want    []queued // the device's queue, from the first edit that has not been decided
 	next    map[string]uint64
 	uploads map[uint64]map[wire.Name][]byte // by node
+	offered bool                            // it has had the token, and so knows the ticket
 }
 
 type queued struct {
@@ -120,6 +123,11 @@ func (v *visit) handle(frame wire.Frame) {
 		if v.out.Control(encode(&wire.Welcome{Node: v.node})); f.Revision == 0 {
 			v.out.Ordered(encode(&wire.Catalog{Entry: v.entry}))
 		}
+	case *wire.Brief:
+		if v.out.SetBrief(); f.Ticket && !v.offered {
+			v.t.Error("a ticket came before its token")
+		}
+		v.offered = true
 	case *wire.Follow:
 		v.out.Urgent(encode(&wire.Behind{Space: f.Space, Head: uint64(len(v.changes))}))
 		for _, change := range v.changes[f.Cursor:] {
@@ -138,7 +146,7 @@ func (v *visit) handle(frame wire.Frame) {
 		if theirs := v.uploads[f.Holder][f.Name]; len(theirs) > len(v.uploads[v.node][f.Name]) {
 			v.uploads[v.node][f.Name] = slices.Clone(theirs)
 		}
-		if held := uint64(len(v.uploads[v.node][f.Name])); held > f.Offset {
+		if held := uint64(len(v.uploads[v.node][f.Name])); held > f.Offset || held == f.Offset && v.out.IsBrief() {
 			v.out.Control(encode(&wire.Holding{Name: f.Name, Bytes: held}))
 		}
 		v.current = f
@@ -257,6 +265,7 @@ func (d *tablet) Outcome(run *wire.Run, _ *wire.Outcome) error {
 // A job is what a device has to sync, in bytes that do not compress.
 type job struct {
 	edits, largestEdit, catalog, changes, changeBytes int
+	tokenBytes                                        int
 	forgetful                                         bool
 	frozen                                            string
 	midway                                            func(sending, receiving Transfer)
@@ -296,7 +305,8 @@ func (j job) sync(t *testing.T, shape link.Link, seed uint64) (took time.Duratio
 		go http.Serve(m, m)
 		line, began := shape.Line(seed, m.dial), time.Now()
 		d := &tablet{model: m, queue: m.want, synced: make(chan struct{}, 1)}
-		session := New(Network{URLs: []string{"http://1", "http://2", "http://3"}, Dial: line.Dial}, d, space)
+		token := func(context.Context) (string, error) { return strings.Repeat("x", j.tokenBytes), nil }
+		session := New(Network{URLs: []string{"http://1", "http://2", "http://3"}, Dial: line.Dial, Token: token}, d, space)
 		stop := session.Start(t.Context())
 		if j.midway != nil {
 			time.Sleep(j.midwayAt)
@@ -338,6 +348,21 @@ func TestADeviceSyncsOverAnyLinkWhoseConnectionsLastAFewRoundTrips(t *testing.T)
 			j.forgetful, j.largestEdit = true, editBytes
 		}
 		j.sync(t, shape, seed)
+	}
+}
+
+// P13. These connections last three round trips, and the time that the bytes in docs/limits.md take.
+func TestADeviceSyncsOverConnectionsThatBarelyOutlastTheirHandshake(t *testing.T) {
+	for _, shape := range []link.Link{
+		{Kbit: 32, RoundTrip: 600 * time.Millisecond},
+		{Kbit: 8, RoundTrip: 2500 * time.Millisecond, Silent: 0.5},
+		{KbitUp: 256, KbitDown: 16, RoundTrip: 100 * time.Millisecond},
+	} {
+		shape.Up = 3*shape.RoundTrip + time.Duration(8*800/cmp.Or(shape.Kbit, shape.KbitDown))*time.Millisecond
+		shape.Regular, shape.Down = true, 2*time.Second
+		j := job{edits: 300, largestEdit: 5000, catalog: 3000, changes: 10, changeBytes: 500, tokenBytes: 1200}
+		took, traffic := j.sync(t, shape, 1)
+		t.Logf("%+v: %v and %+v", shape, took, traffic)
 	}
 }
 

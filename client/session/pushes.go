@@ -108,14 +108,14 @@ func (p *pushes) append(message []byte, f *flight, window *flow.Window) []byte {
 	if p.rewind {
 		message, p.rewind = wire.AppendFrame(message, &wire.Rewind{Skip: p.skip}), false
 	}
-	if f.begun = true; !f.inParts && len(f.Frame) <= window.Part() {
+	if f.begun = true; !f.inParts && len(f.Frame) <= window.Cut() {
 		f.Sent = len(f.Frame)
 		return append(message, f.Frame...)
 	}
 	if !f.inParts {
 		f.inParts, f.Name = true, wire.NameOf(f.Frame)
 	}
-	room := window.Part() - len(message)
+	room := window.Cut() - len(message)
 	if p.current != f {
 		p.current, message = f, f.AppendBegin(message, f.holder)
 	}

@@ -38,6 +38,7 @@ func (c *connection) receive() error {
 			return err
 		}
 		c.mu.Lock()
+		c.heardBytes += size
 		if c.countBytes(size); !c.waiting() {
 			c.inbox.Settled()
 		}

@@ -79,6 +79,7 @@ func stateAfter(cause wire.Cause) State {
 // A route decides where the next connection goes, and when.
 type route struct {
 	Network
+	brevity   brevity
 	own       int           // index of the device's own URL
 	movedTo   string        // used in its place, for one connection
 	stayUntil time.Time     // no offer to move before then

@@ -119,7 +119,7 @@ func (c *connection) plan(now time.Time) (time.Time, error) {
 // planPushes fills the message as far as the window allows, and reports whether it ran out of room.
 func (c *connection) planPushes() bool {
 	for c.window.Open() {
-		if len(c.out) >= c.window.Part() {
+		if len(c.out) >= c.window.Cut() {
 			return true
 		}
 		f := c.pushes.unsent()

@@ -202,7 +202,7 @@ func (s *Session) feed(space string) *feed {
 
 // reconnect forgets what only the last connection knew, and returns the frames that tell the next what the
 // device has of its work.
-func (s *Session) reconnect() []wire.Frame {
+func (s *Session) reconnect(brief bool) []wire.Frame {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return !f.wanted })
@@ -210,7 +210,7 @@ func (s *Session) reconnect() []wire.Frame {
 		*f = feed{space: f.space, wanted: true, behind: f.behind}
 	}
 	s.pushes.reconnect()
-	return s.inbox.Reconnect()
+	return s.inbox.Reconnect(brief)
 }
 
 // forgetPushes makes the next connection ask the device for its queue again.

@@ -66,7 +66,7 @@ func (s *script) send(frames ...wire.Frame) {
 	}
 }
 
-// expect returns the next frame that is not a ping, which must be an F.
+// expect returns the next frame that is not about the link, which must be an F.
 func expect[F wire.Frame](s *script) F {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
@@ -83,10 +83,14 @@ func expect[F wire.Frame](s *script) F {
 		s.unread = rest
 		if found, ok := f.(F); ok {
 			return found
-		} else if _, ping := f.(*wire.Ping); !ping {
+		}
+		switch f.(type) {
+		case *wire.Ping:
+			s.send(&wire.Pong{})
+		case *wire.Brief:
+		default:
 			s.t.Fatalf("got %#v (%v), want a %T", f, err, found)
 		}
-		s.send(&wire.Pong{})
 	}
 }
 

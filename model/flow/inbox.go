@@ -37,8 +37,11 @@ type keptRun struct {
 	through uint64 // from its outcome; the largest number until then
 }
 
+// briefKept is how many runs are listed on a brief connection, where the list could crowd out all else.
+const briefKept = 8
+
 // Reconnect forgets the last connection, and returns the frames that tell the next what the device has.
-func (in *Inbox) Reconnect() (frames []wire.Frame) {
+func (in *Inbox) Reconnect(brief bool) (frames []wire.Frame) {
 	in.current, in.writers, in.count = nil, nil, 0
 	for _, p := range in.partial {
 		p.old = true
@@ -47,8 +50,11 @@ func (in *Inbox) Reconnect() (frames []wire.Frame) {
 	if len(in.kept) == 0 {
 		return frames
 	}
-	kept := new(wire.Kept)
-	for _, run := range in.kept[:min(len(in.kept), wire.MaxKept)] {
+	kept, most := new(wire.Kept), wire.MaxKept
+	if brief {
+		most = briefKept
+	}
+	for _, run := range in.kept[:min(len(in.kept), most)] {
 		kept.Digests = append(kept.Digests, run.digest)
 	}
 	return append(frames, kept)

@@ -78,6 +78,12 @@ func (o *Outbox) Live(change string, after Mark) Mark {
 	return after
 }
 
+// SetBrief says that the connection may carry only a few bytes.
+func (o *Outbox) SetBrief() { o.window.Brief = true }
+
+// IsBrief reports whether that has been said.
+func (o *Outbox) IsBrief() bool { return o.window.Brief }
+
 // Holding notes that the device has the start of a frame, in case that frame is sent again.
 func (o *Outbox) Holding(f *wire.Holding) {
 	if len(o.holdings) < wire.MaxHoldings {
@@ -121,7 +127,7 @@ func (o *Outbox) Next(message []byte, now time.Duration) []byte {
 
 // drain fills a message from a lane. A frame that is larger than a part is cut, and waits for the window.
 func (o *Outbox) drain(message []byte, l *lane) []byte {
-	part := o.window.Part()
+	part := o.window.Cut()
 	for len(message) < part {
 		if l.transfer != nil {
 			if !o.window.Open() {

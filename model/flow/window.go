@@ -23,9 +23,12 @@ const (
 	targetDelay = 100 * time.Millisecond
 	// firstWindow is a little under what TCP itself sends before it hears anything.
 	firstWindow = 12 << 10
-	// A part is a quarter of the window, within these limits. A frame of up to MinPart bytes is never cut.
+	// A part is a quarter of the window, within these limits. Only a brief connection cuts a frame smaller than MinPart.
 	MinPart = 1 << 10
 	maxPart = 256 << 10
+
+	// briefPart is the size of the first parts on a connection that may be brief.
+	briefPart = 64
 
 	minWindow, maxWindow = 2 * MinPart, 16 * maxPart
 	// trickleTime is how long bytes count towards the next Ping. So ordinary live edits never cause one.
@@ -36,6 +39,10 @@ const (
 // in one direction, as LEDBAT does (RFC 6817), so a queue in the other direction does not shrink it. The
 // zero Window is that of a new connection.
 type Window struct {
+	// Brief says that the connection may carry only a few bytes. See [Window.Cut].
+	Brief bool
+	sent  int // bytes
+
 	size     int // 0 until the first Pong
 	pings    []ping
 	inFlight int // bytes before a Ping that has no Pong
@@ -66,9 +73,18 @@ func (w *Window) Size() int {
 // Open reports whether more bulk data may be sent now.
 func (w *Window) Open() bool { return w.inFlight < w.Size() }
 
-// Part returns how many bytes the next message should have. Until the first Pong the link may be as slow as any, and
-// a part that is cut short is lost, so parts are small. Even a connection that carries a kilobyte or two achieves something.
+// Part returns how many bytes go between two Pings. Until the first Pong the link may be as slow as any, and
+// a part that is cut short is lost, so parts are small.
 func (w *Window) Part() int { return min(max(MinPart, w.size/4), maxPart) }
+
+// Cut returns how many bytes the next message should have. That is a part, but on a brief connection no more than half
+// of what has gone before. So wherever the connection ends, most of what it has carried is in whole messages.
+func (w *Window) Cut() int {
+	if w.Brief {
+		return min(max(briefPart, w.sent/2), w.Part())
+	}
+	return w.Part()
+}
 
 // Pings returns how many Pings have no Pong.
 func (w *Window) Pings() int { return len(w.pings) }
@@ -78,6 +94,7 @@ func (w *Window) Seal(message []byte, now time.Duration) []byte {
 	if now-w.looseSince > trickleTime {
 		w.loose, w.looseSince = 0, now
 	}
+	w.sent += len(message)
 	if w.loose += len(message); w.loose < w.Part() {
 		return message
 	}

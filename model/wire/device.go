@@ -55,6 +55,27 @@ func (f *Hello) read(r *Reader) {
 	}
 }
 
+// Brief comes directly behind [Hello] from a device whose last connection ended before it had heard much. The server
+// then starts with very small parts, and remembers the token, so that a later Hello can have its ticket instead.
+type Brief struct {
+	Ticket bool // the Hello has [TicketOf] a token, and not the token
+}
+
+// IsPreamble reports whether a message starts with a [Brief] or a [Holding].
+func IsPreamble(message string) bool {
+	return message != "" && (message[0] == kindBrief || message[0] == kindHolding)
+}
+
+// TicketBytes is the length of a ticket. That much of a JWT's signature cannot be guessed.
+const TicketBytes = 24
+
+// TicketOf returns the end of a token, which stands for it once a server has been offered the whole.
+func TicketOf(token string) string { return token[max(len(token)-TicketBytes, 0):] }
+
+func (*Brief) kind() byte               { return kindBrief }
+func (f *Brief) append(b []byte) []byte { return AppendBool(b, f.Ticket) }
+func (f *Brief) read(r *Reader)         { f.Ticket = r.Bool() }
+
 // Follow asks for everything in a space after Cursor, and then for its changes as they happen.
 type Follow struct {
 	Space  string

@@ -47,6 +47,7 @@ const (
 	kindDrop
 	kindKept
 	kindCursor
+	kindBrief
 )
 
 const (
@@ -81,6 +82,7 @@ var frames = map[uint64]func() Frame{
 	kindToken:       func() Frame { return new(Token) },
 	kindSync:        func() Frame { return new(Sync) },
 	kindPing:        func() Frame { return new(Ping) },
+	kindBrief:       func() Frame { return new(Brief) },
 	kindRewind:      func() Frame { return new(Rewind) },
 	kindDrop:        func() Frame { return new(Drop) },
 	kindKept:        func() Frame { return new(Kept) },

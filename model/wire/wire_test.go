@@ -89,6 +89,7 @@ var frames = []wire.Frame{
 	&wire.Token{Token: "t2"},
 	&wire.Sync{ID: 1},
 	&wire.Rewind{Skip: true},
+	&wire.Brief{Ticket: true},
 	&wire.Drop{Name: name},
 	&wire.Kept{Digests: []uint64{pushed.Digest()}},
 	&wire.Cursor{Space: "n:c", Position: 300, Time: 7},

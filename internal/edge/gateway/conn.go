@@ -114,11 +114,39 @@ func (c *conn) readFirst() (string, error) {
 	if err != nil || !ok {
 		return "", malformed("the first frame must be a Hello")
 	}
+	rest, ticket := c.readPreamble(rest)
+	if ticket {
+		if hello.Token = c.gateway.tickets.redeem(c.ctx, hello.Token); hello.Token == "" {
+			return "", &wire.Close{Cause: wire.Busy, Reason: "unknown ticket"} // with no wait, and short enough to be heard
+		}
+	}
 	if err := c.greet(hello); err != nil || len(front) < maxHelloBytes {
 		return rest, err
 	}
 	back, err := c.subject.read(c.ctx, r, wire.MaxDeviceMessageBytes-len(front))
 	return rest + back, err
+}
+
+// readPreamble handles the Brief and the Holdings behind a Hello. They must be known before anything is sent, since
+// the catalog follows Welcome at once, and the device may hold the start of an entry.
+func (c *conn) readPreamble(message string) (_ string, ticket bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for wire.IsPreamble(message) {
+		frame, rest, err := wire.NextDeviceFrame(message)
+		if err != nil {
+			break
+		}
+		switch frame := frame.(type) {
+		case *wire.Brief:
+			c.out.SetBrief()
+			ticket = frame.Ticket
+		case *wire.Holding:
+			c.out.Holding(frame)
+		}
+		message = rest
+	}
+	return message, ticket
 }
 
 func (c *conn) readNext() (string, error) {

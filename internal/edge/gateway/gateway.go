@@ -8,7 +8,8 @@
 // write, a push to decide or a space to catch up on, and what each may hold has a limit.
 //
 // A guide to the files: conn.go reads frames, and hands them to hello.go, push.go and follow.go;
-// uploads.go keeps pushes that arrive in parts; outbox.go and pacer.go write; admission.go queues work for each shard; subjects.go and unread.go
+// uploads.go keeps pushes that arrive in parts, and tickets.go the tokens of devices whose connections are brief;
+// outbox.go and pacer.go write; admission.go queues work for each shard; subjects.go and unread.go
 // charge a subject's budget; rota.go says whose turn it is; steer.go sends a device to the leader
 // of its shard.
 package gateway
@@ -87,6 +88,7 @@ type Gateway struct {
 	subjects  subjects
 	catalog   catalogFrames
 	uploads   *uploads
+	tickets   *tickets
 
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
@@ -109,6 +111,7 @@ func New(config Config) *Gateway {
 	return &Gateway{
 		Config: config, metrics: newMetrics(config.Metrics), admission: &admission{window: newWindow(config.Load)},
 		pacers: newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
+		tickets: newTickets(config.Cluster),
 	}
 }
 

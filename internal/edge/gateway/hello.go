@@ -55,7 +55,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if c.subject.account.Spend(budget.Query) > helloTimeout {
 		return busy(budget.ErrNoTime.Error())
 	}
-	// The message that the Hello came in is not kept, and neither is the token.
+	// The message that the Hello came in is not kept.
 	c.hello = wire.Hello{
 		Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
@@ -71,6 +71,9 @@ func (c *conn) greet(hello *wire.Hello) error {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.out.IsBrief() {
+		g.tickets.offer(hello.Token)
+	}
 	c.readOnly = !grant.Admin && len(grant.Write) == 0
 	c.sight()
 	if refusal := c.refusal(g.Shards.Translator().Catalog()); refusal != nil {

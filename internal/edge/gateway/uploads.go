@@ -229,7 +229,8 @@ func (c *conn) begin(f *wire.Begin) error {
 		held = len(all)
 	}
 	c.mu.Lock()
-	if c.arriving = (&arrival{u, int(f.Offset)}); held > int(f.Offset) {
+	// On a brief connection no Pong may come, so this is also how the device learns which node has its parts.
+	if c.arriving = (&arrival{u, int(f.Offset)}); held > int(f.Offset) || held == int(f.Offset) && c.out.IsBrief() {
 		c.enqueueControl(&wire.Holding{Name: f.Name, Bytes: uint64(held)})
 	}
 	c.mu.Unlock()

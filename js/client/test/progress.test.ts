@@ -277,21 +277,3 @@ test("so does the largest edit that there can be", () => {
     { seed: 1, numRuns: 3 },
   );
 });
-
-// At 32 kbit a part takes a quarter of a second, which may be longer than a connection is heard for.
-test("after a connection with no Pong, the next asks how much has arrived before it sends a part", () => {
-  const rows = new Rows();
-  const ops = [{ kind: UPDATE, table: 1, id: "a", sets: [{ slot: 2, value: noise(5000) }] }];
-  const edit = { space: "a:b", user: "", version: 1, fingerprint: "", seen: 0, time: 1, ops };
-  rows.apply([
-    [DEVICE, "", { restores: 0 }],
-    [QUEUE, numbered(0), { ...edit, launch: 1, seq: 1 }],
-  ]);
-  const [pushes, inbox] = [new Pushes(rows, ""), new Inbox()];
-  const connect = () => {
-    const [first] = [...new Channel(hello, pushes, inbox).messages([], () => 0)];
-    return decodeDeviceFrames(first).map(({ kind }) => kind);
-  };
-  expect(connect()).toContain("part");
-  expect(connect().slice(-1)).toEqual(["begin"]);
-});

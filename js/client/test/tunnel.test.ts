@@ -62,6 +62,43 @@ test("a backlog, an edit of 1 MiB, the catalog and a download cross a link that 
   expect([writer.db.details.sending, reader.db.details.receiving]).toEqual([undefined, undefined]);
 }, 300_000);
 
+test("a device syncs though no connection that has carried its token is ever answered", async () => {
+  /** It carries 1,200 bytes up and 300 down, and ends once it has heard nothing more for a moment. */
+  class Brief extends NodeSocket {
+    private up = 1200;
+    private down = 300;
+    private ending?: NodeJS.Timeout;
+    override send(data: Uint8Array) {
+      if (Buffer.from(data).includes(token)) this.down = 0;
+      if ((this.up -= data.length) >= 0) super.send(data);
+    }
+    override emit(event: string, ...args: ArrayBuffer[]) {
+      if (event !== "message") return super.emit(event, ...args);
+      clearTimeout(this.ending);
+      this.ending = setTimeout(() => this.close(), 40);
+      return (this.down -= args[0].byteLength) >= 0 && super.emit(event, ...args);
+    }
+  }
+  const key = join(scratchDir(), "key");
+  await shapeshift("token", "keygen", key);
+  const cluster = await start("--nodes", "3", "--auth-key", key);
+  const write = `north:*,${"x".repeat(100)},${"y".repeat(100)}`;
+  const token = await shapeshift("token", "--key", key, "--subject", "ana", "--write", write);
+  const office = await launch(1, { url: cluster.url, token });
+  await office.inspections.create({ title: noise(1000) });
+  await office.db.synced();
+
+  const { url } = await through("{}", cluster.urls);
+  const WebSocket = Brief as unknown as SocketClass;
+  const { db, inspections } = await launch(1, { url, token, WebSocket, connect: false });
+  for (let i = 0; i < 10; i++) await inspections.create({ title: noise(300, i) });
+  db.connect();
+  await db.synced();
+  await office.db.synced();
+  expect(inspections.list()).toHaveLength(11);
+  expect(inspections.list()).toEqual(office.inspections.list());
+}, 300_000);
+
 test("a backlog crosses the link compressed, and does not come back", async () => {
   const cluster = await start();
   const { url, traffic } = await through("{}", cluster.urls);

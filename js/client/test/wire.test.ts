@@ -95,6 +95,7 @@ const fromDevice: DeviceFrame[] = [
   { kind: "token", token: "t2" },
   { kind: "sync", id: 1 },
   { kind: "rewind", skip: true },
+  { kind: "brief", ticket: true },
   { kind: "drop", name },
   { kind: "kept", digests },
   { kind: "cursor", space, position: 300, time: 7 },

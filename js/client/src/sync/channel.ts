@@ -6,6 +6,7 @@ import { ProtocolError, Writer } from "../wire/codec.js";
 import { CHANGE, decodeFrames, encodeFrames, REMEMBERED_CHANGES } from "../wire/frames.js";
 import { splitFrames, type Change, type DeviceFrame, type Hello } from "../wire/frames.js";
 import type { ServerFrame } from "../wire/frames.js";
+import { Brevity } from "./brevity.js";
 import type { Inbox } from "./inbox.js";
 import type { Pushes } from "./push.js";
 import { Window } from "./window.js";
@@ -16,7 +17,7 @@ export class Channel {
 
   private readonly window = new Window();
   /** Small frames, which go in the next message whatever the window says. */
-  private due: DeviceFrame[];
+  private due: DeviceFrame[] = [];
   private welcome = { subject: "", node: 0 };
   /** The ring that a short change refers to. */
   private readonly changes: Change[] = [];
@@ -26,9 +27,10 @@ export class Channel {
     private readonly hello: Hello,
     private readonly pushes: Pushes,
     private readonly inbox: Inbox,
+    private readonly brevity = new Brevity(),
   ) {
     pushes.reconnect();
-    this.due = inbox.reconnect();
+    this.window.brief = brevity.brief;
   }
 
   /** Reports whether a Ping has no Pong. */
@@ -36,9 +38,11 @@ export class Channel {
     return this.window.pings > 0;
   }
 
-  /** Returns the first message. Hello goes alone, so that nothing delays the check of its token. */
+  /** Returns the first message. It has only what the server must know before it sends anything. */
   open(now: number): Uint8Array {
-    return this.seal(new Writer().raw(encodeFrames([this.hello])), now);
+    const { hello, brevity, inbox } = this;
+    const frames = [...brevity.greeting(hello), ...inbox.reconnect(brevity.brief)];
+    return this.seal(new Writer().raw(encodeFrames(frames)), now);
   }
 
   /** Returns a message with only a Ping. */
@@ -51,12 +55,10 @@ export class Channel {
     const { window, pushes, inbox } = this;
     let message = new Writer().raw(encodeFrames([...this.due, ...pushes.drops(), ...frames]));
     this.due = [];
-    // A server reads a whole message before it answers any of it.
-    let isAsking = window.open && pushes.asks && pushes.write(message, window, inbox);
     while (window.open) {
-      if (isAsking || message.size >= window.part) {
+      if (message.size >= window.cut) {
         yield this.seal(message, now());
-        [message, isAsking] = [new Writer(), false];
+        message = new Writer();
       } else if (!pushes.write(message, window, inbox)) {
         break;
       }

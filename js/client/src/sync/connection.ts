@@ -5,6 +5,7 @@ import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { PATH } from "../wire/frames.js";
 import type { Close, DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
+import { BRIEF_BYTES } from "./brevity.js";
 import { Channel } from "./channel.js";
 import type { Route } from "./route.js";
 import { batchLength, inPieces, type Session, type Want } from "./session.js";
@@ -82,6 +83,7 @@ export class Connection {
   private partBytes = 0;
   private draining?: Promise<void>;
 
+  private heardBytes = 0;
   private sinceSentMs = 0;
   private sinceHeardMs = 0;
   private renewInMs = Infinity;
@@ -95,7 +97,8 @@ export class Connection {
     private readonly options: ConnectionOptions,
   ) {
     this.ended = new Promise((resolve) => (this.resolve = resolve));
-    this.channel = new Channel(options.hello, session.carried.pushes, session.carried.inbox);
+    const { pushes, inbox } = session.carried;
+    this.channel = new Channel(options.hello, pushes, inbox, options.route.brevity);
     this.channel.onMeasure = (ms) => {
       this.answered = true;
       options.route.measure(ms);
@@ -119,6 +122,11 @@ export class Connection {
 
   end(ending: Ending): void {
     if (this.state === "ended") return;
+    if (this.state === "open") {
+      const { welcomed, waiting } = this.session;
+      const closed = ending.cause !== LOST && ending.cause !== SILENT;
+      this.options.route.brevity.ended(closed, welcomed, waiting && this.heardBytes < BRIEF_BYTES);
+    }
     this.state = "ended";
     clearInterval(this.ticker);
     clearTimeout(this.pause);
@@ -190,6 +198,7 @@ export class Connection {
     this.useful = this.session.welcomed;
     this.attempt(() => {
       this.session.carried.download.received(message.length);
+      this.heardBytes += message.length;
       this.partBytes += message.length;
       const frames = this.channel.receive(message, this.now).flatMap(inPieces);
       this.send([]); // a Pong must not wait for the disk, and may have opened the window

@@ -6,6 +6,9 @@ import { ProtocolError, Writer } from "../wire/codec.js";
 import { fits, MAX_HOLDINGS, MAX_KEPT, MAX_SERVER_FRAME_BYTES } from "../wire/frames.js";
 import type { Begin, Change, DeviceFrame, Echo, Run } from "../wire/frames.js";
 
+/** How many runs are listed on a brief connection, where the list could crowd out all else. */
+const BRIEF_KEPT = 8;
+
 interface Unfinished {
   name: string;
   size: number;
@@ -27,14 +30,14 @@ export class Inbox {
   }
 
   /** Forgets the last connection, and returns the frames that tell the next what the device has. */
-  reconnect(): DeviceFrame[] {
+  reconnect(brief = false): DeviceFrame[] {
     this.current = undefined;
     const frames: DeviceFrame[] = [];
     for (const frame of this.unfinished.values()) {
       frame.wanted = false;
       frames.push({ kind: "holding", name: frame.name, bytes: frame.data.size });
     }
-    const digests = [...this.kept.keys()].slice(0, MAX_KEPT);
+    const digests = [...this.kept.keys()].slice(0, brief ? BRIEF_KEPT : MAX_KEPT);
     return digests.length > 0 ? [...frames, { kind: "kept", digests }] : frames;
   }
 

@@ -87,8 +87,6 @@ export class Pushes {
   private current?: Flight;
   private dropped: DeviceFrame[] = [];
   private pongs = 0;
-  /** The connection before this one brought no Pong. */
-  private unheard = false;
 
   constructor(
     private readonly rows: Readable,
@@ -127,7 +125,6 @@ export class Pushes {
   }
 
   reconnect(): void {
-    this.unheard = this.pongs === 0;
     [this.rewind, this.dropped, this.pongs, this.paused] = [this.skip, [], 0, false];
     this.restart();
   }
@@ -135,15 +132,6 @@ export class Pushes {
   /** Returns the frames that let the server forget pushes which have been decided. */
   drops(): DeviceFrame[] {
     return this.dropped.splice(0);
-  }
-
-  /**
-   * Reports whether the next write should be a Begin alone. The last connection ended before any part was
-   * acknowledged, so this one may only last long enough to hear how much had arrived (P13).
-   */
-  get asks(): boolean {
-    const [first] = this.flights;
-    return this.unheard && !!first?.name && first.sent === undefined;
   }
 
   /** Adds a push to a message, or as much of one as fits. Returns false if none may go now. */
@@ -156,15 +144,14 @@ export class Pushes {
       runs.slice(0, MAX_KEPT).forEach((run, i) => inbox.keep(run, digests[i]));
     if (this.rewind) message.raw(encodeFrames([{ kind: "rewind", skip: this.skip }]));
     this.rewind = false;
-    if (!flight.name && frame.length <= window.part) {
+    if (!flight.name && frame.length <= window.cut) {
       message.raw(frame);
       flight.sent = frame.length;
       return true;
     }
     const name = (flight.name ??= nameOf(frame));
     const offset = Math.max(flight.sent ?? 0, flight.acked);
-    const room = this.asks ? 0 : Math.max(window.part - message.size, 1);
-    const data = frame.subarray(offset, offset + room);
+    const data = frame.subarray(offset, offset + Math.max(window.cut - message.size, 1));
     if (this.current !== flight || offset !== flight.sent) {
       message.raw(encodeFrames([{ kind: "begin", name, size: frame.length, offset, holder }]));
     }

@@ -1,5 +1,6 @@
 // Where to connect next, and when.
 
+import { Brevity } from "./brevity.js";
 import { LOST, SILENT, type Ending } from "./connection.js";
 
 const FIRST_BACKOFF_MS = 250;
@@ -13,6 +14,8 @@ const MAX_PATIENCE_MS = 60_000;
 const STAY_MS = 10 * 60_000;
 
 export class Route {
+  readonly brevity = new Brevity();
+
   private index: number;
   /** Between attempts, since the last useful connection. */
   private waitedMs = 0;

@@ -10,6 +10,8 @@ const FIRST_WINDOW = 12 << 10;
 /** A part is a quarter of the window, within these limits. */
 const MIN_PART = 1 << 10;
 const MAX_PART = 256 << 10;
+/** The size of the first parts on a connection that may be brief. */
+const BRIEF_PART = 64;
 /** How long bytes count towards the next Ping. So ordinary live edits never cause one. */
 const TRICKLE_MS = 1000;
 
@@ -25,8 +27,11 @@ interface Ping {
 
 export class Window {
   size = FIRST_WINDOW;
+  /** The connection may carry only a few bytes. */
+  brief = false;
 
   private readonly unanswered: Ping[] = [];
+  private sent = 0;
   private inFlight = 0;
   private measured = false;
   /** Bytes since the last Ping. */
@@ -45,11 +50,19 @@ export class Window {
   }
 
   /**
-   * How large the next message should be. Until the first Pong the link may be as slow as any, and a
+   * How many bytes go between two Pings. Until the first Pong the link may be as slow as any, and a
    * part that is cut short is lost, so parts are small.
    */
   get part(): number {
     return this.measured ? Math.max(MIN_PART, Math.min(this.size >> 2, MAX_PART)) : MIN_PART;
+  }
+
+  /**
+   * How large the next message should be. That is a part, but on a brief connection no more than half of
+   * what has gone before. So wherever it ends, most of what it has carried is in whole messages.
+   */
+  get cut(): number {
+    return this.brief ? Math.min(Math.max(BRIEF_PART, this.sent >> 1), this.part) : this.part;
   }
 
   /** How many Pings have no Pong. */
@@ -60,6 +73,7 @@ export class Window {
   /** Counts a message that is about to be sent, and reports whether it is to end with a Ping. */
   seal(bytes: number, now: number, mustPing: boolean): boolean {
     if (now - this.looseSince > TRICKLE_MS) [this.loose, this.looseSince] = [0, now];
+    this.sent += bytes;
     this.loose += bytes;
     if (this.loose < this.part && !mustPing) return false;
     const [ahead, alone] = [this.inFlight + bytes, this.pings === 0];

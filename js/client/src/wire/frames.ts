@@ -25,6 +25,9 @@ export const MAX_KEPT = 256;
 /** The size of the ring that a short change refers to. */
 export const REMEMBERED_CHANGES = 32;
 
+/** How much of the end of a token is its ticket. */
+export const TICKET_BYTES = 24;
+
 export interface Hello {
   kind: "hello";
   protocol: number;
@@ -78,6 +81,7 @@ export type DeviceFrame =
   | { kind: "push"; runs: Run[] }
   | { kind: "token"; token: string }
   | { kind: "sync"; id: number }
+  | { kind: "brief"; ticket: boolean }
   | { kind: "rewind"; skip: boolean }
   | { kind: "drop"; name: string }
   | { kind: "kept"; digests: number[] };
@@ -200,6 +204,7 @@ const DEVICE_KINDS = {
   drop: 8,
   kept: 9,
   cursor: 10,
+  brief: 11,
   ping: 32,
   pong: 33,
   begin: 34,
@@ -262,6 +267,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
       return w.text(f.token);
     case "sync":
       return w.number(f.id);
+    case "brief":
+      return w.flag(f.ticket);
     case "rewind":
       return w.flag(f.skip);
     case "drop":

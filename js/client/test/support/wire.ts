@@ -124,6 +124,7 @@ const READERS: ((r: Reader) => DeviceFrame)[] = [
   (r) => ({ kind: "drop", name: r.opaque() }),
   (r) => ({ kind: "kept", digests: r.list(() => r.number()) }),
   (r) => ({ kind: "cursor", space: r.text(), position: r.number(), time: r.number() }),
+  (r) => ({ kind: "brief", ticket: r.flag() }),
 ];
 
 function readRun(r: Reader): Run {
