@@ -89,7 +89,7 @@ func expect[F wire.Frame](s *script) F {
 			s.send(&wire.Pong{})
 		case *wire.Brief:
 		default:
-			s.t.Fatalf("got %#v (%v), want a %T", f, err, found)
+			s.t.Fatalf("got %#v (%v), want a %T", f, err, *new(F))
 		}
 	}
 }

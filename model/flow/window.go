@@ -23,6 +23,8 @@ const (
 	targetDelay = 100 * time.Millisecond
 	// firstWindow is a little under what TCP itself sends before it hears anything.
 	firstWindow = 12 << 10
+	// liveWindow takes its place once the device is at work. At 256 kbit the first would be a queue of 375 ms.
+	liveWindow = 4 << 10
 	// A part is a quarter of the window, within these limits. Only a brief connection cuts a frame smaller than MinPart.
 	MinPart = 1 << 10
 	maxPart = 256 << 10
@@ -43,7 +45,8 @@ type Window struct {
 	Brief bool
 	sent  int // bytes
 
-	size     int // 0 until the first Pong
+	size     int // what the link has been seen to carry; 0 until the first Pong
+	live     bool
 	pings    []ping
 	inFlight int // bytes before a Ping that has no Pong
 
@@ -64,10 +67,13 @@ type ping struct {
 
 // Size returns how many bytes may be in flight.
 func (w *Window) Size() int {
-	if w.size == 0 {
-		return firstWindow
+	switch {
+	case w.filled:
+		return w.size
+	case w.live:
+		return max(w.size, liveWindow)
 	}
-	return w.size
+	return max(w.size, firstWindow)
 }
 
 // Open reports whether more bulk data may be sent now.
@@ -75,7 +81,12 @@ func (w *Window) Open() bool { return w.inFlight < w.Size() }
 
 // Part returns how many bytes go between two Pings. Until the first Pong the link may be as slow as any, and
 // a part that is cut short is lost, so parts are small.
-func (w *Window) Part() int { return min(max(MinPart, w.size/4), maxPart) }
+func (w *Window) Part() int {
+	if w.size == 0 {
+		return MinPart
+	}
+	return min(max(MinPart, w.Size()/4), maxPart)
+}
 
 // Cut returns how many bytes the next message should have. That is a part, but on a brief connection no more than half
 // of what has gone before. So wherever the connection ends, most of what it has carried is in whole messages.
@@ -144,7 +155,7 @@ func (w *Window) resize(bytes int, took, queued time.Duration) {
 		size = max(size, 2*bytes)
 	}
 	if queued <= targetDelay {
-		size = max(size, w.Size()) // the sender may simply have had little to send
+		size = max(size, w.size) // the sender may simply have had little to send
 	}
 	w.size = min(max(size, minWindow), maxWindow)
 }
