@@ -55,6 +55,7 @@ type Window struct {
 
 	// baseDelay is the one-way delay with no queue, plus whatever the two clocks differ by.
 	baseDelay time.Duration
+	based     bool // it has been measured
 	filled    bool // a queue has once been longer than the target
 }
 
@@ -130,10 +131,13 @@ func (w *Window) Pong(f *wire.Pong, now time.Duration) (took time.Duration, ok b
 		w.pings = nil
 	}
 	took = max(now-p.sentAt, time.Millisecond)
-	// A Ping that had the link to itself measures the base afresh, so drifting clocks and new routes do no harm.
+	// A Ping that had the link to itself measures the base afresh, so drifting clocks and new routes do no harm. But it
+	// waited for its own message to be sent, so a small rise is not believed. It would lengthen the queue by as much.
 	delay := time.Duration(uint32(f.At))*time.Millisecond - p.sentAt
-	if p.alone || delay < w.baseDelay {
-		w.baseDelay = delay
+	if !w.based || delay < w.baseDelay {
+		w.baseDelay, w.based = delay, true
+	} else if p.alone {
+		w.baseDelay = max(w.baseDelay, delay-targetDelay/2)
 	}
 	if p.ahead > 0 {
 		w.resize(p.ahead, took, min(delay-w.baseDelay, took))
@@ -151,7 +155,7 @@ func (w *Window) resize(bytes int, took, queued time.Duration) {
 	if w.filled = w.filled || queued > targetDelay; !w.filled {
 		little = max(little, (took-queued)/2)
 	}
-	if queued < little {
+	if queued < little && took > 2*targetDelay {
 		size = max(size, 2*bytes)
 	}
 	if queued <= targetDelay {
