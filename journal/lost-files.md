@@ -43,6 +43,6 @@ An older copy of its whole directory is a true past state, and nothing in it say
 
 - A cursor given as an edit's `seen` was not checked, and could hide a conflict. It now is, at the cost of one read for each such request.
 - A caller whose version number was published again can now send the version's fingerprint.
-- A bare position carries no evidence. We kept accepting it, and the API's page says what it means.
+- A bare position carries no evidence. We kept accepting it, and the API's page says what it means. After a restore it gave wrong answers: a feed skipped the edits that now held its positions, and an overwrite of them was no conflict. The catalog now records the cluster's first epoch, and a bare position counts as being from that one.
 
 We considered recording a file's inode number, to notice a copy. It would miss a snapshot of the volume, which is how most disks are put back, so we left it.

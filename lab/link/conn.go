@@ -105,6 +105,16 @@ func (l *Line) schedule(d *direction, size int) time.Time {
 	return *d.free
 }
 
+// travel returns how long a packet takes to arrive once it has been transmitted.
+func (l *Line) travel() time.Duration {
+	if l.Jitter <= 0 {
+		return l.RoundTrip / 2
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.RoundTrip/2 + time.Duration(l.dice.Int64N(int64(l.Jitter)))
+}
+
 // slowStart holds a packet back to the next round if this one is used up. The rounds start small again after
 // a second of silence, as Linux's do.
 func (d *direction) slowStart(start time.Time, size int, roundTrip time.Duration) time.Time {
@@ -132,7 +142,7 @@ func (c *conn) send(d *direction, data []byte) bool {
 		return false
 	}
 	left := c.line.schedule(d, len(data))
-	d.packets, d.bytes = append(d.packets, packet{data, left, left.Add(c.line.RoundTrip / 2)}), d.bytes+len(data)
+	d.packets, d.bytes = append(d.packets, packet{data, left, left.Add(c.line.travel())}), d.bytes+len(data)
 	if d.changed.Broadcast(); d == &c.up && !d.carrying {
 		d.carrying = true
 		go c.carry()

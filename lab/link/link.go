@@ -28,6 +28,8 @@ type Link struct {
 	KbitDown float64 `yaml:"kbit_down"`
 	// RoundTrip is split evenly between the two ways, and each connection spends one on TCP's handshake.
 	RoundTrip time.Duration `yaml:"round_trip"`
+	// Jitter delays each packet by up to this much more, each way. Packets stay in order.
+	Jitter time.Duration `yaml:"jitter"`
 	// SlowStart lets a connection send only 14 KB in its first round trip, and twice as much in each next.
 	SlowStart bool `yaml:"slow_start"`
 

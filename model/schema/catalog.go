@@ -68,6 +68,15 @@ func (c *Catalog) Cluster() uint64 {
 	return c.entries[0].Cluster
 }
 
+// FirstEpoch returns the epoch in which the first version was published, or 0. A cluster that is still in that epoch
+// has never been restored, so each position in its logs has only ever meant one edit.
+func (c *Catalog) FirstEpoch() uint64 {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	return c.entries[0].Epoch
+}
+
 // Apply returns the catalog that follows from e, and leaves c as it was. It trusts nothing in e,
 // which the caller must not change afterwards.
 func (c *Catalog) Apply(e Entry) (*Catalog, error) {

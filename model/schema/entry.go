@@ -23,6 +23,8 @@ type Entry struct {
 	Slots    []Slot    `json:"slots,omitempty"`
 	// Cluster is set only in the first entry: see [Catalog.Cluster].
 	Cluster uint64 `json:"cluster,omitempty"`
+	// Epoch is set only in the first entry: see [Catalog.FirstEpoch].
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Digest is set only in what a device is sent. It stands for this entry and all before it.
 	Digest uint64 `json:"digest,omitempty"`
 

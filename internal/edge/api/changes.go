@@ -44,7 +44,7 @@ type follower struct {
 
 // changes streams a space's applied edits, translated.
 func (s *Server) changes(c *call) error {
-	q, err := s.question(c, atVersion|afterCursor)
+	q, err := s.question(c, atVersion|afterCursor|resumed)
 	if err != nil {
 		return err
 	}

@@ -122,12 +122,12 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 	identity := s.Cluster.Identity()
 	trusted := map[model.Cursor]bool{}
 	for i := range edits {
-		if seen := edits[i].Seen; seen.Position > 0 && (seen.Epoch == 0 || seen.Epoch == identity.Epoch) {
+		if seen := edits[i].Seen; seen.Position > 0 {
 			trusted[seen] = true
 		}
 	}
 	for some := range slices.Chunk(slices.Collect(maps.Keys(trusted)), proposalEdits) {
-		question := reads.CursorQuestion{Space: space, Cursors: some, OnlyCopy: identity.Replicas == 1}
+		question := reads.CursorQuestion{Space: space, Cursors: some, Epoch: identity.Epoch, OnlyCopy: identity.Replicas == 1}
 		done, err := c.tab.Account.Turn(c.ctx, budget.Reads(s.Shards.Of(space)), time.Duration(len(some))*budget.Query)
 		if err != nil {
 			return err

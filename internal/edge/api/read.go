@@ -28,6 +28,8 @@ const (
 	atVersion form = 1 << iota
 	afterKey
 	afterCursor
+	// resumed is for a reader that keeps up with the log. Those who look through it may name any position that they see there.
+	resumed
 	deleted
 )
 
@@ -56,20 +58,22 @@ func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 		q.AfterKey = c.after()
 	}
 	if form&afterCursor != 0 {
-		q.After, q.AfterTime, err = placeOf(cmp.Or(c.after(), "0"), q.Epoch)
+		var after model.Cursor
+		after, err = placeOf(cmp.Or(c.after(), "0"), q.Epoch)
+		q.After, q.AfterTime, q.AfterBare = after.Position, after.Time, form&resumed != 0 && after.Position > 0 && after.Epoch == 0
 	}
 	return q, err
 }
 
-func placeOf(text string, epoch uint64) (position, time uint64, err error) {
+func placeOf(text string, epoch uint64) (model.Cursor, error) {
 	cursor, err := model.ParseCursor(text)
 	switch {
 	case err != nil:
-		return 0, 0, model.BadRequest.With("%v", err)
+		return cursor, model.BadRequest.With("%v", err)
 	case cursor.Epoch != 0 && cursor.Epoch != epoch:
-		return 0, 0, pastEpoch()
+		return cursor, pastEpoch()
 	}
-	return cursor.Position, cursor.Time, nil
+	return cursor, nil
 }
 
 func pastEpoch() error {
@@ -153,8 +157,10 @@ func relay[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answ
 	return err
 }
 
-func (s *Server) history(c *call) error    { return relay(s, c, reads.History, atVersion|afterCursor) }
-func (s *Server) conflicts(c *call) error  { return relay(s, c, reads.Conflicts, atVersion|afterCursor) }
+func (s *Server) history(c *call) error { return relay(s, c, reads.History, atVersion|afterCursor) }
+func (s *Server) conflicts(c *call) error {
+	return relay(s, c, reads.Conflicts, atVersion|afterCursor|resumed)
+}
 func (s *Server) rejections(c *call) error { return relay(s, c, reads.Rejections, afterKey) }
 func (s *Server) log(c *call) error        { return relay(s, c, reads.Log, afterCursor) }
 

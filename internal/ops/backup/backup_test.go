@@ -293,3 +293,24 @@ func TestDamageIsFoundBeforeAnythingIsSent(t *testing.T) {
 		must.Do(t, os.WriteFile(path, whole, 0o600))
 	}
 }
+
+func TestABarePositionIsNotTrustedAfterARestore(t *testing.T) {
+	t.Parallel()
+	old, restored := start(t, local.Config{Shards: 1, Migrations: migrations}), start(t, local.Config{Shards: 1})
+	old.write(crew, "ana", edit(1, "create", "a", fields{"title": "first"}))
+	must.Do(t, old.backUp().Restore(restored.ctx, restored.Client, quiet))
+	for s, conflicts := range map[*site]int{old: 0, restored: 1} {
+		s.write(crew, "ana", edit(2, "update", "a", fields{"title": "second"}))
+		overwrite := edit(1, "update", "a", fields{"title": "third"})
+		overwrite.Seen.Position = 2 // which Bo read before the restore
+		s.write(crew, "bo", overwrite)
+		if got := must.Get(admin.Get[model.Conflicts](s.ctx, s.Client, "/v1/spaces/"+crew+"/conflicts?version=1")); len(got.Conflicts) != conflicts {
+			t.Errorf("the conflicts are %v, want %d", got.Conflicts, conflicts)
+		}
+		_, err := admin.Get[json.RawMessage](s.ctx, s.Client, "/v1/spaces/"+crew+"/changes?version=1&follow=false&after=2")
+		if admin.Is(err, model.Restored) != (s == restored) {
+			t.Errorf("the changes after a bare position got %v", err)
+		}
+		must.Get(s.Log(s.ctx, crew, 2))
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 // A fitter cuts edits down to what a catalog can take.
 type fitter struct {
+	epoch      uint64 // of the new cluster
 	catalog    *schema.Catalog
 	translator *lens.Translator
 	left       map[string]int // how often each thing has been left out
@@ -38,7 +39,7 @@ func (f *fitter) fit(e edit) model.Edit {
 			v = later
 		}
 	}
-	fitted := model.Edit{Version: v.Number, Seen: model.Cursor{Position: e.Seen}, Ops: []lens.NamedOp{}}
+	fitted := model.Edit{Version: v.Number, Seen: model.Cursor{Position: e.Seen, Epoch: f.epoch}, Ops: []lens.NamedOp{}}
 	for _, op := range e.Ops {
 		t := v.Table(op.Collection)
 		if op.Op == lens.Purge.String() {

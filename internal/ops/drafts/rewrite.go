@@ -179,6 +179,9 @@ func (k *Keeper) replay(ctx context.Context) error {
 	if err := k.restoreCatalog(ctx, client); err != nil {
 		return err
 	}
+	if _, f.epoch, err = catalogOf(ctx, client); err != nil {
+		return err
+	}
 	count := 0
 	for name, h := range k.state.Spaces {
 		if err := f.send(ctx, client, name, h.Edits); err != nil {
@@ -204,10 +207,7 @@ func (k *Keeper) replay(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, k.state.Epoch, err = catalogOf(ctx, client); err != nil {
-		return err
-	}
-	k.state.Unfinished = nil
+	k.state.Epoch, k.state.Unfinished = f.epoch, nil
 	return k.save()
 }
 

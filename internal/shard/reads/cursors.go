@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"cmp"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -10,6 +12,7 @@ import (
 type CursorQuestion struct {
 	Space   string
 	Cursors []model.Cursor
+	Epoch   uint64 // the cluster's
 	// OnlyCopy says that the shard has one replica, so that no peer would have noticed an older copy.
 	// A cursor that is too old to be checked is then not trusted.
 	OnlyCopy bool
@@ -21,7 +24,9 @@ var LostCursors = space.Read[CursorQuestion, []model.Cursor]{
 	Run: func(r *space.Reader, q CursorQuestion) (lost []model.Cursor, _ error) {
 		v := r.Space(q.Space)
 		for _, c := range q.Cursors {
-			if c.Position > v.Head() || replaced(v, c.Position, c.Time) || q.OnlyCopy && c.Position <= v.Floor() {
+			// A bare position is taken to be from the first epoch.
+			if cmp.Or(c.Epoch, r.Translator().Catalog().FirstEpoch()) != q.Epoch || c.Position > v.Head() ||
+				replaced(v, c.Position, c.Time) || q.OnlyCopy && c.Position <= v.Floor() {
 				lost = append(lost, c)
 			}
 		}

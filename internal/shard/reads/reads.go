@@ -50,6 +50,8 @@ type Question struct {
 	Limit    int
 	// AfterTime is the time that the cursor gave for the change at After, or 0.
 	AfterTime uint64
+	// AfterBare says that the cursor named no epoch, and that the asker would miss edits if it were of an earlier one.
+	AfterBare bool `json:",omitempty"`
 	// End is the hash at which the asker of a list of spaces takes the shard's range to end.
 	End uint64
 	// Epoch is the cluster's, for the cursors in the answer.
@@ -151,6 +153,9 @@ func (s *scene) resolve() *model.Problem {
 	case replaced(s.View, s.After, s.AfterTime):
 		return model.Restored.With("the log no longer holds the change at the cursor, " +
 			"so the cluster has been put back to an older copy of its data: read the records again")
+	case s.AfterBare && catalog.FirstEpoch() != s.Epoch:
+		return model.Restored.With("the cluster has been restored, and a bare position may be from before that: " +
+			"read the records again, and pass back the whole cursor")
 	case s.After > s.Head():
 		return model.BadRequest.With("the cursor is past the end of the log, which is at %d", s.Head())
 	case s.Version == 0:

@@ -167,7 +167,7 @@ func (c *Client) tryAppend(ctx context.Context, next func(*schema.Catalog) (sche
 		return err
 	}
 	if entry.Revision == 1 {
-		entry.Cluster = 1 + rand.Uint64N(value.MaxSafeInt)
+		entry.Cluster, entry.Epoch = 1+rand.Uint64N(value.MaxSafeInt), c.node.Identity().Epoch
 	}
 	// An entry that a shard could not apply would stop every node, so it is tried here first, in the
 	// form in which they will read it.

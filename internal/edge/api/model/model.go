@@ -92,7 +92,7 @@ func (k Kind) With(format string, args ...any) *Problem {
 // A Cursor is a place in a space's log. It carries the cluster's epoch, because after a restore
 // from backup the same position holds another edit. It also carries the time of the change there, if
 // the log has it, because putting back an older copy of a disk begins no epoch. As text it is
-// "17.e3k9.tm5x2"; a bare position means the present history.
+// "17.e3k9.tm5x2"; a bare position is taken to be from the cluster's first epoch.
 type Cursor struct{ Position, Epoch, Time uint64 }
 
 // cursorBase keeps cursors short.
