@@ -71,7 +71,7 @@ func (o *Outbox) Bulk(frames string) Mark {
 // end. A small one passes other spaces' bulk data, unless such changes are too much for the link by themselves.
 func (o *Outbox) Live(change string, after Mark) Mark {
 	w := &o.window
-	w.live = true
+	w.live = w.live || w.Pings() == 0 // a download that is under way keeps its window
 	if Mark(o.bulk.done) < max(after, o.barrier) || o.urgent.added-o.urgent.done+len(change) > w.Part() || w.inFlight > 2*w.Size() {
 		return o.Bulk(change)
 	}

@@ -175,6 +175,11 @@ func (b *Book) Trusts(stored schema.Slot, revision uint64) bool {
 // Concerns reports whether the rules have anything to do with a stored table.
 func (b *Book) Concerns(stored schema.Slot) bool { return b.tables[stored] != nil }
 
+// Excerpted returns the stored tables whose records have excerpts, in order.
+func (b *Book) Excerpted() []schema.Slot {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.tables)), func(slot schema.Slot) bool { return len(b.tables[slot].slots) == 0 })
+}
+
 func (b *Book) add(from *schema.Rule) (err error) {
 	collection := b.version.TableBySlot(from.Table)
 	r := &rule{Rule: from, collection: collection, fields: from.Fields, conditions: b.catalog.Conditions(b.version, collection)}

@@ -74,6 +74,39 @@ func (c *Client) supply(ctx context.Context, shard uint32, batch *space.Batch, s
 	return func() {}, nil
 }
 
+// PrepareRules has the shards that this node leads store the excerpts that new rules need, until ctx ends. It takes
+// one step at a time for the whole node, rests for as long as each took, and waits out a storm.
+func (c *Client) PrepareRules(ctx context.Context, load func() space.Load, logger *slog.Logger) {
+	passes, prepared := map[shardInEpoch]space.Preparation{}, map[shardInEpoch]uint64{}
+	for pause.For(ctx, catalogPoll) {
+		for shard := range uint32(c.Count()) {
+			for now := c.now(shard); c.hasRules() && prepared[now] < c.Revision() && c.node.Leads(shard) && !load().Storm; {
+				began := time.Now()
+				step, err := c.prepare(ctx, shard, passes[now])
+				if err != nil {
+					logger.Debug("the rules' excerpts will be prepared later", "shard", shard, "error", err)
+					break
+				}
+				if passes[now] = step.Next; step.Finished {
+					prepared[now] = step.Next.Revision
+					break
+				}
+				pause.For(ctx, time.Since(began))
+			}
+		}
+	}
+}
+
+func (c *Client) prepare(ctx context.Context, shard uint32, at space.Preparation) (space.PreparationStep, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	step, err := Ask(ctx, c, shard, space.Prepare, at)
+	if err == nil && step.Command != nil {
+		_, err = c.proposeAbout(ctx, step.Space, step.Command)
+	}
+	return step, err
+}
+
 // RetryHeld has the shards that this node leads try their held edits under each new catalog, until ctx ends.
 func (c *Client) RetryHeld(ctx context.Context, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none left to try

@@ -27,6 +27,7 @@ const (
 	commandErase
 	commandPin
 	commandTrail
+	commandPrepare
 )
 
 // A Writer numbers its edits to each space. The subject is part of it, so no subject can use up

@@ -224,6 +224,8 @@ func (m *machine) execute(command []byte) (Result, error) {
 		return m.changeFiles(command[1:])
 	case len(command) > 0 && command[0] == commandHandOver:
 		return Result{}, m.handOver(command[1:])
+	case len(command) > 0 && command[0] == commandPrepare:
+		return m.prepare(new(wire.NewReader(string(command[1:]))))
 	case len(command) > 0 && command[0] == commandErase:
 		return m.erase(new(wire.NewReader(string(command[1:]))))
 	case len(command) > 0 && moveCommands[command[0]] != nil:

@@ -123,11 +123,16 @@ var ReadExcerpts = Read[ExcerptQuestion, Verbatim]{Name: "excerpts", Run: func(r
 		if err := r.Use(whole.Weight()); err != nil {
 			return Verbatim{}, err
 		}
-		row := (&excerptRow{q.Revision, v.head, *r.book.ExcerptOf(record.Table, whole)}).append(nil)
-		found, size = append(found, Excerpt{record, wire.Freeze(row)}), size+len(row)
+		x := v.excerptOf(record, whole)
+		found, size = append(found, x), size+len(x.row)
 	}
 	return Verbatim{Bytes: wire.AppendList(nil, found, (*Excerpt).append)}, nil
 }}
+
+func (v *View) excerptOf(k rules.Key, whole *lens.Record) Excerpt {
+	book := v.reader.book
+	return Excerpt{k, wire.Freeze((&excerptRow{book.Revision(), v.head, *book.ExcerptOf(k.Table, whole)}).append(nil))}
+}
 
 // TakeExcerpts adds an answer of [ReadExcerpts], about the space of its first run, to a batch.
 func (b *Batch) TakeExcerpts(answer Verbatim) error {
@@ -161,7 +166,7 @@ func (d *decision) prepareRules(next uint64, isFirst bool) (_ Refusal, err error
 		g.judge.Steps += prepaidSteps
 	}
 	if isFirst {
-		if err := d.storeExcerpts(book); err != nil {
+		if err := d.space.storeExcerpts(book, d.of.Excerpts); err != nil {
 			return 0, err
 		}
 	}
@@ -205,19 +210,19 @@ func (d *decision) prepareRules(next uint64, isFirst bool) (_ Refusal, err error
 	return NotRefused, nil
 }
 
-// storeExcerpts keeps those that the batch has brought, unless there is a better row.
-func (d *decision) storeExcerpts(book *rules.Book) error {
-	for _, x := range d.of.Excerpts {
+// storeExcerpts keeps those that a command has brought, unless there is a better row.
+func (s *state) storeExcerpts(book *rules.Book, excerpts []Excerpt) error {
+	for _, x := range excerpts {
 		var stored, brought excerptRow
-		k := d.space.excerptKey(x.Key)
-		if err := d.recall(k, stored.read); err != nil {
+		k := s.excerptKey(x.Key)
+		if err := s.machine.recall(k, stored.read); err != nil {
 			return err
 		}
 		_ = decode(x.row, brought.read) // it was checked with its command
-		status := d.space.Status(x.Table, x.ID)
+		status := s.Status(x.Table, x.ID)
 		if book.Trusts(x.Table, brought.revision) && !book.Trusts(x.Table, stored.revision) && brought.since >= stored.since &&
 			(status == lens.Live || status == lens.Deleted) {
-			d.remember(k, []byte(x.row))
+			s.machine.remember(k, []byte(x.row))
 		}
 	}
 	return nil

@@ -49,6 +49,38 @@ func (r *rig) turn(p *proposal) bool {
 	return p.result.Refusal == NotRefused
 }
 
+func (r *rig) prepareStep(at Preparation) PreparationStep {
+	return must.Get(Prepare.Answer(must.Get(r.Query(must.Get(Prepare.Query(at))))))
+}
+
+func TestPreparedRecordsNeedNoSecondProposal(t *testing.T) {
+	r := startRig(t, fernhollow())
+	var creates, notes []lens.NamedOp
+	for i := range 2*preparedAtOnce + 1 {
+		creates = append(creates, op("create", "inspections", fmt.Sprint(i), map[string]any{"title": "t", "inspector": "ana"}))
+		notes = append(notes, note(fmt.Sprint(i), "done"))
+	}
+	r.write(office, creates...)
+	r.publishRules(ownRule)
+	first := r.prepareStep(Preparation{})
+	// The first step's excerpts are out of date by the time that they are applied.
+	for gift := r.proposal("ana", 1, 1, op("update", "inspections", "0", map[string]any{"inspector": "bo"})); !r.turn(gift); {
+	}
+	for step := first; !step.Finished; step = r.prepareStep(step.Next) {
+		r.execute(step.Command)
+	}
+	if r.crash(); !r.prepareStep(Preparation{}).Finished {
+		t.Error("a new leader would go through the space again")
+	}
+	p := r.proposal("ana", 2, 1, notes...)
+	if r.turn(p); !r.turn(p) { // the first turn asks for the claims
+		t.Fatalf("the edits were refused as %v", p.result.Refusal)
+	}
+	if rejected := rejectionsIn(p.result); len(rejected) != 1 || rejected[0].Seq != 2 {
+		t.Errorf("the rejections are %v", rejected)
+	}
+}
+
 // Proposals overlap, so the excerpts that one brings are often out of date by the time that it is applied.
 func TestRulesSeeEachRecordAsItIsOnEveryReplica(t *testing.T) {
 	r, dice := startRig(t, fernhollow()), rand.New(rand.NewPCG(1, 1))

@@ -52,6 +52,7 @@ func measureStorm() {
 	}
 	if *rules != "" {
 		must(c.servers[0].admin.PublishRules(ctx, model.File{Name: "ownership", Source: ownership}))
+		time.Sleep(*rulesAge)
 	}
 	r := c.run(storm)
 	fmt.Printf("synced p99 %.0f ms, ack p99 %.1f ms, delivery p99 %.1f ms; %.1f µs of CPU for each edit\n",

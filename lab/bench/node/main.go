@@ -33,6 +33,7 @@ var (
 	cores       = flag.Int("cores", 2, "how many cores each node may use")
 	nodeFlags   = flag.String("flags", "", "further `flags` for each node")
 	profile     = flag.String("profile", "", "a `directory` for the first node's CPU profiles")
+	rulesAge    = flag.Duration("rules-age", 0, "how long to wait after publishing that rule")
 	rules       = flag.String("rules", "", "for the storm, publish an ownership rule `before` or after the records are loaded")
 	verbose     = flag.Bool("v", false, "show the progress of each scenario")
 	settings    []string
