@@ -49,7 +49,11 @@ async function device(space: string, link: string) {
     token,
     connect: false,
   });
-  return { db, jobs: db.space(space).jobs, stop: () => db.close().finally(() => proxy.stdin.end()) };
+  return {
+    db,
+    jobs: db.space(space).jobs,
+    stop: () => db.close().finally(() => proxy.stdin.end()),
+  };
 }
 
 async function seconds(work: Promise<unknown>): Promise<number> {
@@ -84,7 +88,9 @@ async function photo([link, bytes]: [string, number], i: number) {
   deepStrictEqual(content.equals(Buffer.from(await stored.arrayBuffer())), true);
   await stop();
   const kbit = Math.round((8 * bytes) / 1000 / (await upload));
-  console.log(`${link}: verdicts in ${alone} ms alone, and ${beside} beside a photo at ${kbit} kbit`);
+  console.log(
+    `${link}: verdicts in ${alone} ms alone, and ${beside} beside a photo at ${kbit} kbit`,
+  );
 }
 
 async function brief() {

@@ -15,8 +15,15 @@ const PATH = "/v1/files";
 const IDLE_MS = 5000;
 /** Until it is measured the link may be as slow as any, and on the slowest this is a quarter of a second. */
 const FIRST_WINDOW = 4 << 10;
-/** How long a queue files may form. An edit waits behind it, so it is shorter than the one for a backlog. */
-const TARGET_DELAY_MS = 50;
+/**
+ * How long a queue files may form, which an edit waits behind. A queue that is shorter than the link's
+ * jitter cannot be told from it, and a file would crawl. So the limit rises with the jitter.
+ */
+const MIN_QUEUE_MS = 10;
+const MAX_QUEUE_MS = 60;
+const QUEUE_PER_JITTER = 6;
+/** An edit also waits for the piece that is on its way out, so pieces are a sixteenth of the window, or this. */
+const MIN_PIECE = 512;
 /** Timers cannot space messages more finely than this. */
 const MIN_GAP_MS = 4;
 const NEWLINE = 10;
@@ -60,7 +67,7 @@ interface Attempt {
 }
 
 export class Pipe {
-  window = new Window(TARGET_DELAY_MS);
+  window = new Window();
 
   private readonly route: Route;
   private attempt?: Attempt;
@@ -68,6 +75,8 @@ export class Pipe {
   private waitMs = 0;
   /** Of the last piece that was answered. */
   private roundTripMs = 0;
+  /** The mean difference between one round trip and the next, as in RFC 3550. */
+  private jitterMs = 0;
 
   constructor(private readonly host: Host) {
     this.route = new Route(host.urls);
@@ -98,18 +107,19 @@ export class Pipe {
   ): Promise<void> {
     const attempt = this.attempt ?? this.connect();
     const [{ window }, flight] = [this, [] as Promise<Answer>[]];
+    const piece = () => Math.max(MIN_PIECE, window.part >> 2);
     let answered = false;
     for (let at = from; at < to || flight.length > 0;) {
       if (at > from && enough(at)) to = at;
-      while (at < to && (window.open || flight.length === 0)) {
-        const length = Math.min(window.part, to - at, PART_BYTES - (at % PART_BYTES));
+      while (at < to && (window.room >= piece() / 2 || flight.length === 0)) {
+        const length = Math.min(piece(), to - at, PART_BYTES - (at % PART_BYTES));
         const request = await next(at, length);
         if (this.attempt !== attempt && flight.length > 0) break;
         if (this.attempt !== attempt) throw new Failure(LOST, "the connection was lost");
         const answer = this.ask(...request);
         const measure = () => {
-          const took = window.pong(performance.now(), performance.now());
-          if (took) this.route.measure((this.roundTripMs = took));
+          window.targetMs = Math.min(MIN_QUEUE_MS + QUEUE_PER_JITTER * this.jitterMs, MAX_QUEUE_MS);
+          this.measure(window.pong(performance.now(), performance.now())!);
           answered = true;
         };
         window.seal(length, performance.now(), true);
@@ -136,6 +146,11 @@ export class Pipe {
     const { link, credentials } = this.host;
     if (!link.isRunning || this.attempt?.user !== credentials.user)
       this.end(new Failure(LOST, "the app has disconnected"));
+  }
+
+  private measure(ms: number): void {
+    this.jitterMs += (Math.abs(ms - (this.roundTripMs || ms)) - this.jitterMs) / 16;
+    this.route.measure((this.roundTripMs = ms));
   }
 
   private connect(): Attempt {
@@ -208,7 +223,7 @@ export class Pipe {
     if (failure.code !== "idle")
       this.waitMs = route.next({ cause, reason: "", useful: attempt.heard }, true);
     const { size } = this.window;
-    this.window = new Window(TARGET_DELAY_MS);
+    this.window = new Window();
     this.window.size = Math.min(size, this.window.size);
     for (const waiter of attempt.waiters.splice(0)) waiter.reject(failure);
   }

@@ -27,6 +27,7 @@ interface Ping {
 
 export class Window {
   size = FIRST_WINDOW;
+  targetMs = TARGET_DELAY_MS;
   /** The connection may carry only a few bytes. */
   brief = false;
 
@@ -42,11 +43,14 @@ export class Window {
   /** A queue has once been longer than the target. */
   private filled = false;
 
-  constructor(private readonly targetMs = TARGET_DELAY_MS) {}
+  /** How many more bytes may be in flight. */
+  get room(): number {
+    return this.size - this.inFlight;
+  }
 
   /** Reports whether more of a push may be sent now. */
   get open(): boolean {
-    return this.inFlight < this.size;
+    return this.room > 0;
   }
 
   /**
