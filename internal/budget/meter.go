@@ -3,6 +3,8 @@ package budget
 import (
 	"context"
 	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 )
 
 // A job that has used more than either of these is heavy.
@@ -12,13 +14,15 @@ const (
 )
 
 // A Meter charges a job whose cost is not known beforehand, such as a read, as the job goes along. A
-// light job starts at once. A subject's heavy jobs run one at a time, so they use one core between them.
+// light job starts at once. A subject's heavy jobs run one at a time, so they use one core between them, and
+// they let go of it often.
 // A meter is for one goroutine.
 type Meter struct {
 	ctx   context.Context
 	tab   Tab
 	began time.Time // of the work that has not been charged yet
 	done  func()    // ends its turn; nil while the job is light
+	core  pause.Yielder
 }
 
 // Meter starts a job once the subject may cause more work. The job waits only for as long as ctx lasts.
@@ -39,6 +43,9 @@ func (m *Meter) Use(bytes int) (err error) {
 		if m.began = time.Now(); err != nil {
 			return err
 		}
+	}
+	if m.done != nil && !m.tab.Account.unlimited() {
+		m.core.Yield()
 	}
 	return m.tab.Add(bytes)
 }

@@ -132,6 +132,7 @@ var Conflicts = define("conflicts", func(s *scene) (page model.Conflicts, _ *mod
 func (s *scene) conflicts(end uint64, wanted func(recordKey) bool) (page []lens.NamedConflict, through uint64) {
 	page, room := []lens.NamedConflict{}, s.budget()
 	about := func(table schema.Slot, id string) bool { return wanted(recordKey{table, id}) }
+	records := map[recordKey]*lens.Record{} // to load one replays its part of the tail, which may be long
 	for c := range s.ConflictsAbout(s.After, about) {
 		switch {
 		case c.Position() > end:
@@ -143,7 +144,7 @@ func (s *scene) conflicts(end uint64, wanted func(recordKey) bool) (page []lens.
 			continue
 		}
 		for c := range s.t.Expand(c, s) {
-			if named, shown := s.translateConflict(c); shown {
+			if named, shown := s.translateConflict(c, records); shown {
 				room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + len(c.Lost.Value) + len(c.Won.Value) + 2*weighOps(named.Work))
 				page = append(page, named)
 			}
@@ -158,9 +159,15 @@ func (s *scene) cameBackWith(c *lens.Conflict) bool {
 }
 
 // translateConflict leaves the sides of a conflict as they were written, once its edit has cost too much.
-func (s *scene) translateConflict(c lens.Conflict) (lens.NamedConflict, bool) {
+func (s *scene) translateConflict(c lens.Conflict, records map[recordKey]*lens.Record) (lens.NamedConflict, bool) {
 	if s.work((&lens.Record{Cells: c.Before}).Weight()); !s.omitting() {
-		return s.t.TranslateConflict(s.Record(c.Table, c.ID), c, s.Version)
+		key := recordKey{c.Table, c.ID}
+		if record, loaded := records[key]; loaded {
+			s.work(record.Weight())
+		} else {
+			records[key] = s.Record(c.Table, c.ID)
+		}
+		return s.t.TranslateConflict(records[key], c, s.Version)
 	}
 	named, shown := s.t.TranslateConflict(nil, c, s.Version)
 	clear(named.Lost.Set)

@@ -128,6 +128,11 @@ func (s *sender) send(step *wire.Snapshot) {
 }
 
 func (s *sender) add(step *wire.Snapshot) {
+	if len(step.Page) > pullBytes {
+		// A subject's devices copy large records one at a time. The gateway charges the memory, and can wait for it.
+		s.reader.essential = true
+		s.reader.fail(s.reader.Use(len(step.Page)))
+	}
 	before := len(s.frames)
 	step.Space = s.name
 	s.frames = wire.AppendFrame(s.frames, step)

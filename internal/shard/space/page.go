@@ -143,7 +143,6 @@ const bodiesBytes, recordGrowth = 16 << 10, 512
 // mergePage returns a page's records with some sorted touches applied, and gives found each conflict.
 func (v *View) mergePage(p *openPage, ts touches, found func(*lens.Conflict)) []wire.KeyedRecord {
 	merged, rest := make([]wire.KeyedRecord, 0, len(p.records)+len(ts)/4), p.records
-	var conflicts []lens.Conflict
 	var bodies []byte // the part of an allocation that no record has yet
 	for len(ts) > 0 {
 		record := wire.KeyedRecord{Key: ts[0].record()}
@@ -155,11 +154,7 @@ func (v *View) mergePage(p *openPage, ts touches, found func(*lens.Conflict)) []
 		}
 		var own touches
 		own, ts = ts.cut(record.Key)
-		conflicts = v.merge(&v.scratch, record.Body, p.AsOf, own, conflicts[:0])
-		for i := range conflicts {
-			found(&conflicts[i])
-		}
-		if v.scratch.Born != 0 {
+		if v.merge(&v.scratch, record.Body, p.AsOf, own, found); v.scratch.Born != 0 {
 			if room := len(record.Body) + recordGrowth; cap(bodies) < room {
 				bodies = v.arena.Room(max(room, min(room*(1+len(ts)), bodiesBytes)))
 			}

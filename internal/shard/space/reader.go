@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -152,6 +153,7 @@ type Reader struct {
 	spares     []*pebble.Iterator // clones that are not lent out
 	meter      *budget.Meter      // nil if nobody pays for the read
 	arena      *wire.Arena        // nil until it is needed
+	core       *pause.Yielder     // nil unless nobody is waiting for the read
 	essential  bool               // it goes on even if its subject has no memory to spare
 	steps      int                // of all its scans
 	restoring  bool
@@ -224,6 +226,9 @@ func (r *Reader) Use(bytes int) error {
 // mayGoOn is called before each op that a read replays. Merges take time without memory, and a read that
 // has become slow must wait for its subject's others.
 func (r *Reader) mayGoOn() bool {
+	if r.core != nil {
+		r.core.Yield()
+	}
 	if r.err == nil {
 		r.err = r.Use(0)
 	}

@@ -256,8 +256,8 @@ func (v *View) wholeTail() (all touches) {
 }
 
 // merge replaces record with a stored body, which may be empty, and applies those of its touches
-// that are after asOf. It appends the conflicts that they cause.
-func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches, conflicts []lens.Conflict) []lens.Conflict {
+// that are after asOf. It gives found each conflict that they cause, which found must not keep.
+func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches, found func(*lens.Conflict)) {
 	*record = lens.Record{Cells: record.Cells[:0]}
 	if body != "" {
 		if err := wire.DecodeRecord(body, record); err != nil {
@@ -266,10 +266,12 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 	}
 	for _, t := range own {
 		if t.from.Position > asOf && v.reader.mayGoOn() {
-			if conflicts = v.reader.translator.Apply(record, &t.op, t.index, t.from, conflicts); t.op.Kind == lens.Arrive {
-				conflicts = append(conflicts, t.op.Carried.Conflicts...)
+			if v.found = v.reader.translator.Apply(record, &t.op, t.index, t.from, v.found[:0]); t.op.Kind == lens.Arrive {
+				v.found = append(v.found, t.op.Carried.Conflicts...)
+			}
+			for i := range v.found {
+				found(&v.found[i])
 			}
 		}
 	}
-	return conflicts
 }

@@ -21,7 +21,8 @@ type View struct {
 	tail, whole []stretch    // the tail, and all of the log, each read when first needed
 	pages       [8]*openPage // the last that were needed
 	scratch     lens.Record
-	edit        wire.Edit // scratch too
+	edit        wire.Edit       // scratch too
+	found       []lens.Conflict // and so is this
 	// arena, if it is set, holds all that the view unpacks. Nothing that it returns can then be kept.
 	arena *wire.Arena
 
@@ -72,7 +73,7 @@ func (v *View) Record(table schema.Slot, id string) *lens.Record {
 		return nil
 	}
 	page := v.pageOf(record)
-	if v.merge(&v.scratch, page.body(record), page.AsOf, v.touchesOf(record), nil); v.scratch.Born == 0 {
+	if v.merge(&v.scratch, page.body(record), page.AsOf, v.touchesOf(record), func(*lens.Conflict) {}); v.scratch.Born == 0 {
 		return nil
 	}
 	return v.scratch.Clone()
