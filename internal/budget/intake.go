@@ -50,13 +50,19 @@ func (a *Account) ReadUpTo(ctx context.Context, r io.Reader, limit int) ([]byte,
 
 // Intake waits until the subject may fill so many more bytes of the node's memory.
 func (a *Account) Intake(ctx context.Context, bytes int) error {
+	return a.Steady(ctx, time.Duration(bytes)*perTakenByte)
+}
+
+// Steady waits until the subject's last piece of bulky work has had its time, and gives this piece so much. Unlike
+// [Account.Pace] it allows no burst, so others' work gets through between the pieces.
+func (a *Account) Steady(ctx context.Context, work time.Duration) error {
 	if a.unlimited() {
 		return nil
 	}
 	now := time.Now()
 	a.mu.Lock()
 	wait := max(a.taken.Sub(now), -window)
-	a.taken = now.Add(wait + time.Duration(bytes)*perTakenByte)
+	a.taken = now.Add(wait + work)
 	a.mu.Unlock()
 	if wait > 0 && !pause.For(ctx, wait) {
 		return ErrNoTime

@@ -105,7 +105,7 @@ func (l Lane) weight(work time.Duration) time.Duration {
 type work struct {
 	mu     sync.Mutex
 	paid   time.Time                    // when all the work so far will have been paid for
-	taken  time.Time                    // when the subject may next fill memory: see [Account.Intake]
+	taken  time.Time                    // when the subject may next do bulky work: see [Account.Steady]
 	queues map[Lane]*semaphore.Weighted // in nanoseconds of work
 }
 

@@ -192,7 +192,10 @@ func (c *Client) carry(ctx context.Context, name space.DeliveryName, account *bu
 		return nil, reply, turnErr
 	} else {
 		defer done()
-		reply, err = c.carryRecords(ctx, d)
+		// Each step of a large move holds up a shard for tens of milliseconds, so such moves must not come back to back.
+		if err = account.Steady(ctx, budget.Move(d.Records(), size)); err == nil {
+			reply, err = c.carryRecords(ctx, d)
+		}
 	}
 	for to, hashes := range d.Files() {
 		if err == nil && reply.Obstacle == space.NoObstacle {
