@@ -38,9 +38,11 @@ const (
 // [runtime.Gosched] does not help, since the scheduler looks at the network only when no goroutine can run.
 type Yielder struct{ woke time.Time }
 
-// Yield sleeps briefly, if it has not done so for a while.
+// Yield sleeps briefly, if it has not done so for a while. Its first call only starts the clock.
 func (y *Yielder) Yield() {
-	if time.Since(y.woke) > stretch {
+	if y.woke.IsZero() {
+		y.woke = time.Now()
+	} else if time.Since(y.woke) > stretch {
 		time.Sleep(breath)
 		y.woke = time.Now()
 	}

@@ -22,16 +22,14 @@ func (t *Translator) MayMerge(op *Op) bool {
 	return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != "" && t.usesBase(set.Slot) })
 }
 
-// MergeSlack returns how many bytes an edit's merges may have to read, beyond a few times its own size.
-func (t *Translator) MergeSlack(ops []Op) (bytes int) {
-	for i := range ops {
-		for _, set := range ops[i].Sets {
-			if set.Base == "" {
-				continue
-			}
-			if s := t.slot(set.Slot); s != nil && s.origin.ruled && !schema.MergeSum.Suits(&s.def.Type) {
-				bytes += slackOf(i)
-			}
+// MergeSlack returns how many bytes the op at an index of its edit may have to read to merge, beyond a few times its own size.
+func (t *Translator) MergeSlack(op *Op, index int) (bytes int) {
+	for _, set := range op.Sets {
+		if set.Base == "" {
+			continue
+		}
+		if s := t.slot(set.Slot); s != nil && s.origin.ruled && !schema.MergeSum.Suits(&s.def.Type) {
+			bytes += slackOf(index)
 		}
 	}
 	return bytes

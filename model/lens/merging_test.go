@@ -287,8 +287,8 @@ func TestOneSmallEditCannotMakeManyLargeMerges(t *testing.T) {
 		if conflicts, bytes := edit(long); conflicts != 1 || bytes > 10 {
 			t.Errorf("a long edit leaves %d bytes of the %s, and %d conflicts", bytes, field, conflicts)
 		}
-		if one, all := c.Translator().MergeSlack(ops), c.Translator().MergeSlack(long); one != 64<<10 || all < 16<<20 || all > 17<<20 {
-			t.Errorf("the edits are charged for %d and %d bytes", one, all)
+		if first, last := c.Translator().MergeSlack(&ops[0], 0), c.Translator().MergeSlack(&ops[0], 100); first != 64<<10 || last != 4<<10 {
+			t.Errorf("the ops are charged for %d and %d bytes", first, last)
 		}
 	}
 }

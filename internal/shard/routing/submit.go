@@ -307,7 +307,10 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 			j.Code, j.Reason = check(t, in.Version, body, &edit)
 		}
 		if work.edits, work.ops = work.edits+1, work.ops+1; j.Code == "" {
-			work.ops, work.mergeSlack = work.ops+len(edit.Ops)-1, work.mergeSlack+t.MergeSlack(edit.Ops)
+			work.ops += len(edit.Ops) - 1
+			for index := range edit.Ops {
+				work.mergeSlack += t.MergeSlack(&edit.Ops[index], index)
+			}
 		} else {
 			j.Reason = strings.ToValidUTF8(j.Reason[:min(len(j.Reason), maxReasonBytes)], "")
 			out.Refused, out.Drafts = append(out.Refused, j), append(out.Drafts, draft)

@@ -3,7 +3,6 @@ package space
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -13,7 +12,6 @@ import (
 func (v *View) Digest() uint64 {
 	v.arena = v.reader.memory()
 	defer func() { v.arena = nil }()
-	v.reader.core = new(pause.Yielder)
 	var tail touches
 	for _, frame := range v.entries(v.folded) {
 		tail = v.appendTouches(tail, frame)

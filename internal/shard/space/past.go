@@ -44,7 +44,7 @@ func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64) *lens
 	for i := range stretches {
 		s := &stretches[i]
 		for _, t := range v.touchesIn(s, record, mark) {
-			if from < t.from.Position && t.from.Position <= to && v.reader.mayGoOn() {
+			if from < t.from.Position && t.from.Position <= to && v.reader.mayReplay(t) {
 				v.reader.translator.Apply(then, &t.op, t.index, t.from, nil)
 			}
 		}

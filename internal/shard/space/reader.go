@@ -153,9 +153,9 @@ type Reader struct {
 	spares     []*pebble.Iterator // clones that are not lent out
 	meter      *budget.Meter      // nil if nobody pays for the read
 	arena      *wire.Arena        // nil until it is needed
-	core       *pause.Yielder     // nil unless nobody is waiting for the read
-	essential  bool               // it goes on even if its subject has no memory to spare
-	steps      int                // of all its scans
+	core       pause.Yielder
+	essential  bool // it goes on even if its subject has no memory to spare
+	steps      int  // of all its scans
 	restoring  bool
 	// A query is held to the shard's bounds. The store's own work is not.
 	bounds, shardBounds Bounds
@@ -223,10 +223,10 @@ func (r *Reader) Use(bytes int) error {
 	return nil
 }
 
-// mayGoOn is called before each op that a read replays. Merges take time without memory, and a read that
-// has become slow must wait for its subject's others.
-func (r *Reader) mayGoOn() bool {
-	if r.core != nil {
+// mayReplay is called before each op that a read replays. A small op can take a millisecond to merge, and use no memory.
+// So a fold of many lets go of its core, and a subject's read that has become slow waits for its others.
+func (r *Reader) mayReplay(t *touch) bool {
+	if r.translator.MergeSlack(&t.op, t.index) > 0 {
 		r.core.Yield()
 	}
 	if r.err == nil {

@@ -265,7 +265,7 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 		}
 	}
 	for _, t := range own {
-		if t.from.Position > asOf && v.reader.mayGoOn() {
+		if t.from.Position > asOf && v.reader.mayReplay(t) {
 			if v.found = v.reader.translator.Apply(record, &t.op, t.index, t.from, v.found[:0]); t.op.Kind == lens.Arrive {
 				v.found = append(v.found, t.op.Carried.Conflicts...)
 			}
