@@ -13,9 +13,11 @@ SQLITE := js/node_modules/better-sqlite3/build/Release/better_sqlite3.node
 SDK := js/react/dist/index.js
 
 # Every Go command has the same settings, so that each package is compiled once. They leave out what only a
-# debugger needs, which is slow to make. Stack traces and profiles do not use it.
+# debugger needs, which is slow to make. Stack traces and profiles do not use it. The compiler and the linker
+# are short-lived, and save a tenth of their time by collecting no garbage until they are large.
 export CGO_ENABLED := 0
-export GOFLAGS := $(shell go env GOFLAGS) -trimpath -gcflags=all=-dwarf=false -ldflags=-w
+export GOFLAGS := $(shell go env GOFLAGS) -trimpath -gcflags=all=-dwarf=false -ldflags=-w \
+	'-toolexec=env GOGC=off GOMEMLIMIT=800MiB'
 
 # Runs targets side by side, to their end, and prints the output of each in one piece.
 JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
@@ -91,10 +93,11 @@ test-js: build $(SQLITE)
 	cd js && npm test
 	cd js && npx tsc -p ../model/schema/codegen/testdata
 
-# The tests of the lenses on random histories, ten times as long as in `make test`.
-test-long: $(NODE_MODULES)
+# The tests of lenses, expressions and rules on random input, ten or more times as long as in `make test`.
+test-long: build $(NODE_MODULES)
 	go test ./model/lens -timeout 1h -run 'TestLaws$$' -rapid.checks=300
-	cd js && LENS_FUZZ_EDITS=30000 npm test -w client -- lens-agreement
+	cd js && LENS_FUZZ_EDITS=30000 EXPR_CASES=300000 RULES_HISTORIES=100 \
+		npm test -w client -- lens-agreement expr-differential rules
 
 # The app and the tutorial, in Chromium. The tutorial runs make as its reader would.
 test-examples: examples
@@ -209,18 +212,18 @@ bench-tunnel: build sdk $(PEER_MODULES)
 	node lab/bench/peers/tunnel.mjs $(FLAGS)
 
 $(PEER_MODULES) $(POSTGRES): %/node_modules/.package-lock.json: %/package.json
-	cd $(<D) && npm install --no-package-lock --loglevel error && touch node_modules/.package-lock.json
+	cd $(<D) && npm install --no-package-lock --no-audit --no-fund --loglevel error && touch node_modules/.package-lock.json
 
 lint:
 	@$(MAKE) $(TOGETHER) lint-go lint-js lint-examples lint-audit
 
 # It waits for the build so as not to compile the same packages at the same time, and gives way to
-# the tests, which have clusters to keep alive.
+# the tests, which have clusters to keep alive. `go tool` would ignore GOFLAGS, and compile the standard library again.
 lint-go: build
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }
-	GOGC=400 nice go vet ./...
-	GOGC=400 GOMEMLIMIT=1500MiB nice go tool staticcheck ./...
+	nice go vet ./...
+	GOGC=400 GOMEMLIMIT=1500MiB nice go run honnef.co/go/tools/cmd/staticcheck ./...
 
 lint-js: $(NODE_MODULES)
 	cd js && npm run lint
@@ -233,7 +236,7 @@ lint-audit: $(NODE_MODULES)
 	cd lab/audit && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json
-	cd $* && npm ci --ignore-scripts
+	cd $* && npm ci --ignore-scripts --no-audit --no-fund
 
 # Only tests need it. Where there is no prebuilt one, it is compiled without optimization, which is
 # several times quicker. Run `npm ci` in js/ before a benchmark.

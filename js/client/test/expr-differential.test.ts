@@ -17,7 +17,7 @@ import {
   type Value,
 } from "../src/expr/index.js";
 
-const CASES = Math.max(Number(process.env.EXPR_CASES ?? 0), 100_000);
+const CASES = Math.max(Number(process.env.EXPR_CASES ?? 0), 25_000);
 const SEED = process.env.EXPR_SEED ?? "1";
 const TIMEOUT_MS = 300_000 + CASES;
 

@@ -5,7 +5,7 @@ import { isDeepStrictEqual } from "node:util";
 import { describe, expect, test } from "vitest";
 import { Player, randomScripts, vectors, type Script } from "./lens-scripts.js";
 
-const EDITS = Number(process.env.LENS_FUZZ_EDITS ?? 3_000);
+const EDITS = Number(process.env.LENS_FUZZ_EDITS ?? 1_500);
 const SEED = Number(process.env.LENS_FUZZ_SEED ?? 1);
 const TIME_LIMIT_MS = 300_000 + 10 * EDITS;
 

@@ -16,7 +16,7 @@ import { INCIDENT, MIGRATIONS } from "./support/schemas.js";
 const WORDS = { rule_refused: "refused", rule_undecided: "held" };
 
 test("every story and random history gets the verdicts that Go gives", () => {
-  const histories = process.env.RULES_HISTORIES ?? "30";
+  const histories = process.env.RULES_HISTORIES ?? "10";
   const tool = ["run", "./model/rules/internal/cases", `-histories=${histories}`];
   const cwd = join(import.meta.dirname, "../../..");
   const printed = execFileSync("go", tool, { cwd, encoding: "utf8", maxBuffer: 1 << 29 });
