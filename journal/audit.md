@@ -145,6 +145,14 @@ Several *probes*, the driver's single cases, were wrong at first too.
 | A snapshot that the log outruns | Its space was 10 MB, about what the sockets' buffers hold, so it ended too soon | The space is 40 MB, and is read three times as fast |
 | `damage` | In one case its devices wrote after they were closed. Findings 14 and 15 also hid its checks for lost edits | It stops the devices first, and makes its assertions in another order. No demand, limit or workload changed |
 
+### Three failures on a busy machine
+
+| What | The cause | What changed |
+|---|---|---|
+| The oracle did not finish a full run in seven minutes | One read took 570 s. Its device had 2,865 edits of its own in a row, and the oracle tried 2,073 counts of how many were logged, upward from none, replaying all of them each time. A first profile blamed a string search, and replacing that gained nothing | The search starts from the verdicts that the device had, and goes both ways. That record is checked in 35 s. A read must match just as exactly |
+| `arrivals` saw a device connect three times | A bug in the SDK. The node sent `moved` and closed the socket while the device was still storing earlier frames. The device took that for silence, dropped what it had not stored, and returned to the same node | The SDK stops watching for silence once the socket has closed. On two busy cores the probe failed 5 times in 6 before, and passed 6 in 6 after |
+| `leaders` gave up | Leaders stay put while most nodes are under a quarter idle, and the probe's nodes share one machine with the other probes. It failed again with the machine mostly 4% to 25% idle | The probe runs alone, and prints how idle the machine was. It still fails on a machine that something else saturates. We kept the rule, since moving a leader gains nothing when no node has time to spare |
+
 ## Two promises that changed
 
 A second reader checked each replaced probe.

@@ -54,6 +54,29 @@ first load 2.3 µs.
 Text is drawn from 8,192 made-up words, so that compression cannot flatter the server. On 10 KB, zstd shrinks it 2.09
 times, and English prose 2.17 times.
 
+## Memory, and the cost of following
+
+The 15-minute storm gives each of 12 generators 36 million edits, and it ran generators of 16 GB out of memory. We took a heap
+profile of 6% of one generator's share, just before the timed phase. The other columns are multiplied up from that.
+
+| What | At 6% | One generator | Now |
+|---|---|---|---|
+| The bodies of backlogs | 219 MB | 3.6 GB | In a temporary file, until the device returns |
+| Their queues, at 32 bytes an edit | 61 MB | 1.0 GB | In the same file, at about 4 bytes |
+| The ledger | 68 MB | 1.1 GB | Unchanged |
+| The 1% of devices that keep every record | 143 MB | 2.4 GB | Unchanged |
+
+Go lets a heap grow to twice what is live, which made that 17 GB before any connection. We had blamed the ledger, which
+is the smallest part. We reasoned about two other ways and built neither. Making a backlog when its device returns would put 12 µs an edit on the
+clock, and change what the device had seen. Compressing it in memory would save about half. The file costs one read as the device returns, which counts
+against its time to synced. A run of 24% of a generator's share, with 8.7 million edits, then peaked at 3.3 GB. That suggests 14 GB for
+a whole share, most of it replicas and connections. A generator also tells Go to stay within 80% of the machine's memory.
+
+The same profile showed that half of the timed phase's CPU went on unpacking and decoding each run once for each of its 13 followers. The ledger now keeps a 64-bit digest
+of each run's place, writer and packed bytes. A follower that gets those very bytes is not checked again, and any other is checked
+edit by edit as before. The timed phase went from 28 to 14 µs an edit, in one run of each on a busy machine. Most of what
+is left is the client compressing its pushes, which decides the bytes that servers get, and so stays.
+
 ## The server's CPU
 
 "Folding paid in full" was first taken to mean that the fold debt is 0. Reading the server's CPU from `/proc` beside a

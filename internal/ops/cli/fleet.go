@@ -108,6 +108,7 @@ func newFleetRunCommand() *cobra.Command {
 				return err
 			}
 			defer stop()
+			limitMemory()
 			result, err := fleet.Run(cmd.Context(), s, f.Options)
 			if err != nil {
 				return err

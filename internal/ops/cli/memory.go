@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -12,16 +13,25 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
+var machineMemory = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
+
 // defaultIndexedIDs returns how many ids fit in an eighth of the memory of this container or machine. Only
 // spaces that are being edited use any of it. In a storm that is all of them, and those that do not fit
 // have their ids read from the disk again and again.
 func defaultIndexedIDs() int64 {
 	const share, bytesPerID = 8, 30
-	bytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	bytes, err := machineMemory()
 	if err != nil {
 		return space.DefaultIndexedIDs
 	}
 	return int64(bytes / share / bytesPerID)
+}
+
+// limitMemory has Go collect garbage more often, rather than outgrow this container or machine. GOMEMLIMIT overrides it.
+func limitMemory() {
+	if bytes, err := machineMemory(); err == nil && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(bytes / 5 * 4))
+	}
 }
 
 const quietCheck = 10 * time.Second
