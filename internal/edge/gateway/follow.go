@@ -260,7 +260,11 @@ func (f *follow) pull() (head uint64, ok bool) {
 		if !f.caughtUp && len(page.Frames) > flow.MinPart {
 			c.enqueueUrgent(encode(&wire.Behind{Space: f.next.Space, Head: page.Head}))
 		}
-		f.enqueue(page.Frames)
+		if f.caughtUp && len(page.Frames) <= flow.MinPart { // live changes that came while a Sync was being answered
+			f.offer(page.Frames)
+		} else {
+			f.enqueue(page.Frames)
+		}
 		c.settle()
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)
 		f.next.Snapshot, f.next.Tail, f.next.Time = false, false, 0
