@@ -42,5 +42,9 @@ export function lazyArray<T>(length: number, get: (index: number) => T): readonl
   const array = new Array(length).fill(0);
   // This old method takes two thirds of the time of Object.defineProperty.
   for (let i = 0; i < length; i++) (array as any).__defineGetter__(i, get.bind(null, i));
+  // Node would otherwise print "[Getter]" for each.
+  Object.defineProperty(array, Symbol.for("nodejs.util.inspect.custom"), {
+    value: () => [...array],
+  });
   return Object.freeze(array);
 }

@@ -14,8 +14,6 @@ import type { SpaceView } from "./space-view.js";
 const MAX_SINGLE_CHANGES = 256;
 /** How many matches are kept beyond the limit, so that one which leaves has a successor at hand. */
 const SPARE_MATCHES = 64;
-/** How many matches `prepare` sorts in one step. */
-const RUN_LENGTH = 2048;
 /** A result that would have to make more documents than this makes them when they are read. */
 const MAX_EAGER_DOCUMENTS = 2048;
 
@@ -60,21 +58,19 @@ export class Result {
   /** Does the work of a slow `read` in small steps. It gives up if a read comes first. */
   *prepare(): Iterator<void> {
     if (!this.slow) return;
-    const [{ view }, { compare }] = [this, this.plan];
     const [found, matches, meanwhile] = [[] as Row[], [] as Row[], new Set<string>()];
     this.meanwhile = meanwhile;
     this.scan((row) => found.push(row.slice()));
-    for (let from = 0; from < found.length; from += RUN_LENGTH) {
-      const run: Row[] = [];
-      for (const row of found.slice(from, from + RUN_LENGTH)) {
-        yield;
-        view.refresh();
-        if (this.meanwhile !== meanwhile) return;
-        if (this.documentOf(row) && this.passesFilter(row)) run.push(row);
-      }
-      matches.push(...run.sort(compare)); // the last sort then only has to merge
+    for (const row of found) {
+      yield;
+      this.view.refresh();
+      if (this.meanwhile !== meanwhile) return;
+      if (this.documentOf(row) && this.passesFilter(row)) matches.push(row);
     }
-    [this.matches, this.horizon, this.byId] = [matches.sort(compare), undefined, undefined];
+    const sorted = sortOnDemand(matches, this.plan.compare);
+    for (let i = 0; i < matches.length; i++) yield void sorted(i);
+    if (this.meanwhile !== meanwhile) return;
+    [this.matches, this.horizon, this.byId] = [matches, undefined, undefined];
     [this.changed, this.meanwhile, this.prepared] = [meanwhile, undefined, true];
     yield;
   }
@@ -143,13 +139,22 @@ export class Result {
 
     const [sorted, made] = [sortOnDemand(matches, plan.compare), new Array<Fields>(length)];
     const get = (i: number) => (made[i] ??= this.documentOf(sorted(plan.start + i))!);
+    // Documents are quicker to make in the order of their chunks.
+    const unsorted = length === matches.length ? [...matches] : [];
+    const make = (match: Row) => void this.documentOf(match);
     view.rows.deferred.add(
       (function* () {
+        for (const match of unsorted) yield make(match);
         for (let i = 0; i < matches.length; i++) yield void sorted(i);
         for (let i = 0; i < length; i++) yield void get(i);
       })(),
     );
-    return lazyArray(length, get);
+    let asked = 0;
+    return lazyArray(length, (i) => {
+      // No screen shows so many, so the app is reading them all.
+      if (!made[i] && ++asked === MAX_EAGER_DOCUMENTS) view.rows.deferred.finish();
+      return get(i);
+    });
   }
 
   /** Keeps the best so far, and sorts and trims them whenever there are twice as many as needed. It leaves the last unsorted. */
