@@ -34,8 +34,9 @@ class Walk {
   /** Steps back over a hop, and reports whether it has to run. */
   rewind(hop: Hop | Contest): boolean {
     let needed = false;
-    for (const node of hop.to) needed = this.remove(node) || needed;
-    if (needed) for (const node of hop.from) this.add(node);
+    const { from, to } = hop;
+    for (let i = 0; i < to.length; i++) needed = this.remove(to[i]) || needed;
+    for (let i = 0; needed && i < from.length; i++) this.add(from[i]);
     return needed;
   }
 
@@ -73,7 +74,7 @@ export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: 
       const hop = route[j];
       if (!wanted.rewind(hop)) continue;
       steps.push(hop);
-      for (const input of hop.from) reset(input);
+      for (let k = 0; k < hop.from.length; k++) reset(hop.from[k]);
     }
     if (contest || !wanted.remove(node)) continue;
     if (node.route.length > 0) steps.push(cells[i]);

@@ -15,7 +15,11 @@ const ANY: Type = { kind: "json" };
 // With the u flag, a pair of surrogates is one character and is not in this range.
 const LONE_SURROGATE = /[\ud800-\udfff]/u;
 
-export const isText = (v: unknown): v is string => typeof v === "string" && !LONE_SURROGATE.test(v);
+/** Hermes and older browsers lack it. Where it exists, it need not look at text that is all Latin-1. */
+const { isWellFormed } = String.prototype as { isWellFormed?(this: string): boolean };
+
+export const isText = (v: unknown): v is string =>
+  typeof v === "string" && (isWellFormed ? isWellFormed.call(v) : !LONE_SURROGATE.test(v));
 
 /** Reports whether anything at all is a value of a type. No type holds null. */
 export function holds(type: Type, v: unknown, depth = 0): boolean {
