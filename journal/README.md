@@ -91,6 +91,7 @@ Each entry describes the system as it was when the entry was written. One that a
 |---|---|
 | [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? *Partly replaced.* |
 | [Fifty thousand records on a tablet](device-index.md) | How can a large store open and answer without freezing the screen? |
+| [A list of every record](long-results.md) | How can a synchronous query return 50,000 records within 100 ms? |
 | [The size of the SDK's core](sdk-size.md) | Could it have stayed under 60 KB? |
 | [Saving a form](forms.md) | How does an edit know what its author had seen, given only a copy of the record? |
 | [Sharing, damage and restores on a device](device-recovery.md) | Who sees a copy, and how are edits got back from a broken file or a restored cluster? |

@@ -100,3 +100,14 @@ at version 1 looked slower. Process by process it is not: 227 ms before and 225 
 | After | 168 (200) | 173 (199) | 206 (234) | 229 (248) |
 
 So on that machine the old code missed both targets in three runs of four.
+
+## After merging
+
+Merging and formulas brought the five lenses down to 306,000 to 379,000 edits a second on a quiet machine. We tried three changes, each on top of the last, taking turns in one process. The figures are the
+medians of 100 short runs, in thousands of edits a second, in each of two orders.
+
+| Before | `isWellFormed` in place of a pattern | Indexed loops in the fold | A short path for slots with no lens |
+|---|---|---|---|
+| 380, 382 | 410, 395 | 418, 397 | 408, 420 |
+
+We kept the first two, and dropped the third, whose gain was within the noise.

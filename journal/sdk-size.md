@@ -31,3 +31,21 @@ React Native and the tools for tests. A test keeps the core from growing unnotic
 It was at first behind an `import()`, which has the same fault: one dropped request disabled `db.files` until the page was reloaded, and a tablet that went offline early had no chunk to load. So it is now imported statically.
 **The package as an app imports it is 88.8 KB gzipped.** An app with no files can import `/core`, which is 79.8 KB. The generated schema could have imported the code only where a field needs it, but a schema could then
 no longer be loaded from outside the app's own folder. An option of `open` would have left the default broken.
+
+## Paying only for the steps that a catalog uses
+
+We looked again when the core had reached 82.2 KB. To find the most that loading steps on demand could save, we bundled it with their modules left out.
+
+| Left out | KB saved | The core |
+|---|---|---|
+| The expression interpreter | 9.0 | 73.2 |
+| That, and composites, formulas and all merging | 14.1 | 68.1 |
+| Those, and lists, decimals and timestamps | 16.2 | 66.0 |
+
+**So even an app that uses no step at all would miss 60 KB.** The rest is syncing, storing, querying and editing, which every app needs.
+
+We did not take the 9 KB either. The chunk would be fetched when a migration first needs it, which is usually just after a new release. But a release often removes the chunks of the one before from
+the app's server. An old app in an open tab would then ask for a file that has gone, and could not run the migration. That is the very case that Shapeshift exists for. An app could avoid it by fetching every chunk
+at once, and would then save nothing. This was reasoned, and not built.
+
+A search for dead code with knip found a few needless exports and nothing to delete. Three copies of a binary search and three of an order on text became one each.
