@@ -161,4 +161,6 @@ Two cases must stay, and [the promises](../docs/promises.md#what-is-not-promised
   lens would read. That is 1 MB for each edit, which is [the attack](containment.md) that once stopped every replica. To hide the conflict unseen could lose a value in silence.
 - **A word may have moved.** In the example above, the three texts are the same whether somebody moved "not" or wrote it anew. One reading calls for dropping it and the other for keeping it, so people must decide.
 
-A write that does lose something is shown to the author of every unseen write in that field, even one who had changed only another part. We left that as it is.
+We found one more by using the product. Three old apps each correct a different part of an address, and a new app then overwrites one of those parts. All three were told that they had lost, since the test was whether the *address* had been kept.
+A conflict is now also hidden if the loser's own change still stands, which means that to make it again would change nothing. Our first version of that broke the law that no part is lost in silence, at its
+fourteenth seed. A backlog reports a conflict only at its first write that fails to keep the slot, and the needless conflict had been covering for a later write of the backlog that did take the bystander's part. Both rules now use the same test.

@@ -100,11 +100,7 @@ func (t *Translator) accountsFor(cells []Cell, s *slot, set *Set) bool {
 		return false
 	}
 	marked := slices.DeleteFunc(slices.Clone(s.graph.slots), func(other *slot) bool { return !s.sets(other) })
-	before, after := t.foldSlots(marked, cells), t.foldSlots(marked, append(slices.Clip(cells), base))
-	defer before.release()
-	defer after.release()
-	return !slices.ContainsFunc(marked, func(other *slot) bool {
-		was, is := before.states[other.index], after.states[other.index]
-		return was.untranslated != is.untranslated || !sameButForRounding(was.value, is.value)
+	return slices.EqualFunc(t.statesOf(marked, cells), t.statesOf(marked, append(slices.Clip(cells), base)), func(was, is state) bool {
+		return was.untranslated == is.untranslated && sameButForRounding(was.value, is.value)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // ConflictKind says how two edits collided.
@@ -221,7 +222,7 @@ func (t *Translator) Merged(c *Conflict) bool {
 		k, _ := t.contest(won, &cells[len(cells)-1])
 		f := t.foldSlots(k.from, cells[:len(cells)-1])
 		defer f.release()
-		return k.resolve(f)(lost)
+		return k.resolve(f)(lost) || t.stands(&c.Lost, cells)
 	}
 	cells, continued := t.push(slices.Clone(c.Before), c.Won)
 	if kept(cells) {
@@ -229,4 +230,46 @@ func (t *Translator) Merged(c *Conflict) bool {
 	}
 	earlier := t.lastOverwritten(c.Before, won)
 	return continued && c.Lost.Position < c.Before[earlier].Position && !kept(c.Before[:earlier+1])
+}
+
+// stands reports whether what an overwritten write changed is still there after the last of some cells, which is contested.
+//
+// Ana corrects a house number, Bo a postcode, and then Cy the postcode too. Cy's write has failed to keep the address,
+// but only Bo has lost anything. To make Ana's change once more would change nothing, so she need not be told.
+func (t *Translator) stands(lost *Cell, cells []Cell) bool {
+	if lost.Value == "" {
+		return false
+	}
+	won := &cells[len(cells)-1]
+	i := slices.IndexFunc(cells[:len(cells)-1], func(c Cell) bool {
+		return c.Position == lost.Position && c.Slot == lost.Slot && same(c.Value.Decode(), lost.Value.Decode())
+	})
+	if i < 0 || won.hasRules() || cells[i].hasRules() {
+		return false
+	}
+	again := cells[i]
+	if !again.contested() { // it has kept no base, so its change is how it differs from what the winner saw
+		saw := append(slices.Clone(cells[:i+1]), Cell{Set: Set{Slot: won.Slot, Value: won.Base.Apply(won.Value)}})
+		base := t.statesOf([]*slot{t.slot(lost.Slot)}, saw)[0]
+		if same(base, state{value: again.Value.Decode()}) {
+			return true
+		}
+		raw, _ := value.Encode(base.value) // it came from a fold
+		again.Base, again.Merge = value.MakeDiff(raw, again.Value), won.Merge
+	}
+	k, _ := t.contest(t.slot(won.Slot), won)
+	return same(t.statesOf(k.from, cells), t.statesOf(k.from, append(slices.Clip(cells), again)))
+}
+
+func (c *Cell) hasRules() bool {
+	return c.Merge != nil && slices.ContainsFunc(c.Merge.Contested, func(k Contest) bool { return k.Rule != Last })
+}
+
+func (t *Translator) statesOf(slots []*slot, cells []Cell) (states []state) {
+	f := t.foldSlots(slots, cells)
+	defer f.release()
+	for _, s := range slots {
+		states = append(states, f.states[s.index])
+	}
+	return states
 }

@@ -136,6 +136,27 @@ func TestNoMergeLosesAPartInSilence(t *testing.T) {
 	}
 }
 
+// Tablets that have been away together change one part each. Whoever's change still stands at the end has not been told of a conflict.
+func TestOnlyThoseWhoLoseAPartAreTold(t *testing.T) {
+	for seed := range uint64(300) {
+		random, c := rand.New(rand.NewPCG(seed, 5)), newCrew(map[string]any{"s": "a,b,c"}, splits...)
+		var tablets []*tablet
+		for i := range 5 {
+			tablets = append(tablets, c.tablet(fmt.Sprint("t", i), 1+random.Uint32N(4)))
+		}
+		for _, tablet := range tablets {
+			c.write(tablet, "update", changePart(tablet, random.IntN(3), tablet.name))
+		}
+		final := c.tablet("", 1).read()["s"].(string)
+		for _, tablet := range tablets {
+			told := slices.ContainsFunc(c.shown, func(c lens.Conflict) bool { return c.Lost.Author == tablet.name })
+			if told == strings.Contains(final, tablet.name) {
+				t.Errorf("seed %d: the record is %q, and that %s has lost is %v", seed, final, tablet.name, told)
+			}
+		}
+	}
+}
+
 func TestSumsCountEveryAdditionOnceInAnyUnits(t *testing.T) {
 	units := map[uint32]float64{1: 1, 2: 1, 3: 8, 4: 8 * 4}
 	for seed := range uint64(20) {

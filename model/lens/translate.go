@@ -224,7 +224,7 @@ func (t *Translator) showing(version uint32, table schema.Slot, written Set, of 
 
 // TranslateConflict returns a conflict as version to sees it, given its record as it is now, which
 // may be nil. It returns false if the version has no such table, or if the writes merged. A Deletion
-// must first be turned into its [Translator.Burials].
+// must first be turned into its [Translator.Expand].
 func (t *Translator) TranslateConflict(now *Record, c Conflict, to uint32) (NamedConflict, bool) {
 	written := c.Won.Set
 	if len(c.Work) > 0 && len(c.Work[0].Sets) > 0 {

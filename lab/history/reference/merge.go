@@ -119,6 +119,8 @@ type meeting struct {
 	rivals []*cell
 	// kept reports whether the write left a slot's earlier value in place, or merged with it.
 	kept func(schema.Slot) bool
+	// stands reports whether what a rival changed is still there, although its slot was not kept.
+	stands func(*cell) bool
 	// crowded is set if the conflicts may have had no room for the cells that show that they merged.
 	crowded bool
 }
@@ -135,7 +137,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 			}
 		}
 	}
-	m.kept = func(schema.Slot) bool { return false }
+	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
 		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
@@ -149,10 +151,32 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 			isEarlier := func(other *cell) bool { return other == earlier }
 			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 		}
-		m.kept = t.settle(maps.Clone(r.fold(t, table)), c)
+		after := maps.Clone(r.fold(t, table))
+		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, after) }
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
 	return m
+}
+
+// stands reports whether to make the change of an overwritten cell again, after the one that won, would change nothing.
+func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, after slots) bool {
+	at, again := slices.Index(r.cells, lost), *lost
+	rules := slices.Concat(slices.Collect(maps.Values(lost.contested)), slices.Collect(maps.Values(won.contested)))
+	if at < 0 || slices.ContainsFunc(rules, func(rule schema.MergeRule) bool { return rule != "" }) {
+		return false
+	}
+	if lost.contested == nil {
+		saw := &record{cells: append(slices.Clone(r.cells[:at+1]), &cell{Stamp: won.Stamp, slot: won.slot, value: won.base})}
+		base := saw.fold(t, table)[lost.slot]
+		if reflect.DeepEqual(base, held{value: lost.value}) {
+			return true
+		}
+		again.base, again.contested, again.horizon = base.value, won.contested, won.horizon
+	}
+	twice := maps.Clone(after)
+	t.settle(twice, &again)
+	reads, _ := t.reach(won)
+	return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !reflect.DeepEqual(after[slot], twice[slot]) })
 }
 
 func crowded(cells []*cell, rivals int) bool {

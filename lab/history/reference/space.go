@@ -192,10 +192,14 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 		}
 		for _, set := range op.Sets {
 			m := r.join(t, op.Table, set, from)
-			for _, lost := range m.rivals {
+			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
+			for _, lost := range slices.Backward(m.rivals) {
+				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot]
+				stands := !kept && m.stands(lost)
+				owed[lost.slot] = answers && stands && lost.contested != nil
 				for _, stamp := range []*Stamp{lost.with, &lost.Stamp} {
-					if kept := m.kept(lost.slot); stamp != nil && !from.Saw(*stamp) && (!kept || m.crowded) {
-						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, !kept && r.writers[lost.slot] == lost})
+					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && (!hidden || m.crowded) {
+						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, !hidden && answers})
 					}
 				}
 			}

@@ -43,12 +43,19 @@ vectors:
     - ana v1 writes: {address: "14 Elm, Dover, 19901"}
     - conflicts: [v1 address over v1 address]
     - v1 reads: {address: "14 Elm, Dover, 19904"}
-  a third writer conflicts with a write that the second had merged:
+  a third writer conflicts with a write that the second had merged, and not with the second:
     - dee goes offline
     - bo v1 writes: {address: "12 Elm, Dover, 19904"}
     - ana v1 writes: {address: "14 Elm, Dover, 19901"}
     - dee v1 writes: {address: "12 Elm, Dover, 19905"}
-    - conflicts: [v1 address over v1 address, v1 address over v1 address]
+    - conflicts: [v1 address over v1 address]
+    - v1 reads: {address: "14 Elm, Dover, 19905"}
+  nor is the first writer told if only the second has lost anything:
+    - dee goes offline
+    - bo v1 writes: {address: "14 Elm, Dover, 19901"}
+    - ana v1 writes: {address: "12 Elm, Dover, 19904"}
+    - dee v2 writes: {postcode: "19905"}
+    - conflicts: [v2 postcode over v1 address]
     - v1 reads: {address: "14 Elm, Dover, 19905"}
   text that an enum hides is not given up:
     - bo v3 writes: {status: done}

@@ -293,7 +293,7 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     const contest = new Contest(nodes, cells.at(-1)!);
     const reads = contest.from.map((node) => ({ node }));
     fold(nodes, reads, cells.slice(0, -1));
-    return contest.resolve()(lostNode);
+    return contest.resolve()(lostNode) || stands(nodes, lost, cells);
   };
   const cells = [...before];
   const continued = push(nodes, cells, won);
@@ -302,4 +302,37 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
   return (
     continued && lost.position < before[earlier].position && !keeps(before.slice(0, earlier + 1))
   );
+}
+
+/**
+ * Reports whether what an overwritten write changed is still there after the last of some cells. Ana
+ * corrects a house number, Bo a postcode, and then Cy the postcode too. Only Bo need be told.
+ */
+function stands(nodes: Nodes, lost: Cell, cells: Cell[]): boolean {
+  const won = cells.at(-1)!;
+  const i = cells
+    .slice(0, -1)
+    .findIndex(
+      (c) => c.position === lost.position && c.slot === lost.slot && equal(c.value, lost.value),
+    );
+  let again = cells[i];
+  if (!again || lost.omitted || [won, again].some((c) => c.contested?.some(([, rule]) => rule)))
+    return false;
+  const states = (slots: SlotNode[], ...all: Cell[]) => {
+    fold(
+      nodes,
+      slots.map((node) => ({ node })),
+      all,
+    );
+    return slots.map((node) => [node.value, node.untranslated]);
+  };
+  if (!again.contested) {
+    // It has kept no base, so its change is how it differs from what the winner saw.
+    const seen = makeCell(won, won.slot, applyDiff(won.base!, won.value));
+    const [base] = states([nodes.get(lost.slot)!], ...cells.slice(0, i + 1), seen);
+    if (equal(base, [lost.value, false])) return true;
+    again = { ...won, slot: lost.slot, value: lost.value, base: [base[0]] };
+  }
+  const { from } = new Contest(nodes, won);
+  return equal(states(from, ...cells), states(from, ...cells, again));
 }
