@@ -67,8 +67,10 @@ type Client struct {
 	queue      []*Edit // in the order made
 	rejected   []*Edit
 	lastID     uint64
-	decidedID  uint64 // no queued edit with a higher id has a verdict
-	restores   uint64 // how many this launch has been told of
+	decidedID  uint64              // no queued edit with a higher id has a verdict
+	restores   uint64              // how many this launch has been told of
+	installs   uint64              // how many times this launch has replaced or rewound the copy of a space
+	arrivals   map[string]*arrival // by their keys in storage
 	conflicts  map[string]conflict
 	status     session.Status
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
@@ -91,6 +93,7 @@ func Open(config Config) (*Client, error) {
 		bundles:   map[string]schema.Bundle{},
 		spaces:    map[string]*Space{},
 		launch:    session.NewLaunch(),
+		arrivals:  map[string]*arrival{},
 		conflicts: map[string]conflict{},
 		status:    session.Status{State: session.Offline},
 		unsaved:   map[string][]byte{},
@@ -125,7 +128,15 @@ func (c *Client) Connect() {
 	c.control.Lock()
 	defer c.control.Unlock()
 	if c.stop == nil {
-		c.stop = c.session.Start(c.closed)
+		ctx, cancel := context.WithCancel(c.closed)
+		var barriers sync.WaitGroup
+		barriers.Go(func() { c.passBarriers(ctx) })
+		stop := c.session.Start(c.closed)
+		c.stop = func() {
+			stop()
+			cancel()
+			barriers.Wait()
+		}
 	}
 }
 
@@ -199,8 +210,10 @@ func (c *Client) Sync(ctx context.Context) error {
 			}
 		}
 		// A restore meanwhile may have taken verdicts back.
-		if err := c.session.Sync(ctx); err != nil || locked(c, &c.restores) == restores {
+		if err := c.session.Sync(ctx); err != nil {
 			return err
+		} else if locked(c, &c.restores) == restores {
+			return c.awaitArrivals(ctx)
 		}
 	}
 }

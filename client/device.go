@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -123,6 +124,9 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 
 func (d *device) Change(change *wire.Change) error {
 	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+		if change.IsMove() {
+			c.noteDeparture(s, change)
+		}
 		touched, conflicts, err := s.replica.Advance(change)
 		if err != nil {
 			return err
@@ -135,9 +139,13 @@ func (d *device) Change(change *wire.Change) error {
 		}
 		c.dropStaged(s) // the server chose the log after all
 		c.keepConflicts(s.name, conflicts)
-		if change.Via != "" {
-			c.pursue(change)
-		} else if change.Author == c.identity.Author {
+		switch {
+		case change.IsMove():
+			c.noteArrivals(s, touched, change.Position-1)
+		case change.Author != c.identity.Author:
+		case change.Via != "":
+			c.noteForwarded(s, change)
+		default:
 			c.recognise(change)
 		}
 		return c.erase(s, change)
@@ -146,16 +154,21 @@ func (d *device) Change(change *wire.Change) error {
 
 // recognise finds the device's own edits in a change.
 func (c *Client) recognise(change *wire.Change) {
-	applied := make([]bool, change.Edits.Count)
+	applied, forwarded := make([]bool, change.Edits.Count), make([]bool, change.Edits.Count)
 	for i, body := range change.Edits.All {
-		applied[i] = !wire.Rejected(body) && !wire.Forwarded(body)
+		forwarded[i] = wire.Forwarded(body)
+		applied[i] = !wire.Rejected(body) && !forwarded[i]
 	}
 	for e := range c.writtenBy(change.Space, change.Launch, change.Seq+uint64(len(applied))) {
 		i := e.entry.Seq - change.Seq
 		if e.entry.Seq < change.Seq || c.identity.Subjects[e.entry.User] != change.Subject {
 			continue
 		}
-		e.entry.Logged = true
+		if !forwarded[i] {
+			c.expireOver(e)
+			e.entry.journey = journey{}
+		}
+		e.entry.Logged, e.entry.Away = true, forwarded[i]
 		c.saveEdit(e)
 		if applied[i] {
 			c.decide(e, Verdict{}, change.Position+i)
@@ -176,12 +189,20 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		if step.Resume != "" {
 			return nil
 		}
+		known := s.replica.Cursor
 		if err := c.installSnapshot(s, step); err != nil {
 			return err
 		}
+		var moved []replica.Key
+		for key, record := range s.replica.All {
+			if record.Arrived != 0 {
+				moved = append(moved, key)
+			}
+		}
+		c.noteArrivals(s, moved, known)
 		for _, mark := range step.Marks {
 			for e := range c.writtenBy(s.name, mark.Launch, mark.Next) {
-				e.entry.Logged = true
+				e.entry.Logged, e.entry.Away = true, e.entry.Away || s.mayHaveGone(e)
 				c.saveEdit(e)
 			}
 		}
@@ -246,19 +267,19 @@ func (c *Client) startOver(epoch uint64) error {
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
 	}
-	c.identity.Epoch, c.restores = epoch, c.restores+1
+	c.identity.Epoch, c.restores, c.installs = epoch, c.restores+1, c.installs+1
 	c.saveIdentity()
 	for _, s := range c.spaces {
 		s.replica.Cursor, s.replica.Time = 0, 0
 		c.dropStaged(s)
+		c.forgetArrivals(s)
 		c.saveSpace(s)
 	}
 	for _, e := range c.queue {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
 		}
-		c.expire(e.entry.Pursuit)
-		e.seen, e.entry.Pursuit = 0, nil
+		e.seen, e.entry.journey = 0, journey{}
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
 		c.saveEdit(e)

@@ -21,21 +21,27 @@ type pendingWrites struct {
 type pendingWrite struct {
 	slot schema.Slot
 	edit lens.Followed
+	late bool // it was sent to another space, which alone can tell whether it is rejected
 }
 
-func (p *pendingWrites) add(e *Edit) {
+// isWith reports whether two edits are numbered together: by one launch, for one space.
+func isWith(a, b lens.Followed) bool {
+	return a.Launch == b.Launch && a.Seq-lens.Untag(a.Launch, a.Seq) == b.Seq-lens.Untag(b.Launch, b.Seq)
+}
+
+func (p *pendingWrites) add(e *Edit, late bool) {
 	if p.byRecord == nil {
 		p.byRecord = map[replica.Key][]pendingWrite{}
 	}
 	edit := lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}
-	p.launches = append(slices.DeleteFunc(p.launches, func(f lens.Followed) bool { return f.Launch == edit.Launch }), edit)
+	p.launches = append(slices.DeleteFunc(p.launches, func(f lens.Followed) bool { return isWith(f, edit) }), edit)
 	for _, op := range e.ops {
 		key := replica.Key{Table: op.Table, ID: op.ID}
 		for _, set := range op.Sets {
 			others := slices.DeleteFunc(p.byRecord[key], func(w pendingWrite) bool {
-				return w.slot == set.Slot && w.edit.Launch == edit.Launch
+				return w.slot == set.Slot && isWith(w.edit, edit)
 			})
-			p.byRecord[key] = append(others, pendingWrite{set.Slot, edit})
+			p.byRecord[key] = append(others, pendingWrite{set.Slot, edit, late})
 		}
 	}
 }
@@ -49,13 +55,14 @@ func (p *pendingWrites) follows(t *lens.Translator, op *lens.Op, launch uint64) 
 	writes := p.byRecord[replica.Key{Table: op.Table, ID: op.ID}]
 	for i, w := range writes {
 		if slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return t.Moves(set.Slot, w.slot) }) {
-			w.edit.Shown = !slices.ContainsFunc(writes[i+1:], func(later pendingWrite) bool { return later.slot == w.slot })
+			w.edit.Shown = !w.late && !slices.ContainsFunc(writes[i+1:], func(later pendingWrite) bool { return later.slot == w.slot })
 			followed = append(followed, w.edit)
 		}
 	}
-	followed = slices.DeleteFunc(slices.Compact(followed), func(f lens.Followed) bool { return f.Launch == launch && !f.Shown })
+	own := lens.Followed{Launch: launch}
+	followed = slices.DeleteFunc(slices.Compact(followed), func(f lens.Followed) bool { return isWith(f, own) && !f.Shown })
 	for i := range followed {
-		if followed[i].Launch == launch {
+		if isWith(followed[i], own) {
 			followed[i].Launch = 0
 		}
 	}

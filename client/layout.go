@@ -29,6 +29,7 @@ const (
 	kindSpace    = "space"    // /space: a place, as JSON, if the space is followed
 	kindRecord   = "record"   // /space/table/id: a record's body
 	kindStaged   = "staged"   // /space/number: a step of an unfinished snapshot, as on the wire
+	kindArrival  = "arrival"  // /space/position: an arrival, as JSON
 	kindConflict = "conflict" // /space/...: a conflict, as on the wire
 )
 
@@ -102,6 +103,7 @@ func (c *Client) dropStaged(s *Space) {
 // installSnapshot replaces a space's records with its download, of which last is the last step.
 func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 	old := *s.replica
+	c.installs++
 	found, err := s.replica.Install(last)
 	for step := range old.Download.Steps {
 		c.unsaved[stagedKey(s.name, step)] = nil
@@ -123,6 +125,7 @@ func (c *Client) dropSpace(s *Space) {
 	c.dropStaged(s)
 	_ = c.installSnapshot(s, new(wire.Snapshot)) // with no steps there is nothing to fail
 	s.followed = false
+	c.forgetArrivals(s)
 	c.saveSpace(s)
 	c.settle(s)
 }
@@ -162,6 +165,7 @@ func (c *Client) rewind(s *Space, queue []*Edit) error {
 	if err != nil {
 		return err
 	}
+	c.forgetArrivals(s)
 	s.replica, s.overlay, c.unsaved = replica.New(c.translator), nil, map[string][]byte{}
 	for _, key := range slices.Sorted(maps.Keys(stored)) {
 		kind, rest, _ := strings.Cut(key, "/")
@@ -170,14 +174,13 @@ func (c *Client) rewind(s *Space, queue []*Edit) error {
 		}
 	}
 	c.queue = slices.DeleteFunc(queue, func(e *Edit) bool {
-		if e.Space != s.name {
-			return false
-		}
 		var was entry
 		if data, kept := stored[editKey(e.id)]; !kept || json.Unmarshal(data, &was) != nil {
-			return true // the commit that seemed to fail was made after all
+			return e.Space == s.name // the commit that seemed to fail was made after all
+		} else if e.Space != s.name && !e.entry.Away {
+			return false
 		}
-		e.entry.Logged = was.Logged
+		e.entry.Logged, e.entry.journey = was.Logged, was.journey
 		c.saveEdit(e)
 		return false
 	})
@@ -212,6 +215,9 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 	case kindStaged:
 		c.loadStep(c.space(name), key, data)
 		return nil
+	case kindArrival:
+		c.arrivals[key] = new(arrival)
+		return json.Unmarshal(data, c.arrivals[key])
 	case kindConflict:
 		found, r := conflict{space: name}, wire.NewReader(string(data))
 		wire.ReadConflict(&found.Conflict, &r)

@@ -8,13 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
-
-	"github.com/shapeshift-sync/shapeshift/client/replica"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A request for a move is tried on one node for moveTimeout, and after movePause on the next.
@@ -87,82 +82,4 @@ func (c *Client) askToMove(ctx context.Context, client *http.Client, target, to 
 		return nil, refusal
 	}
 	return refusal, nil
-}
-
-// A pursuit is the ops of a pending edit whose records have arrived in another space. That space shows them too,
-// until its own log has the edit.
-type pursuit struct {
-	Space string `json:"space"`
-	Ops   []int  `json:"ops"`
-}
-
-// pursue notes what a change that has to do with another space means for the queue.
-func (c *Client) pursue(change *wire.Change) {
-	arrived := map[replica.Key]*lens.Carried{}
-	var last wire.Edit
-	for i, body := range change.Edits.All {
-		if i == change.Edits.Count-1 && change.IsMove() && last.Decode(body) == nil {
-			for _, op := range last.Ops {
-				if op.Kind == lens.Arrive {
-					arrived[replica.Key{Table: op.Table, ID: op.ID}] = op.Carried
-				}
-			}
-		}
-	}
-	for _, e := range c.queue {
-		p := e.entry.Pursuit
-		switch isOwn := change.Author == c.identity.Author && change.Launch == e.entry.Launch && change.Via == e.Space; {
-		case isOwn && p != nil && p.Space == change.Space && e.entry.Seq < lens.Untag(change.Launch, change.Seq)+uint64(change.Edits.Count):
-			e.entry.Pursuit = nil
-		case len(arrived) > 0 && e.entry.Verdict == nil && (p == nil && e.Space == change.Via || p != nil && p.Space == change.Via):
-			if ops := c.opsOn(arrived, e); ops != nil {
-				e.entry.Pursuit = &pursuit{strings.Clone(change.Space), ops} // the next frame overwrites this one
-			}
-		}
-		if e.entry.Pursuit != p {
-			c.saveEdit(e)
-			c.expire(p)
-		}
-	}
-}
-
-// opsOn returns the indexes of an edit's ops on some records, and adds to those the children that it creates. It
-// returns none if the records hold the edit already.
-func (c *Client) opsOn(records map[replica.Key]*lens.Carried, e *Edit) (indexes []int) {
-	holds := func(cell lens.Cell) bool {
-		return cell.Author == c.identity.Author && cell.Launch == e.entry.Launch && lens.Untag(cell.Launch, cell.Seq) >= e.entry.Seq
-	}
-	for i, op := range e.ops {
-		key := replica.Key{Table: op.Table, ID: op.ID}
-		for parent := range records {
-			for table, link := range c.translator.Links(parent.Table) {
-				isChild := func(set lens.Set) bool { return set.Slot == link && set.Value.Text() == parent.ID }
-				if op.Kind == lens.Create && records[key] == nil && table == op.Table && slices.ContainsFunc(op.Sets, isChild) {
-					records[key] = new(lens.Carried)
-				}
-			}
-		}
-		if record := records[key]; record != nil && slices.ContainsFunc(record.Cells, holds) {
-			return nil
-		} else if record != nil {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
-}
-
-// expire drops the view that a pursuit was part of.
-func (c *Client) expire(p *pursuit) {
-	if p != nil {
-		c.space(p.Space).overlay = nil
-	}
-}
-
-// pursuing returns the part of an edit that is shown in another space than its own.
-func (e *Edit) pursuing() *Edit {
-	part := &Edit{Version: e.Version, client: e.client, entry: entry{Launch: e.entry.Launch}, time: e.time}
-	for _, i := range e.entry.Pursuit.Ops {
-		part.ops = append(part.ops, e.ops[i])
-	}
-	return part
 }

@@ -11,16 +11,24 @@ import (
 
 func TestAPendingEditFollowsItsRecord(t *testing.T) {
 	t.Parallel()
-	const other = "south:crew"
+	const other, blocked = "south:crew", "north:blocked"
 	w := &world{t, t.Context(), startNode(t), "north:crew"}
 	config := w.config(1, client.NewMemory())
 	config.Spaces = append(config.Spaces, other)
 	ana, here := w.open(config)
 	office, dispatcher := w.open(w.config(5, client.NewMemory()))
 	there, operator := ana.Space(other), admin.New(w.url, "")
+	await := func(holds func() bool) {
+		for changed := ana.Changed(); !holds(); changed = ana.Changed() {
+			<-changed
+		}
+	}
 	must.Get(here.Create(inspections, "x", fields{"title": "Pump"}))
 	must.Get(there.Create(inspections, "y", fields{"title": "Valve"}))
+	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
 	w.sync(ana)
+	must.Get(operator.Quarantine(w.ctx, blocked, true)) // so that the edits behind this one stay pending
+	must.Get(ana.Space(blocked).Delete(inspections, "z"))
 	late := must.Get(here.Update(inspections, "x", fields{"notes": "Leaks"}))
 
 	office.Connect()
@@ -29,18 +37,26 @@ func TestAPendingEditFollowsItsRecord(t *testing.T) {
 	if refusal, _ := errors.AsType[*client.MoveError](dispatcher.Move(w.ctx, inspections, "z", other)); refusal == nil || refusal.Code != "no_record" {
 		t.Errorf("a record that does not exist was refused with %v", refusal)
 	}
+	must.Get(office.Space(other).Create(inspections, "later", fields{"title": "After the move"}))
+	w.sync(office)
 
-	must.Get(operator.Quarantine(w.ctx, w.space, true)) // so that the edit stays pending while the record arrives
+	// The record arrives while the old space's feed is held back, so the device goes on showing the old copy alone.
+	must.Get(operator.Quarantine(w.ctx, w.space, true))
 	ana.Connect()
-	for changed := ana.Changed(); len(there.List(inspections)) < 2; changed = ana.Changed() {
-		<-changed
-	}
-	w.shows(there, "x", "notes", "Leaks")
+	await(func() bool { doc, _ := there.Get(inspections, "later"); return doc != nil })
+	w.shows(here, "x", "notes", "Leaks")
+	w.shows(there, "x", "title", nil)
+
 	must.Get(operator.Quarantine(w.ctx, w.space, false))
+	await(func() bool { doc, _ := there.Get(inspections, "x"); return doc != nil })
+	w.shows(here, "x", "title", nil)
+	w.shows(there, "x", "notes", "Leaks")
+	must.Get(there.Update(inspections, "x", fields{"notes": "Leaks badly"}))
+
+	must.Get(operator.Quarantine(w.ctx, blocked, false))
 	w.sync(ana)
 	if verdict := must.Get(late.Wait(w.ctx)); !verdict.Applied() || len(ana.Conflicts()) > 0 {
 		t.Errorf("the verdict is %v, with conflicts %v", verdict, ana.Conflicts())
 	}
-	w.shows(here, "x", "title", nil)
-	w.shows(there, "x", "notes", "Leaks")
+	w.shows(there, "x", "notes", "Leaks badly")
 }

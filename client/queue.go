@@ -69,8 +69,7 @@ type entry struct {
 	Logged bool `json:"logged,omitempty"`
 	// Aside is set while the edit is neither shown nor sent.
 	Aside bool `json:"aside,omitempty"`
-	// Pursuit is set while some of its ops are shown in the space to which their records have moved.
-	Pursuit *pursuit `json:"pursuit,omitempty"`
+	journey
 }
 
 func (c *Client) newEdit(id uint64, stored entry) (*Edit, error) {
@@ -124,6 +123,14 @@ func (e *Edit) Ops() (named []lens.NamedOp) {
 // Seen returns the last position of its space's log that the device had when it made the edit.
 func (e *Edit) Seen() uint64 { return locked(e.client, &e.seen) }
 
+// Follows returns, for each op, the device's earlier edits that it names as having been on show.
+func (e *Edit) Follows() (follows []lens.Follows) {
+	for _, op := range locked(e.client, &e.ops) {
+		follows = append(follows, op.Follows)
+	}
+	return follows
+}
+
 // Pending returns the user's edits that have no verdict, oldest first.
 func (c *Client) Pending() []*Edit {
 	c.mu.Lock()
@@ -167,6 +174,7 @@ func (c *Client) moveAside(e *Edit, aside bool) error {
 			return fmt.Errorf("version %d is published, so the edit will get a verdict", e.Version)
 		}
 		e.entry.Aside, c.space(e.Space).overlay = aside, nil
+		c.expireOver(e)
 		c.saveEdit(e)
 		return nil
 	})
@@ -194,7 +202,7 @@ func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == n
 // commit removes whatever the failed one may have left.
 func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	s.view().ground(ops, c.launch)
-	body := wire.Edit{Seen: s.replica.Cursor, Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
+	body := wire.Edit{Seen: s.seenBy(ops), Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
 	e, err := c.newEdit(c.lastID+1, entry{
 		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,
 		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Fitted(),
@@ -213,7 +221,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	}
 	c.lastID, s.seq, c.queue = e.id, e.entry.Seq, append(c.queue, e)
 	if s.overlay != nil {
-		s.overlay.apply(e)
+		s.overlay.apply(e, false)
 	}
 	return e, nil
 }
@@ -237,7 +245,7 @@ func (c *Client) decide(e *Edit, v Verdict, through uint64) {
 		if c.saveEdit(e); v.Code == lens.RecordErased { // the server keeps its ops on other records
 			c.redact(e, func(*lens.Op, lens.Set) bool { return true })
 		}
-		c.expire(e.entry.Pursuit)
+		c.expireOver(e)
 	}
 }
 
@@ -253,6 +261,7 @@ func (c *Client) settle(s *Space) {
 		case !e.entry.Verdict.Applied():
 			c.rejected = append(c.rejected, e)
 			return true
+		case e.entry.Away:
 		case e.entry.Logged || !s.followed || s.replica.Cursor >= e.entry.Through:
 			c.unsaved[editKey(e.id)] = nil
 			return true

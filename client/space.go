@@ -108,11 +108,16 @@ func (s *Space) view() *overlay {
 	if c := s.client; s.overlay == nil {
 		s.overlay = &overlay{Overlay: lens.Overlay{Under: c.serverCells(s), Top: lens.NewState(c.translator)},
 			position: pendingBase, subject: c.identity.Subjects[c.config.User]}
+		for key := range s.withheld {
+			s.overlay.Top.Put(key.Table, key.ID, new(lens.Record))
+		}
 		for _, e := range c.queue {
-			if p := e.entry.Pursuit; p != nil && p.Space == s.name && c.pending(e) && c.canRead(e) && (e.Space != s.name || e.entry.Logged) {
-				s.overlay.show(e.pursuing()) // its number is not of this space, so no new edit can follow it
-			} else if e.Space == s.name && c.own(e) && !e.entry.Logged && !e.entry.Aside && c.canRead(e) {
-				s.overlay.apply(e)
+			switch {
+			case !c.own(e) || e.entry.Aside || !c.canRead(e):
+			case e.Space == s.name && !e.entry.Logged:
+				s.overlay.apply(e, false)
+			case e.entry.Over[s.name] != nil:
+				s.overlay.apply(e.over(s.name), true)
 			}
 		}
 	}
@@ -131,12 +136,9 @@ type overlay struct {
 // left from before a restore, when the cursor is 0.
 const pendingBase = 1 << 40
 
-func (o *overlay) apply(e *Edit) {
-	o.show(e)
-	o.pending.add(e)
-}
-
-func (o *overlay) show(e *Edit) {
+// apply shows an edit. One that is late is on its way here from the space that it was sent to.
+func (o *overlay) apply(e *Edit, late bool) {
+	o.pending.add(e, late)
 	for _, op := range e.ops {
 		if o.Top.Record(op.Table, op.ID) == nil {
 			o.Top.Put(op.Table, op.ID, o.Under.Record(op.Table, op.ID).Clone())

@@ -204,6 +204,9 @@ func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	for i, op := range edit.Ops() {
 		intent.Ops[i].Base = op.Base
 	}
+	if d.config.Moves {
+		intent.Over = history.Over(intent, edit.Follows(), d.spaces)
+	}
 	d.recorder.Record(history.Event{Edit: intent})
 	d.last[intent.Writer()] = intent.Seq
 	if edit.Space != lockedSpace {

@@ -20,7 +20,7 @@ func (r *replay) unseen(earlier *place, seen uint64, author string, own *edit) b
 		return false
 	case earlier.Author != author:
 		return true
-	case r.moved && earlier.edit != nil && own != nil && earlier.Launch != own.Launch && !earlier.edit.made.wasPendingFor(own.made):
+	case r.moved && earlier.edit != nil && own != nil && !earlier.edit.made.wasShownTo(own):
 		return true
 	}
 	return earlier.edit != nil && own != nil && r.authors[author].diverged(earlier.edit, own)
@@ -35,7 +35,7 @@ func (r *replay) noteRefusal(p *place, ops []reference.Op) {
 	}
 	note := func(k reference.Key, deletion reference.Stamp, required bool) {
 		// A device does not name the deletes that it follows, so its own from another launch may be told.
-		if deletion.Position > e.Seen && (deletion.Author != e.Author || deletion.Launch != e.Launch) {
+		if deletion.Position > e.Seen && (deletion.Author != e.Author || deletion.Launch != e.Launch || r.isOtherCopy(r.log[deletion.Position-1], e)) {
 			required = required && r.unseen(r.log[deletion.Position-1], e.Seen, e.Author, e)
 			r.possible = append(r.possible, collision{reference.Conflict{Key: k, Lost: p.stamp(), Won: deletion, Required: required}, true})
 		}
@@ -85,8 +85,11 @@ func (r *replay) checkConflicts() {
 	if r.moved {
 		r.checkReported("the record's history", possible, required[""], r.told[""])
 		delete(r.told, "")
+		for name := range r.byAuthor {
+			r.told[name] = slices.Clip(r.told[name]) // it may have told of none
+		}
 		for name, told := range r.told {
-			r.checkReported(name, possible, nil, told)
+			r.checkReported(name, possible, slices.DeleteFunc(required[name], func(o collision) bool { return !r.hears(name, &o) }), told)
 		}
 		return
 	}

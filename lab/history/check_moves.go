@@ -15,8 +15,8 @@ import (
 // and all below it, and joins its stays in the spaces into one log. It then replays that as a space in which nothing
 // ever moved. What each author had seen of that log it works out for itself, from the cursor that the author sent.
 //
-// Two things are held to less than elsewhere. A device's read is checked only if none of its edits to the family was on
-// its way. And a device need not tell of a conflict, since it may not follow the space in which that happened.
+// Two things are held to less than elsewhere. A device may withhold a family that has arrived, until it has synced. And its
+// read is not checked while one of its edits to the family is on its way, if it made that edit without having the family.
 
 // opForward holds the place of an op that has gone on to another space.
 const opForward = "forward"
@@ -306,7 +306,7 @@ func (j *journeys) join(f *family) {
 	last := map[[2]string]*edit{} // by author and id
 	for _, s := range f.stays {
 		for _, real := range s.edits {
-			p := &place{Logged: real.Logged, part: real.part}
+			p := &place{Logged: real.Logged, part: real.part, in: real.in}
 			if p.Position = uint64(len(f.log)) + 1; real.applied() {
 				p.Ops, _ = json.Marshal(j.opsIn(f, j.ops[real]))
 			}
@@ -378,21 +378,31 @@ func (p *place) onlyForwards() bool {
 	return len(ops) > 0 && !slices.ContainsFunc(ops, func(op Op) bool { return op.Op != opForward })
 }
 
-// wasPendingFor reports whether a device still showed an edit as its own when it made a later one. If the two are of
-// different launches, the later can name the earlier only then. Otherwise they are as two devices' edits.
-func (e *edit) wasPendingFor(later *edit) bool {
-	return e.Space == later.Space && e.place.Position > later.Seen
+// wasShownTo reports whether a device still showed an edit as its own when it made a later one, which is a family's part.
+// If it did not, they are as two devices' edits. Whether one from another space was on show is for the later edit to say.
+func (e *edit) wasShownTo(later *edit) bool {
+	if e.Launch == 0 || e.Space == later.Space && (e.Launch == later.Launch || e.place.Position > later.made.Seen) {
+		return true
+	}
+	return slices.ContainsFunc(decodeOps(later.Ops), func(op Op) bool {
+		return slices.ContainsFunc(later.Over[op.ID], func(id EditID) bool { return id.Writer() == e.Writer() && id.Seq >= e.Seq })
+	})
 }
 
-// isOwn reports whether two places of a family's log are of one device, which had not forgotten the first. It
-// may be told of a conflict between them, but need not be.
-func (r *replay) isOwn(earlier, later *place) bool {
-	return r.moved && earlier.edit != nil && later.edit != nil && earlier.Author == later.Author &&
-		!r.authors[later.Author].diverged(earlier.edit, later.edit)
+// isOtherCopy reports whether a device sent an edit and the one at a place to different spaces.
+func (r *replay) isOtherCopy(p *place, e *edit) bool {
+	return r.moved && e.Launch != 0 && p.edit != nil && p.edit.Space != e.Space
+}
+
+// hears reports whether a device follows the space in which a conflict came about.
+func (r *replay) hears(device string, o *collision) bool {
+	a, later := r.authors[device], r.log[max(o.Lost.Position, o.Won.Position)-1]
+	return a.settled != nil && a.settled.Kept != nil && slices.ContainsFunc(r.spaces[later.in].reads, func(rd *read) bool { return rd.Author == device })
 }
 
 // shareReads gives each family the reads of it, and checks that no space shows a record that it does not hold.
 func (j *journeys) shareReads(s *space) {
+	due := map[withholding]*read{}
 	for _, rd := range s.reads {
 		if rd.Collection == "" || rd.CursorAfter != 0 || rd.Cursor > s.audit.Head {
 			continue
@@ -412,9 +422,18 @@ func (j *journeys) shareReads(s *space) {
 			f := j.familyOf(name)
 			part := *rd
 			part.Cursor, part.made = f.seenOf(s.name, rd.Cursor), 0
-			switch at := f.stayAt(s.name, rd.Cursor); {
-			case j.wasOnItsWay(f, rd):
-			case at != nil && rd.Cursor < at.to:
+			at, onItsWay := f.stayAt(s.name, rd.Cursor), j.onItsWay(f, rd)
+			isHere := at != nil && rd.Cursor < at.to
+			switch {
+			case isHere && len(shown[name]) == 0 && j.mayWithhold(due, at, rd, len(onItsWay) > 0):
+			case slices.ContainsFunc(onItsWay, func(e *edit) bool { return !isHere || f.seenOf(e.Space, e.Seen) == 0 || f.partOf(e) == nil }):
+			case isHere:
+				if len(shown[name]) > 0 {
+					due[withholding{rd.Author, at}] = rd
+				}
+				for _, e := range onItsWay {
+					part.onItsWay = append(part.onItsWay, f.partOf(e))
+				}
 				part.Records, _ = json.Marshal(shown[name])
 				f.reads = append(f.reads, &part)
 			case len(shown[name]) > 0:
@@ -424,10 +443,37 @@ func (j *journeys) shareReads(s *space) {
 	}
 }
 
-// wasOnItsWay reports whether a device may have been showing an edit to a family that its copy did not hold.
-func (j *journeys) wasOnItsWay(f *family, rd *read) bool {
-	if rd.Author == "" {
+// A withholding names a device, and a stay that it may not show at once.
+type withholding struct {
+	device string
+	*stay
+}
+
+// mayWithhold reports whether a device's read may lack a family that has arrived. It may not if it follows a sync that began
+// after the arrival. Nor may it once the device has shown the family, unless the device has since been put back to an old copy, or
+// has an edit on its way, which a download may hold or not.
+func (j *journeys) mayWithhold(shown map[withholding]*read, at *stay, rd *read, onItsWay bool) bool {
+	if rd.Author == "" || at.from == 0 {
 		return false
+	} else if arrival := j.moving[at.space].log[at.from-1]; !rd.Local && arrival.part == rd.part && arrival.Time != 0 && arrival.Time < rd.Start {
+		return false
+	}
+	before := shown[withholding{rd.Author, at}]
+	return before == nil || onItsWay || j.authors[rd.Author].forgot(before.End, rd.launches)
+}
+
+// partOf returns an edit as the family's log has it, or nil.
+func (f *family) partOf(e *edit) *edit {
+	if i := slices.IndexFunc(f.byAuthor[e.Author], func(part *edit) bool { return part.made == e }); i >= 0 {
+		return f.byAuthor[e.Author][i]
+	}
+	return nil
+}
+
+// onItsWay returns, in order, a device's edits to a family that it may have been showing although its copy did not hold them.
+func (j *journeys) onItsWay(f *family, rd *read) []*edit {
+	if rd.Author == "" {
+		return nil
 	}
 	a := j.authors[rd.Author]
 	if a.touches == nil {
@@ -438,11 +484,13 @@ func (j *journeys) wasOnItsWay(f *family, rd *read) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(a.touches[f.name], func(e *edit) bool {
-		settled := e.verdict != nil && e.verdict.Time < rd.Start && !a.forgot(e.verdict.Time, rd.launches) &&
-			(e.rejected() || e.Space != rd.Space || e.place != nil && e.place.Position <= rd.Cursor)
+	return slices.DeleteFunc(slices.Clone(a.touches[f.name]), func(e *edit) bool {
+		refused := e.verdict != nil && e.verdict.Time < rd.Start && !a.forgot(e.verdict.Time, rd.launches) && e.rejected()
 		held := e.place != nil && e.Space == rd.Space && e.place.Position <= rd.Cursor && len(e.forwarded) == 0
-		return e.Start < rd.End && !settled && !held
+		if part := f.partOf(e); part != nil && part.place.Position <= f.seenOf(rd.Space, rd.Cursor) {
+			held = true
+		}
+		return e.Start >= rd.End || refused || held || a.forgot(e.Start, rd.launches) && f.seenOf(rd.Space, rd.Cursor) > 0
 	})
 }
 

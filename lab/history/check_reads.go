@@ -116,7 +116,7 @@ func (r *replay) pendingOf(rd *read) (pending []*edit) {
 	a, table := r.authors[rd.Author], r.versions.latest().Version(rd.Version).Table(rd.Collection)
 	// No record shows anything of another in its own table.
 	mayShow := func(op reference.Op) bool { return rd.ID == "" || op.Table != table.Slot || op.ID == rd.ID }
-	for _, e := range r.byAuthor[rd.Author][:rd.made] {
+	for _, e := range slices.Concat(r.byAuthor[rd.Author][:rd.made], rd.onItsWay) {
 		switch v := e.verdict; {
 		case e.place != nil && e.place.Position <= r.position:
 		case e.place == nil && e.Unsure, a.forgot(e.Start, rd.launches):

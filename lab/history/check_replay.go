@@ -105,15 +105,7 @@ func (r *replay) step(p *place) {
 		return s.Position == p.Position || !r.unseen(r.log[s.Position-1], p.Seen, p.Author, p.edit)
 	}
 	from := r.origin(p.stamp(), p.Seen, p.Revision, saw)
-	from.Elsewhere = func(op reference.Op, s reference.Stamp) bool {
-		if !r.moved || p.Via == "" || p.Via == p.Space || s.Position <= p.Seen || s.Position == p.Position || p.edit == nil || p.Launch == 0 || s.Launch != p.Launch {
-			return false
-		}
-		other := r.log[s.Position-1].edit
-		return other != nil && other.Space != p.edit.Space && r.followsOwn(cmp.Or(p.edit.made, p.edit), op.ID)
-	}
 	for _, conflict := range r.state.Apply(t, logged, from) {
-		conflict.Required = conflict.Required && !r.isOwn(r.log[conflict.Lost.Position-1], p)
 		r.possible = append(r.possible, collision{Conflict: conflict})
 	}
 	for _, op := range logged {
@@ -147,15 +139,6 @@ func (r *replay) loggedAsWritten(e *edit, p *place, made, logged []reference.Op)
 			}
 		}
 		return reflect.DeepEqual(sent, logged) || reflect.DeepEqual(bare, logged) && r.mayBeVoid(cmp.Or(e.made, e), made.ID)
-	})
-}
-
-// followsOwn reports whether, when a device made e, it can have been showing an edit of its own to the same record.
-func (r *replay) followsOwn(e *edit, id string) bool {
-	own := r.spaces[e.Space].byAuthor[e.Author]
-	return e.Unsure || slices.ContainsFunc(own[:slices.Index(own, e)], func(earlier *edit) bool {
-		over := earlier.place != nil && earlier.place.Position <= e.Seen
-		return !over && slices.ContainsFunc(decodeOps(earlier.Ops), func(op Op) bool { return op.ID == id })
 	})
 }
 

@@ -2,7 +2,7 @@ package history
 
 import "github.com/shapeshift-sync/shapeshift/model/lens"
 
-// This file alone imports package lens, and only for the plain types that clients hold.
+// This file alone imports package lens, and only for the plain types that clients hold, and the way that they are numbered.
 
 // Ops converts ops as the client and the HTTP interface name them.
 func Ops(named []lens.NamedOp) (ops []Op) {
@@ -19,4 +19,19 @@ func ConflictOf(space string, c lens.NamedConflict) Conflict {
 		found.Value, found.Omitted = c.Lost.Value, c.Lost.Omitted
 	}
 	return found
+}
+
+// Over converts the edits that each op of a device's edit follows. The device writes to the spaces given.
+func Over(e *Edit, follows []lens.Follows, spaces []string) map[string][]EditID {
+	over := map[string][]EditID{}
+	for i, op := range e.Ops {
+		for f := range follows[i].All {
+			for _, space := range spaces {
+				if seq := lens.Untag(f.Launch, f.Seq); f.Launch != 0 && lens.Retag(f.Launch, seq, space, e.Space) == f.Seq {
+					over[op.ID] = append(over[op.ID], EditID{space, e.Author, f.Launch, seq})
+				}
+			}
+		}
+	}
+	return over
 }

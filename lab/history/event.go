@@ -58,6 +58,9 @@ type Edit struct {
 	Ops     []Op   `json:"ops"`
 	Seen    uint64 `json:"seen,omitempty"` // the last position that its client had seen
 	Start   Time   `json:"start"`          // before the edit could have left the client
+	// Over has the device's earlier edits that this one names as having been on show, by the id of the record.
+	// Each stands for its launch's edits to its space up to that one. They matter only if records move.
+	Over map[string][]EditID `json:"over,omitempty"`
 	// Unsure is set if the device died or failed while saving the edit, so that it may not exist.
 	Unsure bool `json:"unsure,omitempty"`
 	// Expect is the ground on which the client provoked a rejection, where the ops do not show it:

@@ -59,6 +59,8 @@ type (
 		part     int
 		made     int // how many edits its device had made in the space
 		launches int // how many times its device had been launched
+		// onItsWay has, in the read of a family, the device's edits that its copy did not hold.
+		onItsWay []*edit
 	}
 )
 

@@ -109,25 +109,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 // overwrites reports whether the write sets the slot of c, directly or through lenses.
 func (w *write) overwrites(c *Cell) bool { return w.slot.sets(w.Translator.slot(c.Slot)) }
 
-func (w *write) saw(s *Stamp) bool { return w.from.saw(s, w.op.Follows) && !w.bypassed(s) }
-
-// bypassed reports whether the write replaces one that its own device made to another space's copy of the record.
-//
-// Suppose that Ana's tablet holds a job in both its old space and its new one. She adds to a set in the new copy, which has
-// Bo's additions, and then in the old, which has neither. Normally her base makes that merge. But if it has been dropped,
-// because she wrote on top of a rejected edit, her value replaces the set, and that must be a conflict.
-func (w *write) bypassed(s *Stamp) bool {
-	tag := w.from.Seq / seqSpan
-	if tag == 0 || w.from.Launch == 0 || s.Position <= w.from.Seen || s.Launch != w.from.Launch || s.Seq/seqSpan == tag {
-		return false
-	}
-	for e := range w.op.Follows.All {
-		if e.Shown {
-			return !slices.ContainsFunc(w.op.Sets, func(set Set) bool { return set.Base != "" })
-		}
-	}
-	return false
-}
+func (w *write) saw(s *Stamp) bool { return w.from.saw(s, w.op.Follows) }
 
 // rivals reports whether the write overwrites, in c, something that its author may not have seen. A
 // device's own cell counts if it was merged, since the device may only know it as it was written. It also

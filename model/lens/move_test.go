@@ -37,3 +37,34 @@ func TestAnOpFollowsOnlyTheEditsOfItsOwnSpace(t *testing.T) {
 		}
 	}
 }
+
+// A tablet holds a ticket in its old space and in its new one, and adds a part through each. The array has no rule, so the
+// two writes merge only by the list that it has since become, and only if the second is known not to have seen the first.
+func TestAWriteThroughOneCopyDoesNotReplaceOneThroughAnother(t *testing.T) {
+	translator := must.Get(lens.New(must.Get(migration.Catalog("../../lab/audit/second/migrations"))))
+	state, skus := lens.NewState(translator), func(names ...string) map[string]any {
+		parts := []any{}
+		for _, name := range names {
+			parts = append(parts, map[string]any{"sku": name})
+		}
+		return map[string]any{"parts": parts}
+	}
+	created := skus("first")
+	created["title"] = "ticket"
+	for i, edit := range []struct {
+		op        string
+		set, base map[string]any
+		sentTo    string
+	}{
+		{"create", created, nil, "new:crew"},
+		{"update", skus("first", "old"), skus("first"), "old:crew"},
+		{"update", skus("first", "new"), skus("first"), "new:crew"},
+	} {
+		ops := must.Get(translator.Resolve(3, []lens.NamedOp{{Op: edit.op, Collection: "tickets", ID: "x", Set: edit.set, Base: edit.base}}))
+		stamp := lens.Stamp{Position: uint64(i + 1), Version: 3, Launch: 1, Seq: lens.Retag(1, uint64(i+1), edit.sentTo, "new:crew")}
+		state.Apply(ops, &lens.Origin{Stamp: stamp, Seen: uint64(min(i, 1)), Revision: 4})
+	}
+	if got, _ := state.Get(3, "tickets", "x"); len(got["parts"].([]any)) != 3 {
+		t.Errorf("the parts are %v", got["parts"])
+	}
+}

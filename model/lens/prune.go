@@ -28,6 +28,7 @@ func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts
 		*r = Record{}
 	case Arrive:
 		*r = *op.Carried.Clone()
+		r.Arrived = from.Position
 	case Refuse:
 		return refusal(r, op, from, conflicts)
 	}

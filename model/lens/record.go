@@ -101,7 +101,9 @@ type Cell struct {
 type Record struct {
 	// Born is the position of the edit that created the record, times MaxOps, plus the index of the
 	// op. It orders list items that nobody has placed. It is 0 until the record is created.
-	Born    uint64
+	Born uint64
+	// Arrived is the position at which the record moved into its space, or 0 if it was created there.
+	Arrived uint64
 	Deleted bool
 	// Deletion is the stamp of the delete, for as long as the record is deleted.
 	Deletion Stamp

@@ -43,7 +43,10 @@ type Origin struct {
 // server, or it was one of the device's own pending edits.
 //
 // A device's id alone cannot show the second, because a copy of the device's storage has the same
-// id. A launch's earlier edits are surely its own, and the op names those of any other launch or tab.
+// id. A launch's earlier edits to the same space are surely its own, and the op names those of any other launch or tab.
+//
+// It also names those that went to another space. Suppose that Ana adds a part to a job in its old space, and then adds
+// one in its new space, whose copy on her tablet does not show the first. The second write must not replace the first.
 func (o *Origin) saw(write *Stamp, follows Follows) bool {
 	if write.Position <= o.Seen {
 		return true
@@ -56,7 +59,7 @@ func (o *Origin) saw(write *Stamp, follows Follows) bool {
 			return true
 		}
 	}
-	return write.Launch == o.Launch
+	return write.Launch == o.Launch && (o.Launch == 0 || write.Seq/seqSpan == o.Seq/seqSpan)
 }
 
 // MaxFollows is how many pending edits one op may name.

@@ -100,7 +100,9 @@ func (s *State) ApplyOp(op *Op, index int, from *Origin, conflicts []Conflict) [
 		s.Put(op.Table, op.ID, nil)
 		return conflicts
 	case Arrive:
-		s.Put(op.Table, op.ID, op.Carried.Clone())
+		r := new(Record)
+		s.translator.Apply(r, op, index, from, nil)
+		s.Put(op.Table, op.ID, r)
 		return conflicts
 	case Forward, Erase:
 		return conflicts

@@ -6,7 +6,11 @@ import (
 
 // AppendRecord appends the body of a record.
 func AppendRecord(b []byte, record *lens.Record) []byte {
-	if b = AppendBool(AppendUint(b, record.Born), record.Deleted); record.Deleted {
+	state := 2 * record.Arrived
+	if record.Deleted {
+		state++
+	}
+	if b = AppendUint(AppendUint(b, record.Born), state); record.Deleted {
 		b = appendStamp(b, &record.Deletion)
 	}
 	return appendCells(b, record.Cells)
@@ -15,7 +19,8 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 // DecodeRecord replaces record with the one in body, reusing the memory of its cells.
 func DecodeRecord(body string, record *lens.Record) error {
 	r := NewReader(body)
-	*record = lens.Record{Born: r.Uint(), Deleted: r.Bool(), Cells: record.Cells[:0]}
+	born, state := r.Uint(), r.Uint()
+	*record = lens.Record{Born: born, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
 	if record.Deleted {
 		record.Deletion = readStamp(&r)
 	}

@@ -133,6 +133,7 @@ func (f *follower) catchUp() error {
 		f.question.After, f.left = answer.Body.Through, f.left-len(answer.Body.Cursors)
 		f.question.AfterTime, f.revision = 0, answer.Revision // only the caller's cursor needs checking
 		if end = cmp.Or(end, answer.Head.Position); f.question.After >= end {
+			f.question.Following = true
 			break
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	pullsPerConnection = 4
 	// pullRetry is the pause after a pull has failed.
 	pullRetry = 200 * time.Millisecond
+	// firstMoveWait is the first pause of a Sync that waits for a move. It doubles up to pullRetry.
+	firstMoveWait = 10 * time.Millisecond
 	// maxResumeBytes is more than any token that a shard gives out.
 	maxResumeBytes = 1024
 )
@@ -211,32 +213,48 @@ func (f *follow) catchUp() {
 		// The first page is a linearizable read that starts after this Sync arrived, so its head
 		// covers all that the Sync asks for.
 		sync := c.syncAsked
-		goal, ok := f.pull()
-		for ok && (f.next.Resume != "" || f.next.Cursor < goal) {
-			_, ok = f.pull()
+		move, ok := f.level()
+		if ok && !f.caughtUp {
+			f.enqueue(encode(&wire.CaughtUp{Space: f.next.Space, Cursor: f.next.Cursor}))
+			f.caughtUp = true
+		}
+		// A record that is moving may be out of date here, so a Sync waits until it has left or has been
+		// refused. No edit that follows a later move was acknowledged before the Sync arrived (P2).
+		for now, wait := move, firstMoveWait; ok && move != 0 && now == move && f.synced < sync; wait = min(2*wait, pullRetry) {
+			c.mu.Unlock()
+			time.Sleep(wait)
+			c.mu.Lock()
+			now, ok = f.level()
 		}
 		if !ok {
 			return
 		}
-		if !f.caughtUp {
-			f.enqueue(encode(&wire.CaughtUp{Space: f.next.Space, Cursor: f.next.Cursor}))
-		}
-		f.caughtUp, f.synced, f.next.AtLeader = true, sync, false
+		f.synced, f.next.AtLeader = sync, false
 		c.answerSync()
 	}
 	f.pulling = false
 }
 
-// pull queues the next page for the device, and returns the head at the time. It keeps trying, and
+// level pulls as far as the head that its first page finds, and returns the move that was under way then, if
+// one was. It fails only if the feed has ended. The caller holds conn.mu.
+func (f *follow) level() (move uint64, ok bool) {
+	goal, move, ok := f.pull()
+	for ok && (f.next.Resume != "" || f.next.Cursor < goal) {
+		_, _, ok = f.pull()
+	}
+	return move, ok
+}
+
+// pull queues the next page for the device, and returns the head and the move at the time. It keeps trying, and
 // fails only if the feed has ended. The caller holds conn.mu.
-func (f *follow) pull() (head uint64, ok bool) {
+func (f *follow) pull() (head, move uint64, ok bool) {
 	c := f.conn
 	for {
 		for (c.queued >= roomyBytes || c.pulls >= pullsPerConnection) && !c.closing && !f.left {
 			c.roomy.Wait()
 		}
 		if c.closing || f.left {
-			return 0, false
+			return 0, 0, false
 		}
 		c.pulls++
 		page, err := f.fetchAfforded()
@@ -268,7 +286,7 @@ func (f *follow) pull() (head uint64, ok bool) {
 		c.settle()
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)
 		f.next.Snapshot, f.next.Tail, f.next.Time = false, false, 0
-		return page.Head, true
+		return page.Head, page.Move, true
 	}
 }
 

@@ -45,6 +45,9 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		room.take(s.write(&change))
 		stretch.Cursors = append(stretch.Cursors, cursor)
 	}
+	if stretch.Through == s.Head() && !s.Following {
+		s.noteMove()
+	}
 	return stretch, nil
 })
 

@@ -58,6 +58,8 @@ type Question struct {
 	Epoch uint64
 	// AsJSON asks for the body as the answer's bytes, for an asker that only passes it on.
 	AsJSON bool
+	// Following says that the asker has been level with the log before, and now only waits for more of it.
+	Following bool `json:",omitempty"`
 	// Edit is that which [Lower] is to resolve.
 	Edit *NamedEdit
 	// Uncursored is the edits that [Sighted] is to look at.

@@ -63,6 +63,9 @@ type Pulled struct {
 	Stranger bool
 	// AskLeader says that the device needs a download, and that a follower has therefore sent nothing.
 	AskLeader bool
+	// Move is the position at which the space began a move that it has yet to finish, or 0. The other space may
+	// have taken edits to what is moving already.
+	Move uint64
 }
 
 // appendTo ends an answer that begins with its frames, which are then never copied: it appends the
@@ -70,7 +73,7 @@ type Pulled struct {
 func (p *Pulled) appendTo(frames []byte) []byte {
 	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(frames, p.Revision), p.Head), p.Forked)
 	b = wire.AppendBool(wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume), p.Stranger)
-	b = wire.AppendBool(b, p.AskLeader)
+	b = wire.AppendUint(wire.AppendBool(b, p.AskLeader), p.Move)
 	return binary.BigEndian.AppendUint32(b, uint32(len(frames)))
 }
 
@@ -82,7 +85,7 @@ func DecodePulled(encoded []byte) (Pulled, error) {
 	}
 	frames := encoded[:binary.BigEndian.Uint32(encoded[end:])]
 	r := wire.NewReader(wire.Freeze(encoded[len(frames):end]))
-	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Bool(), r.Bool()}
+	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Bool(), r.Bool(), r.Uint()}
 	return p, r.Done()
 }
 
@@ -93,6 +96,7 @@ func (v *View) pull(p *Pull) []byte {
 	forked, unsure := v.checkCursor(p)
 	answer := Pulled{Revision: v.reader.translator.Catalog().Revision(), Head: v.head, Forked: forked, Cursor: p.Cursor}
 	answer.Stranger = p.Writes && p.Subject != "" && !v.Knows(p.Subject)
+	_, answer.Move = v.Leaving()
 	var frames []byte
 	switch whole := p.Snapshot || unsure || p.Cursor > v.head || p.Resume != ""; {
 	case p.Tail:

@@ -21,6 +21,7 @@ import { READERS, REJECTED, SIGN_OUTS } from "./store/layout.js";
 import { undecided } from "./store/queue.js";
 import { removeReader, signIn } from "./store/readers.js";
 import type { Store } from "./store/store.js";
+import { withheld } from "./sync/arrivals.js";
 import { Credentials, type TokenSource } from "./sync/credentials.js";
 import { Link } from "./sync/link.js";
 import { askToMove } from "./sync/moves.js";
@@ -283,7 +284,6 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       await this.editor.saved();
       const last = numbered(device(this.store.rows).edits);
       const [{ rows }, rejections] = [this.store, this.store.rows.all(REJECTED).size];
-      const { forwarded } = device(rows);
       let passed = this.link.sync(); // beside the edits, and not a round trip after them
       await this.until(() => {
         const [front] = undecided(rows, (user ||= this.user));
@@ -299,10 +299,15 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
         );
       };
       await this.until(level);
-      // Nor does an edit that has followed its record say where it is in the other space's log.
-      if (device(rows).forwarded === forwarded) return;
-      passed = this.link.sync();
-      await this.until(level);
+      const arrivals = withheld(rows, this.spaces);
+      await this.until(() => {
+        const { denied = {} } = this.link.report;
+        const still = withheld(
+          rows,
+          this.spaces.filter((space) => !(space in denied)),
+        );
+        return !arrivals.some((key) => still.includes(key));
+      });
     })();
     done.catch(() => {}); // a caller that has stopped waiting should not crash when the app closes
     return done;

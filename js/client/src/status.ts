@@ -5,6 +5,7 @@ import { DAMAGED, device, QUEUE, SPACES } from "./store/layout.js";
 import type { Lenses } from "./store/lenses.js";
 import { isOwn, undecided } from "./store/queue.js";
 import type { Rows } from "./store/rows.js";
+import { withheld } from "./sync/arrivals.js";
 import type { Report } from "./sync/peers.js";
 import type { Details, Status, StorageProblem } from "./types.js";
 
@@ -41,7 +42,8 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
     return { status: "held", reason };
   }
   if (catalog.withdrawn.has(version)) return { status: "withdrawn" };
-  return { status: isCaughtUp(situation) && !front && !saving ? "synced" : "syncing" };
+  const isWhole = isCaughtUp(situation) && withheld(rows, report.caughtUp ?? []).length === 0;
+  return { status: isWhole && !front && !saving ? "synced" : "syncing" };
 }
 
 export function isCaughtUp({ rows, report, spaces, indexing }: Situation): boolean {

@@ -2,7 +2,7 @@
 
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch, until } from "./support/device.js";
+import { launch } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
@@ -48,34 +48,76 @@ test("a job leaves one crew for another, and the first crew's offline work follo
   expect(cleo.inspections.list()).toEqual(await cluster.records(south, 5));
 });
 
-test("a device that follows both spaces shows its pending edit in the new one", async () => {
-  const [north, south] = ["north:two", "south:two"];
-  const quarantine = (quarantined: boolean) =>
-    fetch(`${cluster.url}/v1/admin/spaces/${north}/quarantine`, {
-      method: "POST",
-      body: JSON.stringify({ quarantined }),
-    });
-  const [ana, office] = [await device(1, north, south), await device(1, north)];
+const quarantine = (space: string, quarantined: boolean) =>
+  fetch(`${cluster.url}/v1/admin/spaces/${space}/quarantine`, {
+    method: "POST",
+    body: JSON.stringify({ quarantined }),
+  });
+
+/** Ana follows two spaces, and is offline with the job x in the first. */
+async function twoCrews(name: string) {
+  const [north, south] = [`north:${name}`, `south:${name}`];
+  const [ana, office] = [await device(1, north, south), await device(1, north, south)];
   const there = ana.db.space(south).inspections;
   await ana.inspections.create({ id: "x", title: "Pump" });
   await there.create({ id: "y", title: "Valve" });
   await ana.db.synced();
   ana.db.disconnect();
-  const { verdict } = await ana.inspections.update("x", { notes: "Leaks", photos: [{ url: "1" }] });
-  await office.inspections.move("x", south);
+  const shows = (jobs: typeof there, id: string, title?: string) =>
+    new Promise<void>((resolve) =>
+      jobs.watchOne(id, (job) => job && (!title || job.title === title) && resolve()),
+    );
+  return { north, south, ana, office, there, shows };
+}
 
-  const shown: unknown[] = [];
-  there.watchOne("x", (job) => job && shown.push([job.notes, (job.photos as unknown[]).length]));
-  await quarantine(true); // so that the edit stays pending while the record arrives
+test.each(["moves", "moves away and back"])(
+  "a job that %s shows the device's pending edits, which a new one follows",
+  async (way) => {
+    const { north, south, ana, office, there, shows } = await twoCrews(way.replaceAll(" ", "-"));
+    const blocked = `${north}-blocked`;
+    await office.db.space(blocked).inspections.create({ title: "Other" });
+    await office.db.synced();
+    await quarantine(blocked, true); // so that the edits behind this one stay pending
+    await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
+    const late = await ana.inspections.update("x", { notes: "Leaks", photos: [{ url: "1" }] });
+    await office.inspections.move("x", south);
+    const [end, jobs, other] =
+      way === "moves" ? [south, there, ana.inspections] : [north, ana.inspections, there];
+    if (end === north) await office.db.space(south).inspections.move("x", north);
+    await office.db.space(end).inspections.update("x", { title: "Moved" });
+    await office.db.synced();
+
+    const shown = new Set<string>();
+    jobs.watchOne("x", (job) => job && shown.add(`${job.notes} ${(job.photos as []).length}`));
+    ana.db.connect();
+    await shows(jobs, "x", "Moved");
+    expect(ana.db.pending).toHaveLength(2);
+    await jobs.update("x", { notes: "Leaks badly" });
+    await quarantine(blocked, false);
+    ana.db.reconnect();
+    await ana.db.synced();
+    expect(await late.verdict).toEqual({ status: "applied" });
+    expect([...shown]).toEqual(["Leaks 1", "Leaks badly 1"]);
+    expect(jobs.list()).toEqual(await cluster.records(end, 1));
+    expect([other.get("x"), ana.db.conflicts]).toEqual([undefined, []]);
+  },
+);
+
+test("a device shows one copy of a job that arrives before it has left", async () => {
+  const { north, south, ana, office, there, shows } = await twoCrews("slow");
+  await office.inspections.move("x", south);
+  await office.db.space(south).inspections.create({ id: "later", title: "After the move" });
+  await office.db.synced();
+  await quarantine(north, true); // which holds its feed back
   ana.db.connect();
-  await new Promise<void>((resolve) => there.watchOne("x", (job) => job && resolve()));
-  expect(ana.db.pending).toHaveLength(1);
-  await quarantine(false);
+  await shows(there, "later");
+  expect(there.get("x")).toBeUndefined();
+  await ana.inspections.update("x", { notes: "Leaks" });
+
+  const shown = new Set<unknown>();
+  there.watchOne("x", (job) => job && shown.add(job.notes).add(ana.inspections.get("x")));
+  await quarantine(north, false);
   ana.db.reconnect();
-  await until(ana.db, () => ana.db.pending.length === 0);
   await ana.db.synced();
-  expect(await verdict).toEqual({ status: "applied" });
-  expect(shown[0]).toEqual(["Leaks", 1]);
-  expect(there.list()).toEqual(await cluster.records(south, 1));
-  expect(ana.inspections.list()).toEqual([]);
+  expect([...shown]).toEqual(["Leaks", undefined]);
 });

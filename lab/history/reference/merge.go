@@ -20,10 +20,7 @@ const maxContested = 32
 // An Origin is an edit's stamp, and what was known when it was made and when it was logged.
 type Origin struct {
 	Stamp
-	// Elsewhere, if set, reports whether an unseen write is of the same launch, but was sent to another space.
-	// An op that has lost all its bases on the way to its record's new space may conflict with that.
-	Elsewhere func(Op, Stamp) bool
-	Seen      uint64
+	Seen uint64
 	// Saw reports whether the author had seen the write with this stamp.
 	Saw func(Stamp) bool
 	// Head and Latest are the catalog's, at the edit's place in the log.

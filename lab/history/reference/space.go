@@ -185,11 +185,6 @@ func (s *Space) deletedAncestor(v *schema.Version, table *schema.Table, r *recor
 func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Conflict) {
 	for i, op := range ops {
 		r := s.begin(t, op, i, from)
-		from := from
-		if whole := from; from.Elsewhere != nil && !slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != nil }) {
-			from = new(*whole)
-			from.Saw = func(s Stamp) bool { return whole.Saw(s) && !whole.Elsewhere(op, s) }
-		}
 		for _, set := range op.Sets {
 			m := r.join(t, op.Table, set, from)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost

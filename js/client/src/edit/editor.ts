@@ -167,7 +167,7 @@ export class Editor {
       build((ops, seen = Infinity) => {
         if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
         if (ops.length > 0) check(shown, ops);
-        shown.layer.seen = Math.min(shown.layer.seen, seen);
+        shown.layer.seen = Math.min(shown.layer.seen, seen, views.seenBy(space, ops));
         shown.view.extend(shown.layer, ops);
         shown.view.refresh();
       });

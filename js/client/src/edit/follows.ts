@@ -11,12 +11,16 @@ import {
   DELETE,
   MAX_FOLLOWS,
   repeated,
+  SEQ_SPAN,
+  type Follows,
   type Op,
   type Slot,
   type Translator,
 } from "../lens/index.js";
+import { encodeUtf8 } from "../platform.js";
 import { device, numbered, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import type { Readable } from "../store/rows.js";
+import { checksum } from "../wire/pages.js";
 
 /** For each op of an edit, the queued edits that it follows, and whether their writes were on show. */
 export type Followed = Map<QueuedEdit, boolean>[];
@@ -43,20 +47,24 @@ export class PendingWrites {
     }
     return edit.ops.map((op, i) => {
       const followed = new Map(found[i]);
-      const follow = (keys: Iterable<string>, lastIsShown: boolean) => {
-        const edits = [...keys].flatMap((key) => rows.get(QUEUE, key) ?? []);
-        for (const e of edits)
-          followed.set(e, followed.get(e) || (lastIsShown && e === edits.at(-1)));
-      };
-      // A delete hides the records below its own as well, so it follows all that is pending.
-      if (op.kind === DELETE) follow(this.launches.get(edit.space)?.values() ?? [], false);
-      for (const [slot, keys] of this.writers.get(`${edit.space} ${op.table} ${op.id}`) ?? []) {
-        const replacing = op.sets.filter((set) => reader.marks(set.slot, slot));
-        if (replacing.length > 0)
-          follow(
-            keys.values(),
-            replacing.some((set) => set.base),
-          );
+      for (const [space, launches] of this.launches) {
+        // An edit to another space counts only if it is shown here, and that space alone can tell if it is rejected.
+        const isHome = space === edit.space;
+        const follow = (keys: Iterable<string>, lastIsShown: boolean) => {
+          const edits = [...keys].flatMap((key) => rows.get(QUEUE, key) ?? []);
+          for (const e of edits.filter((e) => isHome || e.over?.[edit.space]))
+            followed.set(e, followed.get(e) || (isHome && lastIsShown && e === edits.at(-1)));
+        };
+        // A delete hides the records below its own as well, so it follows all that is pending.
+        if (op.kind === DELETE && isHome) follow(launches.values(), false);
+        for (const [slot, keys] of this.writers.get(`${space} ${op.table} ${op.id}`) ?? []) {
+          const replacing = op.sets.filter((set) => reader.marks(set.slot, slot));
+          if (replacing.length > 0 || (op.kind === DELETE && !isHome))
+            follow(
+              keys.values(),
+              replacing.some((set) => set.base),
+            );
+        }
       }
       return followed;
     });
@@ -76,12 +84,18 @@ export class PendingWrites {
   }
 }
 
+/** Outside the space that it was sent to, an edit's number has this many times SEQ_SPAN added. */
+const tagOf = (space: string) => 1 + (checksum(encodeUtf8(space)) % (2 ** 20 - 1));
+
 /** Returns the ops of an edit of this launch, each naming the edits that it follows. */
 export function following(edit: WrittenEdit, launch: number, followed: Followed): Op[] {
   return edit.ops.map((op, i) => {
     const follows = [...followed[i]]
-      .filter(([queued, shown]) => shown || queued.launch !== launch)
-      .map(([e, shown]) => [e.launch === launch ? 0 : e.launch, e.seq, shown] as const)
+      .flatMap(([e, shown]): Follows => {
+        if (e.space !== edit.space) return [[e.launch, e.seq + tagOf(e.space) * SEQ_SPAN, false]];
+        if (e.launch !== launch) return [[e.launch, e.seq, shown]];
+        return shown ? [[0, e.seq, shown]] : [];
+      })
       .concat(repeated(op))
       .slice(-MAX_FOLLOWS);
     return follows.length > 0 ? { ...op, follows } : op;

@@ -38,18 +38,16 @@ export interface Conflict {
  * or it was one of the device's own pending edits.
  *
  * A device's id alone cannot show the second, because a copy of the device's storage has the same
- * id. A launch's earlier edits are surely its own, and the op names those of any other launch or tab.
+ * id. A launch's earlier edits to the same space are surely its own. The op names those of any other
+ * launch or tab, and those that went to another space, since this copy of the record may not have shown them.
  */
 export function saw(from: Stamp & { seen: number }, write: Stamp, follows: Follows = []): boolean {
   if (write.position <= from.seen) return true;
   if (write.subject !== from.subject || write.author !== from.author) return false;
-  if (write.launch === from.launch) return true;
+  const sameSpace = (seq: number) => seq - (seq % SEQ_SPAN) === write.seq - (write.seq % SEQ_SPAN);
+  if (write.launch === from.launch && (!from.launch || sameSpace(from.seq))) return true;
   return follows.some(
-    ([launch, seq]) =>
-      launch > 0 &&
-      launch === write.launch &&
-      seq >= write.seq &&
-      seq - write.seq <= seq % SEQ_SPAN,
+    ([launch, seq]) => launch > 0 && launch === write.launch && seq >= write.seq && sameSpace(seq),
   );
 }
 

@@ -8,15 +8,7 @@
 
 import { equal } from "../data.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
-import {
-  makeCell,
-  OVERWRITE,
-  saw,
-  SEQ_SPAN,
-  stampOf,
-  unmarked,
-  type Conflict,
-} from "./conflict.js";
+import { makeCell, OVERWRITE, saw, stampOf, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
@@ -99,16 +91,7 @@ class Write {
   }
 
   private saw(stamp: Stamp | undefined): boolean {
-    return !stamp || (saw(this.from, stamp, this.op.follows) && !this.bypassed(stamp));
-  }
-
-  /** Reports whether the write has lost its base, and meets one that its device made to another space's copy. */
-  private bypassed({ position, launch, seq }: Stamp): boolean {
-    const { from, op } = this;
-    const tag = Math.floor(from.seq / SEQ_SPAN);
-    if (!tag || !launch || launch !== from.launch || position <= from.seen) return false;
-    const isVoid = op.follows?.some(([, , shown]) => shown) && !op.sets.some((set) => set.base);
-    return !!isVoid && Math.floor(seq / SEQ_SPAN) !== tag;
+    return !stamp || saw(this.from, stamp, this.op.follows);
   }
 
   /**

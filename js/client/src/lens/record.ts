@@ -140,6 +140,8 @@ export interface Cell extends Stamp, SlotValue {
 export interface StoredRecord {
   /** The position of its create times MAX_OPS, plus that op's index; 0 until it is created. */
   born: number;
+  /** The position at which it moved into its space. It is unset if it was created there. */
+  arrived?: number;
   deleted: boolean;
   /** The stamp of the delete, for as long as the record is deleted. */
   deletion?: Stamp;

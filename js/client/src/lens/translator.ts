@@ -168,11 +168,17 @@ export class Translator {
    * slot the op sets directly or through lenses. It runs no lens.
    */
   apply(record: StoredRecord, op: Op, index: number, from: Origin, conflicts?: Conflict[]): void {
-    if (op.carried) return void Object.assign(record, op.carried);
+    if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
     const { cells } = record;
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;
     if (op.kind === PURGE)
-      Object.assign(record, { born: 0, deleted: false, deletion: undefined, cells: [] });
+      Object.assign(record, {
+        born: 0,
+        arrived: undefined,
+        deleted: false,
+        deletion: undefined,
+        cells: [],
+      });
     if (op.kind === RESTORE) Object.assign(record, { deleted: false, deletion: undefined });
     if (op.kind === REFUSE) conflicts?.push(...this.deletions.refusal(record, op, from));
     if (op.kind === DELETE) {

@@ -4,6 +4,7 @@ import { equal } from "../data.js";
 import { DELETION, losses, type Conflict, type Version } from "../lens/index.js";
 import { doubtApplied } from "./applied.js";
 import {
+  ARRIVALS,
   BUNDLES,
   CATALOG,
   CONFLICTS,
@@ -30,6 +31,8 @@ export function forget(tx: Transaction, space: string): void {
   tx.records.clear(space);
   tx.clear(applied(space));
   for (const bucket of [SPACES, DAMAGED, READERS, UNCHECKED]) tx.delete(bucket, space);
+  for (const [key, arrival] of tx.all(ARRIVALS))
+    if (arrival.space === space) tx.delete(ARRIVALS, key);
   dropApplied(tx);
 }
 
@@ -84,6 +87,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   updateDevice(tx, { epoch, restores: restores + 1 });
   tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
   tx.clear(CATALOG);
+  tx.clear(ARRIVALS);
   for (const [space] of tx.all(SPACES)) {
     rewind(tx, space);
     doubtApplied(tx, space);

@@ -24,10 +24,7 @@ export function erase(tx: Transaction): void {
         if (row.space === space) tx.put(bucket, key, to(row)!);
     };
 
-    change(QUEUE, (edit) => ({
-      ...redactEdit(edit),
-      ...(edit.pursuit && { pursuit: redactEdit(edit.pursuit) }),
-    }));
+    change(QUEUE, redactEdit);
     change(REJECTED, (edit) =>
       edit.code === "invalid" && edit.ops.some((op) => redact(op).sets.length < op.sets.length)
         ? { ...redactEdit(edit), reason: "erased" } // it may have quoted a value

@@ -4,7 +4,7 @@
 import { ShapeshiftError } from "../errors.js";
 import type { Bundle, Code, Conflict, Entry, Op } from "../lens/index.js";
 import type { SetAsideReason } from "../types.js";
-import type { Range } from "../wire/pages.js";
+import type { Key, Range } from "../wire/pages.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
@@ -29,8 +29,6 @@ export interface Device {
   forgotten: number;
   /** How many times a tab has given up on the one that held the connection. */
   takeovers: number;
-  /** The key of the last edit that is known to have followed a record to another space. */
-  forwarded?: string;
 }
 
 /** An edit as it was made. */
@@ -57,8 +55,21 @@ export interface QueuedEdit extends WrittenEdit {
   absorbed?: boolean;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
-  /** Those of its ops whose records have arrived in another space, which shows them until its log has them. */
-  pursuit?: { space: string; ops: Op[] };
+  /** Its records may have left its space, so it stays until a barrier that began after its verdict. */
+  away?: boolean;
+  /** Some log has had it as an edit that was forwarded there. */
+  passed?: boolean;
+  /** By space, the indexes of the ops that are shown on records which have arrived there. */
+  over?: Record<string, number[]>;
+}
+
+/** The records that one move brought to a space, for as long as the device withholds them (sync/arrivals.ts). */
+export interface Arrival {
+  space: string;
+  position: number;
+  keys: readonly Key[];
+  /** They have left the space instead. It hides nothing, but a slower feed may yet bring an older copy. */
+  left?: boolean;
 }
 
 export interface Grounds {
@@ -141,6 +152,8 @@ export const DELETIONS: Bucket<StoredConflict> = "deletions";
 /** The device's latest launches, by their numbers, with who used each. */
 export const LAUNCHES: Bucket<{ user: string; edits: number }> = "launches";
 export const SPACES: Bucket<SpaceCopy> = "spaces";
+/** By space and position. */
+export const ARRIVALS: Bucket<Arrival> = "arrivals";
 
 /** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */
 export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";

@@ -116,9 +116,9 @@ export function dropSetAside(tx: Transaction, key: string): void {
 /** Drops the applied edits that the server's cells hold, or whose space the device does not keep. */
 export function dropApplied(tx: Transaction): void {
   const { lastDecided } = device(tx);
-  for (const [key, { space, through, absorbed }] of tx.all(QUEUE)) {
+  for (const [key, { space, through, absorbed, away }] of tx.all(QUEUE)) {
     if (key > lastDecided) return;
-    if (through === undefined) continue;
+    if (through === undefined || away) continue;
     const copy = tx.get(SPACES, space);
     if (absorbed || !copy || copy.cursor >= through) tx.delete(QUEUE, key);
   }

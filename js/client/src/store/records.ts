@@ -6,6 +6,8 @@
 import { entry } from "../data.js";
 import { ShapeshiftError } from "../errors.js";
 import type { Slot } from "../lens/index.js";
+import { decodeArrived } from "../wire/bodies.js";
+import type { Key } from "../wire/pages.js";
 import { CHUNK_BYTES, cut, encodeChunk, type Chunk, type NamedBytes } from "./chunk.js";
 import { chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
 import type { Transaction } from "./rows.js";
@@ -39,6 +41,26 @@ export class RecordWrites {
     const body = this.copy(space).table(table).get(id);
     if (!this.tx.before.damaged.has(space)) return body;
     throw new ShapeshiftError("storage", `the stored records of ${space} are damaged`);
+  }
+
+  /** Returns where a record moved into its space, 0 if it was created there, and nothing if it is missing. */
+  arrived(space: string, { table, id }: Key): number | undefined {
+    const body =
+      this.changed.get(space)?.get(table)?.get(id) ?? this.copy(space).table(table).get(id);
+    return body?.length ? decodeArrived(body) : undefined;
+  }
+
+  /** Lists the records that have moved into a space, each with where. Its download must just have been installed. */
+  *arrivals(space: string): Iterable<[Key, number]> {
+    const copy = this.copy(space);
+    for (const chunk of copy.chunks) {
+      for (let row = 0; row < chunk.count; row++) {
+        const id = chunk.id(row);
+        const position = id && decodeArrived(chunk.body(row));
+        if (position && copy.table(chunk.table) && !chunk.replaced[row])
+          yield [{ table: chunk.table, id }, position];
+      }
+    }
   }
 
   /** Without a body, it removes the record. The space must have no download staged. */

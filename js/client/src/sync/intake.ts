@@ -2,28 +2,20 @@
 // snapshots replace what was there. Both say which queued edits the server's cells now hold.
 
 import { entry, extended } from "../data.js";
-import { ERASE, FORWARD, REFUSE, ticketOf } from "../lens/index.js";
+import { ERASE, FORWARD, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
 import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { checkMarks } from "../store/applied.js";
 import { addConflicts, discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install, stagedAsOf } from "../store/download.js";
 import { stagePage, updateDownload } from "../store/download.js";
-import {
-  cursorOf,
-  device,
-  QUEUE,
-  REJECTED,
-  SPACES,
-  updateDevice,
-  type QueuedEdit,
-} from "../store/layout.js";
+import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
 import { ERASING } from "../store/layout.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
 import { ProtocolError } from "../wire/codec.js";
 import { changesIn, type Change, type Snapshot } from "../wire/frames.js";
-import { pursue } from "./moves.js";
+import { forwarded, mayHaveGone, noteDownload, noteMove } from "./arrivals.js";
 
 /** Who a connection speaks for. */
 export interface Speaker {
@@ -44,14 +36,14 @@ export function applyChange(tx: Transaction, change: Change, translator: Transla
   if (last <= cursor) return;
 
   discardPages(tx, space);
+  if (change.via && !author) noteMove(tx, change, translator);
   applyOps(tx, space, [change], translator, {
     asOf: () => cursor,
     get: (table, id) => tx.records.get(space, table, id),
     put: (table, id, body) => tx.records.put(space, table, id, body),
   });
   tx.put(SPACES, space, { cursor: last, time: change.time });
-  if (change.via) pursue(tx, change, translator);
-  else if (author === device(tx).author) absorbChange(tx, change, by);
+  if (author === device(tx).author) absorbChange(tx, change, by);
 }
 
 /** The records of a space, or those of its download. */
@@ -112,15 +104,18 @@ function dismissHeld(tx: Transaction, space: string, op?: Op): void {
 /** Anybody can claim this device's id, so the subject must match too. */
 function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
   const user = change.subject === by.subject ? by.user : change.subject;
+  const { space, via, launch, edits } = change;
+  const first = change.seq % SEQ_SPAN;
   for (const [key, edit] of tx.all(QUEUE)) {
-    if (edit.launch !== change.launch || edit.space !== change.space) continue;
-    if (edit.seq >= change.seq + change.edits.length) return; // the rest of a backlog is later still
-    const body = change.edits[edit.seq - change.seq];
+    if (edit.launch !== launch || edit.space !== (via || space)) continue;
+    if (edit.seq >= first + edits.length) return; // the rest of a backlog is later still
+    const body = edits[edit.seq - first];
     if (!body || edit.user !== user) continue;
     // The log says whether it was applied here. If not, its verdict is still to come, or has come.
     const kind = firstKind(body);
-    if (kind === FORWARD) updateDevice(tx, { forwarded: key });
-    tx.put(QUEUE, key, kind === REFUSE || kind === FORWARD ? absorbed(edit) : undefined);
+    if (via) tx.put(QUEUE, key, forwarded(edit, space, body));
+    else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(edit, true));
+    else tx.put(QUEUE, key, kind === REFUSE ? absorbed({ ...edit, over: {} }, false) : undefined);
   }
 }
 
@@ -149,15 +144,21 @@ export function applyStep(
   if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
   if (step.resume) return updateDownload(tx, space, { resume: step.resume });
   // A view never goes back, even if another process has got further meanwhile.
-  if (step.cursor < cursorOf(tx, space)) return discardPages(tx, space);
+  const known = cursorOf(tx, space);
+  if (step.cursor < known) return discardPages(tx, space);
   if (!install(tx, step)) return;
+  // With one space and no edits, a device can know a record from nowhere else.
+  if (tx.before.all(SPACES).size > 1 || tx.before.all(QUEUE).size > 0)
+    noteDownload(tx, space, known, translator);
 
   const marks = new Map(step.marks.map(({ launch, next }) => [launch, next]));
   checkMarks(tx, space, by.user, marks);
   for (const [key, edit] of tx.all(QUEUE)) {
     if (edit.space !== space || edit.user !== by.user) continue;
-    if (edit.seq < (marks.get(edit.launch) ?? 0)) tx.put(QUEUE, key, absorbed(edit));
+    if (edit.seq < (marks.get(edit.launch) ?? 0))
+      tx.put(QUEUE, key, absorbed(edit, edit.away || mayHaveGone(tx, edit)));
   }
 }
 
-const absorbed = (edit: QueuedEdit): QueuedEdit => extended(edit, { absorbed: true });
+const absorbed = (edit: QueuedEdit, away: boolean): QueuedEdit =>
+  extended(edit, { absorbed: true, away });

@@ -15,10 +15,11 @@ import { CATALOG, cursorOf, device, numbered, SPACES, updateDevice } from "../st
 import type { Lenses } from "../store/lenses.js";
 import { dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
-import type { Rows, Transaction } from "../store/rows.js";
+import { Transaction, type Rows } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
+import { neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
 import type { Inbox } from "./inbox.js";
 import { applyChange, applyStep, type Speaker } from "./intake.js";
 import type { Download } from "./progress.js";
@@ -69,6 +70,8 @@ export class Session {
   /** Each Sync without an answer, with the barriers that it stands for. */
   private readonly syncs = new Map<number, Record<string, number>>();
   private lastSync = 0;
+  /** What the answer to one Sync will settle about records that have moved. */
+  private moves?: Barrier & { id: number };
   private asked: Record<string, number> = {};
   private passed?: Record<string, number>;
   private blocked = false;
@@ -125,7 +128,18 @@ export class Session {
     const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));
     const due = allFollowed && [...wants].some(([tab, want]) => want.barrier !== this.asked[tab]);
     if (due) this.asked = Object.fromEntries([...wants].map(([tab, want]) => [tab, want.barrier]));
-    if (due || leaves.length > 0) {
+    if (leaves.length > 0) this.moves = undefined;
+    const moves =
+      allFollowed &&
+      !this.moves &&
+      neededBarrier(
+        new Transaction(this.rows),
+        pushes.user,
+        [...this.feeds.keys()],
+        this.lenses().reader,
+      );
+    if (moves) this.moves = { ...moves, id: this.lastSync + 1 };
+    if (due || moves || leaves.length > 0) {
       this.syncs.set(++this.lastSync, this.asked);
       frames.push({ kind: "sync", id: this.lastSync });
     }
@@ -174,12 +188,14 @@ export class Session {
         return;
       case "snapshot":
         if (feed) feed.resume = frame.resume;
+        if (!frame.resume) this.moves = undefined; // it may hold edits that were decided after the barrier
         return;
       case "caughtUp":
         if (feed) feed.caughtUp = true;
         return;
       case "denied":
         if (this.feeds.delete(frame.space)) this.denied.set(frame.space, frame.reason);
+        this.moves = undefined;
         return;
       case "verdicts":
         return this.noteVerdicts(frame.outcomes, frame.wait);
@@ -187,6 +203,7 @@ export class Session {
         if (feed) this.carried.download.expect(frame.space, frame.head);
         return;
       case "synced":
+        if (this.moves && this.moves.id <= frame.id) this.moves = undefined;
         this.passed = this.syncs.get(frame.id) ?? this.passed;
         for (const id of this.syncs.keys()) if (id <= frame.id) this.syncs.delete(id);
         for (const [space, id] of this.leaving) if (id <= frame.id) this.leaving.delete(space);
@@ -207,6 +224,10 @@ export class Session {
       case "echo":
         if (frame.position <= cursorOf(tx, frame.space)) return;
         throw new ProtocolError(`the run at ${frame.position} of ${frame.space} is no longer kept`);
+      case "synced":
+        if (this.moves && this.moves.id <= frame.id)
+          passBarrier(tx, this.moves, this.lenses().reader);
+        return;
       case "close":
         if (frame.cause !== "restored") return;
         return changeEpoch(tx, frame.epoch, [...this.lenses().catalog.versions.values()]);
@@ -322,6 +343,7 @@ export function batchLength(frames: readonly ServerFrame[]): number {
   for (let i = 0; i < limit; i++) {
     const frame = frames[i];
     const { kind } = frame;
+    if (kind === "synced" && i > 0) return i; // edits to the copy that has just gone are saved first
     if (kind === "welcome" || kind === "denied") return i + 1;
     if (frame.kind === "snapshot" && !frame.resume) return i + 1;
     if (kind === "close" || (kind === "catalog" && frames[i + 1]?.kind !== kind)) return i + 1;

@@ -1,11 +1,19 @@
 // The views of all spaces, kept in step with the store and with edits on their way to it.
 
 import { entry } from "../data.js";
-import type { Bundle } from "../lens/index.js";
+import { MAX_OPS, PURGE, type Bundle, type Op } from "../lens/index.js";
 import type { RowWrite } from "../storage/storage.js";
-import { BUNDLES, CATALOG, cursorOf, QUEUE, READERS, type QueuedEdit } from "../store/layout.js";
+import {
+  ARRIVALS,
+  BUNDLES,
+  CATALOG,
+  cursorOf,
+  QUEUE,
+  READERS,
+  type QueuedEdit,
+} from "../store/layout.js";
 import { Lenses } from "../store/lenses.js";
-import { isOwn, isPending } from "../store/queue.js";
+import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
 import { SpaceView, type Layer } from "./space-view.js";
@@ -24,6 +32,8 @@ export class Views {
   private readonly queued = new Map<string, Shown>();
   /** Edits that are not yet in the store. They lie above all the queued ones. */
   private readonly unsaved = new Set<Shown>();
+  /** The keys of the edits that are on show in a space to which their records have moved. */
+  private readonly late = new Set<string>();
   private lastKey = "";
 
   constructor(
@@ -50,6 +60,19 @@ export class Views {
     return shown;
   }
 
+  /** Returns how much of the log the author of some ops can have seen, which is nothing of a withheld record. */
+  seenBy(space: string, ops: readonly Op[]): number {
+    let seen = Infinity;
+    for (const arrival of this.rows.all(ARRIVALS).values()) {
+      for (const { table, id } of arrival.space === space && !arrival.left ? ops : []) {
+        if (!arrival.keys.some((key) => key.table === table && key.id === id)) continue;
+        const { born } = this.lenses.decode(this.rows.copy(space).table(table).get(id));
+        if (born) seen = Math.min(seen, Math.floor(born / MAX_OPS) - 1);
+      }
+    }
+    return seen;
+  }
+
   saved(shown: Shown, key: string): void {
     this.unsaved.delete(shown);
     this.queued.set(key, shown);
@@ -69,6 +92,7 @@ export class Views {
     if (restack || writes.some(([bucket]) => bucket === READERS)) {
       for (const [name, view] of this.spaces) view.invalidate(!mayRead(this.rows, name, user));
     }
+    restack ||= writes.some(([bucket]) => bucket === ARRIVALS);
     if (writes.some(([bucket]) => bucket === CATALOG || bucket === BUNDLES)) {
       this.lenses = new Lenses(this.rows, this.bundle);
       for (const view of this.spaces.values()) view.setLenses(this.lenses);
@@ -86,7 +110,7 @@ export class Views {
   private updateEdit(key: string): boolean {
     const edit = this.rows.get(QUEUE, key);
     const shown = this.queued.get(key);
-    if (edit?.pursuit || this.queued.has(`${key} moved`)) return false;
+    if (this.late.has(key) || Object.keys(edit?.over ?? {}).length > 0) return false;
     if (edit && this.belongs(edit)) {
       if (shown) return true;
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
@@ -107,12 +131,19 @@ export class Views {
       view.removeLayer(layer);
     }
     this.queued.clear();
+    this.late.clear();
+    for (const [key, { space, keys, left }] of this.rows.all(ARRIVALS)) {
+      const ops = keys.map((each): Op => ({ ...each, kind: PURGE, sets: [] }));
+      if (!left)
+        this.queued.set(key, this.show({ space, version: this.lenses.version, ops, seen: 0 }));
+    }
     for (const [key, edit] of this.rows.all(QUEUE)) {
       if (this.belongs(edit)) this.saved(this.show(edit), key);
-      if (edit.pursuit && isPending(edit) && this.belongs({ ...edit, absorbed: false })) {
-        if (edit.pursuit.space === edit.space && !edit.absorbed) continue; // it has come back
-        this.queued.set(`${key} moved`, this.show({ ...edit, ...edit.pursuit, seen: 0 }));
-        this.lastKey = key;
+      for (const [space, indexes] of Object.entries(edit.over ?? {})) {
+        if (!this.belongs({ ...edit, absorbed: space === edit.space && !edit.absorbed })) continue;
+        const ops = indexes.map((i) => edit.ops[i]);
+        this.queued.set(`${key} ${space}`, this.show({ ...edit, space, ops, seen: 0 }));
+        this.late.add((this.lastKey = key));
       }
     }
     for (const shown of this.unsaved) {

@@ -57,8 +57,12 @@ export function firstKind(body: Uint8Array): number {
 /** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
 const recordWriter = new Writer();
 
-export function encodeRecord({ born, deleted, deletion, cells }: StoredRecord): Uint8Array {
-  const w = recordWriter.clear().number(born).flag(deleted);
+export function encodeRecord(record: StoredRecord): Uint8Array {
+  const { born, arrived = 0, deleted, deletion, cells } = record;
+  const w = recordWriter
+    .clear()
+    .number(born)
+    .number(2 * arrived + Number(deleted));
   if (deleted) writeStamp(w, deletion ?? NOBODY);
   return writeCells(w, cells).finish();
 }
@@ -67,10 +71,20 @@ export function encodeRecord({ born, deleted, deletion, cells }: StoredRecord): 
 export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
   if (!body) return { born: 0, deleted: false, cells: [] };
   const r = new Reader(body);
-  const record: StoredRecord = { born: r.number(), deleted: r.flag(), cells: [] };
+  const [born, state] = [r.number(), r.number()];
+  const record: StoredRecord = { born, deleted: state % 2 === 1, cells: [] };
+  if (state > 1) record.arrived = Math.floor(state / 2);
   if (record.deleted) record.deletion = readStamp(r);
   readCells(r, record.cells);
   return record;
+}
+
+/** Returns the `arrived` of the decoded record, or 0. */
+export function decodeArrived(body: Uint8Array | undefined): number {
+  if (!body?.length) return 0;
+  const r = new Reader(body);
+  r.number(); // born
+  return Math.floor(r.number() / 2);
 }
 
 /** Returns what `text` would of the decoded record, and makes no cell and no other string. */
@@ -78,7 +92,7 @@ export function decodeText(body: Uint8Array, slot: Slot): string {
   const r = new Reader(body);
   let text = "";
   r.number(); // born
-  if (r.flag()) skipStamp(r); // of its deletion
+  if (r.number() % 2) skipStamp(r); // of its deletion
   while (r.more) {
     skipStamp(r);
     for (let n = r.number(); n > 0; n--) {

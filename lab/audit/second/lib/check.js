@@ -198,7 +198,7 @@ class Check {
    * Compares a view with what its stamps call for. A write made on top of a rejected edit need not
    * merge, so the merged fields of a rough ticket are left to `overwrites`.
    */
-  compare({ id, view, version, space }, promise, where, device, syncedAt = 0) {
+  compare({ id, view, version }, promise, where, device) {
     const upTo = this.editsTo(id).filter(({ w, n }) => n <= view.stamps[w]);
     const isOpen = (edit) => edit.unsure || (edit.w === device && !edit.applied && !edit.refused);
     if (upTo.some(isOpen)) return;
@@ -208,14 +208,9 @@ class Check {
       this.expect(isReal, "P3", () => `${where()} shows ${w}/${n}, which was not applied`);
     });
     const wanted = outcome(upTo.filter((edit) => edit.applied));
-    const isElsewhere = (e) => e.w === device && e.space !== space && !(e.ackedAt < syncedAt);
     for (const field of isRough(id) ? UNMERGED : [...UNMERGED, ...MERGED]) {
       const wrong = difference(field, view, wanted);
-      if (!wrong) continue;
-      const what = `${where()} at v${version}: ${wrong}`;
-      if (upTo.some(isElsewhere)) {
-        this.limit("a device's own edit is missing from the other copy of a moved record", what);
-      } else this.expect(false, `${promise} ${field}`, what);
+      this.expect(!wrong, `${promise} ${field}`, () => `${where()} at v${version}: ${wrong}`);
     }
     return wanted;
   }
@@ -265,7 +260,7 @@ class Check {
       const since = syncedAt.get(w) ?? 0;
       if (restores.some((each) => each.w === w && each.at < read.at && each.at > since)) continue;
       const promise = w === undefined ? "P2" : "P2 device";
-      const wanted = this.compare(read, promise, where, w, syncedAt.get(w));
+      const wanted = this.compare(read, promise, where, w);
       if (began === undefined) continue;
       const pending = (writer) => writer === w;
       for (const edit of this.editsTo(id)) {
@@ -312,21 +307,23 @@ class Check {
         if (event.type === "restored") [shown, made].forEach((map) => map.clear());
         if (event.type === "saved") {
           const edit = this.edits.get(stampOf(event));
-          if (edit.applied) made.set(`${edit.id} in ${edit.space}`, edit.n);
+          if (edit.applied) made.set(edit.id, edit.n);
         }
         if (event.type !== "read") continue;
         const key = `${event.id} in ${event.space}`;
         const { stamps } = event.view;
         const where = `device ${w}, launch ${event.launch}, at ${event.at}: ${key}`;
-        const wentBack = shown.get(key)?.some((n, i) => i !== w && this.lacks(event, { w: i, n }));
-        this.expect(!wentBack, "P2 back", `${where} went from ${shown.get(key)} to ${stamps}`);
-        const own = made.get(key) ?? 0;
+        const wentBack = shown
+          .get(event.id)
+          ?.some((n, i) => i !== w && this.lacks(event, { w: i, n }));
+        this.expect(!wentBack, "P2 back", `${where} went from ${shown.get(event.id)} to ${stamps}`);
+        const own = made.get(event.id) ?? 0;
         this.expect(
           !this.lacks(event, { w, n: own }),
           "P6",
           `${where} shows its edit ${stamps[w]}, not ${own}`,
         );
-        shown.set(key, stamps);
+        shown.set(event.id, stamps);
       }
     }
   }

@@ -1,0 +1,426 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A device shows one copy of a record that moves, and shows that copy with all of its own edits.
+//
+// Suppose that Ana follows two spaces, and that a job moves from one to the other. Each space has its own feed, so the
+// job may arrive on her tablet before it has left, and with or without the edit that she has just sent. The tablet
+// therefore stores the new copy, but withholds it, and asks the server for a barrier. Once that has been passed:
+//
+//   - the old copy has gone, since a barrier waits for any move that is under way;
+//   - an edit that had its verdict before the barrier is in the new copy;
+//   - an edit that the log of its own space does not have yet is not in the new copy, and is shown on top of it.
+//
+// Any other edit is on its way between two spaces. The copy is then withheld until its verdict, and another barrier.
+// A record of which the device has no other copy, and to which it has no edits, shows at once.
+//
+// The TypeScript SDK has the same rules, in sync/arrivals.ts. journal/one-copy.md has the alternatives.
+
+// An arrival is the records that one move brought to a space, for as long as the device withholds them.
+type arrival struct {
+	Space    string        `json:"space"`
+	Position uint64        `json:"position"`
+	Keys     []replica.Key `json:"keys"`
+	// Left says that they have left the space instead. It hides nothing, but a slower feed may yet bring an older copy.
+	Left bool `json:"left,omitempty"`
+}
+
+func (a *arrival) key() string { return fmt.Sprintf("%s/%s/%016x", kindArrival, a.Space, a.Position) }
+
+// A journey is what the device knows of an edit whose records may have left its space.
+type journey struct {
+	// Away keeps the edit in the queue until a barrier has been passed that began after its verdict.
+	Away bool `json:"away,omitempty"`
+	// Passed says that some log has had it as an edit that was forwarded there.
+	Passed bool `json:"passed,omitempty"`
+	// Over has, by space, the indexes of the ops that are shown on records which have arrived there.
+	Over map[string][]int `json:"over,omitempty"`
+}
+
+func keyOf(op *lens.Op) replica.Key { return replica.Key{Table: op.Table, ID: op.ID} }
+
+func (s *Space) stored(key replica.Key) *lens.Record {
+	if record := s.replica.Record(key.Table, key.ID); record.Status() != lens.Missing {
+		return record
+	}
+	return nil
+}
+
+func (c *Client) setArrival(key string, a *arrival) {
+	if old := c.arrivals[key]; old != nil {
+		c.space(old.Space).overlay = nil
+	}
+	if a == nil {
+		delete(c.arrivals, key)
+		c.unsaved[key] = nil
+		return
+	}
+	c.arrivals[key], c.space(a.Space).overlay = a, nil
+	c.saveJSON(key, a)
+}
+
+// withheld ranges over the records that a space holds and does not show.
+func (s *Space) withheld(yield func(replica.Key) bool) {
+	for _, a := range s.client.arrivals {
+		for i := 0; i < len(a.Keys) && a.Space == s.name && !a.Left; i++ {
+			if !yield(a.Keys[i]) {
+				return
+			}
+		}
+	}
+}
+
+// seenBy returns how much of the log the author of some ops has seen, which is nothing of a withheld record.
+func (s *Space) seenBy(ops []lens.Op) uint64 {
+	seen := s.replica.Cursor
+	for key := range s.withheld {
+		if record := s.stored(key); record != nil && slices.ContainsFunc(ops, func(op lens.Op) bool { return keyOf(&op) == key }) {
+			seen = min(seen, record.Born/lens.MaxOps-1)
+		}
+	}
+	return seen
+}
+
+// noteDeparture comes before a move's change is applied.
+func (c *Client) noteDeparture(s *Space, change *wire.Change) {
+	left := &arrival{Space: s.name, Position: change.Position, Left: true}
+	var edit wire.Edit
+	for _, body := range change.Edits.All {
+		if edit.Decode(strings.Clone(body)) != nil {
+			continue
+		}
+		for _, op := range edit.Ops {
+			if record := s.stored(keyOf(&op)); op.Kind == lens.Purge && record != nil && record.Arrived != 0 {
+				left.Keys = append(left.Keys, keyOf(&op))
+			}
+		}
+	}
+	if len(left.Keys) > 0 && len(c.spaces) > 1 {
+		c.setArrival(left.key(), left)
+	}
+}
+
+// noteArrivals withholds those of some records that the device may know from elsewhere. The ones that arrived at or
+// before a position have been looked at already. They are withheld again only if edits are shown on them, since a
+// download does not say whether it holds those.
+func (c *Client) noteArrivals(s *Space, keys []replica.Key, known uint64) {
+	moves := map[uint64][]replica.Key{}
+	for _, key := range keys {
+		if record := s.stored(key); record != nil && record.Arrived != 0 {
+			moves[record.Arrived] = append(moves[record.Arrived], key)
+		}
+	}
+	for position, keys := range moves {
+		a := &arrival{Space: s.name, Position: position, Keys: keys}
+		edits := c.editsTo(a, nil)
+		isUnsure := func(on editOn) bool { return position > known || on.entry.Over[s.name] != nil }
+		if c.arrivals[a.key()] != nil || !slices.ContainsFunc(edits, isUnsure) && (position <= known || !c.knowsElsewhere(a)) {
+			continue
+		}
+		for _, on := range edits {
+			on.entry.Away = true
+			c.saveEdit(on.Edit)
+		}
+		c.setArrival(a.key(), a)
+	}
+}
+
+func (c *Client) knowsElsewhere(a *arrival) bool {
+	for _, key := range a.Keys {
+		for name, s := range c.spaces {
+			if name != a.Space && s.stored(key) != nil {
+				return true
+			}
+		}
+		for _, other := range c.arrivals {
+			if other.Left && other.Space != a.Space && slices.Contains(other.Keys, key) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// An editOn is an edit, and the indexes of its ops on the records of an arrival.
+type editOn struct {
+	*Edit
+	indexes []int
+}
+
+// editsTo returns the queued edits that were made to an arrival's records before it, and adds to those records the
+// children that the edits create. The spaces in level cannot hold an old copy of one, but only a namesake.
+func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
+	known := map[replica.Key]bool{}
+	for _, key := range a.Keys {
+		known[key] = true
+	}
+	for _, e := range c.queue {
+		if e.Space == a.Space && e.seen >= a.Position {
+			continue
+		}
+		has := func(key replica.Key) bool {
+			if !known[key] || !level[e.Space] || e.Space == a.Space {
+				return known[key]
+			}
+			home := c.space(e.Space).stored(key)
+			return home == nil || home.Arrived > e.seen
+		}
+		on := editOn{Edit: e}
+		for i := range e.ops {
+			op := &e.ops[i]
+			if op.Kind == lens.Create && !known[keyOf(op)] && slices.ContainsFunc(c.parentsIn(e, op), has) {
+				known[keyOf(op)], a.Keys = true, append(slices.Clip(a.Keys), keyOf(op))
+			}
+			if has(keyOf(op)) {
+				on.indexes = append(on.indexes, i)
+			}
+		}
+		if on.indexes != nil {
+			edits = append(edits, on)
+		}
+	}
+	return edits
+}
+
+func (c *Client) parentsIn(e *Edit, op *lens.Op) (parents []replica.Key) {
+	if !c.canRead(e) {
+		return nil
+	}
+	for _, link := range c.translator.Catalog().Version(e.Version).TableBySlot(op.Table).Parents() {
+		if i := slices.IndexFunc(op.Sets, func(set lens.Set) bool { return set.Slot == link.Slot }); i >= 0 {
+			parents = append(parents, replica.Key{Table: link.Table, ID: op.Sets[i].Value.Text()})
+		}
+	}
+	return parents
+}
+
+// noteForwarded takes in the device's own edits that have been forwarded to a space. Those ops that end there are in its cells now.
+func (c *Client) noteForwarded(s *Space, change *wire.Change) {
+	var bodies []string
+	for _, body := range change.Edits.All {
+		bodies = append(bodies, body)
+	}
+	first := lens.Untag(change.Launch, change.Seq)
+	for e := range c.writtenBy(change.Via, change.Launch, first+uint64(len(bodies))) {
+		if e.entry.Seq < first || c.identity.Subjects[e.entry.User] != change.Subject {
+			continue
+		}
+		var logged wire.Edit
+		body := bodies[e.entry.Seq-first]
+		isRejected := wire.Rejected(body) || logged.Decode(body) != nil
+		c.showOver(e, s.name, slices.DeleteFunc(slices.Clone(e.entry.Over[s.name]), func(i int) bool {
+			return isRejected || slices.ContainsFunc(logged.Ops, func(op lens.Op) bool { return op.Kind != lens.Forward && keyOf(&op) == keyOf(&e.ops[i]) })
+		}))
+		e.entry.Away, e.entry.Passed = true, true
+		c.saveEdit(e)
+	}
+}
+
+func (c *Client) showOver(e *Edit, space string, indexes []int) {
+	if c.space(space).overlay = nil; len(indexes) == 0 {
+		delete(e.entry.Over, space)
+	} else if e.entry.Over == nil {
+		e.entry.Over = map[string][]int{space: indexes}
+	} else {
+		e.entry.Over[space] = indexes
+	}
+}
+
+// expireOver drops the views of other spaces that an edit is part of.
+func (c *Client) expireOver(e *Edit) {
+	for name := range e.entry.Over {
+		c.space(name).overlay = nil
+	}
+}
+
+// mayHaveGone reports whether an edit that a download holds may have been forwarded, which a download does not say.
+func (s *Space) mayHaveGone(e *Edit) bool {
+	return slices.ContainsFunc(e.ops, func(op lens.Op) bool {
+		record := s.stored(keyOf(&op))
+		return record == nil || record.Arrived > e.seen
+	})
+}
+
+// over returns the part of an edit that is shown on the records that have arrived in a space, under the number that
+// the log of that space will give it.
+func (e *Edit) over(space string) *Edit {
+	part := &Edit{Version: e.Version, client: e.client, time: e.time}
+	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
+	for _, i := range e.entry.Over[space] {
+		part.ops = append(part.ops, e.ops[i])
+	}
+	return part
+}
+
+// A barrier is what the device had when it asked the server for one.
+type barrier struct {
+	level    map[string]bool // the spaces that it covers
+	decided  map[*Edit]bool
+	arrivals []string
+	installs uint64
+}
+
+func (c *Client) newBarrier() *barrier {
+	b := &barrier{level: map[string]bool{}, decided: map[*Edit]bool{}, installs: c.installs}
+	for name, s := range c.spaces {
+		b.level[name] = s.followed && s.denied == ""
+	}
+	for _, e := range c.front() {
+		b.decided[e] = e.entry.Verdict != nil
+	}
+	for key, a := range c.arrivals {
+		if b.level[a.Space] || a.Left {
+			b.arrivals = append(b.arrivals, key)
+		}
+	}
+	return b
+}
+
+// release returns an arrival with the children that edits have given it, and the edits to show on it after the barrier.
+// It is not ok if the device cannot tell whether the records hold some edit.
+func (c *Client) release(key string, b *barrier) (_ *arrival, edits []editOn, ok bool) {
+	a := new(*c.arrivals[key])
+	if a.Left {
+		return a, nil, true
+	}
+	ok = true
+	for _, on := range c.editsTo(a, b.level) {
+		switch stored := &on.entry; {
+		case b.decided[on.Edit]:
+		case !stored.Logged && !stored.Passed && b.level[on.Space]:
+			edits = append(edits, on)
+		case c.own(on.Edit) && !stored.Aside:
+			ok = false
+		}
+	}
+	return a, edits, ok
+}
+
+// needsBarrier reports whether one would let the device show a record, or let go of an edit.
+func (c *Client) needsBarrier() bool {
+	if slices.ContainsFunc(c.front(), func(e *Edit) bool { return e.entry.Away && e.entry.Verdict != nil }) {
+		return true
+	} else if len(c.arrivals) == 0 {
+		return false
+	}
+	b := c.newBarrier()
+	return slices.ContainsFunc(b.arrivals, func(key string) bool { _, _, ok := c.release(key, b); return ok })
+}
+
+// passBarrier waits until the device holds all that was acknowledged in its spaces before the call, and then shows what it can.
+func (c *Client) passBarrier(ctx context.Context) error {
+	c.mu.Lock()
+	b := c.newBarrier()
+	c.mu.Unlock()
+	if err := c.session.Sync(ctx); err != nil {
+		return err
+	}
+	return c.update(func() error {
+		for name := range b.level {
+			b.level[name] = b.level[name] && c.space(name).denied == ""
+		}
+		if b.installs != c.installs { // a download may hold edits that were decided after the barrier
+			return nil
+		}
+		before := maps.Clone(c.arrivals)
+		for _, key := range b.arrivals {
+			if c.arrivals[key] == nil {
+				continue
+			}
+			a, edits, ok := c.release(key, b)
+			if !ok {
+				c.setArrival(key, a)
+				continue
+			}
+			for _, on := range edits {
+				indexes := slices.Concat(on.entry.Over[a.Space], on.indexes)
+				slices.Sort(indexes)
+				c.showOver(on.Edit, a.Space, slices.Compact(indexes))
+				on.entry.Away = true
+				c.saveEdit(on.Edit)
+			}
+			c.setArrival(key, nil)
+		}
+		homes := map[*Space]bool{}
+		for _, e := range c.front() {
+			if b.decided[e] && e.entry.Away {
+				c.expireOver(e)
+				e.entry.journey, homes[c.space(e.Space)] = journey{}, true
+				c.saveEdit(e)
+			}
+		}
+		for s := range homes {
+			c.settle(s)
+		}
+		err := c.commit()
+		for key, a := range before {
+			if err != nil && c.arrivals[key] == nil { // if the app were killed now, its view would go back
+				c.setArrival(key, a)
+			}
+		}
+		return err
+	})
+}
+
+// passBarriers passes one whenever that is of use, until ctx ends.
+func (c *Client) passBarriers(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		changed, needed := c.changed, c.needsBarrier()
+		c.mu.Unlock()
+		if !needed {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		} else if c.passBarrier(ctx) != nil {
+			select {
+			case <-time.After(movePause): // the storage is failing
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// awaitArrivals waits until the device shows the records that it is withholding now.
+func (c *Client) awaitArrivals(ctx context.Context) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isWithheld := func(key string) bool {
+		a := c.arrivals[key]
+		return a != nil && !a.Left && c.space(a.Space).denied == ""
+	}
+	for awaited := slices.Collect(maps.Keys(c.arrivals)); slices.ContainsFunc(awaited, isWithheld); {
+		changed := c.changed
+		c.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		if c.mu.Lock(); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// forgetArrivals shows all that a space withholds.
+func (c *Client) forgetArrivals(s *Space) {
+	for key, a := range c.arrivals {
+		if a.Space == s.name {
+			c.setArrival(key, nil)
+		}
+	}
+}

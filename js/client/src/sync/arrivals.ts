@@ -1,0 +1,181 @@
+// A device shows one copy of a record that moves, and shows that copy with all of its own edits.
+//
+// Suppose that Ana follows two spaces, and that a job moves from one to the other. Each space has its own
+// feed, so the job may arrive on her tablet before it has left, and with or without the edit that she has
+// just sent. The tablet therefore stores the new copy, but withholds it, and asks the server for a barrier.
+// Once that has been passed:
+//
+// - the old copy has gone, since a barrier waits for any move that is under way;
+// - an edit that had its verdict before the barrier is in the new copy;
+// - an edit that the log of its own space does not have yet is not in the new copy, and is shown on top of it.
+//
+// Any other edit is on its way between two spaces. The copy is then withheld until its verdict, and another
+// barrier. A record of which the device has no other copy, and to which it has no edits, shows at once.
+//
+// The Go client has the same rules, in arrivals.go. journal/one-copy.md has the alternatives.
+
+import { entry } from "../data.js";
+import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, text } from "../lens/index.js";
+import type { Translator } from "../lens/index.js";
+import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
+import type { Arrival, QueuedEdit } from "../store/layout.js";
+import { isOwn } from "../store/queue.js";
+import type { Readable, Transaction } from "../store/rows.js";
+import { decodeEdit, firstKind } from "../wire/bodies.js";
+import type { Change } from "../wire/frames.js";
+import type { Key } from "../wire/pages.js";
+
+const nameOf = ({ table, id }: Key) => `${table} ${id}`;
+
+/** Takes in a step of a move, before it is applied. */
+export function noteMove(tx: Transaction, change: Change, reader: Translator): void {
+  const { space, edits } = change;
+  const { ops } = decodeEdit(edits.at(-1)!);
+  const keys = ops.map(({ table, id }) => ({ table, id }));
+  const arrival = { space, position: change.position + edits.length - 1, keys };
+  if (ops[0]?.kind === ARRIVE) return withhold(tx, arrival, 0, reader);
+  if (ops[0]?.kind === PURGE && tx.records.arrived(space, ops[0]) && tx.before.all(SPACES).size > 1)
+    tx.put(ARRIVALS, `${space} ${arrival.position}`, { ...arrival, left: true });
+}
+
+/** Takes in a download that has been installed, in place of a copy that was as of `known`. */
+export function noteDownload(tx: Transaction, space: string, known: number, reader: Translator) {
+  const moves = new Map<number, Key[]>();
+  for (const [key, position] of tx.records.arrivals(space))
+    entry(moves, position, () => []).push(key);
+  for (const [position, keys] of moves) withhold(tx, { space, position, keys }, known, reader);
+}
+
+/**
+ * Withholds records that the device may know from elsewhere. Those that arrived at or before `known` have been
+ * looked at already. They are withheld again only if edits are shown on them, which a download may hold or not.
+ */
+function withhold(tx: Transaction, arrival: Arrival, known: number, reader: Translator): void {
+  const { space, position, keys } = arrival;
+  const [key, isNew] = [`${space} ${position}`, position > known];
+  const edits = editsTo(tx, arrival, reader, []);
+  const isElsewhere = () =>
+    [...tx.all(SPACES)].some(
+      ([other]) => other !== space && keys.some((k) => tx.records.arrived(other, k) !== undefined),
+    ) ||
+    [...tx.all(ARRIVALS)].some(
+      ([, { left, ...other }]) =>
+        left && other.space !== space && keys.some((k) => nameOf(k) === nameOf(other.keys[0])),
+    );
+  if (tx.get(ARRIVALS, key)) return;
+  if (!edits.some(([, edit]) => isNew || edit.over?.[space]) && !(isNew && isElsewhere())) return;
+  for (const [key, edit] of edits) tx.put(QUEUE, key, { ...edit, away: true });
+  tx.put(ARRIVALS, key, arrival);
+}
+
+/**
+ * Returns the queued edits that were made to an arrival's records before it, each with the indexes of those ops.
+ * It adds to the records the children that the edits create. A space in `level` cannot hold an old copy of one,
+ * but only a namesake.
+ */
+function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: string[]) {
+  const known = new Set(arrival.keys.map(nameOf));
+  const edits: [key: string, edit: QueuedEdit, indexes: number[]][] = [];
+  for (const [key, edit] of tx.all(QUEUE)) {
+    const { space, seen, version, ops } = edit;
+    if (space === arrival.space && seen >= arrival.position) continue;
+    const mayBeNamesake = space !== arrival.space && level.includes(space);
+    const has = (k: Key) =>
+      known.has(nameOf(k)) && !(mayBeNamesake && tx.records.arrived(space, k)! <= seen);
+    const indexes = ops.flatMap((op, i) => {
+      const { kind, table, id, sets } = op;
+      const ties = kind === CREATE && !known.has(nameOf(op)) && reader.shape(version, table)?.ties;
+      if (
+        ties &&
+        ties.some(({ slot, to }) => has({ table: to.slot, id: text({ cells: sets }, slot) }))
+      ) {
+        known.add(nameOf(op));
+        arrival.keys = [...arrival.keys, { table, id }];
+      }
+      return has(op) ? i : [];
+    });
+    if (indexes.length > 0) edits.push([key, edit, indexes]);
+  }
+  return edits;
+}
+
+/** Returns an edit that a change has forwarded here. Those of its ops that end here are in the cells now. */
+export function forwarded(edit: QueuedEdit, space: string, body: Uint8Array): QueuedEdit {
+  const rejected = firstKind(body) === REFUSE;
+  const ended = rejected ? edit.ops : decodeEdit(body).ops.filter((op) => op.kind !== FORWARD);
+  const names = new Set(ended.map(nameOf));
+  const { [space]: shown = [], ...others } = edit.over ?? {};
+  const rest = shown.filter((i) => !names.has(nameOf(edit.ops[i])));
+  const over = rest.length > 0 ? { ...others, [space]: rest } : others;
+  return { ...edit, away: true, passed: true, over };
+}
+
+/** Reports whether an edit that a download holds may have been forwarded, which a download does not say. */
+export function mayHaveGone(tx: Transaction, { space, seen, ops }: QueuedEdit): boolean {
+  return ops.some((op) => !(tx.records.arrived(space, op)! <= seen));
+}
+
+/** What the device had when it asked the server for a barrier. */
+export interface Barrier {
+  user: string;
+  /** The spaces that it covers. */
+  level: string[];
+  /** The keys of the edits that had their verdicts, and of the arrivals. */
+  decided: Set<string>;
+  arrivals: string[];
+}
+
+/** Returns a barrier to ask for, if one would let the device show a record, or let go of an edit. */
+export function neededBarrier(tx: Transaction, user: string, level: string[], reader: Translator) {
+  const barrier: Barrier = { user, level, decided: new Set(), arrivals: [] };
+  let needed = false;
+  for (const [key, { through, away }] of tx.all(QUEUE)) {
+    if (key > device(tx).lastDecided) break;
+    if (through === undefined) continue;
+    barrier.decided.add(key);
+    needed ||= !!away;
+  }
+  for (const [key, arrival] of tx.all(ARRIVALS)) {
+    if (!arrival.left && !level.includes(arrival.space)) continue;
+    barrier.arrivals.push(key);
+    needed ||= !!toShow(tx, { ...arrival }, barrier, reader);
+  }
+  return needed ? barrier : undefined;
+}
+
+/** Returns the edits to show on an arrival after a barrier, unless the device cannot tell whether it holds some. */
+function toShow(tx: Transaction, arrival: Arrival, barrier: Barrier, reader: Translator) {
+  const { user, level, decided } = barrier;
+  const edits = arrival.left ? [] : editsTo(tx, arrival, reader, level);
+  const open = edits.filter(([key]) => !decided.has(key));
+  const isAhead = ({ absorbed, passed, space }: QueuedEdit) =>
+    !absorbed && !passed && level.includes(space);
+  if (open.some(([, edit]) => !isAhead(edit) && isOwn(edit, user) && !edit.aside)) return;
+  return open.filter(([, edit]) => isAhead(edit));
+}
+
+/** Shows what can be shown, now that a barrier has been passed. */
+export function passBarrier(tx: Transaction, barrier: Barrier, reader: Translator): void {
+  for (const key of barrier.arrivals) {
+    const stored = tx.get(ARRIVALS, key);
+    if (!stored) continue;
+    const arrival = { ...stored };
+    const edits = toShow(tx, arrival, barrier, reader);
+    tx.put(ARRIVALS, key, edits ? undefined : arrival);
+    for (const [key, edit, indexes] of edits ?? []) {
+      const all = new Set([...(edit.over?.[arrival.space] ?? []), ...indexes]);
+      const over = { ...edit.over, [arrival.space]: [...all].sort((a, b) => a - b) };
+      tx.put(QUEUE, key, { ...edit, away: true, over });
+    }
+  }
+  for (const key of barrier.decided) {
+    const { away, over: _, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
+    if (away) tx.put(QUEUE, key, edit);
+  }
+}
+
+/** Returns the keys of the arrivals that some spaces are withholding. */
+export function withheld(rows: Readable, spaces: readonly string[]): string[] {
+  const isIn = ({ space, left }: Arrival) => !left && spaces.includes(space);
+  return [...rows.all(ARRIVALS)].flatMap(([key, arrival]) => (isIn(arrival) ? key : []));
+}
