@@ -43,6 +43,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Expiry](expiry.md) | What may a server forget, when a device can come back after any time? |
 | [Rules](rules.md) | How can a rule read a record, in a shard that reads none? |
 | [Moves](moves.md) | How does a record change shards without losing the edits that are still on their way to it? |
+| [One copy](one-copy.md) | What does a device show when a record is in two of its spaces at once? |
 | [Erasure](erasure.md) | How does a value leave every place where it rests, in a system that never rewrites data? |
 | [Files](files.md) | How does a photo resume on any node, stay out of the way of edits, and get collected safely? |
 | [The sink](sink.md) | How can SQL tables equal a version's view of 18,000 spaces, through amendments, splits and restores? |

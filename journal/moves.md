@@ -94,8 +94,8 @@ Our first rule was too strict, as the fault suite showed five times in 92,000 fo
 
 ## Two copies on one device
 
-A device that follows both spaces can hold a record twice, and its write to one copy does not show in the other. A launch was still taken to have seen all its own writes. So a write that had lost its base replaced a set, with
-a colleague's members in it, and nobody was told. That is now a conflict. To count every write to another space as unseen would be simpler, but would report a conflict each time that somebody corrects their own pending value after a move (reasoned).
+A device that follows both spaces could hold a record twice, and its write to one copy did not show in the other. A launch was still taken to have seen all its own writes. Our first repair made an exception for a write that had lost its base, and
+missed the general case. [One copy](one-copy.md) replaces it.
 
 A form had the same fault with no move. It finds what its user had not seen by taking cells back, and missed a write that had been merged into a pending edit. It now goes by that write's stamp too.
 

@@ -63,7 +63,7 @@ no confirmed file was lost, and the devices converged.
 
 | Promise | What was seen |
 |---|---|
-| P1, P12 | Once, an acknowledged list item was missing from the final record, with no conflict. Its device had added an item through each of two copies of a moving record. This is undiagnosed |
+| P1, P12 | Once, an acknowledged list item was missing from the final record, with no conflict. Its device had added an item through each of two copies of a moving record. [The cause](one-copy.md) was found later |
 | P5 | A device's edits to moved records were applied out of order, 7 times |
 | P2 | During a move, a device showed the old copy without an acknowledged edit, 7 times |
 | P6 | A device's own edit vanished for a while, twice. Three other wrong reads on devices are undiagnosed |

@@ -61,7 +61,7 @@ shown on a crowded record. And it does not check that a value which one conflict
 
 ## Gaps that a later review found
 
-These checks still pass some things that should fail. None has been mended yet.
+Both of these passed some things that should fail, and [have been mended](one-copy.md#the-checkers).
 
-- With moves, `followsOwn` in the history checker accepts any pending op on the record, where the system needs a write to an affected field. So a false conflict can pass. The conflict that it allows is also not required.
-- The second audit skips a view whose stamps cover an edit of a killed launch, so merged content that is lost there can pass. Any conflict on that writer's stamp counts as telling of it.
+- With moves, the history checker allowed a conflict with any pending op of the same launch on the record, and did not require it.
+- The second audit skipped a view whose stamps cover an edit of a killed launch. Any conflict on that writer's stamp counted as telling of it.

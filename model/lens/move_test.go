@@ -67,4 +67,13 @@ func TestAWriteThroughOneCopyDoesNotReplaceOneThroughAnother(t *testing.T) {
 	if got, _ := state.Get(3, "tickets", "x"); len(got["parts"].([]any)) != 3 {
 		t.Errorf("the parts are %v", got["parts"])
 	}
+
+	// A write that has lost its base cannot merge, and so must be a conflict, through whichever copy it was made.
+	for _, sentTo := range []string{"old:crew", "new:crew"} {
+		ops := must.Get(translator.Resolve(3, []lens.NamedOp{{Op: "update", Collection: "tickets", ID: "x", Set: skus("last")}}))
+		from := lens.Origin{Stamp: lens.Stamp{Position: 4, Version: 3, Launch: 1, Seq: lens.Retag(1, 4, sentTo, "new:crew")}, Seen: 1, Revision: 4}
+		if found := translator.Apply(state.Record(ops[0].Table, "x").Clone(), &ops[0], 0, &from, nil); len(found) == 0 {
+			t.Errorf("a write through %s has quietly replaced one through the other copy", sentTo)
+		}
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -217,5 +219,19 @@ func TestAFullNodeSaysWhenToComeBack(t *testing.T) {
 	}
 	if len(waits) < 2 || waits[0] {
 		t.Errorf("the waits are %v", waits)
+	}
+}
+
+// The other space may have acknowledged an edit to the record by now, so a device that has synced must not show it here (P2).
+func TestASyncWaitsForAMoveThatIsUnderWay(t *testing.T) {
+	s := startNodes(t, 1, nil)[0]
+	d := s.dial(t, hello("ana:north", 5))
+	d.push(run(crew, 1, 1, create("a", "moving")))
+	record := wire.Key{Table: apps.Catalog().Version(1).Table("inspections").Slot, ID: "a"}
+	move := space.Move{From: crew, To: "south:crew-1", Record: record}
+	must.Get(s.Cluster.Propose(t.Context(), s.Shards.Of(crew), move.Begin(1, 0))) // and the leader finishes it in its own time
+	d.send(&wire.Follow{Space: crew}, &wire.Sync{ID: 1})
+	if await[*wire.Synced](d); d.cursors[crew] != 3 {
+		t.Errorf("the device has synced at position %d, before the record has left", d.cursors[crew])
 	}
 }

@@ -25,7 +25,7 @@ func TestCommandsAndPullsChangeOnlyWithTheirNumbers(t *testing.T) {
 		plain + " 00 00000000 0000 00 00 00 00 00 00":        batch.Command(),
 		plain + " 01 00000000 0000 00 00 00 00 00 00":        skipping.Command(),
 		"01 036e3a63 0173 0161 01 0172 00 01 01 02 00 00 00": pull.Query(),
-		"01 02 01 03 0172 00 00 00000000":                    page.appendTo(nil),
+		"01 02 01 03 0172 00 00 00 00000000":                 page.appendTo(nil),
 	} {
 		if fmt.Sprintf("%x", got) != strings.ReplaceAll(want, " ", "") {
 			t.Errorf("%s is now %x", want, got)

@@ -1,6 +1,7 @@
 // Records that move between spaces, on a real node.
 
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { launch } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
@@ -120,4 +121,26 @@ test("a device shows one copy of a job that arrives before it has left", async (
   ana.db.reconnect();
   await ana.db.synced();
   expect([...shown]).toEqual(["Leaks", undefined]);
+});
+
+test("a device hides the old copy in a space that it keeps, but is not following", async () => {
+  const [north, south, storage] = ["north:kept", "south:kept", memory()];
+  const open = (...spaces: string[]) => launch(1, { url: cluster.url, spaces, storage });
+  const [before, office] = [await open(north, south), await device(1, north)];
+  await before.inspections.create({ id: "x", title: "Pump" });
+  await before.inspections.create({ id: "y", title: "Valve" });
+  await before.db.synced();
+  await before.db.close();
+  await office.db.synced();
+  await office.inspections.move("x", south);
+
+  const { db, inspections } = await open(south);
+  await db.synced();
+  const ids = () =>
+    [db.space(north).inspections, inspections].map((jobs) => jobs.list().map(({ id }) => id));
+  expect(ids()).toEqual([["y"], ["x"]]);
+  await inspections.move("x", north);
+  await db.follow(north);
+  await db.synced();
+  expect(ids()).toEqual([["x", "y"], []]);
 });

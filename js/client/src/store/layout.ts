@@ -152,7 +152,7 @@ export const DELETIONS: Bucket<StoredConflict> = "deletions";
 /** The device's latest launches, by their numbers, with who used each. */
 export const LAUNCHES: Bucket<{ user: string; edits: number }> = "launches";
 export const SPACES: Bucket<SpaceCopy> = "spaces";
-/** By space and position. */
+/** By space, and by position or first record. */
 export const ARRIVALS: Bucket<Arrival> = "arrivals";
 
 /** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */

@@ -162,6 +162,7 @@ export function passBarrier(tx: Transaction, barrier: Barrier, reader: Translato
     const arrival = { ...stored };
     const edits = toShow(tx, arrival, barrier, reader);
     tx.put(ARRIVALS, key, edits ? undefined : arrival);
+    if (edits && !arrival.left) hideOthers(tx, arrival, barrier.level);
     for (const [key, edit, indexes] of edits ?? []) {
       const all = new Set([...(edit.over?.[arrival.space] ?? []), ...indexes]);
       const over = { ...edit.over, [arrival.space]: [...all].sort((a, b) => a - b) };
@@ -171,6 +172,17 @@ export function passBarrier(tx: Transaction, barrier: Barrier, reader: Translato
   for (const key of barrier.decided) {
     const { away, over: _, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
     if (away) tx.put(QUEUE, key, edit);
+  }
+}
+
+/** The device may keep a space that it does not follow just now. Its old copy is withheld until it does. */
+function hideOthers(tx: Transaction, arrival: Arrival, level: string[]): void {
+  const holds = (space: string) => (key: Key) => tx.records.arrived(space, key) !== undefined;
+  for (const [space, { cursor }] of tx.all(SPACES)) {
+    if (level.includes(space)) continue;
+    const keys = arrival.keys.filter(holds(arrival.space)).filter(holds(space));
+    if (keys.length > 0)
+      tx.put(ARRIVALS, `${space} ${nameOf(keys[0])}`, { space, position: cursor + 1, keys });
   }
 }
 

@@ -50,13 +50,49 @@ function difference(field, view, wanted) {
   return `${field} lacks ${show(missing)} and has the extra ${show(extra)}`;
 }
 
+/** Returns `wanted`, changed in one field by those of some edits that the view seems to have. It may have any of them. */
+function nearest(field, view, wanted, open) {
+  const [got, want] = [view[field], wanted[field]];
+  if (got === undefined || open.length === 0) return wanted;
+  const [start, each] = [outcome([])[field], open.map((edit) => outcome([edit])[field])];
+  if (field === "used") {
+    const sums = each.reduce(
+      (all, n) => new Set([...all].flatMap((sum) => [sum, sum + n])),
+      new Set([want]),
+    );
+    return { used: sums.has(got) ? got : want };
+  }
+  const choose = (got, want, start, each) => (got !== start && each.includes(got) ? got : want);
+  if (field === "place") {
+    return {
+      place: want.map((part, i) =>
+        choose(
+          got[i],
+          part,
+          start[i],
+          each.map((place) => place[i]),
+        ),
+      ),
+    };
+  }
+  if (!Array.isArray(want)) return { [field]: choose(got, want, start, each) };
+  const removed = open.map((edit) => ({ notes: edit.dropWord, crew: edit.dropMember })[field]);
+  const added = each.flat().filter((item) => got.includes(item) && !start.includes(item));
+  return {
+    [field]: [
+      ...new Set([
+        ...want.filter((item) => got.includes(item) || !removed.includes(item)),
+        ...added,
+      ]),
+    ],
+  };
+}
+
 const UNMERGED = ["secret", "gauge", "photo", "steps"];
 const MERGED = ["notes", "used", "crew", "place", "parts"];
 
 class Check {
   violations = [];
-  /** Departures from a promise's plain words that the specification or a guide states as a limit. */
-  limits = [];
   fallen = new Set();
 
   constructor(events) {
@@ -76,10 +112,6 @@ class Check {
 
   expect(holds, promise, what) {
     if (!holds) this.violations.push({ promise, what: typeof what === "string" ? what : what() });
-  }
-
-  limit(name, what) {
-    this.limits.push({ promise: name, what });
   }
 
   run() {
@@ -172,7 +204,14 @@ class Check {
       const earlier = this.editsTo(id).filter(overtook);
       if (earlier.length === 0) continue;
       for (const edit of earlier) this.fallen.add(`${id}/${w}/${n}/${edit.n}`);
-      const told = this.conflictsOf(id).some(({ fields }) => fields.includes(`stamps.w${w}`));
+      // Only the first of several such edits need be in a conflict, since the rest replace its own value.
+      const isOrphan = (value) => value <= n && this.edits.get(`${w}/${value}`)?.orphaned;
+      const told = this.conflictsOf(id).some(
+        ({ fields, won, lost }) =>
+          fields.includes(`stamps.w${w}`) &&
+          isOrphan(won.value) &&
+          earlier.some((edit) => edit.n === lost.value),
+      );
       this.expect(told, "P12", `${id}: ${stampOf(orphan)} quietly overwrote its clone's edit`);
     }
   }
@@ -196,23 +235,29 @@ class Check {
 
   /**
    * Compares a view with what its stamps call for. A write made on top of a rejected edit need not
-   * merge, so the merged fields of a rough ticket are left to `overwrites`.
+   * merge, so the merged fields of a rough ticket are left to `overwrites`. The stamps do not say whether a
+   * view has an edit of a killed launch, or its reader's own that came to nothing. It may, but must have all the others.
    */
   compare({ id, view, version }, promise, where, device) {
-    const upTo = this.editsTo(id).filter(({ w, n }) => n <= view.stamps[w]);
-    const isOpen = (edit) => edit.unsure || (edit.w === device && !edit.applied && !edit.refused);
-    if (upTo.some(isOpen)) return;
+    const isCovered = ({ w, n }) => n <= view.stamps[w];
+    const mayShow = (edit) =>
+      isCovered(edit)
+        ? edit.unsure || (edit.w === device && !edit.applied && !edit.refused)
+        : !this.lacks({ id, view }, edit);
+    const open = this.editsTo(id).filter(mayShow);
     view.stamps.forEach((n, w) => {
       const edit = this.edits.get(`${w}/${n}`);
-      const isReal = n === 0 || (edit?.applied && edit.id === id);
+      const isReal = n === 0 || open.includes(edit) || (edit?.applied && edit.id === id);
       this.expect(isReal, "P3", () => `${where()} shows ${w}/${n}, which was not applied`);
     });
-    const wanted = outcome(upTo.filter((edit) => edit.applied));
+    const wanted = outcome(
+      this.editsTo(id).filter((edit) => isCovered(edit) && edit.applied && !mayShow(edit)),
+    );
     for (const field of isRough(id) ? UNMERGED : [...UNMERGED, ...MERGED]) {
-      const wrong = difference(field, view, wanted);
+      const wrong = difference(field, view, nearest(field, view, wanted, open));
       this.expect(!wrong, `${promise} ${field}`, () => `${where()} at v${version}: ${wrong}`);
     }
-    return wanted;
+    return open.length === 0 ? wanted : undefined;
   }
 
   finalState() {
@@ -482,9 +527,6 @@ export function report(dir) {
   console.log(`verdicts: ${tally(result.of("verdict"), (event) => event.code ?? event.status)}`);
   console.log(`faults: ${tally(result.of("fault"), (event) => event.name)}`);
   console.log(`longest waits in seconds, with one node out: ${show(result.waits())}`);
-  for (const [name, found] of groupBy(result.limits, (v) => v.promise).entries()) {
-    console.log(`stated limit, ${found.length} times: ${name}\n    ${found[0].what}`);
-  }
   for (const [promise, found] of groupBy(result.violations, (v) => v.promise).entries()) {
     console.log(`BROKEN ${promise}: ${found.length} times`);
     for (const { what } of found.slice(0, 4)) console.log(`    ${what}`);

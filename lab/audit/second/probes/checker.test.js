@@ -22,6 +22,14 @@ const falsehoods = {
   "P1 notes": (events) => last(events, "state").view.notes.pop(),
   "P1 place": (events) => (last(events, "state").view.place[1] = "other"),
   P1: (events) => last(events, "space").log.splice(20, 20),
+  "P1 crew": (events) => {
+    // An edit that may or may not have been made excuses no other.
+    const state = last(events, "state", ({ view }) => view.crew.length > 0);
+    const w = state.view.stamps.findIndex((n) => n > 1);
+    events.push({ type: "edit", at: 0, w, n: 0.5, id: state.id, space: state.space });
+    last(events, "options").trim = true;
+    state.view.crew.pop();
+  },
   "P2 across a move": (events) => {
     const read = last(events, "read", isHttp);
     Object.assign(read, { space: "elsewhere" }).view.stamps.fill(0);

@@ -416,9 +416,13 @@ story(
     // It hears of the arrival, and not yet of the departure.
     await (await s.device("ana", 1, [B])).close();
     const both = await s.device("ana", 1, [A, B], { connect: false });
-    await both.space(A).tickets.update("x", { title: "breach", crew: ["refused"] });
+    assert.equal(both.space(A).tickets.get("x"), undefined, "it shows two copies");
     await both.space(B).tickets.update("x", (draft) => void draft.crew.push("acknowledged"));
-    await both.space(A).tickets.update("x", (draft) => void draft.crew.push("last"));
+    await both.space(B).tickets.update("x", (draft) => {
+      draft.title = "breach";
+      draft.crew.push("refused");
+    });
+    await both.space(B).tickets.update("x", (draft) => void draft.crew.push("last"));
     await sync(both);
     const found = JSON.stringify([await s.read(B, "x"), await s.list(B, "conflicts")]);
     assert.deepEqual(

@@ -1,0 +1,75 @@
+# One copy of a moving record
+
+**Decision.** A device withholds a record that arrives while it has another copy, or edits to it, until it has passed a barrier. A barrier waits for any move that is under way.
+And the server takes a launch to have seen its own write to another space only if the later op names it.
+
+## The problem
+
+[The second audit](second-audit.md) lost an acknowledged list item, with no conflict. Its recording shows how:
+
+| Seconds | |
+|---|---|
+| 0.00 | Ticket `t36` has moved from `g5` to `g4`. Device 4 follows both |
+| 0.17 | The device still shows the ticket in `g5`, and adds the part `w4n691` there |
+| 0.42 | It shows the ticket in `g4`, without that part, and adds `w4n696` there |
+| Later | The server forwards the first edit, and applies both. The second array replaces the first |
+
+The array had no rule of its own. It merged only through a lens, as the list that it had since become, and such a merge happens only with a write that the author had not seen.
+But the server took a launch to have seen all of its own writes. An earlier repair had made an exception for a forwarded write that had lost its base. This write was not forwarded, and had its base.
+
+The same recording had 267 reads in which a device showed a record without its own edits, and the checker excused them as a stated limit. Its 26 other wrong reads of a merged field all lacked that one part.
+So we took the cause to be that a device could show two copies, and that neither it nor the server knew what each copy held.
+
+## What a device cannot know
+
+To show an edit over a copy, a device must know that the copy does not hold it already. Otherwise it adds a sum twice. The old code looked for the edit's stamp among the cells, which fails once somebody has overwritten them.
+It also dropped the edit at its verdict, which can come before the new space's change. Either would explain three wrong reads in other runs, whose recordings were not kept.
+
+| Option (all reasoned; only the last was built) | Why not |
+|---|---|
+| Give each record an identity and a count of its moves, and show the latest copy | It picks the copy, but does not say which edits that holds |
+| Also keep in each record the last number of each launch that wrote to it | Exact, and needs no round trip. But every record would pay, whether or not it ever moves. Keeping them only for forwarded edits leaves the others in doubt after a download |
+| Have the verdict say where the edit ended | The doubt is greatest before the verdict |
+| Hold the new space's feed back until the old one has caught up | One slow shard would stop another's changes |
+| Keep the old copy until the device's edits have drained | Somebody who goes on editing would never see the move |
+| **Withhold the new copy until a barrier** | Chosen. The protocol had barriers already. It costs a round trip, and only on a device that has a reason for doubt |
+
+## The rules
+
+A record notes the position at which it arrived, in a byte that it already had. So a download shows which records have moved, and which moved together.
+
+A device withholds the records of one move if another of its spaces has one of them, or had since the last barrier, or if a queued edit from before the move touches one. It then sends a Sync. When the answer comes:
+
+| A queued edit to those records | Is it in the new copy? | The device |
+|---|---|---|
+| Had its verdict before the Sync was sent | Yes, since the barrier covers all that was acknowledged | Drops it |
+| Is not in the log of the space that it was sent to | No. That log is level with a time after the arrival, so the edit came later | Shows it on top, until the new space's log has it |
+| Any other | Unknown: it is between the spaces | Withholds the copy until the verdict, and another barrier |
+
+No edit can be made on top of a withheld copy, so the third row cannot go on for ever. The Go client can write to a record that it does not show, and such an edit says that it had seen none of it.
+
+The old copy has gone by then, because **a Sync waits for a move that is under way** in any space that it covers. That also mends P2 for a device that follows only the old space. The first read of a change feed waits likewise. An export did already.
+The alternative was for the new space to take no edit until the old one had finished. No reader would then wait, but each move would need a fourth command, and a second space could be left frozen.
+
+## The server does not rely on that
+
+A launch has now seen its own earlier write only if both went to the same space, or the later op names it, as it names those of an earlier launch. Any other two meet as two devices' writes do: they merge, or are a conflict.
+This alone mends the lost item. It also ends a false conflict, between edits through the old space and the new with a restart in between.
+
+## The checkers
+
+| Before | Now |
+|---|---|
+| The fault suite allowed, and did not require, a conflict between a device's writes to two spaces | It requires the conflict unless the later edit names the earlier, and forbids it if so |
+| It skipped a device's read while an edit was on its way | The read must show that edit exactly once. It is still skipped if the device made the edit without having the record |
+| It did not require a device to tell of a conflict | It does, in the spaces that the device follows |
+| The second audit excused an own edit that was missing from the other copy, and judged P6 for each space | It fails, and judges each ticket wherever it is shown |
+| It skipped a view that may have an edit of a killed launch | Such a view may have that edit or not, and must have all the others |
+
+One allowance is new: a device may lack a record that has arrived, until it has synced.
+
+## What is left
+
+- A record can be in neither space on a device for as long as a barrier cannot be passed. [The guide](../docs/moves.md#limits) lists the cases.
+- A download leaves no note of the records that it removes. Suppose that a record moves twice, and that the device hears of the second space before the first. If it edits the record there, and a download then removes it, the first space's late arrival shows
+  without that edit until the next change. We found this by reasoning, and have not seen it.
