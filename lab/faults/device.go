@@ -182,7 +182,11 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 		return nil
 	}
 	intent := &history.Edit{Version: d.version, Ops: history.Ops(ops), Start: d.recorder.Now(), Expect: string(expect)}
+	before := d.client.Space(space).Cursor()
 	edit, err := d.client.Space(space).Edit(ops...)
+	if edit != nil && d.config.Moves && edit.Seen() < before {
+		intent.Cursor = d.client.Space(space).Cursor()
+	}
 	var refusal *lens.Error
 	switch {
 	case expect == lens.TooLarge:

@@ -381,7 +381,7 @@ func (p *place) onlyForwards() bool {
 // wasShownTo reports whether a device still showed an edit as its own when it made a later one, which is a family's part.
 // If it did not, they are as two devices' edits. Whether one from another space was on show is for the later edit to say.
 func (e *edit) wasShownTo(later *edit) bool {
-	if e.Launch == 0 || e.Space == later.Space && (e.Launch == later.Launch || e.place.Position > later.made.Seen) {
+	if e.Launch == 0 || e.Space == later.Space && (e.Launch == later.Launch || e.place.Position > max(later.made.Seen, later.Cursor)) {
 		return true
 	}
 	return slices.ContainsFunc(decodeOps(later.Ops), func(op Op) bool {
