@@ -433,10 +433,22 @@ class Check {
         // The array of parts has no rule until version 4, and nobody writes it before.
         for (const { fields, lost, won } of conflicts) {
           if (fields.includes("reading") || lost.subject === won.subject) continue;
+          if (fields.every((field) => this.wasForgotten(lost.set?.[field], won))) continue;
           this.expect(false, "P12 needless conflict", `${id}: ${fields}: ${show(won)}`);
         }
       }
     }
+  }
+
+  /**
+   * Whether a value is one that a device wrote, and may have forgotten by a later write, since it was put back to an
+   * old copy in between. To overwrite that is a conflict, even if somebody else's string was the last to hold it.
+   */
+  wasForgotten(value, { subject, deviceTime }) {
+    const edit = this.edits.get(/^w(\d+)n(\d+)$/.exec(value)?.slice(1).join("/"));
+    const isBetween = ({ w, at, date }) =>
+      w === edit.w && at > edit.at && date <= Date.parse(deviceTime);
+    return subject === `user${edit?.w}` && this.of("restored").some(isBetween);
   }
 
   files() {
