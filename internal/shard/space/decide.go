@@ -192,7 +192,7 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 	if err := d.commit(); err != nil {
 		return 0, err
 	}
-	err = d.read(func(r *Reader) error {
+	err = d.readSpace(d.run.Space, func(r *Reader) error {
 		v := r.Space(d.run.Space)
 		switch {
 		case d.writer.Launch == 0 && d.progress.through == 0 && !d.run.Forbidden && v.taken(d.writer):

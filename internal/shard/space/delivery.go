@@ -209,7 +209,7 @@ type Listed struct {
 // Deliveries lists some of those in this node's replica of a shard, after the one given. It asks no other node, so the
 // answer may be out of date.
 func (s *Store) Deliveries(shard uint32, after DeliveryName, most int) (all []Listed, err error) {
-	err = s.read(shard, func(r *Reader) error {
+	err = s.replica(shard).readStored(func(r *Reader) error {
 		prefix := shardKey(shard, kindDelivery)
 		from := prefix
 		if after.Space != "" {

@@ -222,7 +222,7 @@ type OpenErasure struct {
 // OpenErasures lists those in this node's replica of a shard, with each space that has yet to erase a field. It asks no
 // other node, so the answer may be out of date.
 func (s *Store) OpenErasures(shard uint32) (open []OpenErasure, err error) {
-	err = s.read(shard, func(r *Reader) error {
+	err = s.replica(shard).readStored(func(r *Reader) error {
 		if r.restoring {
 			return nil
 		}

@@ -94,7 +94,7 @@ func (m *machine) rewrite(space string, work func(*rewrite)) (next header, err e
 	defer lock.Unlock()
 	batch := m.store.db.NewBatch(pebble.WithMaxRetainedSizeBytes(retainedBatchBytes))
 	defer batch.Close()
-	err = m.read(func(r *Reader) error {
+	err = m.readStored(func(r *Reader) error {
 		w := rewrite{View: r.Space(space), config: &m.store.config, batch: batch}
 		w.arena = r.memory()
 		w.next, w.next.usage = w.header, slices.Clone(w.usage)

@@ -76,6 +76,12 @@ func (t *hashTable[V]) set(h keyHash, value V) {
 	*slot = hashSlot[V]{h, value}
 }
 
+// clear empties the table, and keeps its memory.
+func (t *hashTable[V]) clear() {
+	clear(t.slots)
+	t.count = 0
+}
+
 // reserve makes room for so many entries in all.
 func (t *hashTable[V]) reserve(count int) {
 	if 4*count <= 3*len(t.slots) {

@@ -45,7 +45,7 @@ const (
 	kindHeader     = 'h' // space -> header
 	kindIndexRow   = 'i' // space, a key of the index, position -> what index.go says
 	kindKept       = 'j' // space, position -> a Kept edit
-	kindLog        = 'l' // space, last position -> a loose entry of the log
+	kindLog        = 'l' // space, last position -> one or more loose entries of the log
 	kindImport     = 'm' // -> importState
 	kindName       = 'n' // a space's name alone, so that they can be listed in order -> how many records it has
 	kindTombstone  = 'o' // space, table, id -> tombstone
@@ -76,6 +76,11 @@ func shardKey(shard uint32, kind byte) key {
 func shardSpan(shard uint32) pebble.KeyRange {
 	return pebble.KeyRange{Start: shardKey(shard, 0), End: shardKey(shard, 0xff)}
 }
+
+// The sizes of a key's shard and kind together, and of a number in a key.
+const kindEnd, numberBytes = 5, 8
+
+func (k key) kind() byte { return k[kindEnd-1] }
 
 func shardOf(k key) uint32 { return binary.BigEndian.Uint32(k) }
 

@@ -11,7 +11,7 @@ import (
 //	      floor                folded                sealed          head
 //	trimmed | history, sealed    | tail, sealed        | tail, loose   |
 //
-// Apply writes each change as a loose entry. Sealing later packs them into segments, which are a
+// Apply writes each change as a loose entry, and several small ones may share a key. Sealing later packs them into segments, which are a
 // third of the size. The tail is the part that the pages do not hold yet. Each sealed entry
 // has a filter of the records that it touches, so that reading one record opens few of them.
 
@@ -38,13 +38,31 @@ func (v *View) entries(after uint64) iter.Seq2[uint64, []byte] {
 				continue
 			}
 			prefix := v.key(part.kind)
-			for k, frame := range v.reader.scan(prefix, prefix.clone().number(part.after+1)) {
-				if !yield(k.lastNumber(), frame) {
-					return
+			for k, frames := range v.reader.scan(prefix, prefix.clone().number(part.after+1)) {
+				for len(frames) > 0 {
+					last, size := v.firstEntry(frames, k.lastNumber())
+					if last > part.after && !yield(last, frames[:size]) {
+						return
+					}
+					frames = frames[size:]
 				}
 			}
 		}
 	}
+}
+
+// firstEntry returns the last position and the size of the first entry in a stored value, which ends at a position.
+func (v *View) firstEntry(frames []byte, end uint64) (last uint64, size int) {
+	if _, rest, _ := wire.CutFrame(wire.Freeze(frames)); rest == "" {
+		return end, len(frames)
+	}
+	var change wire.Change
+	rest, err := wire.DecodeChange(wire.Freeze(frames), &change)
+	if err != nil {
+		v.reader.fail(corrupt(err))
+		return 0, len(frames)
+	}
+	return change.Last(), len(frames) - len(rest)
 }
 
 // Log ranges over the changes that end after a position, as far as they have not been trimmed.
@@ -159,6 +177,7 @@ func (v *View) looseBytes() (size uint64) {
 // replicas make the same ones.
 func (w *rewrite) seal() {
 	group := sealing{rewrite: w, frames: w.arena.Room(segmentBytes + aloneBytes)}
+	defer w.dropSealed()
 	for last, frame := range w.entries(w.sealed) {
 		size := w.unpackedSize(frame)
 		alone := size >= aloneBytes && size > len(frame)
@@ -170,6 +189,17 @@ func (w *rewrite) seal() {
 				return
 			}
 		}
+	}
+}
+
+// dropSealed deletes the values whose loose entries have all just been sealed.
+func (w *rewrite) dropSealed() {
+	prefix := w.key(kindLog)
+	for k := range w.reader.scan(prefix, prefix.clone().number(w.sealed+1)) {
+		if k.lastNumber() > w.next.sealed {
+			break
+		}
+		w.delete(k)
 	}
 }
 
@@ -210,9 +240,6 @@ func (s *sealing) finish() {
 	}
 	s.set(s.key(kindSealed).number(s.next.sealed), entry)
 	s.set(s.key(kindFilter).number(s.next.sealed), makeFilter(touched))
-	for _, last := range s.lasts {
-		s.delete(s.key(kindLog).number(last))
-	}
 	s.lasts, s.frames, s.size = s.lasts[:0], s.frames[:0], 0
 }
 

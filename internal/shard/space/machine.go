@@ -43,6 +43,7 @@ type machine struct {
 	heldSince  atomic.Pointer[time.Time]
 	recent     recent
 	follows    atomic.Bool // it folds seldom, and leaves downloads to the leader
+	pending    pending
 	// handedOver is the hash from which spaces have been deleted, until the store has compacted them away.
 	handedOver atomic.Pointer[uint32]
 	// fieldsErased is a loading, and how many erased slots all the spaces had been found to be rid of then.
@@ -113,6 +114,7 @@ func (m *machine) swap(next func() error) error {
 	}
 	m.swapping.Lock()
 	defer m.swapping.Unlock()
+	m.writeBack()
 	m.live, m.rows, m.loading = false, rows{}, m.store.loadings.Add(1)
 	m.store.upkeep.forget(m)
 	m.unloadAll()
@@ -169,7 +171,10 @@ func (m *machine) adopt(catalog *schema.Catalog) error {
 
 func (m *machine) catalog() *schema.Catalog { return m.translator.Load().Catalog() }
 
-func (m *machine) Sync() error { return m.store.sync() }
+func (m *machine) Sync() error {
+	m.writeBack()
+	return m.store.sync()
+}
 
 func (m *machine) Apply(entries []cluster.Entry) error {
 	defer m.store.evict()
@@ -245,14 +250,12 @@ var moveCommands = map[byte]func(*machine, *wire.Reader) (Result, error){
 func (m *machine) commit() error {
 	m.set(shardKey(m.shard, kindApplied), wire.AppendUint(m.scratch[:0], m.applied))
 	m.recent.note(m.appended, m.entry)
-	if err := m.batch.Commit(pebble.NoSync); err != nil {
+	if err := m.publish(m.store.upkeep.appended(m.appended)); err != nil {
 		return err
 	}
 	m.batch.Reset()
 	for _, a := range m.appended {
 		m.store.config.Observer.Appended(m.shard, a.space.name, a.frame)
-		size, _ := entrySize(a.frame) // it has just been encoded
-		m.store.upkeep.appended(a.space, a.last, size)
 		m.store.disk.edited.Store(true)
 	}
 	clear(m.appended)

@@ -106,35 +106,40 @@ func (read Read[Q, A]) run(r *Reader, encoded string) ([]byte, error) {
 
 func (m *machine) Query(query []byte) (answer []byte, err error) {
 	in := wire.NewReader(string(query))
-	err = m.read(func(r *Reader) (err error) {
-		if r.restoring {
-			return ErrRestoring
-		}
-		r.bounds = r.shardBounds
-		switch kind := in.Uint(); kind {
-		case queryPull:
-			var pull Pull
-			pull.read(&in)
-			if err = in.Done(); err != nil {
-				return err
+	// answering runs f under the limits of a query.
+	answering := func(f func(*Reader) ([]byte, error)) func(*Reader) error {
+		return func(r *Reader) (err error) {
+			if r.restoring {
+				return ErrRestoring
 			}
+			r.bounds = r.shardBounds
+			answer, err = f(r)
+			return err
+		}
+	}
+	switch kind := in.Uint(); kind {
+	case queryPull:
+		var pull Pull
+		if pull.read(&in); in.Done() != nil {
+			return nil, in.Done()
+		}
+		err = m.readSpace(pull.Space, answering(func(r *Reader) ([]byte, error) {
 			v := r.Space(pull.Space)
 			if v.Quarantined() {
-				return ErrQuarantined
+				return nil, ErrQuarantined
 			}
-			answer, err = r.metered(pull.Payer, func() ([]byte, error) { return v.pull(&pull), nil })
-			return err
-		case queryRead:
-			name := in.Text()
-			if read := m.store.reads[name]; read != nil {
-				answer, err = read.run(r, in.Rest())
-				return err
-			}
-			return fmt.Errorf("no read is named %q", name)
-		default:
-			return fmt.Errorf("no query has kind %d", kind)
+			return r.metered(pull.Payer, func() ([]byte, error) { return v.pull(&pull), nil })
+		}))
+	case queryRead:
+		name := in.Text()
+		read := m.store.reads[name]
+		if read == nil {
+			return nil, fmt.Errorf("no read is named %q", name)
 		}
-	})
+		err = m.read(answering(func(r *Reader) ([]byte, error) { return read.run(r, in.Rest()) }))
+	default:
+		err = fmt.Errorf("no query has kind %d", kind)
+	}
 	return answer, err
 }
 
@@ -150,6 +155,7 @@ type Reader struct {
 	links      *links
 	book       *rules.Book
 	iterator   *pebble.Iterator
+	overlay    *pebble.Batch      // the pending rows that the iterator shows, if any
 	spares     []*pebble.Iterator // clones that are not lent out
 	meter      *budget.Meter      // nil if nobody pays for the read
 	arena      *wire.Arena        // nil until it is needed
@@ -162,7 +168,21 @@ type Reader struct {
 	err                 error
 }
 
-func (m *machine) read(f func(*Reader) error) (err error) {
+// read runs f on the shard as Apply has last committed it.
+func (m *machine) read(f func(*Reader) error) error { return m.readWith(m.newReader, f) }
+
+// readSpace is a cheaper read, for an f that looks only at the keys of one space. All others may be out of date.
+func (m *machine) readSpace(name string, f func(*Reader) error) error {
+	return m.readWith(func() (*Reader, error) {
+		iterator, overlay, err := m.iterateSpace(name, m.span())
+		return m.readerOf(iterator, overlay), err
+	}, f)
+}
+
+// readStored runs f on the shard as it was when it was last written back.
+func (m *machine) readStored(f func(*Reader) error) error { return m.readWith(m.newStoredReader, f) }
+
+func (m *machine) readWith(newReader func() (*Reader, error), f func(*Reader) error) (err error) {
 	m.swapping.RLock()
 	if !m.live {
 		m.swapping.RUnlock()
@@ -170,7 +190,7 @@ func (m *machine) read(f func(*Reader) error) (err error) {
 	}
 	m.store.using.Add(1)
 	defer m.store.using.Done()
-	r, err := m.newReader()
+	r, err := newReader()
 	r.restoring, r.shardBounds = m.imported.unfinished, m.bounds
 	m.swapping.RUnlock()
 	if err != nil {
@@ -181,13 +201,25 @@ func (m *machine) read(f func(*Reader) error) (err error) {
 }
 
 func (m *machine) newReader() (*Reader, error) {
+	m.writeBack()
+	return m.newStoredReader()
+}
+
+func (m *machine) newStoredReader() (*Reader, error) {
+	iterator, err := m.store.db.NewIter(m.span())
+	return m.readerOf(iterator, nil), err
+}
+
+func (m *machine) span() *pebble.IterOptions {
 	span := shardSpan(m.shard)
-	iterator, err := m.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	r := &Reader{
-		machine: m, shard: m.shard, loading: m.loading, iterator: iterator,
+	return &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}
+}
+
+func (m *machine) readerOf(iterator *pebble.Iterator, overlay *pebble.Batch) *Reader {
+	return &Reader{
+		machine: m, shard: m.shard, loading: m.loading, iterator: iterator, overlay: overlay,
 		translator: m.translator.Load(), links: m.links.Load(), book: m.book.Load(), bounds: unbounded,
 	}
-	return r, err
 }
 
 // memory returns an arena that lasts until the read ends.
@@ -203,7 +235,11 @@ func (r *Reader) close() error {
 	for _, it := range r.spares {
 		r.fail(it.Close())
 	}
-	return classify(errors.Join(r.err, r.iterator.Close()))
+	err := errors.Join(r.err, r.iterator.Close())
+	if r.overlay != nil {
+		err = errors.Join(err, r.overlay.Close())
+	}
+	return classify(err)
 }
 
 // Translator returns the shard's catalog, compiled.

@@ -144,6 +144,7 @@ func (r *rig) steps() {
 
 // tend rewrites a space, whether or not any work is due.
 func (r *rig) tend(space string, work func(*rewrite)) header {
+	r.writeBack()
 	h := must.Get(r.rewrite(space, work))
 	r.store.upkeep.mu.Lock()
 	defer r.store.upkeep.mu.Unlock()

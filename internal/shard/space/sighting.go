@@ -71,34 +71,40 @@ func (m *machine) sight(encoded []byte) error {
 	if err := m.commit(); err != nil {
 		return err
 	}
-	return m.read(func(r *Reader) error {
-		for _, s := range sightings {
-			var last Sighting
-			k := s.key(m.shard)
-			if !r.decode(k, last.read) && !m.admitDevice(r, &s) {
-				continue
-			}
-			if late := last.Time.Sub(s.Time); late <= 0 || late > sightingDisorder {
-				s.Inherit(&last)
-				m.set(k, s.append(nil))
-			}
+	store := state{machine: m}
+	for _, s := range sightings {
+		var last Sighting
+		k := s.key(m.shard)
+		stored, admitted := store.get(k)
+		err := store.err
+		if admitted {
+			err = decode(stored, last.read)
+		} else if err == nil {
+			admitted, err = m.admitDevice(&s)
 		}
-		return nil
-	})
+		if err != nil {
+			return err
+		}
+		if late := last.Time.Sub(s.Time); admitted && (late <= 0 || late > sightingDisorder) {
+			s.Inherit(&last)
+			m.set(k, s.append(nil))
+		}
+	}
+	return nil
 }
 
 // admitDevice reports whether a device that is new to the census may be added to it.
-func (m *machine) admitDevice(r *Reader, s *Sighting) bool {
+func (m *machine) admitDevice(s *Sighting) (bool, error) {
 	if s.Subject == "" { // the node has no auth
-		return true
+		return true, nil
 	}
 	standing, err := m.standingOf(s.Subject, uint64(s.Time.UnixMilli()))
-	if r.fail(err); standing.devices >= newDevicesPerDay {
-		return false
+	if err != nil || standing.devices >= newDevicesPerDay {
+		return false, err
 	}
 	standing.devices++
 	m.setStanding(s.Subject, &standing)
-	return true
+	return true, nil
 }
 
 // Sightings ranges over the last sighting of each device, in a fixed order, after the device given.

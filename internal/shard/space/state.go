@@ -81,7 +81,7 @@ func (m *machine) state(name string, edits int) (*state, error) {
 	}
 	if s == nil {
 		s = &state{spaceKeys: spaceKeys{m.shard, strings.Clone(name)}, machine: m}
-		if err := m.read(s.load); err != nil {
+		if err := m.readSpace(name, s.load); err != nil {
 			return nil, err
 		}
 		m.spaces[s.name] = s
@@ -90,7 +90,7 @@ func (m *machine) state(name string, edits int) (*state, error) {
 	s.used = m.store.uses.Add(1)
 	if !s.whole && s.records <= maxWholeIDs && (s.lookups+uint64(edits))*m.store.config.lookupIDs >= s.records {
 		defer s.weigh()
-		return s, m.read(s.loadIndex)
+		return s, m.readSpace(name, s.loadIndex)
 	}
 	return s, nil
 }
@@ -218,7 +218,7 @@ func (s *state) Parent(table schema.Slot, id string, link schema.Slot) string {
 		parent = x.parent
 	} else {
 		// This was an ordinary field when the record was indexed, so only the record can say.
-		s.err = cmp.Or(s.err, s.machine.read(func(r *Reader) error {
+		s.err = cmp.Or(s.err, s.machine.readSpace(s.name, func(r *Reader) error {
 			parent = strings.Clone(r.Space(s.name).Record(table, id).Text(link))
 			return nil
 		}))
@@ -257,7 +257,11 @@ func (s *state) weigh() {
 	s.weighed = weight
 }
 
+// get returns the value of k as it was last committed.
 func (s *state) get(k key) (string, bool) {
+	if stored, found, decides := s.machine.pending.get(k); decides {
+		return stored, found
+	}
 	stored, closer, err := s.machine.store.db.Get(k.clone()) // so that callers can keep k on their stacks
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
@@ -275,11 +279,8 @@ func (s *Store) evict() {
 	if s.indexed.Load() <= s.config.IndexedIDs {
 		return
 	}
-	s.mu.Lock()
-	machines := slices.Collect(maps.Values(s.open))
-	s.mu.Unlock()
 	var states []*state
-	for _, m := range machines {
+	for _, m := range s.machines() {
 		if m.applying.TryLock() {
 			defer m.applying.Unlock()
 			states = slices.AppendSeq(states, maps.Values(m.spaces))

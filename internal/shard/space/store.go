@@ -27,7 +27,7 @@
 // spaces to a new shard. rules.go applies the catalog's rules, and held.go keeps the edits that they cannot judge.
 // move.go moves a record to another space, forward.go sends late edits after it, and delivery.go is what the two share.
 // erase.go erases records and fields, by the one rule in redact.go.
-// keys.go is the format on the disk,
+// pending.go holds applied writes back from the database. keys.go is the format on the disk,
 // tables.go keeps shards apart in it, patrol.go looks for damage, and pace.go slows compactions.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
@@ -166,12 +166,15 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
-// keepPace lets compactions go faster as the store falls behind, and measures its load.
+// keepPace lets compactions go faster as the store falls behind, measures its load, and writes back what has waited.
 func (s *Store) keepPace() {
 	for pause.For(s.ctx, paceEvery) {
 		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels)
 		if !s.config.Stepped {
 			s.upkeep.measureLoad(paceEvery)
+			for _, m := range s.machines() {
+				m.writeBackIfDue()
+			}
 		}
 	}
 }
@@ -248,19 +251,21 @@ func (s *Store) Discard(shard uint32) error {
 func (s *Store) sync() error { return s.db.Flush() }
 
 // read runs f on this node's replica of a shard, as it is now.
-func (s *Store) read(shard uint32, f func(*Reader) error) error {
+func (s *Store) read(shard uint32, f func(*Reader) error) error { return s.replica(shard).read(f) }
+
+// replica returns a shard's machine. If none is open, it returns one whose reads fail.
+func (s *Store) replica(shard uint32) *machine {
 	s.mu.Lock()
-	m := s.open[shard]
-	s.mu.Unlock()
-	if m == nil {
-		return errClosed
+	defer s.mu.Unlock()
+	if m := s.open[shard]; m != nil {
+		return m
 	}
-	return m.read(f)
+	return new(machine)
 }
 
 // Head returns the last position in a space's log on this node's replica, which may lag.
 func (s *Store) Head(shard uint32, space string) (head uint64, err error) {
-	err = s.read(shard, func(r *Reader) error {
+	err = s.replica(shard).readSpace(space, func(r *Reader) error {
 		head = r.Space(space).Head()
 		return nil
 	})

@@ -92,6 +92,7 @@ type tended struct {
 	spaceID
 	header
 	head, headBytes uint64 // the last position in the log, and the unpacked bytes that it has ever had
+	storedBytes     uint64 // headBytes, as far as Pebble is known to have them
 	queued          map[*chore]bool
 	putOff          bool // its fold is due, and waits for a storm to pass
 }
@@ -109,7 +110,7 @@ type chore struct {
 func newUpkeep(config *Config) *upkeep {
 	u := &upkeep{config: config, spaces: map[spaceID]*tended{}, historyShare: math.MaxUint64}
 	u.load.Store(new(Load))
-	u.seal.due = func(s *tended) bool { return s.headBytes >= s.sealedBytes+uint64(config.segmentBytes()) }
+	u.seal.due = func(s *tended) bool { return u.fillsSegment(s, s.storedBytes) }
 	u.seal.work = (*rewrite).seal
 	u.fold.due = func(s *tended) bool { return s.unfinished() || s.checkpoint(s.name, s.machine) > s.foldedWeight }
 	u.fold.work = (*rewrite).fold
@@ -126,6 +127,11 @@ func newUpkeep(config *Config) *upkeep {
 		c.wake = make(chan struct{}, 1)
 	}
 	return u
+}
+
+// fillsSegment reports whether there is a segment to seal in so many bytes of a space's log.
+func (u *upkeep) fillsSegment(s *tended, bytes uint64) bool {
+	return bytes >= s.sealedBytes+uint64(u.config.segmentBytes())
 }
 
 func (u *upkeep) chores() []*chore { return []*chore{&u.seal, &u.fold, &u.redact, &u.trim} }
@@ -168,6 +174,9 @@ func restAfter(took time.Duration, tail float64) time.Duration {
 // Step does one piece of the work that [Config.Stepped] leaves to the caller, and reports whether
 // there was any.
 func (s *Store) Step() (worked bool, err error) {
+	for _, m := range s.machines() {
+		m.writeBack()
+	}
 	for _, c := range s.upkeep.chores() {
 		if worked, _, err = s.upkeep.step(c); worked {
 			break
@@ -292,23 +301,45 @@ func (u *upkeep) loaded(v *View) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	s := u.tend(spaceID{v.reader.machine, v.name})
-	s.head, s.headBytes = v.head, v.sealedBytes+loose
+	s.head, s.headBytes, s.storedBytes = v.head, v.sealedBytes+loose, v.sealedBytes+loose
 	u.update(s, v.header)
 }
 
-// appended notes a change that has been committed, by its last position and its unpacked size.
-func (u *upkeep) appended(to *state, last uint64, bytes int) {
+// A ripeSpace has a segment to seal, once Pebble has so many bytes of its log.
+type ripeSpace struct {
+	*tended
+	bytes uint64
+}
+
+// appended notes changes that are being committed. It returns the spaces that they make ripe for sealing, which
+// must be passed to written once Pebble has the changes.
+func (u *upkeep) appended(changes []appended) (ripe []ripeSpace) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if to.tended == nil {
-		to.tended = u.tend(spaceID{to.machine, to.name})
+	for _, change := range changes {
+		to := change.space
+		if to.tended == nil {
+			to.tended = u.tend(spaceID{to.machine, to.name})
+		}
+		s := to.tended
+		bytes, _ := entrySize(change.frame) // it has just been encoded
+		if u.edits.count += change.last - min(s.head, change.last); bytes < aloneBytes {
+			u.small.count++
+		}
+		if s.head, s.headBytes = change.last, s.headBytes+uint64(bytes); u.fillsSegment(s, s.headBytes) {
+			ripe = append(ripe, ripeSpace{s, s.headBytes})
+		}
 	}
-	s := to.tended
-	if u.edits.count += last - min(s.head, last); bytes < aloneBytes {
-		u.small.count++
+	return ripe
+}
+
+func (u *upkeep) written(ripe []ripeSpace) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, s := range ripe {
+		s.storedBytes = s.bytes
+		u.reviewFor(&u.seal, s.tended)
 	}
-	s.head, s.headBytes = last, s.headBytes+uint64(bytes)
-	u.reviewFor(&u.seal, s)
 }
 
 // forget drops the spaces of a replica that is being closed or replaced.
@@ -330,7 +361,7 @@ func (s *Store) FoldDebt() (edits int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, s := range u.spaces {
-		if s.queued[&u.seal] {
+		if s.queued[&u.seal] || s.storedBytes < s.headBytes && u.fillsSegment(s, s.headBytes) {
 			edits += int64(s.head) - int64(min(s.sealed, s.head))
 		}
 		if s.queued[&u.fold] || s.putOff {
