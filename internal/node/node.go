@@ -170,7 +170,7 @@ func Start(config Config) (*Node, error) {
 			}
 		},
 		func(ctx context.Context) { n.Files.PayDebts(ctx, member.Leads) },
-		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, store}) },
+		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, store}, hub) },
 		func(ctx context.Context) { events.rebuildCorrupt(ctx, member, config.Cluster.Logger) },
 	)
 	return n, nil

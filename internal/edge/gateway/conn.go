@@ -27,11 +27,6 @@ const (
 
 // A conn is one device's connection.
 type conn struct {
-	gateway *Gateway
-	socket  *socket.Conn
-	pacer   *pacer
-	opened  time.Time
-	epoch   uint64          // the cluster's, when the connection was made
 	ctx     context.Context // ends when the connection starts to close
 	cancel  context.CancelFunc
 	arrival *list.Element // its place among the strangers; guarded by Gateway.mu
@@ -42,17 +37,24 @@ type conn struct {
 	subject  *subject
 	readOnly bool // the token in the Hello may write to no space
 
-	mu        sync.Mutex
+	// What a change touches lies together, from here through feeds.
+	gateway *Gateway
+	socket  *socket.Conn
+	pacer   *pacer
+	opened  time.Time
+	epoch   uint64 // the cluster's, when the connection was made
+
+	mu       sync.Mutex
+	revision uint64 // of the catalog, as far as it has been queued for the device
+	tab
+	outbox
+	feeds
 	grant     *auth.Grant // nil until the device is welcome
 	heard     time.Time   // when a message last arrived
 	sighted   time.Time   // when presence was last told of the device
-	revision  uint64      // of the catalog, as far as it has been queued for the device
 	receiving bool        // part of a message has arrived
 	cursorChecks
 	pushQueue
-	outbox
-	tab
-	feeds
 	steering
 }
 

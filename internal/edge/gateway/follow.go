@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
@@ -173,6 +174,9 @@ func (c *conn) answerSync() {
 		c.enqueueBulk(encode(&wire.Synced{ID: id}))
 	}
 }
+
+// Prefetch implements [feed.Prefetcher].
+func (f *follow) Prefetch() { prefetch.Between(&f.conn.gateway, &f.conn.out.Subject) }
 
 // Changed implements [feed.Subscriber].
 func (f *follow) Changed(u feed.Update) {

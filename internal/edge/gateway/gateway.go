@@ -32,6 +32,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -196,7 +197,9 @@ func (g *Gateway) Run(ctx context.Context) {
 		case now := <-sweep.C:
 			g.uploads.expire(now)
 			leaderURL := g.leaderURLs()
-			for _, c := range g.all() {
+			all := g.all()
+			for i, c := range all {
+				prefetch.Of(all[min(i+1, len(all)-1)])
 				c.checkTimeouts(now)
 				c.sightAgain(sightEvery)
 				c.steer(now, leaderURL)

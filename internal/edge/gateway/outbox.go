@@ -21,7 +21,6 @@ const (
 // An outbox is the frames that wait for a device, and the state of writing them. [flow.Outbox] decides
 // which go next. It is guarded by conn.mu.
 type outbox struct {
-	out        flow.Outbox
 	queued     int       // bytes that wait or are being written
 	roomy      sync.Cond // signalled when a feed that waits to pull may be able to
 	writing    bool
@@ -30,6 +29,7 @@ type outbox struct {
 	closing    bool        // nothing more may be queued
 	farewell   *wire.Close // until it has been written
 	refused    bool        // this node, and not the link, ended the connection
+	out        flow.Outbox
 }
 
 func encode(frame wire.Frame) string {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
@@ -104,8 +105,20 @@ func (p *pacer) next(now time.Time) (c *conn, more bool) {
 	waited := now.Sub(first.since)
 	if waited >= maxLinger || (waited >= stormLinger || !p.load().Storm) && p.writes.AllowN(now, 1) {
 		c, p.waiting[0], p.waiting = first.conn, turn{}, p.waiting[1:]
+		p.prefetch()
 	}
 	return c, true
+}
+
+// prefetch has the next connections fetched from memory while this one is written to. The caller holds p.mu.
+func (p *pacer) prefetch() {
+	if len(p.waiting) > 0 {
+		p.waiting[0].conn.socket.Prefetch()
+	}
+	if len(p.waiting) > 1 {
+		c := p.waiting[1].conn
+		prefetch.Between(&c.gateway, &c.out)
+	}
 }
 
 // offer queues a change that the device has not asked for. The caller holds conn.mu.

@@ -22,9 +22,12 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
+
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 )
 
 // ErrText says that the peer has sent a text message.
@@ -169,6 +172,12 @@ func (c *Conn) Send(message []byte) (left <-chan struct{}, err error) {
 		return nil, err
 	}
 	return c.transport.draining(), nil
+}
+
+// Prefetch asks the processor for the memory that Send touches.
+func (c *Conn) Prefetch() {
+	t := (*transport)(unsafe.Add(unsafe.Pointer(c), -int(unsafe.Offsetof(transport{}.socket)))) // c.transport, without waiting to read it
+	prefetch.Between(&t.in, &c.stream)
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

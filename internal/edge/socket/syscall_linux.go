@@ -3,16 +3,19 @@ package socket
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // These calls cannot block, so they do not tell Go's scheduler that they might. Telling it wakes its
-// monitor thread, which on a quiet node costs more than the call.
+// monitor thread, which on a quiet node costs more than the call. They are the calls for sockets, which
+// skip the checks that the kernel makes for a file.
 
-func read(fd int, p []byte) (int, error)  { return transfer(syscall.SYS_READ, fd, p) }
-func write(fd int, p []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, p) }
+func read(fd int, p []byte) (int, error)  { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
+func write(fd int, p []byte) (int, error) { return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) }
 
-func transfer(call uintptr, fd int, p []byte) (int, error) {
-	n, _, errno := syscall.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
+	n, _, errno := syscall.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

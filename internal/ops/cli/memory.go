@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -34,11 +35,44 @@ func limitMemory() {
 	}
 }
 
+// Between two collections the heap grows by so many percent of what is live. The least is Go's default.
+const minGCPercent, maxGCPercent = 100, 400
+
+// paceCollector makes garbage collections as rare as spare memory allows, until ctx ends. While one runs it takes every
+// idle core, and acks are slow. An operator who sets GOGC has chosen a pace already, and GOMEMLIMIT holds either way.
+func paceCollector(ctx context.Context) {
+	total, err := machineMemory()
+	proc, noProc := procfs.NewDefaultFS()
+	if err != nil || noProc != nil || os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := minGCPercent; pause.For(ctx, time.Second); {
+		metrics.Read(live)
+		memory, err := proc.Meminfo()
+		if err != nil || memory.MemAvailableBytes == nil {
+			continue
+		}
+		if next := gcPercent(live[0].Value.Uint64(), total, *memory.MemAvailableBytes); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+// gcPercent lets the heap grow to half of the node's memory, but by no more than half of what the machine has
+// available, since other programs may share it.
+func gcPercent(live, total, available uint64) int {
+	const step = 25 // to set a pace stops the world for a moment, so it should seldom change
+	room := min(total/2-min(live, total/2), available/2)
+	return int(min(max(100*room/max(live, 1)/step*step, minGCPercent), maxGCPercent))
+}
+
 const quietCheck = 10 * time.Second
 
 // returnSpareMemory gives memory back to the system whenever the node has gone quiet, until ctx ends.
 //
-// Go keeps as much again as is in use, for garbage to come. After thousands of devices have connected
+// Go keeps at least as much again as is in use, for garbage to come. After thousands of devices have connected
 // and fallen idle that garbage never comes, and the process would hold the memory for good.
 func returnSpareMemory(ctx context.Context) {
 	samples := []metrics.Sample{

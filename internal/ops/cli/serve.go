@@ -124,6 +124,7 @@ func runNode(ctx context.Context, n *node.Node, server *http.Server, listener ne
 		}
 	}()
 	go reportReadiness(ctx, n, logger)
+	go paceCollector(ctx)
 	go returnSpareMemory(ctx)
 	select {
 	case err := <-failed:

@@ -99,6 +99,9 @@ func (s *Stream) run(h handler) {
 	h.stream(s.ctx, s)
 }
 
+// Local reports whether both ends are on this node.
+func (s *Stream) Local() bool { return s.twin != nil }
+
 func (s *Stream) flow() flow { return flow{stream: true, id: s.id} }
 
 // Send queues a copy of msg and never blocks. If the queue is over its limit, the stream breaks.

@@ -45,7 +45,7 @@ func start(t *testing.T) (hub *feed.Hub, leader, follower *node) {
 		n.network.SetCluster(1)
 		n.current.Store(i == 1)
 		n.head.Store(10 * uint64(i))
-		go n.Serve(t.Context(), n.network, n)
+		go n.Serve(t.Context(), n.network, n, nil)
 		nodes[i] = n
 	}
 	nodes[0].route = []string{nodes[1].network.Address(), nodes[2].network.Address()}

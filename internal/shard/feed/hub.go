@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,12 @@ type Subscriber interface {
 	// Changed must not block, and must not call the hub.
 	Changed(Update)
 }
+
+// A Prefetcher is a subscriber that wants warning of a change, to ask the processor for the memory that it will touch.
+type Prefetcher interface{ Prefetch() }
+
+// prefetchedSubscribers is how many are warned at a time.
+const prefetchedSubscribers = 32
 
 // Cluster is what a hub needs to find a source.
 type Cluster interface {
@@ -202,9 +209,7 @@ func (h *Hub) receiveOne(stream *peer.Stream) error {
 		return err
 	}
 	encoded := wire.Freeze(received)
-	var change wire.Change
-	if _, err := wire.DecodeChange(encoded, &change); err == nil {
-		h.publish(change.Space, Update{change.Last(), encoded, change.Position, change.Revision})
+	if h.publishChange(encoded) {
 		return nil
 	}
 	m, err := decodeMessage(encoded)
@@ -224,11 +229,28 @@ func (h *Hub) receiveOne(stream *peer.Stream) error {
 	return nil
 }
 
+// publishChange reports whether the frame was a change.
+func (h *Hub) publishChange(frame string) bool {
+	var change wire.Change
+	_, err := wire.DecodeChange(frame, &change)
+	if err == nil {
+		h.publish(change.Space, Update{change.Last(), frame, change.Position, change.Revision})
+	}
+	return err == nil
+}
+
 func (h *Hub) publish(space string, update Update) {
 	h.mu.RLock()
 	subscribers := h.topics[space]
 	h.mu.RUnlock()
-	for _, s := range subscribers {
-		s.Changed(update)
+	for some := range slices.Chunk(subscribers, prefetchedSubscribers) {
+		for _, s := range some {
+			if p, ok := s.(Prefetcher); ok {
+				p.Prefetch()
+			}
+		}
+		for _, s := range some {
+			s.Changed(update)
+		}
 	}
 }

@@ -63,6 +63,7 @@ type Replicas interface {
 type Source struct {
 	mu     sync.RWMutex
 	shards map[uint32]watchers
+	local  *Hub // this node's own
 }
 
 // watchers are the streams that watch each space of one shard.
@@ -71,8 +72,9 @@ type watchers map[string][]*peer.Stream
 // NewSource returns a source that nobody watches.
 func NewSource() *Source { return &Source{shards: map[uint32]watchers{}} }
 
-// Serve takes streams from hubs until ctx ends.
-func (s *Source) Serve(ctx context.Context, network *peer.Network, replicas Replicas) {
+// Serve takes streams from hubs until ctx ends. One of those may be local, the hub of this node.
+func (s *Source) Serve(ctx context.Context, network *peer.Network, replicas Replicas, local *Hub) {
+	s.local = local
 	network.HandleStream(method, func(ctx context.Context, stream *peer.Stream) {
 		defer s.forget(stream)
 		for s.serveOne(ctx, stream, replicas) == nil {
@@ -153,12 +155,17 @@ func (s *Source) watchedShards() (shards []uint32) {
 	return shards
 }
 
-// Appended sends a change to the hubs that watch its space.
+// Appended sends a change, which it keeps, to the hubs that watch its space. This node's own subscribers have it when
+// Appended returns. So the author's echo is queued before its verdict, and the two share a packet.
 func (s *Source) Appended(shard uint32, space string, frame []byte) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, stream := range s.shards[shard][space] {
-		_ = stream.SendSoon(frame) // a stream that overflows breaks, and its hub starts again
+		if stream.Local() {
+			s.local.publishChange(wire.Freeze(frame))
+		} else {
+			_ = stream.SendSoon(frame) // a stream that overflows breaks, and its hub starts again
+		}
 	}
 }
 

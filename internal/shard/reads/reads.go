@@ -135,7 +135,7 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read
 		a.Bytes = s.lines
 		return a, s.err
 	}
-	return space.Read[Question, Answer[T]]{Name: name, Run: answer}
+	return space.Read[Question, Answer[T]]{Name: name, Run: answer, Only: func(q Question) string { return q.Space }}
 }
 
 // write adds an item to the answer's lines, and returns its size.

@@ -253,7 +253,7 @@ type MeasureQuestion struct {
 var Measure = Read[MeasureQuestion, Measurement]{Name: "measure", Run: func(r *Reader, q MeasureQuestion) (Measurement, error) {
 	r.essential = true // or a space that is costly to read could never be written again
 	return r.Space(q.Space).measure(&q.Quotas), nil
-}}
+}, Only: func(q MeasureQuestion) string { return q.Space }}
 
 func (v *View) measure(quotas *Quotas) Measurement {
 	l, bytes := v.ledger(), v.Bytes()

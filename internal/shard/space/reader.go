@@ -39,6 +39,8 @@ type Read[Q, A any] struct {
 	Run  func(*Reader, Q) (A, error)
 	// Stale says that a replica which is behind may answer.
 	Stale bool
+	// Only, if set, names the one space whose keys Run looks at. Such a read costs a busy shard less.
+	Only func(Q) string
 }
 
 // PaidFor, embedded in a question, names the subject whose budget is charged on the node where the read runs.
@@ -66,7 +68,7 @@ func verbatimOf(answer any) *Verbatim {
 // A Runner is a [Read] of any types.
 type Runner interface {
 	name() string
-	run(r *Reader, question string) ([]byte, error)
+	run(m *machine, question string) ([]byte, error)
 }
 
 // Query encodes a question for a shard.
@@ -85,7 +87,7 @@ func (Read[Q, A]) Answer(encoded []byte) (answer A, err error) {
 
 func (read Read[Q, A]) name() string { return read.Name }
 
-func (read Read[Q, A]) run(r *Reader, encoded string) ([]byte, error) {
+func (read Read[Q, A]) run(m *machine, encoded string) ([]byte, error) {
 	var question Q
 	if err := json.Unmarshal([]byte(encoded), &question); err != nil {
 		return nil, err
@@ -94,51 +96,62 @@ func (read Read[Q, A]) run(r *Reader, encoded string) ([]byte, error) {
 	if paid, ok := any(question).(interface{ payer() string }); ok {
 		payer = paid.payer()
 	}
-	return r.metered(payer, func() ([]byte, error) {
-		answer, err := read.Run(r, question)
-		if err != nil {
-			return nil, err
-		}
-		line, err := json.Marshal(answer)
-		return slices.Concat(line, []byte("\n"), verbatimOf(&answer).Bytes), err
+	var only string
+	if read.Only != nil {
+		only = read.Only(question)
+	}
+	return m.answer(only, func(r *Reader) ([]byte, error) {
+		return r.metered(payer, func() ([]byte, error) {
+			answer, err := read.Run(r, question)
+			if err != nil {
+				return nil, err
+			}
+			line, err := json.Marshal(answer)
+			return slices.Concat(line, []byte("\n"), verbatimOf(&answer).Bytes), err
+		})
 	})
 }
 
-func (m *machine) Query(query []byte) (answer []byte, err error) {
+func (m *machine) Query(query []byte) ([]byte, error) {
 	in := wire.NewReader(string(query))
-	// answering runs f under the limits of a query.
-	answering := func(f func(*Reader) ([]byte, error)) func(*Reader) error {
-		return func(r *Reader) (err error) {
-			if r.restoring {
-				return ErrRestoring
-			}
-			r.bounds = r.shardBounds
-			answer, err = f(r)
-			return err
-		}
-	}
 	switch kind := in.Uint(); kind {
 	case queryPull:
 		var pull Pull
 		if pull.read(&in); in.Done() != nil {
 			return nil, in.Done()
 		}
-		err = m.readSpace(pull.Space, answering(func(r *Reader) ([]byte, error) {
+		return m.answer(pull.Space, func(r *Reader) ([]byte, error) {
 			v := r.Space(pull.Space)
 			if v.Quarantined() {
 				return nil, ErrQuarantined
 			}
 			return r.metered(pull.Payer, func() ([]byte, error) { return v.pull(&pull), nil })
-		}))
+		})
 	case queryRead:
 		name := in.Text()
-		read := m.store.reads[name]
-		if read == nil {
-			return nil, fmt.Errorf("no read is named %q", name)
+		if read := m.store.reads[name]; read != nil {
+			return read.run(m, in.Rest())
 		}
-		err = m.read(answering(func(r *Reader) ([]byte, error) { return read.run(r, in.Rest()) }))
+		return nil, fmt.Errorf("no read is named %q", name)
 	default:
-		err = fmt.Errorf("no query has kind %d", kind)
+		return nil, fmt.Errorf("no query has kind %d", kind)
+	}
+}
+
+// answer runs f under the limits of a query. Unless only is empty, f looks at no other space than that.
+func (m *machine) answer(only string, f func(*Reader) ([]byte, error)) (answer []byte, err error) {
+	limited := func(r *Reader) (err error) {
+		if r.restoring {
+			return ErrRestoring
+		}
+		r.bounds = r.shardBounds
+		answer, err = f(r)
+		return err
+	}
+	if only == "" {
+		err = m.read(limited)
+	} else {
+		err = m.readSpace(only, limited)
 	}
 	return answer, err
 }
