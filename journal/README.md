@@ -51,6 +51,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Overload](overload.md) | What gives way, when more arrives than a node can take? |
 | [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and why is it not half of what it was? |
 | [CPU on real machines](cache-misses.md) | What did the profiles of twelve nodes show, and which work could be removed? |
+| [Live edits](live-edits.md) | How did a live edit come to need less of Pebble, the collector and the kernel? |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? *Partly replaced.* |
 | [Sweeps](sweeps.md) | In what order should spaces be folded? *Partly replaced.* |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |

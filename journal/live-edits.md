@@ -1,0 +1,3 @@
+# What a live edit costs, the second time
+
+This page is being written as the work goes on.
