@@ -1,9 +1,10 @@
 #include "textflag.h"
 
-TEXT ·lines(SB), NOSPLIT, $0-16
+TEXT ·lines(SB), NOSPLIT, $0-24
 	MOVQ p+0(FP), AX
-	MOVQ bytes+8(FP), BX
-	ADDQ AX, BX
+	MOVQ AX, BX
+	ADDQ from+8(FP), AX
+	ADDQ to+16(FP), BX
 	ANDQ $-64, AX
 next:
 	PREFETCHT0 (AX)

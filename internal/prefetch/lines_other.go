@@ -5,4 +5,4 @@ package prefetch
 import "unsafe"
 
 // Other processors have not been measured, and get no hints.
-func lines(unsafe.Pointer, uintptr) {}
+func lines(unsafe.Pointer, int, int) {}

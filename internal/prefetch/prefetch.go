@@ -8,9 +8,8 @@ package prefetch
 import "unsafe"
 
 // Of asks for all of *p.
-func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+func Of[T any](p *T) { Around(p, 0, int(unsafe.Sizeof(*p))) }
 
-// Between asks for the fields of one struct from first to last.
-func Between[A, B any](first *A, last *B) {
-	lines(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))+unsafe.Sizeof(*last)-uintptr(unsafe.Pointer(first)))
-}
+// Around asks for the bytes between two offsets from p, either of which may be negative. It takes offsets because Go
+// checks for nil by reading, so even to take a field's address would wait for memory.
+func Around[T any](p *T, from, to int) { lines(unsafe.Pointer(p), from, to) }

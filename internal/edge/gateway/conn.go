@@ -9,11 +9,13 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
+	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -56,6 +58,12 @@ type conn struct {
 	cursorChecks
 	pushQueue
 	steering
+}
+
+// prefetch asks the processor for the part of c that a change touches, which ends so many bytes into c.out.
+func (c *conn) prefetch(outBytes uintptr) {
+	const out = unsafe.Offsetof(c.outbox) + unsafe.Offsetof(c.outbox.out)
+	prefetch.Around(c, int(unsafe.Offsetof(c.gateway)), int(out+outBytes))
 }
 
 func newConn(g *Gateway, socket *socket.Conn) *conn {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
-	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
@@ -176,7 +176,7 @@ func (c *conn) answerSync() {
 }
 
 // Prefetch implements [feed.Prefetcher].
-func (f *follow) Prefetch() { prefetch.Between(&f.conn.gateway, &f.conn.out.Subject) }
+func (f *follow) Prefetch() { f.conn.prefetch(unsafe.Offsetof(f.conn.out.Subject)) }
 
 // Changed implements [feed.Subscriber].
 func (f *follow) Changed(u feed.Update) {

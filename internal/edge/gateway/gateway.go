@@ -86,6 +86,8 @@ type Gateway struct {
 	metrics   *metrics
 	admission *admission
 	pacers    []*pacer
+	deciders  deciders
+	stopped   chan struct{} // closed when Run returns
 	subjects  subjects
 	catalog   catalogFrames
 	uploads   *uploads
@@ -113,6 +115,7 @@ func New(config Config) *Gateway {
 		Config: config, metrics: newMetrics(config.Metrics), admission: &admission{window: newWindow(config.Load)},
 		pacers: newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
 		tickets: newTickets(config.Cluster),
+		deciders: make(deciders), stopped: make(chan struct{}),
 	}
 }
 
@@ -177,6 +180,7 @@ func (g *Gateway) all() []*conn {
 
 // Run paces changes, passes on catalog changes and enforces timeouts, until ctx ends.
 func (g *Gateway) Run(ctx context.Context) {
+	defer close(g.stopped)
 	for _, p := range g.pacers {
 		go p.run(ctx)
 	}
@@ -196,6 +200,7 @@ func (g *Gateway) Run(ctx context.Context) {
 			g.sendAway(cutOffReason)
 		case now := <-sweep.C:
 			g.uploads.expire(now)
+			g.deciders.dismiss()
 			leaderURL := g.leaderURLs()
 			all := g.all()
 			for i, c := range all {

@@ -5,12 +5,13 @@ import (
 	"runtime"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/flow"
 )
 
 const (
@@ -116,8 +117,7 @@ func (p *pacer) prefetch() {
 		p.waiting[0].conn.socket.Prefetch()
 	}
 	if len(p.waiting) > 1 {
-		c := p.waiting[1].conn
-		prefetch.Between(&c.gateway, &c.out)
+		p.waiting[1].conn.prefetch(unsafe.Sizeof(flow.Outbox{}))
 	}
 }
 

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
@@ -86,7 +85,7 @@ func (c *conn) queuePush(p *push) error {
 	}
 	p.Skip, c.skip, p.arrived = c.skip, false, time.Now()
 	if c.pushes = append(c.pushes, p); len(c.pushes) == 1 {
-		go c.decideAll()
+		c.gateway.deciders.run(c)
 	}
 	return nil
 }
@@ -116,7 +115,6 @@ func checkRun(run *wire.Run) error {
 // decideAll answers pushes until none is left. It carries on if the link drops, because on a link that
 // keeps dropping the last byte of a push may always arrive just before it does.
 func (c *conn) decideAll() {
-	growStack()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for more := true; more; {
@@ -134,13 +132,39 @@ func (c *conn) decideAll() {
 	c.roomy.Broadcast()
 }
 
-// growStack gives a new goroutine at once the stack that deciding a push needs. Otherwise it would double
-// several times, and each time copy all the frames on it.
-//
-//go:noinline
-func growStack() {
-	var room [8 << 10]byte
-	runtime.KeepAlive(&room)
+// deciders are goroutines that have decided one connection's pushes, and wait for another's. Deciding takes a deep
+// stack, which a new goroutine would first have to grow.
+type deciders chan *conn
+
+// run has c.decideAll called at once, by a new goroutine if none is waiting.
+func (d deciders) run(c *conn) {
+	select {
+	case d <- c:
+	default:
+		go d.work(c)
+	}
+}
+
+func (d deciders) work(c *conn) {
+	for c != nil {
+		c.decideAll()
+		select {
+		case c = <-d:
+		case <-c.gateway.stopped:
+			return
+		}
+	}
+}
+
+// dismiss ends those that are waiting.
+func (d deciders) dismiss() {
+	for {
+		select {
+		case d <- nil:
+		default:
+			return
+		}
+	}
 }
 
 // answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided.

@@ -176,8 +176,8 @@ func (c *Conn) Send(message []byte) (left <-chan struct{}, err error) {
 
 // Prefetch asks the processor for the memory that Send touches.
 func (c *Conn) Prefetch() {
-	t := (*transport)(unsafe.Add(unsafe.Pointer(c), -int(unsafe.Offsetof(transport{}.socket)))) // c.transport, without waiting to read it
-	prefetch.Between(&t.in, &c.stream)
+	const before = unsafe.Offsetof(transport{}.socket) - unsafe.Offsetof(transport{}.in) // c lies inside its transport
+	prefetch.Around(c, -int(before), int(unsafe.Offsetof(c.frames)))
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

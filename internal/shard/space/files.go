@@ -265,7 +265,7 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 		m.remember(k, row.append(nil))
 	} else {
 		m.delete(k)
-		m.rows.put(k, "")
+		m.rows.values.set(k.hash(), "")
 	}
 	c.totals.debts += uint64(len(row.Owed)) - min(uint64(len(before.Owed)), c.totals.debts)
 	c.totals.bytes = min(c.totals.bytes+row.cost()-min(before.cost(), c.totals.bytes), value.MaxSafeInt)

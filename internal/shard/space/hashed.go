@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A keyHash stands for an id, a writer or the key of a row. Two keys with one hash would get verdicts that
@@ -107,5 +108,60 @@ func (t *hashTable[V]) delete(h keyHash) {
 		moved := t.slots[i]
 		t.slots[i] = hashSlot[V]{}
 		t.slots[t.find(moved.hash)] = moved
+	}
+}
+
+// A textTable maps hashes to short strings, and keeps them all in one block of memory. Were each an object of its own, they
+// would be a third of all that the garbage collector has to mark. The zero table is empty.
+type textTable struct {
+	places hashTable[extent]
+	texts  arena
+	used   int // bytes of texts that have not been replaced
+}
+
+// An arena holds bytes end to end, and an extent is a part of one.
+type (
+	arena  []byte
+	extent struct{ from, to uint32 }
+)
+
+func (e extent) size() int { return int(e.to - e.from) }
+
+func (a arena) at(e extent) []byte { return a[e.from:e.to] }
+
+func (a *arena) keep(s string) extent {
+	from := len(*a)
+	*a = append(*a, s...)
+	return extent{uint32(from), uint32(len(*a))}
+}
+
+// get returns a string that stays as it is, whatever happens to the table.
+func (t *textTable) get(h keyHash) (string, bool) {
+	e, ok := t.places.get(h)
+	return wire.Freeze(t.texts.at(e)), ok
+}
+
+// set keeps a copy of text.
+func (t *textTable) set(h keyHash, text string) {
+	old, _ := t.places.get(h)
+	t.used += len(text) - old.size()
+	if t.places.set(h, t.texts.keep(text)); len(t.texts) > 2*t.used+len(t.places.slots) {
+		t.compact()
+	}
+}
+
+func (t *textTable) delete(h keyHash) {
+	old, _ := t.places.get(h)
+	t.used -= old.size()
+	t.places.delete(h)
+}
+
+// compact moves the texts to a new block, and leaves behind those that have been replaced.
+func (t *textTable) compact() {
+	old := t.texts
+	t.texts = make(arena, 0, t.used+t.used/2)
+	for i := range t.places.slots {
+		e := &t.places.slots[i].value
+		*e = t.texts.keep(wire.Freeze(old.at(*e)))
 	}
 }

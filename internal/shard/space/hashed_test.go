@@ -2,6 +2,7 @@ package space
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 )
 
@@ -10,21 +11,24 @@ func TestAHashTableAgreesWithAMap(t *testing.T) {
 	for _, keys := range []uint64{1, 3, 40, 500} {
 		// Keys crowd at both ends of the table, so that searches are long and wrap around.
 		hash := func(n uint64) keyHash { return joinHash((n%7-3)<<24&(1<<32-1), n) }
-		var table hashTable[int]
-		want := map[uint64]int{}
+		var table textTable
+		want := map[uint64]string{}
 		for step := range 5000 {
 			if n := random.Uint64N(keys); random.IntN(3) == 0 {
 				table.delete(hash(n))
 				delete(want, n)
 			} else {
-				table.set(hash(n), step)
-				want[n] = step
+				want[n] = strconv.Itoa(step)
+				table.set(hash(n), want[n])
 			}
 			n := random.Uint64N(keys)
 			value, found := want[n]
-			if got, ok := table.get(hash(n)); got != value || ok != found || table.count != len(want) {
-				t.Fatalf("step %d: key %d has %d (%v) among %d, want %d (%v) among %d", step, n, got, ok, table.count, value, found, len(want))
+			if got, ok := table.get(hash(n)); got != value || ok != found || table.places.count != len(want) {
+				t.Fatalf("step %d: key %d has %q (%v) among %d, want %q (%v) among %d", step, n, got, ok, table.places.count, value, found, len(want))
 			}
+		}
+		if len(table.texts) > 30*int(keys) {
+			t.Fatalf("%d keys take %d bytes", keys, len(table.texts))
 		}
 	}
 }

@@ -171,10 +171,7 @@ func (m *machine) adopt(catalog *schema.Catalog) error {
 
 func (m *machine) catalog() *schema.Catalog { return m.translator.Load().Catalog() }
 
-func (m *machine) Sync() error {
-	m.writeBack()
-	return m.store.sync()
-}
+func (m *machine) Sync() error { return m.store.sync() }
 
 func (m *machine) Apply(entries []cluster.Entry) error {
 	defer m.store.evict()

@@ -380,7 +380,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, 
 func (s *state) index(k wire.Key, record *lens.Record) {
 	links, x := s.machine.links.Load(), indexed{deletedAt: record.Deletion.Position}
 	for _, link := range links.above[k.Table] {
-		s.parents[hashID(link.Slot, k.ID)] = strings.Clone(record.Text(link.Slot))
+		s.parents.set(hashID(link.Slot, k.ID), record.Text(link.Slot))
 	}
 	if native := links.native[k.Table]; native != 0 {
 		x.parent = record.Text(native)
@@ -404,7 +404,7 @@ func (s *state) unindex(k wire.Key) {
 		s.machine.delete(s.key(kindDeleted).number(x.deletedAt).record(k))
 	}
 	for _, link := range links.above[k.Table] {
-		delete(s.parents, hashID(link.Slot, k.ID))
+		s.parents.delete(hashID(link.Slot, k.ID))
 	}
 	s.statuses.delete(hashID(k.Table, k.ID))
 	s.dropIndexed(k, x.parent)

@@ -41,7 +41,7 @@ var polledKinds = []byte{kindCatalog, kindDelivery, kindErasure}
 // processor or for the garbage collector.
 type pending struct {
 	mu    sync.Mutex
-	bytes []byte
+	bytes arena
 	rows  []pendingRow
 	tags  []uint32         // for each row, a hash of its space's name
 	byKey hashTable[int32] // the index of each row, but for those of logs, which are never written twice
@@ -53,17 +53,6 @@ type pending struct {
 type pendingRow struct {
 	key, value extent
 	deleted    bool
-}
-
-// An extent is a part of pending.bytes.
-type extent struct{ from, to uint32 }
-
-func (p *pending) at(e extent) []byte { return p.bytes[e.from:e.to] }
-
-func (p *pending) keep(b []byte) extent {
-	from := len(p.bytes)
-	p.bytes = append(p.bytes, b...)
-	return extent{uint32(from), uint32(len(p.bytes))}
 }
 
 func spaceTag(name string) uint32 { return uint32(xxh3.HashString(name)) }
@@ -104,7 +93,7 @@ func (p *pending) take(batch *pebble.Batch) {
 		if !more {
 			return
 		}
-		row := pendingRow{value: p.keep(value), deleted: op == pebble.InternalKeyKindDelete}
+		row := pendingRow{value: p.bytes.keep(wire.Freeze(value)), deleted: op == pebble.InternalKeyKindDelete}
 		if key(k).kind() != kindLog {
 			h := key(k).hash()
 			if i, ok := p.byKey.get(h); ok {
@@ -113,7 +102,7 @@ func (p *pending) take(batch *pebble.Batch) {
 			}
 			p.byKey.set(h, int32(len(p.rows)))
 		}
-		row.key = p.keep(k)
+		row.key = p.bytes.keep(wire.Freeze(k))
 		p.rows, p.tags = append(p.rows, row), append(p.tags, key(k).tag())
 	}
 }
@@ -121,7 +110,7 @@ func (p *pending) take(batch *pebble.Batch) {
 // appendTo writes rows to a batch in order of key, in which Pebble inserts them soonest. It joins a space's small changes
 // into values of up to aloneBytes. A purge counts as large, so the seal that it forces deletes every value before it.
 func (p *pending) appendTo(batch *pebble.Batch, rows []pendingRow) {
-	slices.SortFunc(rows, func(a, b pendingRow) int { return bytes.Compare(p.at(a.key), p.at(b.key)) })
+	slices.SortFunc(rows, func(a, b pendingRow) int { return bytes.Compare(p.bytes.at(a.key), p.bytes.at(b.key)) })
 	var joined, last []byte // changes that have yet to be written, and the key of the last
 	finish := func() {
 		if len(joined) > 0 {
@@ -130,7 +119,7 @@ func (p *pending) appendTo(batch *pebble.Batch, rows []pendingRow) {
 		}
 	}
 	for _, row := range rows {
-		k, value := key(p.at(row.key)), p.at(row.value)
+		k, value := key(p.bytes.at(row.key)), p.bytes.at(row.value)
 		small := k.kind() == kindLog && isSmallEntry(value)
 		if !small || len(joined)+len(value) > aloneBytes || !bytes.HasPrefix(last, k[:len(k)-numberBytes]) {
 			finish()
@@ -160,7 +149,7 @@ func (p *pending) get(k key) (value string, found, decides bool) {
 	if !ok {
 		return "", false, false
 	}
-	return string(p.at(p.rows[i].value)), !p.rows[i].deleted, true
+	return string(p.bytes.at(p.rows[i].value)), !p.rows[i].deleted, true
 }
 
 // publish makes the batch that Apply has built visible, after all that is pending. Then the spaces in ripe can be sealed.
@@ -236,6 +225,12 @@ func (m *machine) iterateSpace(name string, options *pebble.IterOptions) (*pebbl
 	p.appendTo(overlay, rows)
 	iterator, err := overlay.NewIter(options)
 	return iterator, overlay, err
+}
+
+func (s *Store) writeBack() {
+	for _, m := range s.machines() {
+		m.writeBack()
+	}
 }
 
 // machines returns those that are open.

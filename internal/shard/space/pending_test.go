@@ -79,7 +79,7 @@ func TestACrashLosesOnlyWhatRaftAppliesAgain(t *testing.T) {
 	r.check(r.Sync())
 	synced := r.applied
 	r.editLive(11, 20)
-	r.check(r.store.sync()) // as another shard would have it do
+	r.check(r.store.db.Flush()) // as when a memtable is full
 	log := r.log
 	r.log = nil
 	if r.crash(); r.applied != synced || r.head() != 10 {

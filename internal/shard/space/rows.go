@@ -8,8 +8,7 @@ const rowCacheBytes = 1 << 20
 // rows holds the small rows that Apply both reads and writes, which it could not otherwise read back
 // until its batch is committed. Most are the ledgers of spaces, the standings of subjects and the excerpts of records.
 type rows struct {
-	values hashTable[string] // "" for a row that does not exist
-	bytes  int
+	values textTable   // "" for a row that does not exist
 	reader wire.Reader // scratch
 }
 
@@ -21,7 +20,7 @@ func (m *machine) recall(k key, read func(*wire.Reader)) error {
 		if stored, _ = store.get(k); store.err != nil {
 			return store.err
 		}
-		m.rows.put(k, stored)
+		m.rows.values.set(k.hash(), stored)
 	}
 	if stored == "" {
 		return nil
@@ -35,28 +34,19 @@ func (m *machine) remember(k key, value []byte) {
 		return
 	}
 	m.set(k, value)
-	m.rows.put(k, string(value))
+	m.rows.values.set(k.hash(), wire.Freeze(value))
 }
 
 // forget deletes a row.
 func (m *machine) forget(k key) {
 	m.delete(k)
-	m.rows.put(k, "")
-}
-
-func (r *rows) put(k key, value string) {
-	const overhead = 64
-	h := k.hash()
-	old, ok := r.values.get(h)
-	if r.bytes += len(value) - len(old); !ok {
-		r.bytes += overhead
-	}
-	r.values.set(h, value)
+	m.rows.values.set(k.hash(), "")
 }
 
 // trim may be called only when all the rows have been committed.
 func (r *rows) trim() {
-	if r.bytes > rowCacheBytes {
+	const overhead = 40
+	if r.values.used+overhead*r.values.places.count > rowCacheBytes {
 		*r = rows{}
 	}
 }

@@ -49,7 +49,7 @@ type state struct {
 	records  uint64 // how many the index has
 	counted  bool   // the store has that number
 	// parents has every write to a link slot since this state was loaded, and those that it has looked up.
-	parents map[keyHash]string
+	parents textTable
 	// writers has every writer that has written since this state was loaded.
 	writers hashTable[progress]
 
@@ -100,7 +100,6 @@ func (s *state) load(r *Reader) error {
 	s.head, s.records, s.counted, s.whole = v.head, v.Count(), true, v.head == 0
 	r.decode(s.key(kindAging), s.aging.read)
 	r.decode(s.movesKey(movesSummary), s.moves.read)
-	s.parents = map[keyHash]string{}
 	return nil
 }
 
@@ -156,7 +155,7 @@ func (s *state) reindex(op *lens.Op, position uint64, links *links) {
 	}
 	for _, set := range op.Sets {
 		if links.has(set.Slot) {
-			s.parents[hashID(set.Slot, op.ID)] = strings.Clone(set.Value.Text())
+			s.parents.set(hashID(set.Slot, op.ID), set.Value.Text())
 		}
 		if native != 0 && set.Slot == native {
 			now.parent = set.Value.Text()
@@ -209,7 +208,7 @@ func (s *state) lookUp(table schema.Slot, id string) (x indexed, found bool) {
 // Parent returns the id in a record's link slot.
 func (s *state) Parent(table schema.Slot, id string, link schema.Slot) string {
 	h := hashID(link, id)
-	parent, ok := s.parents[h]
+	parent, ok := s.parents.get(h)
 	if ok {
 		return parent
 	}
@@ -223,7 +222,7 @@ func (s *state) Parent(table schema.Slot, id string, link schema.Slot) string {
 			return nil
 		}))
 	}
-	s.parents[h] = parent
+	s.parents.set(h, parent)
 	return parent
 }
 
@@ -252,7 +251,7 @@ func (s *state) setProgress(w Writer, p progress) {
 
 // weigh brings the state's part of Store.indexed up to date.
 func (s *state) weigh() {
-	weight := int64(stateWeight + s.statuses.count + parentWeight*len(s.parents) + writerWeight*s.writers.count)
+	weight := int64(stateWeight + s.statuses.count + parentWeight*s.parents.places.count + writerWeight*s.writers.count)
 	s.machine.store.indexed.Add(weight - s.weighed)
 	s.weighed = weight
 }

@@ -125,6 +125,12 @@ type Store struct {
 	uses, loadings atomic.Uint64  // of states, and of replicas
 	using          sync.WaitGroup // reads and patrols may outlast a machine, but not the database
 
+	flushes struct {
+		mu    sync.Mutex // is held during one
+		begun atomic.Uint64
+		err   error // of the last
+	}
+
 	ctx  context.Context // of its background work
 	stop context.CancelFunc
 
@@ -248,7 +254,18 @@ func (s *Store) Discard(shard uint32) error {
 }
 
 // sync makes all that has been applied durable, for every shard, by writing it out as tables.
-func (s *Store) sync() error { return s.db.Flush() }
+// Shards tend to ask together, and share the first flush that begins afterwards.
+func (s *Store) sync() error {
+	f := &s.flushes
+	before := f.begun.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.begun.CompareAndSwap(before, before+1) {
+		s.writeBack()
+		f.err = s.db.Flush()
+	}
+	return f.err
+}
 
 // read runs f on this node's replica of a shard, as it is now.
 func (s *Store) read(shard uint32, f func(*Reader) error) error { return s.replica(shard).read(f) }

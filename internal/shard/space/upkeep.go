@@ -174,9 +174,7 @@ func restAfter(took time.Duration, tail float64) time.Duration {
 // Step does one piece of the work that [Config.Stepped] leaves to the caller, and reports whether
 // there was any.
 func (s *Store) Step() (worked bool, err error) {
-	for _, m := range s.machines() {
-		m.writeBack()
-	}
+	s.writeBack()
 	for _, c := range s.upkeep.chores() {
 		if worked, _, err = s.upkeep.step(c); worked {
 			break
