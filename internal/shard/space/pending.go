@@ -167,7 +167,9 @@ func (m *machine) publish(ripe []ripeSpace) error {
 		return nil
 	}
 	p.take(m.batch)
-	if p.ripe = append(p.ripe, ripe...); len(p.bytes) >= maxPendingBytes {
+	p.ripe = append(p.ripe, ripe...)
+	// With few live edits there is little to gain by waiting, so a seal is not kept waiting either.
+	if len(p.bytes) >= maxPendingBytes || len(ripe) > 0 && !m.store.Load().Busy {
 		m.writeBackLocked()
 	}
 	return nil

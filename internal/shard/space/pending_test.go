@@ -53,6 +53,7 @@ func (r *rig) storedLooseKeys() (keys int) {
 func TestLiveEditsAreReadBeforeTheyAreStoredAndThenShareKeys(t *testing.T) {
 	r := newRig(t, fernhollow(), Config{LogBytes: 5000})
 	defer r.close()
+	r.store.upkeep.load.Store(&Load{Busy: true})
 	r.editLive(1, 60)
 	r.wantPulls(0, 60)
 	if keys := r.storedLooseKeys(); keys != 0 || r.store.FoldDebt() == 0 {
