@@ -16,8 +16,8 @@ import (
 
 var machineMemory = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
-// defaultIndexedIDs returns how many ids fit in an eighth of the memory of this container or machine. Only
-// spaces that are being edited use any of it. In a storm that is all of them, and those that do not fit
+// defaultIndexedIDs returns how many ids fit in an eighth of the memory of this container or machine. In
+// a storm every space is being edited, and those that do not fit
 // have their ids read from the disk again and again.
 func defaultIndexedIDs() int64 {
 	const share, bytesPerID = 8, 30

@@ -79,6 +79,8 @@ type appended struct {
 }
 
 func (m *machine) Open() (applied uint64, err error) {
+	m.applying.Lock()
+	defer m.applying.Unlock()
 	if err := m.swap(m.load); err != nil {
 		return 0, err
 	}
@@ -154,7 +156,10 @@ func (m *machine) load() error {
 	if err != nil {
 		return err
 	}
-	m.live = true
+	if m.live = true; !m.store.config.Stepped && !m.imported.unfinished {
+		loading := m.loading
+		m.store.using.Go(func() { m.warm(loading) })
+	}
 	return m.adopt(catalog)
 }
 

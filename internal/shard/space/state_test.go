@@ -52,6 +52,32 @@ func TestAFewEditsAfterARestartDoNotReadAWholeIndex(t *testing.T) {
 	probe("0", "1", "7", "3", "5", "none")
 }
 
+func TestARestartedReplicaLoadsIndexesWhileItHasRoom(t *testing.T) {
+	const records = 1000
+	r := newRig(t, fernhollow(), Config{IndexedIDs: 3 * records})
+	defer r.close()
+	var all []lens.NamedOp
+	for i := range records {
+		all = append(all, create(fmt.Sprint(i)))
+	}
+	for _, space := range []string{"a", "b", "c"} {
+		run := r.run(1, 1, append(all, remove("0"))...)
+		run.Space = space
+		r.submit(tablet, run)
+	}
+	r.check(r.Sync())
+	r.crash()
+	r.warm(r.loading)
+	if len(r.spaces) != 2 || r.spaces["a"].statuses.count != records {
+		t.Fatalf("%d spaces were loaded", len(r.spaces))
+	}
+	run := r.run(records+2, 1, note("1", "x"), note("0", "x"))
+	run.Space = "a"
+	if rejections := rejectionsIn(r.submit(tablet, run)); len(rejections) != 1 || rejections[0].Code != lens.RecordDeleted {
+		t.Errorf("the rejections are %v", rejections)
+	}
+}
+
 // If one id could be taken for another, the verdict would depend on what a replica has in memory.
 func TestAWriterCannotChooseIDsThatCollide(t *testing.T) {
 	// These have the same XXH3 of 128 bits.
