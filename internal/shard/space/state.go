@@ -198,7 +198,7 @@ func (s *state) absence(table schema.Slot, id string) lens.Status {
 
 // lookUp reads one record from the stored index.
 func (s *state) lookUp(table schema.Slot, id string) (x indexed, found bool) {
-	s.err = cmp.Or(s.err, s.machine.read(func(r *Reader) error {
+	s.err = cmp.Or(s.err, s.machine.readSpace(s.name, func(r *Reader) error {
 		x, found = r.lookUp(s.spaceKeys, wire.Key{Table: table, ID: id})
 		return nil
 	}))
