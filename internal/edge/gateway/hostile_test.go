@@ -64,10 +64,19 @@ func (s server) isServed(t *testing.T) {
 	await[*wire.Change](d)
 }
 
+// memory returns the process's figures with no garbage in them. All that is allocated during a collection survives it, and
+// on a busy machine one can last for half a second. So it collects again if much has been.
 func memory() (stats runtime.MemStats) {
-	runtime.GC()
+	const fewBytes, tries = 8 << 20, 10
 	runtime.GC() // pools last for two
 	runtime.ReadMemStats(&stats)
+	for range tries {
+		before := stats.TotalAlloc
+		runtime.GC()
+		if runtime.ReadMemStats(&stats); stats.TotalAlloc-before < fewBytes {
+			break
+		}
+	}
 	return stats
 }
 
