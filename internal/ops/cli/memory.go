@@ -68,25 +68,41 @@ func gcPercent(live, total, available uint64) int {
 	return int(min(max(100*room/max(live, 1)/step*step, minGCPercent), maxGCPercent))
 }
 
-const quietCheck = 10 * time.Second
+const (
+	// quietSeconds is how often a node looks whether it has gone quiet.
+	quietSeconds = 10
+	// A node that allocates busyBytes in a second is busy.
+	busyBytes = 2 << 20
+)
 
 // returnSpareMemory gives memory back to the system whenever the node has gone quiet, until ctx ends.
 //
 // Go keeps at least as much again as is in use, for garbage to come. After thousands of devices have connected
-// and fallen idle that garbage never comes, and the process would hold the memory for good.
+// and fallen idle that garbage never comes, and the process would hold the memory for good. The kernel would fill
+// the gaps in huge pages again, so the heap does without those until the node is next busy.
 func returnSpareMemory(ctx context.Context) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
-	for allocated := 0.0; pause.For(ctx, quietCheck); {
+	value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
+	metrics.Read(samples)
+	lately, huge := 0.0, true
+	for second, allocated := 1, value(0); pause.For(ctx, time.Second); second, allocated = second+1, value(0) {
 		metrics.Read(samples)
-		value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
-		lately, live := value(0)-allocated, value(1)
-		allocated = value(0)
+		if lately += value(0) - allocated; !huge && value(0)-allocated > busyBytes {
+			huge = true
+			useHugePages(huge)
+		}
+		if second%quietSeconds != 0 {
+			continue
+		}
 		// It is worth a collection if a fifth of the heap is spare, and would stay so for minutes.
-		if spare := value(2) + value(3) - live; spare > live/4 && spare > 10*lately {
+		if spare := value(2) + value(3) - value(1); spare > value(1)/4 && spare > 10*lately {
+			huge = false
+			useHugePages(huge)
 			debug.FreeOSMemory()
 		}
+		lately = 0
 	}
 }

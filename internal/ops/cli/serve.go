@@ -89,6 +89,7 @@ func serve(ctx context.Context, s *settings, logs io.Writer, adjust []func(*node
 		change(&config)
 	}
 	relaxTimers()
+	useHugePages(true)
 	n, err := node.Start(config)
 	if err != nil {
 		return err
