@@ -114,7 +114,7 @@ func New(config Config) *Gateway {
 	return &Gateway{
 		Config: config, metrics: newMetrics(config.Metrics), admission: &admission{window: newWindow(config.Load)},
 		pacers: newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
-		tickets: newTickets(config.Cluster),
+		tickets:  newTickets(config.Cluster),
 		deciders: make(deciders), stopped: make(chan struct{}),
 	}
 }
