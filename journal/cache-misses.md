@@ -1,5 +1,7 @@
 # CPU for each edit, on real machines
 
+> **Partly replaced.** Applied edits [are now held back](live-edits.md) from the store.
+
 ## The problem
 
 On [twelve nodes](twelve-nodes.md) the storm used all of the CPU and missed its latencies. About 30% less would have been enough. Profiles from those machines

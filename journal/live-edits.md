@@ -1,3 +1,105 @@
 # What a live edit costs, the second time
 
-This page is being written as the work goes on.
+## The problem
+
+A live edit cost 0.65 of what it did at `073fe4a`, and the target is half. On [twelve nodes](twelve-nodes.md) an ordinary day used all of the CPU, and each garbage collection stalled acks.
+We began from two profiles of `4dc4246`: one of a real node on an ordinary day, and one of `lab/bench/node live`.
+
+| Share of the process's CPU | Real node | Benchmark |
+|---|---|---|
+| Writes to devices, inside the kernel | 16% | 36% |
+| The rest of delivery: the feed, queues and framing | 9% | 9% |
+| Inserts into Pebble's memtable | 6% | 9% |
+| Pebble's flushes and compactions | 13% | None: the run is too short |
+| Deciding, on three replicas | 8% | 6% |
+| Reading and validating the edit, and proposing it | 12% | 12% |
+| The log | 3% | 3% |
+
+## Pebble sees an edit late
+
+An edit put three keys into the memtable of each replica: its change, its writer's progress and the applied index. Sealing later added a fourth, to delete the first. An insert
+took 6 µs, nearly all of it cache misses, and compactions then paid for each key again. But the edit is durable already, in Raft's log.
+
+| Option | |
+|---|---|
+| Derive a writer's progress from the log | Reasoned: saves one key of four, and backups, splits and expiry would all have to know |
+| Keep each space's tail in memory until it is sealed | Reasoned: a seal would then be stored ahead of the applied index, so each space would need its own. Commands span spaces, so a replay could give other verdicts |
+| Keep the shard's batch open until somebody reads | Reasoned [before](cache-misses.md): in a storm a device reads every 20 ms, so nothing would gather |
+| **Keep the shard's writes in memory, and let readers see them there** | [Built](../internal/shard/space/pending.go) |
+
+A shard writes back every 10 s, in one sorted batch. A row that was written twice goes once, and a space's small changes share a key. Pebble always holds the whole shard as of some entry, so a crash
+needs no new reasoning. What made it work is that nearly every read is of one space. Such a read copies that space's pending rows into an indexed batch, and Pebble merges the two. No code that reads had to change, but for splitting a value into its changes.
+
+In the benchmark's profile, inserts fell from 9% to 0.5%, and all of applying from 18% to 9%. A flush has about a fifth as many keys from live edits (reasoned).
+
+Two things that we had not foreseen:
+
+- The first version wrote back for any named read, and the fleet's own checker reads logs all the time. We counted the causes, and two write-backs in three were for reads. A read can now say that it looks at one space.
+- A test expected a backlog to be folded by the time that another device asked for it. With few live edits there is nothing to gain by waiting, so a seal then forces the write-back.
+
+## Delivery
+
+- **The author's echo now rides with its verdict.** A change went to the node's own hub through a stream and a goroutine, which usually ran after the verdict had been written. The replica now calls the hub. That should save one write in fifteen, though we did not count them.
+- **Prefetching.** The hub asks the processor for all of a space's connections before it touches the first, and the pacer asks for the next while it writes to this one. Publishing fell from 3.5% of the profile to 1.4%. Our first
+  version took the addresses of fields, and so waited for memory anyway: Go checks a pointer for nil by reading through it.
+- **Goroutines that decide pushes are used again.** Growing a new one's stack was 2% of the profile.
+
+We measured the system calls alone: 120 bytes to each of 100 sockets among 8,000, on loopback, with the five ways taking turns on a busy machine.
+
+| | µs for a write, in two runs | |
+|---|---|---|
+| `write` | 9.9, 10.1 | |
+| **`sendto`** | 9.3, 9.4 | Kept, since it is one line |
+| `sendto`, with CUBIC in place of BBR | 9.2, 9.3 | No gain |
+| io_uring, 100 at a time | 8.5, 8.8 | Not built: see below |
+| The same, with registered descriptors | 8.4, 8.9 | |
+
+io_uring would save 3% of the benchmark and about 1% on a real node, and no packet. For that, every connection in a round would have to stay locked until the round was submitted, and many containers forbid the call.
+
+## The collector
+
+On a real node a mark phase took 380 to 550 ms, once in 6 to 13 s. We had guessed that half of that was the stacks of 15,000 idle goroutines. The profiles say a quarter, so we kept [one goroutine for each connection](sockets.md).
+The rest was pointers. Of 1.7 million objects, 570,000 were the ids of list items' parents, and 130,000 were small rows, each a string of its own. Both now lie [end to end in one block](../internal/shard/space/hashed.go) for each table.
+
+The node also used 3 GB of its 16. It now [lets the heap grow](../internal/ops/cli/memory.go) to five times what is live, within half of its memory and half of what the machine has available.
+
+## Huge pages
+
+[An earlier trial](twelve-nodes.md) turned huge pages on for running nodes, and saw no gain. We now think that it measured nothing, since the kernel converts only 1.6 MB a second of what a process already has.
+
+| Way to get them | |
+|---|---|
+| Ask the operator to enable them for the whole machine | It works for those who read the page |
+| Find the heap in `/proc/self/maps` every few seconds, and have the kernel convert it | Measured below. Converting blocks the process, which may explain one run's ack p99 of 144 ms |
+| **[Allocate the heap's addresses at the start](../internal/ops/cli/hugepages_linux.go), advise the kernel, and free them** | Kept. Nine tenths of a busy node's memory is then in huge pages |
+
+A node that goes quiet withdraws the advice, so an idle connection takes 15.6 KB as before. An empty node takes 55 MB, where it took 43. On a machine whose memory is fragmented, a fault may have to wait while the kernel makes a huge page. We have not measured that.
+
+## The results
+
+Four clusters ran side by side on one otherwise quiet machine, three times. They crowd each other, so compare the rows, and not these figures with others. That also made every ack p99 50 to 140 ms.
+
+| | µs for an edit | Against the first |
+|---|---|---|
+| `e0e11ce` | 704, 694, 674 | |
+| With late writes to Pebble, the echo, the first prefetching, `sendto` and the collector's pace | 631, 608, 588 | 0.88 |
+| That, with huge pages | 591, 566, 553 | 0.82 |
+| That, without huge pages, and with each change held for 50 ms | 587, 573, 562 | 0.83 |
+
+## After a restart
+
+A replica that had just opened looked each edit's ids up on the disk, until it had done enough of that to justify reading a space's whole index. At full size, acks took about 10 s for a minute. The index has since been [packed into blocks](../internal/shard/space/index.go), and a
+replica now also [loads it in the background](../internal/shard/space/warm.go). With 5,000 records and the files in memory, a space's first 50 edits took 2.4 and 3.4 ms to apply when cold. They take 0.4 and 0.5 ms after 0.8 to 1.2 ms of loading. We have not run it at full size.
+
+## What was not kept
+
+We also timed ways to sync the log, 500 writes of 6 to 8 KB each, in turn on a busy machine.
+
+| | CPU, µs | Median wait, µs |
+|---|---|---|
+| **Append, then `fdatasync`** | 201 | 1,050 |
+| Into a file made with `fallocate` | 158 | 796 |
+| Over zeros that were written beforehand | 139 | 647 |
+| The same with `O_DIRECT` and `O_DSYNC` | 138 | 596 |
+
+The best would save 1% of a real node's CPU. It would write each byte twice, and [the reasons against files of a fixed size](core.md#the-log) still hold.

@@ -23,7 +23,7 @@ const (
 // It allocates them, does not touch them, and frees them. Go never unmaps its heap, and uses the lowest free addresses
 // first. So the blocks take no memory now, and later hold nearly every object.
 var hugeHeap = sync.OnceValue(func() (starts []uintptr) {
-	memory, _ := ownMemory()
+	memory, _ := machineMemory()
 	size := int(min(memory/2, maxHugeHeapBytes))
 	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || !canReserve(2*size) {
 		return nil
