@@ -1,7 +1,7 @@
 # Moves
 
 **Decision.** The old space freezes the record, the new space decides the move, and the old space then drops the record and keeps an
-address. A late edit is numbered by the old space and decided by the new one, as an ordinary run. Positions
+address. A late edit is numbered by the old space, and decided as an ordinary run by the space that has the record now. Positions
 are renumbered by rank, so no reader needs to know that a cell has come from elsewhere.
 
 ## The problem
@@ -59,13 +59,18 @@ Each command is applied atomically, in its shard's order. Any command may be rep
 So the record is in A alone, or else in B and frozen in A with a Finish due. That Finish waits for no other move and no edit, and A's
 leader proposes it if nobody else does. A Begin that arrives late is refused if the record has left since its proposer looked.
 
-**An edit is applied once.** A decides each of a writer's numbers once (P3), and in that same command stores what it forwards. B counts those
-numbers apart for each *path*: the writer, and the departures that the edit has followed. Along one path the numbers only rise, because a writer has one
-delivery at a time. A run is numbered on from its first edit's number, and carries the true numbers beside it for the cells. So B can take any number at or below its count for a repeat. The same holds from B to C.
+**An edit is applied once.** A decides each of a writer's numbers once (P3), and in that same command stores what it forwards. Nobody carries that until A has *pinned* it to
+one space D, and A keeps the first pin that it is offered. So every carrier takes the same edits to the same D. D counts their numbers apart for each *path*: the writer, and the departure by which
+the edits left A. Along one path the numbers only rise, because a writer has one delivery at a time, and its parcels go in order. So D can take any number at or below its count for a repeat.
+If the record has left D meanwhile, D forwards the edits, and the same holds from there.
 
-**Edits to one record stay in order.** A answers no run of a writer until its delivery is finished, and B does the same for a path. So a run has been decided
-everywhere before the next is judged, and before its device is free to write to another space. Within a run, ops on one record that follow one departure
-travel together. An op that would take another way ends the run there.
+**A writer's edits stay in order.** A answers no run of a writer until its delivery is finished, and D does the same for a path. So a run has been decided
+everywhere before the next is judged, and before its device is free to write to another space. Within a run, parcels hold consecutive edits, and each is decided before the next sets out.
+An edit that A would decide itself ends the run there.
+
+**To skip a space changes nothing but that space's log.** A carrier skips B only if what it has read shows that B would allow every op, and pass them all on by one departure.
+A departure never changes once it is logged, so that is still true when the edit is applied, and an old replica can only show fewer of them. The carrier renumbers the edit with the function that B would have used.
+B would also have noted each new child, and the carrier has it do so before the child is created.
 
 **The way ends, and nothing waits in a circle.** An op follows only a departure that is later than what its author had seen, and it then counts as having
 seen part of that arrival. So each step is later in the record's life than the last. A delivery waits only for deliveries further along that way, or for a move.
@@ -75,14 +80,49 @@ before. All later cells come after the arrival, and so are unseen. That is why a
 
 ## Order across records
 
-[The second audit](second-audit.md) found that late edits kept their order only for each record, which breaks P5. Edits to two moved records went side by side, and an edit to a record that had stayed passed both.
+[The second audit](second-audit.md) found that late edits kept their order only for each record, which breaks P5. But an edit cost three commits in each space that its record had been in,
+and in the fault suite a record moves dozens of times while an edit waits. In strict order those costs add up, since no edit sets out until the last has arrived.
 
-| Option | `fleet faults --moves`, seeds 1 and 2, on a busy machine |
+| Option | `fleet faults --moves`, or why it was not built |
 |---|---|
-| Side by side, as before | Drains, but breaks P5 after a single reassignment |
-| Strictly in order | Never drained: 1,048 and 2,079 edits were left on one device. Each edit follows its record through dozens of moves before the next sets out |
-| In order, with shortcuts that a space learns for long ways | Not built. It would keep P5, but changes how repeats are recognised at each space on the way |
-| **In order until an edit is passed on a second time, and then side by side for the rest of that push** | Chosen. P5 holds for records that have moved once, and is still broken for the others. Of ten runs, eight drained. Seed 2 was twice left with over 1,200 edits after two minutes. Two of the eight, with six times more work than cores, ran out of time for the final reads |
+| Side by side | Drains, but breaks P5 after a single reassignment |
+| Strictly in order, through every space | Never drained: 1,048 and 2,079 edits were left on one device |
+| In order until an edit is passed on a second time, and then side by side | We shipped this for a while. It broke P5 after two moves, and seed 2 was left with over 1,200 edits in three runs, the last at `4dc4246` |
+| Each space learns a shortcut from the first edit that goes the whole way | Reasoned. That first edit is still slow, and in the suite nearly every edit follows another departure. A new child cannot use its parent's shortcut |
+| The record carries all its earlier renumberings | Reasoned. Every move then pays for late edits that seldom come, and the record must still be found |
+| Spaces only redirect an edit, and the carrier asks each whether it has applied it | Reasoned. It saves the pin. But "this space would pass the edit on" can stop being true, as when a new child arrives there, and a slow carrier then applies the edit again |
+| The old space asks for the way before it decides the run | Reasoned. It takes as many commits as the pin, and the space must guess which edits it will forward |
+| **Read the way, pin it in the old space, and commit only at its end** | Chosen. The cost does not depend on the number of moves |
+
+These are the commits that an HTTP writer's edits take, counted on one node. The backlog is 200 edits that go round eight records, of which seven have moved.
+
+| Moves of each record | 0 | 1 | 2 | 10 | 40 |
+|---|---|---|---|---|---|
+| One edit, at `4dc4246` | 1 | 5 | 8 | 32 | 140 |
+| One edit, at `bdf6347` | 1 | 5 | 5 | 5 | 5 |
+| The backlog, at `4dc4246`: out of order from two moves on | 1 | 235 | 62 | 436 | 3,400 |
+| The backlog, at `bdf6347`: in order | 1 | 235 | 235 | 235 | 235 |
+
+So a backlog whose records have moved just twice is slower than it was, which is the price of its order. The pin is a new commit, but the finish now shares one with the run's next edits.
+A device's backlog also brings its token's claims at once, which saves the first of the five. The reads are one for each distinct space on the way. Their bytes do grow with the moves.
+
+Four things took more thought than the shortcut itself.
+
+- **New children.** A device that follows a space in between can edit, through that space, a photo that it created through the first. So each skipped space must know where the photo went, and erasure needs that too.
+  An edit that creates children therefore takes one more commit in each distinct space that it skips, all at once.
+- **Backups.** Neither that commit nor the pin takes a place in a log. A backup could hold the old space from before the pin, and the new one from after the edit. After a restore the edit would be pinned afresh, and could be applied twice.
+  So a space counts such steps, and others note that count as they do a position.
+- **A part that is rejected.** An edit on top of a rejected one loses its base. The space that rejected a part used to lie on the way of the next edit, and now may not. So the old space notes it.
+- **The reads were the larger cost.** We had taken a read to be much cheaper than a commit. At a load average of 99 on 32 cores, a linearizable read took 6.5 ms and a commit 9 ms, and each parcel needed nearly three reads.
+  The way needs no fresh answer, so any replica that keeps up now gives it, in 0.5 to 1 ms. A node without that replica still pays a round trip for each read, which we have not measured.
+
+A way stops early, and the space there finds the rest, after 1,024 moves, 4,096 notes of new children, or 1 MiB of one space's renumberings. It also stops where a move has parted the edits' records.
+
+## Rejected edits that are made again
+
+Several people can make one rejected edit again, and a space marks each such op so that it counts once. The marks stayed behind when the record moved, so a second person could add to a sum again in the new space.
+They now move with the record. An HTTP writer's edit is named by its position, which means nothing in another log, so that is renumbered as its conflict is. Naming it by its writer and number instead would have changed
+both SDKs, and one name may be used in several spaces (reasoned).
 
 ## What a late edit may touch
 
@@ -91,6 +131,9 @@ The old space cannot know which ids the new one uses. So the new space keeps a r
 for the moved root among a record's ancestors would have needed no rows, but rejects a child that is put under another moved record. The rows do not expire.
 
 Our first rule was too strict, as the fault suite showed five times in 92,000 forwarded edits. Two devices may create the same child, and the first copy may have left by any of its parent's departures.
+
+It was also too lax from the second space on, where it trusted every record that had ever come from the space before. A late edit could so overwrite a child that the second crew had sent on earlier.
+We found that while writing down when a space may be skipped, and a test then showed it. An edit now has no claim on what left a space before its own records came there.
 
 ## Two copies on one device
 
@@ -124,7 +167,7 @@ Three nodes on one machine, over HTTP, with a load average of 47 to 230 from oth
 | | |
 |---|---|
 | An edit, before any move and after some (p50) | 5.4 ms, 5.1 ms |
-| An edit that is forwarded once, twice (p50) | 19 ms, 28 ms |
+| An edit that is forwarded once, twice (p50), before edits skipped spaces | 19 ms, 28 ms |
 | A backlog of 1,000 edits: at home, all forwarded | 24 ms, 32 ms |
 | A move (p50, p99) | 21 ms, 35 ms |
 | 500 moves from one space, by 16 callers | 10 s |
@@ -141,7 +184,7 @@ On a quiet machine it is [about 140 ms](containment.md#three-attacks-that-missed
   one tablet that would be a quiet overwrite. The fault suite showed it in all of four runs. A number now carries a hash of its space wherever it is not at home.
 - **An author who had heard that the record had left** was taken to have seen all of it while it was away, but none of it once it had come back. Its copy had none, so it is now none in both cases.
 - **Forwarding was too slow to drain.** At first each stretch of consecutive edits to one record went by itself, one after another. A backlog of 1,000 edits that alternated between two records, each moved twice,
-  took 6.8 s, and three fault runs never caught up. Now all of a run's edits that follow one departure are one run, and departures go side by side: 45 ms.
+  took 6.8 s, and three fault runs never caught up. Sending departures side by side took that to 45 ms, but [broke P5](#order-across-records).
 - **The Go client let a new edit follow one that it showed from another space,** by a number that meant nothing there. The checker reported the conflicts that devices then had with themselves (P12).
 - **The Go client kept the new space's name in the frame's buffer.** One time in eight, the next frame overwrote it before the test looked.
 - After those fixes, `fleet faults --moves` passed seeds 1 to 3 (99 faults, 1,307 moves, 114,000 forwarded edits), and seeds 11 to 13 with `--splits` (60 faults, 23 splits, 653 moves).
