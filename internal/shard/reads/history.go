@@ -43,7 +43,12 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 			cmp.Compare(a.Op.ID, b.Op.ID))
 	})
 
-	page.Conflicts, through = s.conflicts(through, func(key recordKey) bool { return records[key] != nil })
+	// A record that has come back has brought its conflicts, so those from before it left need not be read.
+	left := s.Departure(wire.Key{Table: s.table.Slot, ID: s.ID}).Left
+	for _, p := range records {
+		left = min(left, bornAt(p.now)-1)
+	}
+	page.Conflicts, through = s.conflicts(max(s.After, left), through, func(key recordKey) bool { return records[key] != nil })
 	page.Rejected, through = s.rejectedEdits(through, records)
 	page.Conflicts = slices.DeleteFunc(page.Conflicts, func(c lens.NamedConflict) bool { return c.Won.Position > through })
 	page.History = slices.DeleteFunc(page.History, func(e model.Event) bool { return e.Position > through })

@@ -120,27 +120,28 @@ func Logged(t *lens.Translator, change *wire.Change, index int, edit *wire.Edit)
 // Conflicts reads the conflicts that edits after After won.
 var Conflicts = define("conflicts", func(s *scene) (page model.Conflicts, _ *model.Problem) {
 	var through uint64
-	page.Conflicts, through = s.conflicts(s.Head(), func(recordKey) bool { return true })
+	page.Conflicts, through = s.conflicts(s.After, s.Head(), func(recordKey) bool { return true })
 	if through < s.Head() {
 		page.Next = s.cursor(through)
 	}
 	return page, nil
 })
 
-// conflicts returns a page of those about wanted records that edits after After, and up to end,
+// conflicts returns a page of those about wanted records that edits after one position, and up to another,
 // won. The page has all of them through the position returned, and so never ends within an edit.
-func (s *scene) conflicts(end uint64, wanted func(recordKey) bool) (page []lens.NamedConflict, through uint64) {
+func (s *scene) conflicts(after, end uint64, wanted func(recordKey) bool) (page []lens.NamedConflict, through uint64) {
 	page, room := []lens.NamedConflict{}, s.budget()
 	about := func(table schema.Slot, id string) bool { return wanted(recordKey{table, id}) }
 	records := map[recordKey]*lens.Record{} // to load one replays its part of the tail, which may be long
-	for c := range s.ConflictsAbout(s.After, about) {
+	returns := map[recordKey]uint64{}
+	for c := range s.ConflictsAbout(after, about) {
 		switch {
 		case c.Position() > end:
 			return page, end
 		case (room.spent() || s.worked > pageWork) && through > 0 && c.Position() > through:
 			return page, through
 		}
-		if through = c.Position(); s.cameBackWith(&c) {
+		if through = c.Position(); s.cameBackWith(&c, returns) {
 			continue
 		}
 		for c := range s.t.Expand(c, s) {
@@ -154,8 +155,17 @@ func (s *scene) conflicts(end uint64, wanted func(recordKey) bool) (page []lens.
 }
 
 // cameBackWith reports whether a conflict's record has left and come back since. It has brought a copy of the conflict.
-func (s *scene) cameBackWith(c *lens.Conflict) bool {
-	return s.Departure(wire.Key{Table: c.Table, ID: c.ID}).Left > c.Position() && s.View.Record(c.Table, c.ID) != nil
+// returns remembers the position at which each record last left, or 0 if it has not both left and come back.
+func (s *scene) cameBackWith(c *lens.Conflict, returns map[recordKey]uint64) bool {
+	key := recordKey{c.Table, c.ID}
+	left, known := returns[key]
+	if !known {
+		if left = s.Departure(wire.Key{Table: c.Table, ID: c.ID}).Left; left > 0 && s.View.Record(c.Table, c.ID) == nil {
+			left = 0
+		}
+		returns[key] = left
+	}
+	return left > c.Position()
 }
 
 // translateConflict leaves the sides of a conflict as they were written, once its edit has cost too much.

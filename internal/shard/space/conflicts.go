@@ -92,8 +92,10 @@ func (v *View) Conflicts(after uint64) iter.Seq[lens.Conflict] {
 // ConflictsAbout is [View.Conflicts] for some records only.
 func (v *View) ConflictsAbout(after uint64, wanted func(table schema.Slot, id string) bool) iter.Seq[lens.Conflict] {
 	return func(yield func(lens.Conflict) bool) {
-		for c := range v.storedConflicts(place{position: min(after, v.head) + 1}, "") {
-			if wanted(c.Table, c.ID) && !yield(c) {
+		for found := range v.encodedConflicts(place{position: min(after, v.head) + 1}, "") {
+			if !wanted(found.record.Table, found.record.ID) {
+				continue
+			} else if c := v.decodeConflict(&found); v.reader.err != nil || !yield(c) {
 				return
 			}
 		}
