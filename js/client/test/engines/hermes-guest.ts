@@ -121,8 +121,12 @@ export const storage = (name: string) =>
     const db = await ask("openDatabase", [name]);
     return {
       async getAllAsync(source, parameters) {
-        const rows: { value?: unknown }[] = await ask("query", [db, source, ...parameters]);
-        return rows.map((row) => ({ ...row, value: unpack(row.value) }));
+        const rows: { value?: unknown; part?: unknown }[] = await ask("query", [
+          db,
+          source,
+          ...parameters,
+        ]);
+        return rows.map((row) => ({ ...row, value: unpack(row.value), part: unpack(row.part) }));
       },
       closeAsync: () => ask("close", [db]),
     };

@@ -72,7 +72,9 @@ export function runOnHermes<T>(script: string, input: unknown, dir: string): Pro
       try {
         const statement = open.get(db).prepare(source);
         const rows = statement.reader ? statement.all(parameters) : (statement.run(parameters), []);
-        answer(id, { value: rows.map((row: any) => ({ ...row, value: pack(row.value) })) });
+        answer(id, {
+          value: rows.map((row: any) => ({ ...row, value: pack(row.value), part: pack(row.part) })),
+        });
       } catch (error) {
         answer(id, { error: `${error}` });
       }

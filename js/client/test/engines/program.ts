@@ -5,6 +5,7 @@ import { equal } from "../../src/data.js";
 import { compile, Failure, measure, type Node, type Value } from "../../src/expr/index.js";
 import { randomBytes } from "../../src/platform.js";
 import { encrypted } from "../../src/storage/encrypted.js";
+import { lazyArray, sortOnDemand } from "../../src/view/lazy.js";
 import { Player, type Script } from "../lens-scripts.js";
 
 export interface Input {
@@ -138,4 +139,10 @@ async function tellStory(input: Input, storage: (name: string) => Storage, check
   check("a file", (await offline.db.files.bytes(file)).join(), picture.join());
   check("a count", offline.inspections.count(), RECORDS - 1);
   await offline.db.close();
+
+  const long = lazyArray(
+    3,
+    sortOnDemand([3, 1, 2], (a, b) => a - b),
+  );
+  check("a long result", [long, Object.isFrozen(long)], [[1, 2, 3], true]);
 }
