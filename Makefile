@@ -19,8 +19,9 @@ export CGO_ENABLED := 0
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath -gcflags=all=-dwarf=false -ldflags=-w \
 	'-toolexec=env GOGC=off GOMEMLIMIT=800MiB'
 
-# Runs targets side by side, to their end, and prints the output of each in one piece.
-JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# Runs targets side by side, to their end, and prints the output of each in one piece. There are more
+# jobs than cores, because tests of clusters and browsers spend much of their time waiting.
+JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 

@@ -109,6 +109,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? |
 | [Changes to the fault tests](test-changes.md) | Did any change make a fault test weaker? |
 | [The reviews](review.md) | What did people who had not written the code find in it? |
+| [The time that `make test` takes](test-time.md) | Where do ten minutes on two cores go? |
 | [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? |
 | [Absences](absences.md) | How does a simulated device miss two weeks of edits, and what did that cost the old server? |
 | [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |
