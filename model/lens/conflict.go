@@ -191,7 +191,7 @@ func (w *write) context(cells []Cell) (before []Cell, bytes int) {
 	if !w.cell.contested() {
 		return nil, 0
 	}
-	k, _ := w.Translator.contest(w.slot, new(w.cell)) // a copy, so that the write can stay on the stack
+	k := w.Translator.contest(w.slot, w.cell.Merge)
 	before, bytes = w.dependencies(k.from, cells), len(w.cell.Base)
 	for i := range before {
 		c := &before[i]
@@ -219,10 +219,11 @@ func (t *Translator) Merged(c *Conflict) bool {
 		return false
 	}
 	kept := func(cells []Cell) bool {
-		k, _ := t.contest(won, &cells[len(cells)-1])
+		last := &cells[len(cells)-1]
+		k := t.contest(won, last.Merge)
 		f := t.foldSlots(k.from, cells[:len(cells)-1])
 		defer f.release()
-		return k.resolve(f)(lost) || t.stands(&c.Lost, cells)
+		return k.resolve(f, &last.Set)(lost) || t.stands(&c.Lost, cells)
 	}
 	cells, continued := t.push(slices.Clone(c.Before), c.Won)
 	if kept(cells) {
@@ -257,7 +258,7 @@ func (t *Translator) stands(lost *Cell, cells []Cell) bool {
 		raw, _ := value.Encode(base.value) // it came from a fold
 		again.Base, again.Merge = value.MakeDiff(raw, again.Value), won.Merge
 	}
-	k, _ := t.contest(t.slot(won.Slot), won)
+	k := t.contest(t.slot(won.Slot), won.Merge)
 	return same(t.statesOf(k.from, cells), t.statesOf(k.from, append(slices.Clip(cells), again)))
 }
 

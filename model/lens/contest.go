@@ -12,12 +12,19 @@ import (
 //
 // To reading and pruning, the whole contest is one hop. spec/lenses.md, section 8, has the rules.
 type contest struct {
-	hop     // from is every slot that the contest reads, and to those whose values it may change
-	cell    *Cell
-	own     *slot
-	ownRule Rule
-	others  []rival
+	hop       // from is every slot that the contest reads, and to those whose values it may change
+	horizon   uint32
+	contested []Contest
+	own       *slot
+	ownRule   Rule
+	others    []rival
+	// later are the hops that follow the contest: those of lenses that were published after the write,
+	// and so have no say in how it merged.
+	later []*hop
 }
+
+// keptContests is how many compiled contests a slot remembers. Nearly all of its cells need one of a few.
+const keptContests = 32
 
 // A rival is a contested slot other than the cell's own.
 type rival struct {
@@ -28,11 +35,25 @@ type rival struct {
 // contested reports whether the fold has anything to merge c with.
 func (c *Cell) contested() bool { return c.Merge != nil && len(c.Merge.Contested) > 0 }
 
-// contest compiles a contested cell of slot s. It also returns the hops that follow the contest:
-// those of lenses that were published after the write, and so have no say in how it merged.
-func (t *Translator) contest(s *slot, c *Cell) (k *contest, later []*hop) {
-	k = &contest{cell: c, own: s}
+// contest returns the contest for a cell of slot s. It depends on no value, so cells share it.
+func (t *Translator) contest(s *slot, m *Merge) *contest {
+	for i := range s.contests {
+		k := s.contests[i].Load()
+		if k == nil {
+			k = t.compileContest(s, m)
+			s.contests[i].CompareAndSwap(nil, k)
+			return k
+		} else if k.horizon == m.Horizon && slices.Equal(k.contested, m.Contested) {
+			return k
+		}
+	}
+	return t.compileContest(s, m)
+}
+
+func (t *Translator) compileContest(s *slot, m *Merge) *contest {
+	k := &contest{horizon: m.Horizon, contested: slices.Clone(m.Contested), own: s}
 	k.hop.contest = k
+	var later []*hop
 	reads, writes := s.graph.newSet(), s.graph.newSet()
 	walk := func(from *slot, changes func(*slot) bool) {
 		reads.add(from)
@@ -52,7 +73,7 @@ func (t *Translator) contest(s *slot, c *Cell) (k *contest, later []*hop) {
 	}
 	writes.add(s)
 	walk(s, s.sets)
-	for _, contested := range c.Merge.Contested {
+	for _, contested := range m.Contested {
 		if other := t.slotIn(s.graph, contested.Slot); other == s {
 			k.ownRule = contested.Rule
 		} else if other != nil {
@@ -66,18 +87,19 @@ func (t *Translator) contest(s *slot, c *Cell) (k *contest, later []*hop) {
 	}
 	k.to = slices.DeleteFunc(slices.Clone(k.from), func(s *slot) bool { return !writes.has(s) })
 	// A later hop runs only if an input may have changed. Any other would depend on nothing that pruning keeps.
-	return k, slices.DeleteFunc(later, func(h *hop) bool {
+	k.later = slices.DeleteFunc(later, func(h *hop) bool {
 		runs := writes.hasAny(h.from)
 		if runs {
 			writes.add(h.to...)
 		}
 		return !runs
 	})
+	return k
 }
 
 // within reports whether the lens of a hop was published before the cell was logged.
 func (k *contest) within(h *hop) bool {
-	return max(h.from[0].id, h.to[0].id).Version() <= k.cell.Merge.Horizon
+	return max(h.from[0].id, h.to[0].id).Version() <= k.horizon
 }
 
 // mayChange reports whether merging at r may change a slot. Besides those that the write itself sets,
@@ -105,12 +127,12 @@ type outcome struct {
 	theirs world
 }
 
-// resolve leaves the merged states in f, and returns whether the merge kept a slot's earlier value.
-func (k *contest) resolve(f *fold) (keeps func(*slot) bool) {
+// resolve merges a cell. It leaves the merged states in f, and returns whether the merge kept a slot's earlier value.
+func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool) {
 	t := trial{contest: k, f: f}
 	t.before = t.save()
-	t.base = t.write(t.before, k.own, k.cell.Base.Apply(k.cell.Value).Decode())
-	t.ours = t.write(t.before, k.own, k.cell.Value.Decode())
+	t.base = t.write(t.before, k.own, cell.Base.Apply(cell.Value).Decode())
+	t.ours = t.write(t.before, k.own, cell.Value.Decode())
 
 	// A sum is best added in the author's own units, unless those are too coarse for the other side's.
 	best, ok := t.mergeOwn()

@@ -22,6 +22,7 @@ type step struct {
 	hop   *hop
 	slot  *slot
 	value value.Raw
+	base  value.Diff // of a contested cell
 }
 
 // A fold is the working memory for reading one record. It is pooled, and a read initialises only
@@ -54,9 +55,10 @@ func (t *Translator) fold(sh *shape, cells []Cell) *fold {
 	copy(f.wanted, sh.shown)
 	for i := len(cells) - 1; i >= 0; i-- {
 		if s := t.slotIn(sh.graph, cells[i].Slot); s != nil && cells[i].contested() {
-			k, later := t.contest(s, &cells[i])
-			f.planHops(later)
-			f.planHops([]*hop{&k.hop})
+			k := t.contest(s, cells[i].Merge)
+			if f.planHops(k.later); f.wanted.rewind(&k.hop) {
+				f.steps = append(f.steps, step{hop: &k.hop, value: cells[i].Value, base: cells[i].Base})
+			}
 		} else if s != nil {
 			f.plan(s, cells[i].Value)
 		}
@@ -69,7 +71,7 @@ func (t *Translator) fold(sh *shape, cells []Cell) *fold {
 		case step.hop == nil:
 			f.states[step.slot.index] = state{value: step.value.Decode()}
 		case step.hop.contest != nil:
-			step.hop.contest.resolve(f)
+			step.hop.contest.resolve(f, &Set{Value: step.value, Base: step.base})
 		default:
 			f.run(step.hop)
 		}

@@ -108,8 +108,8 @@ func (t *Translator) rewind(wanted slotSet, s *slot, c *Cell) bool {
 	if !c.contested() {
 		return wanted.rewindWrite(s)
 	}
-	k, later := t.contest(s, c)
-	for _, h := range slices.Backward(later) {
+	k := t.contest(s, c.Merge)
+	for _, h := range slices.Backward(k.later) {
 		wanted.rewind(h)
 	}
 	return wanted.rewind(&k.hop)

@@ -3,6 +3,7 @@ package lens
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -49,6 +50,8 @@ type slot struct {
 
 	route []*hop  // empty for most slots
 	marks slotSet // this slot and all that its route sets; nil if the route is empty
+
+	contests [keptContests]atomic.Pointer[contest] // filled in order, as they are first needed
 }
 
 func (all graphs) of(table schema.Slot) *graph {

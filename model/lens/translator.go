@@ -6,7 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// A Translator is a catalog, compiled for reading and writing. It never changes, and is safe for
+// A Translator is a catalog, compiled for reading and writing. What it computes never changes, and it is safe for
 // concurrent use.
 type Translator struct {
 	catalog *schema.Catalog
