@@ -168,20 +168,15 @@ type Snapshot struct {
 	Log    string
 	Cursor uint64
 
-	Conflicts []lens.Conflict  // that the device won or lost, and cannot find in the log that it is sent
-	Encoded   EncodedConflicts // a sender may give more of them like this, and they arrive as Conflicts
-	Resume    string           // continues after this step; empty on the last
+	Conflicts []lens.Conflict // that the device won or lost, and cannot find in the log that it is sent
+	// A sender may instead give them one after another, as [AppendConflict] made them, and packed. They arrive as Conflicts.
+	PackedConflicts Packed
+	Resume          string // continues after this step; empty on the last
 
 	// On the last step, Cursor is where the new copy stands, and Marks say which of the device's own
 	// edits it holds.
 	Marks []Mark
 	Time  uint64 // of the change at Cursor, for a [Follow]; 0 if the server will not check it
-}
-
-// EncodedConflicts are so many conflicts, one after another, as [AppendConflict] made them.
-type EncodedConflicts struct {
-	Count int
-	Data  string
 }
 
 // A Mark says that a launch's edits numbered below Next are decided, and in the snapshot.
@@ -192,18 +187,27 @@ func (*Snapshot) kind() byte { return kindSnapshot }
 func (f *Snapshot) append(b []byte) []byte {
 	b = AppendUint(AppendBool(AppendBool(AppendString(b, f.Space), f.First), f.Keep), f.Total)
 	b = AppendUint(AppendUint(AppendString(b, f.Page), f.Offset), f.PageBytes)
-	b = AppendUint(AppendUint(AppendString(b, f.Log), f.Cursor), len(f.Conflicts)+f.Encoded.Count)
+	var plain []byte
 	for i := range f.Conflicts {
-		b = AppendConflict(&f.Conflicts[i], b)
+		plain = AppendConflict(&f.Conflicts[i], plain)
 	}
-	b = append(b, f.Encoded.Data...)
+	conflicts := cmp.Or(f.PackedConflicts, Packed{Data: Freeze(plain)})
+	b = conflicts.Append(AppendUint(AppendString(b, f.Log), f.Cursor))
 	return appendOptional(AppendList(AppendString(b, f.Resume), f.Marks, (*Mark).append), f.Time)
 }
 
 func (f *Snapshot) read(r *Reader) {
 	f.Space, f.First, f.Keep, f.Total = r.Text(), r.Bool(), r.Bool(), r.Uint()
 	f.Page, f.Offset, f.PageBytes = r.Text(), r.Uint(), r.Uint()
-	f.Log, f.Cursor, f.Conflicts = r.Text(), r.Uint(), ReadList(r, ReadConflict)
+	f.Log, f.Cursor, f.Conflicts = r.Text(), r.Uint(), nil
+	conflicts := NewReader(readUnpacked(r))
+	for conflicts.More() {
+		f.Conflicts = append(f.Conflicts, lens.Conflict{})
+		ReadConflict(&f.Conflicts[len(f.Conflicts)-1], &conflicts)
+	}
+	if conflicts.failed {
+		r.Fail()
+	}
 	f.Resume, f.Marks, f.Time = r.Text(), ReadList(r, (*Mark).read), readOptional(r)
 }
 

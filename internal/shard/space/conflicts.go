@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -62,9 +63,12 @@ func readAuthors(r *wire.Reader) []string {
 }
 
 // unpackConflicts decodes what each conflict has on its outside, and no more.
-func unpackConflicts(packed wire.Packed) (conflicts []foundConflict, err error) {
-	data, err := packed.AppendUnpacked(nil, wire.MaxUnpackedBytes)
-	r := wire.NewReader(wire.Freeze(data))
+func unpackConflicts(packed wire.Packed, arena *wire.Arena) (conflicts []foundConflict, err error) {
+	if packed.Codec == wire.Plain { // which would be left in the store's memory
+		packed.Data = strings.Clone(packed.Data)
+	}
+	data, err := packed.UnpackIn(arena, wire.MaxUnpackedBytes)
+	r := wire.NewReader(data)
 	for r.More() {
 		conflicts = append(conflicts, foundConflict{})
 		conflicts[len(conflicts)-1].read(&r)
@@ -73,7 +77,7 @@ func unpackConflicts(packed wire.Packed) (conflicts []foundConflict, err error) 
 }
 
 func soundConflicts(packed wire.Packed) bool {
-	conflicts, err := unpackConflicts(packed)
+	conflicts, err := unpackConflicts(packed, nil)
 	return err == nil && !slices.ContainsFunc(conflicts, func(found foundConflict) bool {
 		return decode(found.encoded, func(r *wire.Reader) { wire.ReadConflict(new(lens.Conflict), r) }) != nil
 	})
@@ -148,7 +152,7 @@ func (v *View) encodedConflicts(from place, author string) iter.Seq[foundConflic
 			if author != "" && !slices.Contains(kept.authors, author) {
 				kept.all = kept.common
 			}
-			conflicts, err := unpackConflicts(kept.all)
+			conflicts, err := unpackConflicts(kept.all, v.arena)
 			if err != nil {
 				v.reader.fail(corrupt(err))
 				return

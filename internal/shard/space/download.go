@@ -192,11 +192,13 @@ func (s *sender) sendConflicts() bool {
 		return true
 	}
 	var encoded []byte
-	count := 0
 	send := func() {
-		s.send(&wire.Snapshot{Encoded: wire.EncodedConflicts{Count: count, Data: wire.Freeze(encoded)}})
+		s.send(&wire.Snapshot{PackedConflicts: wire.PackQuickly(wire.Freeze(encoded))})
+		s.room -= len(encoded) // since that is the work of finding them
 	}
 	if s.authorHasWritten() {
+		s.arena = s.reader.memory()
+		defer func() { s.arena = nil }()
 		from, had := s.conflicts, s.within
 		s.within = 0
 		for c := range s.encodedConflicts(from, s.pull.Author) {
@@ -207,12 +209,15 @@ func (s *sender) sendConflicts() bool {
 				send()
 				return false
 			}
+			if encoded == nil {
+				encoded = s.arena.Room(s.room + chunkBytes)
+			}
 			if s.within++; s.conflicts != from || s.within > had {
-				count, encoded = count+1, append(encoded, c.encoded...)
+				encoded = append(encoded, c.encoded...)
 			}
 		}
 	}
-	if s.skipConflictsThrough(s.conflicted()); count > 0 {
+	if s.skipConflictsThrough(s.conflicted()); len(encoded) > 0 {
 		send()
 	}
 	return true

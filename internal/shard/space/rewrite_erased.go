@@ -66,7 +66,7 @@ func (w *rewrite) redactConflicts(x *redaction) (finished bool) {
 	for k, stored := range w.reader.scan(w.key(kindConflicts), nil) {
 		var old chunk
 		w.reader.fail(decode(wire.Freeze(stored), old.read))
-		conflicts, err := unpackConflicts(old.all)
+		conflicts, err := unpackConflicts(old.all, nil)
 		if err != nil {
 			w.reader.fail(corrupt(err))
 		}

@@ -88,26 +88,32 @@ func cpuForEachEdit(r *report.Report) float64 {
 	return r.ServerCPUSeconds * 1e6 / float64(r.EditsApplied+r.EditsRejected)
 }
 
-// measureCatchUp prints what it costs to bring a device up to date on a space of 5,000 records.
+// measureCatchUp prints what it costs to bring a device up to date on a space that begins with 5,000 records. Each wave of
+// edits adds to the records and makes later ones dearer, so a second node gets the same waves from devices that miss nothing else.
 func measureCatchUp() {
-	c := newCluster(1).start()
-	defer c.remove()
-	catchUp := func(wave string) (megabytes, millis float64) {
-		r := c.run(slice("fernhollow", 1, "fleet={devices: 400, depots: 10, crew_size: 20, crew_spread: 0, roamers: 0}",
-			"data.depot_records=0", "edits={depot: 0, delete: 0.001}", "checks.history_records=0", "settle=1s",
-			"waves=[{devices: 200, over: 4s, "+wave+"}]"))
-		return float64(r.CatchUpBytesDown) / 1e6 / float64(r.Returning), r.ServerCPUSeconds * 1e3 / float64(r.Returning)
+	type cost struct{ megabytes, millis float64 }
+	play := func(waves ...string) (costs []cost) {
+		c := newCluster(1).start()
+		defer c.remove()
+		for _, wave := range waves {
+			r := c.run(slice("fernhollow", 1, "fleet={devices: 400, depots: 10, crew_size: 20, crew_spread: 0, roamers: 0}",
+				"data.depot_records=0", "edits={depot: 0, delete: 0.001}", "checks.history_records=0", "settle=1s",
+				"waves=[{devices: 200, over: 4s, "+wave+"}]"))
+			costs = append(costs, cost{float64(r.CatchUpBytesDown) / 1e6 / float64(r.Returning), r.ServerCPUSeconds * 1e3 / float64(r.Returning)})
+		}
+		return costs
 	}
-	const format = "%s: %.2f MB and %.2f ms of CPU for each device\n"
-	_, nothing := catchUp("edits: 0")
-	wholeBytes, whole := catchUp("edits: 0, empty: 1")
-	missedBytes, missed := catchUp("edits: 0, absence: 336h")
-	_, backlog := catchUp("edits: 2000")
-	stormBytes, storm := catchUp("edits: 2000, empty: 1")
-	fmt.Printf("a device that missed nothing costs %.2f ms, and one with a backlog %.2f ms; beyond that,\n", nothing, backlog)
-	fmt.Printf(format, "the whole space, at rest", wholeBytes, whole-nothing)
-	fmt.Printf(format, "two weeks of edits", missedBytes, missed-nothing)
-	fmt.Printf(format, "the whole space, while backlogs arrive", stormBytes, storm-backlog)
+	const nothing, backlog, empty, absent = "edits: 0", "edits: 2000", ", empty: 1", ", absence: 336h"
+	plain := play(nothing, backlog, nothing+absent, backlog)
+	whole := play(nothing+empty, backlog+empty, nothing+absent, backlog+empty)
+	fmt.Printf("a device that missed nothing costs %.2f ms, and one with a backlog %.2f ms; beyond that,\n", plain[0].millis, plain[1].millis)
+	show := func(name string, c, less cost) {
+		fmt.Printf("%s: %.2f MB and %.2f ms of CPU for each device\n", name, c.megabytes, c.millis-less.millis)
+	}
+	show("the whole space, at rest", whole[0], plain[0])
+	show("the whole space, while backlogs arrive", whole[1], plain[1])
+	show("two weeks of edits", whole[2], plain[0])
+	show("the whole space after all of those, while backlogs arrive again", whole[3], plain[3])
 }
 
 // measureDisk prints the disk that a node holds and writes for a million records, once they are

@@ -344,7 +344,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     pageBytes: r.number(),
     log: r.bytes(),
     cursor: r.number(),
-    conflicts: r.list(readConflict),
+    conflicts: readConflicts(new Reader(readUnpacked(r))),
     resume: r.opaque(),
     marks: r.list(() => ({ launch: r.number(), next: r.number() })),
     time: r.more ? r.number() : undefined,
@@ -422,6 +422,12 @@ export function decodeFrames(message: Uint8Array): ServerFrame[] {
     fields.done();
   }
   return frames;
+}
+
+function readConflicts(r: Reader): Conflict[] {
+  const conflicts = [];
+  while (r.more) conflicts.push(readConflict(r));
+  return conflicts;
 }
 
 function readUnpacked(r: Reader): Uint8Array {

@@ -52,14 +52,17 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       w.text(f.author).number(f.launch).number(f.seq).number(f.version);
       writeEdits(w, f.edits);
       return 67;
-    case "snapshot":
+    case "snapshot": {
       w.text(f.space).flag(f.first).flag(f.keep).number(f.total);
       w.bytes(f.page).number(f.offset).number(f.pageBytes).bytes(f.log).number(f.cursor);
-      w.list(f.conflicts, writeConflict);
+      const conflicts = new Writer();
+      for (const conflict of f.conflicts) writeConflict(conflicts, conflict);
+      w.number(0).bytes(conflicts.finish()); // not compressed
       w.opaque(f.resume);
       w.list(f.marks, (_, mark) => w.number(mark.launch).number(mark.next));
       if (f.time) w.number(f.time);
       return 68;
+    }
     case "caughtUp":
       w.text(f.space).number(f.cursor);
       return 69;
