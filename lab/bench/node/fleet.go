@@ -68,17 +68,19 @@ func measureOverload() {
 	scale, over := share*overloadFor.Minutes()/10, overloadFor.String()
 	r := c.run(slice("overload", scale, fmt.Sprintf("live.rate=%.0f", 40000*share/scale), "warmup=3s",
 		"waves.0.over="+over, "waves.1.over="+over, "checks.history_records=0"))
-	fmt.Println("from second: edits a second, live ack p99 in ms, devices waiting, fold debt, MB of the largest node")
+	fmt.Println("from second: edits a second, cores used, live ack p99 in ms, devices waiting, fold debt, MB of the largest node")
 	for seconds := range slices.Chunk(r.Series, len(r.Series)/12+1) {
 		var edits int64
+		var cores float64
 		var acks report.Histogram
 		for _, second := range seconds {
 			edits += second.Applied + second.Rejected
+			cores += second.Servers.Cores
 			acks.Add(second.Acks)
 		}
 		last := seconds[len(seconds)-1]
-		fmt.Printf("%5d: %7d %5.0f %6d %9.0f %5.0f\n", seconds[0].T, edits/int64(len(seconds)), acks.Millis(0.99),
-			last.CatchingUp, last.FoldDebt, last.Servers.MaxBytes/1e6)
+		fmt.Printf("%5d: %7d %5.2f %5.0f %6d %9.0f %5.0f\n", seconds[0].T, edits/int64(len(seconds)), cores/float64(len(seconds)),
+			acks.Millis(0.99), last.CatchingUp, last.FoldDebt, last.Servers.MaxBytes/1e6)
 	}
 	fmt.Printf("drained at %.0f s, and folded %.0f s later; %.1f µs of CPU for each edit; ack p99 %.1f ms\n",
 		r.DrainedSeconds, r.FoldSeconds, cpuForEachEdit(r), r.AckP99)
