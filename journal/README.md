@@ -49,7 +49,8 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The sink](sink.md) | How can SQL tables equal a version's view of 18,000 spaces, through amendments, splits and restores? |
 | [When to fold](when-to-fold.md) | When should the work that apply puts off be done? *Replaced by [pages](pages.md).* |
 | [Overload](overload.md) | What gives way, when more arrives than a node can take? |
-| [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and why is it not half of what it was? |
+| [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and which work need not be done on every replica? |
+| [An index of few keys](index-blocks.md) | Why did compactions cost so much, when most bytes were at rest? |
 | [CPU on real machines](cache-misses.md) | What did the profiles of twelve nodes show, and which work could be removed? |
 | [Live edits](live-edits.md) | How did a live edit come to need less of Pebble, the collector and the kernel? |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? *Partly replaced.* |

@@ -53,8 +53,8 @@ a second row for each writer, to say which of its edits a checkpoint holds. So t
 A fold rewrites nearly every page, since ids are random. So it must be rare: once the log has grown by a quarter of the pages, both as stored. That one number bounds both the cost of
 folding for each edit and the tail that a download carries.
 
-No clock comes into it. Checkpoints lie at fixed multiples of the log's length, so replicas stop at the same positions and nearly always hold the same bytes, which a
-half-received frame needs in order to resume at another node. The old rules for quiet spells and readers are gone. In a storm, folds are [put off](overload.md).
+No clock comes into it. Checkpoints lie at fixed multiples of the log's length. At first all replicas stopped at the same ones, but now [followers skip two in three](storm-cost.md#followers-fold-less-often),
+and the leader sends all downloads. The old rules for quiet spells and readers are gone. In a storm, folds are [put off](overload.md).
 
 Long tails had three consequences.
 
