@@ -70,6 +70,17 @@ before, so those are cached too. Reads for each CPU-second, one run of each side
 So the length of the tail no longer matters much, and a read costs 1.4 times what it did, some of which is the audit trail and the larger stamps. **A read that misses
 the cache costs 3.4 to 5.6 times as much.** The cache holds about 20 such spaces by default. That is the price of pages which are large enough to pack well.
 
+Half of a miss was not unpacking but allocating: a page, its index, and every op of a segment, all for a cache that would soon drop them. So now the first read unpacks into reused memory and copies out one record, and only a second read
+fills the cache. Reads for each CPU-second, in two runs side by side on a busy machine, with `--cache-bytes 1` for both servers:
+
+| As loaded; after 6,000 more edits | `073fe4a` | Before this change | Now |
+|---|---|---|---|
+| One record, v5 | 6,684 and 7,045; 4,374 and 3,942 | 1,864; 1,325 | 2,680 and 2,968; 2,243 and 2,142 |
+| One record, v1, which is in two pages | 5,274 and 5,182; 3,628 and 3,247 | 1,206; 627 | 1,120 and 1,402; 1,355 and 1,042 |
+
+The middle column is one run, a few minutes earlier. **A miss still costs 1.9 to 4.1 times as much as the old server's read, where the limit is 1.5.** Most of the rest is zstd, so only [smaller pages or another codec](storm-cost.md#ways-to-compress-less) would meet it.
+A tenth of a cached read is the JSON between the API and the replica. We tried segmentio's encoder there, and compared it with Go's in the tests. It ignores `omitzero` and writes durations differently, so we left it.
+
 **The feed is now linear.** The filters are kept for as long as the log, so replaying a record opens only the segments that touch it. That alone would not help, since the busiest
 records are in every segment and every page. So the cache also keeps each record as the last page left it. Unlike the cache that we removed, it holds single records and no translations. It needs no
 catalog or cursor in its key, it helps a consumer wherever that starts, and a reader that never replays never pays for it.

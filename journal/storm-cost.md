@@ -2,7 +2,7 @@
 
 ## The problem
 
-The target is half of the CPU that the server of `073fe4a` spent on each edit of the storm, with folding paid. **It is missed.** [Pages](pages.md) made catching up
+The target is half of the CPU that the server of `073fe4a` spent on each edit of the storm, with folding paid. The first attempt missed it, and [the second](#the-second-attempt) is at the end of this page. [Pages](pages.md) made catching up
 cheap and halved the disk, but a fold now compresses a whole space, where it used to write only the records that had changed.
 
 One node's profile in `lab/bench/node storm`, before this work and before the fleet sent [bases](merging.md#what-bases-cost-measured):
@@ -50,3 +50,57 @@ That is 0.91 of the old cost at the median, and three times its waits, which we 
 | Followers fold less often than the leader, which serves all downloads | Reasoned: 10% | Every change of leader would start a burst of folds, and a half-received page could not resume elsewhere |
 
 What would help most, and [has since been done](bases.md), is to send only the bases that the catalog can use. They are 40% of a backlog's bytes, which every replica inflates, and they bring each fold forward.
+
+## The second attempt
+
+The earlier profiles had ended with the storm, before its folds. One that goes on until they are paid gave this, for one node of three and a million edits:
+
+| Of 22.5 CPU-seconds | | What was done |
+|---|---|---|
+| Folding, of which zstd is 3.5 | 5.9 | [Followers fold less often](#followers-fold-less-often) |
+| Flushes and compactions | 2.4 | [The index has few keys](index-blocks.md) |
+| Deciding, of which unpacking is 0.5 | 2.4 | [Unpacking allocates nothing](#memory-for-unpacking) |
+| The memtable | 1.5 | Apply holds its writes in memory for a while, which was done for live edits |
+| Sealing | 0.7 | Little |
+| Devices' sockets, Raft and its log, and the scheduler | 9.6 | Left to the work on live edits |
+
+### Followers fold less often
+
+A fold has one job that is urgent: to keep downloads short. So only the replica that sends downloads need hurry. The leader now sends them all, and followers wait for three times the tail.
+About 32 ms of a space's fold is the same however long the tail, and 11 ms is for each interval of it. By that reckoning a cluster's folds cost 0.67 of what they did, and at four times they would cost 0.63. In single
+profiles a node's folds took 2.9 and 3.7 s, where they had taken 5.9.
+
+We had turned this down, above, for two reasons.
+
+- **A change of leader would start a burst of folds.** It does, so a new leader goes on folding as a follower until the storm has passed. Until it has caught up, a download can carry a tail as large as the pages.
+- **A half-received page could not resume elsewhere.** Any gateway now fetches it from the leader, so it is sent again only if the leader has changed.
+
+It has two more costs, which are reasoned. A follower's tail averages three eighths of its pages, where it was one, which adds about 43 bytes to each record's disk over the three replicas. And a download for a device that is
+connected to a follower now crosses one more link.
+
+### Ways to compress less
+
+A fold compresses 5,000 records to change about 600. We measured other layouts on one crew's 5,474 records after the storm. Bytes are exact, and times are the best of seven on a busy machine.
+
+| Bytes a record; ms to pack the space; µs to unpack a page | Fastest level | Default level |
+|---|---|---|
+| **Rows, 128 KB** | 277; 35; 248 | **261; 37; 175** |
+| Rows, 32 KB | 308; 27; 50 | 289; 41; 54 |
+| A column for each slot, 128 KB | 243; 27; 191 | 230; 49; 266 |
+| A column for each slot, 32 KB | 283; 28; 66 | 256; 40; 63 |
+
+Columns are 12% smaller, which could pay for the fastest level or for small pages. But every fold and every device would then take each record apart or put it together, which these times leave out. We did not build them.
+
+We also reasoned through compressing each record by itself against a dictionary, so that a fold copies the records that it has not changed. With a dictionary in each page, we put the gain at a third of a fold, which is what the
+followers give. With one for each space it is over half, and reading one record would be cheap again. But it needs a codec of our own in two languages, and a dictionary keeps fragments of values that have been erased or have moved away.
+
+### Memory for unpacking
+
+On the real machines a node collected garbage every 6 s in a storm, and each collection made acks late. Of 435 GB that one node allocated in a load and a storm, 39% was the bodies of edits, each time that they were unpacked.
+
+- Apply, folds, sealing and the replica scrub now unpack into [an arena](../model/wire/arena.go), which is reused. A string that outlived it would change silently, which is why [we once refused](sweeps.md) a shared buffer. So the arena is
+  wiped when it is released, and even plain edits are copied into it, so that such a mistake fails in ordinary tests.
+- Trimming history unpacked every edit again, on every replica, to look for files. An entry's filter now says whether it names any.
+- Sealing unpacked a change again unless it had four edits. An import's changes have few, and large ones.
+
+Pruning also compiled a merge again for each cell that it passed. In spaces with many conflicts that was 70% of replaying a record, so each slot now keeps the few that it needs.
