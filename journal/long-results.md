@@ -49,4 +49,4 @@ The later code ran after Chromium against the same server, so its records had mo
 2.4 s after: **no faster.** What is left of its profile is flat. Of 2.3 s, decoding and encoding records take 0.33, indexing them 0.33, SQLite 0.24 and garbage collection 0.18.
 
 An app that reads every record got slower, because it asks for them in sorted order, which misses the processor's cache. So once it has asked for 2,048, the rest are now made in the order of their chunks.
-That change and the sliced sort for live queries came after these runs, and have been timed only on a machine too busy to show their effect.
+That change and the sliced sort for live queries came after these runs, and have been timed only on a machine too busy to show their effect. There, at a load of 160 to 220, the list blocked for 80 and 84 ms in Chromium, and for 120 and 166 ms on SQLite.
