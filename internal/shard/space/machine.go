@@ -199,6 +199,7 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 			if err := m.commit(); err != nil {
 				return err
 			}
+			m.writeBack()
 		}
 	}
 	defer m.rows.trim()

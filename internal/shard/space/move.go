@@ -396,6 +396,7 @@ func (s *state) index(k wire.Key, record *lens.Record) {
 // unindex takes a record that has left out of the index. All must be committed both before this and after.
 func (s *state) unindex(k wire.Key) {
 	links := s.machine.links.Load()
+	s.machine.writeBack() // since this state may have changed the record
 	x, found := s.lookUp(k.Table, k.ID)
 	if !found {
 		return

@@ -48,6 +48,8 @@ type state struct {
 	lookups  uint64 // until then: how many ids were looked up
 	records  uint64 // how many the index has
 	counted  bool   // the store has that number
+	// writtenBack says that no row is pending from before this state was loaded.
+	writtenBack bool
 	// parents has every write to a link slot since this state was loaded, and those that it has looked up.
 	parents textTable
 	// writers has every writer that has written since this state was loaded.
@@ -196,9 +198,14 @@ func (s *state) absence(table schema.Slot, id string) lens.Status {
 	return lens.Missing
 }
 
-// lookUp reads one record from the stored index.
+// lookUp reads a record from the stored index, if this state has not changed it there. It can then leave out the shard's pending
+// rows, which a large import would otherwise have to sort again for each id.
 func (s *state) lookUp(table schema.Slot, id string) (x indexed, found bool) {
-	s.err = cmp.Or(s.err, s.machine.readSpace(s.name, func(r *Reader) error {
+	if !s.writtenBack {
+		s.machine.writeBack()
+		s.writtenBack = true
+	}
+	s.err = cmp.Or(s.err, s.machine.readStored(func(r *Reader) error {
 		x, found = r.lookUp(s.spaceKeys, wire.Key{Table: table, ID: id})
 		return nil
 	}))
