@@ -62,6 +62,8 @@ On a real node a mark phase took 380 to 550 ms, once in 6 to 13 s. We had guesse
 The rest was pointers. Of 1.7 million objects, 570,000 were the ids of list items' parents, and 130,000 were small rows, each a string of its own. Both now lie [end to end in one block](../internal/shard/space/hashed.go) for each table.
 
 The node also used 3 GB of its 16. It now [lets the heap grow](../internal/ops/cli/memory.go) to five times what is live, within half of its memory and half of what the machine has available.
+That had a cost that we did not expect: an idle connection with TLS held 26.5 KB and not 22.5, because its objects were scattered among more garbage. A heap under 256 MiB therefore keeps Go's default.
+A large node still pays that sixth.
 
 ## Huge pages
 
@@ -73,7 +75,7 @@ The node also used 3 GB of its 16. It now [lets the heap grow](../internal/ops/c
 | Find the heap in `/proc/self/maps` every few seconds, and have the kernel convert it | Measured below. Converting blocks the process, which may explain one run's ack p99 of 144 ms |
 | **[Allocate the heap's addresses at the start](../internal/ops/cli/hugepages_linux.go), advise the kernel, and free them** | Kept. Nine tenths of a busy node's memory is then in huge pages |
 
-A node that goes quiet withdraws the advice, so an idle connection takes 15.6 KB as before. An empty node takes 55 MB, where it took 43. On a machine whose memory is fragmented, a fault may have to wait while the kernel makes a huge page. We have not measured that.
+A node that goes quiet withdraws the advice, so an idle connection takes no more memory than before. An empty node takes 55 MB, where it took 43. On a machine whose memory is fragmented, a fault may have to wait while the kernel makes a huge page. We have not measured that.
 
 ## The results
 

@@ -38,6 +38,10 @@ func limitMemory() {
 // Between two collections the heap grows by so many percent of what is live. The least is Go's default.
 const minGCPercent, maxGCPercent = 100, 400
 
+// A heap under smallHeapBytes is quick to collect, and keeps the default. Otherwise the objects of devices that
+// connect would be scattered among more garbage, and each idle connection would hold a sixth more memory.
+const smallHeapBytes = 256 << 20
+
 // paceCollector makes garbage collections as rare as spare memory allows, until ctx ends. While one runs it takes every
 // idle core, and acks are slow. An operator who sets GOGC has chosen a pace already, and GOMEMLIMIT holds either way.
 func paceCollector(ctx context.Context) {
@@ -63,9 +67,12 @@ func paceCollector(ctx context.Context) {
 // gcPercent lets the heap grow to half of the node's memory, but by no more than half of what the machine has
 // available, since other programs may share it.
 func gcPercent(live, total, available uint64) int {
+	if live < smallHeapBytes {
+		return minGCPercent
+	}
 	const step = 25 // to set a pace stops the world for a moment, so it should seldom change
 	room := min(total/2-min(live, total/2), available/2)
-	return int(min(max(100*room/max(live, 1)/step*step, minGCPercent), maxGCPercent))
+	return int(min(max(100*room/live/step*step, minGCPercent), maxGCPercent))
 }
 
 const (

@@ -8,7 +8,8 @@ func TestTheHeapGrowsOnlyIntoSpareMemory(t *testing.T) {
 		live, total, available uint64
 		percent                int
 	}{
-		{0, 16 * gb, 15 * gb, 400},
+		{0, 16 * gb, 15 * gb, 100},
+		{gb, 16 * gb, 15 * gb, 400},
 		{2 * gb, 16 * gb, 13 * gb, 300},
 		{2 * gb, 16 * gb, 6 * gb, 150},
 		{2 * gb, 4 * gb, 60 * gb, 100},

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -29,9 +30,10 @@ import (
 // journal/live-edits.md has the measurements.
 
 const (
-	// A shard writes back once it holds maxPendingBytes, or has held anything for maxPendingAge, or has gone quiet.
+	// A shard writes back once it holds maxPendingBytes, or has held anything for maxPendingAge, or has had nothing for quietTime.
 	maxPendingBytes = 2 << 20
 	maxPendingAge   = 10 * time.Second
+	quietTime       = time.Second
 )
 
 // polledKinds are written back at once, so that the node's polls for work can use [machine.readStored].
@@ -227,6 +229,14 @@ func (m *machine) iterateSpace(name string, options *pebble.IterOptions) (*pebbl
 	p.appendTo(overlay, rows)
 	iterator, err := overlay.NewIter(options)
 	return iterator, overlay, err
+}
+
+func (s *Store) keepWritingBack() {
+	for pause.For(s.ctx, quietTime) {
+		for _, m := range s.machines() {
+			m.writeBackIfDue()
+		}
+	}
 }
 
 func (s *Store) writeBack() {

@@ -168,19 +168,17 @@ func Open(config Config) (*Store, error) {
 	if !config.Stepped {
 		s.upkeep.start(s.ctx, &s.using)
 		s.using.Go(s.keepCompacting)
+		s.using.Go(s.keepWritingBack)
 	}
 	return s, nil
 }
 
-// keepPace lets compactions go faster as the store falls behind, measures its load, and writes back what has waited.
+// keepPace lets compactions go faster as the store falls behind, and measures its load.
 func (s *Store) keepPace() {
 	for pause.For(s.ctx, paceEvery) {
 		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels)
 		if !s.config.Stepped {
 			s.upkeep.measureLoad(paceEvery)
-			for _, m := range s.machines() {
-				m.writeBackIfDue()
-			}
 		}
 	}
 }
