@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"model/threeway"},
 	{"model/lens"},
 	{"model/wire", "model/rules"},
-	{"model/flow", "lab/link", "lab/postgres"},
+	{"model/flow", "lab/link", "lab/mutants", "lab/postgres"},
 	{"client", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
 	{"internal/ops/admin", "internal/shard/space"},

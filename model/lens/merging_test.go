@@ -371,3 +371,31 @@ func TestConflictsAreBoundedByTheirEdits(t *testing.T) {
 		}
 	}
 }
+
+// An HTTP writer with no cursor and no base has seen nothing of the field that it writes, however old that is.
+func TestFirstUnseenIsTheOldestWriteInTheField(t *testing.T) {
+	c := newCrew(map[string]any{"other": "x"}, "{create: c, fields: {other: string, t: {type: string, merge: text}}}")
+	ana, bo := c.tablet("ana", 1), c.tablet("bo", 1)
+	c.write(ana, "update", map[string]any{"t": "a"})
+	c.write(bo, "update", map[string]any{"t": "b"})
+	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"t": "c"}}}))
+	if position := c.Translator().FirstUnseen(c.record(), &ops[0].Sets[0], &lens.Stamp{Author: "office"}); position != 2 {
+		t.Errorf("the first unseen write is at %d", position)
+	}
+}
+
+func TestOnlyADeletedRecordHasADeletedDocument(t *testing.T) {
+	c := newCrew(map[string]any{"s": strings.Repeat("x", 1000)}, splits[0])
+	table := c.Translator().Catalog().Version(1).Tables[0].Slot
+	has := func(r *lens.Record) bool {
+		document, _ := c.Translator().DeletedDocument(1, table, "r", r, c.State)
+		return document != nil
+	}
+	deleted := c.record().Clone()
+	if deleted.Deleted = true; has(nil) || has(c.record()) || !has(deleted) {
+		t.Error("the wrong records have one")
+	}
+	if deleted.Weight() < 1000 || (*lens.Record)(nil).Weight() != 0 {
+		t.Errorf("a record of 1,000 bytes weighs %d", deleted.Weight())
+	}
+}

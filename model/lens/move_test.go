@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Launch 1 of a tablet writes a job as its edit 8 to one space, and the job moves. A copy of that tablet, as launch 2,
@@ -74,6 +75,35 @@ func TestAWriteThroughOneCopyDoesNotReplaceOneThroughAnother(t *testing.T) {
 		from := lens.Origin{Stamp: lens.Stamp{Position: 4, Version: 3, Launch: 1, Seq: lens.Retag(1, 4, sentTo, "new:crew")}, Seen: 1, Revision: 4}
 		if found := translator.Apply(state.Record(ops[0].Table, "x").Clone(), &ops[0], 0, &from, nil); len(found) == 0 {
 			t.Errorf("a write through %s has quietly replaced one through the other copy", sentTo)
+		}
+	}
+}
+
+// Some items stand where their creates put them, and others have been placed at or between those positions.
+func TestAMoveKeepsTheOrderOfAList(t *testing.T) {
+	translator := must.Get(lens.New(must.Get(migration.Catalog("../../examples/fernhollow/migrations/001-initial.yaml"))))
+	order := translator.Catalog().Version(1).Table("inspections.photos").List.Order
+	at := func(position, index uint64) uint64 { return position*lens.MaxOps + index }
+	items := []struct {
+		born uint64
+		key  string
+	}{
+		{at(900, 0), "a0"}, {at(700, 1), ""}, {at(900, 1), lens.BornKey(at(700, 1)) + "V"}, {at(700, 2), ""},
+		{at(900, 2), lens.BornKey(at(700, lens.MaxOps-1))}, {at(900, 3), lens.BornKey(at(750, 0))},
+		{at(900, 4), lens.BornKey(at(760, 0))}, {at(800, 0), ""}, {at(900, 5), "z"},
+	}
+	var arrivals []lens.Op
+	for _, item := range items {
+		record := lens.Record{Born: item.born}
+		if item.key != "" {
+			record.Cells = []lens.Cell{{Stamp: lens.Stamp{Position: 900}, Set: lens.Set{Slot: order, Value: must.Get(value.Encode(item.key))}}}
+		}
+		arrivals = append(arrivals, lens.Op{Kind: lens.Arrive, Carried: &lens.Carried{Record: record}})
+	}
+	translator.Renumber(arrivals, "a:a", "b:b", 10)
+	for i := range arrivals[1:] {
+		if a, b := arrivals[i].Carried.Position(order), arrivals[i+1].Carried.Position(order); a >= b {
+			t.Errorf("item %d is at %q, and the next at %q", i, a, b)
 		}
 	}
 }

@@ -230,3 +230,28 @@ func TestAPositionForAnItemThatIsGoneIsLeftOutOfTheLog(t *testing.T) {
 }
 
 // Other replicas may have decided the command before the upgrade, and told its writer.
+
+func TestEachRejectionIsListedWithItsPlaceInTheLog(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.submit(tablet, r.run(1, 1, create("a"), note("nobody", ""), create("b"), note("nobody", "")))
+	r.view(crew, func(v *View) {
+		var positions []uint64
+		for rejected := range v.Rejections(Writer{}, 0) {
+			positions = append(positions, rejected.Position)
+		}
+		if fmt.Sprint(positions) != "[2 4]" {
+			t.Errorf("the rejections are at %v", positions)
+		}
+	})
+}
+
+func TestAWriterWhoseAccessReturnsIsNoLongerLockedOut(t *testing.T) {
+	r := startRig(t, fernhollow())
+	run := r.run(1, 1, create("a"))
+	run.Forbidden = true
+	r.submit(tablet, run)
+	expect(t, r.submit(tablet, r.run(2, 1, create("a"))), "next 3")
+	if standing, err := r.standingOf(tablet.Subject, 0); err != nil || len(standing.lockouts) > 0 {
+		t.Errorf("the subject still has %v: %v", standing.lockouts, err)
+	}
+}

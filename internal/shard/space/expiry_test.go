@@ -183,6 +183,9 @@ func TestAForgottenWriterAppliesNothingTwiceAndLosesNothing(t *testing.T) {
 	if kept := r.kept(); len(kept) != 2 {
 		t.Errorf("%d of the 2 newly rejected edits are kept", len(kept))
 	}
+	if got := r.verdictOn(launch(6), 1, 5, 1005, create("a")); got != lens.Forgotten {
+		t.Errorf("the edit that a forgotten launch has skipped: got %s", got)
+	}
 }
 
 func TestAConflictExpiresOnlyAfterBothTimeAndEdits(t *testing.T) {

@@ -183,3 +183,30 @@ func TestEveryReplicaGivesTheSameVerdictsOnQuotas(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullRecordLosesNothingAndTakesEditsOnceItsQuotaIsRaised(t *testing.T) {
+	w := &limitedWriter{rig: startRig(t, fernhollow()), Writer: tablet, quotas: Quotas{Record: 20_000, Rejected: 2000}}
+	w.send(create("a"))
+	w.fill(func(i int) lens.NamedOp { return photo("a", i) })
+	w.gets("waits", note("a", kilobyte))
+	w.quotas.Record *= 10
+	w.gets("applied", note("a", kilobyte))
+}
+
+// An op of a few bytes can bring a large item into a list.
+func TestARecordCannotPassItsQuotaByAdoptingItems(t *testing.T) {
+	const items = 200
+	w := &limitedWriter{rig: startRig(t, fernhollow()), Writer: tablet, quotas: Quotas{Record: 500_000}}
+	w.send(create("a"))
+	for i := range items {
+		large := photo(fmt.Sprint(i, "-"), 0)
+		large.Set["url"] = strings.Repeat(kilobyte, 20)
+		w.send(create(large.Parent), large)
+	}
+	adopted := w.fill(func(i int) lens.NamedOp {
+		return lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: fmt.Sprint(i, "-0"), Parent: "a"}
+	})
+	if adopted > 50 {
+		t.Errorf("a quota of 500 kB took %d items of 20 kB", adopted)
+	}
+}

@@ -203,7 +203,7 @@ func TestAHeldEditThatWasReadUnderAnOlderCatalogWaitsForThoseBeforeIt(t *testing
 	stale := due()
 	r.publishRules()
 	retry(stale)
-	if retry(due()); len(stale.Edits) != 1 || r.head() != 4 {
+	if retry(due()); len(stale.Edits) != 1 || stale.Edits[0].Position != 2 || r.head() != 4 {
 		t.Errorf("%d edits were due at first, and the log ends at %d", len(stale.Edits), r.head())
 	}
 }

@@ -121,3 +121,14 @@ func TestABusyShardEvictsTheIndexesOfAQuietOne(t *testing.T) {
 		t.Errorf("the busy shard has %d indexes in memory, and the quiet one %d", len(busy.spaces), len(quiet.spaces))
 	}
 }
+
+func TestARowThatIsForgottenIsGoneFromTheDiskToo(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.submit(tablet, r.run(1, 1, create("x"), create("y")))
+	r.tour("x", crew, otherCrew)
+	r.rows = rows{}
+	expect(t, r.submit(tablet, r.run(3, 1, note("y", "the move is over"))), "next 4")
+	if d := r.delivery(DeliveryOf(crew, Writer{})); d != nil {
+		t.Errorf("the finished move is still due: %+v", d)
+	}
+}

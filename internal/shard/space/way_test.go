@@ -180,3 +180,24 @@ func TestARejectedEditThatIsMadeAgainCountsOnceAcrossMoves(t *testing.T) {
 	again(thirdCrew, ofDevice+1, true)
 	again(crew, ofDevice+1, false)
 }
+
+func TestALateEditCannotTakeARecordOfTheNewSpace(t *testing.T) {
+	r := startRig(t, fernhollow())
+	theirs := r.run(1, 1, create("y"), photoOf("q", "y"))
+	theirs.Space = otherCrew
+	r.submit(Writer{"bo", "van", 1}, theirs)
+	r.submit(tablet, r.run(1, 1, create("x")))
+	r.tour("x", crew, otherCrew)
+	outcome := r.follow(batchOf(tablet, r.run(2, 1, photoOf("p", "x"), photoOf("q", "x"))))
+	expect(t, Result{Outcomes: []wire.Outcome{outcome}}, "next 4; 3 forbidden")
+}
+
+func TestAnEditWaitsForTheLateOnesBeforeIt(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.submit(tablet, r.run(1, 1, create("x"), create("y")))
+	r.tour("x", crew, otherCrew)
+	before, b := r.head(), batchOf(tablet, r.run(3, 1, note("x", "late"), note("x", "later"), note("x", "last"), note("y", "here")))
+	if result := r.execute(b.Command()); result.Refusal != Forwarding || r.head() != before+3 {
+		t.Errorf("the run got %+v, and %d of its edits are logged", result, r.head()-before)
+	}
+}

@@ -118,6 +118,9 @@ type meeting struct {
 	kept func(schema.Slot) bool
 	// stands reports whether what a rival changed is still there, although its slot was not kept.
 	stands func(*cell) bool
+	// repeats is the author's own cell that the write continues, if that had already failed to keep its slot. What that
+	// one absorbed was told of then, and the spec says that a backlog does not tell of it again.
+	repeats *cell
 	// crowded is set if the conflicts may have had no room for the cells that show that they merged.
 	crowded bool
 }
@@ -144,12 +147,17 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 	}
 	if c.contested != nil {
 		m.crowded = crowded(r.alive, len(m.rivals))
+		base := c.base
 		if earlier := t.absorb(c, met); earlier != nil {
+			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
+				m.repeats = earlier
+			}
 			isEarlier := func(other *cell) bool { return other == earlier }
 			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 		}
 		after := maps.Clone(r.fold(t, table))
 		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, after) }
+		c.kept = m.kept(c.slot)
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
 	return m

@@ -34,6 +34,7 @@ type cell struct {
 	contested map[schema.Slot]schema.MergeRule
 	horizon   uint32
 	with      *Stamp
+	kept      bool // it kept the earlier value of its own slot
 }
 
 type record struct {
@@ -193,8 +194,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				stands := !kept && m.stands(lost)
 				owed[lost.slot] = answers && stands && lost.contested != nil
 				for _, stamp := range []*Stamp{lost.with, &lost.Stamp} {
+					repeated := lost == m.repeats && stamp == lost.with
 					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && (!hidden || m.crowded) {
-						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, !hidden && answers})
+						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, !hidden && answers && !repeated})
 					}
 				}
 			}

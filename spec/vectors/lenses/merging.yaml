@@ -320,6 +320,15 @@ vectors:
     - ana v1 writes: {n: null}
     - conflicts: [v1 n over v1 n]
     - v1 reads: {n: null}
+  a backlog tells only once of a clearing that it has absorbed:
+    - bo v2 writes: {m: null}
+    - eve goes offline
+    - ana v1 writes: {cm: null}
+    - eve v1 writes: {cm: 5}
+    - conflicts: [v1 cm over v1 cm]
+    - eve v1 writes: {cm: 7}
+    - conflicts: []
+    - v1 reads: {cm: 7}
   a sum that is too large is a conflict:
     - bo v1 writes: {n: 9007199254740991}
     - ana v1 writes: {n: 11}
