@@ -63,3 +63,52 @@ These are three runs of each on a quiet machine, with eight cores for each attac
 | `videos` | not run | 234, 106, 160 |
 
 Nothing was changed for `moves`, which passes on a quiet machine. With five times more work than cores it once gave 2,727 ms. `videos` has little margin. The other attacks were not run again.
+
+## Tiny merges, and a second full run
+
+[The second audit](second-audit.md) sent edits of 4,096 small ops, each of which merged into a text and a set of 60 KB. We added that attack as `merges`, and it was far worse than the audit had seen: the other group's
+ack p99 was **6 to 7 s** on a quiet machine. Each op of a few bytes was allowed to read 64 KiB more than its own size, whether that was text or thousands of items, and nobody was charged for it. The work is also done again by each read until the space is folded.
+
+| Option | |
+|---|---|
+| Allow a merge only a few times the size of its write | A technician who types into empty notes would conflict with a colleague's page of text. Reasoned |
+| Let a large write prepay a number of merges | A backlog of keystrokes would use them up. Reasoned |
+| Time the merges and charge their author | They run on the replicas, and the author may use any gateway. Reasoned |
+| **Shrink the allowance along an edit, count items, and charge for the worst case in advance** | Built |
+
+The first op of an edit keeps its 64 KiB, and from the sixteenth on each has 4 KiB. An item counts as 64 bytes. The stored text is now scanned instead of being cut into a list. The worst merges that we could write take 0.4 to 1.4 ms on a busy machine, and
+are priced at 0.33 ms, because honest writers pay the same. A merge that clashes no longer stores large values that its writer has not paid for.
+
+Then we ran every attack three times at `3e32927`, on a quiet machine, four at a time with eight cores each. Four attacks missed. We changed these things, and ran those four again at `b7a0cb4`:
+
+- A read of one record built every conflict in its tail and threw them away, and a page of conflicts read the record again for each one. Both were waste.
+- A read that only merged never used memory, so it was never found to be heavy, and a subject could run many at once.
+- While both of a node's cores are busy, Go looks at the network only every 10 ms. A heavy read, and any replay of merges, now sleeps briefly every 2 ms. Our first version slept for 1 µs, which is over before the scheduler looks for other work (reasoned).
+- A subject's large moves, and its downloads of large records, are now spaced out.
+
+| Attack | Ack p99 at `3e32927`, ms | At `b7a0cb4` | A node's peak memory, MB |
+|---|---|---|---|
+| None | 7, 8, 8 | | 58 |
+| `conflicts` | **331, 400, 381** | 92, 50, 64 | 646 |
+| `merges` | 178, 146, **480** | 140, 153, 170 | 303 |
+| `moves` | **286**, 133, 189 | **499, 325, 364** | 465 |
+| `followers` | 244, **454, 399** | **505, 276, 332** | 759 |
+| `rules` | 25, 26, 25 | | 223 |
+| `forbidden` | 15, 18, 19 | | 85 |
+| `repeats` | 56, 49, 54 | | 308 |
+| `amplified` | 191, 137, 147 | | 419 |
+| `photos` | 48, 80, 69 | | 82 |
+| `videos` | 152, 137, 90 | | 136 |
+| `unread` | 159, 96, 133 | | 587 |
+| `json` | 29, 30, 30 | | 313 |
+| `bytes` | 119, 72, 75 | | 910 |
+| `edits` | 35, 35, 32 | | 145 |
+| `spaces` | 57, 53, 64 | | 475 |
+| `packed` | 158, 137, 126 | | 654 |
+| `parts` | 8, 9, 8 | | 214 |
+| `churn` | 66, 70, 72 | | 370 |
+
+`amplified` is the audit's other attack, one edit of 4,096 ops on a value of 1 MB.
+
+**`moves` got worse, and `followers` did not improve.** Between the two runs the index was packed into blocks, and a profile showed that finishing a move now decoded a block for each of its 4,000 records. It now looks them all up in one pass. We have not timed that on a quiet machine.
+The slow acks of `followers` all fall in the second in which its 3,000 devices connect. We have not found what they wait for, and neither spacing has shown a gain.

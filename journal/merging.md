@@ -103,10 +103,13 @@ and that is exactly when an old app needs its bases. It would be safe only if a 
 It also saves nothing on notes that have `merge: text`. We reasoned against two other forms. A hash of the base cannot be split into parts or compared word by word.
 And if the server dropped the bases, it would have to unpack and pack again the runs that it now stores as they came.
 
+**The present figures** are from the same benchmark, with devices that send only the bases which the catalog can use. Bases add 6.4% to a compressed backlog if no text is a correction, 5.3% if half are, and 4.5% if all are. That meets the aim of a third.
+The storm's CPU has not been measured with trimmed bases against none. Two separate comparisons [put the difference within the noise](bases.md#what-it-costs-now-measured).
+
 ## How many of the storm's conflicts merge (measured)
 
-Few do. The same benchmark applies four backlogs to each crew, of 3,800 edits in all. For each 1,000 edits, 143.5 overwrites are stored, and 23.9 of
-them (17%) are hidden as merged or as repeats. That leaves 119.6 to show, against 116.6 with no bases at all: a merge keeps the earlier write alive, so a later one can conflict with it
+Few do. The same benchmark applies four backlogs to each crew, of 3,800 edits in all. For each 1,000 edits, 141.3 overwrites are stored, and 23.7 of
+them (17%) are hidden as merged or as repeats. That leaves 117.6 to show, against 110.3 with no bases at all: a merge keeps the earlier write alive, so a later one can conflict with it
 too. Fernhollow's migrations declare no rules, and most of the storm's conflicts are two random values for the very same field, which nothing could merge.
 The gain is in what the record ends with, and in fields that have a rule.
 

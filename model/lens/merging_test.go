@@ -399,3 +399,55 @@ func TestOnlyADeletedRecordHasADeletedDocument(t *testing.T) {
 		t.Errorf("a record of 1,000 bytes weighs %d", deleted.Weight())
 	}
 }
+
+func TestADeviceKeepsTheBasesOfFieldsWithALensOrARule(t *testing.T) {
+	c := newCrew(map[string]any{}, "{create: c, fields: {plain: string, s: string, t: {type: string, merge: text}}}", splits[1])
+	for field, kept := range map[string]bool{"plain": false, "s": true, "t": true} {
+		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{field: "new"}, Base: map[string]any{field: "old"}}
+		if c.Translator().Trim(must.Get(c.Translator().Resolve(1, []lens.NamedOp{op}))) == kept {
+			t.Errorf("that the base of %s is trimmed is %v", field, kept)
+		}
+	}
+}
+
+func TestABaseThatIsThePresentValueShowsThatNothingWasMissed(t *testing.T) {
+	c := newCrew(map[string]any{"s": "a,b,c"}, splits...)
+	for base, want := range map[string]uint64{"a,b,c": 0, "a,b,old": 1} {
+		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"s": "x,b,c"}, Base: map[string]any{"s": base}}
+		ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{op}))
+		if got := c.Translator().FirstUnseen(c.record(), &ops[0].Sets[0], &lens.Stamp{Author: "clerk"}); got != want {
+			t.Errorf("with the base %q, the first unseen write is at %d", base, got)
+		}
+		if ops[0].DropBases(); c.Translator().MayMerge(&ops[0]) {
+			t.Error("a write with no base may merge")
+		}
+	}
+}
+
+func TestAnOpCanFollowSeveralEdits(t *testing.T) {
+	want := []lens.Followed{{Launch: 7, Seq: 1}, {Seq: 2, Shown: true}, {Launch: 9, Seq: 300}}
+	if got := slices.Collect(lens.MakeFollows(want...).All); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// A deletion stands for the work that it hid only while it is the delete that holds.
+func TestADeleteThatWasUndoneHidesNothing(t *testing.T) {
+	c := newCrew(map[string]any{"s": "a"}, splits[0])
+	ana := c.tablet("ana", 1)
+	c.write(c.tablet("bo", 1), "update", map[string]any{"s": "b"})
+	edit := func(kind lens.OpKind, seen uint64) []lens.Conflict {
+		c.position++
+		op := lens.Op{Kind: kind, Table: c.Translator().Catalog().Version(1).Tables[0].Slot, ID: "r"}
+		return must.Get(c.Edit([]lens.Op{op}, &lens.Origin{Seen: seen, Revision: 1, Stamp: lens.Stamp{Position: c.position, Version: 1, Author: ana.name, Launch: 1}}))
+	}
+	deletion := edit(lens.Delete, ana.seen)[0]
+	burials := func() int { return len(slices.Collect(c.Translator().Expand(deletion, c.State))) }
+	if _, shown := c.Translator().TranslateConflict(c.record(), deletion, 1); shown || burials() != 1 {
+		t.Errorf("the deletion is shown itself, or stands for %d burials", burials())
+	}
+	edit(lens.Restore, c.position)
+	if edit(lens.Delete, c.position); burials() != 0 {
+		t.Error("the first delete still hides work")
+	}
+}

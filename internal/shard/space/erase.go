@@ -212,9 +212,12 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 			purges = append(purges, op)
 		}
 	}
+	records := make([]wire.Key, len(purges))
 	for i := range purges {
-		record := recordOf(&purges[i])
-		s.unindex(record)
+		records[i] = recordOf(&purges[i])
+	}
+	s.unindex(records)
+	for _, record := range records {
 		s.forgetExcerpt(rulesKey(record), s.head+1)
 		s.markErased(record)
 	}

@@ -2,6 +2,8 @@ package space
 
 import (
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -208,6 +210,34 @@ func (r *Reader) lookUp(s spaceKeys, record wire.Key) (x indexed, found bool) {
 		break
 	}
 	return x, found
+}
+
+// lookUpAll is lookUp for many records. It reads on from one to the next while they lie close together, so it decodes a block
+// once for all that are in it.
+func (r *Reader) lookUpAll(s spaceKeys, records []wire.Key) map[wire.Key]indexed {
+	const far = 64 // entries: to pass more costs about as much as to seek
+	found, named := make(map[wire.Key]indexed, len(records)), make(map[string]wire.Key, len(records))
+	for _, record := range records {
+		named[recordsOf(record.Table)+record.ID] = record
+	}
+	for wanted := slices.Sorted(maps.Keys(named)); len(wanted) > 0; {
+		passed := 0
+		for entry, value := range r.index(s, string(indexRecord), wanted[0]) {
+			for passed++; len(wanted) > 0 && wanted[0] <= entry; wanted, passed = wanted[1:], 0 {
+				if x := (indexed{}); wanted[0] == entry {
+					r.fail(decode(strings.Clone(value), x.read))
+					found[named[entry]] = x
+				}
+			}
+			if len(wanted) == 0 || passed > far {
+				break
+			}
+		}
+		if passed <= far {
+			break // all have been found, or the index has ended
+		}
+	}
+	return found
 }
 
 // packIndex moves the index's rows into its blocks. If they are too many for one commit, the next fold finds the rest.

@@ -1,12 +1,14 @@
 package space
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -66,4 +68,29 @@ func TestAnIndexIsTheSameHoweverMuchOfItIsPacked(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestManyRecordsAreLookedUpAtOnceHoweverFarApartTheyLie(t *testing.T) {
+	r := startRig(t, fernhollow())
+	var creates []lens.NamedOp
+	for i := range 600 {
+		creates = append(creates, create(fmt.Sprintf("%03d", i)))
+	}
+	r.submit(tablet, r.run(1, 1, creates...))
+	for range 2 { // first as rows, and then packed
+		var wanted []wire.Key
+		for _, id := range []string{"599", "000", "001", "001+", "066", "132", "300+", "400", "zzz"} {
+			wanted = append(wanted, wire.Key{Table: r.catalog().Version(1).Table("inspections").Slot, ID: id})
+		}
+		r.view(crew, func(v *View) {
+			found := v.reader.lookUpAll(v.spaceKeys, wanted)
+			for _, record := range wanted {
+				_, got := found[record]
+				if _, want := v.reader.lookUp(v.spaceKeys, record); got != want {
+					t.Errorf("that %s is found is %v", record.ID, got)
+				}
+			}
+		})
+		r.foldAll()
+	}
 }

@@ -393,14 +393,24 @@ func (s *state) index(k wire.Key, record *lens.Record) {
 	s.records++
 }
 
-// unindex takes a record that has left out of the index. All must be committed both before this and after.
-func (s *state) unindex(k wire.Key) {
-	links := s.machine.links.Load()
-	s.machine.writeBack() // since this state may have changed the record
-	x, found := s.lookUp(k.Table, k.ID)
-	if !found {
-		return
+// unindex takes records that have left out of the index. All must be committed both before this and after.
+func (s *state) unindex(records []wire.Key) {
+	s.machine.writeBack() // since this state may have changed the records
+	var found map[wire.Key]indexed
+	s.err = cmp.Or(s.err, s.machine.readSpace(s.name, func(r *Reader) error {
+		found = r.lookUpAll(s.spaceKeys, records)
+		return nil
+	}))
+	for _, k := range records {
+		if x, ok := found[k]; ok {
+			s.dropRecord(k, x)
+			delete(found, k)
+		}
 	}
+}
+
+func (s *state) dropRecord(k wire.Key, x indexed) {
+	links := s.machine.links.Load()
 	if x.deletedAt != 0 {
 		s.machine.delete(s.key(kindDeleted).number(x.deletedAt).record(k))
 	}
@@ -418,8 +428,8 @@ func (m *machine) finishMove(s *state, mv *Move, reply *Reply, now uint64) {
 	if s.moves.leaving = (wire.Key{}); reply.Obstacle == NoObstacle {
 		s.moves.departed = s.head + 1
 		var purges []lens.Op
+		s.unindex(reply.records)
 		for _, record := range reply.records {
-			s.unindex(record)
 			s.addAddress(record, s.moves.departed, mv.To)
 			purges = append(purges, lens.Op{Kind: lens.Purge, Table: record.Table, ID: record.ID})
 		}
