@@ -151,7 +151,7 @@ Several *probes*, the driver's single cases, were wrong at first too.
 |---|---|---|
 | The oracle did not finish a full run in seven minutes | One read took 570 s. Its device had 2,865 edits of its own in a row, and the oracle tried 2,073 counts of how many were logged, upward from none, replaying all of them each time. A first profile blamed a string search, and replacing that gained nothing | The search starts from the verdicts that the device had, and goes both ways. That record is checked in 35 s. A read must match just as exactly |
 | `arrivals` saw a device connect three times | A bug in the SDK. The node sent `moved` and closed the socket while the device was still storing earlier frames. The device took that for silence, dropped what it had not stored, and returned to the same node | The SDK stops watching for silence once the socket has closed. On two busy cores the probe failed 5 times in 6 before, and passed 6 in 6 after |
-| `leaders` gave up | Leaders stay put while most nodes are under a quarter idle, and the probe's nodes share one machine with the other probes. It failed again with the machine mostly 4% to 25% idle | The probe runs alone, and prints how idle the machine was. It still fails on a machine that something else saturates. We kept the rule, since moving a leader gains nothing when no node has time to spare |
+| `leaders` gave up | Leaders stay put while most nodes are under a quarter idle, and the probe's nodes share one machine with the other probes. It failed twice more with the machine mostly under 25% idle. A build without that rule passed at 1% idle | The probe runs alone, and prints how idle the machine was. It still fails on a machine that something else saturates. We kept the rule, since moving a leader gains nothing when no node has time to spare |
 
 ## Two promises that changed
 
