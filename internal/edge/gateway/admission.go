@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -22,6 +24,12 @@ const (
 	backlogsPerShard = 2
 	pullsPerShard    = 16
 
+	// Long backlogs that wait may take one part in queueShare of the node's budget. A subject's own share is not enough of a
+	// limit, since thousands of subjects would together leave nothing for live edits, changes and downloads.
+	queueShare = 2
+	// fullWait is about how long a device waits when that is full. The queue then takes minutes to get through.
+	fullWait = 15 * time.Second
+
 	// retryWait is about how long a device waits after a shard did not answer.
 	retryWait = 500 * time.Millisecond
 )
@@ -30,6 +38,27 @@ const (
 type admission struct {
 	lanes  sync.Map // shard -> *lanes
 	window *window
+	queue  *budget.Node // the room for long backlogs, which subjects share as they do the whole budget
+}
+
+var errQueueFull = errors.New("too many backlogs are waiting")
+
+func queueBudget(shared *budget.Node) *budget.Node { return budget.New(shared.Size() / queueShare) }
+
+func isShort(edits, bytes int) bool { return edits <= shortEdits && bytes <= shortBytes }
+
+// hold charges the memory of a push to its subject, and to the queue if it is a long backlog. [push.settle] gives it back.
+func (a *admission) hold(p *push, bytes int) error {
+	if err := p.tab.Add(bytes); err != nil || isShort(p.edits, p.bytes) {
+		return err
+	}
+	p.queued.Account = a.queue.Open(p.tab.Account.Subject())
+	defer p.queued.Account.Close()
+	if p.queued.Add(bytes) != nil {
+		p.settle()
+		return errQueueFull
+	}
+	return nil
 }
 
 type lanes struct{ short, long, pulls *lane }
@@ -43,10 +72,10 @@ func (a *admission) lanesOf(shard uint32) *lanes {
 }
 
 // backlog runs work for a push of this size in its turn: first in its shard's lane, and then in the node's
-// window. The queue is bounded by the node's budget.
+// window. The queue is bounded by [admission.hold].
 func (a *admission) backlog(ctx context.Context, shard uint32, space string, edits, bytes int, work func(context.Context) error) error {
 	l := a.lanesOf(shard).long
-	if edits <= shortEdits && bytes <= shortBytes {
+	if isShort(edits, bytes) {
 		l = a.lanesOf(shard).short
 	}
 	return l.inTurn(ctx, space, func() error {

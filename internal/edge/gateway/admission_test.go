@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -128,4 +131,32 @@ func TestAShortBacklogDoesNotWaitForTheLongOnes(t *testing.T) {
 		}
 		long.Wait()
 	})
+}
+
+func TestTheBacklogsOfManySubjectsLeaveMemoryForPeopleAtWork(t *testing.T) {
+	const bytes = 200 << 10
+	shared := budget.New(0)
+	a := &admission{queue: queueBudget(shared)}
+	hold := func(subject, edits int) (*push, error) {
+		p := &push{edits: edits, tab: budget.Tab{Account: shared.Open(fmt.Sprint(subject))}}
+		return p, a.hold(p, bytes)
+	}
+	var waiting []*push
+	for subject := range 2 * shared.Size() / bytes {
+		if p, err := hold(subject, shortEdits+1); err == nil {
+			waiting = append(waiting, p)
+		} else if !errors.Is(err, errQueueFull) {
+			t.Fatal(err)
+		}
+	}
+	short, err := hold(-1, shortEdits)
+	if held := shared.Held(); err != nil || held > shared.Size()*6/10 || held < shared.Size()*4/10 {
+		t.Errorf("backlogs hold %d bytes of %d, and a short one got %v", held, shared.Size(), err)
+	}
+	for _, p := range append(waiting, short) {
+		p.settle()
+	}
+	if shared.Held()+a.queue.Held() != 0 {
+		t.Errorf("%d bytes are still held, and %d in the queue", shared.Held(), a.queue.Held())
+	}
 }

@@ -112,8 +112,9 @@ func New(config Config) *Gateway {
 		config.FanOut = fanOutPerCore * runtime.GOMAXPROCS(0)
 	}
 	return &Gateway{
-		Config: config, metrics: newMetrics(config.Metrics), admission: &admission{window: newWindow(config.Load)},
-		pacers: newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
+		Config: config, metrics: newMetrics(config.Metrics),
+		admission: &admission{window: newWindow(config.Load), queue: queueBudget(config.Budget)},
+		pacers:    newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
 		tickets:  newTickets(config.Cluster),
 		deciders: make(deciders), stopped: make(chan struct{}),
 	}

@@ -28,7 +28,7 @@ type push struct {
 	routing.Submission
 	edits, bytes int // unpacked
 	arrived      time.Time
-	tab          budget.Tab
+	tab, queued  budget.Tab // in the node's budget, and in the queue's
 	grant        *auth.Grant
 	trouble      error
 	verdicts     wire.Verdicts
@@ -36,6 +36,11 @@ type push struct {
 
 // isLive reports whether p is small enough to be somebody at work, rather than a backlog.
 func (p *push) isLive() bool { return p.edits <= liveEdits && p.bytes <= liveBytes }
+
+func (p *push) settle() {
+	p.tab.Settle()
+	p.queued.Settle()
+}
 
 func (c *conn) push(frame *wire.Push) error {
 	grant, err := c.currentGrant()
@@ -64,7 +69,7 @@ func (c *conn) push(frame *wire.Push) error {
 	// Even a small push keeps alive the whole message that it came in.
 	pinned := c.subject.message.Bytes() / 2
 	if p.tab.Account = c.subject.account; !p.isLive() || pinned > 0 {
-		p.trouble = p.tab.Add(max(pinned, packed) + packed + p.bytes) // that, the command made from it, and its bodies
+		p.trouble = c.gateway.admission.hold(p, max(pinned, packed)+packed+p.bytes) // that, the command made from it, and its bodies
 	}
 	return c.queuePush(p)
 }
@@ -73,7 +78,7 @@ func (c *conn) queuePush(p *push) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.halted || len(c.pushes) == wire.MaxPushes {
-		if p.tab.Settle(); c.halted {
+		if p.settle(); c.halted {
 			return nil
 		}
 		return malformed("at most %d pushes may wait for verdicts", wire.MaxPushes)
@@ -123,7 +128,7 @@ func (c *conn) decideAll() {
 			c.halted, done = true, len(c.pushes)
 		}
 		for _, p := range c.pushes[:done] {
-			p.tab.Settle()
+			p.settle()
 		}
 		c.pushes = slices.Delete(c.pushes, 0, done)
 		more = len(c.pushes) > 0 // if not, a push that arrives during the write starts a goroutine of its own
@@ -202,6 +207,8 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 		c.close(malformed("%v", err))
 	case errors.Is(err, budget.ErrNoRoom):
 		verdicts.Wait = jitter(busyWait)
+	case errors.Is(err, errQueueFull):
+		verdicts.Wait = jitter(fullWait)
 	case errors.Is(err, errPartsLost):
 	case err != nil:
 		g.Logger.Debug("a push was not decided", "author", p.Author, "error", err)
