@@ -232,6 +232,12 @@ func (d *device) look(ctx context.Context) {
 		}
 	}
 	d.read(read)
+	// The record may have moved, and then must show the device's edits wherever it is shown.
+	for _, space := range d.spaces {
+		if d.config.Moves && space != read.Space {
+			d.read(history.Read{Space: space, Collection: read.Collection, ID: read.ID, Local: true})
+		}
+	}
 }
 
 // read reads again until the cursor stands still, which pins the answer to one position. An answer

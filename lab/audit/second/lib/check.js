@@ -197,7 +197,7 @@ class Check {
    * read that shows the dead one's stamp then says nothing about which later edits it has.
    */
   orphans() {
-    const timeOf = (edit) => this.logged(stampOf(edit))[0]?.time;
+    const timeOf = (edit) => Date.parse(this.logged(stampOf(edit))[0]?.time);
     for (const orphan of [...this.edits.values()].filter((edit) => edit.orphaned)) {
       const { id, w, n } = orphan;
       const overtook = (edit) => edit.w === w && edit.n > n && timeOf(edit) < timeOf(orphan);
