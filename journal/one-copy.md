@@ -23,7 +23,7 @@ So we took the cause to be that a device could show two copies, and that neither
 ## What a device cannot know
 
 To show an edit over a copy, a device must know that the copy does not hold it already. Otherwise it adds a sum twice. The old code looked for the edit's stamp among the cells, which fails once somebody has overwritten them.
-It also dropped the edit at its verdict, which can come before the new space's change. Either would explain three wrong reads in other runs, whose recordings were not kept.
+It also dropped the edit at its verdict, which can come before the new space's change.
 
 | Option (all reasoned; only the last was built) | Why not |
 |---|---|
@@ -61,12 +61,28 @@ This alone mends the lost item. It also ends a false conflict, between edits thr
 | Before | Now |
 |---|---|
 | The fault suite allowed, and did not require, a conflict between a device's writes to two spaces | It requires the conflict unless the later edit names the earlier, and forbids it if so |
-| It skipped a device's read while an edit was on its way | The read must show that edit exactly once. It is still skipped if the device made the edit without having the record |
+| It skipped a device's read while an edit was on its way | The read must show that edit exactly once. It is still skipped if the device made such an edit without having the record, or if one was rejected outside the record's own log |
 | It did not require a device to tell of a conflict | It does, in the spaces that the device follows |
 | The second audit excused an own edit that was missing from the other copy, and judged P6 for each space | It fails, and judges each ticket wherever it is shown |
 | It skipped a view that may have an edit of a killed launch | Such a view may have that edit or not, and must have all the others |
 
 One allowance is new: a device may lack a record that has arrived, until it has synced.
+
+The fault suite sees little of this. Its devices write mostly to records that they do not have, so of 759 reads with an edit on its way, 195 could be checked. We took withholding out of the Go client, and one run in three caught it.
+The second audit is the stronger check: it finds over 300 wrong reads in the old recording.
+
+## A wrong sum that had nothing to do with moves
+
+Three wrong device reads of merged fields had been put down to moves. With the stricter checker we got one again, on a ticket that had not yet moved: a sum of 243 that should have been 240.
+A random test of two devices that add small amounts, in two units, found the cause in seconds, and found that **the server could be wrong in the same way**:
+
+1. Bo takes 3 from a sum of 0, and then puts it back.
+2. Ana, who has seen neither, adds 3. She hears of Bo's first edit, and so sees 0. In a newer version, with other units, she adds 3 more.
+3. Her first edit finds its base, 0, in the record. So it was stored as a plain write, with no note that it had met Bo's.
+4. Her second edit therefore met nothing unseen, and replaced the value: 3, where 6 is right.
+
+A device's write now notes the unseen write that it merged with, even if that holds its base. The earlier tests of sums added a different amount each time, so a value never came back.
+The recordings of the three earlier reads were not kept, so we cannot show that they had this cause.
 
 ## What is left
 

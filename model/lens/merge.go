@@ -161,13 +161,16 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 	if ours := w.cell.Value.Decode(); rule != Last && same(ours, base) {
 		w.cell.Value = last.Value // which is not even decoded, since this can be done to it again and again
 	} else if theirs := last.Value.Decode(); same(theirs, base) {
-		return true // an HTTP caller need not send a cursor to show that it saw this value
+		if overHTTP {
+			return true // an HTTP caller need not send a cursor to show that it saw this value
+		}
 	} else if merged, clashed, ok := rule.merge(w.slot, base, theirs, ours, slack); ok {
 		w.cell.Value, _ = value.Encode(merged) // it fits the slot
 		w.clashed = clashed
 	} else {
 		return false
 	}
+	// Even if unseen writes have brought the value back to the base, the device's next edit may rest on one of them.
 	if !w.saw(&last.Stamp) {
 		w.cell.Merge = &Merge{With: last.Stamp}
 	} else if last.Merge != nil && !w.saw(&last.Merge.With) {

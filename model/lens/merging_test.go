@@ -174,6 +174,26 @@ func TestSumsCountEveryAdditionOnceInAnyUnits(t *testing.T) {
 	}
 }
 
+// Bo takes 3 from a sum, and puts it back. Ana adds 3 before she has heard of either, and 3 more, in other units, once she has heard
+// of the first. Her first edit finds its base in the record, but has still been merged with a write that her second has not seen.
+func TestASumThatComesBackToItsBaseHasStillChanged(t *testing.T) {
+	c := newCrew(map[string]any{"n": 0}, "{create: c, fields: {n: {type: number, merge: sum}}}",
+		"{convert: c, from: [n], to: {n: number}, up: {n: n * 2.0}, down: {n: n / 2.0}}")
+	for i, e := range []struct {
+		author      string
+		version     uint32
+		base, value float64
+		seen        uint64
+	}{{"bo", 1, 0, -3, 1}, {"bo", 1, -3, 0, 2}, {"ana", 1, 0, 3, 1}, {"ana", 2, 0, 6, 2}} {
+		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"n": e.value}, Base: map[string]any{"n": e.base}}
+		stamp := lens.Stamp{Position: uint64(i + 2), Version: e.version, Author: e.author, Launch: 1}
+		must.Get(c.Edit(must.Get(c.Translator().Resolve(e.version, []lens.NamedOp{op})), &lens.Origin{Stamp: stamp, Seen: e.seen, Revision: 2}))
+	}
+	if got := c.tablet("", 1).read()["n"]; got != 6.0 {
+		t.Errorf("the sum is %v", got)
+	}
+}
+
 // Each edit adds a word that nobody else has, and sometimes removes one that its author can see.
 func TestTextAndSetsKeepEveryAdditionAndRemoval(t *testing.T) {
 	for seed := range uint64(100) {

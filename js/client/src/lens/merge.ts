@@ -122,7 +122,8 @@ class Write {
     const base = last?.slot === node.slot && !last.contested ? this.baseOf(diff) : undefined;
     if (base === undefined) return false;
     // An HTTP caller need not send a cursor to show that it saw this value.
-    if (equal(last.value, base) && (rule === LAST || !equal(cell.value, base))) return true;
+    if (!from.launch && equal(last.value, base) && (rule === LAST || !equal(cell.value, base)))
+      return true;
     const merged = merge(rule, node.def.type, base, last.value, cell.value, index);
     if (!merged) return false;
     [cell.value, this.clashed = false] = merged;
