@@ -14,7 +14,7 @@ often lie in another, and because Go's overlays let it leave the files alone. Al
 Only the package's own tests ran. Those of the HTTP API, the simulator, the fault suite and the comparison with TypeScript would catch some more. A run that timed out counted as caught, and the machine was busy, so a few may be
 miscounted. The tool now counts those apart.
 
-**What it found.** No survivor was a bug, but several were rules that their package never tested. We added 16 small tests and extended two. The worst gaps were these:
+**What it found.** No survivor was a bug, but several were rules that their package never tested. We added 15 small tests and extended two. The worst gaps were these:
 
 - A late edit could take a record of the new space, once the verdict `forbidden` was dropped.
 - An edit could be decided ahead of its writer's late ones.

@@ -431,8 +431,19 @@ class Check {
         }
       } else {
         // The array of parts has no rule until version 4, and nobody writes it before.
-        for (const { fields, lost, won } of conflicts) {
+        // A device that was put back to an old copy overwrites its own later part of the place, and its stamp. If
+        // an old app has written the whole place since, that part is in the old app's write, which is then the loser.
+        const overwroteClone = ({ space, won }) =>
+          conflicts.some(
+            (c) =>
+              c.space === space &&
+              c.won.position === won.position &&
+              c.fields.includes(won.subject.replace("user", "stamps.w")),
+          );
+        for (const conflict of conflicts) {
+          const { fields, lost, won } = conflict;
           if (fields.includes("reading") || lost.subject === won.subject) continue;
+          if (lost.field === "place" && overwroteClone(conflict)) continue;
           if (fields.every((field) => this.wasForgotten(lost.set?.[field], won))) continue;
           this.expect(false, "P12 needless conflict", `${id}: ${fields}: ${show(won)}`);
         }
