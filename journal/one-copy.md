@@ -84,6 +84,12 @@ A random test of two devices that add small amounts, in two units, found the cau
 A device's write now notes the unseen write that it merged with, even if that holds its base. The earlier tests of sums added a different amount each time, so a value never came back.
 The recordings of the three earlier reads were not kept, so we cannot show that they had this cause.
 
+## A record that stayed behind
+
+One run with a short log showed a ticket in a space that it had left, on one device, until it came back. The device had been disconnected a tenth of a second into its first downloads, and the ticket moved while it was away.
+A young space has no pages, so its download is only log. If that is trimmed before the device resumes, the server sends pages instead. The TypeScript SDK looked for records that a page removes only where it lay over an earlier page, and so kept
+one that the log had made. It now looks after any log too. A scripted test shows the fault and the repair; that it was this run's cause is reasoned, since the recording has no frames. The Go client did not have the fault.
+
 ## What is left
 
 - A record can be in neither space on a device for as long as a barrier cannot be passed. [The guide](../docs/moves.md#limits) lists the cases.

@@ -196,6 +196,15 @@ describe("snapshots and spaces", () => {
     expect(titles).toEqual(["New", "From the log", "As of 8", "D", "E"]);
   });
 
+  test("a page removes a record that an earlier step's log had made", async () => {
+    const { line, inspections } = await editing();
+    const log = encodeServerFrames([change(1, [op(CREATE, "c", { title: "Has since moved" })])]);
+    const noPage = { page: new Uint8Array(), pageBytes: 0 };
+    await line.say(page({}, { ...noPage, resume: "1", log }));
+    await line.say(page({ b: "B", d: "D" }, { first: false, cursor: 9 }, 9));
+    expect(inspections.list().map(({ id }) => id)).toEqual(["b", "d"]);
+  });
+
   test("a page removes the records in its range that it does not have", async () => {
     const { line, inspections } = await editing();
     await line.say(

@@ -27,7 +27,7 @@ export function stagePage(tx: Transaction, step: Snapshot): void {
   const { space } = step;
   const page = step.page.length === step.pageBytes ? decodePage(step.page) : joinPiece(tx, step);
   if (!page) return;
-  const { spans, received, contested } = downloadOf(tx, space);
+  const { spans, received, contested, logged } = downloadOf(tx, space);
   const { after, through, asOf } = page;
   const chunk = tx.records.cut(space);
   for (const { table, id, body } of unpackPage(page)) tx.records.stage(space, table, id, body);
@@ -35,7 +35,7 @@ export function stagePage(tx: Transaction, step: Snapshot): void {
   updateDownload(tx, space, {
     spans: covered,
     received: received + page.count,
-    contested: overlaps ? chunk : contested,
+    contested: overlaps || logged ? chunk : contested,
   });
 }
 

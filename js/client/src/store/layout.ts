@@ -105,6 +105,8 @@ export interface Download {
   spans: readonly (Range & { asOf: number; chunk: string })[];
   /** A page has been laid over some of the staged chunks before this one. */
   contested: string;
+  /** It has taken part of the log, which can make records where no page has been. */
+  logged?: boolean;
   /** Something in it is damaged. */
   spoiled?: boolean;
 }

@@ -140,6 +140,7 @@ export function applyStep(
     get: (table, id) => getStaged(tx, space, table, id),
     put: (table, id, body) => tx.records.stage(space, table, id, body),
   });
+  if (step.log.length > 0) updateDownload(tx, space, { logged: true });
   addConflicts(tx, space, step.conflicts);
   if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
   if (step.resume) return updateDownload(tx, space, { resume: step.resume });
