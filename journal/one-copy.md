@@ -90,6 +90,26 @@ One run with a short log showed a ticket in a space that it had left, on one dev
 A young space has no pages, so its download is only log. If that is trimmed before the device resumes, the server sends pages instead. The TypeScript SDK looked for records that a page removes only where it lay over an earlier page, and so kept
 one that the log had made. It now looks after any log too. A scripted test shows the fault and the repair; that it was this run's cause is reasoned, since the recording has no frames. The Go client did not have the fault.
 
+## The runs
+
+These are all of the second audit's fault runs that were made for this work, in order, on a machine with four to eight times more work than cores. Each had 8,000 to 13,000 edits, and 70 to 160 moves.
+None showed a lost list item. The last three had all of the repairs above.
+
+| Seed and options | Result |
+|---|---|
+| 1, `--erase` | Failed P5 once, before late edits were put strictly in order |
+| 1, `--grow --trim --sink` | Passed |
+| 1, `--nodes 5 --steer --sink --erase` | The checker was wrong. It called a conflict needless in which a device had been put back, and had overwritten its own forgotten value. The recording now passes |
+| 2, `--erase` | The checker was wrong. It compared times as text. The recording now passes |
+| 2, `--grow --trim --sink` | Failed: the wrong sum |
+| 2, `--grow --trim --sink` | Failed: the record that stayed behind |
+| 2, `--nodes 5 --steer --sink --erase` | Passed |
+| 2, `--grow --trim --sink` | Failed P15, and is not mended. Three devices made about 75 interleaved writes to one split field, each up to half a minute behind. One write then replaced the others' parts, with conflicts |
+| 3, `--grow --trim --sink` | Passed |
+| 3, `--erase` | Failed only because a restarted node found its port taken by another program |
+
+`fleet faults --moves --rate 2000` passed seed 1 twice, and seed 2 once the checker knew that a write to a withheld record has seen less than its cursor. Seed 3 drained, and then ran out of time for its final reads.
+
 ## What is left
 
 - A record can be in neither space on a device for as long as a barrier cannot be passed. [The guide](../docs/moves.md#limits) lists the cases.

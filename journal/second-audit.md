@@ -18,7 +18,7 @@ text, or a merged field on which some edit was rejected.
 
 No run lost an acknowledged edit from a log, applied one twice, or lost a file. Where no edit was rejected, sums, sets and split
 fields ended right, texts kept every addition, and the sink equalled the HTTP view. **Most findings involve a move.** The table gives each as it was found.
-[The promises](../docs/promises.md#known-failures) list those that remain, and `make audit-second` fails until they are fixed.
+[The promises](../docs/promises.md#known-failures) list those that remain.
 
 These are the findings as they were made. Most have since been fixed, and [the promises](../docs/promises.md#known-failures) list what remains.
 
