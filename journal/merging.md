@@ -167,3 +167,6 @@ Two cases must stay, and [the promises](../docs/promises.md#what-is-not-promised
 We found one more by using the product. Three old apps each correct a different part of an address, and a new app then overwrites one of those parts. All three were told that they had lost, since the test was whether the *address* had been kept.
 A conflict is now also hidden if the loser's own change still stands, which means that to make it again would change nothing. Our first version of that broke the law that no part is lost in silence, at its
 fourteenth seed. A backlog reports a conflict only at its first write that fails to keep the slot, and the needless conflict had been covering for a later write of the backlog that did take the bystander's part. Both rules now use the same test.
+
+The fault suite then found a conflict that was wrongly hidden, one of 76,597. To find what a plain cell had changed, we folded the context as far as that cell. But the cells that were its neighbours then may since have been pruned, so
+the result was not the record of that time. That test now applies only to a cell which sets everything that the winner reads, such as a whole address.

@@ -248,9 +248,12 @@ func (t *Translator) stands(lost *Cell, cells []Cell) bool {
 	if i < 0 || won.hasRules() || cells[i].hasRules() {
 		return false
 	}
-	again := cells[i]
+	k, again := t.contest(t.slot(won.Slot), won.Merge), cells[i]
 	if !again.contested() { // it has kept no base, so its change is how it differs from what the winner saw
-		saw := append(slices.Clone(cells[:i+1]), Cell{Set: Set{Slot: won.Slot, Value: won.Base.Apply(won.Value)}})
+		if slices.ContainsFunc(k.from, func(s *slot) bool { return !t.slot(lost.Slot).sets(s) }) {
+			return false // the rest of the record as it was then may have been pruned
+		}
+		saw := []Cell{again, {Set: Set{Slot: won.Slot, Value: won.Base.Apply(won.Value)}}}
 		base := t.statesOf([]*slot{t.slot(lost.Slot)}, saw)[0]
 		if same(base, state{value: again.Value.Decode()}) {
 			return true
@@ -258,7 +261,6 @@ func (t *Translator) stands(lost *Cell, cells []Cell) bool {
 		raw, _ := value.Encode(base.value) // it came from a fold
 		again.Base, again.Merge = value.MakeDiff(raw, again.Value), won.Merge
 	}
-	k := t.contest(t.slot(won.Slot), won.Merge)
 	return same(t.statesOf(k.from, cells), t.statesOf(k.from, append(slices.Clip(cells), again)))
 }
 

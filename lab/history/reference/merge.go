@@ -170,8 +170,12 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, after
 	if at < 0 || slices.ContainsFunc(rules, func(rule schema.MergeRule) bool { return rule != "" }) {
 		return false
 	}
+	reads, _ := t.reach(won)
 	if lost.contested == nil {
-		saw := &record{cells: append(slices.Clone(r.cells[:at+1]), &cell{Stamp: won.Stamp, slot: won.slot, value: won.base})}
+		if slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !slices.Contains(t.marks(lost.slot), slot) }) {
+			return false
+		}
+		saw := &record{cells: []*cell{lost, {Stamp: won.Stamp, slot: won.slot, value: won.base}}}
 		base := saw.fold(t, table)[lost.slot]
 		if reflect.DeepEqual(base, held{value: lost.value}) {
 			return true
@@ -180,7 +184,6 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, after
 	}
 	twice := maps.Clone(after)
 	t.settle(twice, &again)
-	reads, _ := t.reach(won)
 	return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !reflect.DeepEqual(after[slot], twice[slot]) })
 }
 

@@ -387,3 +387,27 @@ vectors:
     - publish: {version: 3, parent: 1, steps: [{convert: c, from: [last], to: {code: string}, up: {code: "string(int(last))"}, down: {last: code}}]}
     - publish: {version: 4, steps: [{merge: c, from: [first, code], into: both, separator: " "}]}
     - v4 flags: {}
+---
+about: two branches that part one field in different ways
+migrations:
+  - {version: 1, steps: [{create: c, fields: {point: string}}]}
+  - version: 2
+    steps:
+      - convert: c
+        from: [point]
+        to: {east: number, north: number}
+        up: {east: 'double(point.split(",")[0])', north: 'double(point.split(",")[1])'}
+        down: {point: 'string(east) + "," + string(north)'}
+bases: true
+vectors:
+  a part whose neighbour has been pruned is not taken to stand:
+    - v1 creates: {point: "1,2"}
+    - roll back: 2
+    - publish: {version: 3, parent: 1, steps: [{split: c.point, into: [x, y], separator: ","}]}
+    - cy v1 writes: {point: null}
+    - ana goes offline
+    - cy v3 writes: {y: "2"}
+    - cy v3 writes: {x: null}
+    - cy v3 writes: {y: far}
+    - ana v2 writes: {north: 5}
+    - conflicts: [v2 north over v3 x, v2 north over v3 y]

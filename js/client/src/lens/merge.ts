@@ -310,13 +310,15 @@ function stands(nodes: Nodes, lost: Cell, cells: Cell[]): boolean {
     );
     return slots.map((node) => [node.value, node.untranslated]);
   };
+  const { from } = new Contest(nodes, won);
   if (!again.contested) {
+    // Unless it set all that the winner reads, the rest of the record as it was then may have been pruned.
+    if (!from.every(({ slot }) => nodes.get(lost.slot)!.marks.has(slot))) return false;
     // It has kept no base, so its change is how it differs from what the winner saw.
     const seen = makeCell(won, won.slot, applyDiff(won.base!, won.value));
-    const [base] = states([nodes.get(lost.slot)!], ...cells.slice(0, i + 1), seen);
+    const [base] = states([nodes.get(lost.slot)!], again, seen);
     if (equal(base, [lost.value, false])) return true;
     again = { ...won, slot: lost.slot, value: lost.value, base: [base[0]] };
   }
-  const { from } = new Contest(nodes, won);
   return equal(states(from, ...cells), states(from, ...cells, again));
 }
