@@ -59,3 +59,30 @@ Bases make a fold of a long tail dearer, so we ran `-overload 24s` again, on the
 
 The last run had no violation, and recovered by itself: it drained at 58 s and had folded 62 s later, with at most 1.5 GB on a node. Its throughput fell from 158,000 edits a second to 128,000 during
 the overload, as the folds that had been put off began. **So "within 10% of its best" is missed,** and level memory over ten minutes has not been shown.
+
+## Ten minutes again, and a queue that took all the memory
+
+We repeated the ten minutes at `b578b2d`. The machine was again shared, at a load of 140 to 350 on 32 cores, and the three nodes got about two cores between them.
+
+For 400 s they applied mostly 50,000 to 90,000 edits a second, with live acks of 0.2 to 0.8 s at p99. Then about 900 devices were waiting on each node, and **their backlogs filled the node's whole budget.** Each subject was well within
+its own share, so nothing had stopped them. Nodes then closed the connections of devices that were at work, and live acks passed 100 s. The machine also stalled for a minute at about that time, but the nodes did not recover when it did.
+We stopped the run at 625 s, with 2.2 to 2.4 GB on each node.
+
+So long backlogs now have a budget of their own, of half the node's, which subjects share by the same rule. We did not simply refuse them when the node is half full, because three greedy subjects could then keep everybody's backlogs out.
+A device that finds the queue full waits for 15 s, not 2, since the queue is then minutes long.
+
+With that change we ran four minutes, with 2,000 records in a space and half the usual `--memory-bytes`, so that the queue would fill sooner.
+That was `5f7e9e3`, just before it was rebased, at a load of about 160. The run finished, and all 30 million edits passed their checks.
+
+| From second | Edits a second | Cores that the three nodes got | Live ack p99, ms | Devices waiting | GB on the largest node |
+|---|---|---|---|---|---|
+| 0 | 60,600 | 1.3 | 930 | 510 | 2.1 |
+| 70 | 50,100 | 1.3 | 5,046 | 1,143 | 2.9 |
+| 143 | 47,700 | 1.4 | 7,307 | 1,826 | 3.7 |
+| 216 | 48,000 | 1.9 | 999 | 1,916 | 3.8 |
+| 289 | 52,100 | 1.8 | 942 | 1,569 | 3.9 |
+| 362 | 52,300 | 2.0 | 586 | 1,084 | 3.9 |
+| 435 | 56,800 | 2.6 | 338 | 464 | 4.0 |
+
+We saw no connection closed for lack of memory. The queue drained by itself at 662 s, though its last 460 devices went at under half of that rate, and folding was paid 205 s later. Memory was level once the queue was full.
+**Throughput fell by 21% from its best, so that target is still missed,** and a starved machine cannot show whether a quiet one would meet it. We expect not: the best is at the start, while folds are put off, and they later took over a quarter of a node.

@@ -105,3 +105,23 @@ each device down to 8, which is mostly unpacking the chunks. They still travel u
 
 `TestNoReaderCanTellHowAReplicaKeepsItsData` gives the same edits to two replicas and a plain space in memory. Each replica seals, folds, trims and crashes at random, with pages as
 small as one record. A real device takes a few frames at a time from either, and is compared with the truth whenever it is level.
+
+## Catching up in a storm, again
+
+The storm's row above was misleading. The benchmark played its waves one after another on the same spaces, so by then the "5,000 records" were about 6,700, with two weeks of conflicts. It also took its CPU as the difference from an earlier and
+cheaper wave. It now plays the same waves on two nodes, and shows both a first storm and that worn case.
+
+Of the worn case's 2.7 MB, 1.76 were pages, 0.25 the tail and 0.56 the device's own conflicts. Those pack to 0.08, so a download now packs them. To send them as they are stored would have needed a chunk for each set of authors.
+A download also no longer shifts each frame in memory to put its length in front.
+
+| Two runs on a busy machine, near `5f7e9e3` | MB | ms of CPU |
+|---|---|---|
+| The whole space, at rest | 1.28 | 2.3; 3.4 |
+| Two weeks of edits, from the log | 0.61 | 0.7; 0.8 |
+| The whole space, while ten backlogs add 1,000 records to it | 1.57; 1.55 | 2.4; 5.7 |
+| The same, in the worn case | 2.30; 2.28 | 8.5; 14.5 |
+
+A download at rest is mostly three copies of its bytes, one of them the kernel's, and two checksums.
+
+A million records take 567 bytes each once loaded and 648 after a storm, or 467 and 522 with `--history-bytes` at 100 MB. We could have met the target by making the default history a share of the pages. We did not, since a small node
+would then drop the two weeks of log that make a return cheap, to save 130 MB.
