@@ -29,6 +29,23 @@ that link: "never" is not met to the letter. The last two columns also pace the 
 With connections cut after 5 s and then 2 s of nothing, at 128 kbit and 600 ms, 300 KB went up in 66 s and down in 57 s, for 1.17 and 1.14 times its bytes. Verdicts took a median 2.0 s during the upload and
 3.6 s during the download, against 1.3 to 1.9 s with no file. Where the breaks are silent, they took 13 to 15 s, against 10 s over a long run with no file.
 
+### A shorter queue
+
+To get nearer to "never", we tried a queue of 20 ms, and then others. `npm run bench-links -w client` measures them, and the lab's link now has jitter. Each cell is how much a photo added to the median verdict, and the share of the link that it used. Each is one run, on a very busy machine.
+
+| Link | 50 ms | 20 ms, in small pieces | Probe, then 90% of the speed | **10 ms and six times the jitter** |
+|---|---|---|---|---|
+| 10 Mbit, 40 ms | 59 ms; 97% | 18 ms; 97% | 49 ms; 92% | 19 ms; 98% |
+| 256 kbit, 100 ms | 88 ms; 96% | 21 ms; 95% | 35 ms; 89% | 38 ms; 95% |
+| 128 kbit, 600 ms | 73 ms; 70% | 118 ms; 84% | 48 ms; 72% | 42 ms; 84% |
+| 2 Mbit, 60 ms, jitter of 30 each way | 17 ms; 86% | 2 ms; **30%** | 41 ms; 83% | 40 ms; 95% |
+| 256 kbit, 100 ms, jitter of 50 | 36 ms; 82% | 10 ms; **37%** | 18 ms; **42%** | 27 ms; 72% |
+
+A fixed short queue makes a photo crawl on a link with jitter, as we had feared. Taking the least of several delays did not cure that. The third column ran a little below the fastest speed that it had seen, as BBR does, and its probes gave it the worst delays of all.
+So the queue follows the measured jitter, up to 60 ms, and pieces are as small as 512 bytes. In a model of the link, a factor of three still lost half of the speed, and four did not.
+
+**A photo still delays an edit by 20 to 40 ms.** Some of that cannot go: the edit waits for the piece that is on its way out, which is 32 ms at 128 kbit. While the window first grows on a long link, an edit can still wait a round trip more.
+
 ## Parts are objects, and a row leads to them
 
 | For resuming on any node | |

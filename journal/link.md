@@ -4,7 +4,7 @@
 through in 200 s. A push counted only when all of it had arrived, so each connection sent the same bytes again. Smaller pushes alone gave about 120 s, because the wait between
 connections kept growing while the device made progress. On a steady 256 kbit link, a live edit's ack waited 3.4 s behind bulk data.
 
-[The protocol](../docs/protocol.md#the-link) has the rules that replaced this, and [the performance page](../docs/performance.md#on-a-slow-link) has the results, at `6e2d1e3`. The tunnel now takes 19 s. The slow storm then took 14.3 s, with acks of about 530 ms, and missed both its targets. [Sending fewer bases](bases.md) has since brought it to 10.7 s and 494 ms. This entry has the choices.
+[The protocol](../docs/protocol.md#the-link) has the rules that replaced this, and [the performance page](../docs/performance.md#on-a-slow-link) has the results, at `6e2d1e3`. The tunnel now takes 19 s. The slow storm then took 14.3 s, with acks of about 530 ms, and missed both its targets. [Sending fewer bases](bases.md) brought it to 10.7 s and 494 ms, and [a smaller window for bursts](#what-a-verdict-waited-behind) took the acks well under their target. This entry has the choices.
 
 ## Parts, or small pushes
 
@@ -24,7 +24,7 @@ We ran the fleet with three targets, side by side on a busy machine, once each:
 | 50 ms | 348 ms | 24.9 s; 140 |
 
 The target for acks is 500 ms. Those runs still had the fault that sent pages in place of the log, which is [below](#what-testing-from-outside-found). Without it, 100 ms gives 516 to 541 ms, a narrow miss, and 50 ms gave 430.
-A first window of 8 or 6 KiB gave 485 and 508, in one run each. We did not take 50 ms, because the window cannot tell a queue from jitter, and a mobile link can have that much. That is reasoned: our shaper has no jitter.
+A first window of 8 or 6 KiB gave 485 and 508, in one run each. We did not take 50 ms, because the window cannot tell a queue from jitter, and a mobile link can have that much. That was reasoned, and [later measured for files](files.md#a-shorter-queue).
 
 ## Bytes
 
@@ -69,11 +69,45 @@ create its database again after each cut. With both mended, on 5 devices:
 
 The comparison uses 100. An earlier prototype, through another proxy, had measured 144 s with batches of 25, and we could not repeat that. Jazz 2 ran with its defaults.
 
+## Connections that barely outlast their handshake
+
+A connection of 2 s with a round trip of 600 ms spends 1.8 s on TCP, the WebSocket, and one request with its answer. At 32 kbit, the rest is 800 bytes for both directions, of which the WebSocket's own handshake takes about 330.
+Such a device got no edit through in 1,000 s. A token alone is 300 to 1,200 bytes, and the smallest part was 1,024.
+
+| For the token | |
+|---|---|
+| Send Hello in the WebSocket's request | The answer comes a round trip sooner, but a push still cannot leave until the socket is open. Tokens would reach proxies' logs |
+| A ticket that the server seals, as in TLS | It must hold the claims, so it is no shorter than the token. And the device must hear it, on a connection that has carried the token |
+| A random ticket that the device chooses | It needs secure random numbers, which React Native lacks |
+| **The token's last 24 bytes** | Chosen. They are part of its signature, so they are already secret, and the device need hear nothing |
+
+These were reasoned. The node looks the token up and verifies it as usual, so revocation, expiry and changes of key needed no code. A ticket stands for one exact token. If it outlived a change of token, an edit could be rejected as
+`forbidden` under rights that the app had since replaced.
+
+Parts start at 64 bytes, and grow by half. That costs a few more messages, so it is done only after a connection that was lost having brought less than 2 KiB.
+With the real SDK, three nodes and a token of 1,003 bytes, 300 edits crossed that link in 133 s, in one run. `npm run bench-links -w client -- brief` repeats it. On the tunnel's link the change made no difference beyond chance: a simulated edit of 1 MiB took
+between 3% fewer and 11% more bytes, as connections varied from 4.7 to 5.6 s.
+
+Reading the code for this found two more ways to stall. The TypeScript SDK sent its Holdings in a message after Hello, by when a node could have begun a large catalog entry again from its start. And a node that had exactly the bytes that a device expected said nothing, so the
+device went on naming an older node as their holder.
+
+## What a verdict waited behind
+
+The slow storm's ack p99 was 494 to 510 ms, against a target of 500. We logged the server's window with each verdict, and matched that to the device's wait. The server took under 5 ms. The verdict waited behind a crewmate's backlog that was already on the link.
+Each row is one run of a shortened storm on a busy machine, with about 1,570 live edits:
+
+| | In flight at the slowest verdicts | Ack p99 | Synced p99 |
+|---|---|---|---|
+| Before. A connection that had only carried live changes still had its first window of 12 KiB | 13 to 16 KB | 485 ms | 10.6 s |
+| A burst to such a device starts from 4 KiB | 11 to 14 KB | 428 ms | 10.5 s |
+| The base delay leaves out a message's own sending time, and the window doubles only on long links | 7 to 10 KB | 354 ms | 10.6 s |
+
+The second row disappointed us. The window had measured its base delay with a part that was a quarter of itself, so a larger window hid a longer queue. That is also why a smaller first window alone had not helped before.
+The slowest acks are now those of devices that are being [steered](steering.md) to another node, which takes three round trips.
+
 ## What is left
 
-- A connection that lasts only 3.3 round trips, such as 2 s at 600 ms, hears the server for a third of one. From 128 kbit up, such a device takes 3 to 17 times what the link allows. At 32 kbit it at first got no edit through in 1,000 s.
-  We guessed that the handshake filled the connection. A trace showed that it nearly does: Welcome came at 1.93 s. But the device's Begin shared a message with a part, which takes 0.26 s, so the answer came too late.
-  After a connection with no Pong, Begin now goes alone. In one run each, 300 edits then took 20 s through one node and 25 s through three. That was with no token and no TLS: a token of 300 bytes takes 75 ms, and would fill the connection.
+- Below [the floor](../docs/limits.md#the-shortest-connection) a device makes no progress. Near it, a connection often sends again what the one before delivered, since it hears how much arrived only as it ends.
 - A device keeps unfinished frames and its unechoed runs in memory. If the app is killed, it downloads that one frame again, and may be sent its last few runs back.
 - A device's own small edits come back if they have been packed into a segment, or folded into pages, before its feed reaches them.
 - Chromium does not let us choose the size of TLS records. With TLS it took 25 s and sent 1.3 times a steady link's bytes.
