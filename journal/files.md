@@ -88,5 +88,7 @@ each MiB, where it had after four. That gave 283 and 121 ms. The figures are too
 The medians are level, and the quietest pair differs by 13%. The first pair ran while the host was taking CPU. But a photo costs about 3.4 ms of CPU, and these nodes had cores to spare. So each piece of an upload now waits,
 for up to a second, while backlogs are queueing at its node. That came after these runs, and its effect on a saturated node has not been measured.
 
+Two more pairs ran on a quiet machine at `87f383e`. The synced p99 was 78 and 88 ms without photos, and 90 and 89 ms with them. The servers used 39 s of CPU without, and 66 and 63 s with.
+
 We also ran a storm with photos against versitygw, while killing two nodes in turn, pausing the third, killing the store, and then killing all three nodes. All 7,649 photos were stored with the right hash, with no violation.
 It left 259 stray objects, which we took for parts and temporary files of the killed processes. A stray part now goes when its uploader next asks, and otherwise with its file.

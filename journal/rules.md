@@ -39,7 +39,20 @@ ran side by side on eight cores each of a quiet machine, three times, at `8eac0e
 On a busy machine, at a later commit and with true bases, single runs gave 86, 128 and 257 µs for the last three rows.
 
 So the target is met once records have their excerpts, and **missed for each record's first edit after a rule begins to read a new field.** That edit pays for unpacking a page, and for a second proposal.
-Building excerpts in the background after a publication would move that cost out of the storm. It is not built.
+It used to be paid whenever that first edit came, even months later. Now each shard's leader [prepares the excerpts](../internal/shard/space/prepare.go) in the background, 512 records at a step. It rests for as long as each step took, and stops during a storm.
+They are stored on the same terms as those that a batch brings, so no new argument about staleness was needed. The price is a row for every record of a ruled table, even one that is never edited again.
+
+These ran side by side at `87f383e`, once each, with 1.5 million records, while the host was taking some CPU:
+
+| | CPU for an edit, µs | Over no rules | Synced p99, s | Live ack p99, s |
+|---|---|---|---|---|
+| No rules | 55.7 | | 0.16 | 0.05 |
+| The rule is older than the records | 84.8 | **+52%** | 0.42 | 0.12 |
+| The rule is published 70 s before the storm | 80.7 | **+45%** | 0.18 | 0.07 |
+| The rule is published just before the storm | 140.9 | **+153%** | 8.0 | 1.3 |
+
+A rule still costs about 25 µs, but an edit without one has become a third cheaper, so the share has grown to the edge of the target. The last row remains a miss. It now lasts only until the preparation ends, and its figure includes
+some of that work, which resumes while the benchmark waits for folds. In a profile of it, reading the records was a fifth of the CPU, and we saw no way to make that much cheaper.
 
 At first we voided every excerpt at every change to the catalog, because that was simpler. A profile of the last row showed that each migration would then have doubled the next storm. Excerpts now
 last for as long as their slots stay the same. Of what remains, more than half is looking the row up in the store, and about a quarter is judging.

@@ -37,8 +37,10 @@ version copied again at once, read the values that were about to go, and would h
 
 ## Speed
 
-The target is 40,000 edits a second, with under 2 s of lag and under 1 GB. **Of seven runs, all met the memory, four the rate, and only one the lag.** All ran
-on one shared machine of 32 cores whose load was between 37 and 170, so the CPU figures mean more than the lags. None was run on a quiet one.
+The target is 40,000 edits a second, with under 2 s of lag and under 1 GB. **On a quiet machine, at `87f383e`, one node met all three in both runs:** the lag's p99 was 0.69 and 0.57 s, it was never over 0.84 s, and the sink used 316 MB.
+Nothing in the sink had to change for that. Three nodes have no quiet figure, since that run passed its time limit. On a shared machine they had a p99 of 1.5 s at a load of about 20, and of 3.1 s at a load of about 100.
+
+The seven earlier runs below all met the memory, four the rate, and only one the lag. They ran on a shared machine of 32 cores whose load was between 37 and 170, so their CPU figures mean more than their lags.
 
 `make bench-sink` writes at version 1 and reads at version 5, in requests of 20 edits to different records. PostgreSQL 18 had `shared_buffers=1GB` and
 `max_wal_size=4GB`, and synced its commits. Lag is the age of `as_of`, so it is that of the slowest space. The code is that of `3d4a17d`, give or take the
