@@ -114,6 +114,12 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Cluster.Pressure = func() float64 {
+		if load := store.Load(); !load.Storm {
+			return load.Pressure
+		}
+		return 1 // a storm needs whatever CPU is left
+	}
 	member, err := cluster.Start(config.Cluster, store)
 	if err != nil {
 		return nil, errors.Join(err, store.Close())

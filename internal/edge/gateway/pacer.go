@@ -24,15 +24,25 @@ const (
 	// A change waits for at most maxLinger, whatever the rate, and not at all behind lingerBytes.
 	maxLinger   = time.Second
 	lingerBytes = 128 << 10
-	// In a storm a change waits for stormLinger, so that more of them share a write.
-	stormLinger = 350 * time.Millisecond
+	// Changes wait so that more of them share a write: for stormLinger in a storm, and up to pressedLinger under pressure.
+	stormLinger   = 250 * time.Millisecond
+	pressedLinger = 700 * time.Millisecond
 )
+
+// linger returns how long a change waits for others. A little pressure is usual, and costs little freshness.
+func linger(load space.Load) time.Duration {
+	wait := time.Duration(load.Pressure * load.Pressure * float64(pressedLinger))
+	if load.Storm {
+		return max(wait, stormLinger)
+	}
+	return wait
+}
 
 // A pacer makes the writes that bring devices nothing but changes.
 //
 // Each edit makes one write that somebody is waiting for, its verdict, and about ten that nobody is.
 // Those are most of a busy node's system calls and packets. One goroutine makes them in rounds, so a
-// round of hundreds costs one wake-up. In a storm, or above the pacer's rate, devices wait
+// round of hundreds costs one wake-up. In a storm, under pressure or above the pacer's rate, devices wait
 // longer for their turns, and all that gathers for one meanwhile shares a write. Anything that a device
 // asked for goes at once, and takes the waiting changes with it.
 type pacer struct {
@@ -104,7 +114,7 @@ func (p *pacer) next(now time.Time) (c *conn, more bool) {
 	}
 	first := p.waiting[0]
 	waited := now.Sub(first.since)
-	if waited >= maxLinger || (waited >= stormLinger || !p.load().Storm) && p.writes.AllowN(now, 1) {
+	if waited >= maxLinger || waited >= linger(p.load()) && p.writes.AllowN(now, 1) {
 		c, p.waiting[0], p.waiting = first.conn, turn{}, p.waiting[1:]
 		p.prefetch()
 	}

@@ -92,13 +92,19 @@ func TestAnIdlePacerWakesForTheFirstThatWaits(t *testing.T) {
 	})
 }
 
-func TestInAStormChangesGatherBeforeTheyAreWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPacer(100, func() space.Load { return space.Load{Storm: true} })
-		waiting := crowd(p, 3)
-		time.Sleep(stormLinger)
-		if served := turns(p); len(waiting) != 3 || !slices.Equal(served, waiting) {
-			t.Fatalf("%d of 3 waited, and %d have had their turns", len(waiting), len(served))
-		}
-	})
+func TestInAStormOrUnderPressureChangesGatherBeforeTheyAreWritten(t *testing.T) {
+	for load, wait := range map[space.Load]time.Duration{
+		{Storm: true}: stormLinger, {Pressure: 0.5}: pressedLinger / 4, {Storm: true, Pressure: 1}: pressedLinger,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPacer(100, func() space.Load { return load })
+			waiting := crowd(p, 3)
+			time.Sleep(wait - 1)
+			early := turns(p)
+			time.Sleep(1)
+			if served := turns(p); len(waiting) != 3 || len(early) > 0 || !slices.Equal(served, waiting) {
+				t.Errorf("with %+v, %d of 3 waited, %d went early and %d on time", load, len(waiting), len(early), len(served))
+			}
+		})
+	}
 }

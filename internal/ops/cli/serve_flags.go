@@ -55,7 +55,7 @@ func (s *settings) bindCluster(f *pflag.FlagSet) {
 	f.IntVar(&c.Shards, "shards", 0, "how many shards a new cluster has (default 4 a founder, up to a power of two, and at least 8)")
 	f.IntVar(&c.Replicas, "replicas", 0, "how many copies of each shard a new cluster keeps (default 3, or one a node)")
 	f.DurationVar(&c.DeadAfter, "dead-after", 0,
-		"how long a node may be silent before its replicas are rebuilt elsewhere (default 30s)")
+		"how long a node may be silent before its replicas are rebuilt elsewhere (default 30s, or up to 5m while the others are short of CPU)")
 	f.StringVar(&s.peerCA, "peer-ca", "", "the `file` of the cluster's authority, for mutual TLS between nodes")
 	f.StringVar(&s.peerCert, "peer-cert", "", "the `file` of this node's certificate")
 	f.StringVar(&s.peerKey, "peer-key", "", "the `file` of its key; all three may be renewed in place")

@@ -27,6 +27,7 @@ const (
 	shardsPerFounder = 4
 	minDefaultShards = 8
 	defaultDeadAfter = 30 * time.Second
+	pressedDeadAfter = 5 * time.Minute
 	defaultTrimBytes = 32 << 20
 )
 
@@ -52,8 +53,10 @@ type Config struct {
 	// shards a founder, rounded up to a power of two and at least 8, and up to three replicas.
 	Shards, Replicas int
 	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
-	// The default is 30 s.
+	// The default is 30 s, and up to 5 minutes while the other nodes are under pressure.
 	DeadAfter time.Duration
+	// Pressure, if set, says how short of CPU the node is, from 0 to 1. Repairs give way to it.
+	Pressure func() float64
 	// TrimBytes is how much log the node keeps for each of its replicas, for followers that lag. They
 	// share it, and 512 MiB is the most for all together. The default is 32 MiB.
 	TrimBytes uint64
@@ -95,10 +98,12 @@ func (c Config) complete() (_ Config, err error) {
 	founders := len(c.Seeds)
 	c.Shards = cmp.Or(c.Shards, max(minDefaultShards, 1<<bits.Len(uint(shardsPerFounder*founders-1))))
 	c.Replicas = cmp.Or(c.Replicas, min(defaultReplicas, founders))
-	c.DeadAfter = cmp.Or(c.DeadAfter, defaultDeadAfter)
 	c.TrimBytes = cmp.Or(c.TrimBytes, defaultTrimBytes)
 	c.Protocols = cmp.Or(c.Protocols, peer.ThisRelease)
 	c.FS = cmp.Or(c.FS, vfs.Default)
+	if c.Pressure == nil {
+		c.Pressure = func() float64 { return 0 }
+	}
 	if c.Cores == nil {
 		c.Cores = readCoreTimes
 	}

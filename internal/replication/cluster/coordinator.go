@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"reflect"
@@ -47,6 +48,7 @@ type coordinator struct {
 type contact struct {
 	state   *state // nil if not heard in this term
 	silence time.Duration
+	dead    bool
 }
 
 // directoryTerm returns the term in which this node leads the directory, or zero.
@@ -155,10 +157,12 @@ func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) plac
 	view := placement.View{Nodes: map[string]placement.NodeView{}, Groups: map[int]placement.GroupView{}}
 	leaders, applied := make([]leadership, len(m.Groups)), make([]uint64, len(m.Groups))
 	var silent []string
+	deadAfter := max(cmp.Or(config.DeadAfter, c.patience()), silentAfter)
 	for _, addr := range slices.Sorted(maps.Keys(c.nodes)) {
 		contact := c.nodes[addr]
 		contact.silence += planInterval
-		seen := contact.view(config.DeadAfter)
+		contact.dead = contact.dead || contact.silence > deadAfter
+		seen := contact.view()
 		view.Nodes[addr] = seen
 		switch {
 		case seen.Health == placement.Live:
@@ -195,9 +199,21 @@ func (c *coordinator) strains(view placement.View) map[string]placement.Strain {
 	return strains
 }
 
-func (c *contact) view(deadAfter time.Duration) placement.NodeView {
+// patience returns how long a node may be silent by default. Its shards still have two copies, and to make a third
+// while the other nodes are short of CPU would cost the verdicts that people are waiting for.
+func (c *coordinator) patience() time.Duration {
+	var sum, nodes float64
+	for _, contact := range c.nodes {
+		if contact.state != nil && contact.silence <= silentAfter {
+			sum, nodes = sum+contact.state.Pressure, nodes+1
+		}
+	}
+	return defaultDeadAfter + time.Duration(sum/max(nodes, 1)*float64(pressedDeadAfter-defaultDeadAfter))
+}
+
+func (c *contact) view() placement.NodeView {
 	switch s := c.state; {
-	case c.silence > max(deadAfter, silentAfter):
+	case c.dead:
 		return placement.NodeView{Health: placement.Dead}
 	case c.silence > silentAfter:
 		return placement.NodeView{Health: placement.Silent}

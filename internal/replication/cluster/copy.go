@@ -22,12 +22,20 @@ import (
 const (
 	// copyWindow is how many chunks may be on their way.
 	copyWindow = 16
-	// copyBytesPerSecond paces one copy, to leave the network and the disk to live traffic.
-	copyBytesPerSecond = 64 << 20
+	// copyBytesPerSecond paces one copy, to leave the network and the disk to live traffic. If either end is
+	// under pressure, it slows down towards pressedBytesPerSecond.
+	copyBytesPerSecond    = 64 << 20
+	pressedBytesPerSecond = 16 << 20
 	// offerTimeout bounds the wait for a copy to begin, and chunkTimeout each wait after that.
 	offerTimeout = 5 * time.Second
 	chunkTimeout = time.Minute
 )
+
+// copyTime returns the least time that this node takes over so many bytes of a copy.
+func (n *Node) copyTime(bytes int) time.Duration {
+	rate := copyBytesPerSecond - n.config.Pressure()*(copyBytesPerSecond-pressedBytesPerSecond)
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
 
 func receiveWithin(ctx context.Context, stream *peer.Stream, limit time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
@@ -45,6 +53,7 @@ type copier struct {
 	stream        *peer.Stream
 	chunk, unread []byte
 	ended         bool
+	due           time.Time // when it may take the next chunk
 }
 
 func (c *copier) fetch(t replica.Task) (base replica.Base, _ io.Reader, err error) {
@@ -68,6 +77,7 @@ func (c *copier) Read(p []byte) (int, error) {
 		if c.ended {
 			return 0, io.EOF
 		}
+		pause.For(c.node.ctx, time.Until(c.due))
 		packed, err := receiveWithin(c.node.ctx, c.stream, chunkTimeout)
 		if c.ended = err == nil && len(packed) == 0; c.ended {
 			continue
@@ -78,7 +88,7 @@ func (c *copier) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		c.unread = c.chunk
+		c.unread, c.due = c.chunk, time.Now().Add(c.node.copyTime(len(c.chunk)))
 		_ = c.stream.Send(nil) // the sender may have finished
 	}
 	n := copy(p, c.unread)
@@ -107,7 +117,7 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 			defer close(sent)
 			if err == nil {
 				_ = stream.Send(base.Append(nil)) // if this fails, so does the first chunk
-				err = write(&chunkWriter{ctx: ctx, stream: stream})
+				err = write(&chunkWriter{node: n, ctx: ctx, stream: stream})
 			}
 			if err == nil {
 				_ = stream.Send(nil)
@@ -134,6 +144,7 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 
 // A chunkWriter is the sending end of one copy.
 type chunkWriter struct {
+	node       *Node
 	ctx        context.Context
 	stream     *peer.Stream
 	packed     []byte
@@ -141,7 +152,7 @@ type chunkWriter struct {
 }
 
 func (w *chunkWriter) Write(p []byte) (int, error) {
-	due := time.Now().Add(time.Duration(len(p)) * time.Second / copyBytesPerSecond)
+	due := time.Now().Add(w.node.copyTime(len(p)))
 	if w.unanswered++; w.unanswered > copyWindow {
 		if _, err := receiveWithin(w.ctx, w.stream, chunkTimeout); err != nil {
 			return 0, err

@@ -30,6 +30,7 @@ type state struct {
 	Process, Protocol  uint64
 	Draining, LowDisk  bool
 	Strain             placement.Strain
+	Pressure           float64
 	Replicas           []replicaState
 
 	// MapRevision and Digest say what it has, so that the reply can leave that out.
@@ -68,7 +69,7 @@ func (n *Node) state() state {
 	s := state{
 		Address: n.config.Advertise, URL: n.config.URL, Zone: n.config.Zone, Process: n.process, Protocol: n.config.Protocols.Newest,
 		Draining: n.draining.Load(), LowDisk: n.room.Load() != roomy, MapRevision: n.layout.Load().Revision,
-		Strain: placement.Strain{Stolen: n.coreUse().Stolen, Idle: n.coreUse().Idle},
+		Strain: placement.Strain{Stolen: n.coreUse().Stolen, Idle: n.coreUse().Idle}, Pressure: n.config.Pressure(),
 	}
 	s.Strain.LeastSync, s.Strain.MostSync = n.storage.timer.spread()
 	for group, v := range n.views {

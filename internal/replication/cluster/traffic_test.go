@@ -56,3 +56,26 @@ func TestHeartbeatsGiveThePlannerTrafficOnlyWhereDevicesAreSteered(t *testing.T)
 		}
 	}
 }
+
+func TestRepairWaitsLongerWhileTheOtherNodesAreUnderPressure(t *testing.T) {
+	live := placement.NodeView{Health: placement.Live}
+	m := placement.Found(1, 1, 1, map[string]placement.NodeView{"a": live, "b": live})
+	for _, test := range []struct {
+		pressure  float64
+		set, want time.Duration
+	}{{0, 0, defaultDeadAfter}, {1, 0, pressedDeadAfter}, {1, 10 * time.Second, 10 * time.Second}} {
+		var c coordinator
+		step := func(pressure float64) placement.Health {
+			c.enter(1)
+			c.nodes["a"] = &contact{state: &state{Pressure: pressure}}
+			c.mu.Unlock()
+			return c.survey(m, 1, &Config{DeadAfter: test.set}).Nodes["b"].Health
+		}
+		var waited time.Duration
+		for ; step(test.pressure) != placement.Dead; waited += planInterval {
+		}
+		if waited != test.want || step(1) != placement.Dead {
+			t.Errorf("with %+v, the node was given up after %v, and is now %v", test, waited, step(1))
+		}
+	}
+}

@@ -170,3 +170,36 @@ func (b *balance) load(addr string) (sum int) {
 	}
 	return sum
 }
+
+// Deputy returns the address of the member that should lead a shard's group while its preferred leader cannot, or "".
+//
+// A node's shards get deputies on as many different nodes as possible. If its followers simply held elections, one of
+// them would often win two or three, and take on half as much work again at the worst moment.
+func (m *Map) Deputy(group int) string {
+	lost, place := m.Groups[group].Leader, Directory
+	orphans := &Map{Groups: make([]Group, Directory+1)}
+	for i, g := range m.Groups {
+		if i == Directory || g.Leader != lost {
+			continue
+		} else if i == group {
+			place = len(orphans.Groups)
+		}
+		g = Group{Members: g.where(func(member Member) bool { return member.Address != lost })}
+		if quick := (Group{Members: g.where(m.isQuick)}); len(candidates(&quick)) > 0 {
+			g = quick
+		}
+		for _, member := range g.Members {
+			orphans.Admit(member.Address)
+		}
+		orphans.Groups = append(orphans.Groups, g)
+	}
+	b := byCount(orphans)
+	b.fill()
+	b.even()
+	return orphans.Groups[place].Leader
+}
+
+func (m *Map) isQuick(member Member) bool {
+	node := m.Node(member.Address)
+	return node != nil && !node.Slow
+}

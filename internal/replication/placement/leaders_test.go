@@ -120,3 +120,24 @@ func TestABusyClusterReplacesADeadLeaderAndUsesANewNode(t *testing.T) {
 		t.Errorf("the leaders are %v", led)
 	}
 }
+
+func TestTheDeputiesOfANodesShardsAreSpreadOverOtherNodes(t *testing.T) {
+	w := found(t, 12, 64, 3)
+	for _, lost := range w.Nodes {
+		taken := map[string]int{}
+		for i := Directory + 1; i < len(w.Groups); i++ {
+			if g, deputy := &w.Groups[i], w.Deputy(i); g.Leader == lost.Address {
+				if taken[deputy]++; deputy == g.Leader || !slices.Contains(candidates(g), deputy) || taken[deputy] > 1 {
+					t.Errorf("the deputy of %+v is %q, which has %d of that node's shards", g, deputy, taken[deputy])
+				}
+			}
+		}
+	}
+	slow := w.Deputy(1)
+	if w.Node(slow).Slow = true; w.Deputy(1) == slow {
+		t.Error("a slow node is a deputy, though there is a quick one")
+	}
+	if deputy := found(t, 1, 2, 1).Deputy(1); deputy != "" {
+		t.Errorf("a shard with one replica has the deputy %q", deputy)
+	}
+}

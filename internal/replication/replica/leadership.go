@@ -117,9 +117,12 @@ func (r *Replica) standDelay(lost uint64) int {
 	if r.reluctant() {
 		return electionTicks
 	}
-	first := uint64(0)
+	first, heir := uint64(0), r.plan().Leader
+	if lost != 0 && r.addressOf(lost) == heir {
+		heir = r.deputy()
+	}
 	for _, member := range r.latest().List {
-		if member.Role == Voter && member.ID != lost && (first == 0 || member.Address == r.plan().Leader) {
+		if member.Role == Voter && member.ID != lost && (first == 0 || member.Address == heir) {
 			first = member.ID
 		}
 	}
@@ -127,6 +130,23 @@ func (r *Replica) standDelay(lost uint64) int {
 		return 0
 	}
 	return 2 + r.core.config.Random.IntN(2)
+}
+
+func (r *Replica) deputy() string { return r.core.layout.Deputy(int(r.Group)) }
+
+// heir returns the address at which the group should be led: that of the map's preferred leader, or of its deputy
+// while that one is away or unfit.
+func (r *Replica) heir() string {
+	c, preferred := r.core, r.plan().Leader
+	away := r.reluctant()
+	if preferred != c.config.Address {
+		node := c.contact(preferred)
+		away = node.gone || node.beat.Closed || c.now-node.heardAt >= electionTicks
+	}
+	if away {
+		return r.deputy()
+	}
+	return preferred
 }
 
 // reluctant reports whether the replica should lead only if no other can.
@@ -388,14 +408,15 @@ func (r *Replica) tickLeader() {
 	}
 }
 
-// considerTransfer passes leadership to the member that the map prefers or, if this one should not lead,
+// considerTransfer passes leadership to the heir or, if this one should not lead,
 // to any that is fit.
 func (r *Replica) considerTransfer() {
 	now, t, plan, urgent := r.core.now, r.tenure, r.plan(), r.reluctant()
 	if urgent {
 		t.transferAt = min(t.transferAt, now+urgentRetransferTicks)
 	}
-	if now < t.transferAt || !urgent && plan.Leader == r.core.config.Address {
+	heir := r.heir()
+	if now < t.transferAt || !urgent && heir == r.core.config.Address {
 		return
 	}
 	for _, member := range r.latest().List {
@@ -404,7 +425,7 @@ func (r *Replica) considerTransfer() {
 			continue
 		}
 		// A node that is still catching up on other shards would make this one's edits queue behind them.
-		node, preferred := r.core.contact(member.Address).beat, member.Address == plan.Leader
+		node, preferred := r.core.contact(member.Address).beat, member.Address == heir
 		if !node.Closed && (preferred && node.Ready || urgent && t.transferee == 0) {
 			t.transferee, t.transferEnd, t.ordered = member.ID, now+transferTicks, false
 		}

@@ -15,7 +15,7 @@ import (
 // Left alone, Pebble compacts in bursts that take half of a small machine, and every ack waits for
 // them. The same work spread thin goes unnoticed. journal/background-work.md has the measurements.
 const (
-	// compactionBytesPerCore is how fast compactions write, each second, while edits are arriving.
+	// compactionBytesPerCore is how fast compactions write, each second, while edits are arriving and there is no pressure.
 	compactionBytesPerCore = 8 << 20
 	// The pace is that for up to easySublevels in level 0, each of which a read must look in. It
 	// doubles with every doublingSublevels more, so a store that falls behind soon has no limit.
@@ -42,14 +42,14 @@ type pacedDisk struct {
 
 func newPacedDisk(files vfs.FS, cores int) *pacedDisk {
 	d := &pacedDisk{FS: files, cores: cores, limit: rate.NewLimiter(0, tableWriteBytes)}
-	d.keepUpWith(0)
+	d.keepUpWith(0, Load{})
 	return d
 }
 
-func (d *pacedDisk) keepUpWith(sublevels int32) {
+func (d *pacedDisk) keepUpWith(sublevels int32, load Load) {
 	d.busy.Store(d.edited.Swap(false))
 	doublings := min(float64(max(sublevels-easySublevels, 0))/doublingSublevels, maxDoublings)
-	d.limit.SetLimit(rate.Limit(float64(d.cores*compactionBytesPerCore) * math.Exp2(doublings)))
+	d.limit.SetLimit(rate.Limit(float64(d.cores*compactionBytesPerCore) * math.Exp2(doublings) / load.slowdown()))
 }
 
 // delay returns how long a compaction should pause after writing so many bytes.

@@ -19,18 +19,20 @@ func TestOnlyCompactionsAreSlowedAndOnlyWhileThatIsSafeAndUseful(t *testing.T) {
 		category  vfs.DiskWriteCategory
 		edits     bool
 		sublevels int32
+		pressure  float64
 		want      time.Duration
 	}{
-		{"a compaction", CompactionFile, true, easySublevels, time.Second},
-		{"falling behind", CompactionFile, true, easySublevels + 2*doublingSublevels, time.Second / 4},
-		{"far behind", CompactionFile, true, 1000, 0},
-		{"with no edits", CompactionFile, false, 0, 0},
-		{"a flush", "pebble-memtable-flush", true, 0, 0},
+		{"a compaction", CompactionFile, true, easySublevels, 0, time.Second},
+		{"under pressure", CompactionFile, true, easySublevels + 2*doublingSublevels, 1, time.Second},
+		{"falling behind", CompactionFile, true, easySublevels + 2*doublingSublevels, 0, time.Second / 4},
+		{"far behind", CompactionFile, true, 1000, 0, 0},
+		{"with no edits", CompactionFile, false, 0, 0, 0},
+		{"a flush", "pebble-memtable-flush", true, 0, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d, start := newPacedDisk(vfs.NewMem(), 1), time.Now()
 			d.edited.Store(c.edits)
-			d.keepUpWith(c.sublevels)
+			d.keepUpWith(c.sublevels, Load{Pressure: c.pressure})
 			file := must.Get(d.Create("1.sst", c.category))
 			block := make([]byte, 16<<10)
 			for range compactionBytesPerCore / len(block) {

@@ -176,7 +176,7 @@ func Open(config Config) (*Store, error) {
 // keepPace lets compactions go faster as the store falls behind, and measures its load.
 func (s *Store) keepPace() {
 	for pause.For(s.ctx, paceEvery) {
-		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels)
+		s.disk.keepUpWith(s.db.Metrics().Levels[0].Sublevels, s.Load())
 		if !s.config.Stepped {
 			s.upkeep.measureLoad(paceEvery)
 		}

@@ -43,11 +43,12 @@ const (
 //
 // Folds give way to edits in three steps. In a storm they wait for a longer tail, so a short storm pays
 // for its folds afterwards, and a long one needs half as many. While people are at work, a worker rests
-// after each fold, and the less the longer that tail was. So if edits come faster, tails grow, each edit costs
+// after each fold: longer under pressure, and less the longer that tail was. So if edits come faster, tails grow, each edit costs
 // less to fold, and folds get more of the CPU, up to half. If even that is not enough, [Load.FoldLag]
 // has the gateway slow backlogs down. journal/overload.md has the measurements.
 type upkeep struct {
 	config *Config
+	gauge  gauge
 	load   atomic.Pointer[Load]
 
 	mu               sync.Mutex
@@ -77,6 +78,8 @@ type Load struct {
 	Storm bool
 	// Busy says that people are at work, whose edits should not wait for the CPU.
 	Busy bool
+	// Pressure says how short of CPU the node is while they work. It is 0 if nothing waits for a core, and at most 1.
+	Pressure float64
 	// FoldLag is 0 while folds keep up, and then 1 for each further interval by which the tails that wait
 	// for one have grown.
 	FoldLag float64
@@ -146,6 +149,7 @@ func (u *upkeep) start(ctx context.Context, workers *sync.WaitGroup) {
 	}
 	workers.Go(func() { u.run(ctx, &u.redact) })
 	workers.Go(func() { u.run(ctx, &u.trim) })
+	workers.Go(func() { u.gauge.run(ctx) })
 }
 
 func (u *upkeep) run(ctx context.Context, c *chore) {
@@ -159,8 +163,8 @@ func (u *upkeep) run(ctx context.Context, c *chore) {
 			case <-c.wake:
 			case <-ctx.Done():
 			}
-		} else if c == &u.fold && u.load.Load().Busy {
-			pause.For(ctx, restAfter(time.Since(began), tail))
+		} else if load := u.load.Load(); c == &u.fold && load.Busy {
+			pause.For(ctx, restAfter(time.Duration(float64(time.Since(began))*load.slowdown()), tail))
 		}
 	}
 }
@@ -388,6 +392,9 @@ func (u *upkeep) measureLoad(elapsed time.Duration) {
 		Storm:   u.edits.measure(elapsed) > stormEditsPerCore*cores,
 		Busy:    u.small.measure(elapsed) > busyChangesPerCore*cores,
 		FoldLag: max(intervals/max(tails, fewTails)-easyTail, 0),
+	}
+	if load.Busy {
+		load.Pressure = u.gauge.pressure()
 	}
 	if u.load.Swap(&load).Storm && !load.Storm {
 		for _, s := range u.spaces {
