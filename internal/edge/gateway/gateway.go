@@ -158,7 +158,7 @@ func (g *Gateway) add(c *conn) *wire.Close {
 		// With no wait the device backs off by itself: briefly if another node can serve it, and for longer if none can.
 		return &wire.Close{Cause: wire.Busy, Reason: cutOffReason}
 	case len(g.conns) >= g.MaxConnections && !g.evictStranger():
-		return busy("the node has all the connections that it takes")
+		return &wire.Close{Cause: wire.Busy, Reason: "the node has all the connections that it takes"} // with no wait, likewise
 	}
 	g.conns[c], c.arrival = struct{}{}, g.strangers.PushBack(c)
 	g.metrics.connections.Inc()

@@ -99,9 +99,9 @@ func TestInAStormOrUnderPressureChangesGatherBeforeTheyAreWritten(t *testing.T) 
 		synctest.Test(t, func(t *testing.T) {
 			p := newPacer(100, func() space.Load { return load })
 			waiting := crowd(p, 3)
-			time.Sleep(wait - 1)
+			time.Sleep(wait - time.Nanosecond)
 			early := turns(p)
-			time.Sleep(1)
+			time.Sleep(time.Nanosecond)
 			if served := turns(p); len(waiting) != 3 || len(early) > 0 || !slices.Equal(served, waiting) {
 				t.Errorf("with %+v, %d of 3 waited, %d went early and %d on time", load, len(waiting), len(early), len(served))
 			}

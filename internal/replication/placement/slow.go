@@ -17,10 +17,11 @@ const (
 	// Its host is slow when that steals slowSteal of its time, and well again under calmSteal.
 	slowSteal = 0.3
 	calmSteal = 0.2
-	// A node is handed a shard for the sake of steal only if spareIdle of its time is idle. With under crowdedIdle it
-	// is worse off than a slow host with time to spare, and hands one back.
+	// A node is handed a shard for the sake of steal only if spareIdle of its time is idle, and idleMargin more than
+	// the slow node's. With under crowdedIdle it is worse off than a slow host with time to spare, and hands one back.
 	spareIdle   = 0.25
-	crowdedIdle = 0.2
+	idleMargin  = 0.05
+	crowdedIdle = spareIdle - idleMargin
 )
 
 // A Strain says how a node has fared lately.
@@ -75,7 +76,8 @@ func (b *balance) review(strains map[string]Strain) (recovered bool) {
 			case !known || !live:
 				return false
 			case node.Slow:
-				return !b.slow[address] && (from.LeastSync >= limit || to.Idle >= spareIdle && to.Stolen < calmSteal)
+				better := to.Idle >= max(spareIdle, from.Idle+idleMargin) && to.Stolen < calmSteal
+				return !b.slow[address] && (from.LeastSync >= limit || better)
 			}
 			return from.Idle < crowdedIdle && b.slow[address] && to.Idle >= spareIdle && to.MostSync < limit/2
 		})

@@ -62,6 +62,7 @@ func TestOnlyCalmNodesWithTimeToSpareTakeFromOneWithCPUSteal(t *testing.T) {
 	for name, others := range map[string]Strain{
 		"CPU steal too": {Stolen: 0.2, Idle: 0.6},
 		"busy":          {Idle: 0.22},
+		"no idler":      {Idle: starved.Idle},
 		"unmeasured":    {},
 	} {
 		if led := found(t, 3, 12, 3).review(5, starved, others); led < 4 {
