@@ -119,6 +119,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |
 | [Packets](packets.md) | At full size the server was half idle and acks were slow. Where did the time go? *Partly replaced.* |
 | [Twelve nodes](twelve-nodes.md) | What did it take to serve the whole fleet from 12 machines, and what is still missed? |
+| [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
 | [HTTP reads](http-reads.md) | What does a read cost when the server translates? |
 | [The peers](peers.md) | How does one node compare with PouchDB and Jazz 2? |
 | [Thirty nodes](thirty-nodes.md) | How did the earlier design fare with the whole fleet? *Replaced by [twelve nodes](twelve-nodes.md).* |

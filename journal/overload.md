@@ -1,5 +1,7 @@
 # When more arrives than a node can take
 
+> **Partly replaced.** Work now also gives way to [a measured shortage of CPU](pressure.md), and the window is larger.
+
 ## The problem
 
 Nothing told backlogs to slow down. Each shard had its own queue, so a node with twelve shards let in twelve queues' worth of work, and

@@ -205,6 +205,8 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		gauge("shapeshift_pressure_ratio", "How short of CPU the node is while people are at work, from 0 to 1.",
+			func() float64 { return n.store.Load().Pressure }),
 		gauge("shapeshift_fold_debt_edits", "Edits in this node's replicas that are due to be sealed or folded.",
 			func() float64 { return float64(n.store.FoldDebt()) }),
 		gauge("shapeshift_history_bytes", "Disk taken by logs that have been folded, which --history-bytes bounds.",
