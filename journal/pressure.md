@@ -37,7 +37,7 @@ Pressure runs from 0 to 1, and is 0 unless people are at work on the node, so th
 | At full pressure | |
 |---|---|
 | Folds and compactions | Go at a quarter of their pace. Both still speed up as their debt grows, so the debt stays bounded |
-| Changes for other devices | Wait 700 ms, so that several share a packet. The wait grows with the square of the pressure, since a little is usual |
+| Changes for other devices | Wait 350 ms, so that several share a packet. At first it was 700, and that took the storm's delivery p99 to 709 ms. The wait grows with the square of the pressure, since a little is usual |
 | Backlogs | Have a window of half its size, which is still one and a half times the storm's rate |
 | A lost node's replicas | Are rebuilt after 5 minutes and not 30 s, and at a quarter of the speed. A storm counts as full pressure for this |
 

@@ -210,15 +210,11 @@ func TestAFeedOutlivesItsSource(t *testing.T) {
 	}
 }
 
-func TestAFullNodeSaysWhenToComeBack(t *testing.T) {
+func TestAFullNodeSendsADeviceOnWithoutMakingItWait(t *testing.T) {
 	s := startNodes(t, 1, func(config *node.Config) { config.MaxConnections = 1 })[0]
 	await[*wire.Welcome](s.dial(t, hello("ana:north", 5)))
-	waits := map[uint64]bool{}
-	for range 10 {
-		waits[s.dial(t, hello("bo:north", 5)).awaitClose(wire.Busy).Wait] = true
-	}
-	if len(waits) < 2 || waits[0] {
-		t.Errorf("the waits are %v", waits)
+	if wait := s.dial(t, hello("bo:north", 5)).awaitClose(wire.Busy).Wait; wait != 0 {
+		t.Errorf("the device is to wait %d ms before it tries another node", wait)
 	}
 }
 

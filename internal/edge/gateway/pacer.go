@@ -26,7 +26,7 @@ const (
 	lingerBytes = 128 << 10
 	// Changes wait so that more of them share a write: for stormLinger in a storm, and up to pressedLinger under pressure.
 	stormLinger   = 250 * time.Millisecond
-	pressedLinger = 700 * time.Millisecond
+	pressedLinger = 350 * time.Millisecond
 )
 
 // linger returns how long a change waits for others. A little pressure is usual, and costs little freshness.

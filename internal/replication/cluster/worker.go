@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
@@ -19,6 +20,9 @@ const (
 
 	// barrierTimeout is how long one try of a read may wait for its turn. Its messages are not repeated.
 	barrierTimeout = time.Second
+	// Once that has run out, the node's reads go straight to the leader for laggingFor. If each first waited for a
+	// replica that is behind, the gateway would get through only a few of them each second.
+	laggingFor = 5 * barrierTimeout
 
 	// urgentAppliedBytes is how much a task must have applied for the loop to be woken to hear of it.
 	urgentAppliedBytes = 64 << 10
@@ -36,6 +40,7 @@ type worker struct {
 	unproposed, proposals, reads []*request
 
 	flushing sync.WaitGroup
+	lagging  atomic.Bool
 
 	wake signal
 	mu   sync.Mutex
