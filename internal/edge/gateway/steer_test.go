@@ -52,10 +52,11 @@ func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
 	servers := startNodes(t, 3, func(config *node.Config) { config.Steer = gateway.SteerAll })
 	awaitSettled(t, servers[0])
 	_, leader := steered(t, servers)
+	deputy := must.Get(leader.Cluster.Status(t.Context())).Placement[leader.Shards.Of(crew)].Deputy
 	must.Do(t, leader.Cluster.Close())
 	survivors := slices.DeleteFunc(servers, func(s server) bool { return s.URL == leader.URL })
 
-	// Whichever survivor loses must send its device on.
+	// Whoever wins the election, the deputy leads in the end, and the other survivor must send its device there.
 	greeting := hello("ana:north", 5)
 	greeting.Home = crew
 	var devices []*device
@@ -66,11 +67,8 @@ func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
 		}
 		devices = append(devices, s.dial(t, greeting))
 	}
-	winner := -1
-	for ; winner < 0; time.Sleep(time.Millisecond) {
-		winner = slices.IndexFunc(survivors, func(s server) bool { return s.Cluster.Leads(s.Shards.Of(crew)) })
-	}
-	if closed := await[*wire.Close](devices[1-winner]); closed.URL != survivors[winner].URL {
+	winner := slices.IndexFunc(survivors, func(s server) bool { return s.Cluster.Self().Address == deputy })
+	if closed := await[*wire.Close](devices[1-winner]); closed.URL != survivors[winner].URL || !survivors[winner].Cluster.Leads(leader.Shards.Of(crew)) {
 		t.Errorf("closed with %v", closed)
 	}
 }

@@ -87,7 +87,7 @@ func (n *Node) Query(ctx context.Context, shard uint32, req []byte) ([]byte, err
 
 func (n *Node) query(ctx context.Context, group uint64, req []byte) ([]byte, error) {
 	if v := n.groups[group].view.Load(); v != nil && v.Current && !v.worker.lagging.Load() {
-		if answer, err := v.worker.query(ctx, req); !worthRepeating(err) {
+		if answer, err := v.worker.queryWithin(ctx, localTimeout, req); !worthRepeating(err) {
 			return answer, err
 		} else if err == replica.ErrBusy && !v.worker.lagging.Swap(true) {
 			time.AfterFunc(laggingFor, func() { v.worker.lagging.Store(false) })

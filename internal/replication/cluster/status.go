@@ -48,7 +48,9 @@ type NodeStatus struct {
 type ShardStatus struct {
 	Shard uint32 `json:"shard"`
 	// Leader is empty if no replica claims to lead.
-	Leader   string          `json:"leader"`
+	Leader string `json:"leader"`
+	// Deputy is where a shard will be led while its usual leader is away.
+	Deputy   string          `json:"deputy,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
 }
 
@@ -141,7 +143,7 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 			status.Directory = shard
 			continue
 		}
-		shard.Shard = uint32(i - 1)
+		shard.Shard, shard.Deputy = uint32(i-1), m.Deputy(i)
 		status.Placement = append(status.Placement, shard)
 		leaders[shard.Leader]++
 		for _, member := range g.Members {

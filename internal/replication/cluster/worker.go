@@ -20,9 +20,10 @@ const (
 
 	// barrierTimeout is how long one try of a read may wait for its turn. Its messages are not repeated.
 	barrierTimeout = time.Second
-	// Once that has run out, the node's reads go straight to the leader for laggingFor. If each first waited for a
-	// replica that is behind, the gateway would get through only a few of them each second.
-	laggingFor = 5 * barrierTimeout
+	// A read waits for the node's own replica for only localTimeout, and then its reads go straight to the leader for
+	// laggingFor. If each waited for a replica that is behind, the gateway would get through only a few each second.
+	localTimeout = barrierTimeout / 4
+	laggingFor   = 5 * barrierTimeout
 
 	// urgentAppliedBytes is how much a task must have applied for the loop to be woken to hear of it.
 	urgentAppliedBytes = 64 << 10
@@ -270,7 +271,11 @@ func (n *Node) isLarge(cmd []byte) bool {
 }
 
 func (w *worker) query(ctx context.Context, req []byte) ([]byte, error) {
-	timeout := time.NewTimer(barrierTimeout)
+	return w.queryWithin(ctx, barrierTimeout, req)
+}
+
+func (w *worker) queryWithin(ctx context.Context, limit time.Duration, req []byte) ([]byte, error) {
+	timeout := time.NewTimer(limit)
 	defer timeout.Stop()
 	r := &request{reads: true}
 	if err := w.await(ctx, r, timeout.C); err != nil {

@@ -52,6 +52,9 @@ func (d *pacedDisk) keepUpWith(sublevels int32, load Load) {
 	d.limit.SetLimit(rate.Limit(float64(d.cores*compactionBytesPerCore) * math.Exp2(doublings) / load.slowdown()))
 }
 
+// hurry lifts the limit, until the next call of keepUpWith.
+func (d *pacedDisk) hurry() { d.limit.SetLimit(rate.Inf) }
+
 // delay returns how long a compaction should pause after writing so many bytes.
 func (d *pacedDisk) delay(now time.Time, bytes int) time.Duration {
 	if !d.busy.Load() && !d.edited.Load() {

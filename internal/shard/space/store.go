@@ -291,6 +291,7 @@ func (s *Store) Head(shard uint32, space string) (head uint64, err error) {
 func (s *Store) Close() error {
 	s.stop()
 	s.using.Wait()
+	s.disk.hurry() // Pebble waits for its compactions, and a shard may be waiting for this node to restart
 	return errors.Join(s.sync(), s.db.Close())
 }
 
