@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"syscall"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
@@ -32,7 +33,9 @@ func openStore(config Config, events space.Observer, shared *budget.Node) (*spac
 		Budget: shared, Observer: events, Logger: logger,
 	}
 	store, err := space.Open(settings)
-	if !errors.Is(err, cluster.ErrCorrupt) {
+	if errors.Is(err, syscall.EAGAIN) { // from the store's lock
+		return nil, fmt.Errorf("%s is in use by another process: %w", settings.Dir, err)
+	} else if !errors.Is(err, cluster.ErrCorrupt) {
 		return store, err
 	}
 	if len(config.Cluster.Seeds) <= 1 || config.Cluster.Replicas == 1 {

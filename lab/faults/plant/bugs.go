@@ -67,7 +67,7 @@ var bugs = []bug{
 		name: "stale-read", faults: []string{"partition-leader", "slow-links"}, breaks: history.Visible,
 		changes: []overlay.Change{{
 			File: "internal/replication/cluster/request.go",
-			Old:  "answer, err := v.worker.query(ctx, req);",
+			Old:  "answer, err := v.worker.queryWithin(ctx, localTimeout, req);",
 			New:  "answer, err := v.worker.peek(ctx, req);",
 		}},
 	},
