@@ -1,5 +1,7 @@
 # A core without I/O
 
+> **Partly replaced.** A live edit [has since reached half](live-edits.md) of the old cost.
+
 ## The problem
 
 A live edit cost about 900 µs of CPU, where a bare loop on etcd's Raft library did the replication and the delivery for 220. [Dragonboat](engine.md) was dormant, brought a second Pebble, and could not

@@ -63,7 +63,7 @@ The rest was pointers. Of 1.7 million objects, 570,000 were the ids of list item
 
 The node also used 3 GB of its 16. It now [lets the heap grow](../internal/ops/cli/memory.go) to five times what is live, within half of its memory and half of what the machine has available.
 That had a cost that we did not expect: an idle connection with TLS held 26.5 KB and not 22.5, because its objects were scattered among more garbage. A heap under 256 MiB therefore keeps Go's default.
-A large node still pays that sixth.
+A large node still pays that sixth. We have not timed a collection on a real node since these changes.
 
 ## Huge pages
 
@@ -87,6 +87,16 @@ Four clusters ran side by side on one otherwise quiet machine, three times. They
 | With late writes to Pebble, the echo, the first prefetching, `sendto` and the collector's pace | 631, 608, 588 | 0.88 |
 | That, with huge pages | 591, 566, 553 | 0.82 |
 | That, without huge pages, and with each change held for 50 ms | 587, 573, 562 | 0.83 |
+
+With everything on this page, `15b407d` and the old server were timed in turn on a quiet machine. That commit also has separate work on the index and on folds.
+
+| | µs for an edit | Ack p99, ms | Delivery p99, ms |
+|---|---|---|---|
+| `073fe4a`, with the benchmark added | 1,159, 1,152, 1,137 | 16 to 22 | 1,012 to 1,016 |
+| `15b407d` | 563, 552, 604 | 27 to 32 | 23 to 28 |
+
+That is 0.49 at the median, so **the target of half is met, but one run of three missed it**. The aim of 1.5 times the floor is far off: writes to devices alone are over a third of what is left. Changes are not held for 50 ms by default,
+since the gain is small beside what it adds to delivery.
 
 ## After a restart
 
