@@ -1,13 +1,13 @@
 // Package client is the Go client: a device that reads and edits offline, in its own version.
 //
-// A client holds the server's cells for each space that it follows, and one queue of its own edits.
-// What the app sees is the fold of the first and then the second, through the app's version. So
-// upgrading is only opening the same [Storage] with another bundle.
+// A client holds the server's cells for each space that it follows, and one queue of its own edits. The app sees the
+// server's cells with the queued edits replayed on top, translated to the app's version. So an app upgrades simply by
+// opening the same [Storage] with a newer bundle.
 //
-// Storage always holds some state that the client was in, and every edit that a call has returned.
-// Each event changes memory and then commits all that it changed at once. If a commit fails, its
-// writes ride along with the next, and nothing is pushed until one succeeds. A frame of a feed or
-// an outcome is instead taken back, so that the app's view does not go back if it is killed.
+// Storage always holds some state that the client was in, including every edit whose call has returned. Each event
+// changes memory, and then commits all its changes at once. If a commit fails, its writes are added to the next, and
+// nothing is pushed until one succeeds. But a frame of a feed, or an outcome, is undone in memory if its commit
+// fails. Otherwise the app could show something that would be gone after a crash.
 //
 // Package session speaks the protocol, and package replica applies what it brings.
 package client

@@ -5,9 +5,10 @@ import "github.com/shapeshift-sync/shapeshift/model/wire"
 // briefBytes is how little a connection brings, before it is lost with an answer owing, for the next to be brief.
 const briefBytes = 2 << 10
 
-// brevity is how a device copes with connections that barely outlast their handshake (P13). It offers its token on one,
-// and may never hear whether that arrived. So it tries the ticket on the next, and goes back to the token if the
-// ticket brings no Welcome.
+// brevity is how a device copes with connections that barely outlast their handshake (P13). A token may be too long
+// to leave room for anything else on such a connection. So the device sends its token once, and on the next
+// connection sends a short ticket that stands for it. It may never have heard whether the token arrived, so it goes
+// back to the token if the ticket brings no Welcome.
 type brevity struct {
 	brief, ticket bool   // for the next connection
 	offered       string // the token that the ticket stands for

@@ -11,9 +11,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// A composite is a collection whose records are not one table's: see [schema.Source]. It is worked
-// out from the documents of its sources, so it needs no storage and no rule of its own for merging.
-// This file reads one, and lower.go writes to one.
+// A composite is a collection that is computed from other collections when it is read, such as the union of two: see
+// [schema.Source]. So it needs no storage, and no merge rule of its own. This file reads a composite, and lower.go
+// writes to one.
 type composite struct {
 	name    string
 	kind    schema.SourceKind

@@ -6,9 +6,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// A create usually sets only the fields that it is given, and the others read as their defaults.
-// Behind a lens that is not enough. If version 2 changes a default from 1 to 5, a record without a
-// cell must go on reading 1, so a record that version 2 creates has to say 5.
+// A create usually sets only the fields that it is given, and the others read as their defaults. That is not enough
+// for a field that a lens produces. Suppose that version 2 changes a default from 1 to 5. An older record with no
+// cell for the field must go on reading 1, so a create at version 2 has to write the 5 explicitly.
 
 // fills reports whether a create that leaves s out has to write its default, or null.
 func (s *slot) fills() bool {

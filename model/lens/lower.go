@@ -14,9 +14,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// Some ops name what is not stored as such: an item of an array, or the first item of a list. Their
-// writer lowers them, against the records that it has, to the ops that an older app would have made.
-// So the log, verdicts, conflicts and merging need to know nothing of these forms.
+// A version can show things that are not stored as records of their own, such as an item of an array, or the first
+// item of a list. To lower an op on such a thing is to rewrite it as the ops that an older app would have made. The
+// writer does that, using the records that it holds. So the log, verdicts, conflicts and merging see only ordinary
+// ops.
 
 // ErrNeedsRecords is how [Translator.Resolve] refuses an edit that only [Translator.ResolveIn] can take.
 var ErrNeedsRecords = &Error{Invalid, "the edit can only be resolved against the records of its space"}

@@ -94,11 +94,11 @@ func (a *admission) pull(ctx context.Context, shard uint32, space string, work f
 	return l.inTurn(ctx, space, func() error { return l.timed(ctx, work) })
 }
 
-// A lane is a queue for one shard. Groups take turns in it, and so do the spaces of each group, so that
-// a hot depot or crew waits mostly for itself. Nothing in it has a deadline for as long as it moves.
+// A lane is the queue of work for one shard. Groups take turns in it, and so do the spaces of each group, so that a
+// busy group or space mostly delays only itself. Waiting work has no deadline as long as the queue is moving.
 //
-// Were the wait counted, then in a long queue all work would begin just before its deadline. The
-// shard would do it, nobody would take the answer, and the device would send it again.
+// If the wait counted towards a deadline, then in a long queue all work would begin just before it timed out. The
+// shard would do the work, nobody would take the answer, and the device would send it again.
 type lane struct {
 	places rota
 

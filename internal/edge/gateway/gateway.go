@@ -1,8 +1,8 @@
 // Package gateway is the server's end of the device protocol: it admits devices, passes their
 // pushes to the shards, and keeps each one's feed without a gap.
 //
-// A gateway holds nothing that matters. All that it knows of a device came in that device's Hello,
-// so its answer to any trouble is a delay or a closed connection, and never a verdict.
+// A gateway has no durable state. All that it knows of a device came on that device's connection, so it answers any
+// trouble with a delay or by closing the connection, and never by rejecting an edit.
 //
 // An idle connection costs one goroutine. Others are started for as long as there is something to
 // write, a push to decide or a space to catch up on, and what each may hold has a limit.

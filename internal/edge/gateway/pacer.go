@@ -38,13 +38,13 @@ func linger(load space.Load) time.Duration {
 	return wait
 }
 
-// A pacer makes the writes that bring devices nothing but changes.
+// A pacer batches the socket writes that carry only changes to devices.
 //
-// Each edit makes one write that somebody is waiting for, its verdict, and about ten that nobody is.
-// Those are most of a busy node's system calls and packets. One goroutine makes them in rounds, so a
-// round of hundreds costs one wake-up. In a storm, under pressure or above the pacer's rate, devices wait
-// longer for their turns, and all that gathers for one meanwhile shares a write. Anything that a device
-// asked for goes at once, and takes the waiting changes with it.
+// Each edit causes one write that somebody is waiting for, its verdict, and about ten that carry it to other devices.
+// Those ten are most of a busy node's system calls and packets. One goroutine makes them in rounds, so a round of
+// hundreds costs one wake-up. In a storm, when the node is short of CPU, or above the pacer's rate, each device waits
+// longer for its turn, and the changes that gather for it meanwhile share one write. Anything that a device asked for
+// goes at once, and takes the waiting changes with it.
 type pacer struct {
 	writes *rate.Limiter
 	load   func() space.Load

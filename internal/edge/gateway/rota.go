@@ -7,10 +7,10 @@ import (
 	"sync"
 )
 
-// A rota shares a few places among parties, which take turns for as long as they have anybody
-// waiting. A party shares its own turns in the same way among the parties within it, and the
-// innermost serves its waiters in order of arrival. So a party gains no turns by queueing more, and
-// nobody starves: whoever comes later joins each circle at the back.
+// A rota is a semaphore with a hierarchical round-robin queue. For example, groups take turns for its places, the
+// spaces of a group take turns within that group's share, and each space's waiters are served in order of arrival.
+// Each such group or space is a party. A party gains no turns by queueing more, and none starves, because a newcomer
+// joins at the back at every level.
 type rota struct {
 	mu   sync.Mutex
 	free int // places; 0 if anybody waits

@@ -18,12 +18,13 @@ const (
 	offerMethod, redeemMethod = "offer token", "redeem ticket"
 )
 
-// tickets let a device whose connections are too short for its token send only the token's end, which is a part of its
-// signature. The node finds the whole token and checks it as usual, so a ticket grants nothing that its token does not,
-// and ends when that expires or is revoked.
+// tickets serve a device whose connections are too short to carry both its token and any work. The device sends only
+// a ticket: the last bytes of the token, which are part of its signature. The node looks up the whole token and
+// checks it as usual, so a ticket grants nothing that its token does not, and ends when the token expires or is
+// revoked.
 //
-// A device may never hear which node took its token, so that node copies it to one that any node can work out from
-// the ticket. Nothing depends on either copy: a device whose ticket is unknown sends its token again.
+// A device may never hear which node received its token. So that node copies the token to a second node, which any
+// node can compute from the ticket. Both copies may be lost: a device whose ticket is unknown sends its token again.
 type tickets struct {
 	cluster *cluster.Node
 

@@ -15,9 +15,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A replica that needs a state opens a stream to a node that has one, and sends its group and the index that the
-// state must have reached. It is sent a replica.Base, the state in compressed chunks, and an empty message if all
-// that was sound. It answers each chunk once it has taken it in.
+// A replica that is new, damaged or far behind copies the state of another, as in Raft's snapshot transfer. It opens
+// a stream to a node that has the state, and sends its group and the index that the state must have reached. It is
+// sent a replica.Base, the state in compressed chunks, and then an empty message if all of that was sound. It
+// acknowledges each chunk once it has taken it in.
 
 const (
 	// copyWindow is how many chunks may be on their way.

@@ -14,10 +14,10 @@
 //     group's disks are empty, old or damaged. Package replica has the argument.
 //   - Clocks only decide when to try something, never what is true.
 //
-// All that must be right about replication is in package replica, which does no I/O. This package is its host.
-// One goroutine, the loop, gives it what happens and passes on what it asks for: records to one goroutine that
-// writes the log, messages to the network, and tasks to one worker for each group. So neither a slow sync nor a
-// slow state machine holds up a heartbeat.
+// The replication protocol itself is in package replica, which does no I/O. This package is its host. One goroutine,
+// the loop, feeds it events and hands on its output: records to one goroutine that writes the log, messages to the
+// network, and tasks to one worker for each group. So neither a slow sync nor a slow state machine holds up a
+// heartbeat.
 //
 // A guide to the files: form.go founds, joins or widens a cluster, and maps.go keeps its map; loop.go, storage.go and worker.go are those
 // goroutines; applier.go runs a Machine, and copy.go carries its state to another node; routes.go and request.go

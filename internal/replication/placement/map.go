@@ -9,8 +9,9 @@
 // Member ids are never reused. Within that, a group's leader takes the vote from a member that
 // falls silent, and gives it back, without a new map.
 //
-// Replicas move by adding before removing, so a move never leaves fewer voters than Map.Replicas.
-// Every replica weighs the same. Only leaders are spread by traffic.
+// A replica is moved by adding the new one before removing the old, so a move never leaves fewer voters than
+// Map.Replicas. Replicas are spread by their number alone, and leaders by their shards' traffic. Each shard also has
+// a deputy: the member that should lead it while its preferred leader is down.
 package placement
 
 import (

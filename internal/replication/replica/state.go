@@ -8,9 +8,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 )
 
-// Raft's safety rests on the logs alone. A state is only what the log comes to, so a replica whose state is
-// damaged keeps its log and its vote. It serves nobody until it has copied the state of a sound replica,
-// which need not be the leader, since every state holds only what is committed.
+// Raft's safety rests on the logs alone. A replica's state is only the result of applying its log, so a replica whose
+// state is damaged keeps its log and its vote. It answers no read until it has copied the state of a sound replica.
+// That need not be the leader, since every state holds only committed entries.
 
 const (
 	// applyBytes bounds one Apply task, and twice that bounds those that are not yet done.

@@ -2,9 +2,9 @@
 // runs reads, and carries the catalog from the directory into every shard's log. It also restores
 // backups, splits shards and moves records between spaces.
 //
-// It keeps the order that a device made its edits in. Runs go to their shards one stretch at a
-// time, and a stretch is proposed only once all before it are decided. So even a proposal that was
-// given up on, and surfaces later, can only decide edits whose predecessors have their verdicts.
+// It keeps a device's edits in the order in which they were made (P5). Consecutive runs for one shard, called a
+// stretch, go in one proposal, and a stretch is proposed only once all before it are decided. So even if a proposal
+// times out and is applied later, the edits before it already have their verdicts.
 package routing
 
 import (

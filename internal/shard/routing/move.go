@@ -17,9 +17,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A shard cannot call another, so a node carries each [space.Delivery] from one to the other. Usually it is the
-// node whose caller is waiting for it. If that gives up or dies, the next request that the delivery holds up
-// carries it, or else the shard's leader does.
+// A shard cannot call another, so a node carries each [space.Delivery] from one to the other. Usually that is the
+// node whose caller is waiting for the result. If it gives up or dies, the delivery is carried by the next request
+// that is blocked behind it, or else by the shard's leader.
 
 const (
 	// deliveryPoll is how often a node looks for deliveries that nobody is carrying.

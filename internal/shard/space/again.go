@@ -10,9 +10,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// Several people can make one rejected edit again (see [lens.Ticket]), and it must count once. So a space marks each op
-// that has been made again. A mark never expires, since a device may keep its rejected edit for any length of time.
-// When a record moves, a copy of its marks goes with it.
+// Several people can retry one rejected edit (see [lens.Ticket]), and it must take effect only once. So a space marks
+// each op that has been retried, and leaves it out of any later retry. A mark never expires, since a device may keep
+// its rejected edit for any length of time. When a record moves, a copy of its marks goes with it.
 
 // A mark says that an op of a rejected edit has been applied to a record.
 type mark struct {

@@ -17,9 +17,13 @@ type cache struct {
 	byName map[cacheKey]*list.Element
 }
 
-// A cacheKey names a segment by its last position, a page by that of its fold and its last key, and a
-// replayed record by its key. The summary of a change that waits to be sealed has its last position.
-// The filters of a tail have the positions at which it begins and ends. With none of those it names the loose entries.
+// A cacheKey identifies one item in the cache. Which fields it uses depends on the kind of item:
+//
+//   - A segment, or the summary of a change that waits to be sealed: its last position.
+//   - A page: the position of the fold that wrote it, and its last key.
+//   - A replayed record: its key.
+//   - The filters of a tail: the positions at which the tail begins and ends.
+//   - The log's loose entries: none of those.
 type cacheKey struct {
 	loading                    uint64 // of the replica, whose content a restore replaces
 	space                      string

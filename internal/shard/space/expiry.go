@@ -316,9 +316,9 @@ func (e *expiry) announce(record wire.Key) {
 
 const forgottenReason = "the edit is so old that the server cannot tell whether it has had it before"
 
-// forgotten is all that is left of a device's expired launches, however many there were. Each of their
-// edits had seen less than through, and was made no later than made by the device's own clock. So an
-// edit that has seen further, or was made later, is not one of them, whatever that clock says.
+// forgotten summarizes all of a device's expired launches, however many there were, in two bounds. Each of their
+// edits had seen less of the log than the field through, and was made no later than the field made, by the device's
+// own clock. So an edit that passes either bound is not a repeat of one of theirs, even if that clock is wrong.
 type forgotten struct{ through, made uint64 }
 
 func (f *forgotten) append(b []byte) []byte {

@@ -13,17 +13,18 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// Suppose that Ana edits a job offline, and that it moves to another crew's space before her edit arrives. Her
+// Suppose that Ana edits a job offline, and that the job moves to another crew's space before her edit arrives. Her
 // space still numbers and logs the edit, but puts each op on that job into a [Delivery]. The space that now has the
-// job decides it as it would any edit, under her subject. way.go finds that space. If the job leaves it before the
-// edit gets there, it forwards the edit in the same way.
+// job decides those ops as it would any edit of hers. way.go finds that space. If the job leaves it too before the
+// edit gets there, that space forwards the edit in turn.
 //
-// There is one rule: an op follows the first departure of its record that its author had not seen. It does so
-// even if the record has come back, since each move renumbers what the author had seen (see [lens.Renumbering]).
+// Each time that a record leaves a space is called a departure. An op follows the first departure of its record that
+// its author had not seen. It does so even if the record has come back, since each move renumbers what the author had
+// seen (see [lens.Renumbering]).
 //
-// A delivery's parcels are decided one after another, and until the last has been, the space applies none of that
-// writer's later edits. So its edits stay in order (P5), and a verdict means that the edit has been decided where the
-// record now is.
+// A delivery is divided into parcels of consecutive edits, which are decided one after another. Until the last has
+// been decided, the space applies none of that writer's later edits. So the writer's edits stay in order (P5), and a
+// verdict means that the edit has been decided where the record now is.
 
 // maxParcels is how many parcels a delivery has before it takes no further edit. A carrier that fails starts again
 // from the first, so a delivery must be short enough to finish.

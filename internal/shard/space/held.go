@@ -10,10 +10,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// An edit that the rules cannot judge is held. It is rejected, so that it blocks nothing, and kept with its token's
+// An edit that the rules cannot judge is held: it is rejected, so that it blocks nothing, and kept with its token's
 // claims. Whenever the catalog changes, the shard's leader proposes each held edit again, in order, as a new edit of
-// the same device. If the rules then allow it, it is applied. If they refuse it, it stays as any rejected edit does.
-// If they still cannot say, it goes on waiting. Only the first of these takes a place in the log.
+// the same device. If the rules then allow it, it is applied, and takes a place in the log. If they refuse it, it is
+// kept as any rejected edit is. If they still cannot judge it, it stays held. Those two outcomes log nothing.
 
 // RetryLaunch is the launch under which a device's held edits are applied.
 const RetryLaunch = value.MaxSafeInt

@@ -16,9 +16,9 @@ import (
 // last key of its range, so one seek finds the page for a record. A space that has never been folded
 // has no pages.
 //
-// A fold leaves alone the pages that its edits do not touch. So a page is right at every position
-// from the one that it is as of through the header's folded, and an op is yet to be applied to a
-// record exactly when it is later than the record's page.
+// Each page records the position in the log at which it was written. A fold leaves alone the pages that its edits do
+// not touch, so a page is correct at every position from its own through that of the last fold. An op still has to be
+// applied to a record exactly when the op's position is later than that of the record's page.
 
 // pageBytes is about how much a page holds, unpacked. Larger pages pack smaller, but reading one
 // record unpacks a whole page. journal/pages.md has the measurements.

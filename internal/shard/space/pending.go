@@ -15,10 +15,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A live edit writes three keys: its change, its writer's progress and the shard's applied index. To insert each into
-// Pebble at once would cost more than to decide the edit, and compactions would later pay for each again. Raft's log has
-// made the edit durable already. So a shard keeps what it has applied in memory for some seconds, and then writes it back in
-// one batch. By then most of the rows have been overwritten, and a space's many changes share one key.
+// A live edit writes three keys: its change, its writer's progress and the shard's applied index. Inserting each into
+// Pebble at once would cost more than deciding the edit, and compactions would later pay for each key again. Raft's
+// log has already made the edit durable. So a shard keeps the rows that it has written in memory for some seconds, as
+// a write-back cache does, and then writes them to Pebble in one batch. By then most rows have been overwritten, and
+// a space's many changes can share one key.
 //
 // What Pebble holds of a shard is therefore its whole state as of an earlier entry. That is enough for upkeep, and after a
 // crash Raft applies the rest again. Others see the pending rows in one of three ways:

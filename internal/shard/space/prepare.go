@@ -9,9 +9,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// An edit that finds its record without an excerpt costs about twice as much as one that does not. So once the rules read
-// a new field, each shard's leader goes through its spaces, and brings the excerpts before any edit needs them. They
-// are stored on the same terms as those that a batch brings, so this only saves time.
+// Rules read an excerpt of each record (see rules.go). An edit whose record has no excerpt yet costs about twice as
+// much, because the record must first be loaded. So once the rules read a new field, each shard's leader goes through
+// its spaces in the background, and proposes the excerpts before any edit needs them. Apply accepts them under the
+// same conditions as those that come with a batch of edits, so this changes no verdict, and only saves time.
 
 // preparedAtOnce bounds the records, or the spaces, that one step looks at.
 const preparedAtOnce = 512

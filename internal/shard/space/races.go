@@ -9,9 +9,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A rejection matters to other edits in two ways, and the log must show both, since devices see only
-// the log. Whoever deleted a record has to hear of the work that this turned away. And a later edit of
-// the same device may have been made on top of the rejected one, so that its base was never real.
+// A rejected edit affects other edits in two ways, and the log must show both, since devices see only the log. If the
+// edit was rejected because its record was deleted, whoever deleted the record has to be told of the lost work. And
+// the same device may have made a later edit on top of the rejected one, whose base is then a value that the server
+// never had.
 
 // refusal returns the body that holds the place of the edit just decoded, which has been rejected. It
 // is empty unless a delete is to blame.

@@ -158,8 +158,8 @@ func (m *machine) answer(only string, f func(*Reader) ([]byte, error)) (answer [
 
 // A Reader sees one shard at one moment. It is for one goroutine.
 //
-// Its methods, and those of its views, return no errors. After a failure they find nothing, and
-// the read as a whole fails, whatever it made of that.
+// Its methods, and those of its views, return no errors. After a failure they return empty results, and the read as a
+// whole then fails, so that no answer built from those results is used.
 type Reader struct {
 	machine    *machine
 	shard      uint32

@@ -11,10 +11,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// The announcement of an erasure is sealed and folded at once. All that holds the erased values is then in the
+// When a space logs an erasure, its log is sealed and folded at once. The erased values then remain only in the
 // space's history, its pages and its stored conflicts, and each replica rewrites those by itself. The log keeps every
-// position and every other edit, so no cursor and nobody else's history is lost. The store still has the old bytes in
-// its tables until it has compacted them. The header records both steps, so a restart forgets neither.
+// position and every other edit, so cursors stay valid and other records keep their history. The store's tables still
+// hold the old bytes until they have been compacted. The space's header records the progress of both the rewrite and
+// the compaction, so a restart forgets neither.
 
 // compactionsPerDeadline is how often, within [Config.EraseWithin], the store compacts what has been redacted.
 const compactionsPerDeadline = 60

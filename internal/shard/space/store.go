@@ -11,24 +11,28 @@
 // Invariants:
 //
 //   - Every command is idempotent, because a proposal that timed out may still be applied.
-//   - Verdicts and logs depend only on the commands. When a replica folds and trims is its own
-//     affair, and no reader can tell, except by how far back the log goes.
-//   - A replica's applied index cannot outlive its data. The store has no write-ahead log, so the index
-//     reaches the disk only in the same flush as what it stands for. A store that has lost files is
+//   - Verdicts and logs depend only on the commands. Each replica chooses when to fold and trim,
+//     and a reader can tell only by how far back the log goes.
+//   - A replica's applied index is never ahead of its data. The store has no write-ahead log, so the index
+//     reaches the disk only in the same flush as the writes that it covers. A store that has lost files is
 //     therefore either unreadable or visibly behind, and Raft's log or a peer makes up the difference.
 //   - No table of the store has keys of two shards, so damage costs one replica at most.
 //   - Edits are stored as they were written. A lens function runs here only for a rule, on a small excerpt of a record.
 //
-// A guide to the files: machine.go applies the commands of command.go, and decide.go gives verdicts
-// from the index, which index.go stores and state.go holds in memory.
-// log.go, page.go and conflicts.go are the three things that a space
-// keeps; upkeep.go says when to rewrite them, and fold.go does it. reader.go, view.go, tail.go and past.go
-// answer queries, and pull.go and download.go catch devices up. expiry.go drops what is old, and handover.go gives
-// spaces to a new shard. rules.go applies the catalog's rules, and held.go keeps the edits that they cannot judge.
-// move.go moves a record to another space, forward.go sends late edits after it, and delivery.go is what the two share.
-// erase.go erases records and fields, by the one rule in redact.go.
-// pending.go holds applied writes back from the database. keys.go is the format on the disk,
-// tables.go keeps shards apart in it, patrol.go looks for damage, and pace.go slows compactions.
+// A guide to the files:
+//
+//   - Verdicts: machine.go applies the commands of command.go. decide.go gives verdicts from the index, which
+//     index.go stores and state.go holds in memory.
+//   - What a space keeps: log.go, page.go and conflicts.go. upkeep.go says when to rewrite them, fold.go does it, and
+//     expiry.go drops what is old.
+//   - Reading: reader.go, view.go, tail.go and past.go answer queries. pull.go and download.go catch devices up.
+//   - Rules: rules.go applies them, and held.go keeps the edits that they cannot judge.
+//   - Moves: move.go moves a record to another space. forward.go sends late edits after it, way.go finds where it is
+//     now, and delivery.go is what moves and late edits share. handover.go gives whole spaces to a new shard.
+//   - Erasure: erase.go erases records and fields, and redact.go says which values go.
+//   - Storage: pending.go holds applied writes in memory before they go to Pebble. keys.go is the format on the disk,
+//     tables.go keeps shards apart in it, and patrol.go is the checksum scrub.
+//   - Load: pressure.go measures how short of CPU the node is, and pace.go slows compactions.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
 package space

@@ -7,9 +7,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A backlog is validated, applied and sealed within milliseconds, and each of those needs what is in it. To unpack it is
-// most of their cost, so each step leaves the next what it has found. Either is only a short cut: a replica that lacks it
-// unpacks the same bytes to the same result.
+// A backlog arrives compressed, and is validated, applied and sealed within milliseconds. Each of those steps needs
+// its contents, and unpacking them is most of the cost. So validation lends the unpacked edits to Apply, and Apply
+// leaves a summary for sealing. Both are only short cuts: a replica that lacks them unpacks the same bytes to the
+// same result.
 
 // Vetted holds the bodies of the edits that this node is proposing, by their packed form. Devices are steered to
 // their shards' leaders, so the node usually has a replica that is about to apply them. The zero value is ready.

@@ -41,11 +41,16 @@ const (
 // Upkeep is a store's background work: sealing logs, folding them, and trimming their history. What is
 // due follows from the spaces' sizes alone, so it reads no clock, and a test can do it step by step.
 //
-// Folds give way to edits in three steps. In a storm they wait for a longer tail, so a short storm pays
-// for its folds afterwards, and a long one needs half as many. While people are at work, a worker rests
-// after each fold: longer under pressure, and less the longer that tail was. So if edits come faster, tails grow, each edit costs
-// less to fold, and folds get more of the CPU, up to half. If even that is not enough, [Load.FoldLag]
-// has the gateway slow backlogs down. journal/overload.md has the measurements.
+// Folds yield to edits in three ways:
+//
+//   - In a storm, a fold waits for a longer tail. So a short storm pays for its folds afterwards, and a long one
+//     needs half as many.
+//   - While live edits are arriving, a worker pauses after each fold. The pause is longer if the node is short of
+//     CPU, and shorter if the tail was long. So as edits come faster, tails grow, each edit costs less to fold, and
+//     folds get more of the CPU, up to half.
+//   - If folds still fall behind, [Load.FoldLag] has the gateway slow backlogs down.
+//
+// journal/overload.md has the measurements.
 type upkeep struct {
 	config *Config
 	gauge  gauge

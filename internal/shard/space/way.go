@@ -13,13 +13,15 @@ import (
 // Suppose that a job has gone from A to B, C and D by the time that Ana's edit reaches A. A addresses the edit to B.
 // But B and C would only pass it on, at the cost of several commits each, and her later edits would wait for that.
 //
-// So the carrier first finds the way by reads. A record's departures never change, and one read gets all of them from
-// a space, however often the record has been there. The carrier skips a space only if it can see that the space would
-// pass all the edits on together, and renumbers them as the space would have. In any other case the edits stop there,
-// and that space decides them as usual.
+// So the carrier, which is the node that takes the edit from one space to another, first finds the way by reading.
+// Each space logs the record's departures from it. Those never change, and one read returns them all, however often
+// the record has been there. The carrier skips a space only if it can see that the space would pass all the edits on
+// together, and it then renumbers them as the space would have. In any other case the edits stop there, and that
+// space decides them as usual.
 //
 // Two carriers may find different ways, since the job may move between their reads. If each took its own, the edit
-// would be applied twice. So A must first pin the delivery to one way, and keeps the first that it is offered.
+// would be applied twice. So a carrier first proposes its way to A, which records the first that it is offered. That
+// pins the delivery: every carrier must take the recorded way.
 //
 // A skipped space needs to hear only of the children that the edits create, since later edits to those may come
 // through it, and an erasure goes back through it. A [Trail] tells it, in one command.

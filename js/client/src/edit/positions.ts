@@ -1,10 +1,11 @@
 // Which items of a list need a new position, and what it is.
 //
-// An item that nobody has placed, such as one from HTTP or from a version that sees the list as a
-// collection, stands by when it was created, in log order. A device places its own items, with
-// fractional indexes between neighbours whose positions will not change. It places even an append:
-// otherwise a later insertion beside it would have to move it, which could undo another's move.
-// Moving an item that turns out to be deleted or missing is harmless: the server drops that op.
+// An item that has no position, such as one from HTTP or from a version that sees the list as a
+// collection, is ordered by when it was created, in log order. A device gives its own items
+// positions, which are fractional indexes between neighbours whose positions will not change. It
+// does so even for an append: otherwise a later insertion beside the item would have to move it,
+// which could undo somebody else's move. Moving an item that turns out to be deleted or missing is
+// harmless: the server drops that op.
 
 import { generateKeyBetween, generateNKeysBetween } from "fractional-indexing";
 import { bornKey, MAX_OPS } from "../lens/index.js";

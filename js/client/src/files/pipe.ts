@@ -1,6 +1,7 @@
-// A connection for files, apart from the one for edits. It is made when there is a request, and dropped when
-// there has been none for a while. The device keeps only a window of bytes in flight, in either direction, so a
-// photo builds no long queue in front of an edit, and little is lost with a connection.
+// A connection for files, apart from the one for edits. It is made when there is a request, and
+// dropped when there has been none for a while. The device keeps only a window of bytes in flight,
+// in either direction, so an edit never waits long behind a photo, and little must be sent again
+// when a connection drops.
 
 import { messageOf } from "../errors.js";
 import { decodeUtf8, encodeUtf8 } from "../platform.js";

@@ -4,7 +4,8 @@
 // old app, which saw the first address, wrote "14 Elm, Dover, 19901". Its base and its value give the
 // same postcode, so it did not change that part, and the fold writes 19904 back.
 //
-// To reading and pruning, the whole contest is one hop. spec/lenses.md, section 8, has the rules.
+// Reading and pruning both treat a whole contest as a single step of a route. spec/lenses.md,
+// section 8, has the rules.
 
 import { equal } from "../data.js";
 import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";

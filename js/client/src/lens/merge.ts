@@ -1,7 +1,7 @@
 // How a write joins the cells of its record. There are three ways.
 //
 // - Usually it is a plain cell, and replaces what was there.
-// - If its field has a rule, and the last write there was to the very same slot, the two are merged
+// - If its field has a merge rule, and the last write there was to the same slot, the two are merged
 //   at once. That needs no lens, so no amendment can change it, and one cell is kept.
 // - If it meets unseen writes through a lens, it keeps its base and names the contested slots, and
 //   the fold merges them whenever the record is read (contest.ts).

@@ -1,9 +1,10 @@
 // A device shows one copy of a record that moves, and shows that copy with all of its own edits.
 //
-// Suppose that Ana follows two spaces, and that a job moves from one to the other. Each space has its own
-// feed, so the job may arrive on her tablet before it has left, and with or without the edit that she has
-// just sent. The tablet therefore stores the new copy, but withholds it, and asks the server for a barrier.
-// Once that has been passed:
+// Suppose that Ana follows two spaces, and that a job moves from one to the other. Each space has
+// its own feed, so her tablet may get the job in the new space before it has left the old one, and
+// with or without the edit that she has just sent. The tablet therefore stores the new copy, but
+// withholds it from the app, and sends a Sync, which is a barrier. Once the server has answered
+// that:
 //
 // - the old copy has gone, since a barrier waits for any move that is under way;
 // - an edit that had its verdict before the barrier is in the new copy;

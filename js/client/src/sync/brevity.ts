@@ -1,6 +1,7 @@
-// How a device copes with connections that barely outlast their handshake (P13). It offers its token on
-// one, and may never hear whether that arrived. So it tries the ticket on the next, and goes back to the
-// token if the ticket brings no Welcome.
+// How a device copes with connections that barely outlast their handshake (P13). A token may be too
+// long to leave room for anything else on such a connection. So the device sends its token once,
+// and on the next connection sends a short ticket that stands for it. It may never have heard
+// whether the token arrived, so it goes back to the token if the ticket brings no Welcome.
 
 import { TICKET_BYTES, type DeviceFrame, type Hello } from "../wire/frames.js";
 

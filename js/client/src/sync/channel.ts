@@ -1,6 +1,6 @@
-// One connection's bytes, with no socket, clock or disk. It lies under the session, which sees only
-// whole frames. Going up, it cuts pushes into parts and keeps to the window. Coming down, it joins
-// parts, and turns short changes and echoes back into changes.
+// The framing of one connection, with no socket, clock or disk. It lies under the session, which
+// sees only whole frames. Towards the server, it cuts pushes into parts and keeps within the
+// window. From the server, it joins parts, and expands short changes and echoes into full changes.
 
 import { ProtocolError, Writer } from "../wire/codec.js";
 import { CHANGE, decodeFrames, encodeFrames, REMEMBERED_CHANGES } from "../wire/frames.js";

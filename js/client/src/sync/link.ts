@@ -5,8 +5,8 @@
 // is refused for its version, or its token, gives up the lock while it waits, and another carries on.
 //
 // A tab that the browser suspends keeps its locks. The others notice that it no longer answers, and
-// count a takeover in the store. The count is part of the lock's name, so every tab moves to a new
-// lock, the sleeper too when it wakes. Two connections at once do no harm meanwhile.
+// increment a counter in the store. The counter is part of the lock's name, so every tab moves to a
+// new lock, as the suspended tab does when it wakes. Two connections at once do no harm meanwhile.
 
 import { equal } from "../data.js";
 import { messageOf } from "../errors.js";
