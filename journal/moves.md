@@ -118,6 +118,23 @@ Four things took more thought than the shortcut itself.
 
 A way stops early, and the space there finds the rest, after 1,024 moves, 4,096 notes of new children, or 1 MiB of one space's renumberings. It also stops where a move has parted the edits' records.
 
+The runs below were all `--moves --nodes 3 --faults 33 --rate 600`, on seeds 1 to 6, at load averages of 100 to 280 on 32 cores. Most devices end with 2,000 edits pending, and have two minutes to drain.
+
+| Code | |
+|---|---|
+| `bdf6347` | All six passed. Draining took about a minute |
+| `bdf6347`, with `--splits` | All six drained, the slowest in 115 s at a load average of 280. But four then ran out of time reading records' histories. Each such read decoded every conflict of its space, and loaded the record again for each that a move had copied |
+| `cea54f9`, with `--splits` and that mended | All six passed |
+| `810577c` | Five failed a new check, that devices tell of conflicts in moved records: see [below](#a-delete-that-hid-work) |
+
+At `bdf6347` the simulator passed 3,000 seeds with moves, and ten with a death at each step. It caught each of six bugs planted in this design, and the fault suite each of two. The simulator first missed one, a cursor that a skip
+does not renumber, because its only conflict came before any move.
+
+## A delete that hid work
+
+A device stores only that a record was deleted unseen, and reads from the record what that hid. So it stopped telling of it once the record had moved, even to a space that it follows. It now keeps that conflict when the record arrives.
+A device that does not follow the new space cannot go on telling, since it would not hear of a restore. So the checker demands this conflict of the devices that follow the space in which the record ends.
+
 ## Rejected edits that are made again
 
 Several people can make one rejected edit again, and a space marks each such op so that it counts once. The marks stayed behind when the record moved, so a second person could add to a sum again in the new space.

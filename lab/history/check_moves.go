@@ -300,7 +300,7 @@ func (j *journeys) join(f *family) {
 	for i := range f.stays {
 		s := &f.stays[i]
 		slices.SortFunc(s.edits, func(a, b *place) int { return cmp.Compare(a.Position, b.Position) })
-		s.before, count = count, count+uint64(len(s.edits))
+		s.before, count, f.endsIn = count, count+uint64(len(s.edits)), s.space
 	}
 	f.audit, f.moved, f.told = &Audit{Head: count}, true, map[string][]Conflict{}
 	last := map[[2]string]*edit{} // by author and id
@@ -394,10 +394,14 @@ func (r *replay) isOtherCopy(p *place, e *edit) bool {
 	return r.moved && e.Launch != 0 && p.edit != nil && p.edit.Space != e.Space
 }
 
-// hears reports whether a device follows the space in which a conflict came about.
+// hears reports whether a device follows the space in which a conflict came about. A burial holds only until its record
+// is restored, so for that it is the space which has the record in the end.
 func (r *replay) hears(device string, o *collision) bool {
-	a, later := r.authors[device], r.log[max(o.Lost.Position, o.Won.Position)-1]
-	return a.settled != nil && a.settled.Kept != nil && slices.ContainsFunc(r.spaces[later.in].reads, func(rd *read) bool { return rd.Author == device })
+	a, in := r.authors[device], r.log[max(o.Lost.Position, o.Won.Position)-1].in
+	if o.delete && o.Lost.Position < o.Won.Position {
+		in = r.endsIn
+	}
+	return a.settled != nil && a.settled.Kept != nil && slices.ContainsFunc(r.spaces[in].reads, func(rd *read) bool { return rd.Author == device })
 }
 
 // shareReads gives each family the reads of it, and checks that no space shows a record that it does not hold.

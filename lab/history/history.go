@@ -76,8 +76,9 @@ type space struct {
 	bounds   map[int]*bounds // by part
 
 	// moved is set for a family's stays, joined into one space. told then has its conflicts, by who has told of them.
-	moved bool
-	told  map[string][]Conflict
+	moved  bool
+	endsIn string // the space of the last stay
+	told   map[string][]Conflict
 }
 
 type author struct {

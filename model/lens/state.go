@@ -103,6 +103,12 @@ func (s *State) ApplyOp(op *Op, index int, from *Origin, conflicts []Conflict) [
 		r := new(Record)
 		s.translator.Apply(r, op, index, from, nil)
 		s.Put(op.Table, op.ID, r)
+		// A device has kept any other conflict where it came about, but this one is read from the record.
+		for _, c := range op.Carried.Conflicts {
+			if c.Kind == Deletion && r.Deleted && c.Won.Position == r.Deletion.Position {
+				conflicts = append(conflicts, c)
+			}
+		}
 		return conflicts
 	case Forward, Erase:
 		return conflicts

@@ -144,3 +144,20 @@ test("a device hides the old copy in a space that it keeps, but is not following
   await db.synced();
   expect(ids()).toEqual([["x", "y"], []]);
 });
+
+test("a device still tells that a delete hid its work once the record has moved", async () => {
+  const [north, south] = ["north:burial", "south:burial"];
+  const [ana, office] = [await device(5, north, south), await device(5, north, south)];
+  await office.inspections.create({ id: "x", title: "Pump" });
+  await office.photos.create({ id: "p", inspection_id: "x", url: "1" });
+  await office.db.synced();
+  office.db.disconnect();
+  await office.photos.delete("p");
+  await ana.db.synced();
+  await ana.photos.update("p", { caption: "Rust" });
+  await ana.db.synced();
+  office.db.connect();
+  await office.inspections.move("x", south);
+  await ana.db.synced();
+  expect(ana.db.conflicts).toMatchObject([{ space: south, id: "p" }]);
+});

@@ -1,5 +1,6 @@
 // Ops, cells and records, and what a reader gets from them.
 
+import type { Conflict } from "./conflict.js";
 import type { Slot, Value } from "./catalog.js";
 import type { Diff } from "./diff.js";
 
@@ -83,6 +84,8 @@ export interface Op {
   refused?: Op[];
   /** In an op of kind ARRIVE, the record. */
   carried?: StoredRecord;
+  /** If that record is deleted, the conflict that stands for the work which its delete hid. */
+  deletions?: Conflict[];
 }
 
 /** Says which edit made a write. */

@@ -168,6 +168,7 @@ export class Translator {
    * slot the op sets directly or through lenses. It runs no lens.
    */
   apply(record: StoredRecord, op: Op, index: number, from: Origin, conflicts?: Conflict[]): void {
+    if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
     const { cells } = record;
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;

@@ -137,7 +137,13 @@ function readOp(r: Reader): Op {
   const [kind, table, id, follows] = [r.number() as OpKind, r.number(), r.text(), readFollows(r)];
   if (kind < CREATE || kind > ERASE) throw new ProtocolError(`no op has kind ${kind}`);
   const op: Op = { kind, table, id, sets: r.list(readSet) };
-  if (kind === ARRIVE) [op.carried] = [decodeRecord(r.bytes()), r.bytes()]; // its conflicts are for the server
+  if (kind === ARRIVE) {
+    const [record, conflicts] = [decodeRecord(r.bytes()), new Reader(r.bytes())];
+    const isItsDelete = (c: Conflict) =>
+      c.kind === DELETION && c.won.position === record.deletion?.position;
+    op.carried = record;
+    if (record.deleted) op.deletions = conflicts.list(readConflict).filter(isItsDelete);
+  }
   return follows.length > 0 ? { ...op, follows } : op;
 }
 
