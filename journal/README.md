@@ -15,6 +15,10 @@ Each entry describes the system as it was when the entry was written. One that a
 | the fleet | [The load generator](../docs/fleet.md), which simulates Fernhollow's 180,000 devices |
 | the storm | Its main scenario: 60,000 devices return within two minutes, with 57 million edits |
 | live edit, ack | An edit that a connected device makes, and the verdict that acknowledges it |
+| seal | To pack the newest entries of a space's log into a compressed *segment* |
+| Pebble, memtable, flush, compaction | The key-value store on each node; its buffer in memory; writing that buffer to a file; and merging those files |
+| the old server | The server at `073fe4a`, which later work is measured against |
+| a quiet machine, a busy one | A machine that ran only the measurement, and one that was shared with other heavy work |
 | violation | A broken promise, as a checker reports it |
 | fold | In entries about the server, writing the log into records. In entries about lenses, replaying a record's cells to read it |
 
@@ -38,7 +42,7 @@ Each entry describes the system as it was when the entry was written. One that a
 
 | | The question |
 |---|---|
-| [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? |
+| [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? *Partly replaced.* |
 | [Pages](pages.md) | How can a device catch up without the server opening a single record? |
 | [Expiry](expiry.md) | What may a server forget, when a device can come back after any time? |
 | [Rules](rules.md) | How can a rule read a record, in a shard that reads none? |
@@ -48,11 +52,11 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Files](files.md) | How does a photo resume on any node, stay out of the way of edits, and get collected safely? |
 | [The sink](sink.md) | How can SQL tables equal a version's view of 18,000 spaces, through amendments, splits and restores? |
 | [When to fold](when-to-fold.md) | When should the work that apply puts off be done? *Replaced by [pages](pages.md).* |
-| [Overload](overload.md) | What gives way, when more arrives than a node can take? |
-| [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and which work need not be done on every replica? |
+| [Overload](overload.md) | What gives way, when more arrives than a node can take? *Partly replaced by [pressure](pressure.md).* |
+| [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and why do followers fold less often than their leader? |
 | [An index of few keys](index-blocks.md) | Why did compactions cost so much, when most bytes were at rest? |
-| [CPU on real machines](cache-misses.md) | What did the profiles of twelve nodes show, and which work could be removed? |
-| [Live edits](live-edits.md) | How did a live edit come to need less of Pebble, the collector and the kernel? |
+| [CPU on real machines](cache-misses.md) | What did the profiles of twelve nodes show, and which work could be removed? *Partly replaced.* |
+| [Live edits](live-edits.md) | How was the CPU for a live edit halved, and why does a shard hold its writes in memory? |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? *Partly replaced.* |
 | [Sweeps](sweeps.md) | In what order should spaces be folded? *Partly replaced.* |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
@@ -64,7 +68,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Containment](containment.md) | How can what one token costs be bounded everywhere, and not attack by attack? |
 | [Fairness](fairness.md) | Who waits when one crew or depot brings far more than the others on its shard? |
 | [A hot crew](hot-crew.md) | Why did 150 devices in one space take half a minute to catch up? *Replaced by [pages](pages.md).* |
-| [The link](link.md) | How does a device sync when every connection is cut after five seconds? |
+| [The link](link.md) | How does a device sync when every connection is cut after a few seconds, and why does it send a ticket in place of its token? |
 | [Compression](compression.md) | Why was compressing each WebSocket message not enough? *Replaced by [the link](link.md).* |
 | [The console](console.md) | How does a binary built with Go alone serve a web app? |
 
@@ -93,7 +97,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | | The question |
 |---|---|
 | [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? *Partly replaced.* |
-| [Fifty thousand records on a tablet](device-index.md) | How can a large store open and answer without freezing the screen? |
+| [Fifty thousand records on a tablet](device-index.md) | How can a large store open and answer without freezing the screen? *Partly replaced.* |
 | [A list of every record](long-results.md) | How can a synchronous query return 50,000 records within 100 ms? |
 | [The size of the SDK's core](sdk-size.md) | Could it have stayed under 60 KB? |
 | [Saving a form](forms.md) | How does an edit know what its author had seen, given only a copy of the record? |

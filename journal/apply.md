@@ -1,5 +1,7 @@
 # Apply appends, and a fold pays later
 
+> **Partly replaced.** Apply still appends. But a fold now writes [pages](pages.md), the index of ids is [packed into blocks](index-blocks.md), and Apply's writes are [held in memory](live-edits.md) for some seconds.
+
 ## The problem
 
 A storm brings 57 million edits in two minutes, on top of 40,000 live edits a second: about 515,000 a

@@ -74,19 +74,19 @@ heard, and no choice is right for every app. So the app writes both, in one edit
 
 ### A second pass
 
-Two more things came of the ten changes that were not Yes. We also read Mihon's migrations 1 to 14 and OpenTracks' 23 to 38, where the commonest change that we lacked was the same: an `UPDATE` of a field that exists.
+We went back to the ten changes that we could not fully express, and added two features. We also read Mihon's migrations 1 to 14 and OpenTracks' 23 to 38, where the commonest change that we lacked was the same: an `UPDATE` of a field that exists.
 
 **`alter` with `from`** recomputes such a field. It compiles to a formula and a convert, so devices needed no new code. The question was what an old app's write means after a new app has written the field.
 It could be put through the formula again, but then a formula over other records would hide both writes. So the first write from the new side ends the formula, and from then on no write is hidden.
 
-**`join`** lets a formula read the records that hold one of this record's values. It is the operand for children with one more member, `key`. On one collection it also numbers records within a group, and hides duplicates.
+**`join`** lets a formula read the records that hold one of this record's values. It is implemented as the existing way to read a record's children, but matching on a field in place of the record's id. On one collection it also numbers records within a group, and hides duplicates.
 
 | Changes that are more than the plain five | Yes before | Yes now | Partly | No |
 |---|---|---|---|---|
 | Tasks.org, AntennaPod and NewPipe: 23 | 13 | **15, or 65%** | 6 | 2 |
 | Mihon and OpenTracks: 12 | 6 | **8, or 67%** | 3 | 1 |
 
-These were judged by reading, and the language was changed after we had read them, so neither is a blind test. The first row adds to the earlier count by kind. Its join is only Partly, since the old field goes.
+These were judged by reading, and the language was changed after we had read them, so neither is a blind test. For the first row we adjusted the earlier count by the kind of each change. The one join among them counts only as Partly, since that migration also drops the old field.
 OpenTracks' three are a random UUID, and two changes that look at a track's neighbouring points, for which a join's cost grows with the square of the track. Its No needs the device's time zone.
 
 Five of the first row's six Partly need a write to travel back to an old field. Where one record stands for one other, that could be as sound as a list that shows its first item. But the

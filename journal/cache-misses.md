@@ -1,6 +1,6 @@
 # CPU for each edit, on real machines
 
-> **Partly replaced.** Applied edits [are now held back](live-edits.md) from the store.
+> **Partly replaced.** A shard now [holds its writes in memory](live-edits.md) before it stores them, and the decoder that is described here has been removed.
 
 ## The problem
 

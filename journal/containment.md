@@ -82,7 +82,7 @@ are priced at 0.33 ms, because honest writers pay the same. A merge that clashes
 Then we ran every attack three times at `3e32927`, on a quiet machine, four at a time with eight cores each. Four attacks missed. We changed these things, and ran those four again at `b7a0cb4`:
 
 - A read of one record built every conflict in its tail and threw them away, and a page of conflicts read the record again for each one. Both were waste.
-- A read that only merged never used memory, so it was never found to be heavy, and a subject could run many at once.
+- A subject may run one heavy read at a time, but a read counted as heavy only by the memory that it used. One that only merged used none, so a subject could run many at once.
 - While both of a node's cores are busy, Go looks at the network only every 10 ms. A heavy read, and any replay of merges, now sleeps briefly every 2 ms. Our first version slept for 1 µs, which is over before the scheduler looks for other work (reasoned).
 - A subject's large moves, and its downloads of large records, are now spaced out.
 
@@ -111,4 +111,4 @@ Then we ran every attack three times at `3e32927`, on a quiet machine, four at a
 `amplified` is the audit's other attack, one edit of 4,096 ops on a value of 1 MB.
 
 **`moves` got worse, and `followers` did not improve.** Between the two runs the index was packed into blocks, and a profile showed that finishing a move now decoded a block for each of its 4,000 records. It now looks them all up in one pass. We have not timed that on a quiet machine.
-The slow acks of `followers` all fall in the second in which its 3,000 devices connect. We have not found what they wait for, and neither spacing has shown a gain.
+The slow acks of `followers` all fall in the second in which its 3,000 devices connect. We have not found what they wait for, and spacing out moves and downloads has shown no gain in either attack.

@@ -1,6 +1,6 @@
 # A core without I/O
 
-> **Partly replaced.** A live edit [has since reached half](live-edits.md) of the old cost.
+> **Measured on earlier code.** The design stands, but a live edit's CPU [has since fallen](live-edits.md) to half of the old server's.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Fifty thousand records on a tablet
 
+> **Partly replaced.** A query with a long result now [returns before its records are decoded](long-results.md).
+
 **The problem.** With 50,000 records in Chromium, a new user's first download took 17.7 s and froze the page for 4.9 s, and a cold start
 took 2.6 s. The targets are a third of those times, and no block of the main thread over 100 ms. Reads have to stay synchronous.
 

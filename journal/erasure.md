@@ -46,7 +46,7 @@ Nothing said any longer whose they were: each had been replaced, or was the copy
 Each note, called a mention, is one key of about 100 bytes with a position, a hash, a slot and a record. It stays until that record or field is erased, even if the file is collected.
 Trimming now unpacks each entry that it drops, in the background. The options were reasoned, and that cost was not measured.
 
-Three cases were left, in which the log had never said whose a file was, or had said only half of it. Reading the code found a fourth. In each, Apply now stores what the erasure will need, just before the last other trace goes:
+Three cases were left, in which the log had never said which record a file belonged to, or had not said whose child that record was. Reading the code found a fourth. In each, Apply now stores what the erasure will need, just before the last other trace goes:
 
 | The file was named by | What is stored, and when |
 |---|---|

@@ -31,7 +31,7 @@ With connections cut after 5 s and then 2 s of nothing, at 128 kbit and 600 ms, 
 
 ### A shorter queue
 
-To get nearer to "never", we tried a queue of 20 ms, and then others. `npm run bench-links -w client` measures them, and the lab's link now has jitter. Each cell is how much a photo added to the median verdict, and the share of the link that it used. Each is one run, on a very busy machine.
+A photo should never delay an edit. To get nearer to that, we tried a queue of 20 ms, and then others. `npm run bench-links -w client` measures them, and the lab's link now has jitter. Each cell is how much a photo added to the median verdict, and the share of the link that it used. Each is one run, on a very busy machine.
 
 | Link | 50 ms | 20 ms, in small pieces | Probe, then 90% of the speed | **10 ms and six times the jitter** |
 |---|---|---|---|---|

@@ -1,5 +1,7 @@
 # An index of few keys
 
+**Decision.** A space's index of record ids is stored in blocks of a few hundred entries, and not as one key for each record.
+
 ## The problem
 
 Each record had one key in the store, which said whether it was deleted and what its parent was. A node of the full fleet held 22 million of them.
@@ -8,7 +10,7 @@ In the storm on twelve real nodes, flushes and compactions took 9.6% of the CPU.
 Pebble's events on a local node showed which keys. To compact 3 MB of a shard's index took 90 ms, as long as 33 MB of its pages. And it happened after every few flushes, for two reasons:
 
 - Ids are random, and every space gets new ones, so each flush overlaps the whole index.
-- The index shared its tables with the loose entries of the logs. Sealing deletes those, and Pebble compacts a table that has many deletions.
+- The index shared Pebble's files, or *tables*, with the newest entries of the spaces' logs. Sealing packs those entries and deletes them, and Pebble compacts a table that has many deletions.
 
 ## The options
 
@@ -23,7 +25,7 @@ Only the last was built.
 | Upkeep packs it under a lock that Apply also takes | Acks would wait for a background goroutine that had lost its core, or was reading the disk |
 | **Apply writes rows that it never writes again, and a fold packs them into blocks** | Chosen |
 
-A row's key ends with the next position of the log. So a fold can delete every row of a position that it has seen, while Apply goes on writing, and neither needs a lock.
+When a record is created or deleted, Apply writes a row whose key ends with the next position of the space's log. It never writes that key again once the log has passed that position. So a fold can pack such rows into blocks and delete them while Apply goes on writing, and neither needs a lock.
 The index of children is in the same blocks, so an app with many list items gains as much.
 
 ## What it changed

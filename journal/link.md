@@ -74,7 +74,7 @@ The comparison uses 100. An earlier prototype, through another proxy, had measur
 A connection of 2 s with a round trip of 600 ms spends 1.8 s on TCP, the WebSocket, and one request with its answer. At 32 kbit, the rest is 800 bytes for both directions, of which the WebSocket's own handshake takes about 330.
 Such a device got no edit through in 1,000 s. A token alone is 300 to 1,200 bytes, and the smallest part was 1,024.
 
-| For the token | |
+| Ways to avoid sending the token on each connection | |
 |---|---|
 | Send Hello in the WebSocket's request | The answer comes a round trip sooner, but a push still cannot leave until the socket is open. Tokens would reach proxies' logs |
 | A ticket that the server seals, as in TLS | It must hold the claims, so it is no shorter than the token. And the device must hear it, on a connection that has carried the token |
@@ -102,12 +102,12 @@ Each row is one run of a shortened storm on a busy machine, with about 1,570 liv
 | A burst to such a device starts from 4 KiB | 11 to 14 KB | 428 ms | 10.5 s |
 | The base delay leaves out a message's own sending time, and the window doubles only on long links | 7 to 10 KB | 354 ms | 10.6 s |
 
-The second row disappointed us. The window had measured its base delay with a part that was a quarter of itself, so a larger window hid a longer queue. That is also why a smaller first window alone had not helped before.
+The second row disappointed us. The window estimates the queue as the present delay minus the *base delay*, which is the least that it has seen. But the base delay included the time to send one part, and a part is a quarter of the window. So a larger window hid a longer queue. That is also why a smaller first window alone had not helped before.
 The slowest acks are now those of devices that are being [steered](steering.md) to another node, which takes three round trips.
 
 ## What is left
 
-- Below [the floor](../docs/limits.md#the-shortest-connection) a device makes no progress. Near it, a connection often sends again what the one before delivered, since it hears how much arrived only as it ends.
+- If connections are shorter than [the stated minimum](../docs/limits.md#the-shortest-connection), a device makes no progress. Near that minimum, a connection often sends again what the one before delivered, since it hears how much arrived only as it ends.
 - A device keeps unfinished frames and its unechoed runs in memory. If the app is killed, it downloads that one frame again, and may be sent its last few runs back.
 - A device's own small edits come back if they have been packed into a segment, or folded into pages, before its feed reaches them.
 - Chromium does not let us choose the size of TLS records. With TLS it took 25 s and sent 1.3 times a steady link's bytes.

@@ -1,8 +1,11 @@
-# What a live edit costs, the second time
+# Halving the CPU for a live edit
+
+**Decision.** A shard holds its writes in memory, and gives them to Pebble in one batch every 10 s. With cheaper delivery, fewer garbage collections and huge pages, that
+brought a live edit to half of the old server's CPU. [The first attempt](cache-misses.md) had not been enough.
 
 ## The problem
 
-A live edit cost 0.65 of what it did at `073fe4a`, and the target is half. On [twelve nodes](twelve-nodes.md) an ordinary day used all of the CPU, and each garbage collection stalled acks.
+A live edit took 0.65 of the CPU that it took on the old server, `073fe4a`, and the target is half. On [twelve nodes](twelve-nodes.md) an ordinary day used all of the CPU, and each garbage collection stalled acks.
 We began from two profiles of `4dc4246`: one of a real node on an ordinary day, and one of `lab/bench/node live`.
 
 | Share of the process's CPU | Real node | Benchmark |
@@ -27,20 +30,22 @@ took 6 µs, nearly all of it cache misses, and compactions then paid for each ke
 | Keep the shard's batch open until somebody reads | Reasoned [before](cache-misses.md): in a storm a device reads every 20 ms, so nothing would gather |
 | **Keep the shard's writes in memory, and let readers see them there** | [Built](../internal/shard/space/pending.go) |
 
-A shard writes back every 10 s, in one sorted batch. A row that was written twice goes once, and a space's small changes share a key. Pebble always holds the whole shard as of some entry, so a crash
-needs no new reasoning. What made it work is that nearly every read is of one space. Such a read copies that space's pending rows into an indexed batch, and Pebble merges the two. No code that reads had to change, but for splitting a value into its changes.
+A shard writes back every 10 s, in one sorted batch. A row that was written twice is stored only once, and a space's small changes share a key. Pebble always holds the whole shard as of some entry of Raft's log, so after a crash
+the replica applies the later entries again, just as it did before.
+
+This works because nearly every read is of one space. Such a read copies that space's pending rows into one of Pebble's indexed batches, and Pebble merges that with what it has stored. The code that reads needed only one change: one key may now hold several of a space's changes.
 
 In the benchmark's profile, inserts fell from 9% to 0.5%, and all of applying from 18% to 9%. A flush has about a fifth as many keys from live edits (reasoned).
 
 Two things that we had not foreseen:
 
-- The first version wrote back for any named read, and the fleet's own checker reads logs all the time. We counted the causes, and two write-backs in three were for reads. A read can now say that it looks at one space.
-- A test expected a backlog to be folded by the time that another device asked for it. With few live edits there is nothing to gain by waiting, so a seal then forces the write-back.
+- The first version wrote the pending rows back before any read other than a device's, and the fleet's own checker reads logs all the time. We counted the causes, and two write-backs in three were for reads. A read can now say that it looks at one space.
+- A test expected a backlog to be folded by the time that another device asked for it. It was not, because sealing and folding see only what has been written back. With few live edits there is nothing to gain by waiting, so a shard then writes back as soon as a seal is due.
 
 ## Delivery
 
-- **The author's echo now rides with its verdict.** A change went to the node's own hub through a stream and a goroutine, which usually ran after the verdict had been written. The replica now calls the hub. That should save one write in fifteen, though we did not count them.
-- **Prefetching.** The hub asks the processor for all of a space's connections before it touches the first, and the pacer asks for the next while it writes to this one. Publishing fell from 3.5% of the profile to 1.4%. Our first
+- **The author's copy of the change now shares a socket write with its verdict.** The *hub* is the part of a node that hands changes to its devices. A change reached the node's own hub through a stream and a goroutine, which usually ran after the verdict had been written. The replica now calls the hub directly. That should save one write in fifteen, though we did not count them.
+- **Prefetching.** The hub has the processor load all of a space's connections into its cache before it touches the first. The pacer, which makes the socket writes, loads the next connection while it writes to the present one. Publishing fell from 3.5% of the profile to 1.4%. Our first
   version took the addresses of fields, and so waited for memory anyway: Go checks a pointer for nil by reading through it.
 - **Goroutines that decide pushes are used again.** Growing a new one's stack was 2% of the profile.
 
@@ -63,7 +68,7 @@ The rest was pointers. Of 1.7 million objects, 570,000 were the ids of list item
 
 The node also used 3 GB of its 16. It now [lets the heap grow](../internal/ops/cli/memory.go) to five times what is live, within half of its memory and half of what the machine has available.
 That had a cost that we did not expect: an idle connection with TLS held 26.5 KB and not 22.5, because its objects were scattered among more garbage. A heap under 256 MiB therefore keeps Go's default.
-A large node still pays that sixth. We have not timed a collection on a real node since these changes.
+On a large node, an idle connection still takes that sixth more. We have not timed a collection on a real node since these changes.
 
 ## Huge pages
 
@@ -95,7 +100,7 @@ With everything on this page, `15b407d` and the old server were timed in turn on
 | `073fe4a`, with the benchmark added | 1,159, 1,152, 1,137 | 16 to 22 | 1,012 to 1,016 |
 | `15b407d` | 563, 552, 604 | 27 to 32 | 23 to 28 |
 
-That is 0.49 at the median, so **the target of half is met, but one run of three missed it**. The aim of 1.5 times the floor is far off: writes to devices alone are over a third of what is left. Changes are not held for 50 ms by default,
+That is 0.49 at the median, so **the target of half is met, but one run of three missed it**. The further aim, of 1.5 times an estimated floor of 220 to 244 µs, is far off: writes to devices alone are over a third of what is left. Changes are not held for 50 ms by default,
 since the gain is small beside what it adds to delivery.
 
 ## After a restart

@@ -1,7 +1,7 @@
 # A list of every record
 
 **The problem.** With 50,000 records, no block of the main thread may pass 100 ms. A `list` with no limit took 470 to 760 ms, and the return from two weeks away
-took up to 135 ms on SQLite. A profile of the list gave 400 ms to making documents, at 8 µs each, and 60 ms to the sort. No tuning makes that a fifth of what it is, and `list` must stay synchronous.
+took up to 135 ms on SQLite. A profile of the list gave 400 ms to making *documents*, the objects that the app reads, at 8 µs each, and 60 ms to the sort. No tuning makes that a fifth of what it is, and `list` must stay synchronous.
 
 ## The options
 
@@ -12,11 +12,11 @@ took up to 135 ms on SQLite. A profile of the list gave 400 ms to making documen
 | Return a Proxy | It is free to make, but `structuredClone` and `postMessage` refuse one, so an app would break when its data grew | Reasoned |
 | **Return a real array whose items are getters** | 46 ms to make with `Object.defineProperty`, and 32 ms with `__defineGetter__` on a filled array. A pass over it costs 8 ms | Measured, and chosen |
 
-[An earlier entry](device-index.md#what-else-was-considered) rejected a lazy array because each would have to keep the lenses, edits and chunks of its moment. It need not, if the moment
-lasts until the array is full. The rest of its documents are made in slices, and a commit waits for that before it changes the rows. A change that cannot wait, such as the user's own edit or another tab's commit,
+[An earlier entry](device-index.md#what-else-was-considered) rejected a lazy array because each would have to keep the lenses, edits and chunks of its moment. That is not needed if the store
+does not change until the array is full. So the array's remaining documents are made in the background, a few milliseconds at a time, and a commit waits for that before it changes the rows. A change that cannot wait, such as the user's own edit or another tab's commit,
 finishes the work on the spot. So the worst case is the old block, in the half second after such a list.
 
-The getters leave no time for a sort of 60 ms. So the matches are sorted by a quicksort that divides only the stretch which holds the item that is wanted. Live queries now use it too, in place of sorted runs and one long merge.
+Making the getters leaves no time, within the 100 ms, for a sort of 60 ms. So the matches are sorted by a quicksort that divides only the stretch which holds the item that is wanted. Live queries now use it too, in place of sorted runs and one long merge.
 
 A getter cannot leave out a record that turns out to be damaged, so all checksums must be known first. That took 16 ms within the list, and is now done in slices at every launch. **It makes a cold open
 slower,** by about 30 to 50 ms of CPU on a busy machine, and by an unmeasured amount on Hermes. In return, damage is found while the device may still be online.

@@ -153,7 +153,7 @@ The rule also serves people who cut and paste. And it ends a second silent case:
 ## Conflicts that were none
 
 The same audit counted up to 282 conflicts in a run for writes that had merged. In a run of 7,863 edits we found 46, all of them copies of the conflicts of three writes. Each of those writes had met
-many others that were waiting to merge. Each of its conflicts held its own copy of all those cells, so the cost was quadratic. The allowance ran out, and a conflict with no cells is always shown.
+many others that were waiting to merge. Each of its conflicts held its own copy of all those cells, so the cost was quadratic. A write may store only so many bytes of conflicts, which is its *allowance*. That ran out, so the later conflicts were stored without the cells that could show them to have merged. Such a conflict is always shown.
 
 A larger allowance would let one tiny op store 100 KB. To tell only the last author would break P12 if an amendment undid the merge. So the first conflict now holds the cells once, marks the
 other losers among them, and is expanded when it is read. That also stores less than before.
@@ -166,7 +166,7 @@ Two cases must stay, and [the promises](../docs/promises.md#what-is-not-promised
 
 We found one more by using the product. Three old apps each correct a different part of an address, and a new app then overwrites one of those parts. All three were told that they had lost, since the test was whether the *address* had been kept.
 A conflict is now also hidden if the loser's own change still stands, which means that to make it again would change nothing. Our first version of that broke the law that no part is lost in silence, at its
-fourteenth seed. A backlog reports a conflict only at its first write that fails to keep the slot, and the needless conflict had been covering for a later write of the backlog that did take the bystander's part. Both rules now use the same test.
+fourteenth seed. A backlog reports a conflict only at its first write that fails to keep the slot. If that write spared another author's part, we now hid its conflict. A later write of the backlog could then overwrite that part, and its conflict was hidden as a repeat. Both rules now use the same test.
 
 The fault suite then found a conflict that was wrongly hidden, one of 76,597. To find what a plain cell had changed, we folded the context as far as that cell. But the cells that were its neighbours then may since have been pruned, so
 the result was not the record of that time. That test now applies only to a cell which sets everything that the winner reads, such as a whole address.

@@ -48,7 +48,16 @@ the old keys would have put each item that is added later, in a quieter space, i
 
 ## Why it is right
 
-Each command is applied atomically, in its shard's order. Any command may be repeated, or arrive late.
+Each command is applied atomically, in its shard's order. Any command may be repeated, or arrive late. The argument uses these words:
+
+| Word | Meaning |
+|---|---|
+| Begin, Finish | The old space's two commands: one freezes the record, and the other drops it |
+| departure | One occasion on which a record left a space |
+| delivery | The ops of one run that a space must forward. It is divided into *parcels* of consecutive edits |
+| carrier | A node that takes a delivery from one space to another. Several may try at once |
+| way | The spaces through which a record has moved since the edit's author last saw it |
+| pin | To record, in the old space, the one space to which a delivery must be taken |
 
 **A record ends in exactly one space.** Call a move by the position *n* of its Begin in the old space A.
 
@@ -85,7 +94,7 @@ and in the fault suite a record moves dozens of times while an edit waits. In st
 
 | Option | `fleet faults --moves`, or why it was not built |
 |---|---|
-| Side by side | Drains, but breaks P5 after a single reassignment |
+| Forward the edits to different records in parallel ("side by side") | Drains, but breaks P5 after a single reassignment |
 | Strictly in order, through every space | Never drained: 1,048 and 2,079 edits were left on one device |
 | In order until an edit is passed on a second time, and then side by side | We shipped this for a while. It broke P5 after two moves, and seed 2 was left with over 1,200 edits in three runs, the last at `4dc4246` |
 | Each space learns a shortcut from the first edit that goes the whole way | Reasoned. That first edit is still slow, and in the suite nearly every edit follows another departure. A new child cannot use its parent's shortcut |
@@ -111,7 +120,7 @@ Four things took more thought than the shortcut itself.
 - **New children.** A device that follows a space in between can edit, through that space, a photo that it created through the first. So each skipped space must know where the photo went, and erasure needs that too.
   An edit that creates children therefore takes one more commit in each distinct space that it skips, all at once.
 - **Backups.** Neither that commit nor the pin takes a place in a log. A backup could hold the old space from before the pin, and the new one from after the edit. After a restore the edit would be pinned afresh, and could be applied twice.
-  So a space counts such steps, and others note that count as they do a position.
+  So each space counts such steps, and other spaces note the last count that they have heard, which lets [a backup](#backups) find a copy that was taken too early.
 - **A part that is rejected.** An edit on top of a rejected one loses its base. The space that rejected a part used to lie on the way of the next edit, and now may not. So the old space notes it.
 - **The reads were the larger cost.** We had taken a read to be much cheaper than a commit. At a load average of 99 on 32 cores, a linearizable read took 6.5 ms and a commit 9 ms, and each parcel needed nearly three reads.
   The way needs no fresh answer, so any replica that keeps up now gives it, in 0.5 to 1 ms. A node without that replica still pays a round trip for each read, which we have not measured.
@@ -133,8 +142,9 @@ does not renumber, because its only conflict came before any move.
 
 ## A delete that hid work
 
-A device stores only that a record was deleted unseen, and reads from the record what that hid. So it stopped telling of it once the record had moved, even to a space that it follows. It now keeps that conflict when the record arrives.
-A device that does not follow the new space cannot go on telling, since it would not hear of a restore. So the checker demands this conflict of the devices that follow the space in which the record ends.
+Suppose that Bo deletes a record without having seen Ana's edit to it. A device stores only the delete, and works out from the deleted record which edits that hid. So once the record had moved away, the device stopped reporting
+the conflict, even if it followed the new space. It now keeps that conflict when the record arrives. A device that does not follow the new space cannot go on reporting it, since it would not hear of a restore. So the checker
+demands this conflict only of the devices that follow the space in which the record ends.
 
 ## Rejected edits that are made again
 
@@ -151,7 +161,7 @@ for the moved root among a record's ancestors would have needed no rows, but rej
 Our first rule was too strict, as the fault suite showed five times in 92,000 forwarded edits. Two devices may create the same child, and the first copy may have left by any of its parent's departures.
 
 It was also too lax from the second space on, where it trusted every record that had ever come from the space before. A late edit could so overwrite a child that the second crew had sent on earlier.
-We found that while writing down when a space may be skipped, and a test then showed it. An edit now has no claim on what left a space before its own records came there.
+We found that while writing down when a space may be skipped, and a test then showed it. A forwarded edit now may not touch a record that left a space before the edit's own records arrived there.
 
 ## Two copies on one device
 
@@ -194,7 +204,7 @@ Three nodes on one machine, over HTTP, with a load average of 47 to 230 from oth
 
 The last was 190 ms and 62 ms while only bytes counted towards a move's size, so cells and conflicts now have a weight. A move is priced by its records, and large ones share one lane on each node.
 With one subject moving the largest trees without pause (`lab/bench/node -attacks none,moves contain`), the others' p99 was 367, 131, 165 and 265 ms in four runs, against 11 to 65 ms with no attack.
-On a quiet machine it is [about 140 ms](containment.md#three-attacks-that-missed). Half of a finish goes on looking for earlier addresses, which is the next thing to cut.
+On a quiet machine it was [about 140 ms](containment.md#three-attacks-that-missed), and in later runs [up to 499](containment.md#tiny-merges-and-a-second-full-run). Half of a finish goes on looking for earlier addresses, which is the next thing to cut.
 
 ## What the tests found
 

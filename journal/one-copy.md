@@ -1,7 +1,9 @@
 # One copy of a moving record
 
-**Decision.** A device withholds a record that arrives while it has another copy, or edits to it, until it has passed a barrier. A barrier waits for any move that is under way.
-And the server takes a launch to have seen its own write to another space only if the later op names it.
+**Decision.** Suppose that a record moves into a space, and that a device already has another copy of it, or edits to it. The device *withholds* the new copy from the app until it has passed a *barrier*: it sends
+a Sync, which the server answers once the device has everything that was acknowledged before, and any move under way has finished.
+
+The server also assumes less. It used to take each launch of an app to have seen all of its own earlier writes. It now assumes that of a write to another space only if the later op names that write.
 
 ## The problem
 
@@ -9,12 +11,12 @@ And the server takes a launch to have seen its own write to another space only i
 
 | Seconds | |
 |---|---|
-| 0.00 | Ticket `t36` has moved from `g5` to `g4`. Device 4 follows both |
+| 0.00 | The audit's records are work tickets. Ticket `t36` has moved from the space `g5` to `g4`. Device 4 follows both |
 | 0.17 | The device still shows the ticket in `g5`, and adds the part `w4n691` there |
 | 0.42 | It shows the ticket in `g4`, without that part, and adds `w4n696` there |
 | Later | The server forwards the first edit, and applies both. The second array replaces the first |
 
-The array had no rule of its own. It merged only through a lens, as the list that it had since become, and such a merge happens only with a write that the author had not seen.
+The ticket's parts were an array with no merge setting, which a later version had turned into a list. Two writes to such an array merge through the lens, but only if the second author had not seen the first write.
 But the server took a launch to have seen all of its own writes. An earlier repair had made an exception for a forwarded write that had lost its base. This write was not forwarded, and had its base.
 
 The same recording had 267 reads in which a device showed a record without its own edits, and the checker excused them as a stated limit. Its 26 other wrong reads of a merged field all lacked that one part.
@@ -29,10 +31,10 @@ It also dropped the edit at its verdict, which can come before the new space's c
 |---|---|
 | Give each record an identity and a count of its moves, and show the latest copy | It picks the copy, but does not say which edits that holds |
 | Also keep in each record the last number of each launch that wrote to it | Exact, and needs no round trip. But every record would pay, whether or not it ever moves. Keeping them only for forwarded edits leaves the others in doubt after a download |
-| Have the verdict say where the edit ended | The doubt is greatest before the verdict |
+| Have the verdict say where the edit ended | The device needs to know before the verdict comes |
 | Hold the new space's feed back until the old one has caught up | One slow shard would stop another's changes |
 | Keep the old copy until the device's edits have drained | Somebody who goes on editing would never see the move |
-| **Withhold the new copy until a barrier** | Chosen. The protocol had barriers already. It costs a round trip, and only on a device that has a reason for doubt |
+| **Withhold the new copy until a barrier** | Chosen. The protocol had barriers already. It costs a round trip, and only on a device that has another copy or edits |
 
 ## The rules
 
@@ -43,17 +45,17 @@ A device withholds the records of one move if another of its spaces has one of t
 | A queued edit to those records | Is it in the new copy? | The device |
 |---|---|---|
 | Had its verdict before the Sync was sent | Yes, since the barrier covers all that was acknowledged | Drops it |
-| Is not in the log of the space that it was sent to | No. That log is level with a time after the arrival, so the edit came later | Shows it on top, until the new space's log has it |
+| Is not in the log of the space that it was sent to | No. The device has that log up to a time after the record arrived, so the edit must be later than the arrival | Shows it on top, until the new space's log has it |
 | Any other | Unknown: it is between the spaces | Withholds the copy until the verdict, and another barrier |
 
-No edit can be made on top of a withheld copy, so the third row cannot go on for ever. The Go client can write to a record that it does not show, and such an edit says that it had seen none of it.
+No edit can be made on top of a withheld copy, so the third row cannot go on for ever. The Go client can write to a record that it does not show, and such an edit says that its author had seen none of the record.
 
-The old copy has gone by then, because **a Sync waits for a move that is under way** in any space that it covers. That also mends P2 for a device that follows only the old space. The first read of a change feed waits likewise. An export did already.
+By the time that the Sync is answered, the old copy has gone, because **a Sync waits for a move that is under way** in any space that it covers. That also mends P2 for a device that follows only the old space. The first read of a change feed waits likewise. An export did already.
 The alternative was for the new space to take no edit until the old one had finished. No reader would then wait, but each move would need a fourth command, and a second space could be left frozen.
 
 ## The server does not rely on that
 
-A launch has now seen its own earlier write only if both went to the same space, or the later op names it, as it names those of an earlier launch. Any other two meet as two devices' writes do: they merge, or are a conflict.
+The server now takes a launch to have seen its own earlier write in two cases only: both writes went to the same space, or the later op names the earlier, as it already names the writes of earlier launches. Any other two writes are treated as if two devices had made them: they merge, or are a conflict.
 This alone mends the lost item. It also ends a false conflict, between edits through the old space and the new with a restart in between.
 
 ## The checkers
@@ -87,8 +89,8 @@ The recordings of the three earlier reads were not kept, so we cannot show that 
 ## A record that stayed behind
 
 One run with a short log showed a ticket in a space that it had left, on one device, until it came back. The device had been disconnected a tenth of a second into its first downloads, and the ticket moved while it was away.
-A young space has no pages, so its download is only log. If that is trimmed before the device resumes, the server sends pages instead. The TypeScript SDK looked for records that a page removes only where it lay over an earlier page, and so kept
-one that the log had made. It now looks after any log too. A scripted test shows the fault and the repair; that it was this run's cause is reasoned, since the recording has no frames. The Go client did not have the fault.
+A young space has no pages, so its download is only log. If that is trimmed before the device resumes, the server sends pages instead. A page removes from the device any record in its range that it lacks. But the TypeScript SDK checked for such records only if an earlier page had covered that range, and so kept
+one that had come from the log. It now also checks once it has received any log. A scripted test shows the fault and the repair; that it was this run's cause is reasoned, since the recording has no frames. The Go client did not have the fault.
 
 ## The runs
 

@@ -1,6 +1,6 @@
 # When more arrives than a node can take
 
-> **Partly replaced.** Work now also gives way to [a measured shortage of CPU](pressure.md), and the window is larger.
+> **Partly replaced.** Work now also gives way to [a measured shortage of CPU](pressure.md), and a node admits more backlog work at a time.
 
 ## The problem
 
@@ -86,5 +86,5 @@ That was `5f7e9e3`, just before it was rebased, at a load of about 160. The run 
 | 362 | 52,300 | 2.0 | 586 | 1,084 | 3.9 |
 | 435 | 56,800 | 2.6 | 338 | 464 | 4.0 |
 
-We saw no connection closed for lack of memory. The queue drained by itself at 662 s, though its last 460 devices went at under half of that rate, and folding was paid 205 s later. Memory was level once the queue was full.
+We saw no connection closed for lack of memory. The queue drained by itself at 662 s, though its last 460 devices went at under half of that rate, and the postponed folds were done 205 s later. Memory was level once the queue was full.
 **Throughput fell by 21% from its best, so that target is still missed,** and a starved machine cannot show whether a quiet one would meet it. We expect not: the best is at the start, while folds are put off, and they later took over a quarter of a node.

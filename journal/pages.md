@@ -109,7 +109,7 @@ small as one record. A real device takes a few frames at a time from either, and
 ## Catching up in a storm, again
 
 The storm's row above was misleading. The benchmark played its waves one after another on the same spaces, so by then the "5,000 records" were about 6,700, with two weeks of conflicts. It also took its CPU as the difference from an earlier and
-cheaper wave. It now plays the same waves on two nodes, and shows both a first storm and that worn case.
+cheaper wave. We call that the *worn* case. The benchmark now plays the same waves on two nodes, and shows both a first storm and the worn case.
 
 Of the worn case's 2.7 MB, 1.76 were pages, 0.25 the tail and 0.56 the device's own conflicts. Those pack to 0.08, so a download now packs them. To send them as they are stored would have needed a chunk for each set of authors.
 A download also no longer shifts each frame in memory to put its length in front.

@@ -18,9 +18,7 @@ text, or a merged field on which some edit was rejected.
 
 No run lost an acknowledged edit from a log, applied one twice, or lost a file. Where no edit was rejected, sums, sets and split
 fields ended right, texts kept every addition, and the sink equalled the HTTP view. **Most findings involve a move.** The table gives each as it was found.
-[The promises](../docs/promises.md#known-failures) list those that remain.
-
-These are the findings as they were made. Most have since been fixed, and [the promises](../docs/promises.md#known-failures) list what remains.
+Most have since been fixed, and [the promises](../docs/promises.md#known-failures) list what remains.
 
 | | Finding | How it was found |
 |---|---|---|
@@ -36,7 +34,7 @@ These are the findings as they were made. Most have since been fixed, and [the p
 | 10 | A form from an older copy, saved on top of an edit that was then rejected, removed a colleague's words from a merged text with no conflict (P12) | Once in a run, and then a probe |
 
 Three more things departed from a promise's plain words, and the checker at first only counted them. The first two have [since](merging.md#a-removed-word-that-stayed)
-been [fixed](merging.md#conflicts-that-were-none), and it now fails on them.
+been [fixed](merging.md#conflicts-that-were-none), and so has [the third](one-copy.md). The checker now fails on all three.
 
 - **A removed word can stay in a merged text.** A device merged two insertions as "a X b", and the server as "X a b". The
   device then deleted X. To the server X had moved, so it stayed, with no conflict.

@@ -47,27 +47,27 @@ That is 0.91 of the old cost at the median, and three times its waits, which we 
 | Huffman coding alone, or S2 | Measured: 2.6 ns a byte | Pages are half as large again |
 | Folding half as often | Reasoned: 14% | A download of 5,000 records would reach 1.9 MB |
 | One replica folds, and sends its pages to the others | Reasoned: 19% | A bit that flipped in its memory would reach every copy, and the scrub could not tell. It also triples the traffic between nodes |
-| Followers fold less often than the leader, which serves all downloads | Reasoned: 10% | Every change of leader would start a burst of folds, and a half-received page could not resume elsewhere |
+| Followers fold less often than the leader, which serves all downloads. We [later built it](#followers-fold-less-often) | Reasoned: 10% | Every change of leader would start a burst of folds, and a half-received page could not resume elsewhere |
 
 What would help most, and [has since been done](bases.md), is to send only the bases that the catalog can use. They are 40% of a backlog's bytes, which every replica inflates, and they bring each fold forward.
 
 ## The second attempt
 
-The earlier profiles had ended with the storm, before its folds. One that goes on until they are paid gave this, for one node of three and a million edits:
+The earlier profiles had ended with the storm, before its folds. A profile that went on until the folds were done gave this, for one node of three and a million edits:
 
 | Of 22.5 CPU-seconds | | What was done |
 |---|---|---|
 | Folding, of which zstd is 3.5 | 5.9 | [Followers fold less often](#followers-fold-less-often) |
 | Flushes and compactions | 2.4 | [The index has few keys](index-blocks.md) |
 | Deciding, of which unpacking is 0.5 | 2.4 | [Unpacking allocates nothing](#memory-for-unpacking) |
-| The memtable | 1.5 | Apply holds its writes in memory for a while, which was done for live edits |
+| The memtable | 1.5 | [Apply holds its writes in memory](live-edits.md) for a while |
 | Sealing | 0.7 | Little |
 | Devices' sockets, Raft and its log, and the scheduler | 9.6 | Left to the work on live edits |
 
 ### Followers fold less often
 
 A fold has one job that is urgent: to keep downloads short. So only the replica that sends downloads need hurry. The leader now sends them all, and followers wait for three times the tail.
-About 32 ms of a space's fold is the same however long the tail, and 11 ms is for each interval of it. By that reckoning a cluster's folds cost 0.67 of what they did, and at four times they would cost 0.63. In single
+A space's fold takes about 32 ms however long the tail, plus 11 ms for each *interval*, which is the length of tail at which a leader folds. By that reckoning a cluster's folds cost 0.67 of what they did. If followers waited for four times the tail, they would cost 0.63. In single
 profiles a node's folds took 2.9 and 3.7 s, where they had taken 5.9.
 
 We had turned this down, above, for two reasons.
@@ -75,7 +75,7 @@ We had turned this down, above, for two reasons.
 - **A change of leader would start a burst of folds.** It does, so a new leader goes on folding as a follower until the storm has passed. Until it has caught up, a download can carry a tail as large as the pages.
 - **A half-received page could not resume elsewhere.** Any gateway now fetches it from the leader, so it is sent again only if the leader has changed.
 
-It has two more costs, which are reasoned. A follower's tail averages three eighths of its pages, where it was one, which adds about 43 bytes to each record's disk over the three replicas. And a download for a device that is
+It has two more costs, which are reasoned. A follower's tail averages three eighths of its pages, where it was one eighth, which adds about 43 bytes to each record's disk over the three replicas. And a download for a device that is
 connected to a follower now crosses one more link.
 
 ### Ways to compress less
