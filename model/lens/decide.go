@@ -7,7 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// An Index is the little that deciding an edit needs to know of a space.
+// An Index gives the few facts about a space's records that are needed to decide an edit, without their values.
 type Index interface {
 	// Status says whether a record exists and whether it was itself deleted.
 	Status(table schema.Slot, id string) Status

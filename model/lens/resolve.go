@@ -18,7 +18,7 @@ import (
 // mintedIDBytes is how much of a hash makes the id of an item that came without one.
 const mintedIDBytes = 12
 
-// A NamedOp is an op in the words of one version, as the HTTP API spells it.
+// A NamedOp is an op that uses one version's names in place of slots, as the HTTP API does.
 type NamedOp struct {
 	Op         string `json:"op"`
 	Collection string `json:"collection"` // for an item of a list, the list's path

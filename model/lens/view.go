@@ -11,13 +11,13 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// Untranslated names a field on the way to which a lens failed, and offers what was written.
+// Untranslated names a field that a version cannot show because a lens failed, and gives what was written.
 type Untranslated struct {
 	Field   string  `json:"field"`   // its path; in a list, "photos.0.url"
 	Written []Write `json:"written"` // the cells that the field depends on, in log order
 }
 
-// A Write is a cell in its writer's own words.
+// A Write is a cell as its writer's version names it.
 type Write struct {
 	Position   uint64    `json:"position,omitempty"`
 	Version    uint32    `json:"version"`

@@ -106,8 +106,8 @@ const (
 	complaintTicks = 600
 )
 
-// A Report is one member's answer to a replica that wants to start. It need not be durable: all that it says
-// beyond the member's promises makes the fence stricter.
+// A Report is one member's answer to a replica that wants to start. It may include a term or entries that are not yet
+// on the member's disk. That is safe, since they can only make the fence stricter.
 type Report struct {
 	Life, Term      uint64
 	Last, Committed Position

@@ -70,7 +70,7 @@ type Beat struct {
 	Pulses  []Pulse
 }
 
-// A Pulse is a leader's word to one member, or a member's to its leader.
+// A Pulse is one group's part of a [Beat], from its leader to a member, or from a member to its leader.
 type Pulse struct {
 	Group, From, To, Term uint64
 	Leads                 bool

@@ -318,7 +318,7 @@ func (l *Log) writeFrame(records []replica.Record, values []Value) error {
 	return l.noteEnd()
 }
 
-// An Expiry says that the log would be rid of an old file if a group were trimmed through an index.
+// An Expiry says that an old file could be deleted if a group's log were trimmed through an index.
 type Expiry struct{ Group, Index uint64 }
 
 // Outdated returns what must be trimmed for the log to keep no file that was last written before a time.

@@ -78,7 +78,8 @@ func (s *Submission) Price() time.Duration {
 	return budget.Edits(len(s.Runs), edits, bytes)
 }
 
-// A Run is a run as it arrived, and what the node that took it has found out.
+// A Run is consecutive edits of one writer to one space, as they arrived, with what the receiving node has found out
+// about them.
 type Run struct {
 	wire.Run
 	Forbidden bool             // the subject may not write to the space

@@ -30,8 +30,8 @@ const (
 	commandPrepare
 )
 
-// A Writer numbers its edits to each space. The subject is part of it, so no subject can use up
-// another's numbers.
+// A Writer identifies a source of edits, which numbers its edits to each space. The subject is part of its identity,
+// so no subject can use up another's numbers.
 type Writer struct {
 	Subject string
 	Author  string

@@ -66,8 +66,8 @@ type Erasure struct {
 	Files    []string // hashes
 }
 
-// An ErasedRecord is erased through a position. That is for ever, unless the record has moved away and the space
-// has since used its id for another.
+// An ErasedRecord names a record, and the position through which its values are erased. That covers the whole log,
+// unless the record has moved away and the space has since used its id for another.
 type ErasedRecord struct {
 	wire.Key
 	Through uint64

@@ -103,7 +103,7 @@ type NamingQuestion struct {
 	OnlyLog bool
 }
 
-// A Naming is the hashes that a space names, as of its head.
+// A Naming lists the hashes of the files that a space refers to, as of the end of its log.
 type Naming struct {
 	Named map[string]bool
 	Head  uint64

@@ -34,7 +34,7 @@ func (d *Draft) append(b []byte) []byte {
 }
 func (d *Draft) read(r *wire.Reader) { d.Body, d.JSON = r.Text(), r.Text() }
 
-// Rejected is a rejection, with whose it is.
+// Rejected is a rejection, with the writer of the rejected edit.
 type Rejected struct {
 	wire.Rejection
 	Writer

@@ -35,7 +35,7 @@ const (
 	maxExcerptBytes = 256 << 10
 )
 
-// A Caller is who the rules take the author of a batch to be.
+// A Caller is the author of a batch, as the rules see it.
 type Caller struct {
 	Claims value.Raw // an object; empty if the proposer knew of no rules
 	Admin  bool      // it is bound only by the rules about values

@@ -77,7 +77,7 @@ func (t *tally) measure(elapsed time.Duration) float64 {
 	return t.rate
 }
 
-// A Load says how hard a store is pressed.
+// A Load says how busy a store is, so that other work can yield to it.
 type Load struct {
 	// Storm says that edits are arriving so fast that work which nobody waits for should be put off.
 	Storm bool

@@ -313,8 +313,9 @@ func (m *machine) pin(r *wire.Reader) (Result, error) {
 	return stepResult(step), s.err
 }
 
-// A Trail tells a space of the records that were created by edits which skipped it. It then has what it would have
-// had if it had passed those edits on: each record is a guest, and has an address.
+// A Trail tells a space of the records that were created by edits which skipped it. The space then stores what it
+// would have if it had forwarded those edits itself: that each record came from another space (see guests.go), and
+// where it went.
 type Trail struct {
 	Space string
 	skips []skip
