@@ -29,7 +29,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
-.PHONY: audit audit-second damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
+.PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
 build:
@@ -139,6 +139,11 @@ audit-second: build $(SDK) $(SQLITE)
 	cd lab/audit/second && node main.js --seed $(SEED) --erase
 	cd lab/audit/second && node main.js --seed $(SEED) --grow --trim --sink
 	cd lab/audit/second && node main.js --seed $(SEED) --nodes 5 --steer --sink --erase
+
+# The third audit's probes alone, which take about six minutes.
+THIRD = chains chase churn erased-files merges new-rules one-copy queries races recomputed tickets
+audit-third: build $(SDK) $(SQLITE)
+	cd lab/audit/second && AUDIT_SEED=$(SEED) node --test --test-reporter=spec --test-concurrency=3 $(THIRD:%=probes/%.test.js)
 
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:

@@ -1,0 +1,55 @@
+# The third audit
+
+Somebody who had read only the documents and the specification checked the newest parts of the system from outside, with the TypeScript SDK and HTTP. It reused
+[the second audit](second-audit.md)'s code for starting and breaking nodes, and none of its workloads or checks.
+
+    make audit-third          # SEED=2 makes other choices
+
+A probe that injects faults under load records what it sends and gets back. If it fails, it keeps that recording and prints its path. The probes are in [`lab/audit/second/probes`](../lab/audit/second/probes).
+
+## What it found
+
+No fault made the server lose an acknowledged edit, or give a wrong read. None of the findings needs a fault.
+
+| | Promise | What happened | Probe |
+|---|---|---|---|
+| 1 | P1, P15 | After `alter … from` on a field that merges, a write counted twice. A sum was 10, and an old and a new app each added 1 offline. If the old app synced first, every version read 13, with no conflict. A text got the new app's word twice | `recomputed`, `chains` |
+| 2 | P16 | Two records named one photo that had not been uploaded yet. One moved to another space, and the other was erased. The upload was then refused as erased, so the record that had moved never got its photo | `erased-files` |
+| 3 | [One copy](../docs/moves.md#on-a-device) | A device added a child, offline, to a record that had moved. While that edit was still queued, it showed the child in the old space without its parent, and sometimes in the new space too. If the link dropped just then, that lasted until the next sync | `one-copy` |
+
+These three behaviours surprised the auditor, but follow from the specification:
+
+- Ana, offline, changes a field that has a lens, and changes it back. Bo's concurrent write then stays, although hers came later in the log. The conflict from her first write can still name her as the winner.
+- If two people move one word of a text to different places, it appears in both, with no conflict.
+- A rule that was written for version 1 goes on judging version 1's values after `alter … from`. If version 2 shows the status in lower case, an old app's "DONE" passes a rule against "done", until the rule is published for version 2.
+
+## What is promised, and how it was checked
+
+The faults are: killing one node or all of them, stopping, pausing, cutting off, an empty disk, an old disk, and a kill during a split. Most probes with faults keep only 64 KiB of each log.
+
+| Promise or claim | Probe | Check |
+|---|---|---|
+| P1, P2, P3, P4, P7, P8. Writes that a shard holds in memory are safe, and its packed index is right | `churn` | Four HTTP callers each own some records, and so know every verdict and read exactly. They create, delete, restore, change parents, move and erase, and read at once from other nodes. It runs on one, three and five nodes, with few ids in memory, and with records expiring. Three devices must end equal to the model |
+| A backup has all that was acknowledged before it | `churn` | One is taken straight after the last edit. The restored cluster must equal the model, and go on giving the right verdicts |
+| P2, P5, P6, P13. A device shows one copy of a moving record | `chase`, `one-copy` | Eight records move every second, while four devices edit them, sometimes two in one edit. Every view of every device is checked. In one run connections break after 2 to 32 KB |
+| P1, P16, P18. A record ends in one space, or is erased from all | `races` | Two moves, two late edits and perhaps an erasure of one record start together |
+| P12, P15 | `merges`, `chains`, `recomputed` | Random offline changes to texts, sums, sets and the parts of a split string, at several versions. Both sides must be told of each loss, even by a download after every disk has been replaced in turn |
+| P18, for records | `churn`, `races` | No log, rejection or conflict has an erased value, and no file of a node or a device has it as plain bytes |
+| P16 and P18, for files | `erased-files` | Twenty ways for a file to belong to an erased record, or to another. Every node is then killed |
+| A ticket is only as good as its token | `tickets` | Guesses, parts of a ticket, another subject, and 2,000 other tokens to displace it. Expiry, revocation and the removal of a key must each close its connection, on any node |
+| Rules are in force once the command returns | `new-rules` | Rules are replaced again and again, and read fields that were just written or moved. Every verdict is predicted |
+| A long result shows the moment of its call | `queries` | 20,000 records are listed, and read only after an edit, a move, an amendment, a sign-out or a close |
+| P7, P8, for `join` and `alter … from` | `queries` | After random edits, lists, live queries, HTTP and the feed of all spaces must agree |
+
+P9, P10 and P11 are left to the earlier audits, apart from one amendment. P14 was checked only in that every request got an answer in the end. For P17, one subject made 40,000 records match one
+`join`, and read them 50 times at once. The node stayed under 200 MiB. The machine was too busy for any timing to count.
+
+It did not check loss of power, clocks, full disks, TLS, S3, browsers, tabs, the Go client or the sink. The replica scrub reported no mismatch, but reached few spaces in runs this short.
+
+## Where the auditor was wrong
+
+- It expected the writes that are held in memory, and the packed index, to be the weakest parts. Over half a million edits under faults found nothing there. The findings came from using two features together, on a healthy cluster.
+- `races` first failed with a `gap`, because three of its workers shared one writer's numbers.
+- With expiry, the model twice expected too much. `known` leaves out an expired id, as [the guide to imports](../docs/office.md#importing) implies. And an expired item's id stays behind when its parent moves, so
+  an edit to it in the new space is rejected as `record_missing`, and not `record_deleted`. The model now allows both, only in the run with expiry.
+- `chase` watched only the moving records and their lists, and so missed finding 3. That needed a version in which the children are a collection.
