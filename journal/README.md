@@ -119,6 +119,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Absences](absences.md) | How does a simulated device miss two weeks of edits, and what did that cost the old server? |
 | [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |
 | [The second audit](second-audit.md) | Do they hold when moves, files, merging and erasure are used together? |
+| [The third audit](third-audit.md) | Do they hold in the newest parts: the packed index, late edits, tickets, and fields that are recomputed? |
 | [Mutants](mutants.md) | Which wrong code would the tests let through? |
 | [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |
 | [Packets](packets.md) | At full size the server was half idle and acks were slow. Where did the time go? *Partly replaced.* |
