@@ -104,3 +104,15 @@ On the real machines a node collected garbage every 6 s in a storm, and each col
 - Sealing unpacked a change again unless it had four edits. An import's changes have few, and large ones.
 
 Pruning also compiled a merge again for each cell that it passed. In spaces with many conflicts that was 70% of replaying a record, so each slot now keeps the few that it needs.
+
+### The result
+
+Three runs of each in turn, on a quiet machine. They include the work on live edits. **At the median a storm's edit costs 0.53 of what it did, so the target is still missed.**
+
+| | CPU for each edit, µs | Synced p99, ms | Live ack p99, ms | Delivery p99, ms |
+|---|---|---|---|---|
+| The old server | 92.7, 109.2 and 102.4 | 49 to 55 | 15 to 20 | 277 |
+| `5f7e9e3` | 55.1, 50.9 and 54.2 | 97 to 143 | 39 to 40 | 379 |
+
+On twelve real nodes, compactions fell from 9.6% of a storm's profile to 4.2%. The largest parts that are left in storage are inflating backlogs, at 8.6%, and compressing pages, at 4.8%.
+[Our own decoder](cache-misses.md) took a third off the first, and the fastest level would take a third off the second. We reckon that the two together would just meet the target, for 280 lines that read hostile input and pages that are 6% larger.
