@@ -84,7 +84,7 @@ func candidates(g *Group) (addrs []string) {
 
 func (b *balance) lighter(x, y string) int { return cmp.Compare(b.load(x), b.load(y)) }
 
-// even makes every handover that helps, where all shards weigh the same.
+// even makes handovers until it finds none that helps.
 func (b *balance) even() {
 	for shed := true; shed; {
 		shed = false

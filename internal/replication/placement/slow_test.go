@@ -46,6 +46,16 @@ func TestASlowNodeLosesOneShardAtATimeAndGetsThemBackOnceItIsWell(t *testing.T) 
 	}
 }
 
+func TestANodeThatIsWellAgainGetsShardsBackThoughNoNewTrafficIsMeasured(t *testing.T) {
+	w := found(t, 3, 12, 3)
+	w.review(5, starved, well)
+	view := w.view()
+	view.Traffic, view.Strains = slices.Repeat([]int{busyTraffic}, len(w.Groups)), map[string]Strain{name(0): well}
+	if led := len(byCount(Step(w.Map, view)).led[name(0)]); led != 4 {
+		t.Errorf("it leads %d shards of 12", led)
+	}
+}
+
 func TestANodeIsNotSlowWhenAllAre(t *testing.T) {
 	if led := found(t, 3, 12, 3).review(5, sickDisk, sickDisk); led != 4 {
 		t.Errorf("it leads %d shards of 12", led)

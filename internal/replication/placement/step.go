@@ -134,7 +134,8 @@ func Step(m *Map, view View) *Map {
 }
 
 // chooseLeaders leaves a quiet cluster's leaders alone unless its members have changed, since they may
-// have been placed for the traffic that is to come back.
+// have been placed for the traffic that is to come back. A node that has ceased to be slow gets its share back at
+// once: while the others are overloaded no traffic is measured, and that is when they need it most.
 func (p *planner) chooseLeaders(reshaped bool) {
 	b := byTraffic(p.Map, p.view.Traffic)
 	quiet := b == nil
@@ -144,7 +145,7 @@ func (p *planner) chooseLeaders(reshaped bool) {
 	b.fill()
 	recovered := p.view.Strains != nil && b.review(p.view.Strains)
 	switch {
-	case quiet && (reshaped || recovered):
+	case quiet && reshaped || recovered:
 		b.even()
 	case !quiet && p.view.Measured:
 		b.relieve()
