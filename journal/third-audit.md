@@ -16,6 +16,8 @@ No fault made the server lose an acknowledged edit, or give a wrong read. None o
 | 1 | P1, P15 | After `alter … from` on a field that merges, a write counted twice. A sum was 10, and an old and a new app each added 1 offline. If the old app synced first, every version read 13, with no conflict. A text got the new app's word twice | `recomputed`, `chains` |
 | 2 | P16 | Two records named one photo that had not been uploaded yet. One moved to another space, and the other was erased. The upload was then refused as erased, so the record that had moved never got its photo | `erased-files` |
 | 3 | [One copy](../docs/moves.md#on-a-device) | A device added a child, offline, to a record that had moved. While that edit was still queued, it showed the child in the old space without its parent, and sometimes in the new space too. If the link dropped just then, that lasted until the next sync | `one-copy` |
+| 4 | [Conflicts](../docs/sdk.md#conflicts) | A device was told that its delete conflicted with its own edit. It had edited a record's child in the old space, been relaunched, and deleted the record in the new space while that edit was queued. Nothing was lost | None. It came up in 2 of 453 random stories |
+| 5 | P8, P12, P15 | An address was split, and `alter … from` recomputed the address or one part. Two old apps corrected different parts. The newest version kept both corrections, but the old apps lost the first, with no conflict | `recomputed` |
 
 These three behaviours surprised the auditor, but follow from the specification:
 
@@ -53,3 +55,4 @@ It did not check loss of power, clocks, full disks, TLS, S3, browsers, tabs, the
 - With expiry, the model twice expected too much. `known` leaves out an expired id, as [the guide to imports](../docs/office.md#importing) implies. And an expired item's id stays behind when its parent moves, so
   an edit to it in the new space is rejected as `record_missing`, and not `record_deleted`. The model now allows both, only in the run with expiry.
 - `chase` watched only the moving records and their lists, and so missed finding 3. That needed a version in which the children are a collection.
+- The first probe of `join` and `alter … from` only compared devices with the server. They share one specification, so they agreed on the wrong answers of findings 1 and 5. Only a model of the right answer found those.

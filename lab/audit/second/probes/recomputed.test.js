@@ -49,3 +49,39 @@ story("P1: each offline addition counts once after `alter … from`", { versions
   }
   assert.deepEqual(wrong, []);
 });
+
+const SPLIT = `{split: jobs.address, into: [street, city], separator: ", "}`;
+const TRIM = (field) => `{alter: jobs.${field}, from: ${field}.trim()}`;
+
+for (const [name, steps] of Object.entries({
+  "before a split": [TRIM("address"), SPLIT],
+  "after a split": [SPLIT, TRIM("city")],
+})) {
+  story(
+    `P8, P15: two corrections both stay, with \`alter … from\` ${name}`,
+    { versions: 0 },
+    async (s) => {
+      const migrations = await publishSteps(s.cluster, [
+        "{create: jobs, fields: {address: string}}",
+        ...steps,
+      ]);
+      const set = { address: "Elm, Dover" };
+      await s.admin.edit(A, 1, { op: "create", collection: "jobs", id: "x", set });
+      const ana = await s.device("ana", 1, [A], { migrations });
+      const bo = await s.device("bo", 1, [A], { migrations });
+      [ana, bo].forEach((db) => db.disconnect());
+      await ana.space(A).jobs.update("x", { address: "Elm, York" });
+      await bo.space(A).jobs.update("x", { address: "Oak, Dover" });
+      await sync(ana, bo);
+      const reads = [];
+      for (const version of [1, 2, 3]) {
+        const job = await s.admin.ok(`/v1/spaces/${A}/records/jobs/x?version=${version}`);
+        reads.push(job.address ?? `${job.street}, ${job.city}`);
+      }
+      s.t.diagnostic(
+        `the versions read ${reads.join("; ")}, with ${bo.conflicts.length} conflicts`,
+      );
+      assert.deepEqual(reads, ["Oak, York", "Oak, York", "Oak, York"]);
+    },
+  );
+}
