@@ -118,6 +118,8 @@ type meeting struct {
 	kept func(schema.Slot) bool
 	// stands reports whether what a rival changed is still there, although its slot was not kept.
 	stands func(*cell) bool
+	// replaced reports whether a plain write to a rival's very slot came after it, and so has answered for it.
+	replaced func(*cell) bool
 	// repeats is the author's own cell that the write continues, if that had already failed to keep its slot. What that
 	// one absorbed was told of then, and the spec says that a backlog does not tell of it again.
 	repeats *cell
@@ -138,6 +140,9 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 		}
 	}
 	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
+	m.replaced = func(lost *cell) bool {
+		return slices.ContainsFunc(met[slices.Index(met, lost)+1:], func(c *cell) bool { return c.slot == lost.slot && c.contested == nil })
+	}
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
 		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil

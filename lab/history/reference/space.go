@@ -190,7 +190,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			m := r.join(t, op.Table, set, from)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
 			for _, lost := range slices.Backward(m.rivals) {
-				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot]
+				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost)
 				stands := !kept && m.stands(lost)
 				owed[lost.slot] = answers && stands && lost.contested != nil
 				for _, stamp := range []*Stamp{lost.with, &lost.Stamp} {
