@@ -33,7 +33,15 @@ bases. It cannot afford that for rejected edits, of which most backlogs have one
 | Synced p99 | 199, 191 and 180 ms | 110, 147 and 93 ms |
 | Ack p99 | 58, 54 and 57 ms | 43, 50 and 42 ms |
 
-The second trimmed run waited 9 s for its host, against 2 s or less in the others. We did not run it again with no bases at all. Since all bases had added 25%, and trimming takes off 21%, what is left is within the noise.
+The second trimmed run waited 9 s for its host, against 2 s or less in the others.
+
+We later compared trimmed bases with none, at `55df1fc`. The same server ran the same storm six times, with bases and without by turns. The runs without lacked the line of `workload/memory.go` that sets the base.
+
+| | No bases | Trimmed |
+|---|---|---|
+| The nodes' CPU for each edit | 42.9, 47.2 and 42.9 µs | 43.4, 46.3 and 41.9 µs (+1% at the median) |
+
+That meets the aim of a tenth, since the runs of one kind differ by more than the two kinds do. The machine had up to four times more work than cores, so we do not report the latencies.
 
 `slow-storm.yaml` ran on a busy machine, with no violation. In two runs, synced p99 was **10.7 and 10.6 s**, against 14.3 s with all bases and 8.7 s with none, and ack p99 was **494 and 510 ms**, against a limit of 500. A returning device sent 32,282 bytes,
 which is 7% more than the 30,170 with no bases. Fernhollow has no `merge: text`. A schema whose long notes have it, and are replaced whole, would still pay most of the 40%.

@@ -104,7 +104,7 @@ It also saves nothing on notes that have `merge: text`. We reasoned against two 
 And if the server dropped the bases, it would have to unpack and pack again the runs that it now stores as they came.
 
 **The present figures** are from the same benchmark, with devices that send only the bases which the catalog can use. Bases add 6.4% to a compressed backlog if no text is a correction, 5.3% if half are, and 4.5% if all are. That meets the aim of a third.
-The storm's CPU has not been measured with trimmed bases against none. Two separate comparisons [put the difference within the noise](bases.md#what-it-costs-now-measured).
+In the storm, their cost in CPU is [within the noise](bases.md#what-it-costs-now-measured), which meets the aim of a tenth.
 
 ## How many of the storm's conflicts merge (measured)
 
@@ -170,3 +170,34 @@ fourteenth seed. A backlog reports a conflict only at its first write that fails
 
 The fault suite then found a conflict that was wrongly hidden, one of 76,597. To find what a plain cell had changed, we folded the context as far as that cell. But the cells that were its neighbours then may since have been pruned, so
 the result was not the record of that time. That test now applies only to a cell which sets everything that the winner reads, such as a whole address.
+
+A later run of the fault suite seemed to show that fault again, but there the checker was wrong. If a write's last rival loses nothing, the checker demands that the rival before it be told. It went back past the winner's own plain write
+to that field, which had replaced the value 9,000 positions earlier, and had been reported then. It now stops at such a write, as the specification does.
+
+## The limit of 32 merges
+
+**Decision.** The limit stays, and [the documents now state it exactly](../docs/limits.md#merges-in-a-row). It is a known failure, because ordinary use can reach it.
+
+In one run of [the second audit](one-copy.md#the-runs), three devices each changed their own part of a split field, and an old app's write then replaced the other two parts. We replayed the recorded writes and their bases through the lens core. The recording does not
+give their exact order, so we tried two that fit the times of the verdicts. In both the field reached 32 contested cells, and the same loss followed, one or two writes after the recorded one.
+
+We had written that the limit counts writers. It counts turns. A cell absorbs only its author's last write, and only if no other lies between them. While somebody is always behind, no write is plain, so the chain never ends.
+We had seen this for text, which is why text merges at once. We had not seen that the parts of a split are no different.
+
+We tried two ways to shorten a chain once it has 16 cells. Each history had 100 writes by three devices, two of them on version 1, with ten writes always on their way. No two devices changed the same part. The figures are the histories, of 50, in which a part went wrong.
+
+| | Each device keeps to one part | One changes to another part | A third of the writes undo the last |
+|---|---|---|---|
+| No limit | 0 | 0 | 0 |
+| **The limit of 32** | 39, with a conflict | 39, with a conflict | 37, with a conflict |
+| Drop a cell if its author has written the same slot since | 0 | **26, in silence** | 0 |
+| Replace what the writer had seen with its base, and merge the later cells over that | 0 | 0 | **1, in silence** |
+
+With only two writes on their way, the limit spoiled 2 of 200 histories of the first kind.
+
+- **Dropping an author's earlier write** would pass the audit, whose writers keep to one part. But Ana may correct the street and later the city, and her second write does not repeat the first change. Only a lens can tell, and applying an edit must run none.
+- **Starting again from the base** is the more promising. Its fault comes from absorbing. Bo changes "a" to "b", Ana sees that, and Bo changes it back. His two cells become one that changes nothing, so over Ana's base it leaves "b".
+  A cell would have to record the position at which it began, which changes the stored format. The replaced cells' authors would also need a way to be told of later conflicts. And it counts unseen writes, so two long backlogs that arrive by turns would still reach the limit.
+
+We reasoned against two more. To run the lenses at the limit, and drop the cells that make no difference, would always merge. But a wrong lens would then drop cells that its amendment needs, in silence, which breaks P10.
+A higher limit only puts the failure off, and from about 80 small cells a conflict cannot pay for its context, so merges would be shown as conflicts.

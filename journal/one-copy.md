@@ -106,7 +106,7 @@ None showed a lost list item. The last three had all of the repairs above.
 | 2, `--grow --trim --sink` | Failed: the wrong sum |
 | 2, `--grow --trim --sink` | Failed: the record that stayed behind |
 | 2, `--nodes 5 --steer --sink --erase` | Passed |
-| 2, `--grow --trim --sink` | Failed P15, and is not mended. Three devices made about 75 interleaved writes to one split field, each up to half a minute behind. One write then replaced the others' parts, with conflicts |
+| 2, `--grow --trim --sink` | Failed P15, and is not mended. Three devices made about 75 interleaved writes to one split field, each up to half a minute behind. One write then replaced the others' parts, with conflicts. The cause was [the limit of 32 merges](merging.md#the-limit-of-32-merges) |
 | 3, `--grow --trim --sink` | Passed |
 | 3, `--erase` | Failed only because a restarted node found its port taken by another program |
 

@@ -365,6 +365,38 @@ func TestContestedCellsAreBounded(t *testing.T) {
 	}
 }
 
+// Two old apps take turns, and neither hears of the other. The limit counts their turns, and not their writes or their number.
+func TestAFieldMergesThirtyTwoTurnsInARow(t *testing.T) {
+	c := newCrew(map[string]any{"s": "a,b,c"}, splits[:2]...)
+	for round, turns := range []int{32, 32, 33} {
+		// Writes that have missed nothing begin the count again, if they set the whole field or all of its parts.
+		if round == 1 {
+			c.write(c.tablet("office", 1), "update", map[string]any{"s": "a,b,c"})
+		} else {
+			c.write(c.tablet("office", 2), "update", map[string]any{"p0": "a", "p1": "b", "p2": "c"})
+		}
+		tablets, want := []*tablet{c.tablet("ana", 1), c.tablet("bo", 1)}, []string{"a", "b", "z"}
+		c.write(c.tablet("cy", 2), "update", map[string]any{"p2": "z"})
+		for turn := range turns {
+			for n := 0; n == 0 || n < 5 && turn < 31; n++ {
+				who := turn % 2
+				want[who] = fmt.Sprint(turn, ".", n)
+				c.write(tablets[who], "update", changePart(tablets[who], who, want[who]))
+			}
+		}
+		told := map[string]bool{}
+		for _, conflict := range c.shown {
+			told[conflict.Lost.Author] = true
+		}
+		got := c.tablet("", 1).read()["s"]
+		if turns == 32 && (got != strings.Join(want, ",") || len(told) > 0) {
+			t.Fatalf("round %d: the record has %q, and %v are told of conflicts", round, got, told)
+		} else if turns == 33 && (got != "32.0,b,c" || !told["bo"] || !told["cy"]) {
+			t.Fatalf("past the limit, the record has %q, and %v are told of conflicts", got, told)
+		}
+	}
+}
+
 // A large value is overwritten in part, unseen, by many small edits: of one tablet, and of many.
 func TestConflictsAreBoundedByTheirEdits(t *testing.T) {
 	const edits, large = 300, 200_000
