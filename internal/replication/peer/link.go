@@ -166,6 +166,7 @@ func (l *link) read(reader *frameReader) error {
 			l.serveCall(m)
 		case kindCancel:
 			l.cancelCall(m.id)
+			l.outbox.withdraw(m.id)
 		case kindAnswer, kindFailure:
 			l.deliverAnswer(m)
 		case kindRefusal: // calls and streams share one series of ids

@@ -2,12 +2,13 @@ package peer
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// maxLinkQueueBytes bounds all that waits to be written to one link.
+	// maxLinkQueueBytes bounds the large answers that wait to be written to one link, and likewise all the rest.
 	maxLinkQueueBytes = 256 << 20
 	// maxFlowQueueBytes bounds the large messages of one flow that wait to be written.
 	maxFlowQueueBytes = 64 << 20
@@ -26,6 +27,9 @@ type flow struct {
 
 // An outbox holds what a link has yet to write. Small messages are framed at once into the fast
 // buffer. Large ones, and any that must follow one, wait in the slow queue.
+//
+// Large answers join that queue one at a time. They are mostly downloads, and when thousands of devices want
+// those, Raft's entries must neither wait behind them all nor find the link full.
 type outbox struct {
 	wake chan struct{}
 
@@ -33,6 +37,9 @@ type outbox struct {
 	fast         []byte
 	slow         []waiting
 	slowBytes    int
+	answers      []waiting // large ones that have yet to join slow
+	answerBytes  int
+	answering    bool         // slow has an answer in it
 	sent         int          // bytes of slow[0]'s body already taken
 	flowBytes    map[flow]int // what each flow has in the slow queue
 	ride         *time.Timer  // wakes the writer for the unhurried messages in fast
@@ -62,18 +69,19 @@ func (o *outbox) put(m message, f flow) error {
 	if len(m.body) > 0 && (len(o.fast)+o.slowBytes > maxLinkQueueBytes || ahead > maxFlowQueueBytes) {
 		return ErrOverflow
 	}
-	if !large && ahead == 0 {
+	switch w := (waiting{m, f}); {
+	case !large && ahead == 0:
 		o.fast = appendFrame(o.fast, m)
-	} else {
+	case m.kind == kindAnswer && o.answerBytes > maxLinkQueueBytes:
+		return ErrOverflow
+	case m.kind == kindAnswer:
+		o.answers, o.answerBytes = append(o.answers, w), o.answerBytes+w.cost()
+		o.admitAnswer()
+	default:
 		if !large {
-			m.body = bytes.Clone(m.body)
+			w.body = bytes.Clone(m.body)
 		}
-		w := waiting{m, f}
-		o.slow = append(o.slow, w)
-		o.slowBytes += w.cost()
-		if f != (flow{}) {
-			o.flowBytes[f] += w.cost()
-		}
+		o.queue(w)
 	}
 	if !m.unhurried || len(o.slow) > 0 || len(o.fast) > pieceBytes {
 		o.signal()
@@ -82,6 +90,34 @@ func (o *outbox) put(m message, f flow) error {
 		o.ride.Reset(rideWait)
 	}
 	return nil
+}
+
+func (o *outbox) queue(w waiting) {
+	o.slow = append(o.slow, w)
+	o.slowBytes += w.cost()
+	if w.flow != (flow{}) {
+		o.flowBytes[w.flow] += w.cost()
+	}
+}
+
+func (o *outbox) admitAnswer() {
+	if !o.answering && len(o.answers) > 0 {
+		w := o.answers[0]
+		o.answers[0], o.answers = waiting{}, o.answers[1:]
+		o.answering, o.answerBytes = true, o.answerBytes-w.cost()
+		o.queue(w)
+	}
+}
+
+// withdraw drops the answer to a call that has been cancelled, unless it is on its way. Otherwise a link that is
+// behind could spend all its time on answers that nobody waits for.
+func (o *outbox) withdraw(id uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if i := slices.IndexFunc(o.answers, func(w waiting) bool { return w.id == id }); i >= 0 {
+		o.answerBytes -= o.answers[i].cost()
+		o.answers = slices.Delete(o.answers, i, i+1)
+	}
 }
 
 func (o *outbox) signal() {
@@ -126,6 +162,10 @@ func (o *outbox) appendSlow(b []byte) []byte {
 	o.slowBytes -= w.cost()
 	if o.flowBytes[w.flow] -= w.cost(); o.flowBytes[w.flow] <= 0 {
 		delete(o.flowBytes, w.flow)
+	}
+	if w.kind == kindAnswer {
+		o.answering = false
+		o.admitAnswer()
 	}
 	return b
 }

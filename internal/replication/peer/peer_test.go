@@ -277,6 +277,23 @@ func TestSmallMessagesPassLargeOnesOfOtherFlows(t *testing.T) {
 	}
 }
 
+func TestAPostWaitsForOneLargeAnswerAndCancelledAnswersAreNotSent(t *testing.T) {
+	o := outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}}
+	body := make([]byte, 1<<20)
+	for id, name := range []string{"first", "second", "cancelled", "last"} {
+		_ = o.put(message{kind: kindAnswer, id: uint64(id), method: name, body: body}, flow{})
+	}
+	_ = o.put(message{kind: kindPost, method: "entries", body: body}, flow{id: 1})
+	o.withdraw(2)
+	var written bytes.Buffer
+	for b, more := []byte(nil), true; more; written.Write(b) {
+		b, more = o.take(nil)
+	}
+	if got := fmt.Sprintf("%q", methodsIn(&written)); got != `["first" "entries" "second" "last"]` || o.answerBytes+o.slowBytes != 0 {
+		t.Errorf("the order is %s, and %d bytes are left", got, o.answerBytes+o.slowBytes)
+	}
+}
+
 // BenchmarkPosts reports how many posts share one write, at 20,000 posts a second.
 func BenchmarkPosts(b *testing.B) {
 	for _, pace := range []time.Duration{time.Nanosecond, defaultPace} {
