@@ -9,7 +9,7 @@ A probe that injects faults under load records what it sends and gets back. If i
 
 ## What it found
 
-No fault made the server lose an acknowledged edit, or give a wrong read. None of the findings needs a fault.
+No fault made the server lose an acknowledged edit, or give a wrong read. No fault was under way in any of the findings. The table says what the audit saw, and not what has been fixed since.
 
 | | Promise | What happened | Probe |
 |---|---|---|---|
@@ -18,6 +18,8 @@ No fault made the server lose an acknowledged edit, or give a wrong read. None o
 | 3 | [One copy](../docs/moves.md#on-a-device) | A device added a child, offline, to a record that had moved. While that edit was still queued, it showed the child in the old space without its parent, and sometimes in the new space too. If the link dropped just then, that lasted until the next sync | `one-copy` |
 | 4 | [Conflicts](../docs/sdk.md#conflicts) | A device was told that its delete conflicted with its own edit. It had edited a record's child in the old space, been relaunched, and deleted the record in the new space while that edit was queued. Nothing was lost | None. It came up in 2 of 453 random stories |
 | 5 | P8, P12, P15 | An address was split, and `alter … from` recomputed the address or one part. Two old apps corrected different parts. The newest version kept both corrections, but the old apps lost the first, with no conflict | `recomputed` |
+| 6 | P18 | An item was erased while its parent moved back to a space that it had been in, and then on to a third. The erasure answered 200 and named the first two spaces, but the item stayed live in the third. It is a race, seen in one of three runs | `races`, with `SEED=2` |
+| 7 | [Text](../docs/migrations.md#when-two-people-change-one-field-merge) | Three people changed neighbouring words. In 2 of 400 records, a word that one had replaced came back, or a word was doubled, with no conflict. No new word was lost | `merges`, with `SEED=2` |
 
 These three behaviours surprised the auditor, but follow from the specification:
 
@@ -56,3 +58,4 @@ It did not check loss of power, clocks, full disks, TLS, S3, browsers, tabs, the
   an edit to it in the new space is rejected as `record_missing`, and not `record_deleted`. The model now allows both, only in the run with expiry.
 - `chase` watched only the moving records and their lists, and so missed finding 3. That needed a version in which the children are a collection.
 - The first probe of `join` and `alter … from` only compared devices with the server. They share one specification, so they agreed on the wrong answers of findings 1 and 5. Only a model of the right answer found those.
+- It took one passing seed of `merges` and `races` as enough. The second seed gave findings 6 and 7, so run several.
