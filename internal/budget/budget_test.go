@@ -139,3 +139,50 @@ func TestOneSubjectsLargeMessagesArriveAtASteadyRate(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSubjectsLargeAnswersLeaveAtASteadyRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, began := budget.New(0), time.Now()
+		answer := func(subject string, size int) time.Duration {
+			meter := must.Get(node.Open(subject).Meter(t.Context()))
+			defer meter.Stop()
+			if err := meter.Answer(size); err != nil {
+				t.Error(err)
+			}
+			return time.Since(began)
+		}
+		var all sync.WaitGroup
+		for range 20 {
+			all.Go(func() { answer("mallory", 500_000) })
+		}
+		synctest.Wait()
+		if own, others := answer("mallory", 60_000), answer("ana", 500_000); own+others > 0 {
+			t.Errorf("her own small answer waited %v, and another subject's %v", own, others)
+		}
+		if all.Wait(); time.Since(began) < 150*time.Millisecond {
+			t.Errorf("10 MB went out within %v", time.Since(began))
+		}
+	})
+}
+
+func TestThoseWhoWaitForTimeGoInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		account := budget.New(0).Open("mallory")
+		account.Spend(5 * time.Second)
+		order := make(chan int, 100)
+		for i := range cap(order) {
+			go func() {
+				if err := account.Pace(t.Context(), budget.Query); err != nil {
+					t.Error(err)
+				}
+				order <- i
+			}()
+			synctest.Wait()
+		}
+		for want := range cap(order) {
+			if got := <-order; got != want {
+				t.Errorf("waiter %d went in place %d", got, want)
+			}
+		}
+	})
+}

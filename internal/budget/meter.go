@@ -36,11 +36,9 @@ func (a *Account) Meter(ctx context.Context) (*Meter, error) {
 
 // Use charges memory that the job is about to use, and keeps until it stops. After an error the job
 // must give up.
-func (m *Meter) Use(bytes int) (err error) {
+func (m *Meter) Use(bytes int) error {
 	if m.done == nil && (m.tab.bytes+bytes > lightBytes || time.Since(m.began) > lightWork) {
-		m.tab.Account.Spend(time.Since(m.began))
-		m.done, err = m.tab.Account.turn(m.ctx, Processors, window, 0)
-		if m.began = time.Now(); err != nil {
+		if err := m.wait(m.takeTurn); err != nil {
 			return err
 		}
 	}
@@ -48,6 +46,36 @@ func (m *Meter) Use(bytes int) (err error) {
 		m.core.Yield()
 	}
 	return m.tab.Add(bytes)
+}
+
+// Answer waits until the subject may be sent an answer of so many bytes. Large answers leave at the rate at which large
+// messages enter, whichever nodes have asked for them.
+func (m *Meter) Answer(bytes int) error {
+	if bytes < pieceBytes {
+		return nil
+	}
+	return m.wait(func() error {
+		if err := m.takeTurn(); err != nil {
+			return err
+		}
+		return m.tab.Account.Intake(m.ctx, 2*bytes)
+	})
+}
+
+// takeTurn makes the job heavy, if it is still light.
+func (m *Meter) takeTurn() (err error) {
+	if m.done == nil {
+		m.done, err = m.tab.Account.turn(m.ctx, Processors, window, 0)
+	}
+	return err
+}
+
+// wait charges the work so far, and nothing for the time that f takes.
+func (m *Meter) wait(f func() error) error {
+	m.tab.Account.Spend(time.Since(m.began))
+	err := f()
+	m.began = time.Now()
+	return err
 }
 
 // Stop charges the time that the job took, and gives back its memory.

@@ -92,6 +92,9 @@ func Reads(shard uint32) Lane { return Lane{'r', shard} }
 // Pulls returns the lane of the devices that catch up from a shard.
 func Pulls(shard uint32) Lane { return Lane{'p', shard} }
 
+// waiters returns the lane of those who wait for the subject's debt to fall below a burst.
+func waiters(burst time.Duration) Lane { return Lane{'t', uint32(burst.Milliseconds())} }
+
 // weight returns how much of the window some work takes. One subject gets half of the places that a node has
 // for a shard's pulls, however little each costs.
 func (l Lane) weight(work time.Duration) time.Duration {
@@ -146,6 +149,14 @@ func (a *Account) PaceBulk(ctx context.Context, work time.Duration) error {
 }
 
 func (a *Account) pace(ctx context.Context, work, burst time.Duration) error {
+	if a.spend(0, burst) > 0 {
+		// Only the first in line watches the clock. If a thousand waiters all did, each would wake for every other's turn.
+		line := a.queue(waiters(burst))
+		if line.Acquire(ctx, int64(window)) != nil {
+			return ErrNoTime
+		}
+		defer line.Release(int64(window))
+	}
 	for wait := a.spend(0, burst); wait > 0; wait = a.spend(0, burst) {
 		if !pause.For(ctx, wait) {
 			return ErrNoTime

@@ -341,8 +341,8 @@ func (c *conn) fetch(ctx context.Context, pull *space.Pull) (page space.Pulled, 
 		return err
 	})
 	account.Spend(budget.Download(len(page.Frames)))
-	if len(page.Frames) > roomyBytes { // a large record comes whole, and has been copied three times on its way here
-		_ = account.Intake(ctx, 3*len(page.Frames)) // it fails only if the connection is closing
+	if len(page.Frames) > freeBytes { // each shard paces its own answers, but there are many shards
+		_ = account.Intake(ctx, len(page.Frames)) // it fails only if the connection is closing
 	}
 	if err != nil && ctx.Err() == nil {
 		g.Logger.Debug("a pull failed", "space", pull.Space, "error", err)

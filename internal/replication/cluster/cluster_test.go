@@ -236,7 +236,16 @@ func wantError(err error, text string) error {
 }
 
 func TestSmallCommandsPassLargeOnesFromAnyNumberOfNodes(t *testing.T) {
-	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	checkSmallCommandsPass(t, cluster.Config{Shards: 1}, 2)
+}
+
+func TestSmallCommandsWaitBehindOnlyOneThatStalls(t *testing.T) {
+	checkSmallCommandsPass(t, cluster.Config{Shards: 1, Stalls: func(command []byte) bool { return len(command) > 1000 }}, 1)
+}
+
+// checkSmallCommandsPass proposes six large commands, of which only so many may enter the log ahead of a small one.
+func checkSmallCommandsPass(t *testing.T, config cluster.Config, ahead uint64) {
+	f := newFleet(t, 3, config)
 	leader, second, third := f.roles(0)
 	f.write(leader, 1)
 	_, before := f.node(leader).LogRange(0)
@@ -263,9 +272,9 @@ func TestSmallCommandsPassLargeOnesFromAnyNumberOfNodes(t *testing.T) {
 		for _, via := range []int{leader, second, third, leader, second, third} {
 			propose(via, 100<<10)
 		}
-		awaitLogged(2)
+		awaitLogged(ahead)
 		propose(second, 100)
-		awaitLogged(3)
+		awaitLogged(ahead + 1)
 	}()
 	all.Wait()
 	f.verifyReplicas()

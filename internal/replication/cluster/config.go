@@ -68,6 +68,8 @@ type Config struct {
 
 	// IsHeavy, if set, picks out the commands that take long to apply, however short. A leader treats them as large.
 	IsHeavy func(command []byte) bool
+	// Stalls, if set, picks out the commands that take far longer still, and cannot be divided. A leader spaces them out.
+	Stalls func(command []byte) bool
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config
 	// FS, Dial and Cores replace the file system, TCP dialling and /proc/stat. Faults go in through them.

@@ -18,6 +18,11 @@ const (
 	largeBytes    = 20 << 10
 	largeInFlight = 2
 
+	// A leader takes one stalling command at a time, and then none for restPerStall times as long as that one took.
+	// So a small command waits behind at most one, and most wait behind none. A stall counts as no more than longestStall.
+	restPerStall = 2
+	longestStall = time.Second
+
 	// barrierTimeout is how long one try of a read may wait for its turn. Its messages are not repeated.
 	barrierTimeout = time.Second
 	// A read waits for the node's own replica for only localTimeout, and then its reads go straight to the leader for
@@ -36,6 +41,7 @@ type worker struct {
 	group   uint64
 	applier *Applier
 	large   chan struct{} // holds a place for each large command in flight
+	stall   chan struct{} // holds the one place for a stalling command, and for the rest after it
 
 	// These belong to the loop. They are the requests that wait for a task, oldest first.
 	unproposed, proposals, reads []*request
@@ -72,7 +78,7 @@ func (r *request) finish(err error) { r.done <- err }
 func (l *loop) worker(group uint64) *worker {
 	if l.workers[group] == nil {
 		n := l.node
-		w := &worker{node: n, group: group, large: make(chan struct{}, largeInFlight), wake: newSignal()}
+		w := &worker{node: n, group: group, large: make(chan struct{}, largeInFlight), stall: make(chan struct{}, 1), wake: newSignal()}
 		if group == placement.Directory {
 			w.applier = NewApplier(directoryMachines{n}, 0)
 		} else {
@@ -251,6 +257,14 @@ func (w *worker) propose(ctx context.Context, cmd []byte) ([]byte, error) {
 	if n.room.Load() != roomy && w.group != placement.Directory {
 		return nil, errNoRoom
 	}
+	if n.config.Stalls != nil && w.group != placement.Directory && n.config.Stalls(cmd) {
+		select {
+		case w.stall <- struct{}{}:
+			defer w.restAfter(ctx, time.Now())
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	if n.isLarge(cmd) {
 		select {
 		case w.large <- struct{}{}:
@@ -264,6 +278,15 @@ func (w *worker) propose(ctx context.Context, cmd []byte) ([]byte, error) {
 		return nil, err
 	}
 	return r.result, nil
+}
+
+// restAfter frees the place of a stalling command, once the shard has had its rest.
+func (w *worker) restAfter(ctx context.Context, began time.Time) {
+	took := min(time.Since(began), longestStall)
+	if ctx.Err() != nil { // the proposer has gone, but its command may yet be applied
+		took = longestStall
+	}
+	time.AfterFunc(restPerStall*took, func() { <-w.stall })
 }
 
 func (n *Node) isLarge(cmd []byte) bool {

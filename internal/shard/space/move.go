@@ -30,6 +30,15 @@ const (
 	movedCellBytes, movedConflictBytes = 64, 256
 )
 
+// A move of about a thousand records, or more, takes at least so many bytes to carry them and to list them.
+const stallingArriveBytes, stallingFinishBytes = 32 << 10, 4 << 10
+
+// Stalls reports whether a command is a step of a large move, which holds up its shard for tens of milliseconds.
+func Stalls(command []byte) bool {
+	return len(command) > stallingArriveBytes && command[0] == commandArrive ||
+		len(command) > stallingFinishBytes && command[0] == commandFinish
+}
+
 // maxAncestors is how many of a record's parents, and of theirs, are looked at to tell whether it is frozen.
 const maxAncestors = 64
 

@@ -125,7 +125,13 @@ func (m *machine) Query(query []byte) ([]byte, error) {
 			if v.Quarantined() {
 				return nil, ErrQuarantined
 			}
-			return r.metered(pull.Payer, func() ([]byte, error) { return v.pull(&pull), nil })
+			return r.metered(pull.Payer, func() ([]byte, error) {
+				answer := v.pull(&pull)
+				if r.meter == nil {
+					return answer, nil
+				}
+				return answer, r.meter.Answer(len(answer))
+			})
 		})
 	case queryRead:
 		name := in.Text()
