@@ -51,6 +51,7 @@ type pending struct {
 	ripe  []ripeSpace      // spaces that can be sealed once the rows are written back
 	since time.Time        // when the first row came
 	stirs bool             // a row has come since the last call of writeBackIfDue
+	shown int              // the bytes of rows that have been copied for reads
 }
 
 type pendingRow struct {
@@ -198,7 +199,7 @@ func (m *machine) writeBackLocked() {
 	}
 	m.store.upkeep.written(p.ripe)
 	p.byKey.clear()
-	p.bytes, p.rows, p.tags, p.ripe = p.bytes[:0], p.rows[:0], p.tags[:0], nil
+	p.bytes, p.rows, p.tags, p.ripe, p.shown = p.bytes[:0], p.rows[:0], p.tags[:0], nil, 0
 }
 
 // writeBackIfDue is called at intervals. A shard that has gone quiet also lets go of its memory.
@@ -216,6 +217,10 @@ func (m *machine) writeBackIfDue() {
 }
 
 // iterateSpace returns an iterator in which one space is as Apply has left it, and the batch that must be closed after it.
+//
+// Apply waits while the space's rows are copied into that batch. Suppose that Mallory leaves 20,000 rows pending, and then
+// causes a thousand reads. To copy the rows for each would stop the shard for seconds. So once reads have copied as much as may
+// be pending, the shard writes back instead. All the reads together then cost about as much as one full write-back.
 func (m *machine) iterateSpace(name string, options *pebble.IterOptions) (*pebble.Iterator, *pebble.Batch, error) {
 	p, tag := &m.pending, spaceTag(name)
 	p.mu.Lock()
@@ -224,7 +229,12 @@ func (m *machine) iterateSpace(name string, options *pebble.IterOptions) (*pebbl
 	for i := range p.tags {
 		if p.tags[i] == tag {
 			rows = append(rows, p.rows[i])
+			p.shown += len(p.bytes.at(p.rows[i].key)) + len(p.bytes.at(p.rows[i].value))
 		}
+	}
+	if p.shown > maxPendingBytes {
+		m.writeBackLocked()
+		rows = nil
 	}
 	overlay := m.store.db.NewIndexedBatch()
 	p.appendTo(overlay, rows)

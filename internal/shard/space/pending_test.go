@@ -90,3 +90,17 @@ func TestACrashLosesOnlyWhatRaftAppliesAgain(t *testing.T) {
 	r.check(r.Apply(log[synced:]))
 	r.wantPulls(0, 20)
 }
+
+func TestReadsDoNotCopyPendingRowsWithoutEnd(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{})
+	defer r.close()
+	r.store.upkeep.load.Store(&Load{Busy: true})
+	r.editLive(1, 60)
+	for range 1000 {
+		r.pull(Pull{Cursor: 60})
+	}
+	if r.storedLooseKeys() == 0 {
+		t.Error("a thousand reads each copied the same pending rows")
+	}
+	r.wantPulls(0, 60)
+}

@@ -133,6 +133,17 @@ var attacks = []struct {
 		a.swarm(12, func(member, _ int) { a.post(member, ownSpace, body) })
 	}},
 
+	// Thousands of new rows wait in memory to be stored, while each new writer's first edit makes the shard read their space.
+	{"rereads", func(a *attacker) {
+		a.swarm(96, func(member, round int) {
+			ops := []string{opJSON("create", "a", `"title":"t"`)}
+			for i := 1; member == 0 && i < lens.MaxOps; i++ {
+				ops = append(ops, opJSON("create", fmt.Sprint(round, "-", i), `"title":"t"`))
+			}
+			a.post(member, ownSpace, editsJSON(1, fmt.Sprint(member, "-", round), 1, 1, strings.Join(ops, ",")))
+		})
+	}},
+
 	// At version 1, each of 4,096 ops in one small edit is the whole address.
 	{"amplified", func(a *attacker) {
 		a.post(0, ownSpace, editsJSON(1, "w", 1, 1, longAddress))
