@@ -172,6 +172,12 @@ func (a *Account) Turn(ctx context.Context, lane Lane, work time.Duration) (done
 	return a.turn(ctx, lane, lane.weight(work), work)
 }
 
+// TurnToMeasure waits until the subject may have a shard measure a space. All of its edits to the space may ask at
+// once, and only the first has much to read if they go one at a time. The work is charged where it runs.
+func (a *Account) TurnToMeasure(ctx context.Context, shard uint32) (done func(), err error) {
+	return a.turn(ctx, Lane{'q', shard}, window, 0)
+}
+
 // TurnToStore waits until the subject may write so many bytes to the file store. Large writes go one at a time, since
 // the store may share a disk with the log that everybody's edits wait for. The bytes have been charged already.
 func (a *Account) TurnToStore(ctx context.Context, bytes int64) (done func(), err error) {

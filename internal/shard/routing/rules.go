@@ -38,6 +38,11 @@ func (c *Client) supply(ctx context.Context, shard uint32, batch *space.Batch, s
 	name, payer := batch.Runs[0].Space, space.PaidFor{Payer: s.Account.Subject()}
 	switch lack.Refusal {
 	case space.Unmeasured:
+		release, err := s.Account.TurnToMeasure(ctx, shard)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 		measured, err := Ask(ctx, c, shard, space.Measure, space.MeasureQuestion{Space: name, Quotas: batch.Quotas, PaidFor: payer})
 		batch.Measured = &measured
 		return func() {}, err

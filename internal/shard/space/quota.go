@@ -285,6 +285,9 @@ func (v *View) suspects(last *Measurement, least uint64) []FullRecord {
 	}
 	catalog := v.reader.translator.Catalog()
 	for change := range v.Log(last.Head) {
+		if v.reader.fail(v.reader.Use(0)); v.reader.err != nil { // so that a long measurement counts as heavy
+			return nil
+		}
 		for _, edit := range v.edits(change) {
 			for i := range edit.Ops {
 				op := &edit.Ops[i]
