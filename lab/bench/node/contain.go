@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
+	"log"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +33,8 @@ const (
 	bystanders, bystanderGap = 24, 120 * time.Millisecond
 	// bystanderPatience is how long an edit may take before it counts as never acknowledged.
 	bystanderPatience = 10 * time.Second
+	// bystandersVariable is set in the environment of the bystanders' process.
+	bystandersVariable = "SHAPESHIFT_BENCH_BYSTANDERS"
 	// slowAck is the time beyond which -v lists an edit.
 	slowAck = 125 * time.Millisecond
 	// fatalMemory is the size at which a node is killed, so that the benchmark cannot take the machine with it.
@@ -44,6 +49,7 @@ func measureContainment() {
 		if *attackNames != "" && !slices.Contains(strings.Split(*attackNames, ","), a.name) {
 			continue
 		}
+		timeBystanders := startBystanders()
 		c := newCluster(3, "--shards=1").start()
 		running, stop := context.WithTimeout(ctx, *attackTime)
 		mallory := &attacker{cluster: c, ctx: running, got: map[string]int{}}
@@ -54,7 +60,7 @@ func measureContainment() {
 		if *profile != "" {
 			all.Go(func() { c.servers[0].saveProfile(a.name, *attackTime) })
 		}
-		acks := c.timeBystanders(running)
+		acks := timeBystanders(c.bystanderPlan(running))
 		stop()
 		all.Wait()
 		fmt.Printf("%-12s %9s %9s %6d MB  %s\n", a.name, percentile(acks, 50), percentile(acks, 99), peak.Load()>>20, mallory.summary())
@@ -84,15 +90,53 @@ func (c *cluster) watchMemory(ctx context.Context, peak *atomic.Int64) {
 	}
 }
 
-// timeBystanders returns how long each edit took from the moment that it was due, in order. It checks that the
+// A bystanderPlan says where each bystander writes, with which token, and when they all stop.
+type bystanderPlan struct {
+	URLs, Tokens [bystanders]string
+	End          time.Time
+}
+
+func bystanderName(i int) string { return fmt.Sprint("bystander-", i) }
+
+func (c *cluster) bystanderPlan(running context.Context) (plan bystanderPlan) {
+	plan.End, _ = running.Deadline()
+	for i := range bystanders {
+		s := c.servers[i%len(c.servers)]
+		plan.URLs[i], plan.Tokens[i] = s.URL, s.token(auth.Grant{Subject: bystanderName(i), Write: []string{bystanderSpace}})
+	}
+	return plan
+}
+
+// startBystanders runs this program again, and returns a function that has it carry out a plan. In the attacker's
+// process, the bystanders would wait for Go's scheduler behind thousands of goroutines, even while the nodes are idle.
+func startBystanders() func(bystanderPlan) []time.Duration {
+	child := exec.Command(must(os.Executable()), os.Args[1:]...)
+	child.Env, child.Stderr = append(os.Environ(), bystandersVariable+"=1"), os.Stderr
+	in, out := must(child.StdinPipe()), must(child.StdoutPipe())
+	check(child.Start())
+	return func(plan bystanderPlan) (acks []time.Duration) {
+		check(json.NewEncoder(in).Encode(plan))
+		check(json.NewDecoder(out).Decode(&acks))
+		check(child.Wait())
+		return acks
+	}
+}
+
+// beBystanders is the work of that other process.
+func beBystanders() {
+	var plan bystanderPlan
+	check(json.NewDecoder(os.Stdin).Decode(&plan))
+	check(json.NewEncoder(os.Stdout).Encode(plan.run()))
+}
+
+// run returns how long each edit took from the moment that it was due, in order. It checks that the
 // last acknowledged edit of each writer can be read.
-func (c *cluster) timeBystanders(running context.Context) (acks []time.Duration) {
+func (plan *bystanderPlan) run() (acks []time.Duration) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	end, _ := running.Deadline()
+	end := plan.End
 	for i := range bystanders {
-		s, name := c.servers[i%len(c.servers)], fmt.Sprint("bystander-", i)
-		client := admin.New(s.URL, s.token(auth.Grant{Subject: name, Write: []string{bystanderSpace}}))
+		name, client := bystanderName(i), admin.New(plan.URLs[i], plan.Tokens[i])
 		client.Patience = bystanderPatience
 		all.Go(func() {
 			acknowledged, due := uint64(0), time.Now().Add(bystanderGap*time.Duration(i)/bystanders)
@@ -108,7 +152,7 @@ func (c *cluster) timeBystanders(running context.Context) (acks []time.Duration)
 					took, acknowledged = time.Since(due), acknowledged+1
 				}
 				if *verbose && took > slowAck {
-					fmt.Printf("  %s, due at %.2f s, took %d ms\n", name, (*attackTime - end.Sub(due)).Seconds(), took.Milliseconds())
+					log.Printf("  %s, due at %.2f s, took %d ms", name, (*attackTime - end.Sub(due)).Seconds(), took.Milliseconds())
 				}
 				mu.Lock()
 				acks = append(acks, took)

@@ -52,7 +52,10 @@ func main() {
 		settings = append(settings, setting)
 		return nil
 	})
-	flag.Parse()
+	if flag.Parse(); os.Getenv(bystandersVariable) != "" {
+		beBystanders()
+		return
+	}
 	check(os.Setenv("GOMAXPROCS", strconv.Itoa(*cores))) // for the nodes: this process has read it already
 	for _, name := range flag.Args() {
 		if benchmarks[name] == nil {
