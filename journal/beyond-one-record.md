@@ -79,6 +79,22 @@ We went back to the ten changes that we could not fully express, and added two f
 **`alter` with `from`** recomputes such a field. It compiles to a formula and a convert, so devices needed no new code. The question was what an old app's write means after a new app has written the field.
 It could be put through the formula again, but then a formula over other records would hide both writes. So the first write from the new side ends the formula, and from then on no write is hidden.
 
+**A wrong answer, and its fix.** An audit found that the first version counted a write twice. A sum was 10, and an old app and a new one each made it 11 while offline. Every version then read 13.
+A formula is evaluated on the record as it is now, so it gave 12, and the new app's merge added its 1 to that. Go, TypeScript and the checker's reference all followed the specification, so they agreed.
+
+The laws on random histories hold for any lenses, so they cannot say what a merge must give. The tests that can say had fixed catalogs, and their devices synced just before their first edit,
+so a version's first write never met another. `chains_test.go` now draws chains of steps that change no value, and starts its devices offline. It failed 28 of 600 histories, each with an `alter` with `from`,
+and none with only converts, wraps, splits or constraints. Its first draft passed, because its devices synced first too.
+
+| Option | Why not, or why |
+|---|---|
+| Merge with the old field, and ignore the formula | It counts once, but undoes the correction in silence: -5 is shown as 0, and adding 1 gives -4 |
+| Evaluate the formula on the cells before the write | Pruning drops those of other fields, and children have no such past |
+| Never merge the first write | It is sound, but turns an addition into a conflict, and needs a new rule in three implementations |
+| **Have the lens evaluate an expression that reads only its field, and refuse a rule with any other** | A merge then sees the field as it was before the write. Only the compiler and the catalog's checks changed |
+
+Only the last was built. By the same reasoning, a field with `from` and a rule would go on following its formula once a convert had tied it to another field, so the catalog refuses that too.
+
 **`join`** lets a formula read the records that hold one of this record's values. It is implemented as the existing way to read a record's children, but matching on a field in place of the record's id. On one collection it also numbers records within a group, and hides duplicates.
 
 | Changes that are more than the plain five | Yes before | Yes now | Partly | No |

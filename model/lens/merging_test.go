@@ -66,11 +66,15 @@ func (c *crew) write(t *tablet, op string, set map[string]any) []lens.Conflict {
 	return conflicts
 }
 
-// play has tablets of random versions make edits, and sync now and then.
+// play has tablets of random versions make edits, and sync now and then. Each makes its first edit just after a sync.
 func (c *crew) play(random *rand.Rand, tablets, edits int, edit func(who int, t *tablet, n int) map[string]any) {
-	all := make([]*tablet, tablets)
+	c.playOn(make([]*tablet, tablets), random, edits, edit)
+}
+
+// playOn is play with tablets that may have been away already.
+func (c *crew) playOn(all []*tablet, random *rand.Rand, edits int, edit func(who int, t *tablet, n int) map[string]any) {
 	for n := range edits {
-		who := random.IntN(tablets)
+		who := random.IntN(len(all))
 		if all[who] == nil || random.IntN(8) == 0 {
 			all[who] = c.tablet(fmt.Sprint("tablet-", who), 1+random.Uint32N(c.Translator().Catalog().Latest()))
 		}

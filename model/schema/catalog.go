@@ -112,6 +112,9 @@ func (c *Catalog) Apply(e Entry) (*Catalog, error) {
 	if err == nil {
 		err = next.checkErased()
 	}
+	if err == nil && e.Version != nil {
+		err = next.checkMergedFormulas()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("version %d: %w", e.Number, err)
 	}

@@ -2,6 +2,7 @@ package lenstest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -135,13 +136,19 @@ func (g *generator) grow() {
 		table := choose(g.Dice, shape.Tables[0], shape.Tables[0], choose(g.Dice, shape.Tables...))
 		d := drafter{g, shape, &table}.draft(choose(g.Dice, g.kinds...))
 		more := append(slices.Clip(steps), d())
-		if v, err := g.compile(number, parent.Number, more); err == nil && len(v.Tables) > 0 {
+		if v, err := g.compile(number, parent.Number, more); err == nil && len(v.Tables) > 0 && g.accepts(v) {
 			steps, shape, g.drafts[number] = more, v, append(g.drafts[number], d)
 		}
 	}
 	if len(steps) > 0 {
 		g.publish(number, parent.Number, steps)
 	}
+}
+
+// accepts reports whether the catalog takes a version. It refuses some merge rules that compile.
+func (g *generator) accepts(v *schema.Version) bool {
+	_, err := g.catalog.Apply(schema.Entry{Kind: schema.Publish, Revision: g.catalog.Revision() + 1, Number: v.Number, Version: v})
+	return !errors.Is(err, schema.ErrMergedFormula)
 }
 
 func (g *generator) redraw(number uint32) (steps []object) {

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -146,7 +147,10 @@ func Erase(c *schema.Catalog, n uint32, path string) (e schema.Entry, changed bo
 
 func (f File) entry(c *schema.Catalog, kind schema.EntryKind, v *schema.Version) (schema.Entry, bool, error) {
 	e, changed, err := checked(c, schema.Entry{Kind: kind, Number: v.Number, Version: v, Source: f.Source})
-	if err != nil {
+	if errors.Is(err, schema.ErrMergedFormula) {
+		err = f.errorAt(f.versionLine, "`add` a new field with that `from` and that rule, and convert it only on its own; "+
+			"or give this one `merge: last` a version before the `from`", "%v", err)
+	} else if err != nil {
 		err = f.errorAt(f.versionLine, "see the limits and rules in spec/migrations.md", "%v", err)
 	}
 	return e, changed, err

@@ -29,6 +29,10 @@ func (c *compiler) derive(step *node, p place, s spec) {
 //
 // The formula fills a hidden slot. A lens takes the new field from that slot while it has a value, and else
 // from the old field. Going down, it clears the slot. The value is wrapped, so that it can itself be null.
+//
+// A formula sees the record after all its writes, but a merge needs the field as it was before one of them. So if the
+// expression reads only the field, the lens evaluates it, and the slot only says that it applies. The catalog refuses
+// a merge rule with any other expression.
 func (c *compiler) recompute(step, subject *node, p place) {
 	const member = "value"
 	old := p.table.fields[p.path]
@@ -37,12 +41,15 @@ func (c *compiler) recompute(step, subject *node, p place) {
 	f.Slot = c.newSlot(subject, schema.SlotDef{
 		Name: p.String() + schema.MemorySuffix, Table: def.Table, Type: schema.Type{Kind: schema.Array, Of: &wrapper},
 	})
+	computed := expr.Call("tryIndex", expr.Call("first", expr.Input(1)), expr.Constant(member))
+	if f.ReadsOnly(old) {
+		computed = nullWithoutInputs(f.Value)
+	}
 	f.Value = nullWithoutInputs(expr.Call("list", expr.Call("object", expr.Constant(member), f.Value)))
 	c.version.Formulas = append(c.version.Formulas, f)
 
 	c.consume(subject, p)
 	slot := c.newField(subject, p, def)
-	computed := expr.Call("tryIndex", expr.Call("first", expr.Input(1)), expr.Constant(member))
 	c.addLens(schema.Lens{
 		Kind: schema.Convert, Consumes: []schema.Slot{old, f.Slot}, Introduces: []schema.Slot{slot},
 		Up:   []*expr.Node{expr.Call("if", expr.Call("isNull", expr.Input(1)), expr.Input(0), computed)},

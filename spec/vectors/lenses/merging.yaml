@@ -411,3 +411,26 @@ vectors:
     - cy v3 writes: {y: far}
     - ana v2 writes: {north: 5}
     - conflicts: [v2 north over v3 x, v2 north over v3 y]
+---
+about: a sum is recomputed
+migrations:
+  - {version: 1, steps: [{create: c, fields: {used: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{alter: c.used, from: "used < 0 ? 0 : used"}]}
+bases: true
+vectors:
+  the first write of the new version counts once:
+    - v1 creates: {used: 10}
+    - ana goes offline
+    - bo v1 writes: {used: 11}
+    - ana v2 writes: {used: 11}
+    - conflicts: []
+    - v1 reads: {used: 12}
+    - v2 reads: {used: 12}
+  it adds to the recomputed value, as if it had seen the other write:
+    - v1 creates: {used: -5}
+    - ana goes offline
+    - bo v1 writes: {used: -4}
+    - ana v2 writes: {used: 1}
+    - conflicts: []
+    - v1 reads: {used: 1}
+    - v2 reads: {used: 1}
