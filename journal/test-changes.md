@@ -2,7 +2,7 @@
 
 Whoever changes a fault test can make it weaker without meaning to, so somebody else checks each change.
 [Fault testing](fault-testing.md#changes-to-the-tests-checked) has the earlier checks. This page covers the changes since `ae4e0db`,
-which replaced the Raft engine and added merging, moves and splits. The reader had written none of them.
+which replaced the Raft engine and added merging, moves and splits. The reader had written none of them. [A second reader](#the-changes-since-4dc4246) checked the changes after those.
 
 ## Six were weaker, and were mended
 
@@ -20,11 +20,8 @@ node, and a real bug would be in the checker's binary too.
 
 ## The checker of moves can fail
 
-It had gained three rules after its first runs failed, and had never met a planted bug. We judged the rules sound, each for a family of records that has moved:
-
-- Two launches of one device are as two devices, unless the first edit was still pending in that space. A conflict between them may be told, and need not be. Records that never move are held to no more.
-- An author who had heard that a record had left has seen nothing of it. That asks for more conflicts, not fewer. `informed-author-saw-all` breaks just this rule.
-- A device's read is not checked while one of its edits to the family is on its way, and a device need not be told of a conflict. The record's history must still tell of it. This is a real gap, and [the guide](../docs/testing.md) says so.
+It had gained three rules after its first runs failed, and had never met a planted bug. Two were allowances, which have since been [replaced by checks](one-copy.md#the-checkers).
+The third is that an author who had heard that a record had left has seen nothing of it. That asks for more conflicts, not fewer. `informed-author-saw-all` breaks just this rule.
 
 [Six planted bugs](../docs/testing.md#planted-bugs) were each caught, 20 to 532 times in a run of half a minute. But `no-freeze`, which lets an edit in while its record is leaving, passed
 72 moves under killed leaders. It needs slow links, which lengthen a move.
@@ -52,16 +49,46 @@ These were judged by reading, except where a row says otherwise.
 | The audit's probes use text that does not compress, and expect a delete's conflict too | Both ask more |
 | A snapshot that is outrun may now end without starting again | It must be exact either way, and a second case still forces it to start again |
 | A lone node with a damaged block must go on, where it had to stop | The promise changed. The bad record must still never be served, and a dropped connection no longer passes |
-| A write with no base may conflict with its own launch's write to another copy of a moved record | Nothing that was required is dropped. But the checker only allows this conflict, and a probe of the second audit alone requires it |
 | A device may leave out a base that the catalog cannot use | The reference decides that for itself, and then merges with the bases that are logged |
 | A device need not hear of a delete from before its first edit | Such a delete can have hidden nothing of that device's |
 
 Three allowances remain. The checker takes the order of a merged text's words, and the merge of arrays with ids, from the server's functions. It lets a merged conflict be
 shown on a crowded record. And it does not check that a value which one conflict omits is held by another.
 
-## Gaps that a later review found
+## The changes since `4dc4246`
 
-Both of these passed some things that should fail, and [have been mended](one-copy.md#the-checkers).
+The second reader had written none of these, and read every change to a test, a checker, an audit or the Makefile. They were judged by reading, except where a row gives a run.
 
-- With moves, the history checker allowed a conflict with any pending op of the same launch on the record, and did not require it.
-- The second audit skipped a view whose stamps cover an edit of a killed launch. Any conflict on that writer's stamp counted as telling of it.
+### Two were weaker, and were mended
+
+| Change | What was lost | Now |
+|---|---|---|
+| The checker of moves began to check reads that have edits on their way | It stopped asking whether a device shows a record in a space that the record has left, for good, once that device had edited the record through another space. In two recorded runs that skipped 900 and 785 checks | The check is skipped only until the edit has its verdict, as before. Both recordings pass those checks |
+| The probe of a write on top of a rejected edit goes through one copy, since a device no longer shows two | It had also moved the acknowledged write before the rejected one, so that write no longer lost its base | The writes have their first order again, and the probe passes. A unit test has the case of two copies |
+
+### What is checked less
+
+| Change | What is no longer checked | Why it stands |
+|---|---|---|
+| A device may withhold a record that has arrived | That it shows the record before its next sync, or while it has an edit to it on its way | [The design changed](../docs/moves.md#on-a-device). After a sync it must show it |
+| A conflict is hidden if its loser's own change stands, and a backlog tells of one only once | That those authors are told | The specification changed. To tell the first kind is now a failure, and an earlier write whose change is gone must be told |
+| A text merge can clash | The reference asks the server's function whether it did, so it cannot find a wrong answer to that | The second audit shares no such code, and now fails on a needless conflict or a removed word that stays |
+| With several workers, a scenario waits for folds until the last worker must have finished | A stall in folding that ends by then | One worker cannot tell a stall from the others' edits. The folds must still finish, and one worker alone has the old limit |
+| `make audit` runs the probe of leaders alone | That probe's edits on a machine that the other probes have filled | The guide already said that leaders stay put on a busy machine, so the test was wrong. Its workload and assertions are the same |
+| `make test` compares TypeScript with Go on 25,000 expressions, 1,500 edits and 10 histories of rules | It had 100,000, 3,000 and 30 | These inject no faults, and `make test-long` has more than before. We ran the old counts once, and they passed |
+
+### The rest are as strict
+
+| Change | Why it stands |
+|---|---|
+| A device must tell of a burial if it follows the space where the record ends, and not the one where it was deleted | At `4dc4246` no device had to tell of any conflict on a moved record. One that does not follow the record cannot hear of a restore, so it could not meet both demands. The history must still tell |
+| The driver records which of its edits a device says that it was showing, and its cursor while it withholds a record | The checker trusts the client for those. But it used to require no conflict at all between one device's edits, and it checks what the device shows |
+| The second audit excuses a conflict with a restored device's own forgotten write, in two ways | Each needs the winner's own earlier write to have been lost. Until now it only counted such conflicts |
+| The second audit lets a view have an orphan's edit or not, and parses times | It used to skip the whole view, and compared times as text |
+| The first audit searches for a read's explanation from the device's verdicts | It tries the same range, and a read must still equal one exactly |
+| The reference knows joins, and keeps `with` when a value has come back to its base | It follows the specification's new text |
+| The simulator's moves gain rivals, stale reads and a check of order; random histories gain two steps | The seeds and counts are the same. The same seeds now give other histories |
+| The test of hostile messages collects garbage again if much was allocated meanwhile | Its limits and workload are the same. Memory that is held survives every collection |
+| The fleet unpacks a run once for each distinct digest, keeps backlogs in a file, and makes its last checks side by side | A run whose bytes or place differ is checked again, and a test shows it |
+| Tests of the deputy, a full node, brief connections and pending edits that follow a record were rewritten | Each behaviour changed by design, and the new test asserts as much of the new one |
+| `FuzzInflate` is gone | So is the code that it tested. `FuzzDecode` has its share of inputs |

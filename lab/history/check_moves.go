@@ -430,7 +430,8 @@ func (j *journeys) shareReads(s *space) {
 			isHere := at != nil && rd.Cursor < at.to
 			switch {
 			case isHere && len(shown[name]) == 0 && j.mayWithhold(due, at, rd, len(onItsWay) > 0):
-			case slices.ContainsFunc(onItsWay, func(e *edit) bool { return !isHere || f.seenOf(e.Space, e.Seen) == 0 || f.partOf(e) == nil }):
+			case !isHere && slices.ContainsFunc(onItsWay, func(e *edit) bool { return !j.hadFinished(e, rd) }):
+			case isHere && slices.ContainsFunc(onItsWay, func(e *edit) bool { return f.seenOf(e.Space, e.Seen) == 0 || f.partOf(e) == nil }):
 			case isHere:
 				if len(shown[name]) > 0 {
 					due[withholding{rd.Author, at}] = rd
@@ -445,6 +446,13 @@ func (j *journeys) shareReads(s *space) {
 			}
 		}
 	}
+}
+
+// hadFinished reports whether a device had an edit's verdict before a read, and had passed its place if that is in the same space.
+// The edit then gives a space that does not hold its record no reason to show it.
+func (j *journeys) hadFinished(e *edit, rd *read) bool {
+	return e.verdict != nil && e.verdict.Time < rd.Start && !j.authors[rd.Author].forgot(e.verdict.Time, rd.launches) &&
+		(e.Space != rd.Space || e.place != nil && e.place.Position <= rd.Cursor)
 }
 
 // A withholding names a device, and a stay that it may not show at once.

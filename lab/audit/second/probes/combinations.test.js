@@ -417,11 +417,11 @@ story(
     await (await s.device("ana", 1, [B])).close();
     const both = await s.device("ana", 1, [A, B], { connect: false });
     assert.equal(both.space(A).tickets.get("x"), undefined, "it shows two copies");
-    await both.space(B).tickets.update("x", (draft) => void draft.crew.push("acknowledged"));
     await both.space(B).tickets.update("x", (draft) => {
       draft.title = "breach";
       draft.crew.push("refused");
     });
+    await both.space(B).tickets.update("x", (draft) => void draft.crew.push("acknowledged"));
     await both.space(B).tickets.update("x", (draft) => void draft.crew.push("last"));
     await sync(both);
     const found = JSON.stringify([await s.read(B, "x"), await s.list(B, "conflicts")]);
