@@ -284,8 +284,11 @@ var ListErasures = Read[[]byte, ErasureList]{Name: "erasures", Run: func(r *Read
 			continue
 		}
 		var e Erasure
-		if r.fail(decode(string(stored), e.read)); slices.Contains(e.Records, ErasedRecord{e.Root, forEver}) {
-			list.Erasures = append(list.Erasures, ListedErasure{OpenErasure{name, e.Root}, e.Subject, e.Time})
+		r.fail(decode(string(stored), e.read))
+		// An erasure is announced again if more is added to it, as it is when two nodes carry it out at once.
+		listed := ListedErasure{OpenErasure{name, e.Root}, e.Subject, e.Time}
+		if slices.Contains(e.Records, ErasedRecord{e.Root, forEver}) && !slices.Contains(list.Erasures, listed) {
+			list.Erasures = append(list.Erasures, listed)
 		}
 	}
 	return list, nil

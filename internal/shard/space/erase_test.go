@@ -125,3 +125,18 @@ func TestNoLaterVersionBringsAnErasedFieldBack(t *testing.T) {
 		t.Errorf("restoring the field gives %v", err)
 	}
 }
+
+// The node that was asked and the shard's leader can both carry out an erasure. One may add what the other has announced.
+func TestAnErasureThatIsAnnouncedTwiceIsListedOnce(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure, ListErasures}})
+	t.Cleanup(r.close)
+	r.submit(tablet, r.run(1, 1, create("x")))
+	root := wire.Key{Table: r.catalog().Version(1).Table("inspections").Slot, ID: "x"}
+	late := must.Get(PlanErasure.Answer(must.Get(r.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))))))
+	r.erase(root)
+	r.execute(late.Add(crew, "ops", 2))
+	r.erase(root)
+	if list := must.Get(ListErasures.Answer(must.Get(r.Query(must.Get(ListErasures.Query(nil)))))); len(list.Erasures) != 1 {
+		t.Errorf("the list is %+v", list.Erasures)
+	}
+}
