@@ -44,6 +44,8 @@ func (a *arrival) key() string { return fmt.Sprintf("%s/%s/%016x", kindArrival, 
 type journey struct {
 	// Away keeps the edit in the queue until a barrier has been passed that began after its verdict.
 	Away bool `json:"away,omitempty"`
+	// Left says that its space has told of the departure of one of its records, or of the parent of one.
+	Left bool `json:"left,omitempty"`
 	// Passed says that some log has had it as an edit that was forwarded there.
 	Passed bool `json:"passed,omitempty"`
 	// Over has, by space, the indexes of the ops that are shown on records which have arrived there.
@@ -98,15 +100,22 @@ func (s *Space) seenBy(ops []lens.Op) uint64 {
 func (c *Client) noteDeparture(s *Space, change *wire.Change) {
 	left := &arrival{Space: s.name, Position: change.Position, Left: true}
 	var edit wire.Edit
+	var all []replica.Key
 	for _, body := range change.Edits.All {
 		if edit.Decode(strings.Clone(body)) != nil {
 			continue
 		}
 		for _, op := range edit.Ops {
-			if record := s.stored(keyOf(&op)); op.Kind == lens.Purge && record != nil && record.Arrived != 0 {
-				left.Keys = append(left.Keys, keyOf(&op))
+			if record := s.stored(keyOf(&op)); op.Kind == lens.Purge && record != nil {
+				if all = append(all, keyOf(&op)); record.Arrived != 0 {
+					left.Keys = append(left.Keys, keyOf(&op))
+				}
 			}
 		}
+	}
+	for _, on := range c.editsTo(&arrival{Space: s.name, Position: change.Position, Keys: all}, nil) {
+		on.entry.Left = true
+		c.saveEdit(on.Edit)
 	}
 	if len(left.Keys) > 0 && len(c.spaces) > 1 {
 		c.setArrival(left.key(), left)

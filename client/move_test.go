@@ -60,3 +60,27 @@ func TestAPendingEditFollowsItsRecord(t *testing.T) {
 	}
 	w.shows(there, "x", "notes", "Leaks badly")
 }
+
+func TestAPendingChildLeavesWithItsParent(t *testing.T) {
+	t.Parallel()
+	const blocked = "north:blocked"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, here := w.open(w.config(5, client.NewMemory()))
+	office, dispatcher := w.open(w.config(5, client.NewMemory()))
+	must.Get(here.Create(inspections, "x", fields{"title": "Pump"}))
+	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	w.sync(ana)
+	w.sync(office)
+	must.Get(admin.New(w.url, "").Quarantine(w.ctx, blocked, true)) // so that the edit behind this one stays pending
+	must.Get(ana.Space(blocked).Delete(inspections, "z"))
+	must.Get(here.Create("photos", "p", fields{"inspection_id": "x", "url": "1"}))
+	office.Connect()
+	must.Do(t, dispatcher.Move(w.ctx, inspections, "x", "south:crew"))
+	ana.Connect()
+	for changed := ana.Changed(); len(here.List(inspections)) > 0; changed = ana.Changed() {
+		<-changed
+	}
+	if photos := here.List("photos"); len(photos) > 0 {
+		t.Errorf("the old space still shows %v", photos)
+	}
+}

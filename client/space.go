@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -149,4 +150,12 @@ func (o *overlay) apply(e *Edit, late bool) {
 		Position: o.position, Version: e.Version, Subject: o.subject, Author: e.client.identity.Author,
 		Launch: e.entry.Launch, Seq: e.entry.Seq, Time: e.time,
 	}})
+	// A record that it creates under one which has left the space will be created where that is.
+	for i := 0; i < len(e.ops) && (e.entry.Away || e.entry.Left); i++ {
+		op := &e.ops[i]
+		parents := slices.DeleteFunc(e.client.parentsIn(e, op), func(parent replica.Key) bool { return parent.ID == "" })
+		if len(parents) > 0 && o.Record(op.Table, op.ID).Born > pendingBase*lens.MaxOps && o.Record(parents[0].Table, parents[0].ID).Status() == lens.Missing {
+			o.Top.Put(op.Table, op.ID, new(lens.Record))
+		}
+	}
 }

@@ -161,3 +161,28 @@ test("a device still tells that a delete hid its work once the record has moved"
   await ana.db.synced();
   expect(ana.db.conflicts).toMatchObject([{ space: south, id: "p" }]);
 });
+
+test("a photo that was added offline leaves with its job, and shows in one space at most", async () => {
+  const [north, south, blocked] = ["north:child", "south:child", "north:child-blocked"];
+  const office = await device(5, north, blocked);
+  await office.inspections.create({ id: "x", title: "Pump" });
+  await office.db.space(blocked).inspections.create({ title: "Other" });
+  await office.db.synced();
+  const devices = [await device(5, north), await device(5, north, south)];
+  for (const { db } of devices) await db.synced();
+  await quarantine(blocked, true); // so that the edits behind this one stay pending
+  for (const { db, photos } of devices) {
+    await db.space(blocked).inspections.create({ title: "Blocks the queue" });
+    await photos.create({ inspection_id: "x", url: "1" });
+    expect(photos.list()).toHaveLength(1);
+  }
+  await office.inspections.move("x", south);
+  for (const { inspections, photos } of devices) {
+    await new Promise<void>((resolve) => inspections.watchOne("x", (job) => job || resolve()));
+    expect([photos.list(), photos.count()]).toEqual([[], 0]);
+  }
+  const there = devices[1].db.space(south);
+  await new Promise<void>((resolve) => there.inspections.watchOne("x", (job) => job && resolve()));
+  expect([devices[1].photos.count(), there.photos.count()]).toEqual([0, 1]);
+  await quarantine(blocked, false);
+});

@@ -113,7 +113,7 @@ function inListOrder(a: Item, b: Item): number {
 }
 
 /** Bounds the server's work of following references, which may form a chain of any length. */
-const MAX_ANCESTORS = 64;
+export const MAX_ANCESTORS = 64;
 
 export interface Rejection {
   code: Code;

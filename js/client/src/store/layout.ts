@@ -57,6 +57,8 @@ export interface QueuedEdit extends WrittenEdit {
   aside?: SetAsideReason;
   /** Its records may have left its space, so it stays until a barrier that began after its verdict. */
   away?: boolean;
+  /** Its space has said that one of its records, or the parent of one, has left. */
+  left?: boolean;
   /** Some log has had it as an edit that was forwarded there. */
   passed?: boolean;
   /** By space, the indexes of the ops that are shown on records which have arrived there. */

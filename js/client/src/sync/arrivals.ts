@@ -35,7 +35,10 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): v
   const keys = ops.map(({ table, id }) => ({ table, id }));
   const arrival = { space, position: change.position + edits.length - 1, keys };
   if (ops[0]?.kind === ARRIVE) return withhold(tx, arrival, 0, reader);
-  if (ops[0]?.kind === PURGE && tx.records.arrived(space, ops[0]) && tx.before.all(SPACES).size > 1)
+  if (ops[0]?.kind !== PURGE) return;
+  for (const [key, edit] of editsTo(tx, { ...arrival }, reader, []))
+    tx.put(QUEUE, key, { ...edit, left: true });
+  if (tx.records.arrived(space, ops[0]) && tx.before.all(SPACES).size > 1)
     tx.put(ARRIVALS, `${space} ${arrival.position}`, { ...arrival, left: true });
 }
 

@@ -9,7 +9,8 @@
 // the cells are decoded to make the document and then dropped.
 
 import { entry, equal, freeze } from "../data.js";
-import { NOBODY, text, visible } from "../lens/index.js";
+import { MAX_ANCESTORS } from "../lens/family.js";
+import { MAX_OPS, NOBODY, text, visible } from "../lens/index.js";
 import type { Child, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { device } from "../store/layout.js";
@@ -41,6 +42,8 @@ export interface Layer {
   /** The last position of the log that its author had seen. */
   seen: number;
   readonly ops: Op[];
+  /** Some of its records may have moved to another space. */
+  moving?: boolean;
 }
 
 /** Hears which documents of a collection may have changed. Without an id, any of them may have. */
@@ -183,7 +186,9 @@ export class SpaceView implements Source {
     // A shape of earlier lenses would not fail by itself, but read every field as null.
     if (!this.shapes.includes(shape)) throw new Error(`the shape of ${shape.name} is out of date`);
     const source = shape.readsOthers ? this.readers.watching(this, shape, id) : this;
-    const view = this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
+    const view = this.hasGoneWithParent(shape, id, source)
+      ? undefined
+      : this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
     if (view) {
       const before = cached?.view?.fields;
       view.fields = before && equal(before, view.fields) ? before : freeze(view.fields);
@@ -413,6 +418,21 @@ export class SpaceView implements Source {
         });
     }
     return ids;
+  }
+
+  /** Reports whether a pending edit creates a record under one that has left the space. It will be created where that is. */
+  private hasGoneWithParent(shape: Shape, id: string, source: Source, depth = 0): boolean {
+    const layers = this.table(shape.slot).layers.get(id);
+    if (!layers || depth > MAX_ANCESTORS || ![...layers.keys()].some(({ moving }) => moving))
+      return false;
+    const record = this.peek(shape.slot, id);
+    const tie = shape.ties.find(({ slot }) => text(record, slot));
+    if (!tie || record.born < FIRST_PENDING_POSITION * MAX_OPS) return false;
+    const parent = text(record, tie.slot);
+    return (
+      !source.record(tie.to.slot, parent)?.born ||
+      this.hasGoneWithParent(tie.to, parent, source, depth + 1)
+    );
   }
 
   /** Returns a record without caching it. */

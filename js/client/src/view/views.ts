@@ -112,7 +112,7 @@ export class Views {
     const shown = this.queued.get(key);
     if (this.late.has(key) || Object.keys(edit?.over ?? {}).length > 0) return false;
     if (edit && this.belongs(edit)) {
-      if (shown) return true;
+      if (shown) return !shown.layer.moving === !(edit.away || edit.left);
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
       this.saved(this.show(edit), key);
     } else if (shown) {
@@ -152,13 +152,12 @@ export class Views {
     }
   }
 
-  private show({
-    space,
-    version,
-    ops,
-    seen,
-  }: Pick<QueuedEdit, "space" | "version" | "ops" | "seen">): Shown {
-    const view = this.space(space);
-    return { view, layer: view.addLayer(version, ops, seen) };
+  private show(
+    edit: Pick<QueuedEdit, "space" | "version" | "ops" | "seen" | "away" | "left">,
+  ): Shown {
+    const view = this.space(edit.space);
+    const layer = view.addLayer(edit.version, edit.ops, edit.seen);
+    layer.moving = edit.away || edit.left;
+    return { view, layer };
   }
 }
