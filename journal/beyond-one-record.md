@@ -76,10 +76,10 @@ heard, and no choice is right for every app. So the app writes both, in one edit
 
 We went back to the ten changes that we could not fully express, and added two features. We also read Mihon's migrations 1 to 14 and OpenTracks' 23 to 38, where the commonest change that we lacked was the same: an `UPDATE` of a field that exists.
 
-**`alter` with `from`** recomputes such a field. It compiles to a formula and a convert, so devices needed no new code. The question was what an old app's write means after a new app has written the field.
-It could be put through the formula again, but then a formula over other records would hide both writes. So the first write from the new side ends the formula, and from then on no write is hidden.
+**`alter` with `from`** recomputes such a field. It first compiled to a formula and a convert (`3f200a9`), so that the expression could read other records, and ended at the new version's first write.
+That gave two wrong answers. It is now a plain convert, and may read only its own field.
 
-**A wrong answer, and its fix.** An audit found that the first version counted a write twice. A sum was 10, and an old app and a new one each made it 11 while offline. Every version then read 13.
+**The wrong answers.** An audit found that the first version counted a write twice. A sum was 10, and an old app and a new one each made it 11 while offline. Every version then read 13.
 A formula is evaluated on the record as it is now, so it gave 12, and the new app's merge added its 1 to that. Go, TypeScript and the checker's reference all followed the specification, so they agreed.
 
 The laws on random histories hold for any lenses, so they cannot say what a merge must give. The tests that can say had fixed catalogs, and their devices synced just before their first edit,
@@ -88,12 +88,16 @@ and none with only converts, wraps, splits or constraints. Its first draft passe
 
 | Option | Why not, or why |
 |---|---|
-| Merge with the old field, and ignore the formula | It counts once, but undoes the correction in silence: -5 is shown as 0, and adding 1 gives -4 |
+| Merge with the old field, and ignore the formula | It counts once, but the new version would then show the uncorrected value |
 | Evaluate the formula on the cells before the write | Pruning drops those of other fields, and children have no such past |
 | Never merge the first write | It is sound, but turns an addition into a conflict, and needs a new rule in three implementations |
-| **Have the lens evaluate an expression that reads only its field, and refuse a rule with any other** | A merge then sees the field as it was before the write. Only the compiler and the catalog's checks changed |
+| Have the lens evaluate an expression that reads only its field, and refuse a rule with any other | We built it, and it mended the sums. But the formula's hidden slot remains, and with it the cause of the second wrong answer |
+| **Make the step a plain convert, and refuse an expression that reads anything else** | It has no hidden slot, so all that holds for a convert holds for it. Old apps' writes now always go through the expression |
 
-Only the last was built. By the same reasoning, a field with `from` and a rule would go on following its formula once a convert had tied it to another field, so the catalog refuses that too.
+The second wrong answer needed no rule. An address was split, and one part recomputed. Two old apps corrected different parts, and lost one correction with no conflict.
+By our reading, the merge was refused because it would have cleared the hidden slot, while the conflict, which is judged without formulas, took it to have succeeded. `chains_test.go` has such chains too.
+
+For the same reason as the sum, a field with `from` and a rule would go on following its formula once a convert had tied it to another field, so the catalog refuses that too.
 
 **`join`** lets a formula read the records that hold one of this record's values. It is implemented as the existing way to read a record's children, but matching on a field in place of the record's id. On one collection it also numbers records within a group, and hides duplicates.
 
@@ -102,6 +106,7 @@ Only the last was built. By the same reasoning, a field with `from` and a rule w
 | Tasks.org, AntennaPod and NewPipe: 23 | 13 | **15, or 65%** | 6 | 2 |
 | Mihon and OpenTracks: 12 | 6 | **8, or 67%** | 3 | 1 |
 
+The counts are from when `alter` could read other values, so a change that needs that is now only Partly. We have not counted again.
 These were judged by reading, and the language was changed after we had read them, so neither is a blind test. For the first row we adjusted the earlier count by the kind of each change. The one join among them counts only as Partly, since that migration also drops the old field.
 OpenTracks' three are a random UUID, and two changes that look at a track's neighbouring points, for which a join's cost grows with the square of the track. Its No needs the device's time zone.
 

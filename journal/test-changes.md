@@ -86,6 +86,8 @@ The second reader had written none of these, and read every change to a test, a 
 | The second audit excuses a conflict with a restored device's own forgotten write, in two ways | Each needs the winner's own earlier write to have been lost. Until now it only counted such conflicts |
 | The second audit lets a view have an orphan's edit or not, and parses times | It used to skip the whole view, and compared times as text |
 | The first audit searches for a read's explanation from the device's verdicts | It tries the same range, and a read must still equal one exactly |
+| The reference no longer requires a second conflict for a value that the winner's own plain write had already replaced | The conflict with that earlier write is still required, and the specification passes such a cell over |
+| The probe of joins computes a new field from children, where it recomputed an old one | The compiler now refuses the old step. The expression and the assertions are the same |
 | The reference knows joins, and keeps `with` when a value has come back to its base | It follows the specification's new text |
 | The simulator's moves gain rivals, stale reads and a check of order; random histories gain two steps | The seeds and counts are the same. The same seeds now give other histories |
 | The test of hostile messages collects garbage again if much was allocated meanwhile | Its limits and workload are the same. Memory that is held survives every collection |

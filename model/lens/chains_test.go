@@ -76,11 +76,7 @@ func TestEveryAdditionCountsOnceThroughAnyChainOfSteps(t *testing.T) {
 			versions = append(versions, steps[random.IntN(len(steps))])
 		}
 		c, want := newCrew(map[string]any{"x": m.empty}, versions...), []int{}
-		var away []*tablet // so that a version's very first write can meet others
-		for who := range 4 {
-			away = append(away, c.tablet(fmt.Sprint("tablet-", who), uint32(1+random.IntN(len(versions)))))
-		}
-		c.playOn(away, random, edits, func(_ int, t *tablet, n int) map[string]any {
+		c.playOn(c.away(random, 4), random, edits, func(_ int, t *tablet, n int) map[string]any {
 			want = append(want, n)
 			return map[string]any{"x": m.add(t.read()["x"], n)}
 		})
@@ -93,31 +89,55 @@ func TestEveryAdditionCountsOnceThroughAnyChainOfSteps(t *testing.T) {
 	}
 }
 
+// Each tablet looks after one part of a string, and some of the steps that follow a split change no value.
+func TestEveryVersionKeepsEachPartThroughAnyChainOfSteps(t *testing.T) {
+	for seed := range uint64(200) {
+		random, want := rand.New(rand.NewPCG(seed, 7)), []string{"a", "b", "c"}
+		tidy := func(field string) string {
+			return fmt.Sprintf([]string{
+				"{alter: c.%[1]s, from: %[1]s.trim()}", "{alter: c.%s, required: true}",
+				"{convert: c, from: [%[1]s], to: {%[1]s: string}, up: {%[1]s: %[1]s}, down: {%[1]s: %[1]s}}",
+			}[random.IntN(3)], field)
+		}
+		versions := []string{splits[0], tidy("s"), splits[1], tidy(fmt.Sprint("p", random.IntN(3)))}
+		c := newCrew(map[string]any{"s": "a,b,c"}, versions...)
+		c.playOn(c.away(random, 3), random, 6, func(who int, t *tablet, n int) map[string]any {
+			want[who] = fmt.Sprint("x", n)
+			return changePart(t, who, want[who])
+		})
+		first, last := c.tablet("", 1).read(), c.tablet("", 4).read()
+		if whole := strings.Join(want, ","); first["s"] != whole || fmt.Sprint(last["p0"], ",", last["p1"], ",", last["p2"]) != whole || len(c.shown) > 0 {
+			t.Errorf("seed %d: want %q, and got %v and %v with %d conflicts, after %s", seed, whole, first, last, len(c.shown), versions[1:])
+		}
+	}
+}
+
+// away returns tablets of random versions that are offline already, so that a version's very first write can meet others.
+func (c *crew) away(random *rand.Rand, count int) (tablets []*tablet) {
+	for who := range count {
+		tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", who), 1+random.Uint32N(c.Translator().Catalog().Latest())))
+	}
+	return tablets
+}
+
 func TestARuleThatWouldMergeWithAFormulaIsRefused(t *testing.T) {
 	const (
-		both     = "{convert: c, from: [f, y], to: {f: {type: int%s}, y: {type: int%s}}, up: {f: f, y: y}, down: {f: f, y: y}}"
-		sum      = ", merge: sum"
-		fromBoth = "{alter: c.x, from: x + y}"
+		both = "{convert: c, from: [f, y], to: {f: {type: int%s}, y: {type: int%s}}, up: {f: f, y: y}, down: {f: f, y: y}}"
+		sum  = ", merge: sum"
 	)
 	for _, c := range []struct {
 		refused  bool
 		versions []string
 	}{
-		{true, []string{"{alter: c.x, merge: sum}", fromBoth}},
-		{true, []string{"{alter: c.x, merge: sum}", "{alter: c.x, default: 1, merge: last}, " + fromBoth}},
-		{true, []string{"{alter: c.x, from: y, merge: sum}"}},
-		{true, []string{fromBoth, "{alter: c.x, default: 1}", "{alter: c.x, merge: sum}"}},
 		{true, []string{"{add: c.f, type: int, from: y}", fmt.Sprintf(both, sum, "")}},
 		{true, []string{"{add: c.f, type: int, from: y, merge: sum}", fmt.Sprintf(both, "", "")}},
 		{false, []string{"{add: c.f, type: int, from: y}", fmt.Sprintf(both, "", sum)}},
 		{false, []string{"{add: c.f, type: int, from: x + y, merge: sum}", "{wrap: c.f, merge: set}"}},
-		{false, []string{"{alter: c.x, merge: sum}", "{alter: c.x, merge: last}", fromBoth}},
-		{false, []string{"{alter: c.y, merge: sum}", fromBoth}},
 	} {
 		last := len(c.versions) - 1
 		catalog := extend(schema.NewCatalog(), append([]string{"{create: c, fields: {x: int, y: int}}"}, c.versions[:last]...)...).Catalog()
 		file := must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", last+2, c.versions[last])))
-		if _, _, err := migration.Publish(catalog, file); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "fix: `add` a new field") {
+		if _, _, err := migration.Publish(catalog, file); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "fix: convert that field") {
 			t.Errorf("%s: %v", c.versions, err)
 		}
 	}

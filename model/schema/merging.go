@@ -14,8 +14,7 @@ var ErrMergedFormula = errors.New("a merge would go on following the values that
 //
 // Say that total starts from price, that a later convert reads both, and that total is a sum. A write to price then
 // sets the new total, without ending its formula. A write to total that had not seen it would be merged with the
-// formula's value, at each reading, and so total would follow price for ever. If the formula reads what the merge
-// writes, as it does after `alter` with `from`, it would also count the write twice.
+// formula's value, at each reading, and so total would follow price for ever.
 func (c *Catalog) checkMergedFormulas() error {
 	for _, v := range c.Versions() {
 		for _, f := range v.Formulas {
@@ -24,7 +23,7 @@ func (c *Catalog) checkMergedFormulas() error {
 			if len(slots) == 0 {
 				continue
 			}
-			for _, number := range append(family, v.Parent) {
+			for _, number := range family {
 				if name, rule := c.Version(number).ruleAmong(slots); rule != "" {
 					return fmt.Errorf("%s has `merge: %s` in version %d, and %w in version %d", name, rule, number, ErrMergedFormula, v.Number)
 				}
@@ -34,23 +33,15 @@ func (c *Catalog) checkMergedFormulas() error {
 	return nil
 }
 
-// mergedWith returns the slots that f gives their values in a family of versions, and the field that it recomputes, if any.
+// mergedWith returns the slots that f gives their values in a family of versions.
 // It returns none unless a write to another field can set them while f still holds.
 func (c *Catalog) mergedWith(f Formula, family []uint32) []Slot {
 	slots, shared := []Slot{f.Slot}, false
 	isOther := func(s Slot) bool { return !slices.Contains(slots, s) && !strings.HasSuffix(c.Slot(s).Name, ")") }
-	var recomputed []Slot
 	for _, number := range family {
-		lenses := c.Version(number).Lenses
-		for _, l := range lenses {
+		for _, l := range c.Version(number).Lenses {
 			if !slices.ContainsFunc(l.Consumes, func(s Slot) bool { return slices.Contains(slots, s) }) {
 				continue
-			}
-			if slices.Contains(l.Consumes, f.Slot) && strings.HasSuffix(c.Slot(f.Slot).Name, MemorySuffix) {
-				if f.ReadsOnly(l.Consumes[0]) {
-					return nil // the lens computes the value itself
-				}
-				recomputed = madeFrom(lenses, l.Consumes[0])
 			}
 			shared = shared || slices.ContainsFunc(l.Consumes, isOther)
 			for i, out := range l.Introduces {
@@ -63,33 +54,17 @@ func (c *Catalog) mergedWith(f Formula, family []uint32) []Slot {
 	if !shared {
 		return nil
 	}
-	return append(slots, recomputed...)
-}
-
-// madeFrom returns a slot and all that some lenses make it from.
-func madeFrom(lenses []Lens, slot Slot) []Slot {
-	slots := []Slot{slot}
-	for _, l := range slices.Backward(lenses) {
-		if slices.ContainsFunc(l.Introduces, func(s Slot) bool { return slices.Contains(slots, s) }) {
-			slots = append(slots, l.Consumes...)
-		}
-	}
 	return slots
 }
 
-// ruleAmong returns the first field of v that has a rule and one of the slots. v may be nil.
+// ruleAmong returns the first field of v that has a rule and one of the slots.
 func (v *Version) ruleAmong(slots []Slot) (name string, rule MergeRule) {
-	for i := 0; v != nil && i < len(v.Tables); i++ {
-		for _, field := range v.Tables[i].Fields {
+	for _, table := range v.Tables {
+		for _, field := range table.Fields {
 			if field.Merge != "" && slices.Contains(slots, field.Slot) {
-				return v.Tables[i].Name + "." + field.Path, field.Merge
+				return table.Name + "." + field.Path, field.Merge
 			}
 		}
 	}
 	return "", ""
-}
-
-// ReadsOnly reports whether the formula has no input but one field of its own record.
-func (f *Formula) ReadsOnly(slot Slot) bool {
-	return !slices.ContainsFunc(f.Inputs, func(in Operand) bool { return in != Operand{From: FromRecord, Slot: slot} })
 }

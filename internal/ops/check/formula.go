@@ -1,7 +1,7 @@
 package check
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -18,13 +18,6 @@ func (t *Trial) sidesOf(v *schema.Version, f *schema.Formula) (inputs, output *s
 	catalog := t.proposed.Catalog()
 	inputs, output = &side{}, &side{slots: []schema.Slot{f.Slot}}
 	output.name(catalog, v)
-	// An alter's formula fills a hidden slot, and is reported under the field that a lens makes of it.
-	if i := slices.IndexFunc(v.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Consumes, f.Slot) }); output.names == nil && i >= 0 {
-		up, _ := t.proposed.Crossings(&v.Lenses[i])
-		output, inputs.cross = &side{slots: v.Lenses[i].Introduces}, up
-		inputs.recomputes = true
-		output.name(catalog, v)
-	}
 	for _, in := range f.Inputs {
 		name, def := "id", schema.SlotDef{Type: schema.Type{Kind: schema.String}}
 		if in.From != schema.FromID {
@@ -44,9 +37,6 @@ func (t *Trial) sidesOf(v *schema.Version, f *schema.Formula) (inputs, output *s
 func (t *Trial) compute(f *schema.Formula, inputs *side, values []any) trip {
 	result, failed := t.proposed.Compute(f.Slot, values)
 	done := trip{from: inputs, before: values, after: []any{result}, back: values, outcome: model.Exact}
-	if inputs.recomputes {
-		done.after, _ = inputs.cross.Run([]any{nil, result})
-	}
 	if failed {
 		done.outcome = model.Failed
 	}
@@ -64,11 +54,8 @@ func (t *Trial) judgeFormula(v *schema.Version, f *schema.Formula) model.Checked
 	}
 	for _, example := range checked.Generated.Examples {
 		if example.Outcome == model.Failed {
-			instead := output.show([]any{output.defs[0].Default})
-			if inputs.recomputes {
-				instead = "what older versions read"
-			}
-			checked.Warnings = []string{"it fails on some values, and then gives " + instead}
+			checked.Warnings = []string{fmt.Sprintf(
+				"it fails on some values, and then gives %s", output.show([]any{output.defs[0].Default}))}
 		}
 	}
 	return checked

@@ -32,8 +32,6 @@ type side struct {
 	nodes     []*expr.Node     // of a convert: one for each slot of the other side
 	enum      *schema.EnumLens // of an enum, on its older side
 	other     *side
-
-	recomputes bool // it is the inputs of an alter's formula, and cross leads from the formula's value to the field
 }
 
 func (t *Trial) lensesOf(v *schema.Version) (all []*subject) {

@@ -164,7 +164,7 @@ test("a device still tells that a delete hid its work once the record has moved"
 
 test("a photo that was added offline leaves with its job, and shows in one space at most", async () => {
   const [north, south, blocked] = ["north:child", "south:child", "north:child-blocked"];
-  const office = await device(5, north, blocked);
+  const office = await device(5, north);
   await office.inspections.create({ id: "x", title: "Pump" });
   await office.db.space(blocked).inspections.create({ title: "Other" });
   await office.db.synced();

@@ -20,7 +20,9 @@ func (d drafter) wide(kind, name string) draft {
 		return d.computing(object{"add": table + "." + name, "type": result}, "from", result)
 	case "recompute":
 		field := append(d.columns(1), column{name, schema.String})[0]
-		return d.computing(object{"alter": table + "." + field.name}, "from", field.kind)
+		return func() object {
+			return object{"alter": table + "." + field.name, "from": d.expression([]column{field}, field.kind)}
+		}
 	case "join":
 		on := d.path(schema.String) + " == " + choose(d.Dice, append(names(d.columns(2, schema.String)), "id")...)
 		return fixed(object{"add": table + "." + name, "type": "json", "from": "twins.id", "join": object{"twins": on}})

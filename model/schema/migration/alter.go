@@ -6,9 +6,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-var alterKeys = []string{"required", "default", "older", "merge", "type", "to", "on_delete", "key", "from", "join"}
+var alterKeys = []string{"required", "default", "older", "merge", "type", "to", "on_delete", "key", "from"}
 
-// alter changes what a field promises or starts from, and leaves its name and its type alone.
+// alter changes what a field promises, or corrects its values, and leaves its name and its type alone.
 func (c *compiler) alter(step, subject *node) {
 	if typ := step.get("type"); typ != nil && (typ.text == "list" || typ.text == "array") {
 		c.alterForm(step, subject, typ.text == "array")
@@ -24,8 +24,6 @@ func (c *compiler) alter(step, subject *node) {
 	}
 	if step.get("from") != nil {
 		c.recompute(step, subject, p)
-	} else {
-		step.refuse("join", "it goes with `from`")
 	}
 	switch typ := step.get("type"); {
 	case isRef(step) || typ == nil && step.mentions("to", "on_delete"):

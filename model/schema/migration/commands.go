@@ -148,8 +148,7 @@ func Erase(c *schema.Catalog, n uint32, path string) (e schema.Entry, changed bo
 func (f File) entry(c *schema.Catalog, kind schema.EntryKind, v *schema.Version) (schema.Entry, bool, error) {
 	e, changed, err := checked(c, schema.Entry{Kind: kind, Number: v.Number, Version: v, Source: f.Source})
 	if errors.Is(err, schema.ErrMergedFormula) {
-		err = f.errorAt(f.versionLine, "`add` a new field with that `from` and that rule, and convert it only on its own; "+
-			"or give this one `merge: last` a version before the `from`", "%v", err)
+		err = f.errorAt(f.versionLine, "convert that field in a step of its own, or give it no rule", "%v", err)
 	} else if err != nil {
 		err = f.errorAt(f.versionLine, "see the limits and rules in spec/migrations.md", "%v", err)
 	}

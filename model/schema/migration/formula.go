@@ -24,38 +24,22 @@ func (c *compiler) derive(step *node, p place, s spec) {
 	c.version.Formulas = append(c.version.Formulas, f)
 }
 
-// recompute has the field at p show the value of an expression until the new version first writes it.
-// From then on it is one field in both versions.
-//
-// The formula fills a hidden slot. A lens takes the new field from that slot while it has a value, and else
-// from the old field. Going down, it clears the slot. The value is wrapped, so that it can itself be null.
-//
-// A formula sees the record after all its writes, but a merge needs the field as it was before one of them. So if the
-// expression reads only the field, the lens evaluates it, and the slot only says that it applies. The catalog refuses
-// a merge rule with any other expression.
+// recompute gives the field at p a new slot, which holds the value of an expression over the old one. It is a
+// convert whose way down copies the value.
 func (c *compiler) recompute(step, subject *node, p place) {
-	const member = "value"
-	old := p.table.fields[p.path]
-	def, wrapper := c.def(old), schema.Type{Kind: schema.Object, Fields: map[string]schema.Type{member: c.def(old).Type}}
-	f := c.formula(step.get("from"), step.get("join"), p.table, p.path, expressionType(def.Type))
-	f.Slot = c.newSlot(subject, schema.SlotDef{
-		Name: p.String() + schema.MemorySuffix, Table: def.Table, Type: schema.Type{Kind: schema.Array, Of: &wrapper},
-	})
-	computed := expr.Call("tryIndex", expr.Call("first", expr.Input(1)), expr.Constant(member))
-	if f.ReadsOnly(old) {
-		computed = nullWithoutInputs(f.Value)
+	old, from := p.table.fields[p.path], step.get("from")
+	def := c.def(old)
+	f := c.formula(from, nil, p.table, p.path, expressionType(def.Type))
+	if !slices.Equal(f.Inputs, []schema.Operand{{From: schema.FromRecord, Slot: old}}) {
+		from.fail("`add` a new field with this `from`, and `remove` the old one",
+			"an alter's expression must read %s, and nothing else", p)
 	}
-	f.Value = nullWithoutInputs(expr.Call("list", expr.Call("object", expr.Constant(member), f.Value)))
-	c.version.Formulas = append(c.version.Formulas, f)
-
 	c.consume(subject, p)
 	slot := c.newField(subject, p, def)
 	c.addLens(schema.Lens{
-		Kind: schema.Convert, Consumes: []schema.Slot{old, f.Slot}, Introduces: []schema.Slot{slot},
-		Up:   []*expr.Node{expr.Call("if", expr.Call("isNull", expr.Input(1)), expr.Input(0), computed)},
-		Down: []*expr.Node{expr.Input(0), expr.Call("null")},
+		Kind: schema.Convert, Consumes: []schema.Slot{old}, Introduces: []schema.Slot{slot},
+		Up: []*expr.Node{f.Value}, Down: []*expr.Node{expr.Input(0)},
 	})
-	c.rules[slot] = c.rules[old]
 	if ref, ok := p.table.refs[old]; ok {
 		p.table.refs[slot] = ref
 	}

@@ -426,11 +426,11 @@ vectors:
     - conflicts: []
     - v1 reads: {used: 12}
     - v2 reads: {used: 12}
-  it adds to the recomputed value, as if it had seen the other write:
+  where the expression hides an addition, both are added to the old value:
     - v1 creates: {used: -5}
     - ana goes offline
     - bo v1 writes: {used: -4}
     - ana v2 writes: {used: 1}
     - conflicts: []
-    - v1 reads: {used: 1}
-    - v2 reads: {used: 1}
+    - v1 reads: {used: -3}
+    - v2 reads: {used: 0}

@@ -81,7 +81,7 @@ const JOINS = [
   `{add: jobs.site, type: string, join: {same: sites.town == town}, from: same.name.first()},
    {add: jobs.number, type: int, join: {group: jobs.town == town}, from: "lists.range(size(group.id)).filter(i, group.id[i] == id).first()"},
    {alter: jobs.title, from: title.upperAscii()},
-   {alter: jobs.depth, from: "size(points.depth) > 0 ? math.least(points.depth) : depth"},
+   {add: jobs.least, type: int, from: "size(points.depth) > 0 ? math.least(points.depth) : depth"},
    {filter: sites, join: {twins: sites.name == name}, where: "size(twins.id) == 0 || twins.id[0] == id"}`,
 ];
 
