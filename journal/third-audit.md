@@ -21,6 +21,9 @@ No fault made the server lose an acknowledged edit, or give a wrong read. No fau
 | 6 | P18 | An item was erased while its parent moved back to a space that it had been in, and then on to a third. The erasure answered 200 and named the first two spaces, but the item stayed live in the third. It is a race, seen in one of three runs | `races`, with `SEED=2` |
 | 7 | [Text](../docs/migrations.md#when-two-people-change-one-field-merge) | Three people changed neighbouring words. In 2 of 400 records, a word that one had replaced came back, or a word was doubled, with no conflict. No new word was lost | `merges`, with `SEED=2` |
 
+Findings 1 and 5 are fixed: [`alter` with `from` is now a plain convert](beyond-one-record.md). So is finding 3: a device marks the queued edits whose records have left, and hides what they create under a parent that is gone.
+To hide every pending child of a missing parent would have been simpler, but would also hide a device's own edits in a space that it has not downloaded.
+
 These three behaviours surprised the auditor, but follow from the specification:
 
 - Ana, offline, changes a field that has a lens, and changes it back. Bo's concurrent write then stays, although hers came later in the log. The conflict from her first write can still name her as the winner.
