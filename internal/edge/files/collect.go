@@ -181,31 +181,6 @@ func (s *Service) deleteBytes(ctx context.Context, trash []space.File) error {
 	return nil
 }
 
-// Erase deletes at once those of some files that a space no longer names, and refuses later uploads of them. Call it
-// once the values that named them are gone from the space's records, conflicts and kept edits. A file that another
-// record still names is left. It is safe to repeat, and must be repeated until it succeeds.
-func (s *Service) Erase(ctx context.Context, name string, hashes []string) error {
-	if len(hashes) == 0 {
-		return nil
-	}
-	naming, err := ask(ctx, s, name, space.NamedFiles, space.NamingQuestion{Space: name, Hashes: hashes, LogAfter: math.MaxInt64})
-	if err != nil {
-		return err
-	}
-	files := make([]space.File, len(hashes))
-	for i, hash := range hashes {
-		files[i].Hash = hash
-	}
-	if err := s.remove(ctx, space.FileCommand{Step: space.EraseFile, Space: name, Files: unnamed(files, naming), Head: naming.Head}); err != nil {
-		return err
-	}
-	list, err := ask(ctx, s, name, space.ListFiles, space.FileQuestion{Space: name})
-	if err != nil || s.Store == nil {
-		return err
-	}
-	return s.deleteBytes(ctx, list.Trash)
-}
-
 func hashesOf(files []space.File) (hashes []string) {
 	for _, f := range files {
 		hashes = append(hashes, f.Hash)

@@ -167,6 +167,16 @@ func (s *site) write(version uint32, seen uint64, op, id string, set fields) mod
 	return must.Get(admin.New(s.nodes[0].URL, s.token).Submit(s.ctx, crew, edits))[0]
 }
 
+// move takes a record along a way, which begins with the space that it is in.
+func (s *site) move(id string, way ...string) {
+	s.t.Helper()
+	for i, to := range way[1:] {
+		if answer, code := s.call(0, "POST", "/v1/spaces/"+way[i]+"/records/jobs/"+id+"/move?version=2", []byte(`{"to": "`+to+`"}`)); code != "" {
+			s.t.Fatalf("%s", answer)
+		}
+	}
+}
+
 // pass lets time go by on the shard, and sweeps after each day.
 func (s *site) pass(days int) {
 	n := s.nodes[0]
@@ -369,12 +379,7 @@ func TestAMoveTakesItsFilesAndThoseOfLateEdits(t *testing.T) {
 	first, late, slow := s.put(crew, newFile(100)), newFile(100), s.put(crew, newFile(100))
 	s.write(1, 0, "create", "a", fields{"photo": first.String(), "title": strings.Repeat("padding ", 10_000)})
 	s.write(1, 0, "create", "b", fields{"photo": slow.String()})
-	move := func(id string) {
-		if answer, code := s.call(0, "POST", "/v1/spaces/"+crew+"/records/jobs/"+id+"/move?version=2", []byte(`{"to": "`+other+`"}`)); code != "" {
-			t.Fatalf("%s", answer)
-		}
-	}
-	move("a")
+	s.move("a", crew, other)
 	s.reads(other, first, "")
 	if verdict := s.write(1, 1, "update", "a", fields{"photo": late.String()}); verdict.Status != model.Applied {
 		t.Fatal(verdict)
@@ -382,7 +387,7 @@ func TestAMoveTakesItsFilesAndThoseOfLateEdits(t *testing.T) {
 	s.reads(other, s.put(crew, late), "")
 
 	s.store.full.Store(true)
-	move("b")
+	s.move("b", crew, other)
 	s.store.full.Store(false)
 	must.Do(t, s.nodes[0].Files.Pay(s.ctx, func(uint32) bool { return true }))
 	s.reads(other, slow, "")
@@ -393,11 +398,7 @@ func TestTheCopiesThatMovesMakeCountTowardsTheMoversQuota(t *testing.T) {
 	s := start(t, 1, files.Options{Quotas: space.FileQuotas{Subject: 5 * size / 2}})
 	f := s.put(crew, newFile(size))
 	s.write(1, 0, "create", "a", fields{"photo": f.String()})
-	for _, move := range [][2]string{{crew, other}, {other, third}} {
-		if answer, code := s.call(0, "POST", "/v1/spaces/"+move[0]+"/records/jobs/a/move?version=2", []byte(`{"to": "`+move[1]+`"}`)); code != "" {
-			t.Fatalf("%s", answer)
-		}
-	}
+	s.move("a", crew, other, third)
 	_ = s.nodes[0].Files.Pay(s.ctx, func(uint32) bool { return true })
 	s.reads(third, f, "not_arrived")
 	s.pass(100) // the copy is still owed, so the file stays
@@ -416,4 +417,105 @@ func TestErasureTakesOnlyWhatNoOtherRecordNames(t *testing.T) {
 	s.send(0, crew, unsent, 0, 100, "erased")
 	s.write(1, 0, "create", "b", fields{"photo": erased.String()})
 	s.reads(crew, s.put(crew, erased), "")
+}
+
+// In each story x and y begin in one space, x names a file, and x is erased. The story returns the space in which
+// y must then have the file, if any. No other space may serve it, and the store may hold no other copy.
+func TestAnErasureLetsAFileFollowAnotherRecordThatHasMoved(t *testing.T) {
+	const third = "east:crew"
+	s := start(t, 1, files.Options{})
+	operator := s.as(auth.Grant{Subject: "operator", Admin: true})
+	var f file
+	var x, y string
+	attach := func(id string) { s.write(1, 0, "update", id, fields{"photo": f.String()}) }
+	erase := func(name, id string) {
+		if answer, code := operator.call(0, "POST", "/v1/spaces/"+name+"/records/jobs/"+id+"/erase?version=2", nil); code != "" {
+			t.Fatalf("%s", answer)
+		}
+	}
+	pay := func() { must.Do(t, s.nodes[0].Files.Pay(s.ctx, func(uint32) bool { return true })) }
+	for name, story := range map[string]func() string{
+		"the upload comes last": func() string {
+			attach(y)
+			s.move(y, crew, other)
+			s.send(0, crew, f, 0, 40, "")
+			erase(crew, x)
+			pay()
+			s.reads(crew, f, "erased")
+			s.send(0, crew, f, 40, 100, "")
+			return other
+		},
+		"the copy is late": func() string {
+			attach(y)
+			s.put(crew, f)
+			s.store.full.Store(true)
+			s.move(y, crew, other)
+			erase(crew, x)
+			s.store.full.Store(false)
+			s.reads(crew, f, "erased")
+			pay()
+			return other
+		},
+		"a late edit names it after the erasure": func() string {
+			s.move(y, crew, other)
+			erase(crew, x)
+			attach(y)
+			s.put(crew, f)
+			return other
+		},
+		"y passes through a space that has erased it": func() string {
+			s.move(x, crew, other)
+			erase(other, x)
+			attach(y)
+			s.move(y, crew, other, third)
+			s.put(crew, f)
+			return third
+		},
+		"y comes back": func() string {
+			attach(y)
+			s.put(crew, f)
+			s.store.full.Store(true)
+			s.move(y, crew, other)
+			erase(crew, x)
+			s.move(y, other, crew)
+			s.store.full.Store(false)
+			pay()
+			must.Do(t, s.nodes[0].Files.Erase(s.ctx, other, []string{f.Hash})) // the copy that a move leaves behind
+			return crew
+		},
+		"y is erased too": func() string {
+			attach(y)
+			s.move(y, crew, other, third)
+			s.send(0, crew, f, 0, 40, "")
+			erase(crew, x)
+			erase(third, y)
+			s.send(0, crew, f, 40, 100, "erased")
+			return ""
+		},
+		"x alone has gone round in a circle": func() string {
+			s.move(x, crew, other, third, crew)
+			s.send(0, crew, f, 0, 40, "")
+			erase(crew, x)
+			s.send(0, crew, f, 40, 100, "erased")
+			pay()
+			return ""
+		},
+	} {
+		t.Log(name)
+		f = newFile(100)
+		x, y = "x"+f.Hash[:8], "y"+f.Hash[:8]
+		s.write(1, 0, "create", x, fields{"photo": f.String()})
+		s.write(1, 0, "create", y, nil)
+		keeper, copies := story(), 0
+		if keeper != "" {
+			s.reads(keeper, f, "")
+			copies++
+		}
+		if keeper != crew {
+			s.reads(crew, f, "erased")
+		}
+		if got := s.objects(f); got != copies {
+			t.Errorf("the store has %d objects, want %d", got, copies)
+		}
+	}
 }

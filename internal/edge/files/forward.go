@@ -96,8 +96,13 @@ func (s *Service) Pay(ctx context.Context, leads func(shard uint32) bool) error 
 	})
 }
 
-// deliver copies a file to the spaces that are owed it, if it has arrived. The spaces in passed have it already.
+// deliver copies a file to the spaces that are owed it, if it has arrived, and then deletes it if it was only in
+// transit. The spaces in passed have it already.
 func (s *Service) deliver(ctx context.Context, from string, row *space.File, passed []string) error {
+	return cmp.Or(s.copyToAll(ctx, from, row, passed), s.endTransit(ctx, from, row))
+}
+
+func (s *Service) copyToAll(ctx context.Context, from string, row *space.File, passed []string) error {
 	passed = append(slices.Clip(passed), from)
 	for _, to := range row.Owed {
 		if !slices.Contains(passed, to) {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -100,12 +99,13 @@ func (s *Service) claim(
 	command := space.FileCommand{Step: space.ClaimFile, Space: name, Files: []space.File{wanted}, Payer: payer, Quotas: quotas}
 	refusal, err := s.change(ctx, command)
 	if refusal == space.FileErased {
-		// The same bytes may since have been attached to a record that is not erased.
-		question := space.NamingQuestion{Space: name, Hashes: []string{file.Hash}, LogAfter: math.MaxInt64}
-		question.Payer = payer
+		// The same bytes may belong to a record that is not erased, here or in a space to which it has moved.
 		var naming space.Naming
-		if naming, err = ask(ctx, s, name, space.NamedFiles, question); naming.Named[file.Hash] {
-			command.Revive = true
+		var needed bool
+		if naming, needed, err = s.needs(ctx, name, file.Hash, payer, map[string]bool{}); needed {
+			if command.Revive = naming.Named[file.Hash]; !command.Revive {
+				command.Step = space.ExpectFile
+			}
 			refusal, err = s.change(ctx, command)
 		}
 	}

@@ -38,7 +38,7 @@ type FileQuotas struct {
 // A File is the row of one file in one space.
 type File struct {
 	Hash       string
-	Generation uint64 // 0 if there is no such row, or the file is erased
+	Generation uint64 // 0 if there is no such row, or the file is erased and not [File.InTransit]
 	Size       uint64 // the most that any upload has announced
 	Offered    uint64 // when the row was made, in Unix milliseconds
 	// IdleSince is one more than the shard's running time when a sweep first found that nothing names
@@ -64,6 +64,18 @@ func (f *File) read(r *wire.Reader) {
 	f.Owed, f.Mover = wire.ReadList(r, readText), r.Text()
 }
 
+// InTransit reports whether the space has erased the file, but has yet to give up its bytes, because it has owed
+// another space a copy. It accepts an upload of them in order to make that copy, and serves them to nobody.
+func (f *File) InTransit() bool { return f.Erased && f.Generation != 0 }
+
+// debts counts the spaces that are owed a copy, and one more if its bytes must then be deleted.
+func (f *File) debts() uint64 {
+	if f.InTransit() {
+		return uint64(len(f.Owed)) + 1
+	}
+	return uint64(len(f.Owed))
+}
+
 // cost is what the file counts for against quotas.
 func (f *File) cost() uint64 {
 	if f.Generation == 0 {
@@ -75,7 +87,7 @@ func (f *File) cost() uint64 {
 type fileTotals struct {
 	bytes uint64
 	swept uint64 // the space's head at the last sweep
-	debts uint64 // how many copies its files owe to other spaces
+	debts uint64 // the sum of [File.debts]
 }
 
 func (t *fileTotals) append(b []byte) []byte {
@@ -91,7 +103,8 @@ const (
 	// ClaimFile makes room for an upload. It is refused as [SpaceFilesFull] or [SubjectFilesFull], and as
 	// [FileErased] unless the command has Revive.
 	ClaimFile FileStep = iota + 1
-	// OweFile adds To to the spaces that are owed a copy, and SettleFile takes it away.
+	// OweFile adds To to the spaces that are owed a copy, and SettleFile takes it away. OweFile puts an erased
+	// file in transit.
 	OweFile
 	SettleFile
 	// MarkUsed and MarkIdle record what a sweep has found.
@@ -105,8 +118,11 @@ const (
 	ForgetTrash
 	// MarkSwept records that a sweep has read the log through Head. It takes no files.
 	MarkSwept
-	// ExpectFile is ClaimFile for a file that another space will forward. It passes over one that is erased.
+	// ExpectFile is ClaimFile for a file that another space will forward. It passes over one that is erased, and
+	// not in transit.
 	ExpectFile
+	// WithholdFile is EraseFile, except that a file which is owed to another space is left [File.InTransit].
+	WithholdFile
 )
 
 // A FileCommand changes the rows of some of a space's files. Its result is a [Result].
@@ -205,7 +221,7 @@ func (c *fileChange) admit() (_ Refusal, err error) {
 	if err != nil || l.quarantined {
 		return Quarantined, err
 	}
-	if c.Step == DropFile || c.Step == EraseFile {
+	if c.Step == DropFile || c.Step == EraseFile || c.Step == WithholdFile {
 		if space, err := m.state(c.Space, 0); err != nil || space.head != c.Head {
 			return Outrun, err
 		}
@@ -222,12 +238,12 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 	before := row
 	switch c.Step {
 	case ClaimFile, OweFile, ExpectFile:
-		if row.Erased && c.Step != ClaimFile {
-			return NotRefused, nil
-		} else if row.Erased && !c.Revive {
+		if row.Erased = row.Erased && !c.Revive; row.Erased && c.Step == ClaimFile {
 			return FileErased, nil
+		} else if row.Erased && c.Step == ExpectFile && !row.InTransit() {
+			return NotRefused, nil
 		} else if row.Generation == 0 {
-			row = File{Hash: row.Hash, Generation: given.Generation, Offered: c.Time}
+			row = File{Hash: row.Hash, Generation: given.Generation, Offered: c.Time, Erased: row.Erased}
 			if c.Step == ExpectFile {
 				row.Mover = c.Payer
 			}
@@ -252,8 +268,10 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 		if row.isDue(c.running, c.Retention) {
 			row = File{}
 		}
-	case EraseFile:
-		row = File{Erased: true}
+	case EraseFile, WithholdFile:
+		if row.Erased = true; c.Step == EraseFile || len(row.Owed) == 0 {
+			row = File{Erased: true}
+		}
 	case ForgetTrash:
 		m.delete(c.trashKey(given))
 	}
@@ -267,7 +285,7 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 		m.delete(k)
 		m.rows.values.set(k.hash(), "")
 	}
-	c.totals.debts += uint64(len(row.Owed)) - min(uint64(len(before.Owed)), c.totals.debts)
+	c.totals.debts += row.debts() - min(before.debts(), c.totals.debts)
 	c.totals.bytes = min(c.totals.bytes+row.cost()-min(before.cost(), c.totals.bytes), value.MaxSafeInt)
 	m.remember(c.fileKey(fileTotalsKey), c.totals.append(nil))
 	return NotRefused, nil
