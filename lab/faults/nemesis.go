@@ -292,6 +292,18 @@ func (n *nemesis) whole(ctx context.Context) error {
 	return nil
 }
 
+// atRest returns nil if no member is deciding a push.
+func (n *nemesis) atRest(ctx context.Context) error {
+	for _, node := range n.members {
+		if metrics, err := n.nodeAt(node.URL).Metrics(ctx); err != nil {
+			return fmt.Errorf("%s: %w", node.Name, err)
+		} else if !strings.Contains(metrics, "\nshapeshift_pushes_undecided 0\n") {
+			return fmt.Errorf("%s is still deciding pushes", node.Name)
+		}
+	}
+	return nil
+}
+
 func (n *nemesis) member(address string) *local.Node {
 	for _, node := range n.members {
 		if node.Peer == address {

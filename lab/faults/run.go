@@ -162,7 +162,7 @@ func (r *run) run(ctx context.Context, result *Result) error {
 		result.Splits, err = n.awaitSplits(ctx)
 	}
 	if err == nil {
-		err = r.settle(ctx)
+		err = r.settle(ctx, n)
 	}
 	stopFollowing()
 	_ = witness.Wait()
@@ -281,7 +281,8 @@ func (r *run) load(ctx context.Context, n *nemesis) error {
 }
 
 // settle empties every queue, and then has each device, and a new one at each version, read everything.
-func (r *run) settle(ctx context.Context) error {
+// The nodes' queues count too: a device that was put back to a backup does not wait for what it had sent before.
+func (r *run) settle(ctx context.Context, n *nemesis) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	for _, version := range r.releases.supported(0) {
@@ -291,16 +292,21 @@ func (r *run) settle(ctx context.Context) error {
 		}
 		r.devices = append(r.devices, d)
 	}
-	for _, step := range []func(*device, context.Context) error{(*device).drain, (*device).settle} {
-		var group errgroup.Group
-		for _, d := range r.devices {
-			group.Go(func() error { return step(d, ctx) })
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
+	if err := r.eachDevice(ctx, (*device).drain); err != nil {
+		return err
 	}
-	return nil
+	if err := n.await(ctx, "every push to be decided", n.atRest); err != nil {
+		return fmt.Errorf("once the devices had drained: %w", err)
+	}
+	return r.eachDevice(ctx, (*device).settle)
+}
+
+func (r *run) eachDevice(ctx context.Context, step func(*device, context.Context) error) error {
+	var group errgroup.Group
+	for _, d := range r.devices {
+		group.Go(func() error { return step(d, ctx) })
+	}
+	return group.Wait()
 }
 
 func (r *run) close() (err error) {

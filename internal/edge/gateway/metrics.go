@@ -11,6 +11,7 @@ import (
 
 type metrics struct {
 	connections, catchingUp prometheus.Gauge
+	undecided               prometheus.Gauge
 	closes                  *prometheus.CounterVec
 	applied, rejected       prometheus.Counter
 	waits, ahead            prometheus.Counter
@@ -32,6 +33,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		catchingUp: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shapeshift_feeds_catching_up", Help: "Followed spaces in which a device is behind the log.",
+		}),
+		undecided: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shapeshift_pushes_undecided", Help: "Pushes that this node has yet to decide, including those of devices that have gone.",
 		}),
 		closes: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "shapeshift_connections_closed_total", Help: "Connections that this node closed with a reason.",

@@ -89,6 +89,7 @@ func (c *conn) queuePush(p *push) error {
 		}
 	}
 	p.Skip, c.skip, p.arrived = c.skip, false, time.Now()
+	c.gateway.metrics.undecided.Inc()
 	if c.pushes = append(c.pushes, p); len(c.pushes) == 1 {
 		c.gateway.deciders.run(c)
 	}
@@ -130,6 +131,7 @@ func (c *conn) decideAll() {
 		for _, p := range c.pushes[:done] {
 			p.settle()
 		}
+		c.gateway.metrics.undecided.Sub(float64(done))
 		c.pushes = slices.Delete(c.pushes, 0, done)
 		more = len(c.pushes) > 0 // if not, a push that arrives during the write starts a goroutine of its own
 		c.writeNow()
