@@ -46,7 +46,7 @@ type eraser struct {
 
 // erase takes one space through the steps of an erasure, from whichever it has reached.
 func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
-	var passed []string // the spaces that the record has left
+	followed := map[string]uint64{} // by space, the record's last departure that has been followed
 	for mine, erasedElsewhere := !slices.Contains(e.waiting, q.Space), uint64(0); ; {
 		plan, err := AskAbout(ctx, e.Client, q.Space, space.PlanErasure, q)
 		if err != nil {
@@ -54,9 +54,9 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 		}
 		var command []byte
 		switch open := &plan.Open; {
-		case plan.MovedTo != "":
-			passed = append(passed, q.Space)
-			q.Space, q.Here, e.reserve = plan.MovedTo, slices.Contains(passed, plan.MovedTo), true
+		case plan.Moved.To != "":
+			followed[q.Space] = plan.Moved.Left
+			q.Space, q.Followed, e.reserve = plan.Moved.To, followed[plan.Moved.To], true
 			continue
 		case !plan.Known && !e.reserve && q.Next == "" && !q.Resume:
 			return ErrUnknownRecord

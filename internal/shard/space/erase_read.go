@@ -17,8 +17,9 @@ type ErasureQuestion struct {
 	Root  wire.Key
 	// Resume asks only about an erasure that is under way. The root may be the id of a record that is to stay.
 	Resume bool
-	// Here asks for the root to be erased in this space, although it has left.
-	Here bool
+	// Followed is the position of a departure from this space that the caller has followed already, and that has led
+	// back here. If the root has not left again since, it has expired somewhere on that circle, and is erased here.
+	Followed uint64
 	// Next, if it is set, is a space that has erased Records. They are then erased here only if they went there from here.
 	Next    string
 	Records []wire.Key
@@ -26,12 +27,12 @@ type ErasureQuestion struct {
 
 // An ErasurePlan is the answer to an [ErasureQuestion].
 type ErasurePlan struct {
-	Head    uint64
-	Open    Erasure // what is under way
-	More    Erasure // what has yet to be added to that
-	MovedTo string  // where the root has gone, if it is to be erased there first
-	Absent  bool    // the space does not have the root
-	Known   bool    // it has it, has erased it, or has some trace of it
+	Head   uint64
+	Open   Erasure   // what is under way
+	More   Erasure   // what has yet to be added to that
+	Moved  Departure // where the root has gone, if it is to be erased there first
+	Absent bool      // the space does not have the root
+	Known  bool      // it has it, has erased it, or has some trace of it
 	// Busy says that some of the values are on their way to another space, or that this replica has yet to redact its log.
 	Busy    bool
 	Sources []string // the spaces from which any record has come here
@@ -53,10 +54,13 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	case q.Root == wire.Key{}:
 		all.Slots = union(all.Slots, erased[min(v.erasures().slots, len(erased)):])
 	case q.Next != "":
-		p.Busy, all.Records = slices.Contains(q.Records, summary.leaving), union(all.Records, v.leftFor(q.Next, q.Records))
+		// A record that has arrived there stays here too until its move is finished, and the move may be its parent's.
+		isHere := func(record wire.Key) bool { return v.Record(record.Table, record.ID) != nil }
+		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, isHere)
+		all.Records = union(all.Records, v.leftFor(q.Next, q.Records))
 	case q.Resume || v.IsErased(q.Root):
-	case p.Absent && !q.Here && v.Departure(q.Root).To != "":
-		p.MovedTo = v.Departure(q.Root).To
+	case p.Absent && v.Departure(q.Root).Left > q.Followed:
+		p.Moved = v.Departure(q.Root)
 	default:
 		all.Records = append(all.Records, ErasedRecord{q.Root, forEver})
 	}

@@ -140,3 +140,30 @@ func TestAnErasureThatIsAnnouncedTwiceIsListedOnce(t *testing.T) {
 		t.Errorf("the list is %+v", list.Erasures)
 	}
 }
+
+// An erasure of the photo follows it from space to space, while its inspection keeps moving.
+func TestAnErasureKeepsUpWithARecordThatIsMoving(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure}})
+	t.Cleanup(r.close)
+	plan := func(q ErasureQuestion) ErasurePlan {
+		q.Root = wire.Key{Table: r.catalog().Version(1).Table("inspections.photos").Slot, ID: "p"}
+		q.Records = []wire.Key{q.Root}
+		return must.Get(PlanErasure.Answer(must.Get(r.Query(must.Get(PlanErasure.Query(q))))))
+	}
+	r.write(office, create("x"), photoOf("p", "x"))
+	d := r.begin(r.moveOf("x", crew, otherCrew))
+	r.execute(d.Arrive(NoObstacle, 0))
+	if p := plan(ErasureQuestion{Space: crew, Next: otherCrew}); !p.Busy {
+		t.Errorf("the old space has yet to finish the move, and has nothing to wait for: %+v", p)
+	}
+	r.carry(d)
+	again := ErasureQuestion{Space: crew, Followed: plan(ErasureQuestion{Space: crew}).Moved.Left}
+	if p := plan(again); p.Moved.To != "" || p.More.IsEmpty() {
+		t.Errorf("it follows one address twice: %+v", p)
+	}
+	r.carry(r.begin(r.moveOf("x", otherCrew, crew)))
+	r.carry(r.begin(r.moveOf("x", crew, "north:third")))
+	if p := plan(again); p.Moved.To != "north:third" || !p.More.IsEmpty() {
+		t.Errorf("it does not follow the newer address: %+v", p)
+	}
+}
