@@ -58,6 +58,21 @@ Three cases were left, in which the log had never said which record a file belon
 These rows hold ids and hashes, and no values. Nine short stories test them, each of which runs past the retention and trims the log before it erases. To note every item's parent when the log is trimmed would have needed no
 change to Apply, but would have cost a row for each item of every list, for ever (reasoned).
 
+## A file that another space still awaits
+
+[The third audit](third-audit.md) lost a photo. Two records named it before it was uploaded, one moved away, and the other was erased. The erasure dropped the old space's row for the file, and with it the note that the new space was owed a copy.
+The same loss had three more ways to happen: the copy was only waiting for the store or for a quota, a late edit named the file after the erasure, or the record passed through a space that had erased it.
+
+| Option (reasoned) | |
+|---|---|
+| Do not erase a file that is owed | If the copy is owed for the erased record itself, its photo would be accepted and served |
+| Make the copy before erasing | There may be no bytes to copy for weeks |
+| Send the upload on to the new space | It needs a second path for uploads, and does nothing for bytes that have already arrived |
+| **Keep the file in transit** | Chosen. The row is erased and keeps its debts. The space takes the bytes, serves them to nobody, and deletes them once no other space awaits them |
+
+A space awaits a file if it has not erased it, or names it, or owes it to a space that awaits it. That is asked again at each upload and every half minute, since the last record to name the file may be erased in a space that has never heard of the first.
+The row's format is unchanged. If a node dies between dropping such a row and deleting its bytes, they stay unreachable in the store until that space's next erasure of a file, or the next sweep.
+
 ## Devices
 
 A device that is far behind is sent pages, and never sees the announcement in the log. It would keep the values in its conflicts, its rejected edits and its replaced chunks. So the last step of a download repeats the announcements since its cursor.
@@ -92,3 +107,6 @@ The values had never reached a table, and the runs were too small to be patched.
 - A leader finishes the erasures that it finds open, from a list that can be stale. At first it did so by asking for the erasure again. Where the record had moved away and another had taken its id, that could have erased the wrong one. Reading the code found this. A leader now only resumes.
 - A purge counts as a whole segment of the log, so that it is sealed at once. With two for each erasure, 256 erasures would have trimmed all of a space's history. The redaction now gives them their true size, and after 400 erasures the log still began at its first edit.
 - An independent fault run saw the call return while the record's first space still served its photo. By our reading, the caller had found another node at work on an earlier space, and left that to it. A caller now helps to finish every open erasure that it meets.
+- The third audit saw an erasure succeed while its record lived on. The erasure follows forwarding addresses, and took a second visit to a space to mean that the record had expired somewhere on a circle. But the record had come back and left again meanwhile.
+  It now stops only when it meets the same departure twice.
+- Reading that code found a second race. The old space waited for an unfinished move only if the erased record was the one being moved, and not if it was a child of that one. It would then have kept the child's history.

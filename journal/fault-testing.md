@@ -201,6 +201,17 @@ second for the dead leader. It now looks for a dead leader first, and two of 80 
 The worst single fault is a leader that is cut off in one direction: 4.6 s in the long run, and 3.5 s in five later runs. By reasoning, a leader that cannot hear goes on sending heartbeats for up to 2 s, and only then does the election
 timeout begin.
 
+## Final reads that began too early
+
+With `--moves`, seed 5 failed P1, P12 and P16. A device with a long backlog was put back to a backup just as the load ended. Its node went on deciding what it had already sent, for another 38 s, which is about as long as the other devices' backlogs took.
+The suite had waited only for the devices' queues, so its final reads raced those edits.
+
+To tell whether anything had been lost, we started the run's own disks again, read the rest of each log, and checked the same history with that ending. The logs had 49 more entries, all from edits that the backup lacked.
+The 32 violations of P1 and the 4 of P16 were gone. Of the 404 of P12 that remained, 403 involve such an edit, in a run whose devices had made their last report while those were still being decided. The other one is [a known failure](../docs/promises.md#known-failures).
+
+We considered having a node drop the pushes of a connection that has ended. That would throw away edits which reached the server and now exist nowhere else (P16). Nor would it end the race, since the one push in progress may hold 8,192 edits.
+So the node is unchanged, but for a gauge of its undecided pushes. The suite waits for that to be 0, within the same two minutes.
+
 ## Changes to the tests, checked
 
 Whenever a fault test changed, somebody who had not written the change checked that it was as strict as before. **These were not,** and were mended:
