@@ -181,7 +181,7 @@ to that field, which had replaced the value 9,000 positions earlier, and had bee
 In one run of [the second audit](one-copy.md#the-runs), three devices each changed their own part of a split field, and an old app's write then replaced the other two parts. We replayed the recorded writes and their bases through the lens core. The recording does not
 give their exact order, so we tried two that fit the times of the verdicts. In both the field reached 32 contested cells, and the same loss followed, one or two writes after the recorded one.
 
-We had written that the limit counts writers. It counts turns. A cell absorbs only its author's last write, and only if no other lies between them. While somebody is always behind, no write is plain, so the chain never ends.
+We had written that the limit counts writers. It counts turns. Two writes by one author become one cell only if nobody else's lies between them. The chain of cells ends only at a write whose author had seen all the others, and while somebody is always behind there is no such write.
 We had seen this for text, which is why text merges at once. We had not seen that the parts of a split are no different.
 
 We tried two ways to shorten a chain once it has 16 cells. Each history had 100 writes by three devices, two of them on version 1, with ten writes always on their way. No two devices changed the same part. The figures are the histories, of 50, in which a part went wrong.
@@ -196,8 +196,8 @@ We tried two ways to shorten a chain once it has 16 cells. Each history had 100 
 With only two writes on their way, the limit spoiled 2 of 200 histories of the first kind.
 
 - **Dropping an author's earlier write** would pass the audit, whose writers keep to one part. But Ana may correct the street and later the city, and her second write does not repeat the first change. Only a lens can tell, and applying an edit must run none.
-- **Starting again from the base** is the more promising. Its fault comes from absorbing. Bo changes "a" to "b", Ana sees that, and Bo changes it back. His two cells become one that changes nothing, so over Ana's base it leaves "b".
+- **Starting again from the base** is the more promising. Its fault comes from joining one author's consecutive writes into one cell. Bo changes "a" to "b", Ana sees that, and Bo changes it back. His two cells become one that changes nothing, so over Ana's base it leaves "b".
   A cell would have to record the position at which it began, which changes the stored format. The replaced cells' authors would also need a way to be told of later conflicts. And it counts unseen writes, so two long backlogs that arrive by turns would still reach the limit.
 
 We reasoned against two more. To run the lenses at the limit, and drop the cells that make no difference, would always merge. But a wrong lens would then drop cells that its amendment needs, in silence, which breaks P10.
-A higher limit only puts the failure off, and from about 80 small cells a conflict cannot pay for its context, so merges would be shown as conflicts.
+A higher limit only puts the failure off, and from about 80 small cells a conflict's allowance is too small to store them, so merges would be shown as conflicts.

@@ -81,10 +81,10 @@ The second reader had written none of these, and read every change to a test, a 
 
 | Change | Why it stands |
 |---|---|
-| A device must tell of a burial if it follows the space where the record ends, and not the one where it was deleted | At `4dc4246` no device had to tell of any conflict on a moved record. One that does not follow the record cannot hear of a restore, so it could not meet both demands. The history must still tell |
+| A device must report that a delete hid somebody's edit if it follows the space where the record ends, and not the one where it was deleted | At `4dc4246` no device had to tell of any conflict on a moved record. One that does not follow the record cannot hear of a restore, so it could not meet both demands. The history must still tell |
 | The driver records which of its edits a device says that it was showing, and its cursor while it withholds a record | The checker trusts the client for those. But it used to require no conflict at all between one device's edits, and it checks what the device shows |
 | The second audit excuses a conflict with a restored device's own forgotten write, in two ways | Each needs the winner's own earlier write to have been lost. Until now it only counted such conflicts |
-| The second audit lets a view have an orphan's edit or not, and parses times | It used to skip the whole view, and compared times as text |
+| The second audit lets a view have an edit of a killed launch or not, and parses times | It used to skip the whole view, and compared times as text |
 | The first audit searches for a read's explanation from the device's verdicts | It tries the same range, and a read must still equal one exactly |
 | The reference no longer requires a second conflict for a value that the winner's own plain write had already replaced | The conflict with that earlier write is still required, and the specification passes such a cell over |
 | The probe of joins computes a new field from children, where it recomputed an old one | The compiler now refuses the old step. The expression and the assertions are the same |

@@ -23,8 +23,9 @@ No fault made the server lose an acknowledged edit, or give a wrong read. No fau
 
 Findings 1 and 5 are fixed: [`alter` with `from` is now a plain convert](beyond-one-record.md). So is finding 3: a device marks the queued edits whose records have left, and hides what they create under a parent that is gone.
 To hide every pending child of a missing parent would have been simpler, but would also hide a device's own edits in a space that it has not downloaded.
+[The entry on erasure](erasure.md#a-file-that-another-space-still-awaits) has the repairs for findings 2 and 6.
 
-These three behaviours surprised the auditor, but follow from the specification:
+These three behaviours were surprising, but follow from the specification:
 
 - Ana, offline, changes a field that has a lens, and changes it back. Bo's concurrent write then stays, although hers came later in the log. The conflict from her first write can still name her as the winner.
 - If two people move one word of a text to different places, it appears in both, with no conflict.
@@ -53,7 +54,7 @@ P9, P10 and P11 are left to the earlier audits, apart from one amendment. P14 wa
 
 It did not check loss of power, clocks, full disks, TLS, S3, browsers, tabs, the Go client or the sink. The replica scrub reported no mismatch, but reached few spaces in runs this short.
 
-## Where the auditor was wrong
+## Where the audit was wrong
 
 - It expected the writes that are held in memory, and the packed index, to be the weakest parts. Over half a million edits under faults found nothing there. The findings came from using two features together, on a healthy cluster.
 - `races` first failed with a `gap`, because three of its workers shared one writer's numbers.
