@@ -93,7 +93,10 @@ func (r *run) passAbsences(ctx context.Context) error {
 			untilNext -= absences[i-1]
 		}
 		r.say("writing the backlogs of %d devices", len(leaving[absence]))
-		err := each(ctx, leaving[absence], leavingPerCore*runtime.GOMAXPROCS(0), func(step context.Context, d *device) error {
+		err := each(ctx, leaving[absence], leavingPerCore*runtime.GOMAXPROCS(0), func(_ context.Context, d *device) error {
+			// One that keeps its records first downloads them, over a link that may need many minutes for that.
+			step, cancel := context.WithTimeout(ctx, max(patience, r.scenario.Timeout))
+			defer cancel()
 			return d.leave(ctx, step)
 		})
 		if err == nil {
