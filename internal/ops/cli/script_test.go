@@ -61,17 +61,18 @@ func addresses(ts *testscript.TestScript, _ bool, names []string) {
 // that the system or package local would pick, and differ from one test process to the next.
 func ports(ts *testscript.TestScript, _ bool, names []string) {
 	const lowest, count = 10_000, 9_000
-	for first := lowest + os.Getpid()*len(names)%count; ; first++ {
-		free := true
+	for try := range count {
+		first, free := lowest+(os.Getpid()*len(names)+try)%count, true
 		for i, name := range names {
 			ts.Setenv(name, strconv.Itoa(first+i))
 			listener, err := net.Listen("tcp", "127.0.0.1:"+ts.Getenv(name))
-			free = free && err == nil && listener.Close() == nil
+			free = err == nil && listener.Close() == nil && free // one left open would block the next try
 		}
 		if free {
 			return
 		}
 	}
+	ts.Fatalf("found no %d free ports in a row", len(names))
 }
 
 // http [-host NAME] URL [BODY] gets, or posts a body, and prints the status and the answer. It succeeds on 200.
