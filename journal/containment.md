@@ -110,5 +110,62 @@ Then we ran every attack three times at `3e32927`, on a quiet machine, four at a
 
 `amplified` is the audit's other attack, one edit of 4,096 ops on a value of 1 MB.
 
-**`moves` got worse, and `followers` did not improve.** Between the two runs the index was packed into blocks, and a profile showed that finishing a move now decoded a block for each of its 4,000 records. It now looks them all up in one pass. We have not timed that on a quiet machine.
-The slow acks of `followers` all fall in the second in which its 3,000 devices connect. We have not found what they wait for, and spacing out moves and downloads has shown no gain in either attack.
+**`moves` got worse, and `followers` did not improve.** Between the two runs the index was packed into blocks, and a profile showed that finishing a move now decoded a block for each of its 4,000 records. It now looks them all up in one pass. We had not timed that on a quiet machine.
+The slow acks of `followers` all fall in the second in which its 3,000 devices connect. We had not found what they wait for, and spacing out moves and downloads had shown no gain in either attack.
+
+## A third full run
+
+We took execution traces of all three nodes, and listed for each 50 ms which goroutines ran and how many were waiting for a core. That showed five faults in the server and one in the benchmark.
+
+**Moves were spaced by each node, and not by the shard.** The attacker uses three nodes, so three large moves reached the shard together, and an edit waited behind all of their steps.
+The shard's leader now takes one such step at a time, and then rests for twice as long as it took. We considered making the steps cheaper, but that would only have raised the number of nodes that an attacker needs (reasoned).
+
+**A subject's waiters woke each other without end.** When a subject had used up its time, each of its 1,000 connections slept until the next turn. One got it, and the rest slept again. That was nearly half of what the connections of `followers` cost. They now wait in line.
+
+**Pages just under 1 MiB were not paced.** With the waiters fixed, one run of `followers` got worse, at 525 ms. Its pages have 1,000,000 bytes, and both the pacing of downloads and the test for a heavy read began at 1,048,576. The leader spent both cores
+on copying them. The replica that answers now paces every page of over 64 KiB, however many gateways ask.
+
+**Every read of a space copied all of its pending rows, while Apply waited.** This came in with [batched writes](live-edits.md), and we noticed it in a profile of `repeats`. We wrote a new attack for it, `rereads`, which **held up the shard for more than ten seconds**.
+A shard now writes its rows back once reads have copied 2 MiB of them.
+
+**All the edits that found a space unmeasured measured it at once.** With the copying fixed, `rereads` still gave 353, 99 and 216 ms. Dozens of requests each read the same 8 MiB of log, and the meter never looked at them. A subject now asks for one measurement at a time, and a long one counts as heavy.
+
+**The benchmark timed its own scheduler.** The bystanders ran in the attacker's process. When that started 3,000 goroutines, their acks were late by 150 ms or more while all three nodes were idle. They now run in a process of their own, on the same cores. The attacks, the schedule and the limit are unchanged.
+**It is this change, and none to the server, that makes `followers` pass:**
+
+| `followers`, ack p99 in ms | Server at `d22e607` | With the first four fixes | With all five |
+|---|---|---|---|
+| Bystanders in the attacker's process | **453, 293, 260** | **298**, 236, 222 | **303, 302, 327** |
+| Bystanders in their own | 101, 29, 27 | not run | 20, 31, 22 |
+
+These are the runs with the bystanders in their own process, on a quiet machine, four at a time with eight cores each. "After" is the change that ends at `92d2621`, before its last rebase.
+
+| Attack | Ack p99 at `d22e607`, ms | After | A node's peak memory after, MB |
+|---|---|---|---|
+| None | | 8 | 67 |
+| `moves` | **256**, 176, 130 | 69, 68, 64, and 205† | 446 |
+| `followers` | 101, 29, 27 | 20, 31, 22, and 67† | 1,153 (1,848 before) |
+| `rereads` | **over 10,000 twice, and 9,277** | 72, 72, 65 | 967 |
+| `bytes` | **575**, 54, 59 | 55, 57, 59, and **1,321**† | 2,532 |
+| `conflicts` | | 52, 63 | 1,389 |
+| `unread` | | 19, 21, 21 | 909 |
+| `videos` | | 12, 13, 13 | 139 |
+| `merges` | | 118 | 260 |
+| `packed` | | 91 | 1,449 |
+| `churn` | | 60 | 398 |
+| `spaces` | | 50 | 538 |
+| `repeats` | | 35 | 289 |
+| `photos` | | 34 | 90 |
+| `edits` | | 29 | 202 |
+| `json` | | 28 | 317 |
+| `amplified` | | 25 | 513 |
+| `rules` | | 22 | 250 |
+| `forbidden` | | 12 | 97 |
+| `parts` | | 8 | 226 |
+
+† The first run on a newly started virtual machine, whose host was also short of CPU: its cores waited 46 s in all during those 17 s.
+
+**`bytes` is not fixed.** It missed in the first run on each of three new virtual machines (663, 575 and 1,321 ms), and passed in all ten later runs. Its peak memory has gone from 0.9 GB to 2.5 GB, because the
+garbage collector now lets a heap grow fivefold when the machine has memory to spare, and this one had 125 GB. The same attack with `GOGC=100`, side by side with the run of 1,321 ms, gave 228 ms and 1,025 MB.
+Our guess is that memory which a virtual machine has never touched is slow to get. We did not confirm that. The next thing to try is to size the collector's extra room by the part of the heap that has pointers, since
+large buffers cost it almost nothing. That needs the cost of a live edit to be measured again.
