@@ -57,7 +57,7 @@ shown on a crowded record. And it does not check that a value which one conflict
 
 ## The changes since `4dc4246`
 
-The second reader had written none of these, and read every change to a test, a checker, an audit or the Makefile. They were judged by reading, except where a row gives a run.
+The second reader wrote only the two mends and the change to the probe of joins, which nobody else has checked. That reader read every change to a test, a checker, an audit or the Makefile. They were judged by reading, except where a row gives a run.
 
 ### Two were weaker, and were mended
 
@@ -75,6 +75,7 @@ The second reader had written none of these, and read every change to a test, a 
 | A text merge can clash | The reference asks the server's function whether it did, so it cannot find a wrong answer to that | The second audit shares no such code, and now fails on a needless conflict or a removed word that stays |
 | With several workers, a scenario waits for folds until the last worker must have finished | A stall in folding that ends by then | One worker cannot tell a stall from the others' edits. The folds must still finish, and one worker alone has the old limit |
 | `make audit` runs the probe of leaders alone | That probe's edits on a machine that the other probes have filled | The guide already said that leaders stay put on a busy machine, so the test was wrong. Its workload and assertions are the same |
+| A scenario's set-up may take as long to download a device's records as the scenario's own timeout | That it takes at most three minutes | The slowest link cannot carry a crew's space in that time. The timed phase and the checks have their old limits |
 | `make test` compares TypeScript with Go on 25,000 expressions, 1,500 edits and 10 histories of rules | It had 100,000, 3,000 and 30 | These inject no faults, and `make test-long` has more than before. We ran the old counts once, and they passed |
 
 ### The rest are as strict
@@ -93,4 +94,6 @@ The second reader had written none of these, and read every change to a test, a 
 | The test of hostile messages collects garbage again if much was allocated meanwhile | Its limits and workload are the same. Memory that is held survives every collection |
 | The fleet unpacks a run once for each distinct digest, keeps backlogs in a file, and makes its last checks side by side | A run whose bytes or place differ is checked again, and a test shows it |
 | Tests of the deputy, a full node, brief connections and pending edits that follow a record were rewritten | Each behaviour changed by design, and the new test asserts as much of the new one |
+| The fault suite's final reads wait until no node is deciding a push | Those reads assume that the logs have stopped growing. The wait is inside the old two minutes, and a push that never ends now fails the run |
+| The containment benchmark times its bystanders from a process of their own | The schedule, the attacks and the limit are the same. Its figures cannot be compared with those from before |
 | `FuzzInflate` is gone | So is the code that it tested. `FuzzDecode` has its share of inputs |
