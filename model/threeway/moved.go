@@ -15,11 +15,12 @@ import (
 // is the base of its next edit.
 //
 // A word that turns up in another clause may just as well be a new one: "Seal not ok. Pump ok." becomes "Seal ok. Pump not ok."
-// So it stays, and follow reports a clash. It does so for any word that both sides removed and only one added elsewhere.
-func follow(old []string, sides [2][]hunk) (clashed bool) {
+// So it stays, but is in doubt. So is any other word that both sides removed from one place and that a side still adds. follow returns
+// those words, each with the most times that a side adds it. They are a clash, unless both sides add them in the same places.
+func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
 	m := moves{old: old, sides: sides, added: map[string]*[2]addition{}}
 	if m.findAdditions(); len(m.added) == 0 {
-		return false
+		return nil
 	}
 	m.clause = make([]int, len(old)+1)
 	for i, word := range old {
@@ -43,10 +44,13 @@ func follow(old []string, sides [2][]hunk) (clashed bool) {
 		}
 		target.text = out.String() + target.text[done:]
 	}
-	for _, a := range m.added {
-		clashed = clashed || (a[0].count > 0) != (a[1].count > 0)
+	doubts = map[string]int{}
+	for word, a := range m.added {
+		if count := max(a[0].count, a[1].count); count > 0 {
+			doubts[word] = count
+		}
 	}
-	return clashed
+	return doubts
 }
 
 type moves struct {

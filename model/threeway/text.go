@@ -14,7 +14,7 @@ import (
 // kept. So where both changed the same word, both of the new ones appear, theirs first. A word is
 // never cut, since "12.5" changed to "13.5" and to "12.7" must not give "13.7".
 //
-// clashed says that the result may still have a word that one side removed: see [follow].
+// clashed says that the result may still have a word that one side removed, or have a word twice: see [follow].
 //
 // Theirs may be far longer than the other two, which the writer has paid for. So it is only scanned, and never
 // cut into a list of words.
@@ -22,7 +22,17 @@ func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
 	old := slices.Collect(words(text(base)))
 	sides := [2][]hunk{diffWords(old, text(theirs)), diffWords(old, text(ours))}
 	slide(old, sides[0], sides[1])
-	clashed = follow(old, sides)
+	doubts := follow(old, sides)
+	// agree notes that both sides have added these words in one place, so that they are put only once.
+	agree := func(run string) {
+		for word := range words(run) {
+			if doubts[word] > 1 {
+				doubts[word]--
+			} else {
+				delete(doubts, word)
+			}
+		}
+	}
 	var out strings.Builder
 	out.Grow(len(text(theirs)) + len(text(ours)))
 	emit := func(run string) {
@@ -44,8 +54,10 @@ func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
 		switch their, our := here[0], here[1]; {
 		case hasPrefix(our.text, their.text):
 			emit(our.text)
+			agree(their.text)
 		case hasPhrase(their.text, our.text):
 			emit(their.text)
+			agree(our.text)
 		case their.to > i && our.to == i: // what was put before a word goes before what replaced it
 			emit(our.text)
 			emit(their.text)
@@ -57,7 +69,7 @@ func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
 			emit(old[i])
 		}
 	}
-	if out.Len() == 0 && ours == nil {
+	if clashed = len(doubts) > 0; out.Len() == 0 && ours == nil {
 		return nil, clashed, true
 	}
 	return out.String(), clashed, true
@@ -130,8 +142,7 @@ func isCut(s string, i int) bool {
 func hasAt(s string, i int, words ...string) bool {
 	for _, word := range words {
 		end := i + len(word)
-		// The same bytes are two words if they end with punctuation that stands apart here.
-		if i < 0 || !strings.HasPrefix(s[i:], word) || !isCut(s, i) || !isCut(s, end) || len(word) > 1 && isCut(s, end-1) {
+		if i < 0 || !strings.HasPrefix(s[i:], word) || !isCut(s, i) || !isCut(s, end) {
 			return false
 		}
 		i = end
@@ -152,16 +163,25 @@ const (
 func isSpace(b byte) bool { return b == ' ' || '\t' <= b && b <= '\r' }
 
 // standsApart reports whether what starts at s[i] needs no space before it to be a word of its own.
+//
+// A punctuation mark does, unless it leads into more of a word, as in "12.5". So no longer word ends with a mark. If
+// "worn.," had the word "worn.", a merge that put a space after it would cut it in two, and the next merge would not find it.
 func standsApart(s string, i int) bool {
-	switch b := s[i]; {
-	case b >= utf8.RuneSelf:
-		r, _ := utf8.DecodeRuneInString(s[i:])
-		return 0x3041 <= r && r <= 0x3096 || 0x30a1 <= r && r <= 0x30fa || 0x4e00 <= r && r <= 0x9fff
-	case b > '?':
-		return false
-	default:
-		return isSpace(b) || (i+1 == len(s) || isSpace(s[i+1])) && strings.IndexByte(punctuation, b) >= 0
+	if isMark(s[i]) {
+		return i+1 == len(s) || isMark(s[i+1]) || isAlwaysApart(s[i+1:])
 	}
+	return isAlwaysApart(s[i:])
+}
+
+func isMark(b byte) bool { return b <= '?' && strings.IndexByte(punctuation, b) >= 0 }
+
+// isAlwaysApart reports whether s starts with a space, or with a Chinese or Japanese character.
+func isAlwaysApart(s string) bool {
+	if s[0] < utf8.RuneSelf {
+		return isSpace(s[0])
+	}
+	r, _ := utf8.DecodeRuneInString(s)
+	return 0x3041 <= r && r <= 0x3096 || 0x30a1 <= r && r <= 0x30fa || 0x4e00 <= r && r <= 0x9fff
 }
 
 // A hunk replaces the words of the base from one index up to another.

@@ -1,9 +1,13 @@
 package threeway
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 // sentence returns words of which many begin with another, as "then" does with "the".
@@ -31,6 +35,76 @@ func TestABacklogOfKeystrokesKeepsBothSentences(t *testing.T) {
 		}
 		if want := head + theirs + " " + ours + tail; merged != want {
 			t.Errorf("seed %d: got %q, want %q", seed, merged, want)
+		}
+	}
+}
+
+// Three people each make a few edits offline, and send them in turn. They add, replace and remove words and marks, so
+// that marks come to stand side by side. No word is used twice, which makes the right answer plain. No word may
+// ever be lost, and none may be doubled or come back unless a merge clashes.
+func TestBacklogsKeepEveryWordOnceAndEveryRemoval(t *testing.T) {
+	const start = "Valve four leaks badly. Seal was replaced, pump runs hot! Call depot, then Sam?"
+	token, word := regexp.MustCompile(`\w+|\S`), regexp.MustCompile(`\w+`)
+	tidy := strings.NewReplacer(" .", ".", " ,", ",", " !", "!", " ?", "?")
+	for seed := range uint64(6000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		// To add equal marks, or to move words, leaves several ways to line the texts up. Only then is a clash allowed.
+		addsMarks, moves := seed%3 == 1, seed%3 == 2
+		merged, want, clashed := start, word.FindAllString(start, -1), false
+		for _, who := range []string{"ana", "bo", "cy"} {
+			base := start
+			for n := range 2 + random.IntN(3) {
+				tokens := token.FindAllString(base, -1)
+				insert := func(more ...string) { tokens = slices.Insert(tokens, random.IntN(len(tokens)+1), more...) }
+				from := random.IntN(len(tokens))
+				to := min(from+random.IntN(4), len(tokens))
+				cut, fresh := slices.Clone(tokens[from:to]), []string{fmt.Sprint(who, n)}[:min(random.IntN(3), 1)]
+				tokens, want = slices.Replace(tokens, from, to, fresh...), append(want, fresh...)
+				if moves && random.IntN(2) == 0 {
+					insert(cut...)
+				} else {
+					want = slices.DeleteFunc(want, func(w string) bool { return slices.Contains(cut, w) })
+				}
+				if addsMarks {
+					insert(".")
+					insert(",")
+				}
+				ours := tidy.Replace(strings.Join(tokens, " "))
+				result, clash, _ := Text(base, merged, ours)
+				base, merged, clashed = ours, result.(string), clashed || clash
+			}
+		}
+		got := word.FindAllString(merged, -1)
+		slices.Sort(got)
+		slices.Sort(want)
+		isLost := func(w string) bool { return !slices.Contains(got, w) }
+		if slices.ContainsFunc(want, isLost) || !clashed && !slices.Equal(got, want) || clashed && !addsMarks && !moves {
+			t.Errorf("seed %d: got %q, want the words %q, and clashed is %v", seed, merged, want, clashed)
+		}
+	}
+}
+
+// A merge gives a word new neighbours, and the next merge must still find it. So a word must be
+// cut in the same way wherever a merge can put it.
+func TestAWordDoesNotDependOnItsNeighbours(t *testing.T) {
+	texts, all := []string{""}, map[string]bool{}
+	for i := 0; utf8.RuneCountInString(texts[i]) < 4; i++ {
+		for _, key := range "a., 漏。" {
+			texts = append(texts, texts[i]+string(key))
+			for word := range words(texts[i] + string(key)) {
+				all[word] = true
+			}
+		}
+	}
+	for first := range all {
+		for second := range all {
+			want := []string{first, " ", second}
+			if standsApart(second, 0) {
+				want = []string{first, second}
+			}
+			if got := slices.Collect(words(strings.Join(want, ""))); !slices.Equal(got, want) {
+				t.Fatalf("%q are cut as %q", want, got)
+			}
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // prose has few words, so that texts repeat them, and every way in which a word can end.
-var prose = strings.Split("a |al |b |seal |pump |not |ok |12.5 |x|y| |. |, |.|\n|漏|れ|。|é👍 ", "|")
+var prose = strings.Split("a |al |b |seal |pump |not |ok |12.5 |x|y| |. |, |.|,|\n|漏|れ|。|é👍 ", "|")
 
 // Texts returns a script in which two people change one short text at once, so many times, with the answers of the
 // Go implementation. They add, remove, replace and move words, which a [History] seldom does to the same ones.

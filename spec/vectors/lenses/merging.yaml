@@ -285,6 +285,34 @@ vectors:
     - ana v1 writes: {t: valve leaks The.}
     - conflicts: []
     - v1 reads: {t: valve leaks The. Now}
+  a word that both have moved, to different places, is there twice and is a conflict:
+    - bo v1 writes: {t: valve The leaks.}
+    - ana v1 writes: {t: valve leaks The.}
+    - conflicts: [v1 t over v1 t]
+    - v1 reads: {t: valve The leaks The.}
+  a word before two marks is not doubled:
+    - cy v1 writes: {t: "Seal replaced, pump hot."}
+    - dee goes offline
+    - bo v1 writes: {t: "Seal replaced today, pump hot."}
+    - dee v1 writes: {t: "Seal replaced,."}
+    - dee v1 writes: {t: "Seal replaced twice."}
+    - conflicts: []
+    - v1 reads: {t: "Seal replaced today twice."}
+  a word before two marks does not come back:
+    - cy v1 writes: {t: "Leaks badly. Seal worn, pump hot"}
+    - dee goes offline
+    - bo v1 writes: {t: "Leaks badly. Seal worn out, pump hot"}
+    - dee v1 writes: {t: "Leaks badly., pump hot"}
+    - dee v1 writes: {t: "Leaks little., pump hot"}
+    - conflicts: []
+    - v1 reads: {t: "Leaks little. out, pump hot"}
+  a mark before a Japanese character is a word of its own:
+    - cy v1 writes: {t: "OK!漏"}
+    - dee goes offline
+    - bo v1 writes: {t: "OK!"}
+    - dee v1 writes: {t: "NG!漏"}
+    - conflicts: []
+    - v1 reads: {t: "NG!"}
   a backlog goes on merging with what it has not seen:
     - bo v1 writes: {t: Urgent! The valve leaks.}
     - ana v1 writes: {t: The valve leaks. S}

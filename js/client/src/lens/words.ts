@@ -17,8 +17,12 @@ interface Hunk {
 const MAX_DIFF_STEPS = 512;
 
 const SPACE = /^[\t-\r ]/;
-/** What needs no space before it to be a word of its own. */
-const APART = /^(?:[\t-\r \u3041-\u3096\u30a1-\u30fa\u4e00-\u9fff]|[.,;:!?](?:[\t-\r ]|$))/;
+/**
+ * What needs no space before it to be a word of its own. A punctuation mark is one unless it leads into
+ * more of a word, as in "12.5". So a word is cut in the same way wherever a merge puts it.
+ */
+const APART =
+  /^(?:[.,;:!?]?[\t-\r \u3041-\u3096\u30a1-\u30fa\u4e00-\u9fff]|[.,;:!?](?:[.,;:!?]|$))/;
 const ENDS_CLAUSE = /[.,;:!?\n、。]/;
 
 /**
@@ -32,7 +36,9 @@ export function mergeText(base: Value, theirs: Value, ours: Value): [Value, clas
   const old = words(base);
   const sides = [theirs, ours].map((side) => diffWords(old, words(side)));
   slide(old, sides[0], sides[1]);
-  const clashed = follow(old, sides);
+  const doubts = follow(old, sides);
+  // Both sides have added these words in one place, so they are put only once.
+  const agree = (run: string[]) => run.forEach((word) => doubts.get(word)?.forEach((p) => p.pop()));
   for (const hunks of sides) hunks.reverse();
   const out: string[] = [];
   const emit = (run: string[]) => {
@@ -46,13 +52,19 @@ export function mergeText(base: Value, theirs: Value, ours: Value): [Value, clas
       return hunks.at(-1)?.from === i ? hunks.pop()! : { from: i, to: i, words: [] };
     });
     dropped = Math.max(dropped, their.to, our.to);
-    if (their.words.every((word, n) => word === our.words[n])) emit(our.words);
-    else if (hasPhrase(their.words, our.words)) emit(their.words);
+    if (their.words.every((word, n) => word === our.words[n])) {
+      emit(our.words);
+      agree(their.words);
+    } else if (hasPhrase(their.words, our.words)) {
+      emit(their.words);
+      agree(our.words);
+    }
     // What was put before a word goes before what replaced it.
     else if (their.to > i && our.to === i) [our.words, their.words].forEach(emit);
     else [their.words, our.words].forEach(emit);
     if (i < old.length && i >= dropped) emit([old[i]]);
   }
+  const clashed = [...doubts.values()].flat().some((places) => places.length > 0);
   return [out.length === 0 && ours === null ? null : out.join(""), clashed];
 }
 
@@ -89,9 +101,10 @@ function slide(old: string[], theirs: Hunk[], ours: Hunk[]): void {
 /**
  * Makes a change follow words that the other side has moved. The base is "old seal ordered", theirs is
  * "ordered old seal" and ours is "old seal", so "ordered" is removed at its new place. A word that turns
- * up in another clause may be a new one, so it stays, and this reports a clash.
+ * up in another clause may be a new one, so it stays, but is in doubt. For each word that both sides removed
+ * from one place, this returns where each side still adds it. That is a clash, unless they agree.
  */
-function follow(old: string[], sides: Hunk[][]): boolean {
+function follow(old: string[], sides: Hunk[][]): Map<string, unknown[][]> {
   const removed = sides.map((hunks) =>
     hunks.reduce(
       (all, { from, to }) => all.fill(true, from, to),
@@ -148,7 +161,7 @@ function follow(old: string[], sides: Hunk[][]): boolean {
     }
   });
   for (const [target, result] of targets) target.words = recut(result);
-  return [...added.values()].some(([theirs, ours]) => !theirs.length !== !ours.length);
+  return added;
 }
 
 const isContent = (word: string) => !/^[\t-\r .,;:!?]$/.test(word);
