@@ -150,6 +150,28 @@ Our law for texts had missed it, because its tablets never received anything whi
 Words have surely moved if two of them moved together, or if one stayed within its clause. That is a judgement, as every comparison of texts is: "Seal not ok" and "Seal ok but pump not fine" would pass it.
 The rule also serves people who cut and paste. And it ends a second silent case: texts that differ by more than 512 words are not lined up at all, so a removal in the middle used to be undone.
 
+## A word that was doubled
+
+In [the third audit](third-audit.md), 2 of 400 texts had a doubled word, or one that had been replaced, and no conflict. We suspected the new rule for moved words, but the cause was older.
+
+**A word depended on its neighbours.** A punctuation mark was a word of its own only before a space. Cy removes some words and leaves "replaced,.", whose first word was then "replaced,". The merge puts Ana's new word after the comma,
+and the stored text has the word "replaced" again. Cy's next edit removes "replaced,", which the stored text does not have, and adds "replaced", which is then there twice. Our laws had missed it, because the words that they added and removed had no punctuation.
+Now a mark also stands apart before another mark, and before a Chinese or Japanese character, which had the same fault. A test joins every pair of short words as a merge would, and checks that they are cut as before.
+
+**Both sides can seem to move one word.** If "four leaks badly." becomes "four. leaks", the comparison may line up the full stops, and take "leaks" for removed and added again. If that happens on both sides, both add the word.
+The merge clashed only if just one side did. Now it clashes whenever a word that both removed from one place is added again, unless both add it in the same place. That also covers two people who really move a word.
+We reasoned against dropping one of the copies: each person may have written the word anew, in a clause that needs it.
+
+The new law has three people with two to four offline edits each, and no word is used twice. The table counts the histories, of 30,000 of each kind, that ended with wrong words and no conflict. Those with a conflict are in brackets.
+
+| The edits | Before | With the new cuts | **And the new clash** |
+|---|---|---|---|
+| Add, replace and remove words, and remove marks | 206 (1,145) | 0 (0) | 0 (0) |
+| Each also adds two marks at random | 3,774 (25,693) | 28 (1,994) | 0 (2,022) |
+| Half of them move words | 4,234 (12,859) | 3,631 (12,034) | 0 (15,666) |
+
+With the fix, no history lost a word. In 402 of the 17,688 with a conflict, the words were right all the same. The law says nothing of the order of words, of spaces or of marks, or of texts that repeat a word. A merge can leave a stray space before a mark.
+
 ## Conflicts that were none
 
 The same audit counted up to 282 conflicts in a run for writes that had merged. In a run of 7,863 edits we found 46, all of them copies of the conflicts of three writes. Each of those writes had met

@@ -25,10 +25,12 @@ Findings 1 and 5 are fixed: [`alter` with `from` is now a plain convert](beyond-
 To hide every pending child of a missing parent would have been simpler, but would also hide a device's own edits in a space that it has not downloaded.
 [The entry on erasure](erasure.md#a-file-that-another-space-still-awaits) has the repairs for findings 2 and 6.
 
-These three behaviours were surprising, but follow from the specification:
+Finding 7 is fixed. Both of its cases came from two punctuation marks side by side, which changed where a word ended. A stronger law then found a second way to double a word, which the audit had seen but taken as specified:
+two people move it, or seem to, to different places. That is now a conflict. [The entry on merging](merging.md#a-word-that-was-doubled) has both. The text probe of `merges` passes with seeds 1 to 6.
+
+These two behaviours were surprising, but follow from the specification:
 
 - Ana, offline, changes a field that has a lens, and changes it back. Bo's concurrent write then stays, although hers came later in the log. The conflict from her first write can still name her as the winner.
-- If two people move one word of a text to different places, it appears in both, with no conflict.
 - A rule that was written for version 1 goes on judging version 1's values after `alter … from`. If version 2 shows the status in lower case, an old app's "DONE" passes a rule against "done", until the rule is published for version 2.
 
 ## What is promised, and how it was checked
