@@ -110,3 +110,6 @@ The values had never reached a table, and the runs were too small to be patched.
 - The third audit saw an erasure succeed while its record lived on. The erasure follows forwarding addresses, and took a second visit to a space to mean that the record had expired somewhere on a circle. But the record had come back and left again meanwhile.
   It now stops only when it meets the same departure twice.
 - Reading that code found a second race. The old space waited for an unfinished move only if the erased record was the one being moved, and not if it was a child of that one. It would then have kept the child's history.
+- A test then ran the whole walk on a node, with moves between its reads, and reviewing it found a third race. A late edit creates a photo under an inspection that has gone from A through B to C. Its carrier pins it to skip B, and stalls before it tells B.
+  The erasure followed A's address to B, found no trace there, erased the id, and succeeded while the photo was created in C. It now waits in A until the edit has been decided, by when every skipped space has its address.
+  To read the addresses again at the end would also have caught this, but not if the caller died first: B's erased id would have stopped the next attempt (reasoned).

@@ -25,6 +25,10 @@ Findings 1 and 5 are fixed: [`alter` with `from` is now a plain convert](beyond-
 To hide every pending child of a missing parent would have been simpler, but would also hide a device's own edits in a space that it has not downloaded.
 [The entry on erasure](erasure.md#a-file-that-another-space-still-awaits) has the repairs for findings 2 and 6.
 
+In finding 6, the erasure took its second visit to a space to mean that the record had expired, although the record had come back and left again. A test in `internal/shard/routing` now moves a record between an erasure's reads,
+in 14 orders, and fails on the old code every time. [Two more races](erasure.md#what-went-wrong) came to light with it, and are fixed too. A narrower form of one is still among [the known failures](../docs/promises.md#known-failures).
+`races` then passed six runs of six, with 884 erasures: three with seed 2, and one each with seeds 1, 3 and 4.
+
 Finding 7 is fixed. Both of its cases came from two punctuation marks side by side, which changed where a word ended. A stronger law then found a second way to double a word, which the audit had seen but taken as specified:
 two people move it, or seem to, to different places. That is now a conflict. [The entry on merging](merging.md#a-word-that-was-doubled) has both. The text probe of `merges` passes with seeds 1 to 6.
 

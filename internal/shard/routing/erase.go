@@ -31,24 +31,29 @@ var ErrUnknownRecord = errors.New("the space has no such record, and no trace of
 //
 // After any error but [ErrUnknownRecord], the erasure may yet be finished. To ask again is safe.
 func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
-	e := eraser{Client: c, subject: subject, reserve: reserve}
+	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
 	err = e.erase(ctx, space.ErasureQuestion{Space: name, Root: record})
 	return e.spaces, err
 }
 
 type eraser struct {
 	*Client
+	plan    func(context.Context, space.ErasureQuestion) (space.ErasurePlan, error) // a test moves records between its calls
 	subject string
 	reserve bool
 	spaces  []string
 	waiting []string // the spaces whose steps go on once those of the present one are done
 }
 
+func (c *Client) planErasure(ctx context.Context, q space.ErasureQuestion) (space.ErasurePlan, error) {
+	return AskAbout(ctx, c, q.Space, space.PlanErasure, q)
+}
+
 // erase takes one space through the steps of an erasure, from whichever it has reached.
 func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 	followed := map[string]uint64{} // by space, the record's last departure that has been followed
 	for mine, erasedElsewhere := !slices.Contains(e.waiting, q.Space), uint64(0); ; {
-		plan, err := AskAbout(ctx, e.Client, q.Space, space.PlanErasure, q)
+		plan, err := e.plan(ctx, q)
 		if err != nil {
 			return err
 		}
@@ -126,7 +131,7 @@ func (c *Client) RunErasures(ctx context.Context, store *space.Store, logger *sl
 			open, _ := store.OpenErasures(shard)
 			for _, each := range open {
 				ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
-				if err := (&eraser{Client: c}).erase(ctx, space.ErasureQuestion{Space: each.Space, Root: each.Root, Resume: true}); err != nil {
+				if err := (&eraser{Client: c, plan: c.planErasure}).erase(ctx, space.ErasureQuestion{Space: each.Space, Root: each.Root, Resume: true}); err != nil {
 					logger.Debug("an erasure will be tried again", "space", each.Space, "error", err)
 				}
 				cancel()

@@ -59,6 +59,9 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, isHere)
 		all.Records = union(all.Records, v.leftFor(q.Next, q.Records))
 	case q.Resume || v.IsErased(q.Root):
+	case p.Absent && v.isForwardingCreate(q.Root):
+		// The edit may skip the next space, which has no address for the record until the edit's [Trail] is laid.
+		return ErasurePlan{Absent: true, Known: true, Busy: true}, nil
 	case p.Absent && v.Departure(q.Root).Left > q.Followed:
 		p.Moved = v.Departure(q.Root)
 	default:
@@ -84,6 +87,16 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	p.More.Files = without(slices.Sorted(maps.Keys(x.files)), p.Open.Files)
 	return p, nil
 }}
+
+// isForwardingCreate reports whether an edit that creates a record is on its way from this space to another.
+func (v *View) isForwardingCreate(record wire.Key) (found bool) {
+	creates := func(op lens.Op) bool { return op.Kind == lens.Create && recordOf(&op) == record }
+	v.eachDelivered(func(body string) {
+		var edit wire.Edit
+		found = found || edit.Decode(body) == nil && slices.ContainsFunc(edit.Ops, creates)
+	})
+	return found
+}
 
 func (v *View) sources() (spaces []string) {
 	prefix := v.movesKey(movesReply)

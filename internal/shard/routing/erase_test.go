@@ -1,0 +1,115 @@
+package routing_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A journey is an inspection with one photo, in spaces of its own that are each named by a letter.
+type journey struct {
+	device
+	name  string
+	been  string // the spaces in order, from a to the one that has the inspection now
+	photo wire.Key
+}
+
+func (d device) beginJourney(name string) *journey {
+	j := &journey{d, name, "a", wire.Key{Table: d.Translator().Catalog().Version(1).Table("inspections.photos").Slot, ID: "p"}}
+	d.submit(d.run(j.space('a'), 1, d.create("x", "Boiler")))
+	return j
+}
+
+func (j *journey) space(letter byte) string { return fmt.Sprintf("%s:%c", j.name, letter) }
+
+func (j *journey) check(err error) {
+	if err != nil {
+		j.t.Errorf("%s: %v", j.name, err)
+	}
+}
+
+// addPhoto sends the photo to the first space, from a device that has heard of no move.
+func (j *journey) addPhoto() error {
+	op := lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: j.photo.ID, Parent: "x"}
+	edit := wire.Edit{Seen: 1, Ops: must.Get(j.Translator().Resolve(1, []lens.NamedOp{op}))}
+	runs := []routing.Run{j.run(j.space('a'), 2, string(edit.Append(nil)))}
+	_, err := j.Submit(j.t.Context(), routing.Submission{Author: "ana", Caller: 1, Runs: runs})
+	return err
+}
+
+// move takes the inspection through some spaces. A capital letter is a move that the old space has yet to finish.
+func (j *journey) move(through string) {
+	for i, to := range []byte(strings.ToLower(through)) {
+		mv := space.Move{From: j.space(j.been[len(j.been)-1]), To: j.space(to)}
+		mv.Record = wire.Key{Table: j.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}
+		if j.been += string(to); to == through[i] {
+			must.Get(j.Move(j.t.Context(), mv, nil))
+		} else {
+			j.check(j.MoveHalfWay(j.t.Context(), mv, j.head(mv.From)))
+		}
+	}
+}
+
+// erase erases the photo, and checks that each space in which it has been has then finished erasing it.
+func (j *journey) erase(askedAt byte, meanwhile func(space.ErasurePlan)) {
+	j.check(j.EraseWhile(j.t.Context(), j.space(askedAt), j.photo, meanwhile))
+	for _, letter := range []byte(j.been) {
+		q := space.ErasureQuestion{Space: j.space(letter), Root: j.photo}
+		plan := must.Get(routing.AskAbout(j.t.Context(), j.Client, q.Space, space.PlanErasure, q))
+		if !plan.Absent || plan.Moved.To != "" || !plan.More.IsEmpty() || !plan.Open.IsEmpty() {
+			j.t.Errorf("%s has not erased the photo, which went through %s: %+v", q.Space, j.been, plan)
+		}
+	}
+}
+
+func TestAnErasureReachesEverySpaceOfARecordThatKeepsMoving(t *testing.T) {
+	d := start(t, 1)[0]
+	var all sync.WaitGroup
+	// The first part has the moves before the erasure, and each other part has those after one of its reads.
+	for _, story := range []string{
+		"b-ac", "b-a-c", "b-a-b", "b-ab-a", "b-a-b-a-c", "b-c-a-d", "-b-a", "-bac", "b-aC", "B", "B-c", "Bc", "baCb",
+		"bcaDcb",
+	} {
+		for _, asked := range []string{"first", "last"} {
+			all.Go(func() {
+				j, parts := d.beginJourney(story+"."+asked), strings.Split(story, "-")
+				next := func(space.ErasurePlan) {
+					if len(parts) > 0 {
+						j.move(parts[0])
+						parts = parts[1:]
+					}
+				}
+				j.check(j.addPhoto())
+				next(space.ErasurePlan{})
+				j.erase(map[string]byte{"first": 'a', "last": j.been[len(j.been)-1]}[asked], next)
+			})
+		}
+	}
+	all.Wait()
+}
+
+// The edit is pinned to go straight from the first space to the third, and the second has yet to hear of the photo.
+func TestAnErasureWaitsForALateEditThatCreatesItsRecord(t *testing.T) {
+	j := start(t, 1)[0].beginJourney("late")
+	j.move("bc")
+	j.check(j.HoldMoves(t.Context(), true))
+	if err := j.addPhoto(); !space.Is(err, space.ErrHeld) {
+		t.Fatalf("the edit was not held back: %v", err)
+	}
+	j.check(j.HoldMoves(t.Context(), false))
+	j.check(j.Pin(t.Context(), j.space('a'), space.Writer{Author: "ana", Launch: 1}))
+	j.check(j.HoldMoves(t.Context(), true))
+	j.erase('a', func(plan space.ErasurePlan) {
+		if plan.Busy {
+			j.check(j.HoldMoves(t.Context(), false))
+			j.check(j.addPhoto())
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package routing
+
+import (
+	"context"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// EraseWhile is Erase, with a function that runs after each plan has been read, and before the erasure acts on it.
+func (c *Client) EraseWhile(ctx context.Context, name string, record wire.Key, meanwhile func(space.ErasurePlan)) error {
+	e := eraser{Client: c, plan: func(ctx context.Context, q space.ErasureQuestion) (space.ErasurePlan, error) {
+		plan, err := c.planErasure(ctx, q)
+		meanwhile(plan)
+		return plan, err
+	}}
+	return e.erase(ctx, space.ErasureQuestion{Space: name, Root: record})
+}
+
+// MoveHalfWay has a record arrive in its new space, and leaves the old space's leader to finish the move.
+func (c *Client) MoveHalfWay(ctx context.Context, mv space.Move, head uint64) error {
+	_, err := c.proposeAbout(ctx, mv.From, mv.Begin(head, now()))
+	if err == nil {
+		_, _, err = c.carry(ctx, space.DeliveryOf(mv.From, space.Writer{}), nil)
+	}
+	return err
+}
+
+// Pin fixes the way of a writer's forwarded edits, as a carrier does that then stalls.
+func (c *Client) Pin(ctx context.Context, name string, w space.Writer) error {
+	_, _, err := c.pickUp(ctx, space.DeliveryOf(name, w), nil)
+	return err
+}
