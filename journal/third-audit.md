@@ -25,6 +25,9 @@ Findings 1 and 5 are fixed: [`alter` with `from` is now a plain convert](beyond-
 To hide every pending child of a missing parent would have been simpler, but would also hide a device's own edits in a space that it has not downloaded.
 [The entry on erasure](erasure.md#a-file-that-another-space-still-awaits) has the repairs for findings 2 and 6.
 
+Finding 4 is not fixed. By our reading of `js/client/src/edit/follows.ts`, a delete names every pending launch of its own space, but from another space only the edits to the deleted record itself, and not those to its children.
+To find those exactly, each delete would scan the queue. To name every space's launches instead could push the ones that matter out of the 256 that an op may name. Neither was built.
+
 In finding 6, the erasure took its second visit to a space to mean that the record had expired, although the record had come back and left again. A test in `internal/shard/routing` now moves a record between an erasure's reads,
 in 14 orders, and fails on the old code every time. [Two more races](erasure.md#what-went-wrong) came to light with it, and are fixed too. A narrower form of one is still among [the known failures](../docs/promises.md#known-failures).
 `races` then passed six runs of six, with 884 erasures: three with seed 2, and one each with seeds 1, 3 and 4.
