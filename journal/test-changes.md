@@ -57,7 +57,7 @@ shown on a crowded record. And it does not check that a value which one conflict
 
 ## The changes since `4dc4246`
 
-The second reader wrote only the two mends and the change to the probe of joins, which nobody else has checked. That reader read every change to a test, a checker, an audit or the Makefile. They were judged by reading, except where a row gives a run.
+The second reader wrote only the two mends and the change to the probe of joins, which [a third reader](#the-second-readers-own-changes) has checked. That reader read every change to a test, a checker, an audit or the Makefile. They were judged by reading, except where a row gives a run.
 
 ### Two were weaker, and were mended
 
@@ -88,7 +88,6 @@ The second reader wrote only the two mends and the change to the probe of joins,
 | The second audit lets a view have an edit of a killed launch or not, and parses times | It used to skip the whole view, and compared times as text |
 | The first audit searches for a read's explanation from the device's verdicts | It tries the same range, and a read must still equal one exactly |
 | The reference no longer requires a second conflict for a value that the winner's own plain write had already replaced | The conflict with that earlier write is still required, and the specification passes such a cell over |
-| The probe of joins computes a new field from children, where it recomputed an old one | The compiler now refuses the old step. The expression and the assertions are the same |
 | The reference knows joins, and keeps `with` when a value has come back to its base | It follows the specification's new text |
 | The simulator's moves gain rivals, stale reads and a check of order; random histories gain two steps | The seeds and counts are the same. The same seeds now give other histories |
 | The test of hostile messages collects garbage again if much was allocated meanwhile | Its limits and workload are the same. Memory that is held survives every collection |
@@ -97,3 +96,15 @@ The second reader wrote only the two mends and the change to the probe of joins,
 | The fault suite's final reads wait until no node is deciding a push | Those reads assume that the logs have stopped growing. The wait is inside the old two minutes, and a push that never ends now fails the run |
 | The containment benchmark times its bystanders from a process of their own | The schedule, the attacks and the limit are the same. Its figures cannot be compared with those from before |
 | `FuzzInflate` is gone | So is the code that it tested. `FuzzDecode` has its share of inputs |
+
+## The second reader's own changes
+
+A third reader, who wrote none of them, checked these at `ed8de51`. One is a little weaker, and has not been mended.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `f43d4da`: the checker asks again whether a device shows a record in a space that it has left | As strict | We compared its conditions with those at `4dc4246`. Every such read that it skips was skipped then too |
+| `f43d4da`: the probe of a write on top of a rejected edit has its first order again | As strict | The order and the last assertion are those of `4dc4246`, and it also asserts that the old copy is hidden. No device can write through two copies now, and a unit test has that case |
+| `ccb9384`: the probe of joins adds `least`, where it recomputed `depth` | **A little weaker** | The old step had to go, since the compiler refuses it. But the probe's devices write `depth` and never `least`, so it no longer writes over a value that is computed from children. To follow the `add` with `{remove: jobs.depth}, {rename: jobs.least, to: depth}` would bring that back. A copy of the probe with those steps passed with seeds 1, 2 and 3 |
+| `ccb9384`: the generator's `recompute` reads only its own field | As strict | The compiler refuses any other expression, and a script asserts that. `derive` still draws expressions over other fields and records. In 700 random histories the generator kept 954 of 1,085 such steps, where it had kept 997 of 1,135 |
+| `b85b1ad`: the generator drops a step that the catalog refuses as merging with a formula | As strict | It drops only that one error, which has its own test, and any other still stops the run. In those histories it dropped 20 of 30,210 steps. The same seeds can now give other histories |

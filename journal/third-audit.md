@@ -72,3 +72,38 @@ It did not check loss of power, clocks, full disks, TLS, S3, browsers, tabs, the
 - `chase` watched only the moving records and their lists, and so missed finding 3. That needed a version in which the children are a collection.
 - The first probe of `join` and `alter … from` only compared devices with the server. They share one specification, so they agreed on the wrong answers of findings 1 and 5. Only a model of the right answer found those.
 - It took one passing seed of `merges` and `races` as enough. The second seed gave findings 6 and 7, so run several.
+
+## All three audits, repeated after the last fixes
+
+Somebody who had written none of the system or the audits ran each command once at `ed8de51`, four at a time on 18 busy cores. Ten passed, and one failed. The first audit's probe of leaders was left out, since it needs an idle machine.
+
+| Audit | Run | Result |
+|---|---|---|
+| First | Probes | 159 of 159 passed |
+| First | `--short` | No violation in 3,748 edits. It caught 11 of 11 tamperings |
+| First | `--seed 1 --nodes 3` | No violation in 62,754 edits |
+| First | `--seed 1 --nodes 5` | No violation in 74,720 edits |
+| First | `--seed 1 --nodes 5 --steer` | No violation in 73,151 edits |
+| Second | Probes, which include the third audit's with seed 1 | 138 of 138 passed |
+| Second | `--seed 1 --erase` | Every promise held, in 13,954 edits |
+| Second | `--seed 1 --grow --trim --sink` | **Failed**, with 26 needless conflicts on one record, in 16,553 edits. Every other check held |
+| Second | `--seed 1 --nodes 5 --steer --sink --erase` | Every promise held, in 17,138 edits |
+| Third | `SEED=2` | 28 of 28 passed |
+| Third | `SEED=3` | 28 of 28 passed |
+
+### The failure: merged writes were shown as conflicts
+
+Nine devices added 54 items to one ticket's `parts`, an array that version 4 turns into a list. Every version ended with all 54, so nothing was lost. But the last five writes, from two devices that were far behind, were shown as overwriting other people's writes.
+
+We first suspected the limit of 32 merges, but that would have dropped items. We then replayed the 54 writes through `model/lens`, taking their order from the final list and their bases from the devices' reads. The log had been trimmed, so the replay is approximate.
+It showed conflicts for four of the same five writes, and for no other. The field then had 29 cells, whose values and bases came to 8.3 KB. With their stamps, that is more than such a small write may store with a conflict, and [a conflict without those cells is always shown](merging.md#conflicts-that-were-none).
+
+The check is right that these conflicts are needless, and the system follows section 7.1 of the specification. [The promises](../docs/promises.md#what-is-not-promised) excuse a merge "with values of over 8 KiB". That covers this case only if the values are added up, since none here reached 1 KB. So it is now among the known failures.
+
+### Files that answered 404
+
+In the second audit's three runs, 57 of 775, none of 912, and 45 of 922 final reads of files answered 404. The check excuses a file whose device was later put back to an old copy, without asking whether the server had confirmed it. So we looked further.
+All 102 came from such devices. None was in the file store under any space, and no device had ever downloaded one. The run with none restores no device.
+
+The documents allow this: P16 covers a file once the server has confirmed it, and [a device must wait for `uploaded()`](../docs/files.md#on-a-device) before it is wiped. The recording does not hold confirmations, so we infer from the store that there were none.
+The window can be long, because files wait behind edits. One device that edited without pause under faults had uploaded none of its last minute's photos, although many of their edits had been acknowledged.
