@@ -67,8 +67,9 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			return ErrUnknownRecord
 		case !plan.More.IsEmpty():
 			command, mine, e.spaces = plan.Add(q.Space, e.subject, now()), true, appendNew(e.spaces, q.Space)
-		case !mine: // the record has been here twice
+		case !mine && !plan.Busy: // the record has been here twice
 			return nil
+		case !mine: // an unfinished move may yet leave more to add, and no later step would come back for it
 		case open.Position != 0 && open.Position != erasedElsewhere:
 			if err := e.eraseElsewhere(ctx, q.Space, &plan); err != nil {
 				return err
