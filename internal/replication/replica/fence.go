@@ -471,11 +471,15 @@ func (r *Replica) forked(m *raftpb.Message) bool {
 		!slices.ContainsFunc(m.Entries, func(e Entry) bool { return differs(Position{e.Term, e.Index}) }) {
 		return false
 	}
+	r.giveUpLog()
+	return true
+}
+
+func (r *Replica) giveUpLog() {
 	if r.Damaged(errForked); !r.settingAside && !r.refilling {
 		r.logger.Error("acknowledged writes are lost: run `shapeshift cluster abandon` to begin a new epoch", "reason", errForked)
 		r.setAside()
 	}
-	return true
 }
 
 func (r *Replica) setAside() {

@@ -336,7 +336,12 @@ func (r *Replica) heeds(rejection *raftpb.Message) bool {
 
 func (r *Replica) onAcknowledgement(id, index uint64) {
 	if index > r.log.last.Index {
-		return // only a replica from a history that an operator gave up can say that
+		// Only a replica from another history can say that. While an operator is still choosing between them, a leader that
+		// has yet to commit anything gives way to the longer one. Afterwards it is the other that has been given up.
+		if r.core.conditions.UnsafeRecovery && r.head.Commit < r.tenure.first {
+			r.giveUpLog()
+		}
+		return
 	}
 	f := r.follower(id)
 	if f.heardAt = r.core.now; index > f.acked.Index {
