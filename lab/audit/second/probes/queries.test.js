@@ -82,6 +82,7 @@ const JOINS = [
    {add: jobs.number, type: int, join: {group: jobs.town == town}, from: "lists.range(size(group.id)).filter(i, group.id[i] == id).first()"},
    {alter: jobs.title, from: title.upperAscii()},
    {add: jobs.least, type: int, from: "size(points.depth) > 0 ? math.least(points.depth) : depth"},
+   {remove: jobs.depth}, {rename: jobs.least, to: depth},
    {filter: sites, join: {twins: sites.name == name}, where: "size(twins.id) == 0 || twins.id[0] == id"}`,
 ];
 
