@@ -113,3 +113,8 @@ The values had never reached a table, and the runs were too small to be patched.
 - A test then ran the whole walk on a node, with moves between its reads, and reviewing it found a third race. A late edit creates a photo under an inspection that has gone from A through B to C. Its carrier pins it to skip B, and stalls before it tells B.
   The erasure followed A's address to B, found no trace there, erased the id, and succeeded while the photo was created in C. It now waits in A until the edit has been decided, by when every skipped space has its address.
   To read the addresses again at the end would also have caught this, but not if the caller died first: B's erased id would have stopped the next attempt (reasoned).
+
+## A space that is visited twice
+
+The test of erasures against moves failed once on two cores, and then in 10 of 96 runs with eight copies on those cores. A record had gone from A to B, back to A, to C and to B, and A had yet to finish the move to C.
+An erasure that reaches a space on its own path stops there, so that it does not go in circles. It did so even while that space said that a move was unfinished, so nobody came back for what the move left. It now waits, and 96 runs of 96 passed.

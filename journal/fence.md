@@ -199,3 +199,14 @@ The cluster test's first form was wrong, and failed once in a dozen runs. On a
 learner that lagged, it forged an empty entry where the leader had a real one. With a lag brought about, it failed 14 times of 14, and with none it passed 10 of 10. It now waits for the learner, asserts the same, and passed 96 runs of 96.
 
 Two things were only reasoned: the order in which replicas are asked, and a stall that remained if a refused change of members, a lone tail and a power cut all met.
+
+## An unsafe recovery that chose the shorter history
+
+Seed 27,307 of the simulator failed at `ed8de51`, the only one of 100,000. Two of a group's three disks were bad, which is more than the fence allows for: one was empty, and one was an old copy. The old copy
+dated from a moment when the third replica was only a learner, so the two started without waiting for it, and the old copy led. The empty one then copied its state from the third, whose history was longer.
+
+The leader could commit nothing, since both followers acknowledged entries beyond the end of its log. It ignored those answers. Its log grew with proposals that never committed, and 26 s later, after the operator's
+recovery had ended, it passed theirs. Only then was the fork noticed, and the followers set their longer logs aside. So the recovery kept less than it could have, and needed a second one.
+
+Now, while an operator's unsafe recovery is in force, a leader that has committed nothing gives up its log when a follower has committed beyond it. We did not extend that to other times. After a recovery, such an answer comes from the history that was
+given up, and to yield to it would lose new edits. With the change, seeds 1 to 100,800 pass.

@@ -64,7 +64,16 @@ Each is one run of the whole storm, with no violation. The first is from [before
 | One node killed, with pressure and deputies | 6.1 s; 27 s | 4.3 s |
 | One node frozen for 30 s, and later another cut off for 30 s, with the two changes below as well | 2.0 s; 36 s | 4.1 s |
 
-The second run found two more faults.
+[Later runs](twelve-nodes.md#every-run-of-the-second-pass) did better. The second of these found two more faults.
 
 - **Two nodes were marked slow, and gave away every shard, though they had more idle time than the nodes that took them.** Their hosts stole a third of the little that they asked for. Now a shard moves only to a node with more time to spare.
 - **The other nodes then ran out of file descriptors, and told each device that came to wait 2 s** before it tried the next. Devices reconnected 1.3 million times. Now a full node sends them on at once.
+
+Later runs found four more.
+
+- **About 70 devices waited for up to 36 s** while a node was cut off, all in three shards. We believe that they read through a replica that was just under 2 s behind, and so still counted as current. Each read waited 1 s for it, and a gateway
+  has only 16 reads of a shard in flight. We did not catch it in the act. Now a read waits 250 ms for the local replica, and then that node asks the leader for the next 5 s. A few devices still take 4 to 13 s in some runs, and we do not know why.
+- **Nodes that had been slow for half a minute never got their shards back** in an overload, because the planner measures no traffic then. Two of twelve led one or two shards while the rest were saturated. They now get their share at once.
+- **A node took 3 to 15 s to stop,** because the store waited for a compaction that was still being slowed down. With another node dead, some shards wait for all of that time. The limit is now lifted on closing.
+- **Three shards gave no verdict for 116 s** when 45,000 devices downloaded their spaces at once. Between two nodes, Raft's larger messages shared one queue with the pages of those downloads. Now large answers join that queue one
+  at a time, and one whose caller has given up is dropped. The cause is reasoned. The next run had a longest stall of 1.8 s, but its devices had missed an hour and not two weeks, so it does not prove the fix.

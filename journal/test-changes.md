@@ -105,6 +105,6 @@ A third reader, who wrote none of them, checked these at `ed8de51`. One is a lit
 |---|---|---|
 | `f43d4da`: the checker asks again whether a device shows a record in a space that it has left | As strict | We compared its conditions with those at `4dc4246`. Every such read that it skips was skipped then too |
 | `f43d4da`: the probe of a write on top of a rejected edit has its first order again | As strict | The order and the last assertion are those of `4dc4246`, and it also asserts that the old copy is hidden. No device can write through two copies now, and a unit test has that case |
-| `ccb9384`: the probe of joins adds `least`, where it recomputed `depth` | **A little weaker** | The old step had to go, since the compiler refuses it. But the probe's devices write `depth` and never `least`, so it no longer writes over a value that is computed from children. To follow the `add` with `{remove: jobs.depth}, {rename: jobs.least, to: depth}` would bring that back. A copy of the probe with those steps passed with seeds 1, 2 and 3 |
+| `ccb9384`: the probe of joins adds `least`, where it recomputed `depth` | **A little weaker**, and since mended | The old step had to go, since the compiler refuses it. But the probe's devices write `depth` and never `least`, so it no longer writes over a value that is computed from children. To follow the `add` with `{remove: jobs.depth}, {rename: jobs.least, to: depth}` would bring that back. A copy of the probe with those steps passed with seeds 1, 2 and 3, and the probe now has them |
 | `ccb9384`: the generator's `recompute` reads only its own field | As strict | The compiler refuses any other expression, and a script asserts that. `derive` still draws expressions over other fields and records. In 700 random histories the generator kept 954 of 1,085 such steps, where it had kept 997 of 1,135 |
 | `b85b1ad`: the generator drops a step that the catalog refuses as merging with a formula | As strict | It drops only that one error, which has its own test, and any other still stops the run. In those histories it dropped 20 of 30,210 steps. The same seeds can now give other histories |

@@ -74,10 +74,48 @@ and its ack p99 was 2.75 s, since edits wait while their half of a shard is copi
 A storm of 54,000 devices followed, at `958b6ba` with `3e046c0`. Its synced p99 was 4.6 s, and its ack p99 1.3 s, but its six generators were themselves 0.7 s late. An edit cost 211 µs of CPU, against 79 µs on twelve nodes.
 The two are not like for like: these nodes had a seventh of the load for each core, and so shared less work among edits, and their devices sent every base.
 
-## What is left
+## What was left after the first pass
+
+[Pressure and deputies](pressure.md) and [cheaper live edits](live-edits.md) took these up.
 
 - **The slowest devices wait for one shard.** A leader takes two large commands at a time, so when its commits slow down it can take fewer backlogs than arrive. That is reasoned, and would explain a slowest of 32 s beside a median of 0.2.
 - **A garbage collection stalls acks.** On every node that we watched, the seconds with a collection had more slow acks, about once in 13 s.
 - **Background work gives way by the rate of edits, and not by whether the machine is short of CPU.** A steady load never counts as a storm, so folds and quick delivery go on while the host is pausing the node.
 - **Repair makes a lost node worse.** The killed node lost its votes within 3 s. After 30 s, all 16 of its replicas began to be rebuilt on the three other nodes of its zone, each of which was already
   full of work. One group then had no verdict for 55 s, and devices reconnected 174,000 times. We think that the repair caused that, and have not shown it. It should wait, or go slowly, while its nodes are short of CPU.
+
+## Every run of the second pass
+
+Each is one run at full size, with no violation. Times are in milliseconds. Unless a row says that its data was new, it met what the runs above it had left. Some builds also logged a line of counters each second.
+
+| | Code | Synced p50 / p99 / slowest | Ack p50 / p99 | Delivery p99 | Longest stall |
+|---|---|---|---|---|---|
+| Storm, while settings were varied. One host took half of its node's CPU | `4dc4246` | 110 / 2,660 / 19,530 | 33 / 971 | 1,380 | 2,410 |
+| Steady, likewise | `4dc4246` | | 32 / 404 | 549 | 1,560 |
+| A node killed | `4dc4246` with `0b62675` | 126 / 6,140 / 26,960 | 40 / 438 | 1,060 | 4,250 |
+| One frozen, and later another cut off | The same, with `fe7de4e` | 99 / 1,970 / 35,760 | 35 / 586 | 4,030 | 4,110 |
+| Storm, on new data | Near `6c6b137` | 89 / 469 / 2,960 | 28 / 185 | 709 | 682 |
+| A node cut off for 40 s | The same | 81 / 627 / 3,670 | 31 / 295 | 746 | 1,730 |
+| One dead, and five restarted in turn | The same | 420 / 33,280 / 111,380 | 75 / 3,150 | 37,220 | 8,430 |
+| Storm, on new data | Near `dc447ba` | 84 / 550 / 13,380 | 27 / 241 | 477 | 736 |
+| Steady | The same | | 21 / 87 | 322 | 466 |
+| Two weeks away | The same | 8,110 / 149,960 / 205,090 | 214 / 105,910 | 91,230 | 116,690 |
+| Storm, on new data | `f3544b1` | 100 / 516 / 4,270 | 31 / 217 | 504 | 655 |
+| Two weeks' downloads and backlogs, with one hour missed | `74441c3` | 2,800 / 46,990 / 117,030 | 117 / 2,150 | 4,650 | 1,780 |
+| A node killed | `52c05be` | 93 / 822 / 11,940 | 34 / 338 | 631 | 1,570 |
+| TLS to devices, 60 ms, and disks of 125 MiB/s and 3,000 operations | `ed8de51` | 493 / 1,220 / 4,910 | 102 / 477 | 721 | 939 |
+JFIFTEEN
+JFROZEN
+
+- A storm's edit cost about 50 µs of the servers' CPU, folding included, where the first pass had 79.
+- **Restarts in turn leave ten nodes.** Those have room for 184,000 connections, so devices searched for a place 726,000 times. A restarted node also took 13 to 31 s to catch up, since it had no CPU to spare for that.
+  The sixth took over 15 s to stop, and its new process found the store still locked, so it stayed down. The slow stop has been fixed.
+- **Two weeks away asks for more than the nodes have:** 750,000 edits a second, and 780 MB a second of downloads. Two thirds or more of those bytes first cross from the leader to the node that the device reached. To send a device to its leader before a large
+  download is the next thing to try. Downloads also do not pass through the window that protects live edits.
+- **The bad Monday never began.** The fleet prepares each device that keeps its records by downloading them over that device's own link. On the worst link that outlasted the limit of 3 minutes. With a limit of 15, two of twelve generators were
+  still at it after 13, and we stopped. It should prepare them over a quick link.
+
+## What is left
+
+- On an ordinary day, most slow acks come from garbage collections, from leaders that move, and from whichever node has the busiest host. That node also holds changes longest, which sets the p99 of delivery.
+- A few devices in most storms take 4 to 13 s, and we have not found why.
