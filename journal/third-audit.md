@@ -107,3 +107,17 @@ All 102 came from such devices. None was in the file store under any space, and 
 
 The documents allow this: P16 covers a file once the server has confirmed it, and [a device must wait for `uploaded()`](../docs/files.md#on-a-device) before it is wiped. The recording does not hold confirmations, so we infer from the store that there were none.
 The window can be long, because files wait behind edits. One device that edited without pause under faults had uploaded none of its last minute's photos, although many of their edits had been acknowledged.
+
+## After the last two fixes
+
+Two fixes followed that repeat, to [an erasure](erasure.md#a-space-that-is-visited-twice) and to [an unsafe recovery](fence.md#an-unsafe-recovery-that-chose-the-shorter-history). So we ran a part of it again at `291c527`, once, mostly with new seeds.
+
+| Audit | Run | Result |
+|---|---|---|
+| First | `--seed 2 --nodes 5 --steer` | No violation in 66,540 edits |
+| Second | `--seed 2 --erase` | Every promise held |
+| Second | `--seed 2 --nodes 5 --steer --sink --erase` | **Failed** P18 once, in 17,660 edits. Every other check held |
+| Third | `SEED=1` and `SEED=2` | 28 of 28 passed in each |
+
+The failure was one copy of an erased value in a device's SQLite file. No row of any table had it. It lay among zeros inside a page, so we believe that SQLite had moved that cell while rearranging the page, which `secure_delete` does not cover.
+A `VACUUM` after an erasure should remove such copies, but it rewrites the whole file, and we have not tried it. This is among the known failures.

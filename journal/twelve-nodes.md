@@ -105,7 +105,6 @@ Each is one run at full size, with no violation. Times are in milliseconds. Unle
 | A node killed | `52c05be` | 93 / 822 / 11,940 | 34 / 338 | 631 | 1,570 |
 | TLS to devices, 60 ms, and disks of 125 MiB/s and 3,000 operations | `ed8de51` | 493 / 1,220 / 4,910 | 102 / 477 | 721 | 939 |
 JFIFTEEN
-JFROZEN
 
 - A storm's edit cost about 50 µs of the servers' CPU, folding included, where the first pass had 79.
 - **Restarts in turn leave ten nodes.** Those have room for 184,000 connections, so devices searched for a place 726,000 times. A restarted node also took 13 to 31 s to catch up, since it had no CPU to spare for that.
