@@ -104,13 +104,15 @@ Each is one run at full size, with no violation. Times are in milliseconds. Unle
 | Two weeks' downloads and backlogs, with one hour missed | `74441c3` | 2,800 / 46,990 / 117,030 | 117 / 2,150 | 4,650 | 1,780 |
 | A node killed | `52c05be` | 93 / 822 / 11,940 | 34 / 338 | 631 | 1,570 |
 | TLS to devices, 60 ms, and disks of 125 MiB/s and 3,000 operations | `ed8de51` | 493 / 1,220 / 4,910 | 102 / 477 | 721 | 939 |
-JFIFTEEN
 
 - A storm's edit cost about 50 µs of the servers' CPU, folding included, where the first pass had 79.
 - **Restarts in turn leave ten nodes.** Those have room for 184,000 connections, so devices searched for a place 726,000 times. A restarted node also took 13 to 31 s to catch up, since it had no CPU to spare for that.
   The sixth took over 15 s to stop, and its new process found the store still locked, so it stayed down. The slow stop has been fixed.
 - **Two weeks away asks for more than the nodes have:** 750,000 edits a second, and 780 MB a second of downloads. Two thirds or more of those bytes first cross from the leader to the node that the device reached. To send a device to its leader before a large
   download is the next thing to try. Downloads also do not pass through the window that protects live edits.
+- **The storm's rate for 15 minutes** ran last, at `ed8de51`, on data that had been through four storms. It has no report, so these figures come from the generators' progress lines. The cluster applied 511,000 edits a second, and no generator had more than 21 devices catching up.
+  The median of their five-second ack p99s was 113, 146 and 223 ms in the three thirds of the run, as more devices were connected. Halfway through, each node had 19 to 38 million edits to fold and used 5.1 to 6.5 GB of memory. Its store grew from 14 to about 20 GB.
+  Eleven minutes after the last edit, three nodes still had 2 million edits each to fold, and we stopped the run before its checks. Leaders kept moving during that time. A follower folds less often than a leader, so each move may have made more folds due. We have not confirmed that, or ruled out a fold that was stuck.
 - **The bad Monday never began.** The fleet prepares each device that keeps its records by downloading them over that device's own link. On the worst link that outlasted the limit of 3 minutes. With a limit of 15, two of twelve generators were
   still at it after 13, and we stopped. It should prepare them over a quick link.
 
