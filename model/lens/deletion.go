@@ -27,7 +27,7 @@ type childLink struct {
 // addLink notes that a version puts the records of a table below others.
 func (t *Translator) addLink(table schema.Slot, parent schema.Link, version uint32) {
 	s := t.slot(parent.Slot)
-	s.link, s.ties = true, true
+	s.link, s.ties, s.tiedSince = true, true, cmp.Or(s.tiedSince, version)
 	known := t.below[parent.Table]
 	if !slices.ContainsFunc(known, func(l childLink) bool { return l.slot == parent.Slot }) {
 		t.below[parent.Table] = append(known, childLink{table, parent.Slot, version})

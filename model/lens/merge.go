@@ -61,8 +61,9 @@ func (t *Translator) era(from *Origin) era { return t.eras[min(from.Revision, ui
 
 // rule returns the rule for a slot at an edit's place in the log. It is that of the newest version
 // of the app that has the same field, so it holds for old apps that have never heard of it.
+// A slot that names a record's parent has none, since the server takes the parent from the op that writes it.
 func (t *Translator) rule(s *slot, from *Origin) Rule {
-	if !s.origin.ruled {
+	if !s.origin.ruled || s.tiedSince != 0 && s.tiedSince <= max(t.era(from).latest, from.Version) {
 		return Last
 	}
 	for _, number := range [...]uint32{t.era(from).head, from.Version} {

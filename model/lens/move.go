@@ -2,25 +2,11 @@ package lens
 
 import (
 	"hash/crc32"
-	"iter"
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
-
-// Links ranges over the ways in which any version puts other records below those of a table: the table
-// of the children, and the slot in which they hold their parent's id.
-func (t *Translator) Links(table schema.Slot) iter.Seq2[schema.Slot, schema.Slot] {
-	return func(yield func(children, link schema.Slot) bool) {
-		for _, l := range t.below[table] {
-			if !yield(l.table, l.slot) {
-				return
-			}
-		}
-	}
-}
 
 // A Renumbering gives the positions of one space's log a meaning in another, to which some records have moved.
 //

@@ -41,6 +41,8 @@ type slot struct {
 	// Slots with the same origin are the same field to people, as depth_cm and depth_m are.
 	origin *slot
 	ruled  bool // of an origin: some version gives the field a rule for merging
+	// tiedSince is the first version that ties records to their parents by the slot, or 0.
+	tiedSince uint32
 	// altered is set if an alter introduced the slot.
 	altered bool
 

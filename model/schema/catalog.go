@@ -259,3 +259,34 @@ func (c *Catalog) Descendants(n uint32) (numbers []uint32) {
 	}
 	return numbers
 }
+
+// BindingLinks returns, by table, the links by which a record is moved and erased with its parent.
+//
+// Neither can be undone, so they go by the versions that are in use. A cascade that was rolled back, or that only
+// retired versions have, binds nothing. If no version in use shows a table, the retired versions decide for it, and if
+// there are none, those that were rolled back. So the notes of an erased customer are erased although no app shows them.
+func (c *Catalog) BindingLinks() map[Slot][]Link {
+	const inUse, retired, withdrawn = 0, 1, 2
+	links, best := map[Slot][]Link{}, map[Slot]int{}
+	for _, v := range c.Versions() {
+		rank := inUse
+		if c.Withdrawn(v.Number) {
+			rank = withdrawn
+		} else if c.Retired(v.Number) {
+			rank = retired
+		}
+		for _, table := range v.Tables {
+			if known, shown := best[table.Slot]; shown && known < rank {
+				continue
+			} else if !shown || rank < known {
+				best[table.Slot], links[table.Slot] = rank, nil
+			}
+			for _, link := range table.Parents() {
+				if !slices.Contains(links[table.Slot], link) {
+					links[table.Slot] = append(links[table.Slot], link)
+				}
+			}
+		}
+	}
+	return links
+}

@@ -184,6 +184,28 @@ func TestBundle(t *testing.T) {
 	}
 }
 
+func TestABundleHasTheRolledBackVersionThatAFormulaReads(t *testing.T) {
+	var files []migration.File
+	for _, source := range []string{
+		"{version: 1, steps: [{create: jobs, fields: {title: string}}]}",
+		"{version: 2, steps: [{add: jobs.risk, type: int}]}",
+		"{version: 3, parent: 1, steps: [{add: jobs.notes, type: string}]}",
+		"{version: 4, steps: [{restore: jobs.risk, from: 2}, {add: jobs.risky, type: bool, from: risk != null}, {remove: jobs.risk}]}",
+	} {
+		f, err := migration.Parse("m.yaml", []byte(source))
+		if files = append(files, f); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, c, err := migration.Plan(schema.NewCatalog(), files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := numbers(c.Bundle(4).Versions); !slices.Equal(got, []uint32{1, 2, 3, 4}) {
+		t.Errorf("version 4 bundles %v", got)
+	}
+}
+
 // Whatever entry Apply takes, the fold can use. The fingerprint is put right first, or the fuzzer
 // would get no further than that.
 func FuzzApply(f *testing.F) {

@@ -25,6 +25,9 @@ type Entry struct {
 	Cluster uint64 `json:"cluster,omitempty"`
 	// Epoch is set only in the first entry: see [Catalog.FirstEpoch].
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Replaced is set if the version was published together with a later one that replaces it. Its rollback is then
+	// decided already, and anybody who publishes those files may finish it. It is not sent to devices.
+	Replaced bool `json:"replaced,omitempty"`
 	// Digest is set only in what a device is sent. It stands for this entry and all before it.
 	Digest uint64 `json:"digest,omitempty"`
 

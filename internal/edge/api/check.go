@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
@@ -75,10 +77,13 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 	case in.All:
 		err = s.checkPage(c.ctx, run, in.After, &report)
 	default:
-		answered := survey(c.ctx, s, check.Real, run, func(tried check.Tried) {
-			report.Complete = report.Add(tried.Checked) && tried.Next == nil && report.Complete
+		err = sample(&report, s.Shards.Count(), s.Wait, func(shards []int, patience time.Duration) []int {
+			ctx, cancel := context.WithTimeout(c.ctx, patience)
+			defer cancel()
+			return askEach(ctx, s, shards, check.Real, run, func(tried check.Tried) {
+				report.Complete = report.Add(tried.Checked) && tried.Next == nil && report.Complete
+			})
 		})
-		report.Complete = report.Complete && answered
 		report.LimitFailures(in)
 	}
 	if err != nil {
@@ -91,6 +96,19 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 		report.Redact()
 	}
 	return c.reply(report)
+}
+
+// sample has ask add the records of the shards that answer soon to a report. If that leaves a lens with no real value, its
+// values may all be on the other shards. So it waits longer for those, and fails if it still cannot tell.
+func sample(report *model.Checked, shards int, wait time.Duration, ask func([]int, time.Duration) (silent []int)) error {
+	silent := rand.Perm(shards)
+	for _, patience := range []time.Duration{wait / surveyShare, operatorWaits * wait} {
+		if silent = ask(silent, patience); len(silent) == 0 || report.TriedEveryLens() {
+			report.Complete = report.Complete && len(silent) == 0
+			return nil
+		}
+	}
+	return model.Unavailable.With("a lens could not be tried on any real value, since %d of %d shards did not answer", len(silent), shards)
 }
 
 func (s *Server) checkPage(ctx context.Context, run check.DryRun, after string, report *model.Checked) (err error) {

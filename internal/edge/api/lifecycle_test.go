@@ -144,6 +144,57 @@ func TestARollbackSaysWhatItTouched(t *testing.T) {
 	s.get("/v1/admin/catalog/impact?version=9").fails(model.Unpublished)
 }
 
+// version returns the file of a version that follows the one before it.
+func version(number int, steps ...string) model.File {
+	return model.File{Name: fmt.Sprint(number, ".yaml"), Source: fmt.Sprintf("{version: %d, steps: [%s]}", number, strings.Join(steps, ", "))}
+}
+
+// startWith returns a server that has these versions in place of Fernhollow's.
+func startWith(t *testing.T, files ...model.File) *server {
+	s := start(t, func(c *node.Config) { c.Migrations = nil })
+	must.Get(s.client().Publish(t.Context(), files...))
+	return s
+}
+
+func TestAnAmendmentIsTriedOnWhatTheNewVersionWrote(t *testing.T) {
+	t.Parallel()
+	convert := func(part int) model.File {
+		return version(2, fmt.Sprintf(`{convert: inspections, from: [ref], to: {ref: string},
+			up: 'ref.split("/")[0] + "-" + ref.split("/")[1]', down: 'ref.split("-")[0] + "/" + ref.split("-")[%d]'}`, part))
+	}
+	s := startWith(t, version(1, "{create: inspections, fields: {ref: string}}"), convert(1))
+	s.write(2, "new", 1, create("a", `{"ref": "LDS-1"}`), create("b", `{"ref": "LDS-2"}`))
+	s.post("check", model.Check{Files: []model.File{convert(2)}, Amend: true}).has(`{"versions": [{"lenses": [
+		{"real": {"values": 2, "failed": 2}, "mistake": "it fails on 2 of 2 real values, and --max-failing allows 1%"}]}]}`)
+}
+
+func TestAReviewListsTheEditsThatAFormulaMayHaveMisled(t *testing.T) {
+	t.Parallel()
+	first := version(1, "{create: inspections, fields: {title: string, depth_cm: number}}")
+	depth := func(by int) model.File {
+		return version(2, fmt.Sprintf("{add: inspections.depth_m, type: number, from: depth_cm / %d.0}", by))
+	}
+	s := startWith(t, first, depth(10))
+	s.write(1, "old", 1, create("a", `{"depth_cm": 120}`), update("a", `{"depth_cm": 121}`))
+	s.write(2, "new", 1, update("a", `{"depth_m": 13}`), update("a", `{"title": "too deep"}`))
+	s.post("amend", model.Amend{File: depth(100)}).has(`{}`)
+	s.get("/v1/admin/catalog/review?version=2").has(`{"edits": [{"position": 3, "why": "wrote"}, {"position": 4, "why": "saw"}]}`)
+
+	s = startWith(t, first, version(2, "{filter: inspections, where: depth_cm == null || depth_cm > 100.0}"))
+	s.write(2, "new", 1, create("a", `{"depth_cm": 120}`))
+	s.get("/v1/admin/catalog/review?version=2").has(`{"edits": [{"position": 1, "why": "wrote"}]}`)
+}
+
+func TestAnImpactHasTheFieldsThatOnlyRetiredVersionsShare(t *testing.T) {
+	t.Parallel()
+	s := startWith(t, version(1, "{create: inspections, fields: {title: string, fax: string}}"),
+		version(2, "{remove: inspections.fax}"), version(3, "{restore: inspections.fax}"))
+	s.write(3, "new", 1, create("a", `{"fax": "0113 496 0000"}`))
+	s.get("/v1/admin/catalog/impact?version=3").has(`{"only": []}`)
+	must.Get(s.client().Retire(t.Context(), 1))
+	s.get("/v1/admin/catalog/impact?version=3").has(`{"only": [{"field": "inspections.fax", "values": 1}]}`)
+}
+
 // Whichever order they land in, the rollback is made once, and nothing descends from it unwithdrawn.
 func TestOperatorsRaceToRollBackAndToPublish(t *testing.T) {
 	t.Parallel()

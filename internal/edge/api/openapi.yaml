@@ -1301,10 +1301,11 @@ components:
             required: [revision, kind, number]
             properties:
               revision: { type: integer }
-              kind: { type: string, enum: [publish, amend, rollback, retire, rules] }
+              kind: { type: string, enum: [publish, amend, rollback, retire, rules, erase] }
               number: *version
               version: { type: object, description: The compiled shape and lenses. }
               cluster: { type: integer, description: "The cluster's permanent id, in the first entry only." }
+              replaced: { type: boolean, description: The version was published together with a later one that replaces it. }
               time: { type: integer, description: Unix milliseconds. }
               source: { type: string, description: The migration file. Only admins get it. }
               by: { type: string, description: Only admins get it. }

@@ -23,24 +23,33 @@ const (
 func survey[Q, A any](ctx context.Context, s *Server, read space.Read[Q, A], question Q, take func(A)) (complete bool) {
 	ctx, cancel := s.surveyContext(ctx)
 	defer cancel()
+	return len(askEach(ctx, s, rand.Perm(s.Shards.Count()), read, question, take)) == 0
+}
+
+// askEach asks some shards one question, and returns those that did not answer.
+func askEach[Q, A any](ctx context.Context, s *Server, shards []int, read space.Read[Q, A], question Q, take func(A)) (silent []int) {
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(surveyAtOnce)
-	for _, shard := range rand.Perm(s.Shards.Count()) {
+	for _, shard := range shards {
 		asking.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			answer, err := routing.Ask(ctx, s.Shards, uint32(shard), read, question)
+			var answer A
+			err := ctx.Err()
 			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+				answer, err = routing.Ask(ctx, s.Shards, uint32(shard), read, question)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silent = append(silent, shard)
+			} else {
 				take(answer)
 			}
-			return err
+			return nil
 		})
 	}
-	return asking.Wait() == nil
+	_ = asking.Wait() // none fails
+	return silent
 }
 
 func (s *Server) surveyContext(ctx context.Context) (context.Context, context.CancelFunc) {

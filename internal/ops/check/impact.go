@@ -16,7 +16,7 @@ func Only(t *lens.Translator, version uint32) (fields []schema.Field) {
 	line := catalog.Descendants(version)
 	var others []uint32
 	for _, v := range catalog.Versions() {
-		if !slices.Contains(line, v.Number) && !catalog.Withdrawn(v.Number) {
+		if !slices.Contains(line, v.Number) && !catalog.Withdrawn(v.Number) && !catalog.Retired(v.Number) {
 			others = append(others, v.Number)
 		}
 	}

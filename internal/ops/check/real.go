@@ -71,9 +71,9 @@ func (t *Trial) try(v *schema.Version, lenses []*subject, record found, into *mo
 		if l.table != record.table {
 			continue
 		}
-		tally, values := &into.Lenses[i].Real, record.values(t.proposed, l.Consumes)
-		if slices.ContainsFunc(values, func(v any) bool { return v != nil }) {
-			l.older.send(values).count(tally, record.space, record.id)
+		tally := &into.Lenses[i].Real
+		if trip, ok := t.send(v, l, record); ok {
+			trip.count(tally, record.space, record.id)
 			telling = telling || !t.amends(v)
 		}
 		if t.amends(v) && t.compare(l, record, tally) {
@@ -83,6 +83,32 @@ func (t *Trial) try(v *schema.Version, lenses []*subject, record found, into *mo
 	if telling && len(into.Previews) < model.MaxExamples {
 		into.Previews = append(into.Previews, t.preview(v, record)...)
 	}
+}
+
+// send sends a record's values across a lens, if it has any. They go up. If some were written on the newer side, as they
+// can have been by the time of an amendment, they also go down, and a failure in either direction counts.
+func (t *Trial) send(v *schema.Version, l *subject, record found) (done trip, ok bool) {
+	sides := []*side{l.older}
+	if slices.ContainsFunc(record.Cells, func(c lens.Cell) bool {
+		return t.proposed.Catalog().IsAncestor(v.Number, c.Slot.Version()) && movesAny(t.proposed, c.Slot, l.Introduces)
+	}) {
+		sides = append(sides, l.newer)
+	}
+	for _, from := range sides {
+		values := record.values(t.proposed, from.slots)
+		if !slices.ContainsFunc(values, func(v any) bool { return v != nil }) {
+			continue
+		}
+		if trip := from.send(values); !ok || trip.outcome == model.Failed {
+			done, ok = trip, true
+		}
+	}
+	return done, ok
+}
+
+// movesAny reports whether a write to one slot sets any of some others.
+func movesAny(t *lens.Translator, written schema.Slot, others []schema.Slot) bool {
+	return slices.ContainsFunc(others, func(other schema.Slot) bool { return t.Moves(written, other) })
 }
 
 // compare counts a record, and reports true, if an amendment changes either side of a lens in it.

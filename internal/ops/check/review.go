@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"encoding/json"
 	"math"
 	"slices"
@@ -33,10 +32,10 @@ type Reviewed struct {
 	Next    *Place
 }
 
-// Review lists the edits that a version's wrong lenses may have misled. An amendment repairs every
+// Review lists the edits that a version's wrong lenses and formulas may have misled. An amendment repairs every
 // view, but not a value that somebody typed in because of what they saw.
 //
-// The wrong lenses are those that an amendment has replaced or, until there is one, all of the
+// The wrong ones are those that an amendment has replaced or, until there is one, all of the
 // version's. The list errs towards too many, since the log does not say what anybody looked at.
 var Review = space.Read[Inquiry, Reviewed]{Name: "review", Run: func(r *space.Reader, q Inquiry) (Reviewed, error) {
 	p := &reviewer{incident: incidentOf(r.Translator(), q.Version), edits: reviewEdits, bytes: reviewPageBytes}
@@ -45,7 +44,7 @@ var Review = space.Read[Inquiry, Reviewed]{Name: "review", Run: func(r *space.Re
 		if name == q.After.Space {
 			at = q.After
 		}
-		if name >= q.After.Space && len(p.lenses) > 0 && p.Next == nil {
+		if name >= q.After.Space && len(p.wrong) > 0 && p.Next == nil {
 			if err := p.review(r.Space(name), at); err != nil {
 				return Reviewed{}, err
 			}
@@ -54,58 +53,78 @@ var Review = space.Read[Inquiry, Reviewed]{Name: "review", Run: func(r *space.Re
 	return p.Reviewed, nil
 }}
 
-// An incident is the time for which some lenses of a version were wrong.
+// An incident is the time for which some functions of a version were wrong.
 type incident struct {
 	t    *lens.Translator
-	line []uint32 // the versions that have the lenses
+	line []uint32 // the versions that have the functions
 	// They were in use from the first of these revisions, until the second.
 	published, amended uint64
-	lenses             []schema.Lens
+	wrong              []function
+}
+
+// A function is a lens or a formula, as far as a review needs to know it.
+type function struct {
+	source string        // as JSON
+	slots  []schema.Slot // those to which it gives values
+	// A condition says which records a version shows. If it narrows, those are the versions that lack it.
+	condition, narrows bool
+}
+
+func functionsOf(v *schema.Version) (all []function) {
+	source := func(of any) string {
+		text, _ := json.Marshal(of) // it has come from JSON
+		return string(text)
+	}
+	for _, l := range v.Lenses {
+		all = append(all, function{source: source(l), slots: l.Introduces})
+	}
+	for _, f := range v.Formulas {
+		selects := slices.ContainsFunc(v.Tables, func(t schema.Table) bool {
+			return slices.ContainsFunc(t.Where, func(c schema.Condition) bool { return c.Slot == f.Slot })
+		})
+		all = append(all, function{source(f), []schema.Slot{f.Slot}, selects, slices.Contains(v.Narrows, f.Slot)})
+	}
+	return all
 }
 
 func incidentOf(t *lens.Translator, version uint32) incident {
 	catalog := t.Catalog()
 	in := incident{t: t, line: catalog.Descendants(version), amended: math.MaxUint64}
-	var earlier []schema.Lens
+	var earlier []function
 	for _, e := range catalog.Entries() {
-		switch {
-		case e.Number != version || e.Version == nil:
-		case e.Kind == schema.Publish:
-			in.published, in.lenses = e.Revision, e.Version.Lenses
-			earlier = slices.Clone(e.Version.Lenses)
-		default:
-			in.amended = e.Revision
-			in.lenses = slices.DeleteFunc(slices.Clone(earlier), func(l schema.Lens) bool {
-				return slices.ContainsFunc(e.Version.Lenses, func(kept schema.Lens) bool { return sameLens(l, kept) })
-			})
-			earlier = append(earlier, e.Version.Lenses...)
+		if e.Number != version || e.Version == nil {
+			continue
 		}
+		functions := functionsOf(e.Version)
+		if e.Kind == schema.Publish {
+			in.published, in.wrong = e.Revision, functions
+		} else {
+			in.amended = e.Revision
+			in.wrong = slices.DeleteFunc(slices.Clone(earlier), func(f function) bool {
+				return slices.ContainsFunc(functions, func(kept function) bool { return kept.source == f.source })
+			})
+		}
+		earlier = append(earlier, functions...)
 	}
 	return in
 }
 
-func sameLens(a, b schema.Lens) bool {
-	x, _ := json.Marshal(a) // both have come from JSON
-	y, _ := json.Marshal(b)
-	return bytes.Equal(x, y)
-}
-
 // suspicion returns the gravest reason to review an edit, or "".
 func (in *incident) suspicion(version uint32, ops []lens.Op) (why model.Suspicion) {
-	hasLens := slices.Contains(in.line, version)
+	hasFunction := slices.Contains(in.line, version)
 	for _, op := range ops {
-		for _, l := range in.lenses {
-			if in.t.Catalog().Slot(l.Introduces[0]).Table != op.Table {
+		for _, f := range in.wrong {
+			if in.t.Catalog().Slot(f.slots[0]).Table != op.Table {
 				continue
 			}
-			crosses := slices.ContainsFunc(op.Sets, func(set lens.Set) bool {
-				return slices.ContainsFunc(l.Introduces, func(slot schema.Slot) bool { return in.t.Moves(set.Slot, slot) })
-			})
+			crosses := slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return movesAny(in.t, set.Slot, f.slots) })
 			switch {
-			case hasLens && crosses:
+			case hasFunction && (crosses || f.condition && op.Kind == lens.Create): // a create writes what meets the condition
 				return model.Wrote
+			case !hasFunction && f.narrows: // somebody may have made a record again because it was hidden
+				why = model.Older
 			case op.Kind == lens.Create: // there was nothing yet to see
-			case hasLens:
+			case hasFunction:
 				why = model.Saw
 			case crosses:
 				why = model.Older
@@ -126,7 +145,8 @@ type reviewer struct {
 // amendment: a device that had seen no further may not have had the amendment either.
 func (p *reviewer) review(v *space.View, at Place) error {
 	hasLens := func(u space.Usage) bool { return slices.Contains(p.line, u.Version) }
-	if at.Position == 0 && !slices.ContainsFunc(v.Usage(), hasLens) {
+	narrows := slices.ContainsFunc(p.wrong, func(f function) bool { return f.narrows })
+	if at.Position == 0 && !narrows && !slices.ContainsFunc(v.Usage(), hasLens) {
 		return nil // nobody wrote through the lenses, so the older versions saw nothing wrong
 	}
 	trimmed := at.Position < v.Floor()

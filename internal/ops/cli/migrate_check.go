@@ -2,12 +2,10 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,9 +15,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
-
-// asideTimeout bounds what a command asks only in order to tell the operator more.
-const asideTimeout = 3 * time.Second
 
 func newMigrateCheckCommand(r *remote) *cobra.Command {
 	var (
@@ -130,11 +125,17 @@ func catalogBefore(dir string, next migration.File, amend bool) (*schema.Catalog
 }
 
 // checkSample tries files on a sample of the real records, prints what deserves a look, and refuses
-// what `migrate check` would. Whatever stops it is left for the command that follows to meet.
+// what `migrate check` would. It also refuses if it cannot take the sample, unless loss is allowed.
 func checkSample(cmd *cobra.Command, client *admin.Client, request model.Check) error {
-	ctx, cancel := context.WithTimeout(cmd.Context(), asideTimeout)
-	defer cancel()
-	report, _ := client.Check(ctx, request, func(model.Checked) {})
+	report, err := client.Check(cmd.Context(), request, func(model.Checked) {})
+	switch {
+	case admin.IsFinal(err):
+		return err
+	case err != nil && client.AllowLoss:
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: no real value was tried: %v\n", err)
+	case err != nil:
+		return fmt.Errorf("nothing was published, since the real values could not be tried: %w", err)
+	}
 	for _, v := range report.Versions {
 		for _, l := range v.Lenses {
 			if l.Real.Failed+l.Real.FellBack+l.Real.Inexact > 0 {

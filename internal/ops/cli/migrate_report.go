@@ -15,6 +15,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 )
 
+// asideTimeout bounds what a command asks only in order to tell the operator more.
+const asideTimeout = 3 * time.Second
+
 // aside asks for something that a command can do without, and returns nil if that takes too long.
 func aside[T any](cmd *cobra.Command, what string, get func(context.Context) (T, error)) *T {
 	ctx, cancel := context.WithTimeout(cmd.Context(), asideTimeout)

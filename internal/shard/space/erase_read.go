@@ -121,7 +121,7 @@ func (v *View) leftFor(space string, records []wire.Key) (left []ErasedRecord) {
 	return left
 }
 
-// withDescendants adds the records that any version puts below some. Those include records that exist only in the
+// withDescendants adds the records that are bound to some, at any depth. Those include records that exist only in the
 // past: an item that has expired, or one whose create was rejected.
 func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	if len(records) == 0 {
@@ -168,7 +168,7 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	}
 	for i := 0; i < len(records); i++ {
 		parent := records[i]
-		for table, link := range v.reader.translator.Links(parent.Table) {
+		for table, link := range v.reader.links.childrenOf(parent.Table) {
 			if parent.Through != forEver {
 				break
 			}

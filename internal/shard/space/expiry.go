@@ -264,7 +264,7 @@ func (e *expiry) bury(record wire.Key, parent string, indexed bool, t tombstone)
 
 // keepParents notes what an expiring record is below. The index has only its native parent, which is given.
 func (e *expiry) keepParents(record wire.Key, native string) {
-	for _, link := range e.reader.links.above[record.Table] {
+	for _, link := range e.reader.links.binding[record.Table] {
 		id := native
 		if link.Slot != e.reader.links.native[record.Table] {
 			id, e.room = e.Record(record.Table, record.ID).Text(link.Slot), e.room-expiryRead

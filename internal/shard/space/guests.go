@@ -69,7 +69,7 @@ func (d *decision) moveOf(record wire.Key) (move uint64) {
 		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue
 		}
-		for _, parent := range s.parentsOf(found[i]) {
+		for _, parent := range s.parentsOf(found[i], d.links.Load().binding) {
 			if !slices.Contains(found, parent) {
 				found = append(found, parent)
 			}

@@ -1,6 +1,8 @@
 package space
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -17,6 +19,10 @@ type links struct {
 	owned map[schema.Slot][]ownedLink
 	// above has, by table, every link from it that any version has.
 	above map[schema.Slot][]schema.Link
+	// binding has, by table, those by which its records move and are erased with their parents: see
+	// [schema.Catalog.BindingLinks]. below has the same links by the parent's table.
+	binding map[schema.Slot][]schema.Link
+	below   map[schema.Slot][]ownedLink
 	// hides has the tables whose deleted records can hide others that would show if they were missing.
 	hides map[schema.Slot]bool
 }
@@ -35,6 +41,12 @@ func linksOf(catalog *schema.Catalog) *links {
 					l.all, l.above[table.Slot] = append(l.all, link.Slot), append(l.above[table.Slot], link)
 				}
 			}
+		}
+	}
+	l.binding, l.below = catalog.BindingLinks(), map[schema.Slot][]ownedLink{}
+	for _, table := range slices.Sorted(maps.Keys(l.binding)) {
+		for _, link := range l.binding[table] {
+			l.below[link.Table] = append(l.below[link.Table], ownedLink{table, link.Slot})
 		}
 	}
 	l.findOwners(catalog)
@@ -60,6 +72,18 @@ func (l *links) findOwners(catalog *schema.Catalog) {
 				l.hides[link.Table] = l.hides[link.Table] || table.List == nil // an item with no parent shows nowhere
 			case !slices.Contains(l.owned[link.Table], ownedLink{table.Slot, link.Slot}):
 				l.owned[link.Table] = append(l.owned[link.Table], ownedLink{table.Slot, link.Slot})
+			}
+		}
+	}
+}
+
+// childrenOf ranges over the ways in which other records are bound to those of a table: the table of the children,
+// and the slot in which they hold their parent's id.
+func (l *links) childrenOf(table schema.Slot) iter.Seq2[schema.Slot, schema.Slot] {
+	return func(yield func(children, link schema.Slot) bool) {
+		for _, link := range l.below[table] {
+			if !yield(link.child, link.slot) {
+				return
 			}
 		}
 	}

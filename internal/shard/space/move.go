@@ -121,7 +121,7 @@ func (m *machine) beginMove(r *wire.Reader) (Result, error) {
 		return Result{Refusal: Quarantined}, s.err
 	case s.moves.leaving.ID != "":
 		return Result{Refusal: Leaving}, s.err
-	case s.Status(mv.Record.Table, mv.Record.ID) != lens.Live || len(s.parentsOf(mv.Record)) > 0,
+	case s.Status(mv.Record.Table, mv.Record.ID) != lens.Live || len(s.parentsOf(mv.Record, s.machine.links.Load().binding)) > 0,
 		len(address) > 0 && address[len(address)-1] > read:
 		return Result{Refusal: Changed}, s.err
 	}
@@ -144,9 +144,9 @@ func (m *machine) logMove(s *state, mv *Move, other string, now uint64, old []ui
 	m.set(s.key(kindName), wire.AppendUint(nil, s.records))
 }
 
-// parentsOf returns the records that any version puts directly above one.
-func (s *state) parentsOf(record wire.Key) (parents []wire.Key) {
-	for _, link := range s.machine.links.Load().above[record.Table] {
+// parentsOf returns the records that some links, which are by table, put directly above one.
+func (s *state) parentsOf(record wire.Key, links map[schema.Slot][]schema.Link) (parents []wire.Key) {
+	for _, link := range links[record.Table] {
 		if id := s.Parent(record.Table, record.ID, link.Slot); id != "" && s.Status(link.Table, id) != lens.Missing {
 			parents = append(parents, wire.Key{Table: link.Table, ID: id})
 		}
@@ -154,9 +154,11 @@ func (s *state) parentsOf(record wire.Key) (parents []wire.Key) {
 	return parents
 }
 
-// parentsIn returns the parents that an op gives its record.
-func (l *links) parentsIn(op *lens.Op) (parents []wire.Key) {
-	for _, link := range l.above[op.Table] {
+// parentsIn returns the parents that an op binds its record to.
+func (l *links) parentsIn(op *lens.Op) []wire.Key { return parentsBy(l.binding, op) }
+
+func parentsBy(links map[schema.Slot][]schema.Link, op *lens.Op) (parents []wire.Key) {
+	for _, link := range links[op.Table] {
 		if id := parentIn(op, link.Slot); id != "" {
 			parents = append(parents, wire.Key{Table: link.Table, ID: id})
 		}
@@ -165,15 +167,17 @@ func (l *links) parentsIn(op *lens.Op) (parents []wire.Key) {
 }
 
 // isFrozen reports whether an op would change the record that is leaving, or one below it, or put one there.
+// It follows the links of every version, since one that bound the cargo may have been rolled back since that was read.
 func (s *state) isFrozen(op *lens.Op) bool {
-	found := append(s.machine.links.Load().parentsIn(op), recordOf(op))
+	links := s.machine.links.Load().above
+	found := append(parentsBy(links, op), recordOf(op))
 	for i := 0; i < len(found); i++ {
 		if found[i] == s.moves.leaving {
 			return true
 		} else if i == maxAncestors {
 			return true // so long a chain of parents costs less to wait for than to follow
 		}
-		for _, parent := range s.parentsOf(found[i]) {
+		for _, parent := range s.parentsOf(found[i], links) {
 			if !slices.Contains(found, parent) {
 				found = append(found, parent)
 			}
@@ -205,7 +209,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 	// A link that has no index is read once for the whole move, and not once for each parent.
 	unindexed := map[schema.Slot]map[string][]string{}
 	for i := 0; i < len(ops); i++ {
-		for table, link := range v.reader.translator.Links(ops[i].Table) {
+		for table, link := range v.reader.links.childrenOf(ops[i].Table) {
 			if v.reader.links.native[table] == link {
 				for id, child := range v.Children(table, link, ops[i].ID) {
 					if !add(wire.Key{Table: table, ID: id}, child) {
@@ -480,7 +484,7 @@ var Where = Read[WhereQuestion, Whereabouts]{Name: "where", Run: func(r *Reader,
 	r.decode(v.movesKey(movesSummary), summary.read)
 	return Whereabouts{
 		Head: v.head, Status: record.Status(), Departure: v.Departure(q.Record),
-		HasParent: slices.ContainsFunc(r.links.above[q.Record.Table], func(link schema.Link) bool {
+		HasParent: slices.ContainsFunc(r.links.binding[q.Record.Table], func(link schema.Link) bool {
 			return v.Record(link.Table, record.Text(link.Slot)) != nil
 		}),
 		Quarantined: v.Quarantined(), Full: q.Quotas.Space != 0 && v.Bytes() >= q.Quotas.Space, IsLeaving: summary.leaving.ID != "",

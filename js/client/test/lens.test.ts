@@ -147,6 +147,24 @@ describe("catalog", () => {
     expect(() => catalog.apply({ revision: 5, kind: "retire", number: 1 })).toThrow();
   });
 
+  test("takes only its functions from an amendment, so an enum keeps its stand-in", () => {
+    const withEnum = (version: Version, values: string[]): Version => ({
+      ...version,
+      slots: [{ ...version.slots[0], type: { kind: "enum", values } }],
+    });
+    const [first, amended] = [
+      withEnum(published, ["open", "done"]),
+      withEnum(v2("amended"), ["done", "open"]),
+    ];
+    const later = new Catalog([entries[0], { ...entries[1], version: first }]).apply({
+      revision: 3,
+      kind: "amend",
+      number: 2,
+      version: amended,
+    });
+    expect(later.versions.get(2)).toEqual({ ...first, lenses: amended.lenses });
+  });
+
   test("overrides a bundle only where the fingerprints agree", () => {
     const [agreeing, other] = [v2("bundled"), v2("bundled", "other")];
     const bundle = (version: Version) => ({ version: 2, versions: [v1, version] });

@@ -53,6 +53,14 @@ func (t *Translator) fields(version uint32, slot schema.Slot) (all []schema.Fiel
 }
 
 func (t *Translator) rule(slot schema.Slot, from *Origin) schema.MergeRule {
+	for number, v := range t.versions {
+		for _, table := range v.Tables {
+			isLink := slices.ContainsFunc(table.Parents(), func(l schema.Link) bool { return l.Slot == slot })
+			if isLink && number <= max(from.Latest, from.Version) {
+				return ""
+			}
+		}
+	}
 	origin := t.origin(slot)
 	for _, version := range []uint32{from.Head, from.Version} {
 		for ; version != 0; version = t.versions[version].Parent {

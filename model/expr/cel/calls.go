@@ -83,7 +83,7 @@ func (l *lowering) call(e ast.Expr) *expr.Node {
 			node.Op = "tryIndex"
 		}
 	case "matches", "extract", "extractAll", "regexReplace":
-		node.Args[1] = l.pattern(args[1], op)
+		node.Args[1] = l.pattern(args[1], node.Args[1], op)
 	}
 	l.tryConstants(node, args)
 	return node
@@ -110,8 +110,9 @@ func (l *lowering) arithmetic(e ast.Expr, node *expr.Node) *expr.Node {
 	return expr.Call("whole", node)
 }
 
-func (l *lowering) pattern(e ast.Expr, op string) *expr.Node {
-	source, ok := l.lower(e).Value.(string)
+// pattern compiles the argument e, which has been lowered already. To lower it again would double the work at each level of nesting.
+func (l *lowering) pattern(e ast.Expr, lowered *expr.Node, op string) *expr.Node {
+	source, ok := lowered.Value.(string)
 	if !ok {
 		return l.refuse(e, "a pattern must be a literal", "write it in quotes, or use contains()")
 	}

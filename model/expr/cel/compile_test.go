@@ -45,6 +45,7 @@ func TestMistakesAreExplained(t *testing.T) {
 		{`{1: "a"}.map(k, k + 1)`, expr.Dyn, `write the keys as strings`},
 		{`regex.extract(s, "a") + "b"`, expr.String, `use .orValue(default)`},
 		{`s.matches(s)`, expr.Bool, `column 11: a pattern must be a literal`},
+		{strings.Repeat("regex.replace(s, ", 40) + `"x"` + strings.Repeat(`, "")`, 40), expr.String, `a pattern must be a literal`},
 		{`s.matches("(?=a)")`, expr.Bool, `no lookaround`},
 		{`s.matches("a{1000}b{1000}c")`, expr.Bool, `pattern is too large`},
 		{`regex.extract(s, "(a)(b)")`, expr.String, `write the others as (?:...)`},

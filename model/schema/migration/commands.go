@@ -175,14 +175,16 @@ type Action struct {
 //
 // The files may tell of a rollback: a version, and a later one that forks from before it. If the
 // first is new to c, as it is to a fresh cluster or an app's build, the plan rolls it back between
-// the two. It never rolls back a version that c already has: that is for an operator to decide.
+// the two. It rolls back a version that c already has only to finish such a plan that was interrupted.
+// Any other rollback is for an operator to decide.
 func Plan(c *schema.Catalog, files []File) (actions []Action, after *schema.Catalog, err error) {
 	if files, err = inOrder(files); err != nil {
 		return nil, nil, err
 	}
-	p := planner{catalog: c, latest: c.Latest()}
-	for _, f := range files {
-		action, err := p.publish(f)
+	p := planner{catalog: c}
+	for i, f := range files {
+		forksBefore := func(later File) bool { return later.Parent != 0 && later.Parent < f.Version }
+		action, err := p.publish(f, slices.ContainsFunc(files[i+1:], forksBefore))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -193,19 +195,28 @@ func Plan(c *schema.Catalog, files []File) (actions []Action, after *schema.Cata
 
 type planner struct {
 	catalog *schema.Catalog // with the entries planned so far
-	latest  uint32          // before any of them
 }
 
-func (p *planner) publish(f File) (Action, error) {
+// mayRollBack reports whether version n, and all that would be withdrawn with it, were published only to be replaced.
+func (p *planner) mayRollBack(n uint32) bool {
+	return !slices.ContainsFunc(p.catalog.Entries(), func(e schema.Entry) bool {
+		return e.Kind == schema.Publish && !e.Replaced && p.catalog.IsAncestor(n, e.Number) && !p.catalog.Withdrawn(e.Number)
+	})
+}
+
+// publish plans one file, which a later file of the plan may replace.
+func (p *planner) publish(f File, replaced bool) (Action, error) {
 	a := Action{File: f, Note: "published"}
 	take := func(e schema.Entry, changed bool, err error) error {
 		if changed {
+			e.Replaced = replaced && e.Kind == schema.Publish
 			a.Entries = append(a.Entries, e)
 			p.catalog, err = p.catalog.Apply(e)
 		}
 		return err
 	}
-	if abandoned := nextOnLine(p.catalog, f.Parent); f.Parent != 0 && abandoned > p.latest {
+	isNew := f.Parent != 0 && f.Version > p.catalog.Latest()
+	if abandoned := nextOnLine(p.catalog, f.Parent); isNew && abandoned != 0 && p.mayRollBack(abandoned) {
 		a.Note += fmt.Sprintf(", after rolling back version %d, which it replaces", abandoned)
 		if err := take(Rollback(p.catalog, abandoned, nil)); err != nil {
 			return a, err

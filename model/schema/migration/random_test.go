@@ -84,11 +84,37 @@ func TestRandomTrees(t *testing.T) {
 		if err != nil || asJSON(t, offline.Versions()) != asJSON(t, c.Versions()) {
 			rt.Fatalf("the files alone give another catalog (%v)", err)
 		}
+		// An interruption after any entry leaves a catalog on which the same files finish the work.
+		done, _ := schema.Replay(offline.Entries()[:rapid.IntRange(0, len(offline.Entries())).Draw(rt, "entries")])
+		if _, resumed, err := migration.Plan(done, files); err != nil || asJSON(t, resumed.Entries()) != asJSON(t, offline.Entries()) {
+			rt.Fatalf("publishing the files cannot be resumed after revision %d (%v)", done.Revision(), err)
+		}
 		// And publishing them again, after all that has happened since, does nothing.
 		if _, again, err := migration.Plan(c, files); err != nil || again.Revision() != c.Revision() {
 			rt.Fatalf("publishing the files again changed the catalog (%v)", err)
 		}
 	})
+}
+
+func TestAnInterruptedPlanIsFinishedUnlessSomebodyHasBuiltOnIt(t *testing.T) {
+	var files []migration.File
+	for _, source := range []string{
+		"{version: 1, steps: [{create: a}]}", "{version: 2, steps: []}", "{version: 3, steps: []}", "{version: 5, parent: 1, steps: []}",
+	} {
+		files = append(files, parse(t, "m.yaml", source))
+	}
+	_, whole, _ := migration.Plan(schema.NewCatalog(), files)
+	for revision := range whole.Revision() {
+		done, _ := schema.Replay(whole.Entries()[:revision])
+		if _, resumed, err := migration.Plan(done, files); err != nil || asJSON(t, resumed.Entries()) != asJSON(t, whole.Entries()) {
+			t.Errorf("the plan cannot be resumed after revision %d (%v)", revision, err)
+		}
+	}
+	done, _ := schema.Replay(whole.Entries()[:3])
+	_, builtOn, _ := migration.Plan(done, []migration.File{parse(t, "m.yaml", "{version: 4, steps: []}")})
+	if _, _, err := migration.Plan(builtOn, files); err == nil {
+		t.Error("the plan rolls back version 4, which was published in its own right")
+	}
 }
 
 // publishFork rolls back as far as f's parent, and publishes f.

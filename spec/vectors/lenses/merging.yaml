@@ -462,3 +462,26 @@ vectors:
     - conflicts: []
     - v1 reads: {used: -3}
     - v2 reads: {used: 0}
+---
+about: text that merges becomes a reference that cascades
+migrations:
+  - {version: 1, steps: [{create: c, fields: {folder: {type: string, merge: text}}}, {create: folders}]}
+bases: true
+given:
+  - cy v1 creates: {folder: one}
+  - ana goes offline
+  - bo goes offline
+vectors:
+  it no longer merges, even for the version that has the rule:
+    - publish: {version: 2, steps: [{alter: c.folder, type: ref, to: folders, on_delete: cascade}]}
+    - roll back: 2
+    - bo v1 writes: {folder: one two}
+    - ana v1 writes: {folder: zero one}
+    - conflicts: [v1 folder over v1 folder]
+    - v1 reads: {folder: zero one}
+  what had merged by then stays merged:
+    - bo v1 writes: {folder: one two}
+    - ana v1 writes: {folder: zero one}
+    - publish: {version: 2, steps: [{alter: c.folder, type: ref, to: folders, on_delete: cascade}]}
+    - conflicts: []
+    - v1 reads: {folder: zero one two}

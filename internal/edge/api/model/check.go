@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -29,6 +30,13 @@ type Checked struct {
 	Complete bool             `json:"complete"` // no record is left out, or left to come
 	Progress float64          `json:"progress"` // roughly, from 0 to 1
 	Next     *string          `json:"next"`
+}
+
+// TriedEveryLens reports whether each lens has met a real value.
+func (c *Checked) TriedEveryLens() bool {
+	return !slices.ContainsFunc(c.Versions, func(v CheckedVersion) bool {
+		return slices.ContainsFunc(v.Lenses, func(l CheckedLens) bool { return l.Real.Values == 0 })
+	})
 }
 
 // Redact removes the real records and values from a report, and leaves their counts.

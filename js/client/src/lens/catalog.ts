@@ -216,6 +216,14 @@ export interface Era {
   latest: number;
 }
 
+/**
+ * Returns all that an amendment replaces. It may also list an enum's values in another order, but the
+ * first of the published ones remains the stand-in.
+ */
+export function functionsOf({ lenses, formulas, level }: Version) {
+  return { lenses, formulas, level };
+}
+
 /** What a sequence of entries adds up to. It never changes. */
 export class Catalog {
   readonly entries: readonly Entry[];
@@ -231,7 +239,10 @@ export class Catalog {
     this.entries = entries;
     this.revision = entries.length;
     for (const { kind, number, version } of entries) {
-      if (version) this.versions.set(number, version);
+      const published = this.versions.get(number);
+      if (version) {
+        this.versions.set(number, published ? { ...published, ...functionsOf(version) } : version);
+      }
       if (kind === "retire") this.retired.add(number);
       let { head, latest } = this.eras.at(-1)!;
       if (kind === "publish") head = latest = number;

@@ -24,7 +24,7 @@ import type { Cell, ConflictSide, Fields, NamedConflict, Op, Origin, SlotValue }
 import type { StoredRecord, View, Write } from "./record.js";
 import { compileSlots, type SlotNode } from "./route.js";
 import { LAST, ruleFor, SUM, type Rule } from "./rules.js";
-import { checkOp, compileShapes, type Shape, type ShapeField } from "./shape.js";
+import { checkOp, compileShapes, parentsOf, type Shape, type ShapeField } from "./shape.js";
 import { put, zero } from "./values.js";
 
 /** A catalog, compiled for reading and writing. */
@@ -38,6 +38,8 @@ export class Translator {
   private readonly rules = new Map<number, [parent: number, Map<Slot, MergeRule | undefined>]>();
   /** The origins of the fields to which some version gives a rule. */
   private readonly ruled = new Set<Slot>();
+  /** For each slot that names a record's parent, the first version in which it does. */
+  private readonly tiedSince = new Map<Slot, number>();
 
   /** `eras` are those of the server's catalog, by revision. */
   constructor(
@@ -67,6 +69,9 @@ export class Translator {
       const rules = new Map(fields.map(({ slot, merge }) => [this.nodes.get(slot)!.origin, merge]));
       this.rules.set(v.number, [v.parent, rules]);
       for (const [origin, name] of rules) if (name) this.ruled.add(origin);
+      for (const { slot } of v.tables.flatMap(parentsOf)) {
+        if (!this.tiedSince.has(slot)) this.tiedSince.set(slot, v.number);
+      }
     }
   }
 
@@ -81,11 +86,14 @@ export class Translator {
   /**
    * Returns the rule for a slot at an edit's place in the log. It is that of the newest version of
    * the app that has the same field, so it holds for old apps that have never heard of it.
+   * A slot that names a record's parent has none, since the server takes the parent from the op.
    */
   rule(slot: Slot, from: Pick<Origin, "revision" | "version">): Rule {
     const node = this.nodes.get(slot);
     if (!node || !this.ruled.has(node.origin)) return LAST;
-    for (const start of [this.era(from).head, from.version]) {
+    const { head, latest } = this.era(from);
+    if ((this.tiedSince.get(slot) ?? Infinity) <= Math.max(latest, from.version)) return LAST;
+    for (const start of [head, from.version]) {
       for (let v = this.rules.get(start); v; v = this.rules.get(v[0])) {
         if (v[1].has(node.origin)) return ruleFor(v[1].get(node.origin), node.def.type);
       }

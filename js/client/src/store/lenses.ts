@@ -3,7 +3,7 @@
 
 import { entry } from "../data.js";
 import { LEVEL } from "../expr/index.js";
-import { Catalog, MAX_SLOTS, Translator } from "../lens/index.js";
+import { Catalog, functionsOf, MAX_SLOTS, Translator } from "../lens/index.js";
 import type { Bundle, Shape, Slot, StoredRecord, Version } from "../lens/index.js";
 import { decodeRecord } from "../wire/bodies.js";
 import { hashText } from "./chunk.js";
@@ -51,7 +51,9 @@ export class Lenses {
       return (this.catalog.versions.get(number)?.fingerprint ?? fingerprint) !== fingerprint;
     });
     this.firstForeignSlot = (foreign?.number ?? Infinity) * MAX_SLOTS;
-    const amendments = entries.filter(({ kind }) => kind === "amend" || kind === "rollback");
+    const amendments = entries
+      .filter(({ kind }) => kind === "amend" || kind === "rollback")
+      .map(({ kind, number, version }) => [kind, number, version && functionsOf(version)]);
     const causes = [this.firstForeignSlot, this.tooNew, device(rows)?.restores, amendments];
     this.signature = `${this.fingerprint}.${hashText(JSON.stringify(causes))}`;
   }

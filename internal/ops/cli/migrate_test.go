@@ -1,0 +1,38 @@
+package cli_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
+)
+
+func TestNothingIsPublishedIfRealValuesCannotBeTried(t *testing.T) {
+	var published atomic.Bool
+	cluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/check") {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusInternalServerError)
+			_, _ = w.Write([]byte(`{"status": 500, "code": "internal", "detail": "the disk is slow"}`))
+			return
+		}
+		published.Store(true)
+		_, _ = w.Write([]byte(`{}`))
+	}))
+	defer cluster.Close()
+	publish := func(flags ...string) (string, error) {
+		args := append([]string{"migrate", "publish", "../../../examples/fernhollow/migrations", "--url", cluster.URL}, flags...)
+		out, err := exec.Command(localtest.Binary(t), args...).CombinedOutput()
+		return string(out), err
+	}
+	if out, err := publish(); err == nil || published.Load() || !strings.Contains(out, "could not be tried") {
+		t.Errorf("published is %t, the error is %v, and it said: %s", published.Load(), err, out)
+	}
+	if out, err := publish("--allow-loss"); err != nil || !published.Load() || !strings.Contains(out, "no real value was tried") {
+		t.Errorf("with --allow-loss, published is %t, the error is %v, and it said: %s", published.Load(), err, out)
+	}
+}

@@ -1,0 +1,12 @@
+# `migrate impact` left out a field that only retired versions also had
+
+**How it showed.** Version 3 restored `fax`, which only the retired version 1 also had. Nothing said that a rollback would put its
+values out of sight.
+
+**Cause.** Retired versions were counted as being in use.
+
+**Fix.** They are left out.
+
+**Test.** `TestAnImpactHasTheFieldsThatOnlyRetiredVersionsShare` in `internal/edge/api/lifecycle_test.go`.
+
+**Cost.** None.
