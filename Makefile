@@ -29,6 +29,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
+.PHONY: promises promises-stories promises-3 promises-5
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -145,6 +146,17 @@ THIRD = chains chase churn erased-files merges new-rules one-copy queries races 
 audit-third: build $(SDK) $(SQLITE)
 	cd lab/audit/second && AUDIT_SEED=$(SEED) node --test --test-reporter=spec --test-concurrency=3 $(THIRD:%=probes/%.test.js)
 
+# Real nodes and devices under faults, held to lab/promises/PROMISES.md. All three parts run even if one fails.
+# It takes up to 15 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
+promises:
+	@$(MAKE) --keep-going --no-print-directory promises-stories promises-3 promises-5
+
+promises-stories: build $(SDK) $(SQLITE)
+	node lab/promises/stories.mjs
+
+promises-3 promises-5: promises-%: build $(SDK) $(SQLITE)
+	node lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:
 	go run ./lab/faults/plant -o bin/faultnode
@@ -240,6 +252,8 @@ lint-examples: examples
 lint-audit: $(NODE_MODULES)
 	cd lab/audit && ../../js/node_modules/.bin/prettier --check .
 	cd lab/audit && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
+	cd lab/promises && ../../js/node_modules/.bin/prettier --check .
+	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json
 	cd $* && npm ci --ignore-scripts --no-audit --no-fund

@@ -1,0 +1,497 @@
+// Short stories for guarantees that the random run does not reach. Each is named by its number in PROMISES.md.
+//   node lab/promises/stories.mjs [D84 D32 ...]
+import assert from "node:assert/strict";
+import crypto from "node:crypto";
+import fs from "node:fs";
+import { pathToFileURL } from "node:url";
+import {
+  Cluster,
+  freePort,
+  now,
+  request,
+  sdk,
+  search,
+  sleep,
+  stream,
+  until,
+  within,
+  workspace,
+} from "./lib.mjs";
+
+const w = await workspace([
+  undefined, // Versions begin at 1.
+  `version: 1\nsteps:\n- create: jobs\n  fields: {note: string, fax: string, risk: int, text: {type: string, merge: text}, tags: {type: array, of: string, merge: set}, count: {type: int, merge: sum}, photos: {type: list, of: {url: string}}}\n`,
+  `version: 2\nsteps:\n- remove: jobs.fax\n- {rename: jobs.note, to: remark}\n`,
+]);
+const { open, memory, sqlite } = await sdk(),
+  { encrypted } = await import(
+    pathToFileURL(`${process.cwd()}/js/client/dist/storage/encrypted.js`)
+  ),
+  same = assert.deepEqual;
+const found = async (n, flags) => {
+  const c = await Cluster.found(w, n, flags);
+  await c.publish(1, 2);
+  return c;
+};
+const app = async (c, user, S, o = {}) =>
+  open({
+    url: c.urls,
+    schema: await w.schema(o.v ?? 1),
+    storage: o.file ? sqlite(`${w.dir}/${o.file}`) : memory(),
+    spaces: [S],
+    token: w.token(user),
+    ...o,
+  });
+const seqs = {},
+  post = (c, S, op, token) =>
+    c.call(
+      `/v1/spaces/${S}/edits`,
+      {
+        version: 2,
+        writer: "w",
+        edits: [
+          {
+            seq: (seqs[S] = (seqs[S] ?? 0) + 1),
+            version: 1,
+            ops: [{ collection: "jobs", id: "j", ...op }],
+          },
+        ],
+      },
+      { token },
+    );
+const get = async (c, S, id = "j", v = 1) =>
+  (await c.call(`/v1/spaces/${S}/records/jobs/${id}?version=${v}&retired=true`)).body;
+const soon = async (what, f, ms = 15000) => assert.ok(await until(ms, f), what),
+  rules = (c, s) =>
+    c.must("/v1/admin/rules/publish", {
+      file: { name: "r.yaml", source: `version: 1\nrules: [${s}]\n` },
+    });
+const c = await found(3);
+
+const stories = {
+  async "D6 D7 D83"(S) {
+    await post(c, S, { op: "create", set: {} }, w.token("ana"));
+    same(
+      (await post(c, S, { op: "update", set: { note: "x" } }, w.token("bo"))).body.code,
+      "writer_taken",
+    );
+    const edits = (more, token) =>
+      c.call(
+        `/v1/spaces/${S}/edits`,
+        {
+          version: 1,
+          writer: "z",
+          edits: [
+            { seq: 1, ops: [{ op: "update", collection: "jobs", id: "j", set: { note: "x" } }] },
+          ],
+          ...more,
+        },
+        { token },
+      );
+    same(
+      [
+        (await edits({ version: 9 })).status,
+        (await edits({ fingerprint: "0000000000000000" })).status,
+      ],
+      [400, 410],
+    );
+    const token = w.token("eve", ["other:*"]);
+    same((await edits({}, token)).body.verdicts[0].code, "forbidden");
+    for (const path of [
+      "records/jobs?version=1",
+      "records/jobs/j?version=1",
+      "records/jobs/j/history?version=1",
+      "changes?version=1&follow=false",
+      "conflicts?version=1",
+      "rejections",
+      "log",
+    ])
+      same((await c.call(`/v1/spaces/${S}/${path}`, undefined, { token })).status, 403);
+    same((await c.call("/v1/admin/cluster", undefined, { token })).status, 403);
+    same([(await get(c, S)).note, (await c.all(S, "log", "edits")).length], [null, 1]);
+  },
+  async "D15 D24 D25"(S) {
+    const db = await app(c, "ana", S),
+      { jobs } = db.space(S);
+    await jobs.create({ id: "j", count: 10 });
+    await db.synced();
+    db.disconnect();
+    await jobs.update("j", { count: 12 });
+    await post(c, S, { op: "delete" });
+    db.connect();
+    await db.synced();
+    const [{ position }] = await c.all(S, "rejections", "rejections");
+    for (let i = 0; i < 2; i++)
+      await c.must(`/v1/admin/spaces/${S}/rejections/${position}/apply`, { restore: true });
+    await db.synced();
+    await db.rejected[0]?.retry();
+    await db.synced();
+    same([jobs.get("j").count, (await get(c, S)).count], [12, 12]);
+    db.disconnect();
+    await jobs.update("j", { note: "ana" });
+    await post(c, S, { op: "update", set: { note: "office" } });
+    db.connect();
+    await db.synced();
+    await db.conflicts
+      .find((x) => x.kind === "overwrite" && x.lost.value === "office")
+      .keep("lost");
+    await db.synced();
+    same((await get(c, S)).note, "office");
+    await db.close();
+  },
+  async D43(S) {
+    const [a, b] = [await app(c, "ana", S), await app(c, "bo", S, { v: 2 })];
+    await a.space(S).jobs.create({ id: "j", text: "Valve leaks", tags: ["ana"] });
+    await a.synced();
+    await b.synced();
+    a.disconnect();
+    await a.space(S).jobs.update("j", { text: "Old Valve leaks", tags: ["ana", "bo"] });
+    await b.space(S).jobs.update("j", { text: "Valve leaks badly", tags: ["cy"] });
+    await b.synced();
+    a.connect();
+    await a.synced();
+    const j = await get(c, S);
+    same([j.text, j.tags.sort(), a.conflicts.length], ["Old Valve leaks badly", ["bo", "cy"], 0]);
+    await a.close();
+    await b.close();
+  },
+  async "D31 D32 D33"(S) {
+    let db = await app(c, "ana", S, { file: "shared.db" });
+    await db.space(S).jobs.create({ id: "j" });
+    await db.synced();
+    db.disconnect();
+    await db.space(S).jobs.update("j", { note: "ana" });
+    same([(await db.signOut({ remove: true })).unsent, db.space(S).jobs.list()], [1, []]);
+    db.setToken(w.token("bo"));
+    db.connect();
+    await db.synced();
+    await db.space(S).jobs.update("j", { fax: "bo" });
+    await db.synced();
+    same(
+      [db.space(S).jobs.get("j").note, (await get(c, S)).note, db.unsent],
+      [null, null, { ana: 1 }],
+    );
+    await db.close();
+    db = await app(c, "ana", S, { file: "shared.db", connect: false });
+    await db.leave(S);
+    db.connect();
+    await db.synced();
+    same(
+      (await c.all(S, "log", "edits")).map((x) => x.subject),
+      ["ana", "bo", "ana"],
+    );
+    await db.close();
+  },
+  async D34(S) {
+    const key = crypto.randomBytes(32),
+      store = (k) => ({
+        storage: k ? encrypted(sqlite(`${w.dir}/secret.db`), k) : sqlite(`${w.dir}/secret.db`),
+        connect: false,
+      });
+    let db = await app(c, "anabel", S, store(key));
+    await db.space(S).jobs.create({ id: "pump-seven", note: "very-secret" });
+    await db.files.add(Buffer.from("secret-photo"));
+    await db.close();
+    for (const f of fs.readdirSync(w.dir).filter((f) => f.startsWith("secret.db")))
+      same(search(`${w.dir}/${f}`, ["very-secret", "pump-seven", "anabel", "secret-photo", S]), {});
+    for (const k of [crypto.randomBytes(32), null])
+      await assert.rejects(app(c, "anabel", S, store(k)));
+    db = await app(c, "anabel", S, store(key));
+    same(db.pending.length, 1);
+    await db.close();
+  },
+  async "D36 D37"(S) {
+    const o = { file: "two.db", connect: false };
+    let [a, b] = [await app(c, "ana", S, o), await app(c, "ana", S, { ...o, v: 2 })];
+    await Promise.all(
+      Array.from({ length: 40 }, (_, i) => [a, b][i % 2].space(S).jobs.create({ id: `r${i}` })),
+    );
+    await a.space(S).jobs.create({ id: "j", count: 0 });
+    await a.space(S).jobs.update("j", { count: 5 });
+    await a.close();
+    await b.close();
+    fs.copyFileSync(`${w.dir}/two.db`, `${w.dir}/copy.db`);
+    for (const file of ["two.db", "copy.db"]) {
+      a = await app(c, "ana", S, { file });
+      await a.synced();
+      same(
+        [a.space(S).jobs.list().length, a.space(S).jobs.get("j").count, a.rejected.length],
+        [41, 5, 0],
+      );
+      await a.close();
+    }
+    same((await c.all(S, "log", "edits")).length, 42);
+  },
+  async "D61 D62"(S) {
+    const db = await app(c, "ana", S),
+      { jobs } = db.space(S);
+    await jobs.create({ id: "j", risk: 1 });
+    await db.synced();
+    await rules(
+      c,
+      `{name: r, collection: jobs, on: update, fields: [risk], allow: "100 / after.risk > 1"}, {name: s, collection: jobs, on: delete, allow: "auth.role != 'guest'"}`,
+    );
+    same(
+      [
+        (await (await jobs.update("j", { risk: 0, note: "held" })).verdict).code,
+        (await (await jobs.delete("j")).verdict).code,
+      ],
+      ["rule_undecided", "rule_refused"],
+    );
+    same(
+      (
+        await c.call(
+          `/v1/spaces/${S}/records/jobs/j/move?version=1`,
+          { to: "other:x" },
+          { token: w.token("ana") },
+        )
+      ).status,
+      403,
+    );
+    await jobs.update("j", { note: "since" });
+    await db.synced();
+    await rules(c, "");
+    await soon("the held edit is applied", async () => (await get(c, S)).risk === 0);
+    await db.synced();
+    same([jobs.get("j").note, db.rejected.map((x) => x.code)], ["since", ["rule_refused"]]);
+    await db.close();
+  },
+  async "D11 D81 D82"(S) {
+    fs.writeFileSync(`${w.dir}/in.csv`, "id,note,risk\nj,a,1\nk,b,lots\nl,c,3\nm,d,4\n");
+    const run = () =>
+      c
+        .cli("import", `${w.dir}/in.csv`, "--version", "1", "--collection", "jobs", "--space", S)
+        .then(
+          () => 0,
+          (e) => e.code,
+        );
+    same(await run(), 1);
+    await post(c, S, { op: "update", set: { note: "edited" } });
+    await post(c, S, { op: "delete", id: "l" });
+    await c.must(`/v1/spaces/${S}/records/jobs/m/move?version=1`, { to: "other:y" });
+    await run();
+    same(
+      (await c.cli("export", S, "--version", "2"))
+        .trim()
+        .split("\n")
+        .map((l) => JSON.parse(l).record.remark),
+      ["edited"],
+    );
+    same(
+      Object.values(
+        await c.must(`/v1/spaces/${S}/known/jobs?version=1`, { ids: ["j", "k", "l", "m"] }),
+      )[0],
+      ["j", "l", "m"],
+    );
+  },
+  async D84(S) {
+    const token = w.token("thief"),
+      db = await app(c, "thief", S, { token });
+    await db.space(S).jobs.create({ id: "j" });
+    await db.synced();
+    const streams = Promise.all(
+      c.urls.map((u) =>
+        stream(`${u}/v1/spaces/${S}/changes?version=1`, { token, ms: 30000 }, () => {}),
+      ),
+    );
+    await sleep(1200);
+    await c.cli("token", "revoke", "thief");
+    const t0 = now();
+    assert.ok(await within(5000, streams), "the streams end");
+    await sleep(5000 - (now() - t0));
+    for (const u of c.urls) same((await request(`${u}/v1/spaces/${S}/log`, { token })).status, 401);
+    await db.space(S).jobs.update("j", { note: "kept" });
+    await sleep(500);
+    same((await get(c, S)).note, null);
+    db.setToken(w.token("thief"));
+    await db.synced();
+    same((await get(c, S)).note, "kept");
+    await db.close();
+  },
+  async "D8 D69 D70"(S) {
+    await post(c, S, { op: "create", set: { note: "old" } });
+    const [x, y] = c.nodes;
+    c.isolate(x);
+    await soon("a node that is cut off fails /readyz", async () => !(await c.ready(x)), 4000);
+    same(
+      (
+        await request(`${y.url}/v1/spaces/${S}/edits`, {
+          token: w.admin,
+          body: {
+            version: 1,
+            writer: "y",
+            edits: [
+              {
+                seq: 1,
+                ops: [{ op: "update", collection: "jobs", id: "j", set: { note: "new" } }],
+              },
+            ],
+          },
+        })
+      ).status,
+      200,
+    );
+    const r = await request(`${x.url}/v1/spaces/${S}/records/jobs/j?version=1`, {
+      token: w.admin,
+      ms: 20000,
+    });
+    same([r.status, !!r.headers["retry-after"]], [503, true]);
+    c.heal();
+    assert.ok(await c.settled(60000));
+  },
+  async "D29 D58 D76 D77 D78 D91"(S) {
+    const one = await found(1),
+      x = one.nodes[0],
+      db = await app(one, "ana", S),
+      { jobs } = db.space(S),
+      wipe = async () => {
+        await one.stop(x);
+        fs.rmSync(x.data, { recursive: true });
+        one.start(x);
+        await one.settled(30000);
+      };
+    await jobs.create({ id: "j", note: "before" });
+    await jobs.create({ id: "gone", note: "erase me" });
+    await db.synced();
+    await one.cli("backup", `${w.dir}/backup`);
+    for (const p of [`${w.dir}/backup`, `${w.dir}/backup/manifest.json`, x.data])
+      same(fs.statSync(p).mode & 0o077, 0);
+    await jobs.update("j", { note: "lost" });
+    await one.cli("erase", "record", S, "jobs", "gone", "--version", "1");
+    await db.synced();
+    fs.writeFileSync(`${w.dir}/erasures`, await one.cli("erase", "list"));
+    const cursor = (await one.call(`/v1/spaces/${S}/records/jobs?version=1`)).headers[
+      "shapeshift-cursor"
+    ];
+    db.disconnect();
+    await jobs.update("j", { fax: "pending" });
+    await wipe();
+    await one.publish(1, 2);
+    db.connect();
+    await soon("different-cluster", () => db.status === "different-cluster");
+    same([db.pending.length, jobs.get("j").note], [1, "lost"]);
+    await assert.rejects(one.cli("restore", `${w.dir}/backup`));
+    db.disconnect();
+    await wipe();
+    await one.cli("restore", `${w.dir}/backup`);
+    await one.cli("erase", "again", `${w.dir}/erasures`);
+    db.connect();
+    await db.synced();
+    same(
+      [
+        jobs.get("j").note,
+        jobs.get("j").fax,
+        jobs.get("gone"),
+        db.setAside.map((e) => e.reason),
+        db.details.restores,
+      ],
+      ["before", "pending", undefined, ["restored"], 1],
+    );
+    same(
+      (await one.call(`/v1/spaces/${S}/changes?version=1&follow=false&after=${cursor}`)).status,
+      410,
+    );
+    await db.resend();
+    await db.synced();
+    same((await get(one, S)).note, "lost");
+    await db.close();
+    const part = `${w.dir}/backup/shard-0000.zst`,
+      bytes = fs.readFileSync(part);
+    bytes[bytes.length >> 1] ^= 1;
+    fs.writeFileSync(part, bytes);
+    await assert.rejects(one.cli("restore", "--check", `${w.dir}/backup`));
+    await one.destroy();
+  },
+  async "D71 D72"(S) {
+    const g = await found(1),
+      x = g.nodes[0];
+    await post(g, S, { op: "create", set: { note: "alone" } });
+    await g.stop(x, "SIGTERM");
+    fs.cpSync(x.data, `${x.data}.old`, { recursive: true });
+    const add = async () => {
+      const i = g.nodes.length,
+        n = { i, data: `${g.dir}/n${i}`, log: `${g.dir}/n${i}.log` };
+      for (const k of ["http", "peer", "httpProxy", "peerProxy"]) n[k] = await freePort();
+      g.nodes.push(
+        Object.assign(n, {
+          addr: `127.0.0.1:${n.peerProxy}`,
+          url: `http://127.0.0.1:${n.httpProxy}`,
+          direct: `http://127.0.0.1:${n.http}`,
+        }),
+      );
+      return n;
+    };
+    await add();
+    await add();
+    g.seeds = g.nodes.map((n) => n.addr).join();
+    g.nodes.forEach((n) => g.start(n));
+    assert.ok(await g.settled(60000));
+    same((await get(g, S)).note, "alone");
+    await post(g, S, { op: "update", set: { note: "three" } });
+    await g.stop(x);
+    fs.rmSync(x.data, { recursive: true });
+    fs.renameSync(`${x.data}.old`, x.data);
+    g.start(x);
+    await soon(
+      "the old disk answers",
+      async () => {
+        const r = await request(`${x.direct}/v1/spaces/${S}/records/jobs/j?version=1`, {
+          token: w.admin,
+        });
+        return r.status === 200 && (same(r.body.note, "three"), true);
+      },
+      60000,
+    );
+    assert.ok(await g.settled(60000));
+    g.start(await add());
+    assert.ok(await g.settled(60000));
+    await g.cli("cluster", "remove", x.addr, "--wait");
+    await g.stop(x);
+    same((await get(g, S)).note, "three");
+    await g.destroy();
+  },
+  async "D38 D57"(S) {
+    const one = await found(1);
+    let db = await app(one, "ana", S, { file: "old.db" });
+    const erase = () => one.call("/v1/admin/catalog/erase", { version: 1, field: "jobs.fax" });
+    await db.space(S).jobs.create({ id: "j", fax: "FAXONE" });
+    await db.synced();
+    db.disconnect();
+    await db.space(S).jobs.update("j", { fax: "FAXTWO", note: "late" });
+    await db.close();
+    same([(await erase()).status, (await get(one, S)).fax], [422, "FAXONE"]);
+    await one.must("/v1/admin/catalog/retire", { version: 1 });
+    same((await erase()).status, 200);
+    db = await app(one, "ana", S, { file: "old.db", v: 2 });
+    await db.synced();
+    same(db.space(S).jobs.get("j").remark, "late");
+    await soon(
+      "the field leaves the log",
+      async () => !/FAX/.test(JSON.stringify(await one.all(S, "log", "edits"))),
+      60000,
+    );
+    await db.close();
+    await one.destroy();
+  },
+};
+const wanted = process.argv.slice(2),
+  broken = [];
+let ran = 0;
+for (const [name, story] of Object.entries(stories))
+  if (!wanted.length || name.split(" ").some((d) => wanted.includes(d))) {
+    try {
+      ran++;
+      assert.ok(await within(150000, story(`${name.split(" ")[0]}:x`)), "it did not finish");
+      console.log(`held    ${name}`);
+    } catch (e) {
+      broken.push(name);
+      console.log(
+        `BROKEN  ${name}: ${e.stack
+          .split("\n")
+          .filter((l) => !/^ +at /.test(l) || l.includes("stories.mjs"))
+          .join("\n")}`,
+      );
+    }
+  }
+console.log(broken.length ? `FAIL: ${broken.join("; ")}` : `PASS: ${ran} stories`);
+process.exit(broken.length ? 1 : 0);
