@@ -176,7 +176,8 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 
 	row, exists := Row{}, false
 	if creates { // so that a new item costs no search
-		rows := sh.itemRows(parent, d.array(sh, parent))
+		array, _ := d.array(sh, parent)
+		rows := sh.itemRows(parent, array)
 		if i := slices.IndexFunc(rows, func(r Row) bool { return r.ID == n.ID }); i >= 0 {
 			row, exists = rows[i], true
 		}
@@ -194,7 +195,10 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 
 	item, index := map[string]any{"id": n.ID}, -1
 	if parent = cmp.Or(parent, row.Record); exists {
-		array := d.array(sh, row.Record)
+		array, err := d.array(sh, row.Record)
+		if err != nil {
+			return nil, err
+		}
 		base := d.baseFor(array, row.index, n)
 		item, index = array[row.index].(map[string]any), row.index
 		ops = []NamedOp{d.writeArray(sh, row.Record, slices.Delete(array, index, index+1), base)}
@@ -203,7 +207,10 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		return ops, nil
 	}
 	if !exists || (moves || n.Parent != "") && parent != row.Record {
-		array := d.array(sh, parent)
+		array, err := d.array(sh, parent)
+		if err != nil {
+			return nil, err
+		}
 		item["id"], index = n.ID, len(array)
 		ops = append(ops, d.writeArray(sh, parent, array, slices.Clone(array)))
 	}
@@ -221,14 +228,18 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	return ops, nil
 }
 
-// array returns a copy of the items in one record of a source.
-func (d *draft) array(sh *shape, id string) []any {
-	view, _ := d.view(sh, subject{id, d.Record(sh.Slot, id).Clone(), d})
+// array returns a copy of the items in one record of a source. It fails if a lens could not bring them
+// to this version, since a write would then replace them all.
+func (d *draft) array(sh *shape, id string) ([]any, error) {
+	view, untranslated := d.view(sh, subject{id, d.Record(sh.Slot, id).Clone(), d})
+	if slices.ContainsFunc(untranslated, func(u Untranslated) bool { return u.Field == schema.ItemsField }) {
+		return nil, fmt.Errorf("this version cannot show the %s that %s has", sh.Collection(), quote(id))
+	}
 	array := []any{}
 	for _, item := range keyed(view[schema.ItemsField]) {
 		array = append(array, item)
 	}
-	return array
+	return array, nil
 }
 
 // baseFor returns an array as a blind author of an op on one item can be said to have seen it. What
@@ -326,6 +337,10 @@ func (d *draft) replaceFirst(list *shape, parent string, present []item, wanted 
 	case len(present) > 0 && len(wanted) > 0:
 		return []NamedOp{d.change(list, present[0], wanted[0])}
 	case len(present) > 0:
+		// An item whose one field is null shows as null, so to send that back is not to remove it.
+		if shown, _ := d.view(list, present[0].subject); list.List.Scalar && shown[list.fields[0].path] == nil {
+			return nil
+		}
 		return []NamedOp{{Op: Delete.String(), Collection: list.Name, ID: present[0].id}}
 	case len(wanted) == 0:
 		return nil

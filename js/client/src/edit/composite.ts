@@ -144,8 +144,13 @@ export class CompositeWriter {
     this.writeArray(parent, after, stays && shown ? spliced(array, row.index, 1, seen) : undefined);
   }
 
+  /** Returns the items in one record. A write would replace any that a lens could not bring here. */
   private array(record: string): Plain[] {
-    return keyed(this.view.document(this.shape.sources![0], record)?.fields[ITEMS]);
+    const holder = this.view.document(this.shape.sources![0], record);
+    if (holder?.untranslated.some(({ field }) => field === ITEMS)) {
+      throw invalid(`this version cannot show the ${this.shape.name} that "${record}" has`);
+    }
+    return keyed(holder?.fields[ITEMS]);
   }
 
   private writeArray(record: string, array: Plain[], shown?: Plain[]): void {

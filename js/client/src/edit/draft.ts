@@ -31,6 +31,18 @@ export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
   return false;
 }
 
+/** Reports whether the app assigned the very field at a path of a draft, or gave no other field. */
+export function isSingledOut(object: unknown, keys: readonly string[]): boolean {
+  let [alone, own] = [true, false];
+  for (const key of keys) {
+    if (!isPlain(object)) return false;
+    alone &&= Object.keys(object).length === 1;
+    own = assigned.get(object)?.has(key) ?? false;
+    object = object[key];
+  }
+  return alone || own;
+}
+
 /** Reports whether an object is the draft or a part of it, as the result of an assignment is. */
 export function isWithin(draft: unknown, object: object): boolean {
   if (typeof draft !== "object" || draft === null) return false;

@@ -11,7 +11,7 @@ import { text, visible, zero } from "../lens/index.js";
 import type { Item, Op, OpKind, Shape, ShapeField, SlotValue, Value } from "../lens/index.js";
 import { newId } from "../random.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
-import { detach, wasAssigned } from "./draft.js";
+import { detach, isSingledOut, wasAssigned } from "./draft.js";
 import { match } from "./match.js";
 import { place, type Standing } from "./positions.js";
 
@@ -79,7 +79,8 @@ export class OpBuilder {
   /**
    * An assignment of the value already shown is dropped, so that saving a form again does not
    * flatten what a newer version wrote. It is kept where what is shown is not really there: a
-   * pending write, which may yet be rejected, or the zero that stands in for a required value.
+   * pending write, which may yet be rejected, or the zero that stands in for a required value. If
+   * that zero hides what another version wrote, the app must ask for it, and not just pass it back.
    */
   private changes(shape: Shape, id: string, wanted: unknown): SlotValue[] {
     const { cells } = this.view.record(shape.slot, id);
@@ -99,7 +100,9 @@ export class OpBuilder {
       const adds = saw !== undefined && reader.rule(slot, { version, revision: Infinity }) === SUM;
       if (adds || !equal(value, shown)) return write;
       const pending = cells.some((c) => c.slot === slot && c.position >= FIRST_PENDING_POSITION);
-      const unreal = pending || standIns.includes(slot);
+      const hides = () => cells.some((c) => reader.marks(c.slot, slot));
+      const meant = () => saw !== undefined || isSingledOut(wanted, keys);
+      const unreal = standIns.includes(slot) ? !hides() || meant() : pending;
       // A scalar list is one array to the app, which cannot be said to assign an item's field.
       return unreal && !shape.list?.scalar && wasAssigned(wanted, keys) ? write : [];
     });
@@ -125,7 +128,11 @@ export class OpBuilder {
    */
   private first(shape: Shape, parent: string, wanted: unknown): void {
     const [first] = items(shape, parent, this.view);
-    if (wanted === null) return void (first && this.delete(shape, first.id));
+    if (wanted === null) {
+      // An item whose one field is null shows as null, so to pass that back is not to remove it.
+      const shown = first && shape.list!.scalar && this.fields(shape, first)[shape.fields[0].path];
+      return void (first && shown !== null && this.delete(shape, first.id));
+    }
     if (!isPlain(wanted)) throw invalid(`${shape.name} must be an object`);
     if (first) return void this.update(shape, first.id, wanted);
     let id = `${parent}~${shape.slot}`;
@@ -135,9 +142,7 @@ export class OpBuilder {
 
   private list(shape: Shape, parent: string, wanted: unknown[]): void {
     const seen = items(shape, parent, this.view);
-    const read = (item: Item) =>
-      this.view.lenses.reader.view(shape, item.id, item.record.cells, this.view);
-    const matches = match(shape, seen, wanted, (item) => read(item).fields);
+    const matches = match(shape, seen, wanted, (item) => this.fields(shape, item));
     const kept = new Set(matches);
     for (const { id } of seen.filter((item) => !kept.has(item))) {
       this.removed.set(keyOf(shape, id), { kind: DELETE, table: shape.slot, id, sets: [] });
@@ -160,6 +165,10 @@ export class OpBuilder {
       if (matches[i]) this.update(shape, matches[i].id, item, links);
       else this.additions.push(() => this.add(shape, parent, item, links));
     });
+  }
+
+  private fields(shape: Shape, { id, record }: Item) {
+    return this.view.lenses.reader.view(shape, id, record.cells, this.view).fields;
   }
 
   /** Adds an item that the list did not have. If it is still in another list, this is a copy. */

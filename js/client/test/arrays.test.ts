@@ -1,0 +1,70 @@
+// Arrays that are shown as lists, lists that are shown as values, and saves of a whole record.
+
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import { startCluster } from "./support/cluster.js";
+import { launch, SPACE } from "./support/device.js";
+import { generate } from "./support/schemas.js";
+
+/** Starts a node with two versions, each given as its steps, and an app of each. */
+async function pair(first: string, second: string) {
+  const dir = mkdtempSync(join(tmpdir(), "shapeshift-arrays-"));
+  onTestFinished(() => rmSync(dir, { recursive: true, force: true }));
+  [first, second].forEach((steps, i) => {
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);
+  });
+  const cluster = await startCluster("--shards", "1", "--migrations", dir);
+  onTestFinished(cluster.stop);
+  const [v1, v2] = await Promise.all(
+    [1, 2].map(async (n) => (await launch(n, { schema: generate(n, dir), url: cluster.url })).db),
+  );
+  const sync = async () => {
+    for (const db of [v1, v2, v1]) await db.synced();
+  };
+  await sync();
+  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync };
+}
+
+test("a first item whose one field is null survives a change to another field", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {title: string, visits: {type: list, of: {who: string, notes: string}}}}",
+    "{unwrap: jobs.visits, field: who, into: who}",
+  );
+  await old.jobs.create({ id: "j", visits: [{ notes: "Gas smell" }] });
+  await sync();
+  await now.jobs.update("j", (job) => void (job.title = "Pump"));
+  await now.jobs.update("j", { ...now.jobs.get("j"), title: "Pump 7" });
+  await sync();
+  expect(old.jobs.get("j")).toMatchObject({ title: "Pump 7", visits: [{ notes: "Gas smell" }] });
+});
+
+test("a zero that stands in for a value is written only when the app asks for just that", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {title: string, hours: {type: int, required: true}}}",
+    "{convert: jobs.hours, to: {hours: string}, up: string(hours), down: int(hours)}",
+  );
+  const ids = ["copy", "draft", "patch", "whole"];
+  for (const id of ids) await now.jobs.create({ id, hours: "2 to 3" });
+  await sync();
+  await old.jobs.update("copy", { title: "Pump", hours: 0 });
+  await old.jobs.update("draft", (job) => void (job.hours = 0));
+  await old.jobs.update("patch", { hours: 0 });
+  await old.jobs.update("whole", { ...old.jobs.get("whole") });
+  await sync();
+  expect(ids.map((id) => now.jobs.get(id)!.hours)).toEqual(["2 to 3", "0", "0", "2 to 3"]);
+});
+
+test("no item is written while the whole of its array is untranslated", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {parts: string}}",
+    `{convert: jobs.parts, to: {parts: {type: array, of: {name: string}}}, up: parseJson(parts), down: toJson(parts)},
+     {extract: jobs.parts, into: parts, parent: job}`,
+  );
+  await old.jobs.create({ id: "j", parts: "a seal and a bolt" });
+  await sync();
+  await expect(now.parts.create({ job: "j", name: "gasket" })).rejects.toThrow(/cannot show/);
+  await sync();
+  expect(old.jobs.get("j")!.parts).toBe("a seal and a bolt");
+});

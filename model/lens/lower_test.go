@@ -1,0 +1,44 @@
+package lens_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// lower makes an edit as a node does for an HTTP writer who has seen everything.
+func (s *space) lower(version uint32, op string) error {
+	ops, err := s.Translator().ResolveIn(version, []lens.NamedOp{parse[lens.NamedOp](op)}, s.State, true)
+	if err != nil {
+		return err
+	}
+	s.position++
+	_, err = s.Edit(ops, &lens.Origin{Stamp: lens.Stamp{Position: s.position, Version: version}, Seen: s.position - 1})
+	return err
+}
+
+func TestSendingBackANullFirstItemKeepsIt(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(),
+		`{create: inspections, fields: {title: string, visits: {type: list, of: {who: string, notes: string}}}}`,
+		`{unwrap: inspections.visits, field: who, into: who}`))
+	must.Get(s.edit(1, create(`{"visits": [{"id": "v", "notes": "Gas smell"}]}`)))
+	if err := s.lower(2, update(`{"title": "Pump", "who": null}`)); err != nil {
+		t.Fatal(err)
+	}
+	sameJSON(t, s.List(1, "inspections"), `[{"id": "i1", "title": "Pump", "visits": [{"id": "v", "who": null, "notes": "Gas smell"}]}]`)
+}
+
+func TestNoItemIsWrittenWhileItsArrayIsUntranslated(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(), `{create: inspections, fields: {parts: string}}`,
+		`{convert: inspections.parts, to: {parts: {type: array, of: {name: string}}}, up: parseJson(parts), down: toJson(parts)},
+		 {extract: inspections.parts, into: parts, parent: job}`))
+	must.Get(s.edit(1, create(`{"parts": "a seal and a bolt"}`)))
+	err := s.lower(2, `{"op": "create", "collection": "parts", "id": "p", "set": {"job": "i1", "name": "gasket"}}`)
+	if err == nil || !strings.Contains(err.Error(), "cannot show") {
+		t.Errorf("the create got %v", err)
+	}
+	sameJSON(t, s.List(1, "inspections"), `[{"id": "i1", "parts": "a seal and a bolt"}]`)
+}
