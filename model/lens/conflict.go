@@ -223,7 +223,8 @@ func (t *Translator) Merged(c *Conflict) bool {
 		k := t.contest(won, last.Merge)
 		f := t.foldSlots(k.from, cells[:len(cells)-1])
 		defer f.release()
-		return k.resolve(f, &last.Set)(lost) || t.stands(&c.Lost, cells)
+		keeps, replaced := k.resolve(f, &last.Set)
+		return (c.Lost.Value == "" || !replaced(lost, c.Lost.Value.Decode())) && (keeps(lost) || t.stands(&c.Lost, cells))
 	}
 	cells, continued := t.push(slices.Clone(c.Before), c.Won)
 	if kept(cells) {

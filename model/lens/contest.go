@@ -3,6 +3,8 @@ package lens
 import (
 	"math"
 	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A contest is how the fold runs a cell that met, through a lens, writes that its author had not
@@ -128,8 +130,12 @@ type outcome struct {
 	theirs world
 }
 
-// resolve merges a cell. It leaves the merged states in f, and returns whether the merge kept a slot's earlier value.
-func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool) {
+// resolve merges a cell, and leaves the merged states in f. It returns whether the merge kept a slot's earlier value,
+// and whether it replaced a value that only looks like the one which the author saw.
+//
+// A job is escalated, which an old app reads as working. Bo makes it working, and the old app makes it done. Bo seems to
+// have changed nothing, since the old app's base translates to just what he wrote, but his write has been replaced.
+func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced func(s *slot, v any) bool) {
 	t := trial{contest: k, f: f}
 	t.before = t.save()
 	t.base = t.write(t.before, k.own, cell.Base.Apply(cell.Value).Decode())
@@ -146,7 +152,27 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool) {
 	for _, s := range k.to {
 		f.states[s.index] = t.at(best.after, s)
 	}
-	return func(s *slot) bool { return slices.Contains(k.from, s) && t.keeps(best, s) }
+	keeps = func(s *slot) bool { return slices.Contains(k.from, s) && t.keeps(best, s) }
+	return keeps, func(s *slot, v any) bool {
+		return k.setsWhole(s) && same(t.at(t.before, s).value, v) && same(t.at(t.base, s).value, v) && !same(t.at(best.after, s).value, v)
+	}
+}
+
+// setsWhole reports whether the write leaves nothing of the earlier value of another slot, which has no rule.
+// That is so of an enum or a bool, and of a slot that is computed from the write's own alone.
+func (k *contest) setsWhole(s *slot) bool {
+	if !slices.Contains(k.others, rival{s, Last}) || k.ownRule != Last {
+		return false
+	}
+	computed := []*slot{k.own}
+	for _, h := range k.own.route {
+		for i, out := range h.to {
+			if slices.Contains(computed, h.sources[i]) {
+				computed = append(computed, out)
+			}
+		}
+	}
+	return s.def.Type.Kind == schema.Enum || s.def.Type.Kind == schema.Bool || slices.Contains(computed, s)
 }
 
 // mergeOwn merges by the rule of the cell's own slot.
@@ -177,7 +203,8 @@ func (t *trial) mergeOthers() outcome {
 		}
 		if now := t.at(o.after, r.slot); ok && !same(now, state{value: wanted}) {
 			next := t.write(o.after, r.slot, wanted)
-			if ok = t.harmless(r, o.after, next, settled); ok {
+			ok = t.harmless(r, o.after, next, settled) && !(same(ours, base) && erases(o, outcome{next, t.write(o.theirs, r.slot, wanted)}))
+			if ok {
 				o.after = next
 			}
 		}
@@ -203,6 +230,17 @@ func (t *trial) harmless(r rival, last, next world, settled []*slot) bool {
 	}
 	undone := t.write(next, r.slot, t.at(last, r.slot).value)
 	return !t.at(next, t.own).untranslated && same(t.at(undone, t.own), t.at(last, t.own))
+}
+
+// erases reports whether a slot that showed the author's change in one outcome no longer does in the next. If a job goes
+// from cancelled to done, and a new app calls both closed, then to put back the new app's value would drop that change.
+func erases(last, next outcome) bool {
+	for i := range last.after {
+		if !same(last.after[i].value, last.theirs[i].value) && same(next.after[i].value, next.theirs[i].value) {
+			return true
+		}
+	}
+	return false
 }
 
 // roundingError is the share by which a number may change on its way through a unit conversion and back.

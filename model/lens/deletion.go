@@ -38,13 +38,27 @@ func (t *Translator) addLink(table schema.Slot, parent schema.Link, version uint
 func (t *Translator) deletion(r *Record, op *Op, from *Origin, conflicts []Conflict) []Conflict {
 	latest := max(t.era(from).latest, from.Version)
 	hasChildren := slices.ContainsFunc(t.below[op.Table], func(l childLink) bool { return l.since <= latest })
-	unseen := slices.ContainsFunc(r.Cells, func(c Cell) bool { return !from.saw(&c.Stamp, op.Follows) })
+	unseen := slices.ContainsFunc(writesIn(r.Cells), func(c Cell) bool { return !from.saw(&c.Stamp, op.Follows) })
 	if !unseen && (!hasChildren || from.Seen+1 >= from.Position) {
 		return conflicts
 	}
 	return append(conflicts, Conflict{
 		Kind: Deletion, Table: op.Table, ID: op.ID, Won: Cell{Stamp: from.Stamp}, Seen: from.Seen, Follows: op.Follows,
 	})
+}
+
+// writesIn returns some cells in log order, together with a copy of each merged one under the stamp of the write that it includes.
+func writesIn(cells []Cell) []Cell {
+	all := slices.Clip(cells)
+	for _, c := range cells {
+		if c.Merge != nil && c.Merge.With.Position != 0 {
+			all = append(all, Cell{Stamp: c.Merge.With, Set: c.Set})
+		}
+	}
+	if len(all) > len(cells) {
+		slices.SortStableFunc(all, func(a, b Cell) int { return cmp.Compare(a.Position, b.Position) })
+	}
+	return all
 }
 
 // refusal appends the conflict of a rejected edit with the delete that it had not seen.
@@ -84,7 +98,7 @@ type burial struct {
 func (b *burial) search(k key, r *Record) bool {
 	b.visited[k] = true
 	c, deleter := b.deletion, Origin{Stamp: b.deletion.Won.Stamp, Seen: b.deletion.Seen}
-	for cells := r.Cells; len(cells) > 0; {
+	for cells := writesIn(r.Cells); len(cells) > 0; {
 		stamp, work := cells[0].Stamp, Op{Kind: Update, Table: k.table, ID: k.id}
 		for ; len(cells) > 0 && cells[0].Position == stamp.Position; cells = cells[1:] {
 			if s := b.slot(cells[0].Slot); s != nil && !s.order { // to move an item is not to work on it

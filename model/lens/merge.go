@@ -2,6 +2,7 @@ package lens
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -60,22 +61,69 @@ func erasOf(c *schema.Catalog) []era {
 func (t *Translator) era(from *Origin) era { return t.eras[min(from.Revision, uint64(len(t.eras)-1))] }
 
 // rule returns the rule for a slot at an edit's place in the log. It is that of the newest version
-// of the app that has the same field, so it holds for old apps that have never heard of it.
+// of the app that has the same field, so it holds for old apps that have never heard of it. A field
+// that only withdrawn versions have keeps their rule, since what they wrote must still merge.
 // A slot that names a record's parent has none, since the server takes the parent from the op that writes it.
 func (t *Translator) rule(s *slot, from *Origin) Rule {
 	if !s.origin.ruled || s.tiedSince != 0 && s.tiedSince <= max(t.era(from).latest, from.Version) {
 		return Last
 	}
-	for _, number := range [...]uint32{t.era(from).head, from.Version} {
+	era := t.era(from)
+	for _, number := range [...]uint32{era.head, from.Version} {
 		for v := t.version(number); v != nil; v = t.version(v.parent) {
-			if rule, shown := v.rules[s.origin]; shown && rules[rule].name.Suits(&s.def.Type) {
+			if rule, shown := v.rule(s); shown {
 				return rule
-			} else if shown {
-				return Last
 			}
 		}
 	}
+	for number := era.latest; number >= s.origin.id.Version(); number-- {
+		if rule, shown := t.version(number).rule(s); shown {
+			return rule
+		}
+	}
 	return Last
+}
+
+// A ruling is the rule that a version gives a slot which it shows.
+type ruling struct {
+	slot *slot
+	rule Rule
+}
+
+// rule returns the rule that v, which may be nil, gives the same field as s. Each side of a partition
+// can have a form of that field, so the nearest decides, and there is no rule if the nearest disagree.
+func (v *version) rule(s *slot) (rule Rule, shown bool) {
+	if v == nil {
+		return Last, false
+	}
+	least := math.MaxInt
+	for _, r := range v.rules[s.origin] {
+		if distance := s.distance(r.slot); distance < least {
+			rule, least, shown = r.rule, distance, true
+		} else if distance == least && r.rule != rule {
+			rule = Last
+		}
+	}
+	if !rules[rule].name.Suits(&s.def.Type) {
+		rule = Last
+	}
+	return rule, shown
+}
+
+// distance is 0 from a slot to itself, 1 to one that comes from it, 2 to any other that comes from its source, and so on.
+func (s *slot) distance(other *slot) int {
+	if s == other {
+		return 0
+	}
+	distance := 1
+	for ; !other.comesFrom(s); s = s.source {
+		distance++
+	}
+	return distance
+}
+
+func (s *slot) comesFrom(other *slot) bool {
+	return s == other || s.source != nil && s.source.comesFrom(other)
 }
 
 // A write is one set of an op, on its way into a record.
@@ -183,6 +231,7 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 // contest keeps the base in the cell, and names the slots at which the fold should try to merge it.
 func (w *write) contest(cells []Cell, diff value.Diff) {
 	s, era := w.slot, w.era(&w.from)
+	// A slot is true here if a rival shows that its rule is meant for this record.
 	contested, depth := map[*slot]bool{}, 0
 	for i := range cells {
 		c := &cells[i]
@@ -194,34 +243,63 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		}
 		contested[w.Translator.slot(c.Slot)] = true
 		for j := 0; c.Merge != nil && j < len(c.Merge.Contested); j++ {
-			contested[w.Translator.slot(c.Merge.Contested[j].Slot)] = true
+			k := c.Merge.Contested[j]
+			other := w.Translator.slot(k.Slot)
+			contested[other] = contested[other] || k.Rule != Last
 		}
 	}
 	// Two old apps write the same slot. They can still merge by the fields that it has become.
 	ownRule := w.rule(s, &w.from)
 	for _, sh := range w.shapesOf(era.head, s.def.Table) {
 		for _, f := range sh.fields {
-			if s.sets(f.slot) && (f.origin != s.origin || ownRule == Last && w.rule(f.slot, &w.from) != Last) {
-				contested[f.slot] = true
+			if !contested[f.slot] && s.sets(f.slot) && (f.origin != s.origin || ownRule == Last && w.sharedRule(f.slot) != Last) {
+				contested[f.slot] = false
 			}
 		}
 	}
 	merge := &Merge{Horizon: max(era.latest, w.from.Version)}
-	for other := range contested {
-		if other != s && s.sets(other) {
-			merge.Contested = append(merge.Contested, Contest{other.id, w.rule(other, &w.from)})
-			merge.Horizon = max(merge.Horizon, other.id.Version())
+	hasParts := ownRule != Last // one field under two names has none to merge by, unless it has a rule
+	for other, meant := range contested {
+		if other == s || !s.sets(other) {
+			continue
 		}
+		rule := w.rule(other, &w.from)
+		if !meant {
+			rule = w.sharedRule(other)
+		}
+		merge.Contested = append(merge.Contested, Contest{other.id, rule})
+		merge.Horizon, hasParts = max(merge.Horizon, other.id.Version()), hasParts || rule != Last || other.origin != s.origin
 	}
 	last := &cells[w.lastOverwritten(cells, s)]
 	if ownRule != Last && (len(merge.Contested) > 0 || last.contested()) {
 		merge.Contested = append(merge.Contested, Contest{s.id, ownRule})
 	}
 	base, ok := w.baseOf(diff)
-	if ok && len(merge.Contested) > 0 && depth < maxContested && affordable(base, w.cell.Value.Decode()) {
+	if ok && hasParts && len(merge.Contested) > 0 && depth < maxContested && affordable(base, w.cell.Value.Decode()) {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
 	}
+}
+
+// sharedRule returns the rule of a slot, unless only some sides of a partition have it. Which side a record is on takes
+// a lens to tell, and a reading must not be added up because the stock that shares its column is.
+func (w *write) sharedRule(s *slot) Rule {
+	rule, tables := w.rule(s, &w.from), w.shapesOf(w.era(&w.from).head, s.def.Table)
+	if rule == Last || s.def.Type.Keyed {
+		return rule
+	}
+	for _, home := range tables {
+		for _, other := range tables {
+			if f := home.bySlot[s.id]; f == nil || f.hidden || !home.excludes(other) {
+				continue
+			}
+			fields := other.filter(func(f *field) bool { return s.sets(f.slot) })
+			if len(fields) > 0 && !slices.ContainsFunc(fields, func(f *field) bool { return w.rule(f.slot, &w.from) == rule }) {
+				return Last
+			}
+		}
+	}
+	return rule
 }
 
 // push appends a cell. A contested one takes the place of an earlier one that it continues, so that
@@ -243,12 +321,13 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	}
 	earlier := cells[i]
 	own := earlier.Subject == c.Subject && earlier.Author == c.Author
-	continued = own && !passed && same(earlier.Value.Decode(), base)
+	first := earlier.Base.Apply(earlier.Value)
+	continued = own && !passed && same(earlier.Value.Decode(), base) &&
+		(c.ownRule() != Last && !s.def.Type.Keyed || !mayTakeBack(first.Decode(), base, ours))
 	ok := continued
 	if !continued && c.sums() && earlier.sums() {
 		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours, mergeSlackBytes)
 	}
-	first := earlier.Base.Apply(earlier.Value)
 	if !ok || !affordable(first.Decode(), ours) {
 		return append(cells, c), false
 	}
@@ -265,6 +344,14 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 }
 
 // sums reports whether the fold adds c to the value of its slot.
-func (c *Cell) sums() bool {
-	return c.Merge != nil && slices.Contains(c.Merge.Contested, Contest{c.Slot, Sum})
+func (c *Cell) sums() bool { return c.ownRule() == Sum }
+
+// ownRule returns the rule by which the fold merges c in its own slot.
+func (c *Cell) ownRule() Rule {
+	for i := 0; c.Merge != nil && i < len(c.Merge.Contested); i++ {
+		if k := c.Merge.Contested[i]; k.Slot == c.Slot {
+			return k.Rule
+		}
+	}
+	return Last
 }

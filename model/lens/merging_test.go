@@ -384,7 +384,7 @@ func TestAFieldMergesThirtyTwoTurnsInARow(t *testing.T) {
 		for turn := range turns {
 			for n := 0; n == 0 || n < 5 && turn < 31; n++ {
 				who := turn % 2
-				want[who] = fmt.Sprint(turn, ".", n)
+				want[who] = fmt.Sprintf("%dx%dx%d", turn, n, turn)
 				c.write(tablets[who], "update", changePart(tablets[who], who, want[who]))
 			}
 		}
@@ -395,7 +395,7 @@ func TestAFieldMergesThirtyTwoTurnsInARow(t *testing.T) {
 		got := c.tablet("", 1).read()["s"]
 		if turns == 32 && (got != strings.Join(want, ",") || len(told) > 0) {
 			t.Fatalf("round %d: the record has %q, and %v are told of conflicts", round, got, told)
-		} else if turns == 33 && (got != "32.0,b,c" || !told["bo"] || !told["cy"]) {
+		} else if turns == 33 && (got != "32x0x32,b,c" || !told["bo"] || !told["cy"]) {
 			t.Fatalf("past the limit, the record has %q, and %v are told of conflicts", got, told)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -25,6 +26,7 @@ type edge struct{ up, down *hop }
 type hop struct {
 	from, to []*slot
 	run      function
+	sources  []*slot  // for each output, the one input from which it is computed, or nil if there are more
 	contest  *contest // is set instead of run, in the hop that stands for a contested cell
 }
 
@@ -40,7 +42,8 @@ type slot struct {
 	// origin is the oldest slot from which this one comes through lenses of one input and one output.
 	// Slots with the same origin are the same field to people, as depth_cm and depth_m are.
 	origin *slot
-	ruled  bool // of an origin: some version gives the field a rule for merging
+	source *slot // the next slot on the way to origin
+	ruled  bool  // of an origin: some version gives the field a rule for merging
 	// tiedSince is the first version that ties records to their parents by the slot, or 0.
 	tiedSince uint32
 	// altered is set if an alter introduced the slot.
@@ -70,10 +73,23 @@ func (g *graph) addSlot(id schema.Slot, def *schema.SlotDef) (*slot, error) {
 	return s, err
 }
 
-func (g *graph) addLens(consumed, introduced []*slot, up, down function) {
+func (g *graph) addLens(consumed, introduced []*slot, up, down function) edge {
 	g.lenses = append(g.lenses, edge{&hop{from: consumed, to: introduced, run: up}, &hop{from: introduced, to: consumed, run: down}})
 	if len(consumed) == 1 && len(introduced) == 1 {
-		introduced[0].origin = consumed[0].origin
+		introduced[0].origin, introduced[0].source = consumed[0].origin, consumed[0]
+	}
+	return g.lenses[len(g.lenses)-1]
+}
+
+// findSources fills in the sources of a hop, given its expressions if it has any.
+func (h *hop) findSources(expressions []*expr.Node) {
+	h.sources = make([]*slot, len(h.to))
+	for i := range h.to {
+		if len(h.from) == 1 {
+			h.sources[i] = h.from[0]
+		} else if i < len(expressions) && len(expressions[i].Inputs()) == 1 {
+			h.sources[i] = h.from[expressions[i].Inputs()[0]]
+		}
 	}
 }
 

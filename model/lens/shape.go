@@ -88,7 +88,8 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 		s := t.slot(f.Slot)
 		sh.fields, shown = append(sh.fields, sh.allow(s, f.Path)), append(shown, s)
 		s.shown, s.origin.ruled = true, s.origin.ruled || f.Merge != ""
-		t.versions[v.Number].rules[s.origin] = ruleNamed(f.Merge)
+		rules := t.versions[v.Number].rules
+		rules[s.origin] = append(rules[s.origin], ruling{s, ruleNamed(f.Merge)})
 	}
 	if table.List != nil {
 		sh.allow(t.slot(table.Link.Slot), parentName)
@@ -136,6 +137,13 @@ func (sh *shape) allowHidden(v *schema.Version, table string) {
 			sh.bySlot[s.id] = &field{slot: s, path: path, keys: strings.Split(path, "."), hidden: true}
 		}
 	}
+}
+
+// excludes reports whether two tables are on different sides of a partition.
+func (sh *shape) excludes(other *shape) bool {
+	return slices.ContainsFunc(sh.Where, func(c schema.Condition) bool {
+		return slices.Contains(other.Where, schema.Condition{Slot: c.Slot, Is: !c.Is})
+	})
 }
 
 func (sh *shape) isListLink(id schema.Slot) bool  { return sh.List != nil && id == sh.Link.Slot }

@@ -36,7 +36,7 @@ type NamedConflict struct {
 // A ConflictSide is one of the two writes of a conflict.
 type ConflictSide struct {
 	Write
-	// Set is what the contested fields would read if this write were made again now.
+	// Set is what the contested fields would read if this side were kept now.
 	Set map[string]any `json:"set"`
 	// Omitted says that the value is large and an earlier conflict has it. Value and Set are then empty.
 	Omitted bool `json:"omitted,omitempty"`
@@ -243,14 +243,17 @@ func (t *Translator) TranslateConflict(now *Record, c Conflict, to uint32) (Name
 		for _, set := range sets {
 			cells = append(cells, Cell{Set: set})
 		}
-		if side.Omitted = sets[0].Value == ""; !side.Omitted {
-			t.read(sh, subject{c.ID, &Record{Cells: cells}, nil}, fields, side.Set)
+		t.read(sh, subject{c.ID, &Record{Cells: cells}, nil}, fields, side.Set)
+	}
+	showKept := func(side *ConflictSide, cell *Cell) {
+		if side.Omitted = cell.Value == ""; !side.Omitted {
+			show(side, t.keeping(now.Clone().Cells, &c, cell)...)
 		}
 	}
 	if c.Kind == Overwrite {
 		fields = sh.filter(func(f *field) bool { return t.sets(c.Lost.Set, f) && t.sets(c.Won.Set, f) })
-		show(&named.Lost, c.Lost.Set)
-		show(&named.Won, c.Won.Set)
+		showKept(&named.Lost, &c.Lost)
+		showKept(&named.Won, &c.Won)
 	} else if own := t.nameWork(&named, &c); len(own) > 0 {
 		fields = sh.filter(func(f *field) bool { return slices.ContainsFunc(own, func(set Set) bool { return t.sets(set, f) }) })
 		show(&named.Lost, own...)

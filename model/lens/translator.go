@@ -23,7 +23,7 @@ type version struct {
 	shapes     map[schema.Slot]*shape
 	composites map[string]*composite
 	parent     uint32
-	rules      map[*slot]Rule // by origin, for every field that it shows
+	rules      map[*slot][]ruling // by origin, for every field that it shows
 }
 
 // New compiles the routes and shapes of a catalog.
@@ -112,7 +112,7 @@ func (t *Translator) shapeNamed(version uint32, name string) *shape {
 // addSlots adds the slots and the lenses that v introduces to the graphs of their tables.
 func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 	slots := make([]*slot, len(v.Slots))
-	t.versions[v.Number] = &version{slots: slots, parent: v.Parent, rules: map[*slot]Rule{}}
+	t.versions[v.Number] = &version{slots: slots, parent: v.Parent, rules: map[*slot][]ruling{}}
 	for i := range v.Slots {
 		def := &v.Slots[i]
 		if def.Type.Kind == schema.TableKind {
@@ -131,7 +131,9 @@ func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 			return fmt.Errorf("lens %d: %w", i+1, err)
 		}
 		consumed, introduced := t.lookUp(l.Consumes), t.lookUp(l.Introduces)
-		consumed[0].graph.addLens(consumed, introduced, up, down)
+		e := consumed[0].graph.addLens(consumed, introduced, up, down)
+		e.up.findSources(l.Up)
+		e.down.findSources(l.Down)
 		introduced[0].altered = l.Kind == schema.Alter
 	}
 	return nil

@@ -6,8 +6,15 @@
 import { entry, equal, freeze } from "./data.js";
 import type { Editor } from "./edit/editor.js";
 import { invalid } from "./errors.js";
-import { CREATE, DELETE, DELETION, makeDiff, ticketOf, OVERWRITE, REFUSAL } from "./lens/index.js";
-import { RESTORE, UPDATE, type Conflict as Found, type Op, type Stamp } from "./lens/index.js";
+import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from "./lens/index.js";
+import {
+  REFUSAL,
+  RESTORE,
+  UPDATE,
+  type Conflict as Found,
+  type Op,
+  type Stamp,
+} from "./lens/index.js";
 import type { RowWrite } from "./storage/storage.js";
 import { BUNDLES, CATALOG, CONFLICTS, cursorOf, DELETIONS, device } from "./store/layout.js";
 import { LAUNCHES, QUEUE, READERS, REJECTED, type StoredConflict } from "./store/layout.js";
@@ -134,9 +141,9 @@ export class Conflicts {
     return user === undefined ? 1 : user === this.user || user === "" ? 3 : 2;
   }
 
-  /** Makes one side's write again, in the version that made it, unless the record already shows it. */
+  /** Makes one side's change again, in the version that made it, unless the record already shows it. */
   private async writeAgain(space: string, found: Found, side: "lost" | "won"): Promise<Edit> {
-    const [{ table, id }, { slot, value, version, omitted }] = [found, found[side]];
+    const [{ table, id }, { version, omitted }] = [found, found[side]];
     const view = this.views.space(space);
     view.refresh();
     const record = view.record(table, id);
@@ -145,9 +152,11 @@ export class Conflicts {
     }
     if (omitted)
       throw invalid("the value is too large to be held twice; an earlier conflict has it");
-    const now = view.lenses.reader.slotValue(slot, record.cells);
-    if (equal(now, value)) return APPLIED;
-    const sets = [{ slot, value, base: makeDiff(now, value) }];
+    const { reader } = view.lenses;
+    const sets = keeping(reader, record.cells, found, side).map(({ slot, value }) => {
+      return { slot, value, base: makeDiff(reader.slotValue(slot, record.cells), value) };
+    });
+    if (sets.length === 0) return APPLIED;
     return this.write(space, version, [{ kind: UPDATE, table, id, sets }]);
   }
 

@@ -408,6 +408,23 @@ describe("merging", () => {
     expect(old.inspections.get("i").status).toBe(side === "lost" ? "GAS LEAK" : "done");
     expect(current.db.conflicts).toEqual([]);
   });
+
+  test.each([
+    ["won", "14 Elm, Ely, 19904"],
+    ["lost", "13 Elm, Ely, 19904"],
+  ] as const)("to keep the side that %s changes only what clashed", async (side, address) => {
+    const { device } = await scene();
+    const [old, current] = [await device(1, "ana"), await device(2, "bo")];
+    await old.inspections.update("i", { address: "12 Elm, Dover, 19901" });
+    await sync(old, current);
+    await old.inspections.update("i", { address: "14 Elm, Dover, 19901" });
+    await current.inspections.update("i", { street: "13 Elm", postcode: "19904" });
+    await sync(current, old, current);
+    await current.inspections.update("i", { city: "Ely" });
+    await current.db.conflicts[0].keep(side);
+    await sync(current, old);
+    expect(old.inspections.get("i").address).toBe(address);
+  });
 });
 
 test("many small edits over a large value put one copy of it on the loser's device", async () => {

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
@@ -34,12 +35,8 @@ func (t *Translator) marks(slot schema.Slot) []schema.Slot {
 
 // origin follows lenses of one input and one output back from a slot.
 func (t *Translator) origin(slot schema.Slot) schema.Slot {
-	for _, l := range slices.Backward(t.lenses) {
-		if len(l.Consumes) == 1 && slices.Equal(l.Introduces, []schema.Slot{slot}) {
-			slot = l.Consumes[0]
-		}
-	}
-	return slot
+	all := t.lineage(slot)
+	return all[len(all)-1]
 }
 
 // fields returns what a version shows of a slot's table.
@@ -47,6 +44,17 @@ func (t *Translator) fields(version uint32, slot schema.Slot) (all []schema.Fiel
 	for i := 0; t.versions[version] != nil && i < len(t.versions[version].Tables); i++ {
 		if table := &t.versions[version].Tables[i]; table.Slot == t.slot(slot).Table {
 			all = append(all, table.Fields...)
+		}
+	}
+	return all
+}
+
+// lineage returns a slot, and then each from which it comes through a lens of one input and one output.
+func (t *Translator) lineage(slot schema.Slot) []schema.Slot {
+	all := []schema.Slot{slot}
+	for _, l := range slices.Backward(t.lenses) {
+		if len(l.Consumes) == 1 && slices.Equal(l.Introduces, all[len(all)-1:]) {
+			all = append(all, l.Consumes[0])
 		}
 	}
 	return all
@@ -61,19 +69,54 @@ func (t *Translator) rule(slot schema.Slot, from *Origin) schema.MergeRule {
 			}
 		}
 	}
-	origin := t.origin(slot)
+	var versions []uint32
 	for _, version := range []uint32{from.Head, from.Version} {
 		for ; version != 0; version = t.versions[version].Parent {
-			for _, f := range t.fields(version, slot) {
-				if t.origin(f.Slot) == origin && f.Merge.Suits(&t.slot(slot).Type) {
-					return f.Merge
-				} else if t.origin(f.Slot) == origin {
-					return ""
-				}
+			versions = append(versions, version)
+		}
+	}
+	for version := from.Latest; version > 0; version-- {
+		versions = append(versions, version)
+	}
+	for _, version := range versions {
+		fields := t.fields(version, slot)
+		nearest := slices.DeleteFunc(slices.Clone(fields), func(f schema.Field) bool { return f.Slot != slot })
+		for _, source := range t.lineage(slot) {
+			if len(nearest) == 0 {
+				nearest = slices.DeleteFunc(slices.Clone(fields), func(f schema.Field) bool { return !slices.Contains(t.lineage(f.Slot), source) })
+			}
+		}
+		if len(nearest) == 0 {
+			continue
+		}
+		if rule := nearest[0].Merge; rule.Suits(&t.slot(slot).Type) && !slices.ContainsFunc(nearest, func(f schema.Field) bool { return f.Merge != rule }) {
+			return rule
+		}
+		return ""
+	}
+	return ""
+}
+
+// sharedRule returns a slot's rule, unless the head shows the slot on one side of a partition, and another side goes without the rule.
+func (t *Translator) sharedRule(slot schema.Slot, from *Origin) schema.MergeRule {
+	rule := t.rule(slot, from)
+	if rule == "" || t.slot(slot).Type.Keyed || t.versions[from.Head] == nil {
+		return rule
+	}
+	tables := t.versions[from.Head].Tables
+	for _, home := range tables {
+		for _, other := range tables {
+			shows := slices.ContainsFunc(home.Fields, func(f schema.Field) bool { return f.Slot == slot })
+			opposed := slices.ContainsFunc(home.Where, func(c schema.Condition) bool {
+				return slices.Contains(other.Where, schema.Condition{Slot: c.Slot, Is: !c.Is})
+			})
+			marked := slices.DeleteFunc(slices.Clone(other.Fields), func(f schema.Field) bool { return !slices.Contains(t.marks(slot), f.Slot) })
+			if shows && opposed && len(marked) > 0 && !slices.ContainsFunc(marked, func(f schema.Field) bool { return t.rule(f.Slot, from) == rule }) {
+				return ""
 			}
 		}
 	}
-	return ""
+	return rule
 }
 
 // UsesBase reports whether a device's base for a slot could matter at an edit's place in the log: whether the
@@ -126,6 +169,8 @@ type meeting struct {
 	kept func(schema.Slot) bool
 	// stands reports whether what a rival changed is still there, although its slot was not kept.
 	stands func(*cell) bool
+	// mistaken reports whether the write replaced a rival's value, which only looks like the one that its author saw.
+	mistaken func(*cell) bool
 	// replaced reports whether a plain write to a rival's very slot came after it, and so has answered for it.
 	replaced func(*cell) bool
 	// repeats is the author's own cell that the write continues, if that had already failed to keep its slot. What that
@@ -148,6 +193,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 		}
 	}
 	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
+	m.mistaken = func(*cell) bool { return false }
 	m.replaced = func(lost *cell) bool {
 		return slices.ContainsFunc(met[slices.Index(met, lost)+1:], func(c *cell) bool { return c.slot == lost.slot && c.contested == nil })
 	}
@@ -168,8 +214,14 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 			isEarlier := func(other *cell) bool { return other == earlier }
 			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 		}
-		after := maps.Clone(r.fold(t, table))
+		before := r.fold(t, table)
+		after, saw := maps.Clone(before), t.writeWithin(before, c.slot, c.base, c.horizon)
 		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, after) }
+		before = maps.Clone(before) // the record's own goes on to hold c
+		m.mistaken = func(lost *cell) bool {
+			has := func(s slots) bool { return reflect.DeepEqual(s[lost.slot].value, lost.value) }
+			return t.setsWhole(c, lost.slot) && has(before) && has(saw) && !has(after)
+		}
 		c.kept = m.kept(c.slot)
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
@@ -236,21 +288,27 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 	}
 	own := t.rule(c.slot, from)
 	for _, f := range t.fields(from.Head, c.slot) {
-		if t.origin(f.Slot) != t.origin(c.slot) || own == "" && t.rule(f.Slot, from) != "" {
+		if t.origin(f.Slot) != t.origin(c.slot) || own == "" && t.sharedRule(f.Slot, from) != "" {
 			candidates = append(candidates, f.Slot)
 		}
 	}
 	contested, horizon := map[schema.Slot]schema.MergeRule{}, max(from.Latest, from.Version)
+	hasParts := own != ""
 	for _, slot := range t.marks(c.slot)[1:] {
-		if slices.Contains(candidates, slot) {
-			contested[slot], horizon = t.rule(slot, from), max(horizon, slot.Version())
+		if !slices.Contains(candidates, slot) {
+			continue
 		}
+		contested[slot], horizon = t.sharedRule(slot, from), max(horizon, slot.Version())
+		if slices.ContainsFunc(rivals, func(rival *cell) bool { return rival.slot == slot || rival.contested[slot] != "" }) {
+			contested[slot] = t.rule(slot, from)
+		}
+		hasParts = hasParts || contested[slot] != "" || t.origin(slot) != t.origin(c.slot)
 	}
 	if own != "" && (len(contested) > 0 || met[len(met)-1].contested != nil) {
 		contested[c.slot] = own
 	}
 	depth := len(slices.DeleteFunc(slices.Clone(met), func(other *cell) bool { return other.contested == nil }))
-	if len(contested) > 0 && depth < maxContested {
+	if hasParts && len(contested) > 0 && depth < maxContested {
 		c.base, c.contested, c.horizon = base, contested, horizon
 	}
 }
@@ -266,7 +324,8 @@ func (t *Translator) absorb(c *cell, met []*cell) *cell {
 	if earlier.slot != c.slot || earlier.contested == nil {
 		return nil
 	}
-	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) {
+	takesBack := (c.contested[c.slot] == "" || t.slot(c.slot).Type.Keyed) && mayTakeBack(earlier.base, c.base, c.value)
+	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || takesBack {
 		sum, ok := any(nil), sums(c) && sums(earlier)
 		if ok {
 			sum, ok = t.merge(schema.MergeSum, c.slot, c.base, earlier.value, c.value)
@@ -324,18 +383,47 @@ func (t *Translator) afterContest(c *cell, hop func(l lens, up bool)) {
 	}
 }
 
+// writeWithin returns s after a write that goes only as far as the lenses of some version.
+func (t *Translator) writeWithin(s slots, slot schema.Slot, v any, horizon uint32) slots {
+	s = maps.Clone(s)
+	s[slot] = held{value: v}
+	t.carry(slot, slot.Version(), func(l lens, up bool) {
+		if l.version <= horizon {
+			t.run(l, up, s)
+		}
+	})
+	return s
+}
+
+// setsWhole reports whether a contested cell leaves nothing of another slot's earlier value.
+func (t *Translator) setsWhole(c *cell, slot schema.Slot) bool {
+	if rule, contested := c.contested[slot]; !contested || rule != "" || slot == c.slot || c.contested[c.slot] != "" {
+		return false
+	}
+	computed := []schema.Slot{c.slot}
+	t.carry(c.slot, c.slot.Version(), func(l lens, up bool) {
+		from, to := l.sides(up)
+		expressions := map[bool][]*expr.Node{true: l.Up, false: l.Down}[up]
+		for i, output := range to {
+			inputs := from
+			if len(from) > 1 && len(expressions) > 0 {
+				inputs = nil
+				for _, n := range expressions[i].Inputs() {
+					inputs = append(inputs, from[n])
+				}
+			}
+			if len(inputs) == 1 && slices.Contains(computed, inputs[0]) {
+				computed = append(computed, output)
+			}
+		}
+	})
+	kind := t.slot(slot).Type.Kind
+	return kind == schema.Enum || kind == schema.Bool || slices.Contains(computed, slot)
+}
+
 // settle merges a contested cell into s, and returns which slots' earlier values it kept.
 func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
-	write := func(s slots, slot schema.Slot, v any) slots {
-		s = maps.Clone(s)
-		s[slot] = held{value: v}
-		t.carry(slot, slot.Version(), func(l lens, up bool) {
-			if l.version <= c.horizon {
-				t.run(l, up, s)
-			}
-		})
-		return s
-	}
+	write := func(s slots, slot schema.Slot, v any) slots { return t.writeWithin(s, slot, v, c.horizon) }
 	same, own, before := reflect.DeepEqual, c.slot, maps.Clone(s)
 	reads, changes := t.reach(c)
 	base, ours := write(before, own, c.base), write(before, own, c.value)
@@ -366,7 +454,9 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			ok = !next[own].untranslated && same(write(next, slot, after[slot].value)[own], after[own]) &&
 				!slices.ContainsFunc(reads, func(other schema.Slot) bool {
 					fixed := slices.Contains(settled, other) || !t.mayChange(c, slot, other)
-					return fixed && !same(after[other].value, next[other].value)
+					showed := same(o, b) && !same(after[other].value, theirs[other].value)
+					return fixed && !same(after[other].value, next[other].value) ||
+						showed && same(next[other].value, write(theirs, slot, wanted)[other].value)
 				})
 		}
 		if ok && t.clashes(c.contested[slot], slot, b.value, th.value, o.value) {

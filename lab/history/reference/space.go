@@ -192,6 +192,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			for _, lost := range slices.Backward(m.rivals) {
 				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost)
 				stands := !kept && m.stands(lost)
+				if m.mistaken(lost) {
+					kept, stands = false, false
+				}
 				owed[lost.slot] = answers && stands && lost.contested != nil
 				for _, stamp := range []*Stamp{lost.with, &lost.Stamp} {
 					repeated := lost == m.repeats && stamp == lost.with
@@ -216,8 +219,10 @@ func (s *Space) Burials(t *Translator) (conflicts []Conflict) {
 	for k, r := range s.records {
 		for i, below := 0, []Key{k}; r.deletion != nil && i < len(below); i++ {
 			for _, c := range s.records[below[i]].alive {
-				if c.Position < r.deletion.Position && !r.deletion.Saw(c.Stamp) && (t.shown[c.slot] || t.links[c.slot]) {
-					conflicts = append(conflicts, Conflict{Key: k, Lost: c.Stamp, Won: r.deletion.Stamp, Required: true})
+				for _, lost := range []*Stamp{c.with, &c.Stamp} {
+					if lost != nil && lost.Position < r.deletion.Position && !r.deletion.Saw(*lost) && (t.shown[c.slot] || t.links[c.slot]) {
+						conflicts = append(conflicts, Conflict{Key: k, Lost: *lost, Won: r.deletion.Stamp, Required: true})
+					}
 				}
 			}
 			below = s.withLiveChildren(t, below[i], below)

@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"cmp"
 	"reflect"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -56,7 +58,7 @@ func (c *compiler) alterConstraints(step, subject *node, p place) {
 				"%s is never null, so older versions need no value in place of null", p)
 		}
 		l.Older = parseValue(older, old.Type)
-	} else if s.def.Required == old.Required && reflect.DeepEqual(s.def.Default, old.Default) {
+	} else if s.def.Required == old.Required && reflect.DeepEqual(s.def.Default, old.Default) && !c.rulesOneSide(step, p) {
 		return
 	}
 	l.Consumes = []schema.Slot{c.consume(subject, p)}
@@ -65,6 +67,14 @@ func (c *compiler) alterConstraints(step, subject *node, p place) {
 	if ref, ok := p.table.refs[l.Consumes[0]]; ok {
 		p.table.refs[l.Introduces[0]] = ref
 	}
+}
+
+// rulesOneSide reports whether a step changes the rule of a field that another side of a partition shows too. An edit
+// names slots and not sides, so the field then needs a slot of its own.
+func (c *compiler) rulesOneSide(step *node, p place) bool {
+	slot, rule := p.table.fields[p.path], step.get("merge")
+	return rule != nil && rule.text != cmp.Or(string(c.rules[slot]), lastWins) &&
+		slices.ContainsFunc(c.tables, func(t *table) bool { return t != p.table && shows(t, slot) != "" })
 }
 
 // alterForm makes a list of an array, or the reverse. The values stay where they are stored.

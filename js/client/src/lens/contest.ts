@@ -11,7 +11,7 @@ import { equal } from "../data.js";
 import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
-import { cross, type Hop, type SlotNode } from "./route.js";
+import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
 import { LAST, merge, type Rule } from "./rules.js";
 
 /** What the fold holds for one slot. */
@@ -51,6 +51,8 @@ export class Contest {
   private before!: World;
   private base!: World;
   private ours!: World;
+  /** The record after the cell. */
+  private after!: World;
 
   constructor(
     nodes: ReadonlyMap<Slot, SlotNode>,
@@ -95,9 +97,34 @@ export class Contest {
       const other = this.mergeOthers();
       if (!best || this.keepsAll(other)) best = other;
     }
+    this.after = best.after;
     this.load(this.before);
     for (const node of this.to) Object.assign(node, best.after.get(node));
     return (node) => this.before.has(node) && this.keeps(best, node);
+  }
+
+  /**
+   * Reports whether the resolved cell replaced a value that only looks like the one which its author saw.
+   *
+   * A job is escalated, which an old app reads as working. Bo makes it working, and the old app makes it
+   * done. Bo seems to have changed nothing, since the old app's base translates to just what he wrote.
+   */
+  replaced(node: SlotNode, value: Value): boolean {
+    const has = (world: World) => equal(world.get(node)!.value, value);
+    return this.setsWhole(node) && has(this.before) && has(this.base) && !has(this.after);
+  }
+
+  /**
+   * Reports whether the write leaves nothing of the earlier value of another slot, which has no rule.
+   * That is so of an enum or a bool, and of a slot that is computed from the write's own alone.
+   */
+  private setsWhole(node: SlotNode): boolean {
+    if (this.others.get(node) !== LAST || this.ownRule !== LAST) return false;
+    const computed = new Set<SlotNode | undefined>([this.own]);
+    for (const hop of this.own.route) {
+      hop.to.forEach((output, i) => computed.has(sourceOf(hop, i)) && computed.add(output));
+    }
+    return ["enum", "bool"].includes(node.def.type.kind) || computed.has(node);
   }
 
   /** Reports whether the lens of a hop was published before the cell was logged. */
@@ -148,6 +175,8 @@ export class Contest {
       if (!equal(outcome.after.get(node), { value, untranslated: false })) {
         const next = this.write(outcome.after, node, value);
         if (!this.harmless(node, outcome.after, next, settled)) continue;
+        const nextTheirs = equal(ours, base) && this.write(outcome.theirs, node, value);
+        if (nextTheirs && this.erases(outcome, { after: next, theirs: nextTheirs })) continue;
         outcome.after = next;
       }
       outcome.theirs = this.write(outcome.theirs, node, clashed ? base : theirs);
@@ -167,6 +196,17 @@ export class Contest {
     if (!fixed.every((node) => equal(last.get(node)!.value, next.get(node)!.value))) return false;
     const undone = this.write(next, at, last.get(at)!.value);
     return !next.get(own)!.untranslated && equal(undone.get(own), last.get(own));
+  }
+
+  /**
+   * Reports whether a slot that showed the author's change in one outcome no longer does in the next. If
+   * a job goes from cancelled to done, and a new app calls both closed, then to put back the new app's
+   * value would drop that change.
+   */
+  private erases(last: Outcome, next: Outcome): boolean {
+    const shows = ({ after, theirs }: Outcome, node: SlotNode) =>
+      !equal(after.get(node)!.value, theirs.get(node)!.value);
+    return this.from.some((node) => shows(last, node) && !shows(next, node));
   }
 
   private keeps(outcome: Outcome, node: SlotNode): boolean {

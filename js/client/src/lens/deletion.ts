@@ -26,6 +26,12 @@ interface ChildLink {
 
 const stampOnly = (stamp: Stamp): Cell => ({ ...makeCell(stamp, 0, null), omitted: true });
 
+/** Returns some cells in log order, together with a copy of each merged one under the stamp of the write that it includes. */
+function writesIn(cells: readonly Cell[]): Cell[] {
+  const included = cells.flatMap((c) => (c.with ? makeCell(c.with, c.slot, c.value) : []));
+  return [...cells, ...included].sort((a, b) => a.position - b.position);
+}
+
 export class Deletions {
   /** By the parent's table, and then by the slot that holds its id. */
   private readonly below = new Map<Slot, Map<Slot, ChildLink>>();
@@ -54,7 +60,7 @@ export class Deletions {
     const { table, id, follows = [] } = op;
     const links = [...(this.below.get(table)?.values() ?? [])];
     const hasChildren = links.some(({ since }) => since <= Math.max(latest, from.version));
-    const unseen = record.cells.some((cell) => !saw(from, cell, follows));
+    const unseen = writesIn(record.cells).some((cell) => !saw(from, cell, follows));
     if (!unseen && (!hasChildren || from.seen + 1 >= from.position)) return [];
     const [lost, won] = [stampOnly(NOBODY), stampOnly(from)];
     return [{ kind: DELETION, table, id, lost, won, seen: from.seen, follows }];
@@ -80,7 +86,7 @@ export class Deletions {
     const search = (table: Slot, id: string, { born, cells }: StoredRecord) => {
       visited.add(`${table} ${id}`);
       const edits = new Map<number, Cell[]>();
-      for (const cell of cells) {
+      for (const cell of writesIn(cells)) {
         // To move an item is not to work on it.
         if (this.orders.has(cell.slot) || cell.position >= won.position) continue;
         if (!saw(deleter, cell, follows)) entry(edits, cell.position, () => []).push(cell);

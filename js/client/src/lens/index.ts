@@ -20,3 +20,4 @@ export { checkOp } from "./shape.js";
 export * from "./composite.js";
 export { decide, items, NO_RECORDS, position, visible } from "./family.js";
 export type { Child, Item, Source } from "./family.js";
+export { keeping } from "./keep.js";

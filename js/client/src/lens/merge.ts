@@ -12,9 +12,12 @@ import { makeCell, OVERWRITE, saw, stampOf, unmarked, type Conflict } from "./co
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
-import { repeated, type Cell, type Op, type Origin, type SlotValue, type Stamp } from "./record.js";
+import { repeated, UPDATE } from "./record.js";
+import type { Cell, Op, Origin, SlotValue, Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { affordable, LAST, merge, SUM, type Rule } from "./rules.js";
+import type { Shape } from "./shape.js";
+import { mayTakeBack } from "./undo.js";
 import { holds } from "./values.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
@@ -26,10 +29,7 @@ export interface Rules {
   era(from: Origin): Era;
   /** Returns the rule for a slot at an edit's place in the log. */
   rule(slot: Slot, from: Origin): Rule;
-  shape(
-    version: number,
-    table: Slot,
-  ): { siblings: readonly { fields: readonly { node: SlotNode }[] }[] } | undefined;
+  shape(version: number, table: Slot): Shape | undefined;
 }
 
 /**
@@ -65,6 +65,14 @@ export function join(
   const mayMeetAny = set.base || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
   if (node && mayMeetAny) new Write(rules, cells, node, cell, op, from).meet(set, index, conflicts);
   push(rules.nodes, cells, cell);
+}
+
+/** Returns the cell that a write would add to some others, which it leaves as they are. */
+export function merging(rules: Rules, cells: readonly Cell[], set: SlotValue, from: Origin): Cell {
+  const cell = makeCell(from, set.slot, set.value);
+  const op: Op = { kind: UPDATE, table: 0, id: "", sets: [set] };
+  new Write(rules, [...cells], rules.nodes.get(set.slot)!, cell, op, from).meet(set, 0, undefined);
+  return cell;
 }
 
 /** One set of an op, on its way into a record. It fills in its cell. */
@@ -140,19 +148,44 @@ class Write {
     const slots = new Set(rivals.flatMap((c) => [c.slot, ...(c.contested ?? []).map(([s]) => s)]));
     // Two old apps write the same slot. They can still merge by the fields that it has become.
     const tables = rules.shape(head, node.def.table)?.siblings ?? [];
+    const ruleOf = (slot: Slot) => {
+      const isMeant = (c: Cell) =>
+        c.slot === slot || c.contested?.some(([s, r]) => s === slot && r);
+      const isShared = slot === node.slot || rivals.some(isMeant) || this.sharesRule(tables, slot);
+      return isShared ? rules.rule(slot, from) : LAST;
+    };
     for (const { node: field } of tables.flatMap((table) => table.fields)) {
-      const gainsRule = ownRule === LAST && rules.rule(field.slot, from) !== LAST;
+      const gainsRule = ownRule === LAST && ruleOf(field.slot) !== LAST;
       if (field.origin !== node.origin || gainsRule) slots.add(field.slot);
     }
     const contested = [...slots].filter((slot) => slot !== node.slot && node.marks.has(slot));
+    // One field under two names has no parts to merge by, unless it has a rule.
+    const isWhole = (slot: Slot) => rules.nodes.get(slot)!.origin === node.origin && !ruleOf(slot);
+    if (ownRule === LAST && contested.every(isWhole)) return;
     const last = cells[lastOverwritten(cells, node)];
     if (ownRule !== LAST && (contested.length > 0 || last.contested)) contested.push(node.slot);
     const depth = cells.filter((c) => c.contested && node.marks.has(c.slot)).length;
     const base = contested.length > 0 && depth < MAX_CONTESTED ? this.baseOf(diff) : undefined;
     if (base === undefined || !affordable(base, cell.value)) return;
     cell.base = diff;
-    cell.contested = contested.sort((a, b) => a - b).map((slot) => [slot, rules.rule(slot, from)]);
+    cell.contested = contested.sort((a, b) => a - b).map((slot) => [slot, ruleOf(slot)]);
     cell.horizon = Math.max(latest, from.version, Math.floor(contested.at(-1)! / MAX_SLOTS));
+  }
+
+  /**
+   * Reports whether a slot's rule holds on every side of a partition. Which side a record is on takes a
+   * lens to tell, and a reading must not be added up because the stock that shares its column is.
+   */
+  private sharesRule(tables: readonly Shape[], slot: Slot): boolean {
+    const { rules, from } = this;
+    const [rule, { def, marks }] = [rules.rule(slot, from), rules.nodes.get(slot)!];
+    const sides = tables.flatMap((t) => (t.bySlot.get(slot)?.hidden === false && t.where) || []);
+    const lacksRule = ({ where = [], fields }: Shape) => {
+      const isOther = where.some((a) => sides.some((b) => a.slot === b.slot && a.is !== b.is));
+      const marked = isOther ? fields.filter((field) => marks.has(field.slot)) : [];
+      return marked.length > 0 && marked.every((field) => rules.rule(field.slot, from) !== rule);
+    };
+    return rule === LAST || !!def.type.keyed || !tables.some(lacksRule);
   }
 
   /** Appends a conflict for each write that this one overwrites unseen, and marks the losers. */
@@ -223,8 +256,11 @@ function lastOverwritten(cells: readonly Cell[], { marks }: SlotNode, end = cell
   return i;
 }
 
+/** Returns the rule by which the fold merges a cell in its own slot. */
+const ownRuleOf = (cell: Cell) => cell.contested?.find(([s]) => s === cell.slot)?.[1] ?? LAST;
+
 /** Reports whether the fold adds a cell to the value of its slot. */
-const sums = (cell: Cell) => cell.contested?.some(([s, rule]) => s === cell.slot && rule === SUM);
+const sums = (cell: Cell) => ownRuleOf(cell) === SUM;
 
 /**
  * Appends a cell. A contested one takes the place of an earlier one that it continues, so that a
@@ -245,7 +281,9 @@ function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   if (earlier?.slot !== cell.slot || !earlier.contested) return false;
   const [base, first] = [cell, earlier].map((c) => applyDiff(c.base!, c.value));
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
-  const continued = own && i === last && equal(earlier.value, base);
+  const isWhole = ownRuleOf(cell) !== LAST && !node.def.type.keyed;
+  const follows = own && i === last && equal(earlier.value, base);
+  const continued = follows && (isWhole || !mayTakeBack(first, base, cell.value));
   const adds = !continued && sums(cell) && sums(earlier);
   const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value)?.[0] : cell.value;
   if (value === undefined || !(continued || adds) || !affordable(first, value)) return false;
@@ -277,7 +315,9 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     const contest = new Contest(nodes, cells.at(-1)!);
     const reads = contest.from.map((node) => ({ node }));
     fold(nodes, reads, cells.slice(0, -1));
-    return contest.resolve()(lostNode) || stands(nodes, lost, cells);
+    const isKept = contest.resolve();
+    if (!lost.omitted && contest.replaced(lostNode, lost.value)) return false;
+    return isKept(lostNode) || stands(nodes, lost, cells);
   };
   const cells = [...before];
   const continued = push(nodes, cells, won);

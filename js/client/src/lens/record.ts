@@ -173,7 +173,7 @@ export interface View {
   standIns: Slot[];
 }
 
-/** One write of a conflict. `set` is what the contested fields would read if it were made now. */
+/** One write of a conflict. `set` is what the contested fields would read if it were kept now. */
 export interface ConflictSide extends Write {
   set: Fields;
   /** The value is large, and an earlier conflict has it. `value` and `set` are then empty. */

@@ -2,6 +2,7 @@
 
 import { MAX_SLOTS, type Slot, type SlotDef, type Value, type Version } from "./catalog.js";
 import { equal } from "../data.js";
+import type { Node } from "../expr/index.js";
 import { FellBack, functions, type LensFunction } from "./functions.js";
 import { holds } from "./values.js";
 
@@ -20,6 +21,8 @@ export interface SlotNode {
    * the same origin are the same field to people, as depth_cm and depth_m are.
    */
   origin: Slot;
+  /** The next slot on the way to the origin. */
+  source?: SlotNode;
   /** Empty for most slots. */
   readonly route: Hop[];
   /** This slot, and all that its route sets. */
@@ -39,6 +42,8 @@ export interface Hop {
   readonly from: SlotNode[];
   readonly to: SlotNode[];
   readonly run: LensFunction;
+  /** Those of a convert, one for each output. */
+  readonly expressions?: Node[];
 }
 
 interface Edge {
@@ -61,10 +66,11 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
       const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
       const [up, down] = functions(lens);
       newer[0].altered = lens.kind === "alter";
-      if (older.length === 1 && newer.length === 1) newer[0].origin = older[0].origin;
+      if (older.length === 1 && newer.length === 1)
+        [newer[0].origin, newer[0].source] = [older[0].origin, older[0]];
       edges.push({
-        up: { from: older, to: newer, run: up },
-        down: { from: newer, to: older, run: down },
+        up: { from: older, to: newer, run: up, expressions: lens.up },
+        down: { from: newer, to: older, run: down, expressions: lens.down },
       });
     }
   }
@@ -86,6 +92,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     altered: false,
     shown: false,
     origin: slot,
+    source: undefined,
     route: [],
     marks,
     value: initial,
@@ -110,6 +117,14 @@ function plot({ route, marks }: SlotNode, edges: Edge[]): void {
   for (let i = edges.length; i-- > 0;) offer(edges[i].down);
   const descent = new Set(route);
   for (const { up, down } of edges) if (!descent.has(down)) offer(up);
+}
+
+/** Returns the one input from which an output of a hop is computed, unless there are more. */
+export function sourceOf({ from, expressions }: Hop, output: number): SlotNode | undefined {
+  const inputsOf = (node?: Node): unknown[] =>
+    !Array.isArray(node) ? [] : node[0] === "input" ? [node[1]] : node.flatMap(inputsOf);
+  const inputs = from.length === 1 ? [0] : [...new Set(inputsOf(expressions?.[output]))];
+  return inputs.length === 1 ? from[inputs[0] as number] : undefined;
 }
 
 /** Carries values across one lens. It holds all the rules for defaults and failures. */

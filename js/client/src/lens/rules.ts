@@ -138,12 +138,13 @@ function mergeSet(base: Value, theirs: Value, ours: Value): Merged {
 /** The distinct items of an array, each by a text that does not depend on the order of its keys. */
 type Members = Map<string, Value>;
 
+export function keyOf(v: Value): string {
+  if (v === null || typeof v !== "object") return JSON.stringify(v);
+  if (Array.isArray(v)) return `[${v.map(keyOf)}]`;
+  const members = Object.entries(v).map(([key, item]) => keyOf(key) + keyOf(item as Value));
+  return `{${members.sort()}}`;
+}
+
 function membersOf(array: Value): Members {
-  const keyOf = (v: Value): string => {
-    if (v === null || typeof v !== "object") return JSON.stringify(v);
-    if (Array.isArray(v)) return `[${v.map(keyOf)}]`;
-    const members = Object.entries(v).map(([key, item]) => keyOf(key) + keyOf(item as Value));
-    return `{${members.sort()}}`;
-  };
   return new Map(((array as Value[] | null) ?? []).map((item) => [keyOf(item), item]));
 }

@@ -1,11 +1,12 @@
-import { equal, withLazy } from "../data.js";
-import type { Era, MergeRule, Slot, Value, Version } from "./catalog.js";
+import { entry, equal, withLazy } from "../data.js";
+import type { Era, Field, Slot, Value, Version } from "./catalog.js";
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, prune } from "./fold.js";
 import { Formulas } from "./formula.js";
+import { keeping } from "./keep.js";
 import { join, merged } from "./merge.js";
 import {
   bornKey,
@@ -34,8 +35,8 @@ export class Translator {
 
   private readonly versions = new Map<number, Map<Slot | string, Shape>>();
   private readonly ordered = new Map<number, Shape[]>();
-  /** By version: its parent, and the rule of every field that it shows, by the field's origin. */
-  private readonly rules = new Map<number, [parent: number, Map<Slot, MergeRule | undefined>]>();
+  /** By version: its parent, and every field that it shows, by the field's origin. */
+  private readonly rules = new Map<number, [parent: number, Map<Slot, Field[]>]>();
   /** The origins of the fields to which some version gives a rule. */
   private readonly ruled = new Set<Slot>();
   /** For each slot that names a record's parent, the first version in which it does. */
@@ -65,10 +66,13 @@ export class Translator {
       inherited.set(v.number, own);
       this.versions.set(v.number, index);
       this.ordered.set(v.number, shapes);
-      const fields = v.tables.flatMap((table) => table.fields);
-      const rules = new Map(fields.map(({ slot, merge }) => [this.nodes.get(slot)!.origin, merge]));
-      this.rules.set(v.number, [v.parent, rules]);
-      for (const [origin, name] of rules) if (name) this.ruled.add(origin);
+      const fields = new Map<Slot, Field[]>();
+      for (const field of v.tables.flatMap((table) => table.fields)) {
+        const { origin } = this.nodes.get(field.slot)!;
+        entry(fields, origin, () => []).push(field);
+        if (field.merge) this.ruled.add(origin);
+      }
+      this.rules.set(v.number, [v.parent, fields]);
       for (const { slot } of v.tables.flatMap(parentsOf)) {
         if (!this.tiedSince.has(slot)) this.tiedSince.set(slot, v.number);
       }
@@ -85,7 +89,8 @@ export class Translator {
 
   /**
    * Returns the rule for a slot at an edit's place in the log. It is that of the newest version of
-   * the app that has the same field, so it holds for old apps that have never heard of it.
+   * the app that has the same field, so it holds for old apps that have never heard of it. A field
+   * that only withdrawn versions have keeps their rule, since what they wrote must still merge.
    * A slot that names a record's parent has none, since the server takes the parent from the op.
    */
   rule(slot: Slot, from: Pick<Origin, "revision" | "version">): Rule {
@@ -93,12 +98,29 @@ export class Translator {
     if (!node || !this.ruled.has(node.origin)) return LAST;
     const { head, latest } = this.era(from);
     if ((this.tiedSince.get(slot) ?? Infinity) <= Math.max(latest, from.version)) return LAST;
+    let fields: Field[] | undefined;
     for (const start of [head, from.version]) {
-      for (let v = this.rules.get(start); v; v = this.rules.get(v[0])) {
-        if (v[1].has(node.origin)) return ruleFor(v[1].get(node.origin), node.def.type);
+      for (let v = this.rules.get(start); v && !fields; v = this.rules.get(v[0])) {
+        fields = v[1].get(node.origin);
       }
     }
-    return LAST;
+    for (let n = latest; n > 0 && !fields; n--) fields = this.rules.get(n)?.[1].get(node.origin);
+    return fields ? this.nearestRule(node, fields) : LAST;
+  }
+
+  /**
+   * Each side of a partition can have a form of one field, so the nearest decides, and there is no
+   * rule if the nearest disagree.
+   */
+  private nearestRule(node: SlotNode, fields: Field[]): Rule {
+    const comesFrom = (later: SlotNode | undefined, source: SlotNode): boolean =>
+      later === source || (!!later && comesFrom(later.source, source));
+    let nearest = fields.filter(({ slot }) => slot === node.slot);
+    for (let source = node; nearest.length === 0; source = source.source!) {
+      nearest = fields.filter(({ slot }) => comesFrom(this.nodes.get(slot), source));
+    }
+    const [{ merge }] = nearest;
+    return nearest.every((field) => field.merge === merge) ? ruleFor(merge, node.def.type) : LAST;
   }
 
   /**
@@ -265,23 +287,25 @@ export class Translator {
       if (overwrite) return this.marks(lost.slot, slot) && this.marks(won.slot, slot);
       return own.some((set) => this.marks(set.slot, slot));
     });
-    const side = (cell: Cell, sets: SlotValue[]): ConflictSide => {
+    const now = [...cells];
+    const side = (cell: Cell, sets?: () => SlotValue[]): ConflictSide => {
       const write = this.write(cell);
       if (overwrite && cell.omitted) return { ...write, set: {}, omitted: true };
-      if (sets.length === 0) return { ...write, set: {} };
+      if (!sets) return { ...write, set: {} };
       // Many small conflicts may be about one large value, so it is put together only when asked for.
-      const after = [...cells, ...sets.map(({ slot, value }) => makeCell(NOBODY, slot, value))];
       return withLazy(write, "set", () => {
+        const after = [...now, ...sets().map(({ slot, value }) => makeCell(NOBODY, slot, value))];
         return this.read(contested, shape.reading.started(id, after, NO_RECORDS), {}).fields;
       });
     };
     const names = { collection: shape.name, id, fields: contested.map((field) => field.path) };
     if (overwrite) {
-      return { kind: "overwrite", ...names, lost: side(lost, [lost]), won: side(won, [won]) };
+      const kept = (which: "lost" | "won") => side(c[which], () => keeping(this, now, c, which));
+      return { kind: "overwrite", ...names, lost: kept("lost"), won: kept("won") };
     }
     const isWork = (op: Op, set: SlotValue) => !this.deletions.isStructural(op.table, set.slot);
     const [first] = work.flatMap((op) => op.sets.filter((set) => isWork(op, set)));
-    const sides = { lost: side({ ...lost, ...first }, own), won: side(won, []) };
+    const sides = { lost: side({ ...lost, ...first }, own[0] && (() => own)), won: side(won) };
     return { kind: "delete", ...names, ...sides, rejected: c.kind === REFUSAL };
   }
 

@@ -1,0 +1,71 @@
+package lens
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// To keep one side of an overwrite is to choose what the two sides fought over, and nothing else. Suppose that an old app's
+// street beat a new app's, and that the new app's postcode merged. To write the old app's address again would put the old
+// postcode back. So we work out the record with each side winning, and make only the change from the one to the other.
+
+// keeping returns the write that makes one side of an overwrite, c.Lost or c.Won, stand in a record that has these cells.
+// It returns nothing if that side stands already.
+func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
+	s, lost := t.slot(side.Slot), t.slot(c.Lost.Slot)
+	if s == nil || lost == nil || t.slot(c.Won.Slot) == nil {
+		return []Set{{Slot: side.Slot, Value: side.Value}}
+	}
+	marked := slices.DeleteFunc(slices.Clone(s.graph.slots), func(other *slot) bool { return !s.sets(other) })
+	after := rewritten(cells, side)
+	// A sum's difference would count twice.
+	isSum := func(s *slot) bool { return t.rule(s, strangerAt(side)) == Sum }
+	if c.Lost.Value != "" && c.Won.Value != "" && (len(s.route) > 0 || s.origin.ruled) && !slices.ContainsFunc(marked, isSum) {
+		chosen, other := rewritten(rewritten(cells, &c.Lost), &c.Won), rewritten(rewritten(cells, &c.Won), &c.Lost)
+		if c.Won.Base != "" {
+			base := Cell{Set: Set{Slot: c.Won.Slot, Value: c.Won.Base.Apply(c.Won.Value)}}
+			saw := rewritten(cells, &base)
+			chosen = t.changed(rewritten(saw, &c.Lost), &c.Won, state{value: base.Value.Decode()}, c.Won.Value.Decode())
+			other = t.changed(chosen, &c.Lost, t.stateOf(lost, saw), c.Lost.Value.Decode())
+		}
+		if side == &c.Lost {
+			chosen, other = other, chosen
+		}
+		if wanted := t.stateOf(s, chosen); !wanted.untranslated {
+			after = t.changed(cells, side, t.stateOf(s, other), wanted.value)
+		}
+	}
+	states := t.statesOf(marked, after)
+	if same(states, t.statesOf(marked, cells)) {
+		return nil
+	}
+	raw, _ := value.Encode(states[slices.Index(marked, s)].value) // it came from a fold
+	return []Set{{Slot: s.id, Value: raw}}
+}
+
+// strangerAt returns the origin of a write that is made now, at the version of c, by somebody who has seen nothing.
+func strangerAt(c *Cell) *Origin {
+	return &Origin{Stamp: Stamp{Version: c.Version, Launch: 1}, Revision: math.MaxUint64}
+}
+
+// rewritten returns some cells followed by the value of c, as a plain cell.
+func rewritten(cells []Cell, c *Cell) []Cell {
+	return append(slices.Clip(cells), Cell{Stamp: Stamp{Position: 1}, Set: Set{Slot: c.Slot, Value: c.Value}})
+}
+
+// changed returns some cells followed by a change to the slot of c, which merges with them as far as it can.
+func (t *Translator) changed(cells []Cell, c *Cell, base state, to any) []Cell {
+	from, _ := value.Encode(base.value) // both came from a cell or a fold
+	raw, _ := value.Encode(to)
+	cell, diff := Cell{Set: Set{Slot: c.Slot, Value: raw}}, value.MakeDiff(from, raw)
+	cell.Position = 1 // so that a further change meets it
+	w := write{Translator: t, slot: t.slot(c.Slot), cell: cell, op: new(Op), from: *strangerAt(c)}
+	if !base.untranslated && !w.mergeAtOnce(cells, diff, mergeSlackBytes) && w.meetsUnseen(cells) {
+		w.contest(cells, diff)
+	}
+	return append(slices.Clip(cells), w.cell)
+}
+
+func (t *Translator) stateOf(s *slot, cells []Cell) state { return t.statesOf([]*slot{s}, cells)[0] }

@@ -1,0 +1,110 @@
+package lens
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Ana changes a city from Leeds to York, over Bo's unseen Hull, and then back to Leeds. As one cell her two writes
+// would leave the city alone, so Hull would return, although her write is the last and Bo has been told that he lost.
+// Only a lens knows the parts of a value, and applying an edit runs none. So two writes become one cell only if the
+// second plainly takes back nothing of the first.
+
+// mayTakeBack reports whether a write from middle to last may put some part back as it was in first.
+func mayTakeBack(first, middle, last any) bool {
+	a, aText := first.(string)
+	b, bText := middle.(string)
+	c, cText := last.(string)
+	if aText && bText && cText && a != b && b != c {
+		return a == c || !isTyping(a, b, c)
+	}
+	return restores([]any{first}, middle, last)
+}
+
+// isTyping reports whether two changes to a text insert more and more in one place, or replace one word
+// twice without bringing back either end of it.
+func isTyping(first, middle, last string) bool {
+	a, b, c := []rune(first), []rune(middle), []rune(last)
+	for min(len(a), len(b), len(c)) > 0 && a[0] == b[0] && b[0] == c[0] {
+		a, b, c = a[1:], b[1:], c[1:]
+	}
+	for min(len(a), len(b), len(c)) > 0 && a[len(a)-1] == b[len(b)-1] && b[len(b)-1] == c[len(c)-1] {
+		a, b, c = a[:len(a)-1], b[:len(b)-1], c[:len(c)-1]
+	}
+	if len(a) == 0 && strings.HasPrefix(string(c), string(b)) {
+		return true
+	}
+	isWord := strings.Trim(string(slices.Concat(a, b, c)), wordCharacters) == ""
+	return isWord && (len(a) == 0 || len(c) == 0 || a[0] != c[0] && a[len(a)-1] != c[len(c)-1])
+}
+
+const wordCharacters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
+
+// restores reports whether a change from was to now may bring back one of some earlier values, or an item or a member of one.
+func restores(earlier []any, was, now any) bool {
+	if earlier = without(earlier, []any{was}); len(earlier) == 0 || same(was, now) {
+		return false
+	} else if len(without([]any{now}, earlier)) == 0 {
+		return true
+	}
+	switch was := was.(type) {
+	case map[string]any:
+		now, _ := now.(map[string]any)
+		return restoresMember(earlier, was, now)
+	case []any:
+		now, _ := now.([]any)
+		return restoresItem(earlier, was, now)
+	}
+	return false
+}
+
+func restoresMember(earlier []any, was, now map[string]any) bool {
+	members := map[string][]any{}
+	for _, v := range earlier {
+		object, _ := v.(map[string]any)
+		for key, member := range object {
+			members[key] = append(members[key], member)
+		}
+	}
+	keys := map[string]any{}
+	maps.Copy(keys, was)
+	maps.Copy(keys, now)
+	for key := range keys {
+		if len(members[key]) < len(earlier) {
+			members[key] = append(members[key], nil) // one of them lacks it
+		}
+		if restores(members[key], was[key], now[key]) {
+			return true
+		}
+	}
+	return false
+}
+
+func restoresItem(earlier, was, now []any) bool {
+	var gone []any
+	for _, v := range earlier {
+		items, _ := v.([]any)
+		gone = append(gone, items...)
+	}
+	gone, removed, added := without(gone, was), without(was, now), without(now, was)
+	switch {
+	case len(gone) == 0 || len(added) == 0:
+		return false
+	case len(removed) == 0:
+		return len(without(added, gone)) < len(added)
+	}
+	return len(removed) > 1 || len(added) > 1 || restores(gone, removed[0], added[0])
+}
+
+// without returns the items that are not among others.
+func without(items, others []any) []any {
+	encode := func(item any) value.Raw { raw, _ := value.Encode(item); return raw } // it came from a cell
+	known := make(map[value.Raw]bool, len(others))
+	for _, item := range others {
+		known[encode(item)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(items), func(item any) bool { return known[encode(item)] })
+}

@@ -1,0 +1,224 @@
+about: one field through a lens that loses detail
+migrations:
+  - {version: 1, steps: [{create: c, fields: {status: {type: enum, values: [open, working, done, cancelled]}}}]}
+  - {version: 2, steps: [{enum: c.status, values: {open: [open], working: [working], escalated: [working], closed: [done, cancelled]}}]}
+bases: true
+vectors:
+  a change that the later writer could not have seen is still a conflict:
+    - v2 creates: {status: escalated}
+    - ana goes offline
+    - bo v2 writes: {status: working}
+    - ana v1 writes: {status: done}
+    - conflicts: [v1 status over v2 status]
+  a later change that the earlier writer cannot see still wins:
+    - v1 creates: {status: cancelled}
+    - ana goes offline
+    - bo v2 writes: {status: open}
+    - ana v1 writes: {status: done}
+    - conflicts: [v1 status over v2 status]
+    - v1 reads: {status: done}
+  a write that is changed back is still the last:
+    - v1 creates: {status: done}
+    - ana goes offline
+    - bo v2 writes: {status: escalated}
+    - ana v1 writes: {status: open}
+    - ana v1 writes: {status: done}
+    - v1 reads: {status: done}
+---
+about: several fields through a lens that loses detail
+migrations:
+  - {version: 1, steps: [{create: c, fields: {cm: int, code: string}}]}
+  - version: 2
+    steps:
+      - convert: c
+        from: [cm, code]
+        to: {mm: int, tag: string}
+        up: {mm: cm * 10, tag: code.upperAscii()}
+        down: {cm: mm / 10, code: tag}
+bases: true
+vectors:
+  a finer change that is overwritten is a conflict:
+    - v2 creates: {mm: 25, tag: A}
+    - ana goes offline
+    - bo v2 writes: {mm: 20}
+    - ana v1 writes: {cm: 7}
+    - conflicts: [v1 cm over v2 mm]
+    - v2 reads: {mm: 70}
+  a finer change that comes later wins:
+    - v2 creates: {mm: 25, tag: A}
+    - ana goes offline
+    - bo v1 writes: {cm: 7}
+    - ana v2 writes: {mm: 20}
+    - conflicts: [v2 mm over v1 cm]
+    - v2 reads: {mm: 20}
+  a change to the other field is no conflict:
+    - v2 creates: {mm: 25, tag: A}
+    - ana goes offline
+    - bo v2 writes: {tag: B}
+    - ana v1 writes: {cm: 7}
+    - conflicts: []
+    - v2 reads: {mm: 70, tag: B}
+---
+about: a part through a lens that loses detail
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string}}]}
+  - version: 2
+    steps:
+      - {split: c.s, into: [name, state], separator: ","}
+      - {enum: c.state, values: {open: [open], closed: [done, cancelled]}}
+bases: true
+vectors:
+  a later change that the other version cannot see wins, beside one that it can:
+    - v1 creates: {s: "pump,cancelled"}
+    - ana goes offline
+    - bo v2 writes: {state: open}
+    - ana v1 writes: {s: "valve,done"}
+    - conflicts: [v1 s over v2 state]
+    - v1 reads: {s: "valve,done"}
+---
+about: a backlog that takes back a change
+migrations:
+  - version: 1
+    steps: [{create: c, fields: {address: string, photos: {type: array, of: {url: string, caption: string}}}}]
+  - version: 2
+    steps:
+      - {split: c.address, into: [street, city, postcode], separator: ", "}
+      - {extract: c.photos, into: photos, parent: owner, key: url}
+bases: true
+given:
+  - v1 creates: {address: "5 High St, Leeds, LS1", photos: []}
+  - v2 creates photos/a: {owner: r, url: a.jpg, caption: Pump}
+  - ana goes offline
+vectors:
+  the side that won the conflict keeps the part:
+    - bo v2 writes: {city: Hull, postcode: HU1}
+    - ana v1 writes: {address: "5 High St, York, LS1"}
+    - conflicts: [v1 address over v2 city]
+    - ana v1 writes: {address: "5 High St, Leeds, LS1"}
+    - conflicts: []
+    - v1 reads: {address: "5 High St, Leeds, HU1"}
+  also between two parts that stay changed:
+    - bo v2 writes: {city: Hull}
+    - ana v1 writes: {address: "6 High St, York, LS2"}
+    - ana v1 writes: {address: "6 High St, Leeds, LS2"}
+    - v1 reads: {address: "6 High St, Leeds, LS2"}
+  whoever made the same change is told when it is taken back:
+    - bo v2 writes: {city: York}
+    - ana v1 writes: {address: "5 High St, York, LS1"}
+    - conflicts: []
+    - ana v1 writes: {address: "5 High St, Leeds, LS1"}
+    - conflicts: [v1 address over v2 city]
+  a field of an item is changed back:
+    - bo v2 updates photos/a: {caption: Valve}
+    - ana v1 writes: {photos: [{url: a.jpg, caption: Pipe}, {url: b.jpg}]}
+    - conflicts: [v1 photos over v2 items]
+    - ana v1 writes: {photos: [{url: a.jpg, caption: Pump}, {url: b.jpg}]}
+    - v2 reads photos/a: {caption: Pump}
+  typing on keeps one cell:
+    - bo v2 writes: {city: Hull}
+    - ana v1 writes: {address: "5 High St W, Leeds, LS1"}
+    - ana v1 writes: {address: "5 High St West, Leeds, LS1"}
+    - ana v1 writes: {address: "5 High St West End, Leeds, LS1"}
+    - v1 reads: {address: "5 High St West End, Hull, LS1"}
+    - v1 keeps: [v1 address, v2 items, v2 city, v1 address]
+---
+about: a delete after a merge
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
+bases: true
+vectors:
+  it hides the unseen write that the deleter's own had merged with:
+    - v1 creates: {notes: Pump 7.}
+    - bo goes offline
+    - ana v1 writes: {notes: Pump 7. Gas smell.}
+    - bo v1 writes: {notes: "Duplicate? Pump 7."}
+    - bo v1 deletes
+    - conflicts: [v1 delete over v1 notes]
+---
+about: the sides of a partition have rules of their own
+migrations:
+  - {version: 1, steps: [{create: c, fields: {kind: string, value: string, n: int}}]}
+  - version: 2
+    steps:
+      - {partition: c, into: readings, where: 'kind == "reading"'}
+      - {convert: readings.value, to: {bar: number}, up: double(value), down: string(bar)}
+      - {partition: c, into: stock, where: 'kind == "stock"'}
+      - {convert: stock.value, to: {count: {type: int, merge: sum}}, up: int(value), down: string(count)}
+      - {alter: stock.n, merge: sum}
+bases: true
+given:
+  - v2 creates readings/r: {bar: 10, n: 10}
+  - v2 creates stock/s: {count: 10, n: 10}
+  - ana goes offline
+vectors:
+  a reading is not added:
+    - bo v2 updates readings/r: {bar: 12, n: 12}
+    - ana v2 updates readings/r: {bar: 12, n: 12}
+    - v2 reads readings/r: {bar: 12, n: 12}
+  nor is it when old apps write it:
+    - bo v1 updates c/r: {value: "12", n: 12}
+    - ana v1 updates c/r: {value: "12", n: 12}
+    - v2 reads readings/r: {bar: 12, n: 12}
+  stock is added:
+    - bo v2 updates stock/s: {count: 12, n: 12}
+    - ana v2 updates stock/s: {count: 12, n: 12}
+    - v2 reads stock/s: {count: 14, n: 14}
+  and so it is when an old app meets a new one:
+    - bo v2 updates stock/s: {count: 12, n: 12}
+    - ana v1 updates c/s: {value: "12", n: 12}
+    - conflicts: []
+    - v2 reads stock/s: {count: 14, n: 14}
+---
+about: what a withdrawn version wrote still merges
+migrations:
+  - {version: 1, steps: [{create: c, fields: {lead: string, photos: {type: array, of: {url: string}}}}]}
+  - {version: 2, steps: [{extract: c.photos, into: photos, parent: owner, key: url}, {wrap: c.lead, into: crew, merge: set}]}
+bases: true
+given:
+  - v1 creates: {lead: Al, photos: []}
+  - ana goes offline
+  - dee goes offline
+  - cleo v2 creates photos/p: {owner: r, url: cleo.jpg}
+  - roll back: 2
+vectors:
+  with the items of old apps:
+    - ana v1 writes: {photos: [{url: ana.jpg}]}
+    - conflicts: []
+    - dee v1 writes: {photos: [{url: dee.jpg}]}
+    - conflicts: []
+    - v1 reads: {photos: [{url: cleo.jpg}, {url: ana.jpg}, {url: dee.jpg}]}
+  and with those of a second try:
+    - publish: {version: 3, parent: 1, steps: [{rename: c.photos, to: pictures}]}
+    - ana v3 writes: {pictures: [{url: ana.jpg}]}
+    - conflicts: []
+    - v3 reads: {pictures: [{url: cleo.jpg}, {url: ana.jpg}]}
+---
+about: what it would mean to keep each side
+migrations:
+  - version: 1
+    steps: [{create: c, fields: {address: string, photos: {type: array, of: {url: string, caption: string}}}}]
+  - version: 2
+    steps:
+      - {split: c.address, into: [street, city, postcode], separator: ", "}
+      - {extract: c.photos, into: photos, parent: owner, key: url}
+bases: true
+given:
+  - v1 creates: {address: "12 Elm, Dover, 19901", photos: []}
+  - v2 creates photos/a: {owner: r, url: a.jpg}
+  - ana goes offline
+vectors:
+  a part that merged stays, whichever side is kept:
+    - bo v2 writes: {street: 13 Elm, postcode: "19904"}
+    - ana v1 writes: {address: "14 Elm, Dover, 19901"}
+    - v1 compares: [{lost: {address: "13 Elm, Dover, 19904"}, won: {address: "14 Elm, Dover, 19904"}}]
+  so do both sides' other changes:
+    - bo v1 writes: {address: "13 Elm, Dover, 19904"}
+    - ana v1 writes: {address: "14 Elm, Ely, 19901"}
+    - v1 compares: [{lost: {address: "13 Elm, Ely, 19904"}, won: {address: "14 Elm, Ely, 19904"}}]
+  and both sides' other items:
+    - bo v2 updates photos/a: {caption: Joint}
+    - bo v2 creates photos/b: {owner: r, url: b.jpg}
+    - ana v1 writes: {photos: [{url: a.jpg, caption: Flange}, {url: c.jpg}]}
+    - v1 compares:
+        - lost: {photos: [{url: a.jpg, caption: Joint}, {url: b.jpg}, {url: c.jpg}]}
+          won: {photos: [{url: a.jpg, caption: Flange}, {url: b.jpg}, {url: c.jpg}]}
