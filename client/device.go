@@ -187,6 +187,11 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		c.unsaved[stagedKey(s.name, s.replica.Download.Steps-1)] = wire.AppendFrame(nil, step)
 		c.keepConflicts(s.name, step.Conflicts)
 		if step.Resume != "" {
+			// A long list of erasures takes several steps. No version has written it.
+			first, _, _ := wire.NextFrame(step.Log)
+			if change, ok := first.(*wire.Change); ok && change.Version == 0 {
+				return c.erase(s, change)
+			}
 			return nil
 		}
 		known := s.replica.Cursor

@@ -221,7 +221,7 @@ func (s *Session) forgetPushes() {
 }
 
 // NewLaunch returns a random launch number.
-func NewLaunch() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt) }
+func NewLaunch() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt-1) }
 
 // RejectionOf returns the rejection that covers an edit of a decided run, or nil if it was applied.
 func RejectionOf(seq uint64, outcome *wire.Outcome) *wire.Rejection {

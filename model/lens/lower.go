@@ -187,7 +187,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	switch {
 	case !creates && n.Op != Update.String() && n.Op != Delete.String():
 		return nil, errors.New("op must be create, update or delete: an item that was deleted is created again")
-	case creates && (parent == "" || !isID(n.ID) || isDerived(n.ID)):
+	case creates && (parent == "" || !IsID(n.ID) || isDerived(n.ID)):
 		return nil, fmt.Errorf("it needs %s, and an id that does not start with %s", sh.Source.Parent, derivedMark)
 	case !creates && !exists:
 		return nil, missing(c, n.ID)

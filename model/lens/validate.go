@@ -60,7 +60,7 @@ func (sh *shape) checkOp(op *Op, erased []schema.Slot) string {
 		return "there is no such op"
 	case sh.Part != nil && op.Kind != Update:
 		return "it is part of the records of " + sh.whole.Name + ", so it can only be updated"
-	case !isID(op.ID):
+	case !IsID(op.ID):
 		return fmt.Sprintf("an id must be text of 1 to %d bytes", MaxIDBytes)
 	case op.Kind >= Delete && len(op.Sets) > 0:
 		return "only create and update can set fields"
@@ -102,7 +102,7 @@ func (sh *shape) checkValue(f *field, v value.Raw) string {
 		return ""
 	case !f.def.Type.Holds(v):
 		return fmt.Sprintf("must be %s, not %s", describeType(&f.def.Type), quote(v.Decode()))
-	case sh.Link != nil && f.id == sh.Link.Slot && !isID(v.Text()):
+	case sh.Link != nil && f.id == sh.Link.Slot && !IsID(v.Text()):
 		return "must be the id of a record of " + sh.parent.Name
 	case (sh.isListOrder(f.id) || f.id == sh.Position) && !isPosition(v.Text()):
 		return "must be printable ASCII, and not empty"
@@ -120,7 +120,8 @@ func (op *Op) find(slot schema.Slot) (value.Raw, bool) {
 	return value.Null, false
 }
 
-func isID(id string) bool { return id != "" && len(id) <= MaxIDBytes && utf8.ValidString(id) }
+// IsID reports whether a record may have an id.
+func IsID(id string) bool { return id != "" && len(id) <= MaxIDBytes && utf8.ValidString(id) }
 
 // isPosition admits only text that sorts the same as UTF-8 and as UTF-16.
 func isPosition(key string) bool {

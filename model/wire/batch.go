@@ -45,7 +45,7 @@ func (e Edits) Pack() Edits {
 		return e
 	}
 	if len(rows) >= minColumnBytes {
-		if data, ends, ok := toColumns(e); ok {
+		if data, ends, ok := toColumns(e); ok && len(data) <= MaxDeviceMessageBytes { // they can be longer than the rows
 			if packed := packSections(data, ends); len(packed.Data) < len(rows) {
 				return Edits{Count: e.Count, packed: packed, columns: true}
 			}

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -86,6 +87,17 @@ func TestEditsInNeedlesslyManyBlocksAreRefused(t *testing.T) {
 		e.Read(&r)
 		if _, err := e.Vet(); e.Check() != nil || (err != nil) != refused {
 			t.Errorf("in blocks of %d bytes: %v, %v", blockBytes, e.Check(), err)
+		}
+	}
+}
+
+// Columns have a directory, so they can pass a limit that the rows are within.
+func TestEditsOfAnySizeCanBeUnpackedOnceTheyArePacked(t *testing.T) {
+	for short := range 64 {
+		text, _ := value.Encode(strings.Repeat("x", wire.MaxDeviceMessageBytes-short))
+		e := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: "a", Sets: []lens.Set{{Slot: 2, Value: text}}}}}
+		if err := wire.MakeEdits(string(e.Append(nil))).Pack().Check(); err != nil {
+			t.Fatalf("with a value of %d bytes: %v", len(text), err)
 		}
 	}
 }

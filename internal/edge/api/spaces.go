@@ -80,7 +80,7 @@ func (s *Server) submitAgain(c *call, space string, again *reads.Again, restore 
 	}
 	catalog := t.Catalog()
 	run := wire.Run{
-		Space: space, Launch: 1 + rand.Uint64N(value.MaxSafeInt), Seq: 1, Version: again.Version,
+		Space: space, Launch: 1 + rand.Uint64N(value.MaxSafeInt-1), Seq: 1, Version: again.Version,
 		Fingerprint: catalog.Version(again.Version).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil))),
 	}
 	outcomes, err := s.Shards.Submit(ctx, routing.Submission{

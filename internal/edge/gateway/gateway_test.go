@@ -103,6 +103,7 @@ func TestAMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 		"a bad space":               frame(&wire.Follow{Space: "north"}),
 		"a Sync of 0":               frame(&wire.Sync{}),
 		"an empty push":             frame(&wire.Push{}),
+		"the launch of held edits":  push(func(r *wire.Run) { r.Launch = 1<<53 - 1 }),
 		"launch 0":                  push(func(r *wire.Run) { r.Launch = 0 }),
 		"number 0":                  push(func(r *wire.Run) { r.Seq = 0 }),
 		"a wrong count":             push(func(r *wire.Run) { r.Edits.Count++ }),

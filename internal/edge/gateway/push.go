@@ -104,8 +104,8 @@ func (c *conn) rewind(skip bool) {
 
 func checkRun(run *wire.Run) error {
 	switch {
-	case run.Launch == 0:
-		return errors.New("a launch is never 0")
+	case run.Launch == 0 || run.Launch == space.RetryLaunch:
+		return errors.New("a launch is from 1 to 2^53 - 2")
 	case run.Edits.Count == 0:
 		return errors.New("a run has at least one edit")
 	case run.Edits.PackedSize() > run.Edits.Size():

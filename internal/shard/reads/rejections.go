@@ -157,7 +157,9 @@ var Reapplication = define("reapplication", func(s *scene) (Again, *model.Proble
 	}
 	room := s.budget()
 	again := Again{Rejection: s.describeKept(kept, &room)}
-	if kept.Code == lens.Invalid || kept.Code == lens.TooLarge {
+	// The code does not say that the edit is valid: one that names an erased record is rejected for that first.
+	var edit wire.Edit
+	if kept.Code == lens.Invalid || kept.Code == lens.TooLarge || edit.Decode(kept.Body) != nil || s.t.Validate(kept.Version, edit.Ops) != nil {
 		return again, nil
 	}
 	if again.Body = []byte(kept.Body); kept.Code != lens.Forgotten {

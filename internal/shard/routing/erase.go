@@ -18,6 +18,8 @@ const (
 	erasurePoll = time.Second
 	// erasureTimeout is how long it tries one before it gives the others a turn.
 	erasureTimeout = 5 * time.Minute
+	// It gives them a turn sooner if it has announced so many rounds of files, since late edits can keep adding to those.
+	erasureRounds = 16
 	// erasureRest is the pause before a plan is read again, when it must wait for a move or for a replica.
 	erasureRest = 50 * time.Millisecond
 )
@@ -52,6 +54,7 @@ func (c *Client) planErasure(ctx context.Context, q space.ErasureQuestion) (spac
 // erase takes one space through the steps of an erasure, from whichever it has reached.
 func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 	followed := map[string]uint64{} // by space, the record's last departure that has been followed
+	rounds := 0
 	for mine, erasedElsewhere := !slices.Contains(e.waiting, q.Space), uint64(0); ; {
 		plan, err := e.plan(ctx, q)
 		if err != nil {
@@ -77,10 +80,12 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			erasedElsewhere = open.Position
 			continue
 		case plan.Busy:
-		case open.IsEmpty():
+		case open.IsEmpty() && (plan.Waiting.IsEmpty() || q.Resume && rounds >= erasureRounds):
 			return nil
 		case open.Position == 0:
-			command = open.Announce(q.Space, now())
+			command, rounds = plan.Announce(q.Space, now()), rounds+1
+		case plan.Waiting.Others:
+			command = open.Close(q.Space)
 		default:
 			_, err := e.proposeAbout(ctx, q.Space, open.Close(q.Space))
 			return err

@@ -313,6 +313,7 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 				work.mergeSlack += t.MergeSlack(&edit.Ops[index], index)
 			}
 		} else {
+			work.ops += min(strings.Count(draft.JSON, "{"), proposalOps) // a shard may have to search each for erased values
 			j.Reason = strings.ToValidUTF8(j.Reason[:min(len(j.Reason), maxReasonBytes)], "")
 			out.Refused, out.Drafts = append(out.Refused, j), append(out.Drafts, draft)
 		}

@@ -21,7 +21,7 @@ type mark struct {
 	ticket uint64
 }
 
-// movedMarkBytes is what a mark counts for in the size of a move.
+// movedMarkBytes is what a mark counts for in the size of a move, besides the id that it travels with.
 const movedMarkBytes = 64
 
 func (k *mark) append(b []byte) []byte {
@@ -42,10 +42,12 @@ func (s spaceKeys) markKey(k mark) key { return s.marksKey(k.record).number(k.wh
 
 func (s *state) addMark(k mark) { s.machine.remember(s.markKey(k), wire.AppendBool(nil, true)) }
 
-// marks returns those of a record.
+// marks returns those of a record, but stops once they are more than any move could carry.
 func (v *View) marks(record wire.Key) (all []mark) {
 	for k := range v.reader.scan(v.marksKey(record), nil) {
-		all = append(all, mark{record, k[:len(k)-8].lastNumber(), k.lastNumber()})
+		if all = append(all, mark{record, k[:len(k)-8].lastNumber(), k.lastNumber()}); len(all)*movedMarkBytes > maxMoveBytes {
+			break
+		}
 	}
 	return all
 }

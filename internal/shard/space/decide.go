@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -78,6 +79,8 @@ type decision struct {
 	neverCreated map[wire.Key]lens.Op // records whose creates a delete has turned away, and which delete
 	followed     map[uint64]*progress // of the device's other launches
 
+	guests map[wire.Key]uint64 // the records that the edit just decoded would make guests, each with its move
+
 	bodies  wire.Edits // the run's, unpacked
 	summary summary    // of those that have been decided
 	again   *Kept      // the edit that the run applies again, if it does
@@ -116,6 +119,9 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 		d.run.Seq = d.progress.decided + 1
 	}
 	next, end := d.progress.decided+1, d.run.Seq+uint64(d.run.Edits.Count)
+	if end > value.MaxSafeInt { // no such number could be read back
+		return Spent, nil
+	}
 
 	isRepeat, isNewHTTPWriter := d.run.Seq < next, d.writer.Launch == 0 && d.progress.through == 0
 	if isRepeat || isNewHTTPWriter {
@@ -230,6 +236,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		var reason string
 		var repeated bool
 		draft := Draft{Body: body}
+		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
+		d.edit.Ops, d.guests = d.edit.Ops[:0], nil
 		d.forwarding.nextEdit()
 		known := refused.Seek(seq)
 		if i := len(d.run.Refused) - len(refused); known != nil && i < len(d.run.Drafts) {
@@ -243,6 +251,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code = lens.RecordErased
 		case known != nil:
 			code, reason = known.Code, known.Reason
+		case len(body) > maxForwardedBytes:
+			code, reason = lens.TooLarge, overgrownReason
 		case d.edit.Decode(body) != nil:
 			code, reason = lens.Invalid, "the edit is malformed"
 		case !d.isRetry() && gone.mayHaveHad(&d.edit):
@@ -289,6 +299,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		} else {
 			d.space.note(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
+			d.admitGuests(kept)
 			if d.ruling.accept(); altered {
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))
 			}

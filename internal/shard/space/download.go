@@ -3,6 +3,7 @@ package space
 import (
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -40,6 +41,9 @@ type download struct {
 	sent   uint64   // bytes of pages and of the log
 	erased uint64   // the device may hold values that erasures after this position have erased
 
+	// The device has been told of the erasures before the one at position told, and of so many of its ops.
+	told, toldOps uint64
+
 	// Of the page that follows after, the device has offset bytes, if it still has this checksum.
 	offset, checksum uint64
 
@@ -58,7 +62,10 @@ func (d *download) token(scope string) string {
 	for _, n := range d.numbers() {
 		b = wire.AppendUint(b, *n)
 	}
-	return wire.Freeze(d.conflicts.record.Append(d.after.Append(b)))
+	if b = d.conflicts.record.Append(d.after.Append(b)); d.told != 0 {
+		b = wire.AppendUint(wire.AppendUint(b, d.told), d.toldOps)
+	}
+	return wire.Freeze(b)
 }
 
 func (d *download) parse(scope, token string) bool {
@@ -67,7 +74,9 @@ func (d *download) parse(scope, token string) bool {
 	for _, n := range d.numbers() {
 		*n = r.Uint()
 	}
-	d.after, d.conflicts.record = wire.ReadKey(&r), wire.ReadKey(&r)
+	if d.after, d.conflicts.record = wire.ReadKey(&r), wire.ReadKey(&r); r.More() {
+		d.told, d.toldOps = r.Uint(), r.Uint()
+	}
 	return ok && r.Done() == nil && d.after.Compare(wire.LastKey) <= 0
 }
 
@@ -110,8 +119,7 @@ func (v *View) sendDownload(pull *Pull, whole bool, answer *Pulled) (frames []by
 		} else if s.exact < s.goal {
 			s.sendLog()
 		}
-		if s.after == wire.LastKey && s.exact >= max(s.goal, v.floor) {
-			s.finish()
+		if s.after == wire.LastKey && s.exact >= max(s.goal, v.floor) && s.finish() {
 			answer.Cursor = s.exact
 			return s.frames
 		}
@@ -152,7 +160,7 @@ func (s *sender) goRoundAgain() {
 	if s.sent > maxDownloadCopies*max(s.pageBytes, pullBytes) {
 		s.begin(true)
 	} else {
-		s.since, s.after, s.exact = s.exact, wire.Key{}, s.folded
+		s.since, s.after, s.exact, s.told, s.toldOps = s.exact, wire.Key{}, s.folded, 0, 0
 	}
 }
 
@@ -269,21 +277,47 @@ func (s *sender) isOwn(frame []byte) bool {
 	return err == nil && change.Author == s.pull.Author
 }
 
-func (s *sender) finish() {
+// sendErasures tells the device what has been erased, since pages do not say. It returns what is left for the last
+// step to tell, unless it has run out of room first.
+func (s *sender) sendErasures() (log string, done bool) {
+	var ops []lens.Op
+	frame := func() string { // the device applies no edit at or before the cursor to records
+		edits := wire.MakeEdits(wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)))
+		return wire.Freeze(wire.AppendFrame(nil, &wire.Change{Space: s.name, Position: s.exact, Edits: edits}))
+	}
+	for e := range s.eachErasure(max(s.erased+1, s.told)-1, s.exact) {
+		for i, op := range e.ops() {
+			if e.Position == s.told && uint64(i) < s.toldOps {
+				continue
+			} else if len(ops) == announcedOps {
+				s.told, s.toldOps = e.Position, uint64(i)
+				if s.send(&wire.Snapshot{Log: frame(), Cursor: s.exact}); s.room <= 0 {
+					return "", false
+				}
+				ops = ops[:0]
+			}
+			ops = append(ops, op)
+		}
+	}
+	if s.told != 0 { // a device takes fields out of its records only once it has them all
+		ops = append(ops, (&Erasure{Slots: s.reader.translator.Catalog().Erased()}).ops()...)
+	}
+	if len(ops) == 0 {
+		return "", true
+	}
+	return frame(), true
+}
+
+// finish sends the last steps, and reports whether there was room for them.
+func (s *sender) finish() (done bool) {
 	last := wire.Snapshot{Cursor: s.exact}
+	if last.Log, done = s.sendErasures(); !done {
+		return false
+	}
 	if s.exact == 0 {
 		last.Time = wire.BeforeFirstChange
 	} else if s.pull.Lone {
 		last.Time = s.TimeAt(s.exact)
-	}
-	// Pages do not say what has been erased, so the device is told. It applies no edit at or before the cursor to records.
-	var erased wire.Edit
-	for _, e := range s.erasuresIn(s.erased, s.exact) {
-		erased.Ops = append(erased.Ops, e.ops()...)
-	}
-	if len(erased.Ops) > 0 {
-		edits := wire.MakeEdits(wire.Freeze(erased.Append(nil)))
-		last.Log = wire.Freeze(wire.AppendFrame(nil, &wire.Change{Space: s.name, Position: s.exact, Edits: edits}))
 	}
 	ahead := map[uint64]bool{} // the device's launches that have edits after the download
 	for w, progress := range s.writers(s.pull.Author) {
@@ -306,4 +340,5 @@ func (s *sender) finish() {
 		}
 	}
 	s.add(&last)
+	return true
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -31,10 +31,12 @@ const (
 
 // The first byte after the space in a key of kindErasure: what follows it, and what the value is.
 const (
-	erasureDone    = 'e' // position -> the Erasure that was announced there
-	erasureOpen    = 'o' // table, id -> an Erasure that is under way
-	erasureSummary = 's' // -> erasures
-	erasureID      = 't' // table, id -> 1: the record is erased
+	erasureDone     = 'e' // position -> the Erasure that was announced there
+	erasureFile     = 'f' // root, hash -> nothing: see erase_files.go
+	erasureLateFile = 'l' // hash -> nothing
+	erasureOpen     = 'o' // table, id -> an Erasure that is under way
+	erasureSummary  = 's' // -> erasures
+	erasureID       = 't' // table, id -> 1: the record is erased
 )
 
 func (s spaceKeys) erasureKey(what byte) key { return append(s.key(kindErasure), what) }
@@ -63,7 +65,7 @@ type Erasure struct {
 	Position uint64 // at which it was announced, or 0 if it has grown since
 	Records  []ErasedRecord
 	Slots    []schema.Slot
-	Files    []string // hashes
+	Files    []string // hashes; an erasure that is under way has only those of this round
 }
 
 // An ErasedRecord names a record, and the position through which its values are erased. That covers the whole log,
@@ -92,6 +94,9 @@ func (e *Erasure) read(r *wire.Reader) {
 	e.Files = wire.ReadList(r, func(hash *string, r *wire.Reader) { *hash = r.Text() })
 }
 
+// announcedOps is the most ops that announce an erasure in one edit, or in one step of a download.
+const announcedOps = 2 * lens.MaxOps
+
 // ops returns the ops that announce it.
 func (e *Erasure) ops() (ops []lens.Op) {
 	for _, record := range e.Records {
@@ -109,16 +114,23 @@ func (e *Erasure) ops() (ops []lens.Op) {
 }
 
 // erasuresIn returns those that were announced after one position and through another.
-func (v *View) erasuresIn(after, through uint64) (found []Erasure) {
+func (v *View) erasuresIn(after, through uint64) []Erasure {
+	return slices.Collect(v.eachErasure(after, through))
+}
+
+func (v *View) eachErasure(after, through uint64) iter.Seq[Erasure] {
 	prefix := v.erasureKey(erasureDone)
-	for k, stored := range v.reader.scan(prefix, prefix.clone().number(after+1)) {
-		if k.lastNumber() > through {
-			break
+	return func(yield func(Erasure) bool) {
+		for k, stored := range v.reader.scan(prefix, prefix.clone().number(after+1)) {
+			if k.lastNumber() > through {
+				return
+			}
+			var e Erasure
+			if v.reader.fail(decode(string(stored), e.read)); !yield(e) {
+				return
+			}
 		}
-		found = append(found, Erasure{})
-		v.reader.fail(decode(string(stored), found[len(found)-1].read))
 	}
-	return found
 }
 
 // IsErased reports whether a record has been erased.
@@ -152,8 +164,8 @@ func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
 }
 
 // Announce encodes the second command.
-func (e *Erasure) Announce(space string, unixMilli uint64) []byte {
-	return (&Erasure{Root: e.Root, Time: unixMilli}).command(erasureAnnounce, space)
+func (p *ErasurePlan) Announce(space string, unixMilli uint64) []byte {
+	return p.Waiting.append((&Erasure{Root: p.Open.Root, Time: unixMilli}).command(erasureAnnounce, space))
 }
 
 // Close encodes the third command. It does nothing if the erasure has grown since it was read.
@@ -166,14 +178,18 @@ func (e *Erasure) command(step byte, space string) []byte {
 }
 
 func (m *machine) erase(r *wire.Reader) (result Result, err error) {
-	var given, open Erasure
+	var given Erasure
 	step, name := r.Uint(), r.Text()
 	given.read(r)
 	absent := step == erasureAdd && r.Bool()
+	var files WaitingFiles
+	if step == erasureAnnounce && r.More() {
+		files.read(r)
+	}
 	if refusal := m.unavailable(name); r.Done() != nil || refusal != NotRefused {
 		return Result{Refusal: refusal}, r.Done()
 	}
-	k := spaceKeys{m.shard, name}.erasureKey(erasureOpen).record(given.Root)
+	open, k := Erasure{Root: given.Root, Time: given.Time}, spaceKeys{m.shard, name}.erasureKey(erasureOpen).record(given.Root)
 	if err := errors.Join(m.recall(k, open.read), m.commit()); err != nil {
 		return result, err
 	}
@@ -184,9 +200,11 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	switch {
 	case step == erasureAdd:
 		result.Refusal = s.addToErasure(&given, absent)
-	case step == erasureAnnounce && !open.IsEmpty() && open.Position == 0:
-		err = s.announce(&open, given.Time)
-		m.remember(k, open.append(nil))
+	case step == erasureAnnounce && open.Position == 0:
+		if err = s.takeFiles(&open, &files); err == nil && !open.IsEmpty() {
+			err = s.announce(&open, given.Time)
+			m.remember(k, open.append(nil))
+		}
 	case step == erasureClose && open.Position != 0 && open.Position == given.Position:
 		m.forget(k)
 	}
@@ -235,7 +253,10 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 func (s *state) extendErasure(more *Erasure) {
 	open, k := Erasure{Root: more.Root, Subject: more.Subject, Time: more.Time}, s.erasureKey(erasureOpen).record(more.Root)
 	s.err = cmp.Or(s.err, s.machine.recall(k, open.read))
-	open.Records, open.Slots, open.Files = union(open.Records, more.Records), union(open.Slots, more.Slots), union(open.Files, more.Files)
+	open.Records, open.Slots = union(open.Records, more.Records), union(open.Slots, more.Slots)
+	for _, hash := range more.Files {
+		s.machine.set(s.waitingKey(more.Root).rest(hash), nil)
+	}
 	if open.Position = 0; !open.IsEmpty() {
 		s.machine.remember(k, open.append(nil))
 	}
@@ -261,7 +282,11 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 
 func (s *state) announce(e *Erasure, now uint64) error {
 	m := s.machine
-	s.logOwn(now, e.ops())
+	ops := e.ops()
+	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
+		s.logOwn(now, ops[:announcedOps])
+	}
+	s.logOwn(now, ops)
 	e.Position = s.head
 	m.set(s.erasureKey(erasureDone).number(s.head), e.append(nil))
 
@@ -353,7 +378,9 @@ func (d *decision) dropErasedFields() {
 		d.bodies, _ = d.bodies.Unpack() // they have just been packed
 	}
 	for i := range d.run.Drafts {
-		if x.draft(&d.run.Drafts[i], d.run.Version, 0) && i < len(d.run.Refused) {
+		if d.run.Drafts[i].isUnwieldy() {
+			d.run.Drafts[i] = Draft{}
+		} else if x.draft(&d.run.Drafts[i], d.run.Version, 0) && i < len(d.run.Refused) {
 			d.run.Refused[i].Reason, found = erasedReason, true
 		}
 	}
@@ -363,11 +390,23 @@ func (d *decision) dropErasedFields() {
 	}
 }
 
+// maxDraftLookups bounds the ids that one edit can make a replica look for among the erased. No valid edit comes near it.
+const maxDraftLookups = 8 * lens.MaxOps
+
 // dropErasedRecords takes the ops on erased records out of an edit, and returns the reason to reject it if there were
 // any. A new record under an erased one is erased too, so that the edits which follow it leave nothing either.
 func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
+	if draft.isUnwieldy() {
+		*draft = Draft{}
+		return ""
+	}
 	s, x := d.space, newRedaction(d.catalog())
+	x.links = d.links.Load()
+	lookups := 0
 	x.covers = func(record wire.Key, _ uint64) bool {
+		if lookups++; lookups > maxDraftLookups {
+			return false
+		}
 		erased := s.isErased(record)
 		if erased && reason == "" {
 			reason = fmt.Sprintf("record %.60q has been erased", record.ID)
@@ -380,7 +419,7 @@ func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
 	}
 	for i := range edit.Ops {
 		op := &edit.Ops[i]
-		if op.Kind != lens.Create || !slices.ContainsFunc(d.links.Load().parentsIn(op), s.isErased) {
+		if op.Kind != lens.Create || !lens.IsID(op.ID) || !slices.ContainsFunc(d.links.Load().parentsIn(op), s.isErased) {
 			continue
 		}
 		if !s.has(recordOf(op)) {
@@ -392,14 +431,10 @@ func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
 		d.repack = true
 		d.eraseFiles(x)
 	}
-	return reason
-}
-
-// eraseFiles has the files erased that a late edit named, since its device will upload them.
-func (d *decision) eraseFiles(x *redaction) {
-	if len(x.files) > 0 {
-		d.space.extendErasure(&Erasure{Time: d.time, Files: slices.Sorted(maps.Keys(x.files))})
+	if lookups > maxDraftLookups { // the search was cut short
+		*draft = Draft{}
 	}
+	return reason
 }
 
 // checkErasure reads the value of an item of kindErasure, and reports whether the rest of its key is sound.
@@ -409,6 +444,12 @@ func checkErasure(rest string, r *wire.Reader) bool {
 	case string(erasureDone):
 		new(Erasure).read(r)
 		return size == number
+	case string(erasureFile):
+		key := wire.NewReader(rest[1:])
+		wire.ReadKey(&key)
+		return schema.IsHash(key.Rest())
+	case string(erasureLateFile):
+		return schema.IsHash(rest[1:])
 	case string(erasureOpen):
 		new(Erasure).read(r)
 		return size >= slot

@@ -1,7 +1,6 @@
 package space
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -27,12 +26,13 @@ type ErasureQuestion struct {
 
 // An ErasurePlan is the answer to an [ErasureQuestion].
 type ErasurePlan struct {
-	Head   uint64
-	Open   Erasure   // what is under way
-	More   Erasure   // what has yet to be added to that
-	Moved  Departure // where the root has gone, if it is to be erased there first
-	Absent bool      // the space does not have the root
-	Known  bool      // it has it, has erased it, or has some trace of it
+	Head    uint64
+	Open    Erasure      // what is under way
+	More    Erasure      // what has yet to be added to that
+	Waiting WaitingFiles // what its announcement is to take
+	Moved   Departure    // where the root has gone, if it is to be erased there first
+	Absent  bool         // the space does not have the root
+	Known   bool         // it has it, has erased it, or has some trace of it
 	// Busy says that some of the values are on their way to another space, or that this replica has yet to redact its log.
 	Busy    bool
 	Sources []string // the spaces from which any record has come here
@@ -45,7 +45,9 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		return p, ErrQuarantined
 	}
 	p.Head, p.More.Root, p.Absent = v.head, q.Root, v.Record(q.Root.Table, q.Root.ID) == nil
+	p.Open.Root = q.Root
 	r.decode(v.erasureKey(erasureOpen).record(q.Root), p.Open.read)
+	p.Waiting = v.waitingFiles(&p.Open)
 	p.Known = !p.Absent || v.IsErased(q.Root)
 	all := Erasure{Records: slices.Clone(p.Open.Records), Slots: p.Open.Slots}
 	var summary moves
@@ -84,7 +86,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	})
 	p.More.Records, p.More.Slots = without(all.Records, p.Open.Records), without(all.Slots, p.Open.Slots)
 	p.More.Records = p.More.Records[:min(len(p.More.Records), lens.MaxOps)]
-	p.More.Files = without(slices.Sorted(maps.Keys(x.files)), p.Open.Files)
+	p.More.Files = v.unheardOf(x, &p.Open)
 	return p, nil
 }}
 
@@ -162,7 +164,7 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 		known[record.Key] = max(known[record.Key], record.Through)
 	}
 	add := func(child wire.Key, through uint64) {
-		if known[child] < through && !v.IsErased(child) {
+		if known[child] < through && lens.IsID(child.ID) && !v.IsErased(child) { // see [redaction.orphans]
 			known[child], records = through, append(records, ErasedRecord{child, through})
 		}
 	}
@@ -263,9 +265,12 @@ func (s *Store) OpenErasures(shard uint32) (open []OpenErasure, err error) {
 				break
 			}
 			if from = nil; space.name != "" {
-				under := space.erasureKey(erasureOpen)
+				under, roots := space.erasureKey(erasureOpen), r.rootsOfWaitingFiles(space)
 				for k := range r.scan(under, nil) {
-					open = append(open, OpenErasure{space.name, k.recordKey(len(under))})
+					roots = union(roots, []wire.Key{k.recordKey(len(under))})
+				}
+				for _, root := range roots {
+					open = append(open, OpenErasure{space.name, root})
 				}
 				from = space.key(kindErasure).end()
 			}

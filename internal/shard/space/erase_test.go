@@ -19,7 +19,7 @@ func (r *rig) erase(root wire.Key) {
 		query := must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))
 		plan := must.Get(PlanErasure.Answer(must.Get(r.Query(query))))
 		if plan.More.IsEmpty() {
-			r.execute(plan.Open.Announce(crew, 1))
+			r.execute(plan.Announce(crew, 1))
 			return
 		}
 		r.execute(plan.Add(crew, "ops", 1))

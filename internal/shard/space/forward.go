@@ -30,6 +30,15 @@ import (
 // from the first, so a delivery must be short enough to finish.
 const maxParcels = 16
 
+// An edit grows on its way, since each move can lengthen the positions that it gives (see [lens.Translator.Reorder]).
+// So that every command about a delivery fits in a proposal, a delivery takes no further edit once it has maxParcelBytes,
+// a way ends once its edits have maxForwardedBytes, and a single edit that has outgrown that is rejected and kept.
+const (
+	maxParcelBytes    = wire.MaxEditBytes
+	maxForwardedBytes = 2 * wire.MaxEditBytes
+	overgrownReason   = "the edit has grown too large, by following its records through so many moves"
+)
+
 // maxAddresses is how many of a record's departures from one space are remembered. An edit from before those
 // follows the oldest, and is taken to have seen none of the record's cells.
 const maxAddresses = 64
@@ -231,6 +240,7 @@ type forwarding struct {
 	known   uint64   // when the space met the run's subject
 	parcels []parcel // in the order of their edits
 	parts   numbers  // each forwarded edit's number, once for each space that decides a part of it, this one included
+	bytes   int      // of the parcels' bodies
 	// departures are those that have been looked up, by position.
 	departures map[uint64]*departure
 
@@ -276,7 +286,7 @@ func (d *decision) divert() Refusal {
 		return NotRefused
 	}
 	f, stay := d.beginForwarding(), d.edit.Ops[:0]
-	if len(f.parcels) >= maxParcels {
+	if len(f.parcels) >= maxParcels || f.bytes >= maxParcelBytes {
 		return Forwarding
 	}
 	var created map[wire.Key]uint64
@@ -447,7 +457,7 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 			seen = went.Position(d.edit.Seen)
 		}
 		body := (&wire.Edit{Seen: seen, Time: d.edit.Time, Ops: parts[route]}).Append(nil)
-		p.bodies, f.parts = append(p.bodies, wire.Freeze(body)), append(f.parts, seq)
+		p.bodies, f.parts, f.bytes = append(p.bodies, wire.Freeze(body)), append(f.parts, seq), f.bytes+len(body)
 	}
 	if len(applied) > 0 {
 		f.parts = append(f.parts, seq)

@@ -48,10 +48,28 @@ func (d *decision) trespass() (reason string) {
 		if !mayTouch {
 			return trespassOn(record)
 		} else if op.Kind == lens.Create {
-			d.space.addGuest(d.of.Came.from, record, cmp.Or(move, d.of.Came.began))
+			if d.guests == nil {
+				d.guests = map[wire.Key]uint64{}
+			}
+			d.guests[record] = max(d.guests[record], cmp.Or(move, d.of.Came.began))
 		}
 	}
 	return ""
+}
+
+// admitGuests stores the guests that the edit just applied has created, here or further on its way. An edit that is
+// rejected, or an op that is dropped, claims no id.
+func (d *decision) admitGuests(applied []lens.Op) {
+	if d.guests == nil {
+		return
+	} else if d.forwarding.diverted() {
+		applied = slices.Concat(applied, d.forwarding.away)
+	}
+	for i := range applied {
+		if record := recordOf(&applied[i]); applied[i].Kind == lens.Create && d.guests[record] != 0 {
+			d.space.addGuest(d.of.Came.from, record, d.guests[record])
+		}
+	}
 }
 
 func trespassOn(record wire.Key) string {
@@ -64,7 +82,7 @@ func (d *decision) moveOf(record wire.Key) (move uint64) {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
 		s.err = cmp.Or(s.err, d.recall(s.guestKey(found[i]).rest(d.of.Came.from), func(r *wire.Reader) { move = r.Uint() }))
-		if move > d.of.Came.known {
+		if move = max(move, d.guests[found[i]]); move > d.of.Came.known {
 			return move
 		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue

@@ -15,7 +15,7 @@ import (
 // the same device. If the rules then allow it, it is applied, and takes a place in the log. If they refuse it, it is
 // kept as any rejected edit is. If they still cannot judge it, it stays held. Those two outcomes log nothing.
 
-// RetryLaunch is the launch under which a device's held edits are applied.
+// RetryLaunch is the launch under which a device's held edits are applied. No device may push under it.
 const RetryLaunch = value.MaxSafeInt
 
 // One answer of [ReadHeld] has at most so many edits, about so many bytes of them, and passes over so many rows.
@@ -186,7 +186,7 @@ var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q Hel
 func (v *View) asRetried(kept *Kept) []byte {
 	var edit wire.Edit
 	if edit.Decode(kept.Body) != nil {
-		v.reader.fail(corrupt(wire.ErrMalformed))
+		return []byte(kept.Body) // it will be rejected, and so no longer held
 	}
 	edit.Time = cmp.Or(edit.Time, kept.Time)
 	for i := range edit.Ops {

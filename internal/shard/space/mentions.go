@@ -79,15 +79,22 @@ func mentionsIn(ops []lens.Op, position uint64, f func(mention)) {
 
 func (s *state) keepMention(m mention) { s.machine.set(s.mentionKey(m), nil) }
 
-// keepTraces stores the mentions and lineages of a rejected edit whose content the space is dropping.
+// keepTraces stores the mentions and lineages of a rejected edit whose content the space is dropping. Nothing has
+// checked that content, so it passes over whatever has an id that no record can have.
 func (s *state) keepTraces(kept *Kept) {
 	var edit wire.Edit
 	var ops []any
 	if edit.Decode(kept.Body) == nil {
-		mentionsIn(edit.Ops, kept.Position, s.keepMention)
+		mentionsIn(edit.Ops, kept.Position, func(m mention) {
+			if lens.IsID(m.record.ID) {
+				s.keepMention(m)
+			}
+		})
 		for i := range edit.Ops {
 			for _, parent := range s.machine.links.Load().parentsIn(&edit.Ops[i]) {
-				s.keepLineage(lineage{kept.Position, false, parent, recordOf(&edit.Ops[i])})
+				if lens.IsID(parent.ID) && lens.IsID(edit.Ops[i].ID) {
+					s.keepLineage(lineage{kept.Position, false, parent, recordOf(&edit.Ops[i])})
+				}
 			}
 		}
 	} else if schema.HashesOfRefs(kept.JSON) != nil && json.Unmarshal([]byte(kept.JSON), &ops) == nil {

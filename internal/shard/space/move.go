@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -198,7 +199,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 			ops = append(ops, lens.Op{Kind: lens.Arrive, Table: k.Table, ID: k.ID, Carried: carried[k]})
 			scratch = wire.AppendRecord(scratch[:0], record)
 			own := v.marks(k)
-			marks, size = append(marks, own...), size+len(k.ID)+len(scratch)+movedCellBytes*len(record.Cells)+movedMarkBytes*len(own)
+			marks, size = append(marks, own...), size+len(k.ID)+len(scratch)+movedCellBytes*len(record.Cells)+(movedMarkBytes+len(k.ID))*len(own)
 			v.reader.fail(v.reader.Use(2 * len(scratch)))
 		}
 		return len(ops) <= lens.MaxOps && size <= maxMoveBytes
@@ -305,7 +306,11 @@ func arrivedAt(n *lens.Renumbering) uint64 { return n.Base + uint64(len(n.Old)) 
 // proposer that has found an obstacle must ask for that, since another proposer may have found none.
 func (d *Delivery) Arrive(found Obstacle, unixMilli uint64) []byte {
 	b := wire.AppendUint(wire.AppendUint(d.Move.append([]byte{commandArrive}), d.Position), d.Revision)
-	return append(wire.AppendList(wire.AppendUint(wire.AppendUint(b, found), unixMilli), d.marks, (*mark).append), d.cargo...)
+	b = wire.AppendUint(wire.AppendUint(b, found), unixMilli)
+	if whole := append(wire.AppendList(b, d.marks, (*mark).append), d.cargo...); len(whole) <= cluster.MaxCommandBytes {
+		return whole
+	}
+	return wire.AppendList(b, nil, (*mark).append) // with no cargo the move is refused, which thaws the records
 }
 
 func (m *machine) arrive(r *wire.Reader) (Result, error) {

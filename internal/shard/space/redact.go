@@ -14,6 +14,8 @@ import (
 // an erasure uses it, so there is one definition of what goes. Each method reports whether it changed anything.
 type redaction struct {
 	catalog *schema.Catalog
+	links   *links        // nil until it is needed, and likewise
+	tables  []schema.Slot // those of every version
 	covers  func(record wire.Key, position uint64) bool
 	slots   []schema.Slot
 	files   map[string]bool // the hashes of the files that the values which it has taken out named
@@ -142,14 +144,16 @@ func (x *redaction) mention(m mention) bool {
 
 // coversID reports whether an erased record of any collection has an id.
 func (x *redaction) coversID(id string, position uint64) bool {
-	for _, version := range x.catalog.Versions() {
-		for _, table := range version.Tables {
-			if id != "" && x.covers(wire.Key{Table: table.Slot, ID: id}, position) {
-				return true
+	if x.tables == nil {
+		for _, version := range x.catalog.Versions() {
+			for _, table := range version.Tables {
+				x.tables = append(x.tables, table.Slot)
 			}
 		}
+		slices.Sort(x.tables)
+		x.tables = slices.Compact(x.tables)
 	}
-	return false
+	return id != "" && slices.ContainsFunc(x.tables, func(table schema.Slot) bool { return x.covers(wire.Key{Table: table, ID: id}, position) })
 }
 
 // record redacts the body of a record. It takes out only slots, since a whole record goes by an op in the log.
@@ -167,13 +171,34 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 	var edit wire.Edit
 	if d.JSON != "" {
 		return x.named(d, x.catalog.Version(version), position)
-	} else if edit.Decode(d.Body) != nil || !x.work(&edit.Ops, position) {
+	} else if edit.Decode(d.Body) != nil {
+		return false
+	} else if orphaned := x.orphans(&edit.Ops, position); !x.work(&edit.Ops, position) && !orphaned {
 		return false
 	}
 	if d.Body = ""; len(edit.Ops) > 0 {
 		d.Body = wire.Freeze(edit.Append(nil))
 	}
 	return true
+}
+
+// orphans drops the ops of a rejected edit on the children of erased records whose ids no record can have. Such an id
+// is never planned, reserved or logged, so these ops go with the parent.
+func (x *redaction) orphans(ops *[]lens.Op, position uint64) bool {
+	gone := map[wire.Key]bool{}
+	isGone := func(parent wire.Key) bool { return gone[parent] || x.covers(parent, position) }
+	for i := range *ops {
+		if op := &(*ops)[i]; !lens.IsID(op.ID) || len(gone) > 0 {
+			if x.links == nil {
+				x.links = linksOf(x.catalog)
+			}
+			if slices.ContainsFunc(x.links.parentsIn(op), isGone) {
+				gone[recordOf(op)] = true
+			}
+		}
+	}
+	*ops = slices.DeleteFunc(*ops, func(op lens.Op) bool { return gone[recordOf(&op)] })
+	return len(gone) > 0
 }
 
 // named redacts the ops of an HTTP writer that were too wrong to be encoded. Their names cannot be trusted, so it

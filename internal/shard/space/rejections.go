@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -33,6 +34,15 @@ func (d *Draft) append(b []byte) []byte {
 	return wire.AppendString(wire.AppendString(b, d.Body), d.JSON)
 }
 func (d *Draft) read(r *wire.Reader) { d.Body, d.JSON = r.Text(), r.Text() }
+
+// isUnwieldy reports whether the draft has far more in it than an edit may. To search it for erased values would hold up
+// the shard, so it is not kept where a search is needed. It takes only a glance to tell.
+func (d *Draft) isUnwieldy() bool {
+	r := wire.NewReader(d.Body)
+	_, _, ops := r.Uint(), r.Uint(), r.Uint()
+	parts := strings.Count(d.JSON, "{") + strings.Count(d.JSON, "[")
+	return ops > 2*lens.MaxOps || parts > 4*lens.MaxOps || parts+strings.Count(d.JSON, ",") > 32*lens.MaxOps
+}
 
 // Rejected is a rejection, with the writer of the rejected edit.
 type Rejected struct {
@@ -82,7 +92,10 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 	}
 	held := d.space.keptBytes(d.writer.Subject) + kept.size()
 	if d.run.Again != 0 || d.of.Quotas.Rejected != 0 && held > d.of.Quotas.Rejected {
-		d.space.keepTraces(&kept)
+		if before := d.batch.Len(); !draft.isUnwieldy() {
+			d.space.keepTraces(&kept)
+			d.standing.written += uint64(d.batch.Len() - before)
+		}
 		return
 	}
 	d.space.setKeptBytes(d.writer.Subject, held)

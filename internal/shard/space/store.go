@@ -29,7 +29,7 @@
 //   - Rules: rules.go applies them, and held.go keeps the edits that they cannot judge.
 //   - Moves: move.go moves a record to another space. forward.go sends late edits after it, way.go finds where it is
 //     now, and delivery.go is what moves and late edits share. handover.go gives whole spaces to a new shard.
-//   - Erasure: erase.go erases records and fields, and redact.go says which values go.
+//   - Erasure: erase.go erases records and fields, erase_files.go their files, and redact.go says which values go.
 //   - Storage: pending.go holds applied writes in memory before they go to Pebble. keys.go is the format on the disk,
 //     tables.go keeps shards apart in it, and patrol.go is the checksum scrub.
 //   - Load: pressure.go measures how short of CPU the node is, and pace.go slows compactions.

@@ -188,6 +188,21 @@ func (p *party) onward(s *stays, came *passage) (position uint64) {
 	return position
 }
 
+// size returns about how many bytes the party's edits take.
+func (p *party) size() (bytes int) {
+	for _, edits := range p.edits {
+		for i := range edits {
+			for _, op := range edits[i].Ops {
+				bytes += len(op.ID) + len(op.Follows)
+				for _, set := range op.Sets {
+					bytes += len(set.Value) + len(set.Base)
+				}
+			}
+		}
+	}
+	return bytes
+}
+
 // renumber does to the party's edits what a space does as it passes them on.
 func (p *party) renumber(t *lens.Translator, from string, went *departure) {
 	for _, edits := range p.edits {
@@ -214,16 +229,16 @@ func (d *Delivery) FindWay(t *lens.Translator, ask func(StaysQuestion) (Verbatim
 			paths = append(paths, batch.Path)
 		}
 	}
-	rows, skips := 0, map[uint64]int{}
+	rows, bytes, skips := 0, 0, map[uint64]int{}
 	for _, path := range paths {
 		p, err := newParty(batches[path], links)
 		if err == nil {
-			skips[path], err = d.walk(p, t, ask, maxTrailRows-rows)
+			skips[path], err = d.walk(p, t, ask, maxTrailRows-rows, maxForwardedBytes-bytes)
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		rows += skips[path] * len(p.created)
+		rows, bytes = rows+skips[path]*len(p.created), bytes+p.size()
 		work += budget.Skips(skips[path], len(p.ops), len(p.created))
 	}
 	return wire.AppendList(wire.AppendList(d.command(commandPin), d.Trails, (*Trail).append), d.Batches, func(batch *Batch, b []byte) []byte {
@@ -234,10 +249,11 @@ func (d *Delivery) FindWay(t *lens.Translator, ask func(StaysQuestion) (Verbatim
 	}), work + budget.Edits(1+len(d.Trails), 0, 0), nil
 }
 
-// walk takes a party as far as it can with so many rows of trail, and returns how many stays of its records it has skipped.
-func (d *Delivery) walk(p *party, t *lens.Translator, ask func(StaysQuestion) (Verbatim, error), rows int) (skips int, _ error) {
+// walk takes a party as far as it can with so many rows of trail, or until it has outgrown so many bytes. It returns how
+// many stays of its records it has skipped.
+func (d *Delivery) walk(p *party, t *lens.Translator, ask func(StaysQuestion) (Verbatim, error), rows, bytes int) (skips int, _ error) {
 	at, came, asked := p.batches[0].Runs[0].Space, p.batches[0].Came, map[string]*stays{}
-	for ; skips < maxSkips && (skips+1)*len(p.created) <= rows; skips++ {
+	for ; skips < maxSkips && (skips+1)*len(p.created) <= rows && p.size() <= bytes; skips++ {
 		if asked[at] == nil {
 			leading := 1 + slices.Max(append(p.ops[0].parents, 0)) // every op must go where the first does
 			answer, err := ask(StaysQuestion{Space: at, After: came.base, Records: p.records, Leading: leading})

@@ -2,10 +2,10 @@
 
 import { randomBytes } from "./platform.js";
 
-/** Returns a number from 1 to 2^53 - 1. */
+/** Returns a number from 1 to 2^53 - 2. The next is the launch under which the server applies held edits. */
 export function randomNumber(): number {
   const [high, low] = new Uint32Array(randomBytes(8).buffer);
-  return (high >>> 11) * 2 ** 32 + low || 1;
+  return ((high >>> 11) * 2 ** 32 + low) % Number.MAX_SAFE_INTEGER || 1;
 }
 
 /** Returns about 70 random bits, as 14 letters and digits. */

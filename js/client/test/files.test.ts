@@ -6,11 +6,13 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "n
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { Copies } from "../src/files/copies.js";
 import type { Database, FileStatus, Options, Storage, Untyped } from "../src/index.js";
 import { encrypted } from "../src/storage/encrypted.js";
 import { indexeddb } from "../src/storage/indexeddb.js";
 import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
+import type { Store } from "../src/store/store.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir } from "./support/device.js";
 import { through } from "./support/link.js";
@@ -245,4 +247,16 @@ test("photos outlive a rollback, and a restore from a backup that lacks one", as
   await expectSame(bo.db.files.get(ref, { timeoutMs: PATIENTLY.timeout }), late);
   await db.setAside[0].resend();
   await expect.poll(() => bo.jobs.get("late")?.photos, PATIENTLY).toEqual([ref]);
+});
+
+test("a download whose size was a lie is removed by what has come of it", async () => {
+  let deletes = 0;
+  const row = { hash: "", size: 1e14, have: 0, spaces: [], used: 0 };
+  const store = {
+    rows: { get: () => row },
+    transact: async () => {},
+    files: { put: async () => expect(++deletes).toBeLessThan(10) },
+  };
+  await new Copies(store as unknown as Store, () => "").remove("id");
+  expect(deletes).toBe(2);
 });

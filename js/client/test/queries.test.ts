@@ -127,6 +127,15 @@ test("timestamps sort and compare as instants", async () => {
   expect(() => found({ lt: "yesterday" })).toThrow("not an RFC 3339 timestamp");
 });
 
+test("a timestamp with a very long fraction takes no longer than its length", async () => {
+  const { inspections, photos } = await launch(5);
+  const { id } = await inspections.create({ title: "Valve" });
+  const times = ["2026-03-01T09:00:00Z", `2026-03-01T09:00:00.${"0".repeat(900_000)}1Z`];
+  for (const taken_at of times.toReversed()) await photos.create({ inspection_id: id, taken_at });
+  const found = photos.list({ orderBy: "taken_at" });
+  expect(found.map((photo) => photo.taken_at.length)).toEqual(times.map((time) => time.length));
+});
+
 test("counts and pages agree with the list, and a page goes on after a deleted record", async () => {
   const { inspections } = await launch(1);
   for (const id of "abcdefg") await inspections.create({ id, title: id < "d" ? "Valve" : "Pump" });

@@ -45,6 +45,19 @@ describe("verdicts and the feed", () => {
     expect([line.closed, db.status]).toEqual([false, "synced"]);
   });
 
+  test.each([
+    ["rule_undecided", "", 0],
+    ["rule_undecided", "mallory", 1],
+    ["record_deleted", "", 1],
+  ] as const)("an edit that is %s, applied again by '%s', leaves %i", async (code, by, left) => {
+    const { db, line, run } = await editing();
+    await line.say(verdicts([{ through: 1, rejections: [{ ...deleted, code }] }]));
+    const again = change(2, [{ ...op(UPDATE, "a"), follows: [[run.launch, run.seq, false]] }]);
+    const launch = Number.MAX_SAFE_INTEGER;
+    await line.say({ ...again, launch, subject: by, author: line.hello.author });
+    expect(db.rejected).toHaveLength(left);
+  });
+
   test("a snapshot that holds an edit takes it off the view before its verdict comes", async () => {
     const { db, line, titles, run } = await editing();
     await line.say(page({ a: "Later" }, { cursor: 9, marks: [{ launch: run.launch, next: 2 }] }));

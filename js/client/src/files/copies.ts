@@ -155,8 +155,11 @@ export class Copies {
   }
 
   async remove(id: string): Promise<void> {
-    const size = this.store.rows.get(FILES, id)?.size ?? 0;
-    for (let at = 0; at < size; at += PART_BYTES) await this.write(id, at, undefined);
+    // The size of a download is only another writer's word, so it goes by what has come. A kill, or a
+    // failure to note that, can have left the next part too.
+    const { size = 0, have = 0 } = this.store.rows.get(FILES, id) ?? {};
+    const end = have < 0 ? size : Math.min(size, have + 2 * PART_BYTES);
+    for (let at = 0; at < end; at += PART_BYTES) await this.write(id, at, undefined);
     await this.store.transact((tx) => tx.delete(FILES, id));
     this.used.delete(id);
   }

@@ -75,7 +75,8 @@ function applyOps(
       const from = { position, version, subject, author, launch, seq, time: at, seen, revision };
       if (ops[0]?.kind === ERASE)
         return tx.put(ERASING, space, { ops: [...(tx.get(ERASING, space)?.ops ?? []), ...ops] });
-      if (launch === RETRY_LAUNCH && author === device(tx).author) dismissHeld(tx, space, ops[0]);
+      if (launch === RETRY_LAUNCH && author === device(tx).author)
+        dismissHeld(tx, space, subject, ops[0]);
       ops.forEach((op, index) => {
         if (position <= target.asOf(op.table, op.id)) return;
         const table = entry(touched, op.table, () => new Map());
@@ -94,10 +95,13 @@ function applyOps(
 /** The server applies a held edit under this launch, and as following the edit that it was. */
 const RETRY_LAUNCH = Number.MAX_SAFE_INTEGER;
 
-function dismissHeld(tx: Transaction, space: string, op?: Op): void {
+/** Anybody can claim this device's id, so the subject must match too, if the server checks tokens. */
+function dismissHeld(tx: Transaction, space: string, subject: string, op?: Op): void {
   const [launch = 0, seq = 0] = op?.follows?.at(-1) ?? [];
   for (const [key, edit] of tx.all(REJECTED)) {
-    if (edit.space === space && edit.ticket === ticketOf({ launch, seq })) dismiss(tx, key);
+    if (edit.space !== space || edit.code !== "rule_undecided") continue;
+    if ((!subject || subject === edit.user) && edit.ticket === ticketOf({ launch, seq }))
+      dismiss(tx, key);
   }
 }
 

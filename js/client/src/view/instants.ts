@@ -4,7 +4,7 @@
 import { invalid } from "../errors.js";
 
 /** A date alone, which a query may use as a bound, stands for its midnight in UTC. */
-const TIMESTAMP = /^(\d{4}-\d\d-\d\d)(?:(T\d\d:\d\d:\d\d)(?:\.(\d*?)0*)?(Z|[+-]\d\d:\d\d))?$/;
+const TIMESTAMP = /^(\d{4}-\d\d-\d\d)(?:(T\d\d:\d\d:\d\d)(?:\.(\d*))?(Z|[+-]\d\d:\d\d))?$/;
 /** Added to the seconds since 1970, it gives every year from 1 to 9999 twelve digits. */
 const OFFSET_SECONDS = 2e11;
 
@@ -15,5 +15,8 @@ export function instantKeys(value: unknown): unknown {
   const [, date, time = "T00:00:00", fraction = "", zone = "Z"] = TIMESTAMP.exec(`${value}`) ?? [];
   const ms = Date.parse(date + time + zone);
   if (Number.isNaN(ms)) throw invalid(`${JSON.stringify(value)} is not an RFC 3339 timestamp`);
-  return `${ms / 1000 + OFFSET_SECONDS}${fraction}`;
+  // A pattern that left out the last zeros would take quadratic time over a long fraction.
+  let digits = fraction.length;
+  while (fraction[digits - 1] === "0") digits--;
+  return `${ms / 1000 + OFFSET_SECONDS}${fraction.slice(0, digits)}`;
 }

@@ -1,0 +1,207 @@
+package space
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// These tests send what no honest app would.
+
+var mallory = Writer{"mallory", "laptop", 1}
+
+func (r *rig) resolve(named ...lens.NamedOp) []lens.Op {
+	return must.Get(r.translator.Load().Resolve(1, named))
+}
+
+func bodyOf(seen uint64, ops ...lens.Op) string {
+	return string((&wire.Edit{Seen: seen, Ops: ops}).Append(nil))
+}
+
+// nextBatch makes a writer's next batch of some bodies.
+func (r *rig) nextBatch(w Writer, bodies ...string) Batch {
+	seq := r.next[w] + 1
+	r.next[w] += uint64(len(bodies))
+	return batchOf(w, Run{Space: crew, Seq: seq, Version: 1, Edits: wire.MakeEdits(bodies...)})
+}
+
+// refused makes a writer's next batch, of one edit that has failed validation.
+func (r *rig) refused(w Writer, code lens.Code, draft Draft) Batch {
+	b := r.nextBatch(w, "")
+	b.Runs[0].Refused, b.Runs[0].Drafts = []wire.Rejection{{Seq: b.Runs[0].Seq, Count: 1, Code: code}}, []Draft{draft}
+	return b
+}
+
+// bytesWritten applies a batch, and returns how much it has added to the store's next commit.
+func (r *rig) bytesWritten(b Batch) int {
+	r.batch = r.store.db.NewBatch()
+	defer r.batch.Close()
+	r.arena = wire.NewArena()
+	must.Get(r.machine.execute(b.Command()))
+	return r.batch.Len()
+}
+
+func codesOf(outcome wire.Outcome) (codes []lens.Code) {
+	for _, j := range outcome.Rejections {
+		codes = append(codes, j.Code)
+	}
+	return codes
+}
+
+func hashNumber(i int) string { return fmt.Sprintf("%064x", i) }
+
+// fileRefs returns text that names so many files.
+func fileRefs(first, count int) string {
+	var text strings.Builder
+	for i := range count {
+		text.WriteString("sha256:" + hashNumber(first+i) + ":")
+	}
+	return text.String()
+}
+
+func (r *rig) inspection(id string) wire.Key { return r.moveOf(id, "", "").Record }
+
+func TestAnEditThatWasRefusedBeforehandIsNotJudgedByAnotherEditsOps(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.publishRules(`{name: broken, collection: inspections, on: create, allow: size(after.notes) > 0}`)
+	for p := r.proposal("ana", 1, 1, create("held"), note("held", "n")); !r.turn(p); {
+	}
+	b := r.nextBatch(mallory, bodyOf(0, r.resolve(note("held", "n"))...), "")
+	b.Runs[0].Refused = []wire.Rejection{{Seq: 2, Count: 1, Code: lens.RecordMissing}}
+	if got := codesOf(r.follow(b)); !slices.Equal(got, []lens.Code{lens.RuleUndecided, lens.RecordMissing}) {
+		t.Errorf("with an edit to a held record, the verdicts are %v", got)
+	}
+	r.publishRules()
+	r.write(office, create("other"))
+	r.edit.Ops[0].Table = 1 << 20 // as after an edit to a collection that version 1 lacks
+	if got := codesOf(r.follow(r.refused(mallory, lens.RecordMissing, Draft{JSON: "[]"}))); !slices.Equal(got, []lens.Code{lens.RecordMissing}) {
+		t.Errorf("after an edit of a later version, the verdict is %v", got)
+	}
+}
+
+func TestAHeldEditWithNoBodyIsNotDamage(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.follow(r.refused(mallory, lens.RuleUndecided, Draft{JSON: "[]"}))
+	r.publishRules(ownRule)
+	answer, err := r.Query(must.Get(ReadHeld.Query(HeldQuestion{})))
+	if err != nil || len(must.Get(ReadHeld.Answer(answer)).Edits) != 1 {
+		t.Errorf("the held edits are %s, %v", answer, err)
+	}
+}
+
+func TestNoEditGetsANumberThatCannotBeReadBack(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.next[mallory] = value.MaxSafeInt - 1
+	b := r.nextBatch(mallory, bodyOf(0, r.resolve(create("x"))...))
+	b.Skip = true
+	if result := r.execute(b.Command()); result.Refusal == NotRefused || r.head() != 0 {
+		t.Errorf("the result is %+v", result)
+	}
+}
+
+func TestTheTracesOfARejectedEditAreInProportionToIt(t *testing.T) {
+	r := startRig(t, fernhollow())
+	ops := r.resolve(note("x", fileRefs(0, 500)))
+	ops[0].ID = strings.Repeat("i", 20_000)
+	b := r.refused(mallory, lens.Invalid, Draft{Body: bodyOf(0, ops...)})
+	b.Quotas.Rejected = 1
+	if size, written := len(b.Command()), r.bytesWritten(b); written > 10*size {
+		t.Errorf("a command of %d bytes has written %d", size, written)
+	}
+}
+
+func TestADraftWithAHostOfIDsIsNotSearchedForErasedRecords(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure}})
+	t.Cleanup(r.close)
+	r.write(office, create("gone"))
+	r.erase(r.inspection("gone"))
+	for _, count := range []int{3 * lens.MaxOps, 25 * lens.MaxOps} {
+		named, ops := make([]map[string]string, count), make([]lens.Op, count)
+		for i := range count {
+			id := fmt.Sprint(count, i)
+			named[i], ops[i] = map[string]string{"id": id, "parent": "p" + id}, lens.Op{Kind: lens.Update, Table: r.inspection("").Table, ID: id}
+		}
+		for _, draft := range []Draft{{JSON: string(must.Get(json.Marshal(named)))}, {Body: bodyOf(0, ops...)}} {
+			r.rows = rows{}
+			r.bytesWritten(r.refused(Writer{"mallory", fmt.Sprint(count, len(draft.Body)), 1}, lens.TooLarge, draft))
+			if looked := r.rows.values.places.count; looked > 9*lens.MaxOps {
+				t.Errorf("an edit with %d ids has made the shard look for %d rows", count, looked)
+			}
+		}
+	}
+}
+
+func TestAMoveWhoseMarksWouldNotFitInACommandIsRefused(t *testing.T) {
+	r, id := startRig(t, fernhollow()), strings.Repeat("i", lens.MaxIDBytes)
+	r.write(office, create(id))
+	for edit := range uint64(9) {
+		ops := slices.Repeat([]lens.Op{{Kind: lens.Update, Table: r.inspection(id).Table, ID: id}}, 3600)
+		for i := range ops {
+			ops[i].SetRepeats(1 + 3600*edit + uint64(i))
+		}
+		r.follow(r.nextBatch(mallory, bodyOf(1, ops...)))
+	}
+	d := r.begin(r.moveOf(id, crew, otherCrew))
+	arrive := d.Arrive(NoObstacle, 0)
+	if len(arrive) > cluster.MaxCommandBytes {
+		t.Fatalf("the command has %d bytes", len(arrive))
+	}
+	r.carry(d)
+	if result := r.write(office, note(id, "thawed")); result.Refusal != NotRefused || len(r.holders(d.Move)) != 1 {
+		t.Errorf("the record is in %v, and an edit gets %+v", r.holders(d.Move), result)
+	}
+}
+
+func TestALateEditClaimsNoIDUnlessItIsApplied(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.write(mallory, create("x"), photoOf("deleted", "x"), op("delete", "inspections.photos", "deleted", nil))
+	r.tour("x", crew, otherCrew)
+	caption := func(id string) lens.NamedOp {
+		return op("update", "inspections.photos", id, map[string]any{"url": "hers"})
+	}
+	if got := codesOf(r.follow(r.nextBatch(mallory, bodyOf(3, r.resolve(photoOf("p", "x"), caption("deleted"))...)))); len(got) != 1 {
+		t.Fatalf("the claim got %v", got)
+	}
+	theirs := r.run(1, 1, create("y"), photoOf("p", "y"))
+	theirs.Space = otherCrew
+	r.submit(office, theirs)
+	if got := codesOf(r.follow(r.nextBatch(mallory, bodyOf(3, r.resolve(caption("p"))...)))); !slices.Equal(got, []lens.Code{lens.Forbidden}) {
+		t.Errorf("her write to the other crew's photo got %v", got)
+	}
+	if got := codesOf(r.follow(r.nextBatch(mallory, bodyOf(3, r.resolve(photoOf("q", "x"), caption("q"))...), bodyOf(3, r.resolve(caption("q"))...)))); got != nil {
+		t.Errorf("her writes to a photo of her own got %v", got)
+	}
+}
+
+// Each move makes each of these positions ten bytes longer.
+func TestALateEditThatGrowsOnItsWayGetsAVerdict(t *testing.T) {
+	for name, edits := range map[string]int{"one large edit": 1, "many small edits": 2048} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, fernhollow())
+			r.write(mallory, create("x"), photoOf("p", "x"))
+			for range 60 {
+				r.tour("x", crew, otherCrew, thirdCrew, fourthCrew, crew)
+			}
+			place := r.resolve(lens.NamedOp{Op: "update", Collection: "inspections.photos", ID: "p", Position: "i000000001"})
+			body, before := bodyOf(2, slices.Repeat(place, lens.MaxOps/edits)...), len(r.log)
+			b := r.nextBatch(mallory, slices.Repeat([]string{body}, edits)...)
+			outcome := r.follow(b)
+			for _, entry := range r.log[before:] {
+				if len(entry.Command) > cluster.MaxCommandBytes {
+					t.Fatalf("a command has %d bytes", len(entry.Command))
+				}
+			}
+			if rejected := codesOf(outcome); outcome.Next != r.next[mallory]+1 || (edits == 1) != slices.Equal(rejected, []lens.Code{lens.TooLarge}) {
+				t.Errorf("the next number is %d, and the rejections are %v", outcome.Next, rejected)
+			}
+		})
+	}
+}

@@ -1,0 +1,11 @@
+# One push to an erased record exhausted a node's memory
+
+**How it showed.** A push of 1.2 MB, with one edit that named 14,000 files and 2,000 edits that named one each, took a node to 5 GB.
+
+**Cause.** Each late edit wrote the space's whole open erasure again, with every hash.
+
+**Fix.** Each hash waits in a row of its own, which counts against the subject's quota. An erasure takes 4,096 of them at a time.
+
+**Test.** `TestLateEditsAddToAnErasureOnlyWhatTheyName` in `internal/shard/space/erase_files_test.go`.
+
+**Cost.** Two new kinds of row, and a longer command to announce an erasure.

@@ -1,0 +1,13 @@
+# A move that was too large froze its space for good
+
+**How it showed.** A record with a long id had 32,400 marks of retried edits. Its move could neither finish nor be refused, and the space answered 503
+from then on.
+
+**Cause.** A mark counted for 64 bytes but travelled with the whole id, so the command was larger than a proposal may be.
+
+**Fix.** A mark counts for its id too. A command that is too large all the same is sent without its records, which refuses the move and thaws them.
+That also ends a move that is stuck already.
+
+**Test.** `TestAMoveWhoseMarksWouldNotFitInACommandIsRefused` in `internal/shard/space/hostile_test.go`.
+
+**Cost.** None.

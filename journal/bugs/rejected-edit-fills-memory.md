@@ -1,0 +1,11 @@
+# One rejected edit of 1 MB exhausted a node's memory, and again on replay
+
+**How it showed.** With its writer's quota of rejected edits full, an invalid edit with an id of 400 KB and 10,000 files took a node to 5 GB.
+
+**Cause.** The shard stored a mention of each file, and each key held the id, which nothing had checked.
+
+**Fix.** Traces are kept only for ids that a record can have, and count against the subject's daily quota.
+
+**Test.** `TestTheTracesOfARejectedEditAreInProportionToIt` in `internal/shard/space/hostile_test.go`.
+
+**Cost.** None.
