@@ -37,7 +37,7 @@ var layers = [][]string{
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors
 // test them against the TypeScript ones.
-var pure = []string{"model/value", "model/expr", "model/schema", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow"}
+var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow"}
 
 var effects = []string{"os", "net", "syscall", "log", "math/rand", "crypto/rand"}
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -160,7 +161,14 @@ func (t *Translator) rowsOf(sh *shape, of subject) []Row {
 	}
 	doc, untranslated := t.document(sh, of)
 	if sh.Source.Kind == schema.Items {
-		return sh.itemRows(of.id, doc[schema.ItemsField])
+		rows := sh.itemRows(of.id, doc[schema.ItemsField])
+		for _, u := range untranslated {
+			index, field, inItem := strings.Cut(strings.TrimPrefix(u.Field, schema.ItemsField+"."), ".")
+			if i, _ := strconv.Atoi(index); inItem && i < len(rows) {
+				rows[i].Untranslated = append(rows[i].Untranslated, Untranslated{field, u.Written})
+			}
+		}
+		return rows
 	}
 	doc["id"] = sh.rowID(of)
 	return []Row{{ID: sh.rowID(of), Document: doc, Untranslated: untranslated, Table: sh.Table, Record: of.id}}

@@ -16,12 +16,13 @@ func FellBack(output any) (any, bool) {
 }
 
 // Functions returns the functions of a lens, for a model of the fold to call.
-func Functions(l *schema.Lens) (up, down func(in, out []any)) {
-	up, down, err := compileFunctions(l)
-	if err != nil {
+func Functions(c *schema.Catalog, l *schema.Lens) (up, down func(in, out []any)) {
+	older, newer := []*slot{{def: c.Slot(l.Consumes[0])}}, []*slot{{def: c.Slot(l.Introduces[0])}}
+	e := edge{&hop{from: older, to: newer}, &hop{from: newer, to: older}}
+	if err := compileHops(l, e.up, e.down); err != nil {
 		panic(err)
 	}
-	return up, down
+	return e.up.run, e.down.run
 }
 
 // ReplaceFunctions makes every lens of t compute each output with f.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -25,6 +26,17 @@ var errNoValue = errors.New("no translation")
 
 // spaces are the characters that patterns treat as white space.
 const spaces = " \t\n\v\f\r"
+
+// compileHops gives both directions of a lens their functions.
+func compileHops(l *schema.Lens, up, down *hop) (err error) {
+	if l.Kind != schema.Itemwise {
+		up.run, down.run, err = compileFunctions(l)
+		return err
+	}
+	up.items, down.items, err = itemwise.Compile(l, up.from[0].def.Type, up.to[0].def.Type)
+	up.run, down.run = up.items.Run, down.items.Run
+	return err
+}
 
 func compileFunctions(l *schema.Lens) (up, down function, err error) {
 	switch l.Kind {

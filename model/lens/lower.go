@@ -269,7 +269,7 @@ func (d *draft) writeArray(sh *shape, id string, array, base []any) NamedOp {
 
 // keyed returns the objects of an array, each with an id of its own.
 func keyed(array any) (items []map[string]any) {
-	identified, _ := expr.Identify(array).([]any)
+	identified, _ := expr.Identify(array, "").([]any)
 	for _, item := range identified {
 		items = append(items, item.(map[string]any))
 	}
@@ -295,7 +295,7 @@ func (d *draft) replace(list *shape, parent string, wanted []map[string]any) (op
 		delete(doc, "id")
 		shown = append(shown, doc)
 	}
-	found := expr.Align(given, shown)
+	found := expr.Align(given, shown, "")
 	for i, set := range wanted {
 		if id, named := set["id"].(string); named {
 			at := slices.IndexFunc(present, func(p item) bool { return p.id == id })

@@ -46,7 +46,7 @@ func newModel(c *schema.Catalog, replacement func(in []any, out schema.Slot) any
 	for _, v := range c.Versions() {
 		for i := range v.Lenses {
 			l := modelLens{Lens: &v.Lenses[i], version: v.Number}
-			if l.up, l.down = lens.Functions(l.Lens); replacement != nil {
+			if l.up, l.down = lens.Functions(c, l.Lens); replacement != nil {
 				l.up, l.down = each(l.Introduces), each(l.Consumes)
 			}
 			m.lenses = append(m.lenses, l)

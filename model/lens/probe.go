@@ -18,17 +18,25 @@ func (t *Translator) Crossings(l *schema.Lens) (up, down Crossing) {
 }
 
 // Run carries values across as the fold would, and reports whether any output failed. Each value
-// must be null, or of its slot's type.
+// must be null, or of its slot's type. A conversion of items runs without its memories, which would hide its mistakes.
 func (c Crossing) Run(in []any) (out []any, failed bool) {
 	f := newFold(c.hop.from[0].graph)
 	defer f.release()
 	for i, s := range c.hop.from {
 		f.states[s.index] = state{value: in[i]}
 	}
+	converts := c.hop.items != nil && c.hop.items.Computes()
+	if converts && len(in) > 1 {
+		f.states[c.hop.from[1].index] = state{}
+	}
 	f.run(c.hop)
 	out = make([]any, len(c.hop.to))
 	for i, s := range c.hop.to {
 		out[i], failed = f.states[s.index].value, failed || f.states[s.index].untranslated
+	}
+	if converts {
+		clear(out[1:])
+		failed = failed || len(c.hop.items.Gaps(in[0], out[0])) > 0
 	}
 	return out, failed
 }

@@ -244,7 +244,7 @@ func (sh *shape) paths() (paths []string) {
 func (r *resolver) set(f *field, v any) error {
 	raw, err := value.Encode(v)
 	if err == nil && f.def.Type.Keyed && f.def.Type.Holds(raw) {
-		raw, err = value.Encode(expr.Identify(raw.Decode()))
+		raw, err = value.Encode(expr.Identify(raw.Decode(), ""))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)

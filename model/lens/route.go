@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -26,8 +27,9 @@ type edge struct{ up, down *hop }
 type hop struct {
 	from, to []*slot
 	run      function
-	sources  []*slot  // for each output, the one input from which it is computed, or nil if there are more
-	contest  *contest // is set instead of run, in the hop that stands for a contested cell
+	sources  []*slot             // for each output, the one input from which it is computed, or nil if there are more
+	items    *itemwise.Direction // is what run runs, in a lens over items
+	contest  *contest            // is set instead of run, in the hop that stands for a contested cell
 }
 
 // A slot is a [schema.Slot], compiled.
@@ -56,6 +58,9 @@ type slot struct {
 	route []*hop  // empty for most slots
 	marks slotSet // this slot and all that its route sets; nil if the route is empty
 
+	// approaches are the ways in which a failure in one item can reach this slot, if it is an array or a map.
+	approaches []approach
+
 	contests [keptContests]atomic.Pointer[contest] // filled in order, as they are first needed
 }
 
@@ -73,12 +78,11 @@ func (g *graph) addSlot(id schema.Slot, def *schema.SlotDef) (*slot, error) {
 	return s, err
 }
 
-func (g *graph) addLens(consumed, introduced []*slot, up, down function) edge {
-	g.lenses = append(g.lenses, edge{&hop{from: consumed, to: introduced, run: up}, &hop{from: introduced, to: consumed, run: down}})
-	if len(consumed) == 1 && len(introduced) == 1 {
-		introduced[0].origin, introduced[0].source = consumed[0].origin, consumed[0]
+func (g *graph) addLens(up, down *hop) {
+	g.lenses = append(g.lenses, edge{up, down})
+	if len(up.from) == 1 && len(up.to) == 1 {
+		up.to[0].origin, up.to[0].source = up.from[0].origin, up.from[0]
 	}
-	return g.lenses[len(g.lenses)-1]
 }
 
 // findSources fills in the sources of a hop, given its expressions if it has any.
@@ -87,7 +91,7 @@ func (h *hop) findSources(expressions []*expr.Node) {
 	for i := range h.to {
 		if len(h.from) == 1 {
 			h.sources[i] = h.from[0]
-		} else if i < len(expressions) && len(expressions[i].Inputs()) == 1 {
+		} else if h.items == nil && i < len(expressions) && len(expressions[i].Inputs()) == 1 {
 			h.sources[i] = h.from[expressions[i].Inputs()[0]]
 		}
 	}
@@ -106,6 +110,7 @@ func (g *graph) compile() {
 	for _, s := range g.slots {
 		s.initial, _ = value.Encode(f.states[s.index].value) // run lets only values through
 		g.plot(s)
+		s.approaches = g.approaches(s, nil)
 	}
 }
 

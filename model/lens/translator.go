@@ -126,14 +126,14 @@ func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 	}
 	for i := range v.Lenses {
 		l := &v.Lenses[i]
-		up, down, err := compileFunctions(l)
-		if err != nil {
+		consumed, introduced := t.lookUp(l.Consumes), t.lookUp(l.Introduces)
+		up, down := &hop{from: consumed, to: introduced}, &hop{from: introduced, to: consumed}
+		if err := compileHops(l, up, down); err != nil {
 			return fmt.Errorf("lens %d: %w", i+1, err)
 		}
-		consumed, introduced := t.lookUp(l.Consumes), t.lookUp(l.Introduces)
-		e := consumed[0].graph.addLens(consumed, introduced, up, down)
-		e.up.findSources(l.Up)
-		e.down.findSources(l.Down)
+		up.findSources(l.Up)
+		down.findSources(l.Down)
+		consumed[0].graph.addLens(up, down)
 		introduced[0].altered = l.Kind == schema.Alter
 	}
 	return nil

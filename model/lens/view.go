@@ -61,7 +61,8 @@ func (t *Translator) view(sh *shape, of subject) (map[string]any, []Untranslated
 
 // read folds a record, and puts some of the fields of sh into an object.
 func (t *Translator) read(sh *shape, of subject, fields []*field, into map[string]any) (untranslated []Untranslated) {
-	f := t.fold(sh, t.started(sh.formulas, of))
+	cells := t.started(sh.formulas, of)
+	f := t.fold(sh, cells)
 	defer f.release()
 	for _, field := range fields {
 		got := f.states[field.index]
@@ -72,6 +73,7 @@ func (t *Translator) read(sh *shape, of subject, fields []*field, into map[strin
 		}
 		put(into, field.keys, got.value)
 		if !got.untranslated {
+			untranslated = append(untranslated, t.gaps(field, cells)...)
 			continue
 		}
 		if written := t.blame(field.slot, of.Cells); written != nil { // else nobody wrote what failed

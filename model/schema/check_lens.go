@@ -37,7 +37,8 @@ func (c *Catalog) types(slots []Slot) []Type {
 
 func checkLens(l Lens, older, newer []Type, level int) error {
 	if (l.Text != nil) != (l.Kind == Split || l.Kind == Merge) || (l.Enum != nil) != (l.Kind == Recode) ||
-		(len(l.Up)+len(l.Down) > 0) != (l.Kind == Convert) || l.Older != nil && l.Kind != Alter {
+		(l.Items != nil) != (l.Kind == Itemwise) || l.Kind != Itemwise && (len(l.Up)+len(l.Down) > 0) != (l.Kind == Convert) ||
+		l.Older != nil && l.Kind != Alter {
 		return errors.New("its functions are not of its kind")
 	}
 	switch l.Kind {
@@ -53,6 +54,8 @@ func checkLens(l Lens, older, newer []Type, level int) error {
 		return checkWrap(newer, older)
 	case Alter:
 		return checkAlter(l.Older, older, newer)
+	case Itemwise:
+		return checkItems(l, older, newer, level)
 	case Convert:
 		return errors.Join(
 			checkExpressions(l.Up, len(older), len(newer), level),
@@ -100,6 +103,41 @@ func (l *EnumLens) check(older, newer []Type) error {
 		return errors.New("its cases and its fallback must be the enum's values")
 	}
 	return nil
+}
+
+func checkItems(l Lens, older, newer []Type, level int) error {
+	remembers := func(side []Type, other Type) bool { return len(side) == 1 || len(side) == 2 && side[1].Equal(other) }
+	if !remembers(older, newer[0]) || !remembers(newer, older[0]) || older[0].Of == nil {
+		return errors.New("it must relate two arrays or maps, and their memories")
+	}
+	items, was, is := l.Items, older[0], newer[0]
+	if is.Keyed && was.Kind == Array && was.Of.Kind != Object {
+		was.Of = &Type{Kind: Object, Fields: map[string]Type{ScalarField: *was.Of}}
+	}
+	for route := items.Route; was.Kind == is.Kind && (was.Of != nil || len(route) > 0); {
+		if was.Of != nil {
+			was, is = *was.Of, *is.Of
+		} else {
+			was, is, route = was.Fields[route[0]], is.Fields[route[0]], route[1:]
+		}
+	}
+	lacks := func(t Type, names ...string) bool {
+		return t.Kind != Object || slices.ContainsFunc(names, func(name string) bool { return t.Fields[name].Kind == "" })
+	}
+	if lacks(was, items.Older...) || lacks(is, items.Newer...) || items.Key != "" && (lacks(was, items.Key) || lacks(is, items.Key)) {
+		return errors.New("its route must lead to objects that have its fields")
+	}
+	if items.Start != nil {
+		if err := checkExpressions([]*expr.Node{items.Start}, len(was.Fields), len(items.Newer), level); err != nil {
+			return err
+		}
+	}
+	if len(l.Up)+len(l.Down) == 0 {
+		return nil
+	}
+	return errors.Join(
+		checkExpressions(l.Up, len(items.Older), len(items.Newer), level),
+		checkExpressions(l.Down, len(items.Newer), len(items.Older), level))
 }
 
 func checkAlter(forNull any, older, newer []Type) error {

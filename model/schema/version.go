@@ -294,6 +294,8 @@ const (
 	Unwrap  LensKind = "unwrap"  // consumes [array], introduces [head, hidden tail]
 	Convert LensKind = "convert" // consumes and introduces anything
 	Alter   LensKind = "alter"   // consumes [old], introduces [new] of the same type, and copies
+	// Itemwise consumes [old] and introduces [new], which are arrays or maps. Each side may have a second slot, the memory of the other.
+	Itemwise LensKind = "items"
 )
 
 // A Lens is a pair of functions between the slots that a step consumes and those it introduces.
@@ -303,13 +305,38 @@ type Lens struct {
 	Consumes   []Slot   `json:"consumes"`
 	Introduces []Slot   `json:"introduces"`
 
-	Text *TextLens `json:"text,omitempty"` // split, merge
-	Enum *EnumLens `json:"enum,omitempty"`
+	Text  *TextLens  `json:"text,omitempty"` // split, merge
+	Enum  *EnumLens  `json:"enum,omitempty"`
+	Items *ItemsLens `json:"items,omitempty"`
 	// Up has one expression for each introduced slot, over the consumed ones; Down is the reverse.
+	// In a lens over items they are for the fields of each item instead, or are both empty.
 	Up   []*expr.Node `json:"up,omitempty"`
 	Down []*expr.Node `json:"down,omitempty"`
 	// Older is what an alter gives older versions in place of null.
 	Older any `json:"older,omitempty"`
+}
+
+// An ItemsLens changes some fields of each object inside an array or a map. If only the newer array is keyed, it gives
+// ids to the items too.
+type ItemsLens struct {
+	// Route is the fields that lead to the objects from the outermost items.
+	Route []string `json:"route,omitempty"`
+	// Key is the field that tells the objects apart, if one does.
+	Key string `json:"key,omitempty"`
+	// Older and Newer are the fields that only that side has, in order of name.
+	Older []string `json:"older,omitempty"`
+	Newer []string `json:"newer,omitempty"`
+	// Start gives an added field its value in an item that has no former self. It reads the other fields, in order of name.
+	Start *expr.Node `json:"start,omitempty"`
+}
+
+// Expressions returns all the expressions of l.
+func (l *Lens) Expressions() []*expr.Node {
+	all := slices.Concat(l.Up, l.Down)
+	if l.Items != nil && l.Items.Start != nil {
+		all = append(all, l.Items.Start)
+	}
+	return all
 }
 
 // A TextLens relates one string to its parts, by a separator or else by a pattern.

@@ -54,7 +54,7 @@ func newGenerator(l *schema.Lens) *generator {
 		}
 	}
 	g.numbers, g.texts = slices.Clone(ordinaryNumbers), append(g.texts, ordinaryTexts...)
-	g.learn(slices.Concat(l.Up, l.Down))
+	g.learn(l.Expressions())
 	return g
 }
 

@@ -50,10 +50,11 @@ func (l *subject) judge() model.CheckedLens {
 			}
 		}
 	}
-	if l.Kind == schema.Convert {
+	converts := l.Kind == schema.Convert || l.Kind == schema.Itemwise
+	if converts {
 		checked.Mistake = cmp.Or(mistake(both), l.forgottenInItems(g))
 	}
-	if checked.Mistake == "" && (l.Kind == schema.Convert || l.Kind == schema.Recode) {
+	if checked.Mistake == "" && (converts || l.Kind == schema.Recode) {
 		checked.Warnings = append(both[0].warnings(), both[1].warnings()...)
 	}
 	if l.Kind == schema.Alter {

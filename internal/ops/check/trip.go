@@ -41,7 +41,9 @@ func (t *Trial) lensesOf(v *schema.Version) (all []*subject) {
 		up, down := t.proposed.Crossings(l)
 		older := &side{slots: l.Consumes, direction: "up", cross: up, nodes: l.Up, enum: l.Enum}
 		newer := &side{slots: l.Introduces, direction: "down", cross: down, nodes: l.Down, other: older}
-		older.other = newer
+		if older.other = newer; l.Kind == schema.Itemwise { // each side is made from the whole of the other
+			older.nodes, newer.nodes = []*expr.Node{expr.Input(0)}, []*expr.Node{expr.Input(0)}
+		}
 		older.name(catalog, catalog.Version(v.Parent))
 		newer.name(catalog, v)
 		s := &subject{Lens: l, table: newer.defs[0].Table, older: older, newer: newer}

@@ -54,7 +54,7 @@ func (s *Space) compose(t *Translator, v *schema.Version, sources []*schema.Tabl
 }
 
 func itemRows(t *Translator, source *schema.Table, record string, holder Document) (rows []row) {
-	items, _ := expr.Identify(holder[schema.ItemsField]).([]any)
+	items, _ := expr.Identify(holder[schema.ItemsField], "").([]any)
 	for i, item := range items {
 		doc := Document{source.Source.Parent: record}
 		for name := range t.slot(source.Fields[0].Slot).Type.Of.Fields {

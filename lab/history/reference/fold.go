@@ -2,7 +2,7 @@
 // of it. The history checker holds the real system to it.
 //
 // Its fold was written from the spec, without sight of that in package lens, and imports none of it. It
-// shares only the compiled schema, the expression evaluator and the three-way merges of one value. It
+// shares only the compiled schema, the expression evaluator, the lens over items and the three-way merges of one value. It
 // reads from every cell that was ever written,
 // compiles no routes, works on decoded values, and tries every lens for every cell. Slow and
 // obvious is the point: do not make it clever.
@@ -15,6 +15,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
 )
 
 // A Translator is a set of versions with their lens functions. It never changes.
@@ -30,6 +31,8 @@ type lens struct {
 	*schema.Lens
 	version  uint32
 	up, down []*expr.Program
+	// itemsUp and itemsDown are set in a lens over items.
+	itemsUp, itemsDown *itemwise.Direction
 }
 
 // New returns a translator for these versions.
@@ -52,6 +55,9 @@ func New(versions []*schema.Version) (*Translator, error) {
 			var err error
 			if l.up, err = compile(l.Up); err == nil {
 				l.down, err = compile(l.Down)
+			}
+			if err == nil && l.Kind == schema.Itemwise {
+				l.itemsUp, l.itemsDown, err = itemwise.Compile(l.Lens, t.slot(l.Consumes[0]).Type, t.slot(l.Introduces[0]).Type)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("version %d: %w", number, err)

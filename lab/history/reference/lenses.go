@@ -36,6 +36,12 @@ func (l lens) call(up bool, in, out []any) {
 		}
 	case schema.Alter:
 		out[0] = in[0]
+	case schema.Itemwise:
+		if up {
+			l.itemsUp.Run(in, out)
+		} else {
+			l.itemsDown.Run(in, out)
+		}
 	case schema.Convert:
 		programs := l.down
 		if up {

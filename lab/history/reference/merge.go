@@ -406,7 +406,7 @@ func (t *Translator) setsWhole(c *cell, slot schema.Slot) bool {
 		expressions := map[bool][]*expr.Node{true: l.Up, false: l.Down}[up]
 		for i, output := range to {
 			inputs := from
-			if len(from) > 1 && len(expressions) > 0 {
+			if len(from) > 1 && l.Kind == schema.Convert {
 				inputs = nil
 				for _, n := range expressions[i].Inputs() {
 					inputs = append(inputs, from[n])

@@ -173,7 +173,7 @@ func (op *Op) setFields(t *Translator, table *schema.Table, prefix string, value
 		object, isObject := v.(map[string]any)
 		if field := table.Field(prefix + key); field != nil {
 			if def := t.slot(field.Slot); def.Type.Keyed && holds(def.Type, v) {
-				v = expr.Identify(v)
+				v = expr.Identify(v, "")
 			}
 			op.Sets = append(op.Sets, Set{Slot: field.Slot, Value: v})
 		} else if table.Part != nil && prefix+key == table.Part.Owner && v == op.ID {

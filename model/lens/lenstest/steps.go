@@ -150,7 +150,11 @@ func (d drafter) inItems(kind, name string) object {
 	for _, f := range d.table.Fields {
 		if of := d.def(f.Slot).Type.Of; of != nil && of.Kind == schema.Object && d.oneIn(2) {
 			path := d.table.Name + "." + f.Path + "."
+			old := choose(d.Dice, sortedKeys(of.Fields)...)
+			from, to := []column{{old, of.Fields[old].Kind}}, []column{{name, choose(d.Dice, schema.Int, schema.String)}}
 			return map[string]object{
+				"convert": {kind: strings.TrimSuffix(path, "."), "from": names(from), "to": object{name: string(to[0].kind)},
+					"up": d.expressions(from, to), "down": d.expressions(to, from)},
 				"add":    {kind: path + name, "type": "string"},
 				"remove": {kind: path + choose(d.Dice, sortedKeys(of.Fields)...)},
 				"rename": {kind: path + choose(d.Dice, sortedKeys(of.Fields)...), "to": name},

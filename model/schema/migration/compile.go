@@ -217,7 +217,7 @@ func (c *compiler) finish() *schema.Version {
 				slots[i] = renumber(slots[i])
 			}
 		}
-		for _, expression := range slices.Concat(l.Up, l.Down) {
+		for _, expression := range l.Expressions() {
 			v.Level = max(v.Level, expression.Level())
 		}
 	}

@@ -45,49 +45,29 @@ func (c *compiler) stored(n *node, fix string) *table {
 
 // keyItems gives an id to each item of the array at p, unless they have one, and has concurrent
 // writes merge item by item. An item that an older app writes keeps its id as long as it can be
-// found again (items.go). Plain values become objects with one field.
+// found again. Plain values become objects with one field.
 func (c *compiler) keyItems(step *node, p place) {
 	old := c.def(p.table.fields[p.path]).Type
 	if old.Keyed {
 		return
 	}
 	from, item := c.consume(step, p, schema.Array), *old.Of
-	items, plain := expr.Input(0), expr.Input(0)
 	if item.Kind != schema.Object {
-		field := expr.Constant(schema.ScalarField)
 		item = schema.Type{Kind: schema.Object, Fields: map[string]schema.Type{schema.ScalarField: item}}
-		items = expr.Call("map", items, expr.Call("object", field, expr.Local(0)))
-		plain = expr.Call("map", plain, expr.Call("tryIndex", expr.Local(0), field), expr.Call("not",
-			expr.Call("isNull", expr.Call("tryIndex", expr.Local(0), field))))
 	}
-	before := schema.Type{Kind: schema.Array, Of: &item}
-	after := withFields(before, nil, maps.Clone(item.Fields))
-	after.Of.Fields["id"], after.Keyed = stringType, true
+	after := withFields(schema.Type{Kind: schema.Array, Of: &item, Keyed: true}, nil, maps.Clone(item.Fields))
+	after.Of.Fields["id"] = stringType
 
-	identified := expr.Call("identify", items)
+	items := &schema.ItemsLens{}
 	if key := step.get("key"); key != nil {
-		identified.Args = append(identified.Args, expr.Constant(inside{field: p, fields: item.Fields}.has(key)))
+		items.Key = inside{field: p, fields: item.Fields}.has(key)
 	}
-	switch id := item.Fields["id"]; id.Kind {
-	case "":
-		ids := map[string]schema.Type{"id": stringType}
-		up, down := itemMapping{to: ids}, itemMapping{from: ids, compute: map[string]*expr.Node{}}
-		if up.back = &down; len(identified.Args) > 1 {
-			up.key = step.get("key").text
-		}
-		carried := up.lift(before, nil, expr.Local(0), expr.Input(1), 1)
-		if identified.Args[0] = expr.Call("bind", items, carried); old.Of.Kind == schema.Object {
-			plain = down.whole(after, nil)
-		}
-	case schema.String:
-	default:
+	if id := item.Fields["id"].Kind; id == "" {
+		items.Newer = []string{"id"}
+	} else if id != schema.String {
 		step.fail("rename or convert it in an earlier step", "the items of %s have an id that is not a string", p)
 	}
-	given := []*expr.Node{expr.Input(0)}
-	c.replaceWhole(step, p, schema.Lens{
-		Kind: schema.Convert, Consumes: []schema.Slot{from},
-		Up: []*expr.Node{unlessAllNull(given, identified)}, Down: []*expr.Node{unlessAllNull(given, plain)},
-	}, after)
+	c.replaceWhole(step, p, schema.Lens{Kind: schema.Itemwise, Consumes: []schema.Slot{from}, Items: items}, after, true)
 	c.rules[p.table.fields[p.path]] = schema.MergeSet
 }
 

@@ -8,11 +8,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/expr/cel"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
 )
 
-// An array or a map is one slot, so a step on the fields of its items is a convert of the whole. This
-// file writes that convert's expressions. Where one side has a field that the other lacks, the lens
-// remembers the richer array (memory.go), and finds each item in it again after the other side writes.
+// An array or a map is one slot, so a step on the fields of its items is a lens of the whole, which package
+// itemwise runs. Where one side may hold what the other cannot, the lens remembers that side's array.
 
 // An inside is the objects that a path leads to within one array or map.
 type inside struct {
@@ -76,16 +76,16 @@ func (in inside) has(n *node) string {
 type itemChange struct {
 	// older and newer are the fields that only that side has.
 	older, newer map[string]schema.Type
-	// up and down are expressions for those, whose inputs are the other side's fields in order of name.
-	// The one that is nil gives what the item had before, or else what start says.
-	up, down map[string]*expr.Node
+	// up and down have an expression for each of those, over the other side's. All are in order of name.
+	// With none, an item keeps what it had before, or else gets what start says.
+	up, down []*expr.Node
 	start    *expr.Node // over all the fields; may be nil
-	key      string     // the field that tells items apart, or ""
+	renames  bool       // so each side holds all that the other does
 }
 
 func (c *compiler) addToItems(step *node, in inside, name *node) {
 	s := parseTyped(name, step)
-	change := itemChange{down: map[string]*expr.Node{}}
+	var change itemChange
 	if s.def.Default != nil {
 		change.start, s.def.Default = literal(s.def.Default), nil
 	}
@@ -99,14 +99,14 @@ func (c *compiler) addToItems(step *node, in inside, name *node) {
 
 func (c *compiler) removeFromItems(step *node, in inside, name *node) {
 	older := map[string]schema.Type{in.has(name): in.fields[name.text]}
-	c.changeItems(step, in, itemChange{older: older, up: map[string]*expr.Node{}})
+	c.changeItems(step, in, itemChange{older: older})
 }
 
 func (c *compiler) renameInItems(step *node, in inside, name, to *node) {
 	t, target := in.fields[in.has(name)], strings.TrimPrefix(to.string(), in.String()+".")
 	c.changeItems(step, in, itemChange{
-		older: map[string]schema.Type{name.text: t}, down: map[string]*expr.Node{name.text: expr.Input(0)},
-		newer: map[string]schema.Type{target: t}, up: map[string]*expr.Node{target: expr.Input(0)},
+		older: map[string]schema.Type{name.text: t}, down: []*expr.Node{expr.Input(0)},
+		newer: map[string]schema.Type{target: t}, up: []*expr.Node{expr.Input(0)}, renames: true,
 	})
 }
 
@@ -121,12 +121,11 @@ func (c *compiler) convertItems(step *node, in inside) {
 	if len(change.older) == 0 || max(len(change.older), len(change.newer)) > MaxConvertFields {
 		step.fail("list them in from and to", "a convert has from 1 to %d fields on each side", MaxConvertFields)
 	}
-	direction := func(n *node, from, to map[string]schema.Type) map[string]*expr.Node {
-		outputs, byName := itemOperands(to), map[string]*expr.Node{}
-		for i, compiled := range c.expressions(n, itemOperands(from), outputs) {
-			byName[outputs[i].Name] = nullUnlessGiven(len(from), compiled)
+	direction := func(n *node, from, to map[string]schema.Type) (nodes []*expr.Node) {
+		for _, compiled := range c.expressions(n, itemOperands(from), itemOperands(to)) {
+			nodes = append(nodes, nullUnlessGiven(len(from), compiled))
 		}
-		return byName
+		return nodes
 	}
 	change.up = direction(step.need("up: {depth_m: depth_cm / 100.0}", "up"), change.older, change.newer)
 	change.down = direction(step.need("down: {depth_cm: depth_m * 100.0}", "down"), change.newer, change.older)
@@ -160,50 +159,47 @@ func (c *compiler) changeItems(step *node, in inside, change itemChange) {
 	if len(fields) == 0 {
 		step.fail("remove the whole field instead", "the items of %s would have no fields", in)
 	}
+	items := &schema.ItemsLens{
+		Route: in.route, Start: change.start,
+		Older: slices.Sorted(maps.Keys(change.older)), Newer: slices.Sorted(maps.Keys(change.newer)),
+	}
 	if key := step.get("key"); key != nil {
-		if change.key = in.has(key); fields[change.key].Kind == "" {
+		if items.Key = in.has(key); fields[items.Key].Kind == "" {
 			key.fail("choose a field that both versions have", "%q is the field that the step removes", key.text)
 		}
 	}
 
 	from := c.consume(step, in.field)
 	old := c.def(from)
-	up := itemMapping{key: change.key, from: change.older, to: change.newer, compute: change.up}
-	down := itemMapping{key: change.key, from: change.newer, to: change.older, compute: change.down}
-	if up.back, down.back = &down, &up; change.start != nil {
-		up.start = func(item *expr.Node, binders int) *expr.Node { return overItem(change.start, in.fields, item, binders) }
-	}
-	newType := withFields(old.Type, in.route, fields)
 	if old.Type.Keyed && len(in.route) == 0 && change.older["id"].Kind != "" {
 		step.fail("leave it as it is", "the items of %s are known by their id", in)
 	}
-	l := schema.Lens{
-		Kind: schema.Convert, Consumes: []schema.Slot{from},
-		Up: []*expr.Node{up.whole(old.Type, in.route)}, Down: []*expr.Node{down.whole(newType, in.route)},
-	}
-	c.replaceWhole(step, in.field, l, newType)
+	l := schema.Lens{Kind: schema.Itemwise, Consumes: []schema.Slot{from}, Items: items, Up: change.up, Down: change.down}
+	c.replaceWhole(step, in.field, l, withFields(old.Type, in.route, fields), !change.renames)
 }
 
-// replaceWhole finishes a lens that takes one field to another at the same place. A direction that
-// reads a second input gets the memory of its output there.
-func (c *compiler) replaceWhole(step *node, p place, l schema.Lens, t schema.Type) {
+// replaceWhole finishes a lens that takes one field to another at the same place. If it remembers, each side
+// whose items have fields of their own gets a memory on the other.
+func (c *compiler) replaceWhole(step *node, p place, l schema.Lens, t schema.Type, remembers bool) {
 	old := c.def(l.Consumes[0])
 	def := schema.SlotDef{Type: t, Required: old.Required}
-	program, err := expr.Compile(l.Up[0])
-	step.must(err, "use shorter expressions, or nest fewer arrays")
-	if old.Default != nil {
-		converted, _ := program.Eval([]any{old.Default, nil})
-		if holds(t, converted) {
-			def.Default = converted
+	if len(l.Items.Route) == 0 {
+		l.Items.Route = nil // as it is once it has been through JSON
+	}
+	up, _, err := itemwise.Compile(&l, old.Type, t)
+	step.must(err, "use shorter expressions")
+	if converted := make([]any, 1); old.Default != nil {
+		if up.Run([]any{old.Default}, converted); holds(t, converted[0]) {
+			def.Default = converted[0]
 		}
 	}
 	l.Introduces = []schema.Slot{c.newField(step, p, def)}
 	c.carryRule(l) // before it has any memory
-	if slices.Contains(l.Up[0].Inputs(), 1) {
-		l.Consumes, l.Down = append(l.Consumes, c.memorySlot(step, l.Introduces[0])), append(l.Down, expr.Input(0))
+	if remembers && len(l.Items.Newer) > 0 {
+		l.Consumes = append(l.Consumes, c.memorySlot(step, l.Introduces[0]))
 	}
-	if slices.Contains(l.Down[0].Inputs(), 1) {
-		l.Introduces, l.Up = append(l.Introduces, c.memorySlot(step, l.Consumes[0])), append(l.Up, expr.Input(0))
+	if remembers && len(l.Items.Older) > 0 {
+		l.Introduces = append(l.Introduces, c.memorySlot(step, l.Consumes[0]))
 	}
 	c.addLens(l)
 }
@@ -220,93 +216,4 @@ func withFields(t schema.Type, route []string, fields map[string]schema.Type) sc
 		t.Fields[route[0]] = withFields(t.Fields[route[0]], route[1:], fields)
 	}
 	return t
-}
-
-// An itemMapping is one direction of an itemChange.
-type itemMapping struct {
-	key      string
-	from, to map[string]schema.Type
-	compute  map[string]*expr.Node // if it is nil, the new fields are remembered
-	start    func(item *expr.Node, binders int) *expr.Node
-	back     *itemMapping
-}
-
-// whole returns the expression for the whole field, from input 0 and, if it needs one, a memory in input 1.
-func (m *itemMapping) whole(t schema.Type, route []string) *expr.Node {
-	if m.compute == nil {
-		return m.lift(t, route, expr.Input(0), expr.Input(1), 0)
-	}
-	return m.lift(t, route, expr.Input(0), nil, 0)
-}
-
-// lift returns the expression that changes v, of type t, inside so many binders. former is what v
-// became last time, or nil if that is not needed.
-func (m *itemMapping) lift(t schema.Type, route []string, v, former *expr.Node, binders int) *expr.Node {
-	call, local := expr.Call, expr.Local(binders)
-	inFormer := func(key *expr.Node) *expr.Node {
-		if former == nil {
-			return nil
-		}
-		return call("tryIndex", former, key)
-	}
-	var changed *expr.Node
-	switch {
-	case t.Kind == schema.Map:
-		item := m.lift(*t.Of, route, call("index", v, local), inFormer(local), binders+1)
-		changed = call("fromEntries", call("map", v, call("list", local, item)))
-	case t.Kind == schema.Array && former == nil:
-		changed = call("map", v, m.lift(*t.Of, route, local, nil, binders+1))
-	case t.Kind == schema.Array:
-		aligned := call("align", v, m.back.lift(t, route, call("orElse", former, call("list")), nil, binders))
-		if key := m.keyOf(*t.Of, route); key != "" {
-			aligned.Args = append(aligned.Args, expr.Constant(key))
-		}
-		i := expr.Local(binders + 1)
-		item := m.lift(*t.Of, route, call("index", v, i), inFormer(call("index", local, i)), binders+2)
-		changed = call("bind", aligned, call("map", call("range", call("size", v)), item))
-	case len(route) > 0:
-		key := expr.Constant(route[0])
-		inner := m.lift(t.Fields[route[0]], route[1:], call("tryIndex", v, key), inFormer(key), binders)
-		changed = call("with", v, call("object", key, inner))
-	default:
-		changed = call("with", v, m.changes(v, former, binders))
-	}
-	return unlessAllNull([]*expr.Node{v}, changed)
-}
-
-// keyOf returns the field that tells items of this type apart, or "".
-func (m *itemMapping) keyOf(item schema.Type, route []string) string {
-	if m.key != "" && len(route) == 0 && item.Kind == schema.Object {
-		return m.key
-	} else if item.Fields["id"].Kind != "" && (len(route) > 0 || m.to["id"].Kind == "") {
-		return "id"
-	}
-	return ""
-}
-
-// changes returns the map that takes the old fields out of an item, and puts the new ones in.
-func (m *itemMapping) changes(item, former *expr.Node, binders int) *expr.Node {
-	changes := expr.Call("object")
-	for _, name := range slices.Sorted(maps.Keys(m.from)) {
-		if m.to[name].Kind == "" {
-			changes.Args = append(changes.Args, expr.Constant(name), expr.Call("null"))
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(m.to)) {
-		key := expr.Constant(name)
-		v := expr.Call("tryIndex", former, key)
-		if m.compute != nil {
-			v = overItem(m.compute[name], m.from, item, binders)
-		} else if m.start != nil {
-			v = expr.Call("if", expr.Call("isNull", former), m.start(item, binders), v)
-		}
-		changes.Args = append(changes.Args, key, v)
-	}
-	return changes
-}
-
-// overItem makes an expression over some fields, in order of name, read them from an item.
-func overItem(node *expr.Node, fields map[string]schema.Type, item *expr.Node, binders int) *expr.Node {
-	names := slices.Sorted(maps.Keys(fields))
-	return node.Inside(binders, func(i int) *expr.Node { return expr.Call("tryIndex", item, expr.Constant(names[i])) })
 }

@@ -77,3 +77,95 @@ vectors:
           - {convert: c.rooms, from: [width_cm], to: {width_m: number}, up: width_cm / 100.0, down: width_m * 100.0}
           - {add: c.rooms.lit, type: bool}
     - v2 reads: {rooms: {hall: {width_m: 2}, loft: {}}}
+---
+about: a conversion fails on one item
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {name: string, qty: string}}}}]}
+  - version: 2
+    steps:
+      - {extract: c.parts, into: parts, parent: job, key: name}
+      - {convert: parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}
+  - {version: 3, steps: [{rename: parts.qty, to: count}]}
+given:
+  - v2 creates: {}
+  - v2 creates parts/s: {job: r, name: seal, qty: 1}
+  - v2 creates parts/w: {job: r, name: washer, qty: 2}
+  - v1 updates: {parts: [{name: seal, qty: "01"}, {name: washer, qty: a few}]}
+vectors:
+  the others show, and that field is marked:
+    - v2 lists parts: [s, w]
+    - v2 shows parts/w: {id: w, job: r, name: washer, qty: null}
+    - v2 flags parts/s: {}
+    - v2 flags parts/w: {qty: [v1 parts.1.qty: a few]}
+    - v3 flags parts/w: {count: [v1 parts.1.qty: a few]}
+  a new app's writes leave it as it was written:
+    - v2 creates parts/g: {job: r, name: gasket, qty: 4}
+    - v3 updates parts/w: {name: big washer}
+    - v1 reads: {parts: [{name: seal, qty: "01"}, {name: big washer, qty: a few}, {name: gasket, qty: "4"}]}
+    - v2 flags parts/w: {qty: [v1 parts.1.qty: a few]}
+  a new app corrects it:
+    - v2 updates parts/w: {qty: 3}
+    - v1 reads: {parts: [{name: seal, qty: "01"}, {name: washer, qty: "3"}]}
+    - v2 flags parts/w: {}
+---
+about: a conversion of items is coarser on one side, and may give a value of the wrong type
+migrations:
+  - {version: 1, steps: [{create: c, fields: {visits: {type: array, of: {who: string, urgent: bool, day: string}}}}]}
+  - version: 2
+    steps:
+      - convert: c.visits
+        from: [urgent]
+        to: {pace: {type: enum, values: [normal, fast, emergency]}}
+        up: 'urgent ? "fast" : "normal"'
+        down: pace != "normal"
+      - {convert: c.visits, from: [day], to: {day: date}, up: day, down: day}
+given:
+  - v2 creates: {visits: [{who: Ana, pace: emergency}]}
+vectors:
+  an old app's write leaves the finer value of an item that it did not change:
+    - v1 updates: {visits: [{who: Bo, urgent: true}, {who: Ana, urgent: true, day: "2027-01-04"}]}
+    - v2 reads: {visits: [{who: Bo, pace: fast}, {who: Ana, pace: emergency, day: "2027-01-04"}]}
+  it replaces one that it did change:
+    - v1 updates: {visits: [{who: Ana, urgent: false}]}
+    - v2 reads: {visits: [{who: Ana, pace: normal}]}
+  a value of the wrong type fails only its own field:
+    - v1 updates: {visits: [{who: Ana, urgent: true, day: Monday}]}
+    - v2 reads: {visits: [{who: Ana, pace: emergency}]}
+    - v2 flags: {visits.0.day: [v1 visits.0.day: Monday]}
+---
+about: plain values become a collection
+migrations:
+  - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: string}, notes: {type: array, of: json}}}]}
+  - version: 2
+    steps:
+      - {extract: c.photos, into: photos, parent: job}
+      - {add: photos.caption, type: string}
+      - {extract: c.notes, into: notes, parent: job}
+given:
+  - v1 creates: {notes: [1, null]}
+  - v2 creates photos/a: {job: r, value: a.jpg}
+  - v2 creates photos/p: {job: r, caption: Cracked weld}
+vectors:
+  an item with no value outlasts the writes of an app that cannot see it:
+    - v1 reads: {photos: [a.jpg]}
+    - v1 updates: {photos: [a.jpg, b.jpg]}
+    - v2 reads photos/p: {caption: Cracked weld}
+    - v1 updates: {photos: null}
+    - v2 lists photos: [p]
+  null is a value where the items are json:
+    - v2 creates notes/n: {job: r, value: 2}
+    - v1 reads: {notes: [1, null, 2]}
+---
+about: items with no key
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, size: int, note: string}}}}]}
+  - {version: 2, steps: [{add: c.parts.tested, type: bool, default: false}]}
+vectors:
+  the best match is paired first:
+    - v2 creates: {parts: [{kind: elbow, size: 4, note: worn, tested: true}]}
+    - v1 updates: {parts: [{kind: elbow, size: 9, note: spare}, {kind: elbow, size: 4, note: bent}]}
+    - v2 reads: {parts: [{kind: elbow, size: 9, note: spare, tested: false}, {kind: elbow, size: 4, note: bent, tested: true}]}
+  of equal items, one that has not moved is itself:
+    - v2 creates: {parts: [{kind: tee, tested: true}, {kind: tee, tested: false}]}
+    - v1 updates: {parts: [{kind: tee, note: bent}, {kind: tee}]}
+    - v2 reads: {parts: [{kind: tee, note: bent, tested: true}, {kind: tee, tested: false}]}

@@ -11,11 +11,11 @@
  * same answers in browsers, Node and React Native.
  */
 export { validBytes } from "./bytes.js";
-export { identify } from "./items.js";
+export { align, GUESSED, identify } from "./items.js";
 export { toJson } from "./json.js";
 export { validDecimal } from "./numbers.js";
 export { Pattern, type PatternCode } from "./pattern.js";
-export { compile, LEVEL, measure, type Node } from "./program.js";
+export { compile, LEVEL, measure, metered, type Node } from "./program.js";
 export { BUDGET, Failure, type Value } from "./run.js";
 export { validTimestamp } from "./timestamp.js";
 export { compareText } from "./values.js";

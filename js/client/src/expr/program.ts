@@ -34,10 +34,17 @@ export function compile(tree: Node): (inputs: readonly Value[]) => Value {
 }
 
 /** Runs a tree once. Returns its value or `Failure`, and its steps: `BUDGET + 1` if too many. */
-export function measure(tree: Node, inputs: readonly Value[]): { result: unknown; steps: number } {
-  const run = new Run(inputs);
-  const result = run.attempt(compileRoot(tree));
-  return { result, steps: BUDGET - Math.max(run.left, -1) };
+export const measure = (tree: Node, inputs: readonly Value[]) => metered(tree)(inputs, BUDGET);
+
+/** Prepares a tree to be measured many times, each with a budget that may be smaller. */
+export function metered(tree: Node) {
+  const root = compileRoot(tree);
+  return (inputs: readonly Value[], budget: number): { result: unknown; steps: number } => {
+    const run = new Run(inputs);
+    const start = (run.left = Math.min(budget, BUDGET));
+    const result = run.attempt(root);
+    return { result, steps: start - Math.max(run.left, -1) };
+  };
 }
 
 function compileRoot(tree: Node): Evaluator {

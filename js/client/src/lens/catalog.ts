@@ -126,13 +126,28 @@ export interface EnumLens {
   fallback?: string;
 }
 
+/** Changes some fields of each object inside an array or a map. */
+export interface ItemsLens {
+  /** The fields that lead to the objects from the outermost items. */
+  route?: string[];
+  /** The field that tells the objects apart. */
+  key?: string;
+  /** The fields that only that side has, in order of name. */
+  older?: string[];
+  newer?: string[];
+  /** Gives an added field its value in an item that has no former self. It reads the other fields. */
+  start?: Node;
+}
+
 /** A pair of functions between the slots that a step consumes and those it introduces. */
 export interface Lens {
-  kind: "split" | "merge" | "enum" | "wrap" | "unwrap" | "convert" | "alter";
+  kind: "split" | "merge" | "enum" | "wrap" | "unwrap" | "convert" | "alter" | "items";
   consumes: Slot[];
   introduces: Slot[];
   text?: TextLens;
   enum?: EnumLens;
+  items?: ItemsLens;
+  /** In a lens over items, these are for the fields of each item. */
   up?: Node[];
   down?: Node[];
   /** What an alter gives older versions in place of null. */

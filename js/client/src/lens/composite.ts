@@ -52,13 +52,18 @@ export function rowsOf(source: Shape, record: string, view: View): Row[] {
   const { kind, parent, position } = source.source!;
   if (kind !== "items") return [{ view, source, record, index: 0 }];
   const names = Object.keys(source.fields[0].def.type.of!.fields!);
-  return keyed(view.fields[ITEMS]).map((item, index) => {
+  const rows = keyed(view.fields[ITEMS]).map((item, index): Row => {
     const fields: Fields = { id: "", [parent!]: record };
     for (const name of names) fields[name] = (valueAt(item, [name]) as Value) ?? null;
     fields.id = isDerived(item.id) ? record + item.id : item.id;
     if (position) fields[position] = index;
     return { view: { fields, untranslated: [], standIns: [] }, source, record, index };
   });
+  for (const { field, written } of view.untranslated) {
+    const [, index, ...path] = field.split(".");
+    rows[Number(index)]?.view.untranslated.push({ field: path.join("."), written });
+  }
+  return rows;
 }
 
 /** What working out a composite needs to know of a space. */

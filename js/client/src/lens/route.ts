@@ -4,6 +4,7 @@ import { MAX_SLOTS, type Slot, type SlotDef, type Value, type Version } from "./
 import { equal } from "../data.js";
 import type { Node } from "../expr/index.js";
 import { FellBack, functions, type LensFunction } from "./functions.js";
+import { itemwise, type Direction } from "./itemwise.js";
 import { holds } from "./values.js";
 
 /** A slot, compiled. */
@@ -27,6 +28,8 @@ export interface SlotNode {
   readonly route: Hop[];
   /** This slot, and all that its route sets. */
   readonly marks: Set<Slot>;
+  /** Each is the hops that lead here from a conversion of items, which may fail on one of them. */
+  approaches?: Hop[][];
 
   // The working memory of the fold. A read runs to its end before the next starts, and resets only
   // the slots that it uses, so slots that the reader does not need cost nothing.
@@ -44,6 +47,8 @@ export interface Hop {
   readonly run: LensFunction;
   /** Those of a convert, one for each output. */
   readonly expressions?: Node[];
+  /** What `run` runs, in a lens over items. */
+  readonly items?: Direction;
 }
 
 interface Edge {
@@ -64,13 +69,24 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
     for (const { fields } of tables) for (const { slot } of fields) nodes.get(slot)!.shown = true;
     for (const lens of lenses) {
       const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
-      const [up, down] = functions(lens);
+      const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
+      const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
       newer[0].altered = lens.kind === "alter";
       if (older.length === 1 && newer.length === 1)
         [newer[0].origin, newer[0].source] = [older[0].origin, older[0]];
       edges.push({
-        up: { from: older, to: newer, run: up, expressions: lens.up },
-        down: { from: newer, to: older, run: down, expressions: lens.down },
+        up: {
+          from: older,
+          to: newer,
+          run: up,
+          ...(items ? { items: items[0] } : { expressions: lens.up }),
+        },
+        down: {
+          from: newer,
+          to: older,
+          run: down,
+          ...(items ? { items: items[1] } : { expressions: lens.down }),
+        },
       });
     }
   }
@@ -78,6 +94,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
   for (const node of new Set(edges.flatMap(({ up }) => [...up.from, ...up.to]))) {
     node.initial = node.value;
     plot(node, edges);
+    if (node.def.type.of) node.approaches = approaches(node, edges);
   }
   return nodes;
 }
@@ -95,6 +112,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     source: undefined,
     route: [],
     marks,
+    approaches: undefined,
     value: initial,
     untranslated: false,
     walk: 0,
@@ -125,6 +143,17 @@ export function sourceOf({ from, expressions }: Hop, output: number): SlotNode |
     !Array.isArray(node) ? [] : node[0] === "input" ? [node[1]] : node.flatMap(inputsOf);
   const inputs = from.length === 1 ? [0] : [...new Set(inputsOf(expressions?.[output]))];
   return inputs.length === 1 ? from[inputs[0] as number] : undefined;
+}
+
+/** Returns the approaches to a slot, but for those through the lens that leaves it by a hop. */
+function approaches(node: SlotNode, edges: Edge[], leaving?: Hop): Hop[][] {
+  return edges.flatMap(({ up, down }) => {
+    const [hop, back] = up.to[0] === node ? [up, down] : [down, up];
+    if (hop.to[0] !== node || back === leaving || !(hop.items || up.to[0].altered)) return [];
+    const converts = hop.items?.compute && hop.from.length > 1; // a rename has no memory, and cannot fail
+    const earlier = approaches(hop.from[0], edges, hop);
+    return [...(converts ? [[]] : []), ...earlier].map((hops) => [...hops, hop]);
+  });
 }
 
 /** Carries values across one lens. It holds all the rules for defaults and failures. */

@@ -23,7 +23,7 @@ import {
 } from "./record.js";
 import type { Cell, ConflictSide, Fields, NamedConflict, Op, Origin, SlotValue } from "./record.js";
 import type { StoredRecord, View, Write } from "./record.js";
-import { compileSlots, type SlotNode } from "./route.js";
+import { compileSlots, type Hop, type SlotNode } from "./route.js";
 import { LAST, ruleFor, SUM, type Rule } from "./rules.js";
 import { checkOp, compileShapes, parentsOf, type Shape, type ShapeField } from "./shape.js";
 import { put, zero } from "./values.js";
@@ -312,7 +312,9 @@ export class Translator {
   private read(shown: readonly ShapeField[], cells: readonly Cell[], fields: Fields): View {
     const view: View = { fields, untranslated: [], standIns: [] };
     fold(this.nodes, shown, cells);
-    for (const { path, keys, slot, def, node } of shown) {
+    let holders: ShapeField[] | undefined;
+    for (const each of shown) {
+      const { path, keys, slot, def, node } = each;
       const standIn = node.value === null && def.required;
       if (standIn) view.standIns.push(slot);
       put(fields, keys, standIn ? zero(def.type) : node.value);
@@ -320,9 +322,35 @@ export class Translator {
         const real = dependencies(this.nodes, [node], cells).filter((cell) => cell.version > 0);
         const written = real.map((cell) => this.write(cell));
         if (written.length > 0) view.untranslated.push({ field: path, written });
+      } else if (node.approaches?.length) {
+        (holders ??= []).push(each);
       }
     }
+    // Finding gaps folds the record again, so it waits until every field has been read.
+    for (const { path, node } of holders ?? []) {
+      for (const hops of node.approaches!) this.markGaps(view, path, hops, cells);
+    }
     return view;
+  }
+
+  /** Marks the fields of items on which the first of some hops fails. Each offers what the other side holds there. */
+  private markGaps(view: View, field: string, [first, ...rest]: Hop[], cells: readonly Cell[]) {
+    const [[source], [target]] = [first.from, first.to];
+    fold(this.nodes, [{ node: source }, { node: target }], cells);
+    const gaps = first.items!.gaps(source.value, target.value);
+    const isBeyond = (c: Cell) => c.version > 0 && this.nodes.get(c.slot)!.route.includes(first);
+    const last = gaps[0] && dependencies(this.nodes, [source], cells).filter(isBeyond).pop();
+    if (!last) return;
+    const write = this.write(last);
+    for (const { path, field: name, from } of gaps) {
+      const written = from.map(([name, value]) => {
+        return { ...write, field: [write.field, ...path, name].join("."), value };
+      });
+      let paths = [[...path, name]];
+      for (const { items } of rest) if (items) paths = paths.flatMap((each) => items.follow(each));
+      for (const each of paths)
+        view.untranslated.push({ field: [field, ...each].join("."), written });
+    }
   }
 
   private assemble(shape: Shape, id: string, record: StoredRecord, source: Source): View {
