@@ -2,8 +2,8 @@
 // A single node runs the same code as one of a thousand.
 //
 // [Start] is the map of the server: each part is made there, and given those that it calls. The only
-// policy here is what no one part can decide: what to do about a store that is damaged (store.go) or
-// a disk that is full (patient.go), and when the node is ready (ready.go).
+// policy here is what no one part can decide: what to do about a store that is damaged (store.go), or
+// a disk that is full (patient.go) or failing (watched.go), and when the node is ready (ready.go).
 package node
 
 import (
@@ -94,7 +94,8 @@ func Start(config Config) (*Node, error) {
 	if config.Cluster.FS == nil {
 		config.Cluster.FS = vfs.Default
 	}
-	disk := newPatientDisk(config.Cluster.FS, config.Cluster.Logger)
+	watched := newWatchedDisk(config.Cluster.FS)
+	disk := newPatientDisk(watched, config.Cluster.Logger)
 	config.Cluster.FS = disk
 	registry := prometheus.NewRegistry()
 	config.Cluster.Metrics, config.Cluster.IsHeavy, config.Cluster.Stalls = registry, space.IsHeavy, space.Stalls
@@ -124,6 +125,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	go watched.watch(member.Done(), member.Fail)
 
 	n := &Node{Cluster: member, Shards: routing.New(member, catalog, store.Vetted()), disk: disk, store: store, failed: make(chan error, 1)}
 	n.Shards.Quotas = config.Quotas

@@ -22,7 +22,7 @@ import (
 )
 
 // openStore opens the state store. One that is damaged is set aside, if there are other nodes to
-// fill it again. It is not deleted, since only the flags say so, and they may be wrong.
+// fill it again. It is not deleted, since their copies may be bad too.
 func openStore(config Config, events space.Observer, shared *budget.Node) (*space.Store, error) {
 	fs, logger := config.Cluster.FS, config.Cluster.Logger
 	settings := space.Config{
@@ -38,7 +38,9 @@ func openStore(config Config, events space.Observer, shared *budget.Node) (*spac
 	} else if !errors.Is(err, cluster.ErrCorrupt) {
 		return store, err
 	}
-	if len(config.Cluster.Seeds) <= 1 || config.Cluster.Replicas == 1 {
+	if only, unknown := cluster.HoldsOnlyCopy(config.Cluster); unknown != nil {
+		return nil, unknown
+	} else if only {
 		return nil, fmt.Errorf("%s is damaged, and no other node has a copy; restore from a backup: %w", settings.Dir, err)
 	}
 	kept := settings.Dir + ".damaged"

@@ -175,6 +175,7 @@ func (w *world) loseTooMuch() {
 func (w *world) abandon(excused []string) {
 	w.tracef("the operator orders an unsafe recovery")
 	w.histories, w.forgiving, w.recovered = make([]history, len(w.histories)), true, true
+	w.leastTerm += 1 << 28
 	w.tell(replica.Conditions{UnsafeRecovery: true, Excused: excused})
 	w.forgiving = false
 	for _, n := range w.nodes {

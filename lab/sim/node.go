@@ -123,6 +123,7 @@ func (n *node) start() {
 	p.core = replica.New(replica.Config{
 		Address: n.address, Process: p.id, Log: p.log, Random: rand.New(rand.NewPCG(p.id, 0)), Logger: logger,
 	}, p.layout, p.log.Stored())
+	p.core.SetConditions(replica.Conditions{LeastTerm: w.leastTerm})
 	p.after(0, func() {})
 	p.after(w.between(0, replica.TickInterval), p.tick)
 }
@@ -168,6 +169,7 @@ func (p *process) after(d time.Duration, f func()) {
 }
 
 func (p *process) tick() {
+	p.conditions.LeastTerm = p.world.leastTerm
 	p.core.SetConditions(p.conditions)
 	p.core.Tick()
 	for _, expired := range p.log.Expire(p.world.KeepBytes) {

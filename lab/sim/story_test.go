@@ -17,7 +17,7 @@ import (
 const shard = 1
 
 // TestStories plays the scripts in testdata. Each begins with `cluster`, which founds one and calls the shard's leader A,
-// its followers B, C and so on, and any spare node S. Each `do` then has one action a line, and is answered with how
+// its followers B, C and so on, and any spare nodes S and T. Each `do` then has one action a line, and is answered with how
 // the shard's replicas stand. All that a random run checks is checked here too. To update the answers, add -rewrite.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -29,9 +29,11 @@ func TestStories(t *testing.T) {
 				d.MaybeScanArgs(t, "seed", &config.Seed)
 				d.MaybeScanArgs(t, "replicas", &config.Replicas)
 				d.MaybeScanArgs(t, "keep", &config.KeepBytes)
-				if config.Nodes, config.Founders = config.Replicas, config.Replicas; d.HasArg("spare") {
-					config.Nodes++
+				spares := 0
+				if d.MaybeScanArgs(t, "spares", &spares); d.HasArg("spare") {
+					spares = 1
 				}
+				config.Nodes, config.Founders = config.Replicas+spares, config.Replicas
 				s.found(config)
 			}
 			for line := range strings.Lines(d.Input) {
@@ -58,10 +60,11 @@ func (s *story) found(config Config) {
 }
 
 func (s *story) name(n *node) string {
-	if i := slices.Index(s.cast, n); i < s.Founders {
+	i := slices.Index(s.cast, n)
+	if i < s.Founders {
 		return string(rune('A' + i))
 	}
-	return "S"
+	return string(rune('S' + i - s.Founders))
 }
 
 func (s *story) act(words []string) {
@@ -118,6 +121,8 @@ func (s *story) act(words []string) {
 		each(s.copyDisk)
 	case "put-back-disk":
 		each(func(n *node) { n.disk, n.badLog = n.copy.CrashClone(vfs.CrashCloneCfg{}), true })
+	case "swap-disk": // for its copy, which it becomes
+		each(func(n *node) { n.disk, n.copy, n.badLog = n.copy, n.synced(), true })
 	case "empty-disk":
 		each(func(n *node) { n.disk, n.badLog = vfs.NewCrashableMem(), true })
 	case "spoil-state":

@@ -60,6 +60,8 @@ type world struct {
 	directory
 	checker
 	queues queues
+	// leastTerm follows from the unsafe recoveries so far. Nodes learn of those before they hear anything else.
+	leastTerm uint64
 	// storming is set while faults are being inflicted.
 	storming bool
 	// These, if set, are called at the moments when a fault is most likely to do harm: when a node has taken a change

@@ -125,6 +125,10 @@ func (n *Node) coordinate() {
 		}
 		m := n.layout.Load()
 		view := n.coordinator.survey(m, term, &n.config)
+		if least := n.recovered().latest(); m.Revision < least {
+			n.leapRevision(m, least)
+			continue
+		}
 		if m == steadyMap && reflect.DeepEqual(view, steadyView) {
 			continue
 		}
@@ -142,6 +146,18 @@ func (n *Node) coordinate() {
 			n.adopt(next)
 		}
 		cancel()
+	}
+}
+
+// leapRevision puts the map ahead of any from the history that an unsafe recovery gave up.
+func (n *Node) leapRevision(m *placement.Map, revision uint64) {
+	ctx, cancel := context.WithTimeout(n.ctx, controlTimeout)
+	defer cancel()
+	next := m.Next()
+	next.Revision = revision
+	next.Seal(m)
+	if n.commandDirectory(ctx, directory.Command{Map: next.Since(0), Follows: m.Revision}) == nil {
+		n.adopt(next)
 	}
 }
 

@@ -53,6 +53,8 @@ type label struct {
 	Format  int    `json:"format"`
 	Epoch   uint64 `json:"epoch"`
 	Address string `json:"address"`
+	// Replicas is the cluster's. The flags say only how many it would be founded with.
+	Replicas int `json:"replicas,omitempty"`
 	// used is set if there is a label at all, even a damaged one.
 	used bool
 }
@@ -90,6 +92,24 @@ func readLabel(c Config) (label, error) {
 			"and have more than one replica", c.Dir)
 	}
 	return l, fmt.Errorf("%s belongs to the cluster node %s, not to %s", c.Dir, l.Address, c.Advertise)
+}
+
+// onlyCopy reports whether no other node has what the directory holds. Without a sound label it goes by the flags.
+func (l label) onlyCopy(c Config) bool {
+	if l.Replicas != 0 {
+		return l.Replicas == 1
+	}
+	return c.Replicas == 1 && c.founder() || l.Address == peer.LocalAddress
+}
+
+// HoldsOnlyCopy reports whether no other node could refill the data directory.
+func HoldsOnlyCopy(config Config) (bool, error) {
+	config, err := config.complete()
+	if err != nil {
+		return false, err
+	}
+	l, err := readLabel(config)
+	return l.onlyCopy(config), err
 }
 
 func writeLabel(c Config, l label) error {
@@ -164,7 +184,7 @@ func lockDirectory(c Config) (io.Closer, error) {
 // end is an old copy like any other, and the fence deals with that.
 func (n *Node) openLog() (*wal.Log, error) {
 	c := n.config
-	segmentBytes, onlyCopy := c.TrimBytes/2, c.Replicas == 1 && c.founder() || n.founding.get().Address == peer.LocalAddress
+	segmentBytes, onlyCopy := c.TrimBytes/2, n.founding.get().onlyCopy(c)
 	log, err := wal.Open(c.FS, c.path(logDir), segmentBytes)
 	if err == nil && log.Shortened() != nil {
 		if m, _ := storedMap(log); onlyCopy || m != nil && m.Replicas == 1 && !n.outgrows(m) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,9 @@ const (
 	formInterval = 100 * time.Millisecond
 	// probeTimeout is how long a starting node waits to hear that its disk is another cluster's.
 	probeTimeout = 500 * time.Millisecond
+	// listeningRounds is for how many rounds a seed listens for callers before it says that it is empty. If the seeds have
+	// all lost their disks, the rest of their cluster is still calling them, and a second one must not be founded beside it.
+	listeningRounds = replica.ListeningTicks
 )
 
 // founding is what a node tells others, and its operator, while it has no map.
@@ -29,6 +33,8 @@ type founding struct {
 	waiting string
 	// pledge is the process of the first founder to which this node last said that it is empty.
 	pledge uint64
+	// unclaimed says that the node has listened for long enough, and that no caller may belong to a cluster.
+	unclaimed bool
 }
 
 func (f *founding) get() label {
@@ -54,8 +60,10 @@ type greeting struct {
 	Recoveries recoveries
 	// Empty says that the node has never been part of a cluster, as far as its disk knows.
 	Empty bool
-	Seeds []string
-	Node  placement.NodeView
+	// Listening says that it is too soon to say so, or that the node has been called by a member of some cluster.
+	Listening bool
+	Seeds     []string
+	Node      placement.NodeView
 }
 
 func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
@@ -70,7 +78,9 @@ func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
 		if h.WantsMap && (h.Epoch == 0 || h.Epoch == m.Epoch) && h.Revision < m.Revision {
 			g.Map = m.Since(h.Revision)
 		}
-	} else if isClosed(n.opened) && !f.label.used {
+	} else if !f.unclaimed {
+		g.Listening = true
+	} else if !f.label.used {
 		g.Empty, g.Seeds, g.Node = true, n.config.Seeds, n.founderView()
 		if h.Founder != 0 {
 			f.pledge = h.Founder
@@ -110,7 +120,8 @@ func refuseForeign(ctx context.Context, c Config, via *peer.Network, epoch uint6
 	calls.Wait()
 	for theirs, count := range counts {
 		if theirs != 0 && theirs != epoch && count > len(c.Seeds)/2 {
-			return fmt.Errorf("%s holds data of cluster %d, but the seeds are cluster %d", c.Dir, epoch, theirs)
+			return fmt.Errorf("%s holds data of cluster %d, but the seeds are cluster %d. Either this is the wrong directory, "+
+				"or the seeds have lost their disks and begun again, and must be emptied while this one is kept", c.Dir, epoch, theirs)
 		}
 	}
 	return nil
@@ -130,11 +141,15 @@ func (n *Node) form() error {
 		defer n.founding.mu.Unlock()
 		return n.belong(m)
 	}
-	if m == nil && len(n.config.Seeds) == 1 && n.config.founder() && n.founding.get().used {
+	if l := n.founding.get(); m == nil && len(n.config.Seeds) == 1 && n.config.founder() && l.used && l.Replicas <= 1 {
 		return fmt.Errorf("%s has lost its log, and there is no other copy: restore a backup", n.config.Dir)
 	}
-	for {
-		if err := n.tryToForm(m); err != nil || n.layout.Load() != nil {
+	alone := n.config.Advertise == peer.LocalAddress // so nobody can call
+	n.founding.mu.Lock()
+	n.founding.unclaimed = alone
+	n.founding.mu.Unlock()
+	for round := 0; ; round++ {
+		if err := n.tryToForm(m, alone || round >= listeningRounds); err != nil || n.layout.Load() != nil {
 			return err
 		}
 		if !pause.For(n.ctx, formInterval) {
@@ -148,8 +163,18 @@ func (n *Node) outgrows(m *placement.Map) bool {
 	return m.Node(peer.LocalAddress) != nil && n.config.Advertise != peer.LocalAddress
 }
 
-// tryToForm asks the seeds once. single is the map that the node has outgrown, or nil if it has none.
-func (n *Node) tryToForm(single *placement.Map) error {
+// askCallers asks the nodes other than seeds that have called this one. It also returns those that may have a cluster.
+func (n *Node) askCallers(h hello) (greetings map[string]greeting, members []string) {
+	callers := slices.DeleteFunc(n.peers.Callers(), func(addr string) bool { return slices.Contains(n.config.Seeds, addr) })
+	greetings = callAll[greeting](n.ctx, n.peers, callers, methodHello, h)
+	return greetings, slices.DeleteFunc(callers, func(addr string) bool {
+		g, answered := greetings[addr]
+		return answered && g.Epoch == 0
+	})
+}
+
+// tryToForm asks the seeds once, and any other node that has called. single is the map that the node has outgrown, or nil if it has none.
+func (n *Node) tryToForm(single *placement.Map, listened bool) error {
 	f := &n.founding
 	h := hello{Epoch: f.get().Epoch, WantsMap: true}
 	f.mu.Lock()
@@ -159,14 +184,25 @@ func (n *Node) tryToForm(single *placement.Map) error {
 	pledge := f.pledge
 	f.mu.Unlock()
 	greetings := callAll[greeting](n.ctx, n.peers, n.config.Seeds, methodHello, h)
+	var members []string
+	if !slices.ContainsFunc(slices.Collect(maps.Values(greetings)), func(g greeting) bool { return g.Map != nil }) {
+		var others map[string]greeting
+		others, members = n.askCallers(hello{Epoch: h.Epoch, WantsMap: true})
+		maps.DeleteFunc(others, func(_ string, g greeting) bool { return g.Map == nil })
+		maps.Copy(greetings, others)
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if single != nil {
+	if f.unclaimed = listened && len(members) == 0; f.unclaimed && single != nil {
 		greetings[n.config.Advertise] = greeting{Empty: true, Seeds: n.config.Seeds, Node: n.founderView()}
 	}
 	m, founded, waiting := n.chooseMap(greetings, h.Founder != 0, single)
-	f.waiting = waiting
+	if f.waiting = waiting; len(members) > 0 && (m == nil || founded) {
+		f.waiting = "the map of the cluster that has called this node. To begin a new one instead, stop these and restart this: " +
+			strings.Join(members, ", ")
+		return nil
+	}
 	// A map fetched before a new pledge may be from a founder that has since lost its disk and
 	// is about to found again. Taking it would make two clusters.
 	if m == nil || f.pledge != pledge {
@@ -221,6 +257,11 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 	if silent := missing(n.config.Seeds, greetings); len(silent) > 0 {
 		return nil, false, "the seeds to answer: " + strings.Join(silent, ", ")
 	}
+	for _, g := range greetings {
+		if g.Listening {
+			return nil, false, "the seeds to be sure that they belong to no cluster yet"
+		}
+	}
 	if unfit := missing(n.config.Seeds, founders); len(unfit) > 0 {
 		return nil, false, "a seed that has the cluster's map, since these are not new or list other seeds: " +
 			strings.Join(unfit, ", ")
@@ -252,7 +293,7 @@ func (n *Node) belong(m *placement.Map) error {
 	if err := n.speaks(m); err != nil {
 		return err
 	}
-	l := label{Format: DiskFormat, Epoch: m.Epoch, Address: n.config.Advertise, used: true}
+	l := label{Format: DiskFormat, Epoch: m.Epoch, Address: n.config.Advertise, Replicas: m.Replicas, used: true}
 	if had := n.founding.label; had.Epoch != 0 && had.Epoch != m.Epoch {
 		return fmt.Errorf("%s is labelled for cluster %d, but its log is of cluster %d", n.config.Dir, had.Epoch, m.Epoch)
 	} else if had != l {

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,7 @@ type fleet struct {
 	base  cluster.Config
 	disks map[int]*disk
 	toys  map[int]*toys
+	zones map[int]string // of the nodes that are not in the usual one
 	words atomic.Int64
 
 	mu    sync.Mutex
@@ -114,7 +116,7 @@ func (f *fleet) config(i int) cluster.Config {
 		f.disks[i] = emptyDisk()
 	}
 	c := f.base
-	c.Dir, c.FS, c.Zone = "/data", f.disks[i], fmt.Sprintf("zone%d", i%3)
+	c.Dir, c.FS, c.Zone = "/data", f.disks[i], cmp.Or(f.zones[i], fmt.Sprintf("zone%d", i%3))
 	c.Advertise, c.Dial = address(i), f.wires.dialer(address(i))
 	var times cluster.CoreTimes
 	c.Cores = func() cluster.CoreTimes {

@@ -153,6 +153,7 @@ func (l *loop) run() {
 func (l *loop) pass(in *inbox, ticks bool) {
 	conditions := l.node.directive.Load().conditions()
 	conditions.Closed, conditions.Full = l.node.closedToWork(), l.node.room.Load() == full
+	conditions.LeastTerm = l.node.recovered().latest()
 	l.core.SetConditions(conditions)
 	for i := range in.messages {
 		l.core.Receive(in.messages[i].from, &in.messages[i].Message)

@@ -72,6 +72,11 @@ func (n *Node) adopt(m *placement.Map) {
 		n.fail(err)
 		return
 	}
+	if !m.Covers(n.layout.Load()) {
+		n.fail(fmt.Errorf("%s is from before an unsafe recovery, and knows of replicas that the cluster has gone on without: "+
+			"move it aside, and start the node with an empty directory", n.config.Dir))
+		return
+	}
 	if err := n.storeMap(m); err != nil {
 		n.fail(err)
 		return

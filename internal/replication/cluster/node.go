@@ -125,6 +125,7 @@ func Start(config Config, machines Machines) (*Node, error) {
 	n.metrics = newMetrics(n)
 	n.peers.SetCluster(label.Epoch)
 	n.peers.HandleGuest(methodHello, serveJSON(n.answerHello))
+	n.workers.Go(n.watchAddress)
 	n.workers.Go(func() {
 		if err := n.run(); err != nil {
 			n.fail(err)
@@ -193,6 +194,18 @@ func (n *Node) serve() {
 	n.peers.Handle(methodState, serveJSON(n.answerState))
 	n.peers.HandleGuest(methodDirective, serveJSON(n.answerDirective))
 }
+
+// watchAddress stops the node if another has been started in its place.
+func (n *Node) watchAddress() {
+	select {
+	case <-n.peers.Superseded():
+		n.fail(fmt.Errorf("another process has taken the address %s, and the cluster no longer listens to this one", n.config.Advertise))
+	case <-n.ctx.Done():
+	}
+}
+
+// Fail stops the node for a reason that its owner has found, such as a disk that no longer works.
+func (n *Node) Fail(why error) { n.fail(why) }
 
 // fail stops the node, and cuts it off at once so that it promises nothing more.
 func (n *Node) fail(err error) {

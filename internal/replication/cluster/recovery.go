@@ -27,6 +27,10 @@ import (
 //
 // So whatever follows from a relaxed fence reaches only nodes that already have the new epoch. A
 // caller that finds the epoch unchanged after it has got an answer has seen nothing of it.
+//
+// A disk from before a recovery may turn up later, with a history that was given up. It must lose to the one that was
+// chosen, although it may be longer. So a recovery's id is also a number that is far above every earlier term and
+// revision, and both the replicas' terms and the map's revision leap to it.
 
 const (
 	// recoveriesValue names the set in the log. Stored there, it is lost only with the logs.
@@ -42,7 +46,7 @@ const (
 // errNewEpoch ends a proposal that was made in ignorance of a recovery.
 var errNewEpoch = errors.New("the cluster's epoch changed while the request waited")
 
-// recoveries has the nodes that each recovery abandoned, by its random id. Once shared, it is
+// recoveries has the nodes that each recovery abandoned, by its id. Once shared, it is
 // never changed.
 type recoveries map[uint64][]string
 
@@ -52,6 +56,22 @@ func (set recoveries) era() (era uint64) {
 		era ^= id
 	}
 	return era
+}
+
+// latest returns the highest id, or zero.
+func (set recoveries) latest() (latest uint64) {
+	for id := range set {
+		latest = max(latest, id)
+	}
+	return latest
+}
+
+// nextID returns the id of a new recovery. The disks may have been put back to before earlier recoveries, so it also rises
+// with the clock. A wrong clock only forfeits that.
+func (set recoveries) nextID() uint64 {
+	const stride, lastMinute = 1 << 28, 1 << 24 // so that terms stay below 2^53
+	minute := min(max(time.Since(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))/time.Minute, 0), lastMinute)
+	return max(set.latest()/stride+1, uint64(minute))*stride + rand.Uint64N(stride/2)
 }
 
 // A directive is an operator's instruction to the fence. It holds for a short while.
@@ -124,7 +144,7 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 	if err != nil {
 		return err
 	}
-	w := directive{Recovery: randomID()}
+	w := directive{Recovery: n.recovered().nextID()}
 	if n.Identity().Replicas > 1 { // otherwise no replica waits for another, or can differ from one
 		w.Excused = silent
 	}

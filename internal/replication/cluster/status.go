@@ -134,7 +134,7 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 	}
 	m := n.layout.Load()
 	status := Status{Identity: n.Identity(), Protocol: m.Protocol, Settled: !m.Splitting()}
-	replicas, leaders := map[string]int{}, map[string]int{}
+	replicas, leaders, deputies := map[string]int{}, map[string]int{}, m.Deputies()
 	for i, g := range m.Groups {
 		shard := describeGroup(uint64(i), g, states)
 		behind := slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Current || !r.Voter })
@@ -143,7 +143,7 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 			status.Directory = shard
 			continue
 		}
-		shard.Shard, shard.Deputy = uint32(i-1), m.Deputy(i)
+		shard.Shard, shard.Deputy = uint32(i-1), deputies.Of(i)
 		status.Placement = append(status.Placement, shard)
 		leaders[shard.Leader]++
 		for _, member := range g.Members {
@@ -186,10 +186,10 @@ func describeGroup(group uint64, g placement.Group, states map[string]state) (sh
 	var leader replicaState
 	for _, member := range g.Members {
 		r := replicaState{Waiting: "its node"}
-		for _, held := range states[member.Address].Replicas {
-			if held.Group == group && held.ID == member.ID {
-				r = held
-			}
+		held := states[member.Address].Replicas // in the order of their groups
+		at, found := slices.BinarySearchFunc(held, group, func(r replicaState, group uint64) int { return cmp.Compare(r.Group, group) })
+		if found && held[at].ID == member.ID {
+			r = held[at]
 		}
 		if r.Leads && r.Term > leader.Term {
 			shard.Leader, leader = member.Address, r

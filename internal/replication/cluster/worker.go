@@ -236,10 +236,13 @@ func (j *job) settle(outcome Outcome) {
 // await has the loop begin a request, and waits for its end.
 func (w *worker) await(ctx context.Context, r *request, timeout <-chan time.Time) error {
 	r.worker, r.done = w, make(chan error, 1)
+	led := w.node.groups[w.group].route.hop.Load()
 	w.node.loop.submit(r)
 	select {
 	case err := <-r.done:
 		return err
+	case <-led.ctx.Done(): // its task may be stuck here, while another leads
+		return replica.ErrNotHere
 	case <-timeout:
 		return replica.ErrBusy
 	case <-ctx.Done():

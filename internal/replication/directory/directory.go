@@ -23,6 +23,8 @@ type State struct {
 // A Command either changes the map or appends to a list.
 type Command struct {
 	Map *placement.Change `json:"map,omitempty"`
+	// Follows is the revision that the map was made from, if that is not the one before its own.
+	Follows uint64 `json:"follows,omitempty"`
 
 	List string `json:"list,omitempty"`
 	// After is the number of items that the list must have.
@@ -48,7 +50,7 @@ func (s *State) Apply(c Command) bool {
 	if c.Map != nil {
 		// A map is made from one that was accepted, so its revision is new only if that one is
 		// still the newest.
-		if s.Map != nil && c.Map.Revision <= s.Map.Revision {
+		if s.Map != nil && (c.Map.Revision <= s.Map.Revision || c.Follows != 0 && c.Follows < s.Map.Revision) {
 			return false
 		}
 		next, err := c.Map.Apply(s.Map)

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"time"
 )
@@ -45,13 +46,23 @@ type hello struct {
 	era       uint64
 	process   uint64
 	addr      string
+	// dialled is the checksum of the address that the dialler called. It need not be the one that the other end goes by.
+	dialled    uint64
+	superseded []uint64
 }
+
+func addressSum(addr string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(addr))) }
 
 func (h hello) frame() []byte {
 	body := binary.BigEndian.AppendUint64(nil, h.cluster)
 	body = binary.BigEndian.AppendUint64(body, h.era)
 	body = binary.BigEndian.AppendUint64(body, h.process)
 	body = binary.BigEndian.AppendUint64(body, h.protocols.Oldest)
+	body = binary.BigEndian.AppendUint64(body, h.dialled)
+	body = binary.BigEndian.AppendUint64(body, uint64(len(h.superseded)))
+	for _, process := range h.superseded {
+		body = binary.BigEndian.AppendUint64(body, process)
+	}
 	return appendFrame(nil, message{kind: kindHello, id: h.protocols.Newest, method: h.addr, body: body})
 }
 
@@ -68,7 +79,15 @@ func readHello(r *frameReader, ours Protocols) (hello, error) {
 		return hello{}, fmt.Errorf("%w: %.80q speaks protocols %d to %d, and this node %d to %d",
 			errProtocol, m.method, theirs.Oldest, theirs.Newest, ours.Oldest, ours.Newest)
 	}
-	return hello{theirs, number(0), number(1), number(2), m.method}, nil
+	const listAt = 6
+	if len(m.body) < 8*listAt || number(listAt-1) > uint64(len(m.body)/8-listAt) {
+		return hello{}, errMalformed
+	}
+	h := hello{protocols: theirs, cluster: number(0), era: number(1), process: number(2), addr: m.method, dialled: number(4)}
+	for i := range int(number(listAt - 1)) {
+		h.superseded = append(h.superseded, number(listAt+i))
+	}
+	return h, nil
 }
 
 func (n *Network) acceptLinks() {
@@ -115,9 +134,13 @@ func (l *link) serve(raw net.Conn, deadline time.Time) error {
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	if err := l.network.establish(l, theirs); err != nil {
-		return err
+	// A caller that has no cluster, or that has called an alias, only has its calls answered. It speaks for no address.
+	if l.dialled || theirs.cluster != 0 && theirs.dialled == addressSum(l.network.Address()) {
+		if err := l.establish(theirs); err != nil {
+			return err
+		}
 	}
+	close(l.established)
 	l.network.workers.Go(func() { l.close(l.write(conn)) })
 	return l.read(reader)
 }
@@ -144,12 +167,16 @@ func (l *link) secure(raw net.Conn) net.Conn {
 
 func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello, err error) {
 	n := l.network
-	ours := hello{n.config.Protocols, n.cluster.Load(), n.Era(), n.process, n.Address()}
+	ours := hello{protocols: n.config.Protocols, cluster: n.cluster.Load(), era: n.Era(), process: n.process, addr: n.Address()}
 	if l.dialled {
+		if ours.superseded = n.supersededFor(0); !l.probes {
+			ours.dialled = addressSum(l.addr)
+		}
 		if _, err = conn.Write(ours.frame()); err == nil {
 			theirs, err = readHello(reader, ours.protocols)
 		}
 	} else if theirs, err = readHello(reader, ours.protocols); err == nil {
+		ours.superseded = n.supersededFor(theirs.process)
 		_, err = conn.Write(ours.frame())
 	}
 	if errors.Is(err, errProtocol) {
@@ -162,43 +189,61 @@ func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello,
 	if !l.guest && ours.cluster != theirs.cluster {
 		return theirs, OtherClusterError{theirs.cluster}
 	}
-	l.guest = l.guest || ours.era != theirs.era
+	alias := l.dialled && theirs.addr != l.addr || !l.dialled && theirs.dialled != addressSum(ours.addr)
+	l.guest = l.guest || ours.era != theirs.era || alias
 	return theirs, nil
 }
 
-// establish files l under its peer's address. If the peer is a new process, it first ends the
-// links of the old one, and waits until they can deliver no more.
-func (n *Network) establish(l *link, theirs hello) error {
+// establish files l under its peer's address. It first ends the links of every process that turns out to be
+// superseded, and waits until they can deliver no more.
+func (l *link) establish(theirs hello) error {
+	n := l.network
+	if !l.dialled {
+		if err := l.confirm(theirs); err != nil {
+			return err
+		}
+	}
 	n.mu.Lock()
 	if !l.dialled {
 		l.addr = theirs.addr
 	}
-	r := n.remoteLocked(l.addr)
-	if r.process != theirs.process {
-		if l.born < r.since || l.ctx.Err() != nil {
-			// This handshake began before another process was heard, so it may be the older.
-			n.mu.Unlock()
-			return errRestarted
-		}
-		n.clock++
-		r.process, r.since = theirs.process, n.clock
+	for _, process := range theirs.superseded {
+		n.supersedeLocked(process)
 	}
-	l.process = theirs.process
+	err := l.fileLocked(theirs)
 	var stale []*link
 	for other := range n.links {
-		if other.addr == l.addr && other.process != 0 && other.process != l.process {
+		if n.superseded[other.process] || err == nil && other.addr == l.addr && other.process != 0 && other.process != l.process {
 			stale = append(stale, other)
 		}
 	}
-	if l.ctx.Err() == nil && n.prefers(l, r.link) {
-		r.link = l
-	}
-	r.failure = nil
 	n.mu.Unlock()
 
 	for _, other := range stale {
 		other.close(errRestarted)
 	}
+	return err
+}
+
+func (l *link) fileLocked(theirs hello) error {
+	n := l.network
+	r := n.remoteLocked(l.addr)
+	switch {
+	case n.superseded[theirs.process]:
+		return errSuperseded
+	case r.process == theirs.process || theirs.addr != l.addr:
+	case !l.dialled || l.born < r.since || l.ctx.Err() != nil:
+		return errRestarted // this handshake began before another process was heard, so it may be the older
+	default:
+		n.supersedeLocked(r.process)
+		n.clock++
+		r.process, r.since = theirs.process, n.clock
+	}
+	l.process = theirs.process
+	if l.ctx.Err() == nil && !l.probes && n.prefers(l, r.link) {
+		r.link = l
+	}
+	r.failure = nil
 	return nil
 }
 

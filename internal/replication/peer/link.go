@@ -34,7 +34,11 @@ type link struct {
 	network *Network
 	dialled bool
 	born    uint64 // Network.clock when the link was made
-	guest   bool   // set by the handshake: one end has no cluster, or their eras differ
+	guest   bool   // set by the handshake: one end has no cluster, their eras differ, or an alias was dialled
+	// probes says that it is dialled only to see who answers. It calls no address by name, so the other end takes it for a guest.
+	probes bool
+	// established is closed when the handshake has succeeded.
+	established chan struct{}
 
 	// Network.mu guards these until the handshake ends; after that they do not change.
 	addr    string
@@ -60,7 +64,7 @@ type link struct {
 func (n *Network) newLinkLocked(addr string, dialled bool) *link {
 	n.clock++
 	l := &link{
-		network: n, dialled: dialled, born: n.clock, addr: addr,
+		network: n, dialled: dialled, born: n.clock, addr: addr, established: make(chan struct{}),
 		outbox:  outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}},
 		calls:   map[uint64]chan<- message{},
 		serving: map[uint64]context.CancelFunc{},

@@ -14,7 +14,7 @@
 //   - Nodes of different clusters, or with no protocol in common, never talk. A node that has no cluster yet, or is
 //     in another era of it, can reach only the methods registered with HandleGuest.
 //   - Once anything from a restarted peer has been delivered, no post from its earlier process
-//     ever is. The fence in package replica relies on this.
+//     ever is, even if that process still runs. The fence in package replica relies on this. See succession.go.
 //
 // It leaves out retries, discovery and any meaning of the bytes.
 package peer
@@ -96,7 +96,9 @@ type Network struct {
 	era      atomic.Uint64
 	handlers sync.Map // method name -> handler
 	traffic  traffic
-	refusals rate.Sometimes // logs those of another protocol, which dial again and again
+	// These log the callers of another protocol, and those that are not at their addresses. Both dial again and again.
+	refusals, strangers rate.Sometimes
+	replaced            chan struct{} // closed once this process is known to be superseded
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -106,12 +108,16 @@ type Network struct {
 	clock   uint64 // orders the births of links against the arrivals of new processes
 	remotes map[string]*remote
 	links   map[*link]struct{}
+	callers map[string]bool
+	// superseded are the processes that have lost their addresses, and lastSuperseded the latest of them, oldest first.
+	superseded     map[uint64]bool
+	lastSuperseded []uint64
 }
 
 // remote is what is known of one address. Network.mu guards it.
 type remote struct {
-	link     *link // new traffic goes here; older links finish what they carry
-	process  uint64
+	link     *link  // new traffic goes here; older links finish what they carry
+	process  uint64 // the last that answered there
 	since    uint64 // Network.clock when process was first heard
 	failure  error  // why the last link failed; nil once another is established
 	redialAt time.Time
@@ -127,6 +133,11 @@ func Listen(config Config) (*Network, error) {
 		refusals: rate.Sometimes{Interval: refusalLogInterval},
 		remotes:  map[string]*remote{},
 		links:    map[*link]struct{}{},
+
+		strangers:  rate.Sometimes{Interval: refusalLogInterval},
+		replaced:   make(chan struct{}),
+		callers:    map[string]bool{},
+		superseded: map[uint64]bool{},
 	}
 	if n.listener == nil && config.Listen != "" {
 		var err error

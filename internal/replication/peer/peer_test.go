@@ -246,12 +246,73 @@ func TestANodeOfAnotherProtocolIsRefusedAndReported(t *testing.T) {
 	}
 }
 
+// A movingAddress leads to the process that was last started at it. The earlier ones run on.
+type movingAddress struct{ holder atomic.Pointer[Network] }
+
+func (a *movingAddress) start(t *testing.T) *Network {
+	n := start(t, 1, Config{Advertise: "node:1"})
+	a.holder.Store(n)
+	return n
+}
+
+func (a *movingAddress) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if addr == "node:1" {
+		addr = a.holder.Load().listener.Addr().String()
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func TestAReplacedProcessThatWakesIsNeverHeardAgain(t *testing.T) {
+	var at movingAddress
+	witness := start(t, 1, Config{Dial: at.dial})
+	replaced := at.start(t)
+	callUntilAnswered(t, replaced, witness)
+	replacement := at.start(t)
+	callUntilAnswered(t, replacement, witness)
+
+	refused := func(what string, from, to *Network) {
+		t.Helper()
+		for range 3 { // the first may find the link that was closed
+			if _, err := from.Call(testContext(t), to.Address(), "echo", nil); !errors.Is(err, ErrUnreachable) {
+				t.Fatalf("a call %s gave %v", what, err)
+			}
+		}
+	}
+	refused("from the replaced process", replaced, witness)
+	select {
+	case <-replaced.Superseded():
+	case <-testContext(t).Done():
+		t.Error("the replaced process was not told")
+	}
+	refused("from the replaced machine after a restart", start(t, 1, Config{Advertise: "node:1"}), witness)
+	callUntilAnswered(t, replacement, witness)
+
+	// A node that has restarted, and for which the address still leads to the old machine, learns of it from the witness.
+	var stale movingAddress
+	stale.holder.Store(replaced)
+	restarted := start(t, 1, Config{Dial: stale.dial})
+	callUntilAnswered(t, restarted, witness)
+	refused("to the replaced process", restarted, replaced)
+}
+
+func TestANodeThatAnswersAtAnothersAddressIsOnlyAGuestThere(t *testing.T) {
+	var at movingAddress
+	from, other := start(t, 1, Config{Dial: at.dial}), start(t, 1, Config{})
+	at.holder.Store(other)
+	if _, err := from.Call(testContext(t), "node:1", "echo", nil); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("a call that reached another node gave %v", err)
+	}
+	callUntilAnswered(t, at.start(t), from)
+	callUntilAnswered(t, from, other) // so it has not been taken for superseded
+}
+
 func TestEarlierProcessIsNotHeardAfterALaterOne(t *testing.T) {
-	to := start(t, 1, Config{})
-	earlier, later := start(t, 1, Config{Advertise: "node:1"}), start(t, 1, Config{Advertise: "node:1"})
+	var at movingAddress
+	to := start(t, 1, Config{Dial: at.dial})
+	earlier := at.start(t)
 	s, _ := earlier.Open(testContext(t), to.Address(), "echo stream")
 	callUntilAnswered(t, earlier, to)
-	callUntilAnswered(t, later, to)
+	callUntilAnswered(t, at.start(t), to)
 	_ = s.Send([]byte("late"))
 	if msg, err := s.Recv(testContext(t)); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("the earlier process's link carried %q, %v", msg, err)

@@ -171,19 +171,35 @@ func (b *balance) load(addr string) (sum int) {
 	return sum
 }
 
-// Deputy returns the address of the member that should lead a shard's group while its preferred leader cannot, or "".
+// Deputies are those of one map. They are costly to work out, so that is done once, and only for the nodes that are asked about.
+type Deputies struct {
+	layout  *Map
+	byGroup map[int]string
+}
+
+// Deputies returns the map's deputies. The result is not safe for concurrent use.
+func (m *Map) Deputies() *Deputies { return &Deputies{m, map[int]string{Directory: ""}} }
+
+// Of returns the address of the member that should lead a shard's group while its preferred leader cannot, or "".
+func (d *Deputies) Of(group int) string {
+	if _, known := d.byGroup[group]; !known {
+		d.appoint(d.layout.Groups[group].Leader)
+	}
+	return d.byGroup[group]
+}
+
+// appoint chooses deputies for all the shards that a node leads.
 //
 // A node's shards get deputies on as many different nodes as possible. If its followers simply held elections, one of
 // them would often win two or three, and take on half as much work again at the worst moment.
-func (m *Map) Deputy(group int) string {
-	lost, place := m.Groups[group].Leader, Directory
+func (d *Deputies) appoint(lost string) {
+	m, groups := d.layout, []int{Directory}
 	orphans := &Map{Groups: make([]Group, Directory+1)}
 	for i, g := range m.Groups {
 		if i == Directory || g.Leader != lost {
 			continue
-		} else if i == group {
-			place = len(orphans.Groups)
 		}
+		groups = append(groups, i)
 		g = Group{Members: g.where(func(member Member) bool { return member.Address != lost })}
 		if quick := (Group{Members: g.where(m.isQuick)}); len(candidates(&quick)) > 0 {
 			g = quick
@@ -196,7 +212,9 @@ func (m *Map) Deputy(group int) string {
 	b := byCount(orphans)
 	b.fill()
 	b.even()
-	return orphans.Groups[place].Leader
+	for place, group := range groups {
+		d.byGroup[group] = orphans.Groups[place].Leader
+	}
 }
 
 func (m *Map) isQuick(member Member) bool {

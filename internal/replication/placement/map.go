@@ -93,6 +93,17 @@ func (m *Map) Next() *Map {
 	return &next
 }
 
+// Covers reports whether m has made every group and every member that an older map had. Only a map from a history
+// that was given up can fail that.
+func (m *Map) Covers(older *Map) bool {
+	for i, g := range older.Groups {
+		if i >= len(m.Groups) || g.NextID > m.Groups[i].NextID {
+			return false
+		}
+	}
+	return true
+}
+
 // Node returns the node at addr, or nil.
 func (m *Map) Node(addr string) *Node {
 	if i, found := m.place(addr); found {

@@ -48,6 +48,9 @@ const (
 	waryTicks = 50
 	// blockedTicks is how long a replica may wait for other nodes before its own is called ready without it.
 	blockedTicks = 30
+	// ListeningTicks is how long a node that starts listens for the rest of its cluster, before it believes that there is
+	// no more than it knows of. A call to a machine that was down takes up to 1.5 s to fail, and is then made again.
+	ListeningTicks = 20
 )
 
 // Config describes one run of one node.
@@ -72,6 +75,8 @@ type Conditions struct {
 	// for the nodes in Excused.
 	UnsafeRecovery bool
 	Excused        []string
+	// LeastTerm is above every term from before the last unsafe recovery. It is zero if there has been none.
+	LeastTerm uint64
 }
 
 // An Output is what the host must do next. It is valid until the next call of [Core.Take].
@@ -93,6 +98,7 @@ type Output struct {
 type Core struct {
 	config     Config
 	layout     *placement.Map
+	deputies   *placement.Deputies
 	conditions Conditions
 	now        int // in ticks
 
@@ -138,7 +144,7 @@ func New(config Config, layout *placement.Map, stored map[uint64]Stored) *Core {
 
 // SetMap starts and drops replicas as a newer placement map asks. The host stores the map first.
 func (c *Core) SetMap(layout *placement.Map) {
-	c.layout = layout
+	c.layout, c.deputies = layout, layout.Deputies()
 	c.replicas = append(c.replicas, make([]*Replica, len(layout.Groups)-len(c.replicas))...)
 	for group := range layout.Groups {
 		c.place(uint64(group))
@@ -189,7 +195,14 @@ func (c *Core) Replica(group uint64) *Replica {
 func (c *Core) Replicas() []*Replica { return c.held }
 
 // SetConditions replaces the node's conditions.
-func (c *Core) SetConditions(conditions Conditions) { c.conditions = conditions }
+func (c *Core) SetConditions(conditions Conditions) {
+	recovered := conditions.LeastTerm > c.conditions.LeastTerm
+	if c.conditions = conditions; recovered {
+		for _, r := range c.held {
+			r.leaveOldTerms()
+		}
+	}
+}
 
 // Take returns all that is to be done since it was last called.
 func (c *Core) Take() *Output {
@@ -322,6 +335,17 @@ func (c *Core) silence(address string) int {
 func (c *Core) live(address string) bool {
 	n := c.contact(address)
 	return n.beat.Process != 0 && !n.gone && c.now-n.heardAt <= recentTicks
+}
+
+// listening reports whether the node may yet find that its map is out of date: it has only just started, or has heard
+// of a newer one.
+func (c *Core) listening() bool {
+	for address, n := range c.contacts {
+		if n.beat.MapRevision > c.layout.Revision && c.live(address) {
+			return true
+		}
+	}
+	return c.now < ListeningTicks && c.layout.Replicas > 1
 }
 
 // Gone says that the machine at an address refuses connections. Unlike silence, that cannot be a slow

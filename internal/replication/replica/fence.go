@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
@@ -44,6 +45,10 @@ import (
 //  6. The floor may be the end of a tail that is never committed, and later vanishes. So it is not stored, and
 //     is lowered to that of any later pair of rounds.
 //
+//  7. If no member that answers is past its own fence, the group is starting cold. The replica then waits until its own
+//     node and each of theirs has listened for a newer map, and has any that it heard of. It must also hear from each
+//     voter in the map that none of their logs has heard of.
+//
 // # Why that is safe
 //
 // Assume that fewer than half of a group's replicas have bad logs at once. There is never more than one voter
@@ -76,6 +81,21 @@ import (
 // A group that began on a single node once had one voter, and a replica may have copied a state from that time. Such
 // members say nothing about who has the later entries. So while K has one voter, the voters in the map are asked too.
 //
+// # Disks that are older than the members
+//
+// The proof starts from a K of which fewer than half have bad logs. But say that a group began in one zone and was later
+// spread over three, and that the first zone is put back to copies from the beginning. One of today's members is bad,
+// and all of K are. Nothing on those disks, and nothing that they can tell each other, differs from a cluster that never
+// grew and has lost power. That one must start, so no rule can keep these from starting while they hear nobody else.
+// But the other nodes call them at every tick. Rule 7 gives those calls time to arrive, and the newer map leads to a good log.
+//
+// # After an unsafe recovery
+//
+// A disk from before the recovery may come back with a history that was given up, in terms that the chosen history has
+// not reached. So every replica leaps to Conditions.LeastTerm before it does anything in the new epoch. Whatever is then
+// acknowledged or read follows a committed entry of such a term, which outranks every older log: as a floor, in an
+// election, and as a witness to who the members are.
+//
 // # Members that are gone
 //
 // A member deletes its log once the map says that its removal is committed, and then answers nobody. That must not hold up
@@ -92,9 +112,10 @@ import (
 // # Beyond the assumption
 //
 // If every voter has a bad disk while another member is not asked, they go on without entries that it has. That cannot
-// be prevented, but the two histories must not pass for one. So a replica that starts with no leader, and without
-// hearing from every member, leaps to a random term. Whoever then sees that its leader has committed different
-// entries sets its own log aside for an operator, and is refilled.
+// be prevented, but the two histories must not pass for one. So a replica that starts with no leader, and either cold
+// or without hearing from every member, leaps to a random term. Whoever then sees that its leader has committed different
+// entries sets its own log aside for an operator, and is refilled. One that only lacks what its leader counts on goes
+// through the fence again.
 
 const maxTermLeap = 1 << 16
 
@@ -116,6 +137,8 @@ type Report struct {
 	// Acked is the asker's highest acknowledgement, if this member leads.
 	Acked        Position
 	Sound, Leads bool
+	// Running says that it is past the fence. Listening says that its node may yet find a newer map (rule 7).
+	Running, Listening bool
 }
 
 // fence is a replica's progress through the rules.
@@ -134,7 +157,7 @@ type fence struct {
 func (r *Replica) report(asker uint64) *Report {
 	report := &Report{
 		Life: r.life, Term: r.head.Term, Last: r.log.last, Committed: r.log.at(r.head.Commit),
-		Settled: *r.settled(), Latest: *r.latest(), Sound: r.sound, Leads: r.leads(),
+		Settled: *r.settled(), Latest: *r.latest(), Sound: r.sound, Leads: r.leads(), Running: r.phase == running,
 	}
 	if r.leads() {
 		report.Acked = r.follower(asker).acked
@@ -151,7 +174,9 @@ func (report *Report) counted(id uint64) Position {
 }
 
 func (r *Replica) onQuestion(from string, m *Message) {
-	r.send(from, m.From, Message{Kind: kindReport, Read: m.Read, Report: r.report(m.From)})
+	report := r.report(m.From)
+	report.Listening = !report.Running && r.core.listening()
+	r.send(from, m.From, Message{Kind: kindReport, Read: m.Read, Report: report})
 }
 
 func (r *Replica) onReport(m *Message) {
@@ -225,11 +250,16 @@ func (r *Replica) required() (required []Member) {
 	for _, id := range slices.Sorted(maps.Keys(r.reports)) {
 		all = append(all, r.reports[id])
 	}
-	newest := &all[0].Settled
+	recovered := r.core.conditions.LeastTerm
+	if slices.ContainsFunc(all, func(report *Report) bool { return report.Committed.Term >= recovered }) {
+		all = slices.DeleteFunc(all, func(report *Report) bool { return report.Last.Term < recovered })
+	}
+	newest, unheardOf := &all[0].Settled, uint64(0)
 	for _, report := range all {
 		if newest.At.Less(report.Settled.At) {
 			newest = &report.Settled
 		}
+		unheardOf = max(unheardOf, report.Latest.NextID)
 	}
 	// In an unsafe recovery a learner may hold entries that the others go on without, so it is heard or abandoned too.
 	least := Interim
@@ -253,8 +283,22 @@ func (r *Replica) required() (required []Member) {
 	// With no log among them, the map is all there is to go by. So it is if their logs end before a single node was widened.
 	if len(newest.voters()) < min(r.core.layout.Replicas, 2) || r.core.conditions.UnsafeRecovery {
 		require(new(founders(r.plan(), Position{})))
+	} else if r.cold() {
+		planned := founders(r.plan(), Position{})
+		planned.List = slices.DeleteFunc(planned.List, func(m Member) bool { return m.ID < unheardOf })
+		require(&planned)
 	}
 	return required
+}
+
+// cold reports whether neither the replica nor any member that has answered in this round is past the fence.
+func (r *Replica) cold() bool {
+	for _, report := range r.reports {
+		if report.Running {
+			return false
+		}
+	}
+	return r.phase == fenced
 }
 
 // A round is the answers of all who must be heard.
@@ -264,11 +308,13 @@ type round struct {
 	// empty counts the required members that have no log. destroyed and excused count those that did not
 	// answer, and that an operator has spoken for.
 	empty, destroyed, excused int
+	// cold and listening are as in rule 7.
+	cold, listening bool
 }
 
 // judge acts on the round, if it is complete.
 func (r *Replica) judge() {
-	conditions, round := &r.core.conditions, round{required: r.required(), reports: r.reports}
+	conditions, round := &r.core.conditions, round{required: r.required(), reports: r.reports, cold: r.cold()}
 	var silent []Member
 	steady := true
 	for _, member := range round.required {
@@ -281,6 +327,7 @@ func (r *Replica) judge() {
 		case now != nil:
 			steady = steady && before != nil && now.Life == before.Life &&
 				now.Settled.At == before.Settled.At && now.Latest.At == before.Latest.At
+			round.listening = round.listening || now.Listening
 			if now.Last.Index == 0 {
 				round.empty++
 			}
@@ -299,10 +346,13 @@ func (r *Replica) judge() {
 		}
 		return
 	}
-	if r.nextRound(); steady {
-		r.decide(round)
-	} else {
+	switch r.nextRound(); {
+	case !steady:
 		r.ask()
+	case round.cold && (round.listening || r.core.listening()):
+		r.obstacle = ""
+	default:
+		r.decide(round)
 	}
 }
 
@@ -349,7 +399,8 @@ func (r *Replica) decide(round round) {
 			r.obstacle = "an operator: a quorum of the replicas have lost their data"
 			return
 		}
-		if !led && len(round.reports) < len(r.others()) {
+		term = max(term, r.core.conditions.LeastTerm)
+		if !led && (round.cold && r.core.layout.Replicas > 1 || len(round.reports) < len(r.others())) {
 			term += 1 + r.core.config.Random.Uint64N(maxTermLeap)
 		}
 		if term > r.head.Term || r.head.Vote == 0 {
@@ -385,6 +436,22 @@ func (r *Replica) admit() {
 		r.liftFloor()
 	}
 	r.standIfDue()
+}
+
+// leaveOldTerms deposes any leader from before an unsafe recovery. A replica that is fenced does so as it is admitted.
+func (r *Replica) leaveOldTerms() {
+	if least := r.core.conditions.LeastTerm; r.phase == running && r.head.Term < least {
+		r.head.Term, r.head.Vote = least, r.ID
+		r.write(Record{})
+		r.startRaft()
+	}
+}
+
+// outdated reports whether the log ends before an unsafe recovery that others have gone on from. It may be of the
+// history that was given up, so until a leader has added to it, the state is neither read, copied nor applied to.
+func (r *Replica) outdated() bool {
+	least := r.core.conditions.LeastTerm
+	return r.log.last.Term < least && least <= r.floor.Term
 }
 
 // liftFloor is for a log that has reached the floor, and so holds every entry that was committed before the
@@ -463,8 +530,12 @@ func (r *Replica) decree(term uint64, members Members) {
 
 // forked reports whether a leader has committed other entries than this replica has, and if so gives up the log.
 func (r *Replica) forked(m *raftpb.Message) bool {
+	shared := min(r.head.Commit, m.Commit)
+	if r.outdated() && !r.core.conditions.UnsafeRecovery {
+		shared = r.head.Commit // the leader's history has been chosen, however little it knows to be committed
+	}
 	differs := func(p Position) bool {
-		return p.Index <= min(r.head.Commit, m.Commit) &&
+		return p.Index <= shared &&
 			(p.Index >= r.log.base.Index && !r.log.holds(p) || p.Term > r.log.at(r.head.Commit).Term)
 	}
 	if m.Term < r.head.Term || r.log.empty() || !differs(Position{m.LogTerm, m.Index}) &&
@@ -476,10 +547,37 @@ func (r *Replica) forked(m *raftpb.Message) bool {
 }
 
 func (r *Replica) giveUpLog() {
-	if r.Damaged(errForked); !r.settingAside && !r.refilling {
-		r.logger.Error("acknowledged writes are lost: run `shapeshift cluster abandon` to begin a new epoch", "reason", errForked)
-		r.setAside()
+	if r.Damaged(errForked); r.settingAside || r.refilling {
+		return
 	}
+	if r.log.last.Term < r.core.conditions.LeastTerm {
+		r.logger.Warn("this log is of a history that an unsafe recovery gave up")
+	} else {
+		r.logger.Error("acknowledged writes are lost: run `shapeshift cluster abandon` to begin a new epoch", "reason", errForked)
+	}
+	r.setAside()
+}
+
+// forgot takes an entry that the leader believes this replica to hold. If it goes on lacking those, that leader was not
+// asked by the fence, and would never send them again. So it goes through the fence once more, and reports that.
+func (r *Replica) forgot(held Position) bool {
+	if held.Index < r.log.base.Index || r.log.holds(held) || r.refilling || r.settingAside {
+		r.forgetful = 0
+		return false
+	}
+	if r.forgetful++; r.forgetful <= electionTicks {
+		return false
+	}
+	r.logger.Warn("the leader counts on entries that this replica has lost")
+	r.fenceAgain()
+	return true
+}
+
+// fenceAgain takes a running replica out of Raft, and begins a new life.
+func (r *Replica) fenceAgain() {
+	r.follow(raft.StateFollower, 0)
+	r.phase, r.raft, r.fence, r.life, r.forgetful = fenced, nil, fence{}, r.core.newLife(), 0
+	r.changed()
 }
 
 func (r *Replica) setAside() {
@@ -496,6 +594,5 @@ func (r *Replica) SetAside() {
 	// Its acknowledgements may still be on their way to a leader, which the next term deposes.
 	r.head.Term, r.head.Vote = r.head.Term+1, 0
 	r.resetLog(Base{})
-	r.phase, r.raft, r.fence, r.life = fenced, nil, fence{}, r.core.newLife()
-	r.changed()
+	r.fenceAgain()
 }

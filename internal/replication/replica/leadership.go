@@ -35,6 +35,8 @@ type election struct {
 	patience   int
 	// yielded says that it has backed another since it last stood, and so will not go on to ask for votes.
 	yielded bool
+	// forgetful counts its leader's heartbeats in a row that named an entry which it has acknowledged, and does not have.
+	forgetful int
 }
 
 // A tenure is what a leader knows for one term.
@@ -132,7 +134,7 @@ func (r *Replica) standDelay(lost uint64) int {
 	return 2 + r.core.config.Random.IntN(2)
 }
 
-func (r *Replica) deputy() string { return r.core.layout.Deputy(int(r.Group)) }
+func (r *Replica) deputy() string { return r.core.deputies.Of(int(r.Group)) }
 
 // heir returns the address at which the group should be led: that of the map's preferred leader, or of its deputy
 // while that one is away or unfit.
@@ -152,7 +154,7 @@ func (r *Replica) heir() string {
 // reluctant reports whether the replica should lead only if no other can.
 func (r *Replica) reluctant() bool {
 	self, _ := r.plan().Member(r.ID)
-	return !r.sound || self.Leaving || r.core.unfitToLead()
+	return !r.sound || self.Leaving || r.core.unfitToLead() || r.lags()
 }
 
 func (r *Replica) mayStand() bool { return r.quorum().includes(r.ID) && !r.log.last.Less(r.floor) }
@@ -301,6 +303,9 @@ func (r *Replica) onPulse(from string, p *Pulse) {
 	}
 	r.heardAt, r.inTouchAt = now, max(r.inTouchAt, now-r.core.silence(from))
 	r.aimAt(p.Goal)
+	if r.forgot(p.Commit) {
+		return
+	}
 	if p.Base.Index == 0 {
 		return
 	}

@@ -172,13 +172,14 @@ func readBeat(r *wire.Reader) *Beat {
 
 func (report *Report) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(appendNumbers(b, report.Life, report.Term), report.Sound), report.Leads)
+	b = wire.AppendBool(wire.AppendBool(b, report.Running), report.Listening)
 	b = report.Acked.append(report.Committed.append(report.Last.append(b)))
 	return report.Latest.appendWithPosition(report.Settled.appendWithPosition(b))
 }
 
 func readReport(r *wire.Reader) *Report {
 	return &Report{
-		Life: r.Uint(), Term: r.Uint(), Sound: r.Bool(), Leads: r.Bool(),
+		Life: r.Uint(), Term: r.Uint(), Sound: r.Bool(), Leads: r.Bool(), Running: r.Bool(), Listening: r.Bool(),
 		Last: readPosition(r), Committed: readPosition(r), Acked: readPosition(r),
 		Settled: readMembers(r, readPosition(r)), Latest: readMembers(r, readPosition(r)),
 	}

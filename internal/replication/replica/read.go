@@ -35,7 +35,7 @@ type readQuestion struct {
 
 // Read begins a read, and returns its ticket.
 func (r *Replica) Read() (ticket uint64, err error) {
-	if r.leader == 0 || !r.sound {
+	if r.leader == 0 || !r.sound || r.outdated() {
 		return 0, ErrNotHere
 	}
 	r.wanted = r.asked + 1

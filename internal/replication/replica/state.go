@@ -17,6 +17,8 @@ const (
 	applyBytes = 2 << 20
 	// lagTicks is how far behind its leader a replica may be and still be current.
 	lagTicks = 20
+	// stuckTicks is how long a committed entry may wait to be applied before the replica stops wanting to lead.
+	stuckTicks = 30
 	// refillTicks is the pause before a copy of the state is first asked for, in which a leader is usually
 	// heard, and between two attempts.
 	refillTicks = 2
@@ -83,6 +85,9 @@ type state struct {
 	goal             uint64
 	goalAt           int
 	caughtUp, served bool
+	// due is an index that was committed at dueAt. Unlike goal, it outlasts a leader.
+	due   uint64
+	dueAt int
 }
 
 type flushPoint struct{ handed, command uint64 }
@@ -157,7 +162,7 @@ func (r *Replica) Overrule() {
 
 // apply hands out the entries that are committed and on this disk, so that a state is never ahead of its log.
 func (r *Replica) apply() {
-	for end := min(r.head.Commit, r.log.durable); r.sound && !r.refilling && r.handed < end && r.applyingBytes <= applyBytes; {
+	for end := min(r.head.Commit, r.log.durable); r.sound && !r.refilling && !r.outdated() && r.handed < end && r.applyingBytes <= applyBytes; {
 		entries := r.log.read(r.handed+1, end+1, applyBytes)
 		if len(entries) == 0 {
 			return
@@ -210,6 +215,9 @@ func (r *Replica) reachGoal() {
 	}
 	r.served = r.served || r.caughtUp && r.settled().role(r.ID) == Voter
 }
+
+// lags reports whether the state is far behind the replica's own log, as when its store is stuck.
+func (r *Replica) lags() bool { return r.applied < r.due && r.core.now-r.dueAt > stuckTicks }
 
 func (r *Replica) current() bool {
 	return r.sound && r.caughtUp && r.leader != 0 && !r.refilling && !r.core.stalled()
@@ -265,7 +273,7 @@ func (r *Replica) Flushed() {
 // Offer returns what the state will stand for, once the tasks given out so far are done, if another replica
 // may copy it and it has reached an index.
 func (r *Replica) Offer(index uint64) (Base, error) {
-	if r.phase != running || !r.sound || r.refilling || r.handed < index || r.handed > r.head.Commit {
+	if r.phase != running || !r.sound || r.refilling || r.outdated() || r.handed < index || r.handed > r.head.Commit {
 		return Base{}, ErrNotHere
 	}
 	return Base{Position: r.log.at(r.handed), Applied: r.command, Members: *r.log.membersAt(r.handed)}, nil
@@ -274,6 +282,9 @@ func (r *Replica) Offer(index uint64) (Base, error) {
 // tickState asks for a copy of the state if one is needed: from the leader first, and then from each in turn.
 func (r *Replica) tickState() {
 	c := r.core
+	if r.applied >= r.due {
+		r.due, r.dueAt = r.head.Commit, c.now
+	}
 	needs, hasRoom := !r.sound || r.needed > r.head.Commit, !c.conditions.Full || r.Group == placement.Directory
 	if !needs || !hasRoom || r.refilling || r.settingAside || c.now < r.refillAt {
 		return
@@ -308,9 +319,15 @@ func (r *Replica) Refilled(base Base) {
 		return
 	}
 	assert(r.refilling && base.Index >= r.log.base.Index, "a copy of the state is one that was asked for")
+	known := base.Index <= r.head.Commit
+	if known && !r.log.holds(base.Position) {
+		// The copy is of another history. Which of the two is to go on is for a leader to show (see forked).
+		r.RefillFailed()
+		r.Overrule()
+		return
+	}
 	r.beginState(base.Index, base.Applied)
 	r.head.Overruled, r.obstacle = false, ""
-	known := base.Index <= r.head.Commit
 	if base.Term > r.head.Term {
 		r.head.Term, r.head.Vote = base.Term, 0
 	}
@@ -319,7 +336,6 @@ func (r *Replica) Refilled(base Base) {
 		r.head.Commit = max(r.head.Commit, base.Index)
 		r.write(Record{Base: &base})
 	} else {
-		assert(!known, "a copy of the state agrees with what is committed")
 		r.resetLog(base)
 	}
 	if !known {

@@ -3,6 +3,7 @@ package space
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"syscall"
@@ -193,6 +194,14 @@ func TestAPatrolTakesOnlyAnUnreadableSectorForDamage(t *testing.T) {
 			t.Errorf("reads fail with %q, and the patrol makes of it %v", errno, err)
 		}
 		must.Do(t, s.Close())
+	}
+}
+
+func TestAReadTakesAnUnreadableSectorForDamage(t *testing.T) {
+	for errno, want := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ENOMEM: false} {
+		if err := classify(fmt.Errorf("read 1.sst: %w", errno)); errors.Is(err, cluster.ErrCorrupt) != want {
+			t.Errorf("a read fails with %q, and the cluster is told %v", errno, err)
+		}
 	}
 }
 

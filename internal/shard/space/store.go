@@ -321,7 +321,7 @@ var errClosed = errors.New("this node has no open replica of the shard")
 
 // classify marks damage to stored data, so that the cluster rebuilds the replica.
 func classify(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if isBadBlock(err) {
 		return corrupt(err)
 	}
 	return err
