@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -18,13 +19,15 @@ func TestADamagedStoreIsThrownAwayOnlyIfThereIsAnotherCopy(t *testing.T) {
 		member cluster.Config
 		kept   bool
 	}{
-		"a single node":  {cluster.Config{}, true},
-		"a lone founder": {cluster.Config{Seeds: three[:1]}, true},
-		"one replica":    {cluster.Config{Seeds: three, Replicas: 1}, true},
-		"three replicas": {cluster.Config{Seeds: three}, false},
+		"a single node":                {cluster.Config{}, true},
+		"a lone founder":               {cluster.Config{Seeds: three[:1]}, true},
+		"one replica":                  {cluster.Config{Seeds: three, Replicas: 1}, true},
+		"three replicas":               {cluster.Config{Seeds: three}, false},
+		"a joiner that lists one seed": {cluster.Config{Seeds: three[:1], Advertise: "d:1"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.member.Dir, c.member.FS, c.member.Logger = t.TempDir(), vfs.Default, slog.New(slog.DiscardHandler)
+			c.member.Advertise = cmp.Or(c.member.Advertise, three[0])
 			config := Config{Cluster: c.member}
 			must.Do(t, must.Get(openStore(config, nil, nil)).Close())
 			manifest := must.Get(filepath.Glob(filepath.Join(c.member.Dir, "state", "MANIFEST-*")))[0]
