@@ -171,7 +171,7 @@ func (c *Client) recognise(change *wire.Change) {
 		e.entry.Logged, e.entry.Away = true, forwarded[i]
 		c.saveEdit(e)
 		if applied[i] {
-			c.decide(e, Verdict{}, change.Position+i)
+			c.decide(e, nil, change.Position+i)
 		}
 	}
 }
@@ -229,7 +229,7 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 	return c.update(func() error {
 		for e := range c.writtenBy(run.Space, run.Launch, run.Seq+uint64(run.Edits.Count)) {
 			if outcome.Status == wire.Decided && e.entry.Seq >= run.Seq {
-				c.decide(e, verdictOn(e.entry.Seq, outcome), outcome.Through)
+				c.decide(e, session.RejectionOf(e.entry.Seq, outcome), outcome.Through)
 			}
 		}
 		return c.saveVerdicts(c.space(run.Space))
@@ -246,19 +246,12 @@ func (c *Client) saveVerdicts(s *Space) error {
 	err := c.commit()
 	if err != nil {
 		for _, e := range c.decided {
-			e.entry.Verdict, e.entry.Through = nil, 0
+			e.entry.Verdict, e.entry.Parts, e.entry.Settled, e.entry.Through = nil, nil, false, 0
 			c.saveEdit(e)
 		}
 		c.queue, c.rejected, c.decided = append(front, rest...), c.rejected[:rejected], nil
 	}
 	return err
-}
-
-func verdictOn(seq uint64, outcome *wire.Outcome) Verdict {
-	if rejection := session.RejectionOf(seq, outcome); rejection != nil {
-		return Verdict{Code: rejection.Code, Reason: rejection.Reason}
-	}
-	return Verdict{}
 }
 
 func (d *device) Restored(epoch uint64) error {
@@ -284,7 +277,7 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
 		}
-		e.seen, e.entry.journey = 0, journey{}
+		e.seen, e.entry.journey, e.entry.Parts = 0, journey{}, nil
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
 		c.saveEdit(e)

@@ -239,7 +239,7 @@ func (c *Client) loadEdit(id string, data []byte) (err error) {
 	if stored.Verdict != nil {
 		c.decidedID = c.lastID
 	}
-	if stored.Verdict != nil && !stored.Verdict.Applied() {
+	if stored.Verdict != nil && !stored.Verdict.Applied() && (stored.Parts == nil || stored.Settled) {
 		c.rejected = append(c.rejected, e)
 	} else {
 		c.queue = append(c.queue, e)

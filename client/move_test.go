@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 func TestAPendingEditFollowsItsRecord(t *testing.T) {
@@ -59,6 +61,37 @@ func TestAPendingEditFollowsItsRecord(t *testing.T) {
 		t.Errorf("the verdict is %v, with conflicts %v", verdict, ana.Conflicts())
 	}
 	w.shows(there, "x", "notes", "Leaks badly")
+}
+
+func TestADeviceKeepsThePartOfAnEditThatANewSpaceRejects(t *testing.T) {
+	t.Parallel()
+	const other = "south:crew"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	config := w.config(1, client.NewMemory())
+	ana, here := w.open(config)
+	office, dispatcher := w.open(w.config(1, client.NewMemory()))
+	must.Get(here.Create(inspections, "stays", fields{"title": "Pump"}))
+	must.Get(here.Create(inspections, "goes", fields{"title": "Valve"}))
+	w.sync(ana)
+	edit := must.Get(here.Edit(
+		lens.NamedOp{Op: "update", Collection: inspections, ID: "stays", Set: fields{"notes": "Leaks"}},
+		lens.NamedOp{Op: "update", Collection: inspections, ID: "goes", Set: fields{"notes": "Leaks"}}))
+	office.Connect()
+	must.Do(t, dispatcher.Move(w.ctx, inspections, "goes", other))
+	must.Get(office.Space(other).Delete(inspections, "goes"))
+	w.sync(office)
+	w.sync(ana)
+	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != lens.PartlyApplied || !strings.Contains(verdict.Reason, "deleted") {
+		t.Errorf("the verdict is %v", verdict)
+	}
+	for range 2 {
+		w.shows(here, "stays", "notes", "Leaks")
+		if kept := ana.Rejected(); len(kept) != 1 || len(kept[0].Ops()) != 1 || kept[0].Ops()[0].ID != "goes" {
+			t.Fatalf("the device keeps %v", kept)
+		}
+		must.Do(t, ana.Close())
+		ana, here = w.open(config)
+	}
 }
 
 func TestAPendingChildLeavesWithItsParent(t *testing.T) {

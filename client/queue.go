@@ -20,7 +20,7 @@ type Verdict struct {
 	Reason string    `json:"reason,omitempty"`
 }
 
-// Applied reports whether the edit took effect.
+// Applied reports whether all of the edit took effect. If the code is [lens.PartlyApplied], some of it did.
 func (v Verdict) Applied() bool { return v.Code == "" }
 
 // An Edit is an atomic list of ops that is safe on the device.
@@ -62,6 +62,10 @@ type entry struct {
 	Fingerprint string   `json:"fingerprint"`
 	Body        []byte   `json:"body"`
 	Verdict     *Verdict `json:"verdict,omitempty"`
+	// Parts names the records whose ops were rejected, if the edit was partly applied. It then stays in the queue for the
+	// sake of its other ops, as an applied edit does, until it is Settled.
+	Parts   []wire.RejectedPart `json:"parts,omitempty"`
+	Settled bool                `json:"settled,omitempty"`
 	// Through is a position at or before which the log holds the edit, once it is applied.
 	Through uint64 `json:"through,omitempty"`
 	// Logged is set once the device's copy of the space has passed the edit, so that it no longer
@@ -108,16 +112,35 @@ func (e *Edit) Number() (launch, seq uint64) {
 	return stored.Launch, stored.Seq
 }
 
-// Ops returns the ops as they were written, in the words of the edit's version.
+// Ops returns the ops as they were written, in the words of the edit's version. Once an edit has been partly applied,
+// they are those that were rejected.
 func (e *Edit) Ops() (named []lens.NamedOp) {
 	e.client.mu.Lock()
 	defer e.client.mu.Unlock()
 	translator := e.client.writer(e)
-	for i := range e.ops {
-		named = append(named, translator.Describe(e.Version, &e.ops[i]))
-		named[i].Base = translator.Bases(e.Version, &e.ops[i])
+	for i, op := range e.unapplied() {
+		named = append(named, translator.Describe(e.Version, &op))
+		named[i].Base = translator.Bases(e.Version, &op)
 	}
 	return named
+}
+
+// rejectedParts returns the code of each record whose ops were rejected, if the edit's others were applied.
+func (e *Edit) rejectedParts() map[wire.Key]lens.Code {
+	codes := map[wire.Key]lens.Code{}
+	for _, part := range e.entry.Parts {
+		codes[part.Key] = part.Code
+	}
+	return codes
+}
+
+// unapplied returns the edit's ops, less those that were applied although others were rejected.
+func (e *Edit) unapplied() []lens.Op {
+	if e.entry.Parts == nil {
+		return e.ops
+	}
+	codes := e.rejectedParts()
+	return slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool { return codes[wire.Key(keyOf(&op))] == "" })
 }
 
 // Seen returns the last position of its space's log that the device had when it made the edit.
@@ -142,7 +165,8 @@ func (c *Client) Pending() []*Edit {
 func (c *Client) Rejected() []*Edit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.rejected), func(e *Edit) bool { return !c.own(e) })
+	partly := slices.DeleteFunc(c.front(), func(e *Edit) bool { return e.entry.Parts == nil || e.entry.Settled })
+	return slices.DeleteFunc(slices.Concat(c.rejected, partly), func(e *Edit) bool { return !c.own(e) })
 }
 
 // SetAside takes a pending edit whose version is not published out of the line, so that the edits
@@ -186,6 +210,9 @@ func (c *Client) Dismiss(e *Edit) error {
 		if i := slices.Index(c.queue, e); i >= 0 && e.entry.Aside {
 			c.queue = slices.Delete(c.queue, i, i+1)
 			c.unsaved[editKey(e.id)] = nil
+		} else if i >= 0 && e.entry.Parts != nil { // what is left of it is an applied edit
+			e.entry.Verdict, e.entry.Parts = &Verdict{}, nil
+			c.saveEdit(e)
 		}
 		if i := slices.Index(c.rejected, e); i >= 0 {
 			c.rejected = slices.Delete(c.rejected, i, i+1)
@@ -238,15 +265,22 @@ func (c *Client) writtenBy(space string, launch, end uint64) iter.Seq[*Edit] {
 	}
 }
 
-func (c *Client) decide(e *Edit, v Verdict, through uint64) {
-	if e.entry.Verdict == nil {
-		e.entry.Verdict, e.entry.Through = &v, through
-		c.decided, c.decidedID = append(c.decided, e), max(c.decidedID, e.id)
-		if c.saveEdit(e); v.Code == lens.RecordErased { // the server keeps its ops on other records
-			c.redact(e, func(*lens.Op, lens.Set) bool { return true })
-		}
-		c.expireOver(e)
+// decide gives an edit its verdict. The rejection is nil if it was applied.
+func (c *Client) decide(e *Edit, rejection *wire.Rejection, through uint64) {
+	if e.entry.Verdict != nil {
+		return
 	}
+	e.entry.Verdict, e.entry.Through = &Verdict{}, through
+	c.decided, c.decidedID = append(c.decided, e), max(c.decidedID, e.id)
+	if rejection != nil {
+		e.entry.Verdict, e.entry.Parts = &Verdict{rejection.Code, rejection.Reason}, rejection.Parts
+		codes := e.rejectedParts()
+		c.redact(e, func(op *lens.Op, _ lens.Set) bool { // the server keeps its ops on other records
+			return rejection.Code == lens.RecordErased || codes[wire.Key(keyOf(op))] == lens.RecordErased
+		})
+	}
+	c.saveEdit(e)
+	c.expireOver(e)
 }
 
 // settle takes edits to s out of the overlay once the server's cells hold them, and out of the
@@ -258,12 +292,14 @@ func (c *Client) settle(s *Space) {
 		switch {
 		case e.Space != s.name || e.entry.Verdict == nil:
 			return false
-		case !e.entry.Verdict.Applied():
+		case !e.entry.Verdict.Applied() && e.entry.Parts == nil:
 			c.rejected = append(c.rejected, e)
 			return true
 		case e.entry.Away:
 		case e.entry.Logged || !s.followed || s.replica.Cursor >= e.entry.Through:
-			c.unsaved[editKey(e.id)] = nil
+			if c.unsaved[editKey(e.id)] = nil; e.entry.Parts != nil {
+				c.keepRejectedParts(e)
+			}
 			return true
 		}
 		return false
@@ -272,6 +308,14 @@ func (c *Client) settle(s *Space) {
 	clear(c.queue[:len(front)])
 	c.queue = c.queue[len(front)-len(kept):]
 	copy(c.queue, kept)
+}
+
+// keepRejectedParts puts an edit that was partly applied among the rejected, once the server's cells hold its other ops.
+func (c *Client) keepRejectedParts(e *Edit) {
+	if e.entry.Settled = true; !slices.Contains(c.rejected, e) { // it is there if a commit has failed
+		c.rejected = append(c.rejected, e)
+	}
+	c.saveEdit(e)
 }
 
 // front returns a copy of the start of the queue, as far as any edit has a verdict.

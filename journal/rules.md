@@ -89,7 +89,7 @@ The test that kills nodes while held edits are applied found a bug, though not t
 proposed them just after the next. Updates then passed their creates, which had only now fallen due, were marked as tried, and stayed held for good. A retry now names the revision
 at which it was read, and the shard passes it over under any other.
 
-One gap remains. If the device writes the same field between the leader's read of a held edit and its proposal, the held value wins. That is reported as a conflict, so nothing is lost quietly.
+Reading the cells for a device's later writes proved wrong in several ways. The shard now [notes each such write as it applies it](bugs/held-edit-lost-after-return.md).
 
 ## What the dry run cannot know
 

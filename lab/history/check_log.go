@@ -92,6 +92,9 @@ func (c *checker) checkVerdict(e *edit, v *Verdict, audit *Audit) {
 		return
 	case e.verdict != nil && (e.verdict.Code != v.Code || e.verdict.Reason != v.Reason):
 		c.fail(OneVerdict, "a verdict changed", e, e.verdict, v)
+	case e.partlyApplied != (v.Code == "partly_applied"):
+		c.fail(OneVerdict, "a verdict does not say that an edit was applied in part, or says so wrongly", e, v, e.place)
+	case e.partlyApplied:
 	case v.Code == "" && (e.place == nil || e.rejected()):
 		c.fail(Durable, "an acknowledged edit is not in the log", e, v, e.place,
 			fmt.Sprintf("the log ends at %d", audit.Head))
@@ -125,7 +128,7 @@ func (c *checker) checkAuthor(a *author) {
 			c.fail(Window, "an edit did not outlast an upgrade", e, a.launches[len(a.launches)-1], a.settled.brief())
 		case e.place == nil:
 			c.fail(OneVerdict, "an edit never got a verdict, though its client has nothing pending", e, a.settled.brief())
-		case a.settled.Kept != nil && kept[e.EditID] != e.rejected():
+		case a.settled.Kept != nil && kept[e.EditID] != (e.rejected() || e.partlyApplied):
 			c.fail(OneVerdict, "the rejected edits that a device keeps are not those that were rejected",
 				e, e.place, a.settled.brief())
 		}

@@ -271,6 +271,7 @@ func (j *journeys) follow(e *edit) {
 		}
 	}
 	e.refusedElsewhere = !applied && len(e.forwarded) > 0
+	e.partlyApplied = applied && slices.ContainsFunc(e.forwarded, func(p *place) bool { return !p.applied() })
 }
 
 // shouldHaveFollowed reports whether an edit is valid, and names only records that a space has had, or their new children.

@@ -120,7 +120,7 @@ func (r *replay) pendingOf(rd *read) (pending []*edit) {
 		switch v := e.verdict; {
 		case e.place != nil && e.place.Position <= r.position:
 		case e.place == nil && e.Unsure, a.forgot(e.Start, rd.launches):
-		case v != nil && v.Code != "" && v.Time < rd.Start && !a.forgot(v.Time, rd.launches):
+		case v != nil && v.Code != "" && !e.partlyApplied && v.Time < rd.Start && !a.forgot(v.Time, rd.launches):
 		case slices.ContainsFunc(r.opsOf(e), mayShow):
 			pending = append(pending, e)
 		}

@@ -124,7 +124,7 @@ func (r *replay) origin(at reference.Stamp, seen, revision uint64, saw func(refe
 	return &reference.Origin{Stamp: at, Seen: seen, Saw: saw, Head: heads[0], Latest: heads[1]}
 }
 
-// loggedAsWritten reports whether the log holds the ops that were made. An op may have lost its bases,
+// loggedAsWritten reports whether the log holds the ops that were made. A write to text may have lost its base,
 // if it was made on top of an edit that was not applied. And a device may have left out a base for
 // which the catalog, at the edit's place in the log, had no use.
 func (r *replay) loggedAsWritten(e *edit, p *place, made, logged []reference.Op) bool {
@@ -133,9 +133,12 @@ func (r *replay) loggedAsWritten(e *edit, p *place, made, logged []reference.Op)
 		bare, sent := made, made
 		bare.Sets, sent.Sets = slices.Clone(made.Sets), slices.Clone(made.Sets)
 		for i, set := range made.Sets {
-			bare.Sets[i].Base = nil
-			if p.Launch != 0 && i < len(logged.Sets) && logged.Sets[i].Base == nil && !r.versions.latest().UsesBase(set.Slot, at) {
-				sent.Sets[i].Base = nil
+			if t := r.versions.latest(); i >= len(logged.Sets) || logged.Sets[i].Base != nil {
+				continue
+			} else if p.Launch != 0 && !t.UsesBase(set.Slot, at) {
+				bare.Sets[i].Base, sent.Sets[i].Base = nil, nil
+			} else if t.MayLoseBase(set.Slot, at) {
+				bare.Sets[i].Base = nil
 			}
 		}
 		return reflect.DeepEqual(sent, logged) || reflect.DeepEqual(bare, logged) && r.mayBeVoid(cmp.Or(e.made, e), made.ID)

@@ -41,6 +41,7 @@ type (
 		forwarded        []*place // in the spaces to which it has followed its records
 		made             *edit    // in a family's log, the edit that this is a part of
 		refusedElsewhere bool     // no part of it was applied there or here
+		partlyApplied    bool     // some part was, and some other was rejected
 	}
 
 	place struct {

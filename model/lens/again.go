@@ -12,13 +12,28 @@ import (
 // A rejected edit can be made again by its device, by whoever deleted its record, and by an admin, and none of them
 // knows of the others. So each op that is made again names the edit that it repeats, and a space applies it once.
 
-// Ticket returns the number that names a rejected edit. An HTTP writer has no launch, so its edit goes by its position.
-func Ticket(launch, seq, position uint64) uint64 {
+// Ticket returns the number by which a space knows a rejected edit, whose number is as that space's log has it: see
+// [Retag]. An HTTP writer has no launch, so its edit goes by its position.
+func Ticket(space string, launch, seq, position uint64) uint64 {
 	if launch == 0 {
 		return position
 	}
-	return launch%(1<<52) + seq%seqSpan
+	ticket := (launch + seq%seqSpan) % ticketSpan
+	if tag := seq / seqSpan; tag != 0 {
+		return shiftTicket(ticket, tag, tagOf(space))
+	}
+	return ticket
 }
+
+const ticketSpan = 1 << 52
+
+// MoveTicket returns what one space calls the edit that has a ticket in another. A launch numbers its edits to each
+// space from 1, so the same ticket would name a different edit there. The result is the same by any way between the two.
+func MoveTicket(ticket uint64, from, to string) uint64 {
+	return shiftTicket(ticket, tagOf(from), tagOf(to))
+}
+
+func shiftTicket(ticket, from, to uint64) uint64 { return (ticket + (from-to)*seqSpan) % ticketSpan }
 
 // Repeats returns the ticket of the edit that op makes again, or 0. It is among those that op follows, with the
 // number 0, which no edit has. So it is still there if op is rejected in its turn.
@@ -62,6 +77,51 @@ func (t *Translator) Again(ops []Op, version uint32, ticket uint64) []Op {
 
 // setsSum reports whether a write to a slot would now set a sum, directly or through lenses.
 func (t *Translator) setsSum(id schema.Slot, version uint32) bool {
+	return slices.Contains(t.rulesSetBy(id, version), Sum)
+}
+
+// rulesSetBy returns the present rule of each field that a write to a slot sets, directly or through lenses.
+func (t *Translator) rulesSetBy(id schema.Slot, version uint32) (found []Rule) {
 	s, now := t.slot(id), &Origin{Stamp: Stamp{Version: version}, Revision: math.MaxUint64}
-	return s != nil && slices.ContainsFunc(s.graph.slots, func(other *slot) bool { return s.sets(other) && t.rule(other, now) == Sum })
+	for i := 0; s != nil && i < len(s.graph.slots); i++ {
+		if other := s.graph.slots[i]; s.sets(other) {
+			found = append(found, t.rule(other, now))
+		}
+	}
+	return found
+}
+
+// VoidBases is for an op that was made on top of a rejected edit. It drops the bases of the op's writes to text, and
+// reports whether there were any. Such a write replaces what it meets, as a conflict. If it merged, the words that its
+// author had carried over from the rejected edit would look as if somebody else had deleted them.
+//
+// Every other write keeps its base, which is what leaves the rejected edit out: from 110 to 111 adds 1 to a sum,
+// whether or not the 110 was ever applied.
+func (t *Translator) VoidBases(op *Op, version uint32) (found bool) {
+	for i := range op.Sets {
+		if set := &op.Sets[i]; set.Base != "" {
+			rules := t.rulesSetBy(set.Slot, version)
+			if slices.Contains(rules, Text) && !slices.ContainsFunc(rules, func(r Rule) bool { return r != Text && r != Last }) {
+				set.Base, found = "", true
+			}
+		}
+	}
+	return found
+}
+
+// Successors returns a slot, and those that later versions have for the same field.
+func (t *Translator) Successors(id schema.Slot) (all []schema.Slot) {
+	s := t.slot(id)
+	for i := 0; s != nil && i < len(s.graph.slots); i++ {
+		if other := s.graph.slots[i]; other.origin == s.origin && other.id >= id {
+			all = append(all, other.id)
+		}
+	}
+	return all
+}
+
+// IsOrder reports whether a slot holds the positions of a list's items.
+func (t *Translator) IsOrder(id schema.Slot) bool {
+	s := t.slot(id)
+	return s != nil && s.order
 }

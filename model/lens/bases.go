@@ -17,6 +17,14 @@ func (t *Translator) usesBase(id schema.Slot) bool {
 	return s == nil || s.origin.ruled || len(s.route) > 0
 }
 
+// UsefulBase returns the base of a set, unless it can make no difference under this catalog.
+func (t *Translator) UsefulBase(set *Set) value.Diff {
+	if !t.usesBase(set.Slot) {
+		return ""
+	}
+	return set.Base
+}
+
 // MayMerge reports whether what an op leaves in its slots may be something other than its values.
 func (t *Translator) MayMerge(op *Op) bool {
 	return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != "" && t.usesBase(set.Slot) })

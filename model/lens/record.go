@@ -209,6 +209,8 @@ const (
 	RuleRefused   Code = "rule_refused"
 	// RuleUndecided rejects an edit only for now. The server holds it, and applies it once the rules can allow it.
 	RuleUndecided Code = "rule_undecided"
+	// PartlyApplied rejects the ops on some of an edit's records, which had moved to other spaces. The others are applied.
+	PartlyApplied Code = "partly_applied"
 )
 
 // An Error is the rejection of an edit.

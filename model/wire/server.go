@@ -235,13 +235,32 @@ type Verdicts struct {
 func (*Verdicts) kind() byte { return kindVerdicts }
 
 func (f *Verdicts) append(b []byte) []byte {
-	return AppendUint(appendPacked(b, Freeze(AppendList(nil, f.Outcomes, (*Outcome).Append))), f.Wait)
+	outcomes := AppendList(nil, f.Outcomes, func(o *Outcome, b []byte) []byte { return o.append(b, (*Rejection).appendGrounds) })
+	b = AppendUint(appendPacked(b, Freeze(outcomes)), f.Wait)
+	for j := range f.rejections {
+		b = j.appendParts(b)
+	}
+	return b
 }
 
 func (f *Verdicts) read(r *Reader) {
 	outcomes := NewReader(readUnpacked(r))
-	if f.Outcomes, f.Wait = ReadList(&outcomes, (*Outcome).Read), r.Uint(); outcomes.Done() != nil {
+	f.Outcomes = ReadList(&outcomes, func(o *Outcome, r *Reader) { o.read(r, (*Rejection).readGrounds) })
+	if f.Wait = r.Uint(); outcomes.Done() != nil {
 		r.Fail()
+	}
+	for j := range f.rejections {
+		j.readParts(r)
+	}
+}
+
+func (f *Verdicts) rejections(yield func(*Rejection) bool) {
+	for _, o := range f.Outcomes {
+		for i := range o.Rejections {
+			if !yield(&o.Rejections[i]) {
+				return
+			}
+		}
 	}
 }
 
@@ -271,15 +290,19 @@ type Outcome struct {
 }
 
 // Append appends o.
-func (o *Outcome) Append(b []byte) []byte {
-	b = AppendUint(AppendUint(AppendUint(b, o.Status), o.Next), o.Through)
-	return AppendList(b, o.Rejections, (*Rejection).Append)
-}
+func (o *Outcome) Append(b []byte) []byte { return o.append(b, (*Rejection).Append) }
 
 // Read reads what Append wrote.
-func (o *Outcome) Read(r *Reader) {
+func (o *Outcome) Read(r *Reader) { o.read(r, (*Rejection).Read) }
+
+func (o *Outcome) append(b []byte, rejection func(*Rejection, []byte) []byte) []byte {
+	b = AppendUint(AppendUint(AppendUint(b, o.Status), o.Next), o.Through)
+	return AppendList(b, o.Rejections, rejection)
+}
+
+func (o *Outcome) read(r *Reader, rejection func(*Rejection, *Reader)) {
 	o.Status, o.Next, o.Through = Status(r.Uint32()), r.Uint(), r.Uint()
-	o.Rejections = ReadList(r, (*Rejection).Read)
+	o.Rejections = ReadList(r, rejection)
 }
 
 // A Rejection is the verdict on Count edits, numbered from Seq.
@@ -287,16 +310,43 @@ type Rejection struct {
 	Seq, Count uint64
 	Code       lens.Code
 	Reason     string
+	Parts      []RejectedPart // only if the code is [lens.PartlyApplied]
+}
+
+// A RejectedPart is the ops on one record, of an edit that was partly applied.
+type RejectedPart struct {
+	Key
+	Code lens.Code
 }
 
 // Append appends j.
-func (j *Rejection) Append(b []byte) []byte {
-	return AppendString(AppendString(AppendUint(AppendUint(b, j.Seq), j.Count), j.Code), j.Reason)
-}
+func (j *Rejection) Append(b []byte) []byte { return j.appendParts(j.appendGrounds(b)) }
 
 // Read reads what Append wrote.
 func (j *Rejection) Read(r *Reader) {
+	j.readGrounds(r)
+	j.readParts(r)
+}
+
+func (j *Rejection) appendGrounds(b []byte) []byte {
+	return AppendString(AppendString(AppendUint(AppendUint(b, j.Seq), j.Count), j.Code), j.Reason)
+}
+
+func (j *Rejection) readGrounds(r *Reader) {
 	j.Seq, j.Count, j.Code, j.Reason = r.Uint(), r.Uint(), lens.Code(r.Text()), r.Text()
+}
+
+func (j *Rejection) appendParts(b []byte) []byte {
+	if j.Code != lens.PartlyApplied {
+		return b
+	}
+	return AppendList(b, j.Parts, func(p *RejectedPart, b []byte) []byte { return AppendString(p.Key.Append(b), p.Code) })
+}
+
+func (j *Rejection) readParts(r *Reader) {
+	if j.Code == lens.PartlyApplied {
+		j.Parts = ReadList(r, func(p *RejectedPart, r *Reader) { p.Key, p.Code = ReadKey(r), lens.Code(r.Text()) })
+	}
 }
 
 // Rejections are one writer's, in order of number.

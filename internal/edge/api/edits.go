@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -227,7 +228,7 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 		if err := c.tab.Add(size); err != nil {
 			return nil, err
 		}
-		verdicts = appendVerdicts(verdicts, &run.Run, outcome.Rejections)
+		verdicts = s.appendVerdicts(verdicts, &run.Run, outcome.Rejections)
 	}
 	if mismatch, ok := errors.AsType[*routing.MismatchError](err); ok {
 		return nil, outOfSequence(model.NumberUsed.With("%v", mismatch), mismatch.Next)
@@ -242,13 +243,17 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 	return verdicts, err
 }
 
-func appendVerdicts(verdicts []model.Verdict, run *wire.Run, rejections wire.Rejections) []model.Verdict {
+func (s *Server) appendVerdicts(verdicts []model.Verdict, run *wire.Run, rejections wire.Rejections) []model.Verdict {
 	verdicts = slices.Grow(verdicts, run.Edits.Count)
 	for seq := run.Seq; seq < run.Seq+uint64(run.Edits.Count); seq++ {
 		verdict := model.Verdict{Seq: seq, Status: model.Applied}
 		if j := rejections.Seek(seq); j != nil {
 			verdict.Status, verdict.Code, verdict.Reason = model.Rejected, j.Code, j.Reason
 			verdict.Rule = rules.Named(j.Code, j.Reason)
+			for _, part := range j.Parts {
+				named := s.Shards.Translator().Describe(run.Version, &lens.Op{Kind: lens.Update, Table: part.Table, ID: part.ID})
+				verdict.Rejected = append(verdict.Rejected, model.RejectedPart{Collection: named.Collection, ID: part.ID, Code: part.Code})
+			}
 		}
 		verdicts = append(verdicts, verdict)
 	}

@@ -271,6 +271,28 @@ func TestMoves(t *testing.T) {
 		})
 	}
 
+	run("a verdict names the part that was rejected", func(s *server, a, b, _ string) {
+		ana := s.desk("ana", a)
+		ana.send(1, create("stays", `{"title": "Pump"}`), create("goes", `{"title": "Valve"}`))
+		ana.look()
+		s.tour("goes", a, b)
+		s.desk("cleo", b).look().send(1, op("delete", "inspections", "goes", ""))
+		ana.send(1, update("stays", `{"notes": "leak"}`)+","+update("goes", `{"notes": "leak"}`)).has(`{"verdicts": [{"status": "rejected",
+			"code": "partly_applied", "rejected": [{"collection": "inspections", "id": "goes", "code": "record_deleted"}]}]}`)
+		s.job(a, "stays", 1).has(`{"notes": "leak"}`)
+	})
+
+	run("to apply an edit again restores its record where it now is", func(s *server, a, b, _ string) {
+		s.desk("ana", a).send(1, create("x", `{"title": "Pump"}`), photo("p", "x", ""), op("delete", "inspections.photos", "p", ""),
+			op("update", "inspections.photos", "p", `{"caption": "rust"}`)).verdicts("applied", "applied", "applied", "record_deleted")
+		s.tour("x", a, b)
+		for range 2 {
+			s.do("POST", "/v1/admin/spaces/"+a+"/rejections/4/apply", `{}`).fails(model.Refused)
+		}
+		s.do("POST", "/v1/admin/spaces/"+a+"/rejections/4/apply", `{"restore": true}`).has(`{}`)
+		s.job(b, "x", 1).has(`{"photos": [{"caption": "rust"}]}`)
+	})
+
 	run("an edit made after a move back does not overtake", func(s *server, a, b, _ string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("x", `{"title": "Pump"}`))

@@ -1068,7 +1068,7 @@ components:
     Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
-    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, rule_refused, rule_undecided] }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, rule_refused, rule_undecided, partly_applied] }
 
     Problem:
       type: object
@@ -1133,6 +1133,16 @@ components:
         code: { $ref: "#/components/schemas/Code" }
         reason: { type: string }
         rule: { type: string, description: "The rule that stopped the edit, if one did." }
+        rejected:
+          type: array
+          description: If the code is partly_applied, the records whose ops were rejected. The edit's other ops are applied.
+          items:
+            type: object
+            required: [collection, id, code]
+            properties:
+              collection: { type: string }
+              id: { type: string }
+              code: { $ref: "#/components/schemas/Code" }
     Rejection:
       type: object
       required: [time, version, author, seq, count, code, reason]

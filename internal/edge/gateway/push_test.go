@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"crypto/rand"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -273,7 +274,7 @@ func TestAPushOfManyRunsIsNotProposedAgain(t *testing.T) {
 	// The device learns at once what is known, and sends the rest in a push of its own.
 	again := push(append(runs, backlogRun(spaces[2], 1, 1))...)
 	same := func(a, b wire.Outcome) bool {
-		return a.Status == b.Status && a.Through <= b.Through && slices.Equal(a.Rejections, b.Rejections)
+		return a.Status == b.Status && a.Through <= b.Through && reflect.DeepEqual(a.Rejections, b.Rejections)
 	}
 	if len(first) != len(runs) || !slices.EqualFunc(first, again.Outcomes, same) || s.head(t, spaces[2]) != 0 {
 		t.Fatalf("the outcomes were %+v, and then %+v", first, again)

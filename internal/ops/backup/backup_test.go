@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -153,7 +154,7 @@ func TestANodeBecomesAClusterAndBack(t *testing.T) {
 
 	for _, s := range []*site{three, again} {
 		for space, first := range verdicts {
-			if got := s.write(space, "ana", edit(3, "update", "late", fields{"title": "too early"})); got[0] != first[2] {
+			if got := s.write(space, "ana", edit(3, "update", "late", fields{"title": "too early"})); !reflect.DeepEqual(got[0], first[2]) {
 				t.Errorf("%s: the verdict was %v, and is now %v", space, first[2], got[0])
 			}
 			got := s.write(space,

@@ -163,9 +163,10 @@ var Reapplication = define("reapplication", func(s *scene) (Again, *model.Proble
 		return again, nil
 	}
 	if again.Body = []byte(kept.Body); kept.Code != lens.Forgotten {
-		again.Ticket = lens.Ticket(kept.Launch, kept.Seq, kept.Position)
+		again.Ticket = kept.Ticket(s.Space)
 	}
 	version, visited := s.t.Catalog().Version(kept.Version), map[recordKey]bool{}
+	created := createdBy(kept)
 	var restore func(key recordKey)
 	restore = func(key recordKey) {
 		if visited[key] {
@@ -176,7 +177,9 @@ var Reapplication = define("reapplication", func(s *scene) (Again, *model.Proble
 		if link := version.TableBySlot(key.table).Link; link != nil && record != nil {
 			restore(recordKey{link.Table, strings.Clone(record.Text(link.Slot))})
 		}
-		if record.Status() == lens.Deleted {
+		// Only its new space can tell whether a record that has moved is deleted. To restore a live one changes nothing.
+		hasMoved := record == nil && s.Departure(wire.Key{Table: key.table, ID: key.id}).To != "" && !created[key]
+		if record.Status() == lens.Deleted || hasMoved {
 			again.Restores = append(again.Restores, lens.Op{Kind: lens.Restore, Table: key.table, ID: key.id})
 		}
 	}
@@ -185,3 +188,16 @@ var Reapplication = define("reapplication", func(s *scene) (Again, *model.Proble
 	}
 	return again, nil
 })
+
+// createdBy returns the records that a kept edit would create.
+func createdBy(kept *space.Kept) map[recordKey]bool {
+	var edit wire.Edit
+	_ = edit.Decode(kept.Body) // one that is malformed creates nothing
+	created := map[recordKey]bool{}
+	for i := range edit.Ops {
+		if op := &edit.Ops[i]; op.Kind == lens.Create {
+			created[keyOf(op)] = true
+		}
+	}
+	return created
+}

@@ -34,11 +34,11 @@ var (
 	ErrSpent       = errors.New("the shard has no room for more of this subject's rejected edits, so this one must wait")
 )
 
-// A MismatchError says that an HTTP writer has used one number for two different edits.
+// A MismatchError says that an HTTP writer has used one number for two edits that are not known to be the same.
 type MismatchError struct{ Next uint64 }
 
 func (e *MismatchError) Error() string {
-	return fmt.Sprintf("a number was used before for a different edit; the next is %d", e.Next)
+	return fmt.Sprintf("a number was used before, for a different edit or for one too old to compare; the next is %d", e.Next)
 }
 
 // A Submission is edits of one author, in the order that it made them.

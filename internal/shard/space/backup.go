@@ -128,7 +128,7 @@ func (item *Item) check() error {
 		new(Kept).read(&r)
 		sound = len(rest) == number
 	case kindRepeated:
-		r.Bool()
+		r.Uint()
 		sound = len(rest) > slot+2*number
 	case kindHeld, kindRetried:
 		r.Uint()

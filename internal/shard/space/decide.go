@@ -14,7 +14,7 @@ import (
 const rowDigests = 64
 
 // keptDigests is the least number of an HTTP writer's latest edits whose content is remembered. An
-// older number still gets its first verdict, whatever is sent under it.
+// older number cannot be compared, and so is refused.
 const keptDigests = 1 << 16
 
 // decideBatch decides runs in order, and stops at the first that it cannot decide, so that no edit
@@ -39,7 +39,7 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	}
 	for i := range b.Runs {
 		run := &b.Runs[i]
-		*d = decision{machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer}
+		*d = decision{machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came}
 		if m.bounds.reached(Frozen, run.Space) {
 			result.Refusal = Moved
 		} else if run.Forbidden {
@@ -85,6 +85,7 @@ type decision struct {
 	summary summary    // of those that have been decided
 	again   *Kept      // the edit that the run applies again, if it does
 	caller  Caller
+	came    passage // zero unless the edits have followed their records here, now or before they were held
 	ruling  *ruling // nil unless the rules concern the run
 	unread  []rules.Key
 
@@ -111,7 +112,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 		}
 	}
 	if d.of.Via != "" {
-		d.progress.decided = max(d.progress.decided, d.run.Seq-1)
+		d.progress.decided, d.progress.forwarded = max(d.progress.decided, d.run.Seq-1), true
 		d.space.hear(d.of.From, d.of.Position)
 		d.space.hear(stepsOf(d.of.From), d.of.Pin)
 	}
@@ -151,7 +152,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	if refusal, err := d.admit(isFirst); err != nil || refusal != NotRefused {
 		return refusal, err
 	}
-	if d.progress.through == 0 && d.of.Via == "" {
+	if d.progress.through == 0 && !d.isLate() {
 		d.space.meet(d.writer.Subject)
 	}
 	if d.run.Seq > next {
@@ -204,10 +205,11 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 		case d.writer.Launch == 0 && d.progress.through == 0 && !d.run.Forbidden && v.taken(d.writer):
 			refusal = WriterTaken
 		case d.run.Seq >= end:
-		case len(d.run.Digests) > 0 && !v.sameContent(d.writer, d.run.Seq, d.run.Digests[:end-d.run.Seq]):
-			refusal = OtherContent
 		default:
 			d.outcome.Rejections = v.rejectionsOf(d.writer, d.run.Seq, end)
+			if len(d.run.Digests) > 0 && !v.sameContent(d.writer, d.run.Seq, d.run.Digests[:end-d.run.Seq], d.outcome.Rejections) {
+				refusal, d.outcome.Rejections = OtherContent, nil
+			}
 		}
 		return nil
 	})
@@ -255,7 +257,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.TooLarge, overgrownReason
 		case d.edit.Decode(body) != nil:
 			code, reason = lens.Invalid, "the edit is malformed"
-		case !d.isRetry() && gone.mayHaveHad(&d.edit):
+		case d.again == nil && gone.mayHaveHad(&d.edit):
 			code, reason = lens.Forgotten, forgottenReason
 		default:
 			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
@@ -300,6 +302,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.space.note(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
 			d.admitGuests(kept)
+			d.noteReplaced(kept, markReplaced)
 			if d.ruling.accept(); altered {
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))
 			}
@@ -368,9 +371,16 @@ func (v *View) taken(w Writer) bool {
 	return false
 }
 
-// sameContent reports whether digests match those kept for w's edits numbered from seq.
-func (v *View) sameContent(w Writer, seq uint64, digests []uint64) bool {
-	prefix, end := v.key(kindDigests).writer(w), seq+uint64(len(digests))
+// sameContent reports whether digests match those kept for w's edits numbered from seq, which have some rejections. An
+// edit that has no digest matches only if it was rejected, since to repeat that verdict acknowledges nothing.
+func (v *View) sameContent(w Writer, seq uint64, digests []uint64, rejections wire.Rejections) bool {
+	prefix, end, compared := v.key(kindDigests).writer(w), seq+uint64(len(digests)), seq
+	rejectedUpTo := func(to uint64) bool {
+		for compared < to && rejections.Seek(compared) != nil {
+			compared++
+		}
+		return compared >= to
+	}
 	for _, stored := range v.reader.scan(prefix, prefix.clone().number(seq)) {
 		var first uint64
 		var kept []uint64
@@ -379,9 +389,10 @@ func (v *View) sameContent(w Writer, seq uint64, digests []uint64) bool {
 		if from >= to {
 			break
 		}
-		if !slices.Equal(kept[from-first:to-first], digests[from-seq:to-seq]) {
+		if !rejectedUpTo(from) || !slices.Equal(kept[from-first:to-first], digests[from-seq:to-seq]) {
 			return false
 		}
+		compared = to
 	}
-	return true
+	return rejectedUpTo(end)
 }

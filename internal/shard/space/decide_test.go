@@ -132,6 +132,28 @@ func TestANumberCannotCarryOtherContent(t *testing.T) {
 	expect(t, send(1, 10, 1<<63, 30, 40), "next 5")
 }
 
+func TestANumberThatCannotBeComparedIsNotAcknowledged(t *testing.T) {
+	r, script := startRig(t, fernhollow()), Writer{Author: "script"}
+	send := func(seq, digest uint64) Result {
+		run := r.run(seq, 1, create(fmt.Sprint(digest)))
+		run.Digests = []uint64{digest}
+		return r.submit(script, run)
+	}
+	send(1, 10)
+	r.runPastRetention()
+	expect(t, send(1, 11), "next 2; other content")
+	expect(t, send(1, 10), "next 2")
+
+	// The writer goes on until the first digests are dropped. Skipping gets it there sooner.
+	last := r.run(2*keptDigests-1, 1, create("x"), create("y"))
+	last.Digests = []uint64{14, 15}
+	r.execute((&Batch{Author: script.Author, Caller: 1, Runs: []Run{last}, Skip: true}).Command())
+	next := fmt.Sprint("next ", 2*keptDigests+1)
+	expect(t, send(1, 11), next+"; other content")
+	expect(t, send(2, 11), next+"; 2 overtaken")
+	expect(t, send(2*keptDigests, 15), next)
+}
+
 func TestTheShardsOwnCatalogDecidesWhoMayWrite(t *testing.T) {
 	catalog := fernhollow()
 	r := startRig(t, catalog)

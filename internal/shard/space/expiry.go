@@ -71,6 +71,8 @@ type aging struct {
 	// Whether any record has expired, and any writer, and whether any record has been erased. Until then nobody need look
 	// for their traces.
 	tombstones, forgotten, erased bool
+	// watching says that some record has had an edit held, here or before it came: see [decision.noteReplaced].
+	watching bool
 }
 
 type milestone struct{ age, head uint64 }
@@ -80,13 +82,14 @@ func (a *aging) append(b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(b, m.age), m.head)
 	})
 	b = wire.AppendString(wire.AppendBool(b, a.unfinished), a.nextWriter)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.tombstones), a.forgotten), a.erased)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.tombstones), a.forgotten), a.erased), a.watching)
 }
 
 func (a *aging) read(r *wire.Reader) {
 	a.visited, a.age = r.Uint(), r.Uint()
 	a.milestones = wire.ReadList(r, func(m *milestone, r *wire.Reader) { m.age, m.head = r.Uint(), r.Uint() })
 	a.unfinished, a.nextWriter, a.tombstones, a.forgotten, a.erased = r.Bool(), r.Text(), r.Bool(), r.Bool(), r.Bool()
+	a.watching = r.More() && r.Bool()
 }
 
 func (a *aging) milestoneIsDue(running, retention uint64) bool {
@@ -344,7 +347,8 @@ func (d *decision) forgotten() (f forgotten) {
 }
 
 // forgetWriters forgets the launches that have written nothing since the horizon, with their receipts,
-// and reports whether it has been through them all. An HTTP writer's edits carry no time, so its row stays.
+// and reports whether it has been through them all. An HTTP writer's edits carry no time, so its rows stay.
+// So do those of a path, since the space that forwards by it may repeat a delivery after any wait.
 func (e *expiry) forgetWriters() bool {
 	a, prefix := &e.space.aging, e.key(kindWriter)
 	for k, stored := range e.reader.scan(prefix, prefix.clone().rest(a.nextWriter)) {
@@ -357,7 +361,7 @@ func (e *expiry) forgetWriters() bool {
 		if e.reader.fail(cmp.Or(err, decode(string(stored), p.read))); p.through == 0 || p.through > e.horizon {
 			continue
 		}
-		if e.dropAll(e.key(kindDigests).writer(w)); w.Launch == 0 || e.isDelivering(w) {
+		if w.Launch == 0 || p.forwarded || e.isDelivering(w) {
 			continue
 		}
 		var f forgotten

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -268,10 +269,13 @@ func (e *expiry) isDelivering(w Writer) bool {
 	return found
 }
 
+// isLate reports whether the run's edits have followed their records here from another space.
+func (d *decision) isLate() bool { return d.came.from != "" }
+
 func (d *decision) beginForwarding() *forwarding {
 	if d.forwarding == nil {
 		d.forwarding = &forwarding{departures: map[uint64]*departure{}}
-		if d.of.Via == "" && !d.caller.Admin {
+		if !d.isLate() && !d.caller.Admin {
 			d.forwarding.known = d.space.meet(d.writer.Subject)
 		}
 	}
@@ -347,9 +351,11 @@ func (d *decision) route(op *lens.Op, created map[wire.Key]uint64) uint64 {
 // routeOf returns the departure of a record that the edit just decoded follows. needed says that the edit
 // would be rejected without the record.
 func (d *decision) routeOf(record wire.Key, needed bool) uint64 {
-	s, seen, direct := d.space, d.edit.Seen, d.of.Via == ""
+	s, seen, direct := d.space, d.edit.Seen, !d.isLate()
 	if s.moves.departed == 0 {
 		return 0
+	} else if seen == 0 && d.again != nil {
+		seen = d.again.Position // it is for the record that had the id then
 	}
 	status := s.Status(record.Table, record.ID)
 	here := status == lens.Live || status == lens.Deleted
@@ -439,9 +445,9 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 	for i, op := range f.away {
 		route, record := f.awayBy[i], recordOf(&op)
 		went := d.departureAt(route)
-		voidBase(&op, func(e lens.Followed) bool { return d.wasRejected(e) || d.partWasRejected(route, e) })
-		if k, repeats := d.markOf(&op); repeats { // a held edit has no ticket of its own
-			op.SetRepeats(k.ticket)
+		d.voidBase(&op, func(e lens.Followed) bool { return d.wasRejected(e) || d.partWasRejected(route, e) })
+		if ticket := d.ticketOf(&op); ticket != 0 { // a held edit has no ticket of its own
+			op.SetRepeats(ticket)
 		}
 		if went.renumber(d.translator.Load(), d.run.Space, &op); op.Kind == lens.Create {
 			d.space.addAddress(record, route, went.to)
@@ -477,7 +483,7 @@ func (d *decision) dispatch() bool {
 			Subject: d.of.Subject, Author: d.of.Author, Time: d.time, Heavy: d.of.Heavy, Quotas: d.of.Quotas, Writer: d.caller,
 			Forwarded: Forwarded{
 				Via: cmp.Or(d.of.Via, d.run.Space), From: d.run.Space, Position: d.space.head, Path: d.pathOf(p.position),
-				Came: went.passage(d.run.Space, max(d.forwarding.known, d.of.Came.base)),
+				Came: went.passage(d.run.Space, max(d.forwarding.known, d.came.base)),
 			},
 			Runs: []Run{{Space: went.to, Launch: d.run.Launch, Seq: p.seq, Version: d.run.Version, Edits: wire.MakeEdits(p.bodies...)}},
 		})
@@ -487,32 +493,76 @@ func (d *decision) dispatch() bool {
 	return true
 }
 
-// finishForwarding gives each edit of a delivery whose parts have all been rejected that as its verdict. It has the
-// rejections of each batch.
-func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejections [][]wire.Rejection) {
-	b, count := &delivery.Batches[0], map[uint64]int{}
-	for _, seq := range delivery.parts {
-		count[seq]++
+// A forwardedEdit is what has become of the parts of one edit of a delivery.
+type forwardedEdit struct {
+	open    int            // how many of its parts are not known to have been rejected whole
+	verdict wire.Rejection // it has no code unless a part was rejected
+	paths   []Writer       // of the parts that were rejected whole
+}
+
+// reject takes in the rejection of the part that has some ops.
+func (e *forwardedEdit) reject(j *wire.Rejection, path Writer, ops []lens.Op) {
+	parts := j.Parts
+	if j.Code != lens.PartlyApplied {
+		e.open, e.paths = e.open-1, append(e.paths, path)
+		for i := range ops {
+			parts = append(parts, wire.RejectedPart{Key: recordOf(&ops[i]), Code: j.Code})
+		}
+		slices.SortFunc(parts, func(a, b wire.RejectedPart) int { return a.Compare(b.Key) })
 	}
-	first := delivery.parts[0]
+	if e.verdict.Code != lens.RecordErased { // that is what makes a device drop the values
+		e.verdict.Code, e.verdict.Reason = j.Code, strings.TrimPrefix(j.Reason, partlyApplied)
+	}
+	e.verdict.Parts = append(e.verdict.Parts, slices.Compact(parts)...)
+}
+
+const partlyApplied = "only part of the edit was applied, and the rest was rejected: "
+
+// finishForwarding gives its verdict to each edit of a delivery of which a part has been rejected. It has the rejections
+// of each batch.
+func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejections [][]wire.Rejection) {
+	b, first := &delivery.Batches[0], delivery.parts[0]
 	d := decision{
-		machine: m, space: s, writer: w, time: b.Time, run: &b.Runs[0],
+		machine: m, space: s, writer: w, time: b.Time, run: &b.Runs[0], of: b,
 		firstSeq: first, firstPosition: delivery.Position - (delivery.lastSeq - first),
 	}
-	progress, err := s.progressOf(w)
-	for _, j := range slices.Concat(rejections...) {
-		if count[j.Seq]--; count[j.Seq] == 0 {
-			d.keepRejections([]wire.Rejection{j})
-			progress.rejected = progress.rejected.including(j.Seq)
+	edits := map[uint64]*forwardedEdit{}
+	for _, seq := range delivery.parts {
+		if edits[seq] == nil {
+			edits[seq] = &forwardedEdit{verdict: wire.Rejection{Seq: seq, Count: 1}}
 		}
+		edits[seq].open++
 	}
 	for i, batch := range delivery.Batches {
-		for _, j := range rejections[i] {
-			if count[j.Seq] > 0 {
-				m.remember(s.partKey(batch.WriterOf(&batch.Runs[0]), j.Seq), wire.AppendBool(nil, true))
+		run, rejected := &batch.Runs[0], wire.Rejections(rejections[i])
+		for j, body := range run.Edits.All {
+			var part wire.Edit
+			_ = part.Decode(body) // it was encoded here
+			seq := run.Seq + uint64(j)
+			if verdict := rejected.Seek(seq); verdict != nil && edits[seq] != nil {
+				edits[seq].reject(verdict, batch.WriterOf(run), part.Ops)
+			} else if run.Launch != RetryLaunch {
+				d.noteReplaced(part.Ops, markLate) // for an edit that was held here after its record had left
 			}
 		}
 	}
+	progress, err := s.progressOf(w)
+	var last *wire.Rejection
+	for _, seq := range slices.Sorted(maps.Keys(edits)) {
+		e := edits[seq]
+		if e.verdict.Code == "" {
+			continue
+		} else if last = &e.verdict; e.open == 0 {
+			e.verdict.Parts, progress.rejected = nil, progress.rejected.including(seq)
+		} else {
+			e.verdict.Code, e.verdict.Reason = lens.PartlyApplied, partlyApplied+e.verdict.Reason
+			for _, path := range e.paths {
+				m.remember(s.partKey(path, seq), wire.AppendBool(nil, true))
+			}
+		}
+		d.keepRejections([]wire.Rejection{e.verdict})
+	}
+	m.finishAgain(s, delivery.Position, last)
 	if s.err = cmp.Or(s.err, err); progress.decided > 0 {
 		s.setProgress(w, progress)
 	}

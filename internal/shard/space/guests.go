@@ -28,7 +28,7 @@ func (s *state) addGuest(from string, record wire.Key, move uint64) {
 
 // trespass returns why the edit just decoded may not be applied, if it is forwarded and reaches beyond what has moved.
 func (d *decision) trespass() (reason string) {
-	if d.of.Via == "" {
+	if !d.isLate() {
 		return ""
 	}
 	for i := range d.edit.Ops {
@@ -51,7 +51,7 @@ func (d *decision) trespass() (reason string) {
 			if d.guests == nil {
 				d.guests = map[wire.Key]uint64{}
 			}
-			d.guests[record] = max(d.guests[record], cmp.Or(move, d.of.Came.began))
+			d.guests[record] = max(d.guests[record], cmp.Or(move, d.came.began))
 		}
 	}
 	return ""
@@ -67,7 +67,7 @@ func (d *decision) admitGuests(applied []lens.Op) {
 	}
 	for i := range applied {
 		if record := recordOf(&applied[i]); applied[i].Kind == lens.Create && d.guests[record] != 0 {
-			d.space.addGuest(d.of.Came.from, record, d.guests[record])
+			d.space.addGuest(d.came.from, record, d.guests[record])
 		}
 	}
 }
@@ -81,8 +81,8 @@ func trespassOn(record wire.Key) string {
 func (d *decision) moveOf(record wire.Key) (move uint64) {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
-		s.err = cmp.Or(s.err, d.recall(s.guestKey(found[i]).rest(d.of.Came.from), func(r *wire.Reader) { move = r.Uint() }))
-		if move = max(move, d.guests[found[i]]); move > d.of.Came.known {
+		s.err = cmp.Or(s.err, d.recall(s.guestKey(found[i]).rest(d.came.from), func(r *wire.Reader) { move = r.Uint() }))
+		if move = max(move, d.guests[found[i]]); move > d.came.known {
 			return move
 		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue

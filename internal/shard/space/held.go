@@ -116,22 +116,111 @@ func (d *decision) rejectAgain(code lens.Code, reason string) {
 	d.space.keep(d.again)
 }
 
-// markReapplied records that the edit which the run applies again is now the last in the log.
+// markReapplied records that the edit which the run applies again is now the last in the log. If some of it is on its
+// way to another space, it counts as applied only once that space has applied it: see [machine.finishAgain].
 func (d *decision) markReapplied() {
-	d.again.Reapplied = d.space.head
-	d.space.release(d.again)
-	if d.space.keep(d.again); d.isRetry() {
-		d.set(d.space.key(kindRetried).number(d.space.head), wire.AppendUint(nil, d.again.Position))
+	if d.space.release(d.again); d.forwarding.hasParcels() {
+		d.remember(d.space.key(kindRetried).number(d.space.head), wire.AppendUint(nil, d.again.Position))
+	} else {
+		d.again.Reapplied = d.space.head
+	}
+	d.space.keep(d.again)
+}
+
+// finishAgain takes the verdict on a delivery, which is nil unless it was rejected, to the kept edit that the delivery
+// applies again, if it does. All must have been committed.
+func (m *machine) finishAgain(s *state, position uint64, verdict *wire.Rejection) {
+	var at uint64
+	k := s.key(kindRetried).number(position)
+	if s.err = cmp.Or(s.err, m.recall(k, func(r *wire.Reader) { at = r.Uint() })); at == 0 {
+		return
+	}
+	m.forget(k)
+	s.err = cmp.Or(s.err, m.readSpace(s.name, func(r *Reader) error {
+		switch kept := r.Space(s.name).KeptAt(at); {
+		case kept == nil || kept.Reapplied != 0:
+		case verdict == nil:
+			kept.Reapplied = position
+			s.keep(kept)
+		case kept.Code == lens.RuleUndecided: // it is held here no longer
+			kept.Code, kept.Reason, kept.Parts = verdict.Code, verdict.Reason, verdict.Parts
+			s.keep(kept)
+		}
+		return nil
+	}))
+}
+
+// A held edit leaves alone a field that its device has replaced since. The record's cells cannot say whether that
+// is so, since a move renumbers them and a later write prunes them. So it is noted when it happens, in marks:
+//
+//   - one counts the device's edits to the record that have been held;
+//   - each of those has one with its place in that count;
+//   - each field that the device then replaces has one with the count at that time.
+
+func watchMark(record wire.Key, w Writer, how byte, slot schema.Slot, ticket uint64) mark {
+	return mark{record: record, what: digestOf(key{how}.slot(slot).text(w.Subject).rest(w.Author)), ticket: ticket}
+}
+
+func (s *state) beginWatching() {
+	if !s.aging.watching {
+		s.aging.watching = true
+		s.machine.set(s.key(kindAging), s.aging.append(nil))
 	}
 }
 
-// arrival returns the position at which the edit that wrote a cell first reached the log, or 0 if that has expired.
-func (v *View) arrival(c *lens.Cell) (position uint64) {
-	if c.Launch != RetryLaunch {
-		return c.Position
+// watch begins to note what the device of an edit that has just been held writes to the edit's records.
+func (s *state) watch(kept *Kept) {
+	var edit wire.Edit
+	_ = edit.Decode(kept.Body) // it was decoded before it was held
+	s.beginWatching()
+	counts := map[wire.Key]uint64{}
+	for i := range edit.Ops {
+		op := &edit.Ops[i]
+		if len(op.Sets) == 0 {
+			continue
+		}
+		holds := watchMark(recordOf(op), kept.Writer, markHolds, 0, 0)
+		if counts[holds.record] == 0 {
+			counts[holds.record] = s.countOf(holds) + 1
+		}
+		held := watchMark(holds.record, kept.Writer, markHeld, 0, cmp.Or(op.Repeats(), kept.Ticket(s.name)))
+		holds.count, held.count = counts[holds.record], counts[holds.record]
+		s.addMark(holds)
+		s.addMark(held)
 	}
-	v.reader.decode(v.key(kindRetried).number(c.Position), func(r *wire.Reader) { position = r.Uint() })
-	return position
+}
+
+// noteReplaced notes the fields that some applied ops have replaced, if their device has had an edit to the same record held.
+func (d *decision) noteReplaced(ops []lens.Op, how byte) {
+	for i := 0; i < len(ops) && d.space.aging.watching; i++ {
+		op := &ops[i]
+		asOf := watchMark(recordOf(op), d.writer, markHolds, 0, 0)
+		if d.run.Launch == RetryLaunch { // it comes after only those that were held before it
+			asOf = watchMark(recordOf(op), d.writer, markHeld, 0, d.ticketOf(op))
+		}
+		count := d.space.countOf(asOf)
+		for j := 0; j < len(op.Sets) && count != 0; j++ {
+			if set := &op.Sets[j]; !d.translator.Load().Merges(set) {
+				replaced := watchMark(recordOf(op), d.writer, how, set.Slot, 0)
+				replaced.count = count
+				d.space.addMark(replaced)
+			}
+		}
+	}
+}
+
+// isReplaced reports whether a write is that of a held edit, and its device has since replaced the field.
+func (d *decision) isReplaced(op *lens.Op, set *lens.Set, ticket uint64) bool {
+	if d.run.Launch != RetryLaunch {
+		return false
+	}
+	held, how := d.space.countOf(watchMark(recordOf(op), d.writer, markHeld, 0, ticket)), byte(markReplaced)
+	if held != 0 && d.onwardRoute(recordOf(op)) != 0 {
+		how = markLate // the record has taken its own marks along, and another may have its id here
+	}
+	return held != 0 && slices.ContainsFunc(d.translator.Load().Successors(set.Slot), func(slot schema.Slot) bool {
+		return d.space.countOf(watchMark(recordOf(op), d.writer, how, slot, 0)) >= held
+	})
 }
 
 // HeldQuestion asks for a shard's held edits that have not been tried under its present catalog.
@@ -179,7 +268,7 @@ var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q Hel
 	return held, nil
 }}
 
-// asRetried returns the body of a held edit, less the fields that its device has since replaced.
+// asRetried returns the body of a held edit as a new edit of its device.
 //
 // It keeps the cursor that its author had seen. So to everybody else it is an edit that was long on its way, and
 // whatever it overwrites is a conflict.
@@ -191,23 +280,15 @@ func (v *View) asRetried(kept *Kept) []byte {
 	edit.Time = cmp.Or(edit.Time, kept.Time)
 	for i := range edit.Ops {
 		op := &edit.Ops[i]
-		record := v.Record(op.Table, op.ID).Clone()
-		given := len(op.Sets)
-		op.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set lens.Set) bool {
-			return !v.reader.translator.Merges(&set) && slices.ContainsFunc(record.Cells, func(c lens.Cell) bool {
-				return c.Slot == set.Slot && c.Subject == kept.Subject && c.Author == kept.Author && v.arrival(&c) > kept.Position
-			})
-		})
-		if op.Kind == lens.Create && len(op.Sets) < given {
-			op.Kind = lens.Update
-		}
 		// Its author had seen the earlier edits of its own launch, which is no longer the edit's.
 		follows := slices.Collect(op.Follows.All)
-		for j := range follows {
-			follows[j].Launch = cmp.Or(follows[j].Launch, kept.Launch)
+		for j, e := range follows {
+			if e.Launch == 0 {
+				follows[j].Launch, follows[j].Seq = kept.Launch, kept.numberIn(v.name, e.Seq)
+			}
 		}
 		if kept.Launch != 0 && len(follows) < lens.MaxFollows {
-			follows = append(follows, lens.Followed{Launch: kept.Launch, Seq: kept.Seq})
+			follows = append(follows, lens.Followed{Launch: kept.Launch, Seq: kept.numberIn(v.name, kept.Seq)})
 		}
 		op.Follows = lens.MakeFollows(follows...)
 	}

@@ -23,7 +23,7 @@ type key []byte
 // The kinds of key: what follows the kind, and what the value is. Backups hold them too: see
 // [BackupFormat].
 const (
-	kindRepeated   = 'A' // space, the mark of an op that has been made again -> true
+	kindRepeated   = 'A' // space, a mark -> its count
 	kindDelivery   = 'E' // space, writer -> Delivery
 	kindLineage    = 'L' // space, position, whether it expired, parent, child -> nothing
 	kindMoves      = 'M' // space, and then one of the kinds in move.go
@@ -31,7 +31,7 @@ const (
 	kindFile       = 'F' // space, and then what files.go says
 	kindHeld       = 'H' // space, position -> the revision at which the kept edit there was last tried
 	kindExcerpt    = 'R' // space, table, id -> excerptRow
-	kindRetried    = 'T' // space, position of a held edit once applied -> the position at which it was held
+	kindRetried    = 'T' // space, position of a kept edit's forwarded repeat -> the position at which it is kept
 	kindSpilled    = 'V' // space, writer, last number -> ranges of its rejected numbers
 	kindAwaited    = 'W' // space, table, id -> the position of a held edit that would create or restore it
 	kindErasure    = 'X' // space, and then one of the kinds in erase.go
@@ -215,18 +215,23 @@ type progress struct {
 	credit   uint64  // bytes that the quotas have counted ahead for it
 	rejected numbers // its edits that were rejected, after those in spilled
 	spilled  numbers // the last number in each row that holds earlier ones
+	// forwarded says that the writer is a path: see [Forwarded].
+	forwarded bool
 }
 
 func (p *progress) append(b []byte) []byte {
 	for _, n := range [...]uint64{p.decided, p.through, p.made, p.credit} {
 		b = wire.AppendUint(b, n)
 	}
-	return p.spilled.append(p.rejected.append(b))
+	if b = p.spilled.append(p.rejected.append(b)); p.forwarded {
+		b = wire.AppendBool(b, true)
+	}
+	return b
 }
 
 func (p *progress) read(r *wire.Reader) {
 	p.decided, p.through, p.made, p.credit, p.rejected = r.Uint(), r.Uint(), r.Uint(), r.Uint(), readNumbers(r)
-	p.spilled = readNumbers(r)
+	p.spilled, p.forwarded = readNumbers(r), r.More() && r.Bool()
 }
 
 // decode reads a whole stored value. Failure means that the store is damaged.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -151,7 +152,7 @@ func TestARepeatDoesNotReadAllOfItsRunsRejections(t *testing.T) {
 	r := startRig(t, fernhollow())
 	run := r.run(1, 1, slices.Repeat([]lens.NamedOp{note("missing", "")}, wire.MaxPushEdits)...)
 	first := rejectionsIn(r.submit(tablet, run))
-	if again := rejectionsIn(r.submit(tablet, run)); len(first) != wire.MaxPushEdits || !slices.Equal(again, first) {
+	if again := rejectionsIn(r.submit(tablet, run)); len(first) != wire.MaxPushEdits || !reflect.DeepEqual(again, first) {
 		t.Fatalf("%d rejections, and then %d", len(first), len(again))
 	}
 	r.view(crew, func(v *View) {

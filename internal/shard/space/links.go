@@ -38,7 +38,10 @@ func linksOf(catalog *schema.Catalog) *links {
 			}
 			for _, link := range table.Parents() {
 				if !l.has(link.Slot) {
-					l.all, l.above[table.Slot] = append(l.all, link.Slot), append(l.above[table.Slot], link)
+					l.all = append(l.all, link.Slot)
+				}
+				if !slices.Contains(l.above[table.Slot], link) { // a migration can point a slot at another table
+					l.above[table.Slot] = append(l.above[table.Slot], link)
 				}
 			}
 		}
@@ -55,10 +58,13 @@ func linksOf(catalog *schema.Catalog) *links {
 
 func (l *links) findOwners(catalog *schema.Catalog) {
 	l.owned, l.hides = map[schema.Slot][]ownedLink{}, map[schema.Slot]bool{}
-	unowned := map[schema.Slot]bool{}
+	unowned, owner := map[schema.Slot]bool{}, map[schema.Slot]schema.Link{}
 	for _, v := range catalog.Versions() {
 		for _, table := range v.Tables {
-			unowned[table.Slot] = unowned[table.Slot] || table.Link == nil || table.Link.Slot != l.native[table.Slot]
+			if _, found := owner[table.Slot]; !found && table.Link != nil {
+				owner[table.Slot] = schema.Link{Table: table.Link.Table, Slot: l.native[table.Slot]}
+			}
+			unowned[table.Slot] = unowned[table.Slot] || table.Link == nil || *table.Link != owner[table.Slot]
 		}
 	}
 	for _, v := range catalog.Versions() {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -70,5 +71,47 @@ func TestARollbackThawsNothingThatIsMoving(t *testing.T) {
 	r.evolveBy(migration.Rollback(r.catalog(), 2, nil))
 	if result := r.submit(tablet, r.run(3, 1, op("update", "inspections", "i", map[string]any{"title": "x"}))); result.Refusal != Leaving {
 		t.Errorf("got %+v", result)
+	}
+}
+
+func TestAChildIsFrozenByAReferenceThatAMigrationHasRedirected(t *testing.T) {
+	r := startRig(t, catalogOf(
+		"{create: folders}, {create: inspections}, {create: notes, fields: {text: string, owner: {type: ref, to: folders, on_delete: cascade}}}",
+		"{alter: notes.owner, type: ref, to: inspections, on_delete: cascade}"))
+	r.submit(tablet, r.run(1, 2, op("create", "inspections", "i", nil), op("create", "notes", "n", map[string]any{"owner": "i"})))
+	if d := r.begin(r.moveOf("i", crew, otherCrew)); d.Records() != 2 {
+		t.Fatalf("the move carries %d records", d.Records())
+	}
+	if result := r.submit(tablet, r.run(3, 2, op("update", "notes", "n", map[string]any{"text": "x"}))); result.Refusal != Leaving {
+		t.Errorf("an edit to the note got %+v", result)
+	}
+}
+
+func TestAnItemDoesNotExpireWithANamesakeOfItsParent(t *testing.T) {
+	r := newRig(t, catalogOf(
+		"{create: sites}, {create: jobs, fields: {photos: {type: list, of: {url: string}}}}",
+		"{extract: jobs.photos, into: photos, parent: owner}",
+		"{embed: photos, into: sites.photos, parent: owner}"), Config{keptDeletes: 1})
+	defer r.close()
+	r.submit(tablet, r.run(1, 3, op("create", "jobs", "7", nil), op("create", "sites", "7", nil),
+		lens.NamedOp{Op: "create", Collection: "sites.photos", ID: "p", Parent: "7"},
+		op("delete", "jobs", "7", nil), op("create", "jobs", "z", nil), op("delete", "jobs", "z", nil)))
+	r.runPastRetention()
+	r.view(crew, func(v *View) {
+		if v.Record(r.catalog().Version(3).Table("sites.photos").Slot, "p").Status() != lens.Live {
+			t.Error("the photo of site 7 has gone with job 7")
+		}
+	})
+}
+
+func TestAReferenceToAnErasedIDIsNoParent(t *testing.T) {
+	r, customer := withCustomer(t, "type: ref, to: customers, on_delete: cascade", "{create: others}")
+	r.erase(customer)
+	elsewhere := r.run(1, 1, op("create", "inspections", "stray", map[string]any{"customer": "c"}))
+	elsewhere.Space = otherCrew
+	r.submit(tablet, elsewhere)
+	r.tour("stray", otherCrew, crew)
+	if result := r.execute(r.moveOf("stray", crew, thirdCrew).Begin(1<<40, 0)); result.Refusal != NotRefused {
+		t.Errorf("the move got %+v", result)
 	}
 }

@@ -3,6 +3,7 @@ package space
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -165,7 +166,7 @@ func (m *model) repeat(t *rapid.T) {
 		return
 	}
 	old := m.sent[rapid.IntRange(0, len(m.sent)-1).Draw(t, "which")]
-	if got := rejectionsIn(m.execute(old.command)); !slices.Equal(got, old.rejections) {
+	if got := rejectionsIn(m.execute(old.command)); !reflect.DeepEqual(got, old.rejections) {
 		t.Fatalf("the verdicts were %v, and are now %v", old.rejections, got)
 	}
 }

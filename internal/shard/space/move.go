@@ -148,7 +148,7 @@ func (m *machine) logMove(s *state, mv *Move, other string, now uint64, old []ui
 // parentsOf returns the records that some links, which are by table, put directly above one.
 func (s *state) parentsOf(record wire.Key, links map[schema.Slot][]schema.Link) (parents []wire.Key) {
 	for _, link := range links[record.Table] {
-		if id := s.Parent(record.Table, record.ID, link.Slot); id != "" && s.Status(link.Table, id) != lens.Missing {
+		if id := s.Parent(record.Table, record.ID, link.Slot); id != "" && s.has(wire.Key{Table: link.Table, ID: id}) {
 			parents = append(parents, wire.Key{Table: link.Table, ID: id})
 		}
 	}
@@ -377,11 +377,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, 
 		s.forgetExcerpt(rulesKey(record), arrivedAt(&reply.Renumbering))
 		reply.records = append(reply.records, record)
 	}
-	went := departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering}
-	for _, k := range marks {
-		k.ticket = went.ticket(mv.From, k.ticket)
-		s.addMark(k)
-	}
+	s.takeMarks(marks, mv.From, &departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering})
 	bytes := uint64(runBytes + len(cargo) + len(edit.Ops)*opBytes + len(marks)*movedMarkBytes)
 	if s.head == 0 {
 		standing.written += spaceBytes

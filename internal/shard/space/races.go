@@ -62,22 +62,19 @@ func (d *decision) needsBases(ops []lens.Op, held bool) bool {
 // voidBases is voidBase for the ops that are applied here. It reports whether it changed any.
 func (d *decision) voidBases(ops []lens.Op) (found bool) {
 	for i := range ops {
-		found = voidBase(&ops[i], d.wasRejected) || found
+		found = d.voidBase(&ops[i], d.wasRejected) || found
 	}
 	return found
 }
 
-// voidBase drops the bases of an op that was made on top of a rejected edit, and reports whether
-// it was. Such an op replaces what it meets, as a conflict. If it merged, the words that its
-// author had carried over from the rejected edit would look as if somebody else had deleted them.
-func voidBase(op *lens.Op, wasRejected func(lens.Followed) bool) bool {
+// voidBase drops the bases that an op cannot use if it was made on top of a rejected edit, and reports whether it did.
+func (d *decision) voidBase(op *lens.Op, wasRejected func(lens.Followed) bool) bool {
 	if !slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" }) {
 		return false
 	}
 	for e := range op.Follows.All {
 		if e.Shown && wasRejected(e) {
-			op.DropBases()
-			return true
+			return d.translator.Load().VoidBases(op, d.run.Version)
 		}
 	}
 	return false

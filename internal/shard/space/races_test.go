@@ -30,9 +30,12 @@ func (r *rig) lastLogged() (edit wire.Edit) {
 	return edit
 }
 
+// notesAsText has the one kind of field that loses its base on top of a rejected edit.
+const notesAsText = `{create: inspections, fields: {title: string, notes: {type: string, merge: text}}}`
+
 // Every other edit of a long backlog is rejected. Only an edit that rests on one of those loses its base.
 func TestScatteredRejectionsAreKeptApart(t *testing.T) {
-	r, w := startRig(t, fernhollow()), Writer{"ana", "tablet", 1}
+	r, w := startRig(t, catalogOf(notesAsText)), Writer{"ana", "tablet", 1}
 	const runs, perRun = 6, 500
 	for i := range uint64(runs) {
 		r.submit(w, r.run(1+i*perRun, 1, slices.Repeat([]lens.NamedOp{create("a"), note("nobody", "")}, perRun/2)...))
@@ -40,7 +43,7 @@ func TestScatteredRejectionsAreKeptApart(t *testing.T) {
 	r.check(ReadBackup(r.transferred(), func(Item) error { return nil }))
 	for launch, next := range map[uint64]uint64{1: 1 + runs*perRun, 2: 1} {
 		for i, seq := range []uint64{1, 2, 3, 511, 512, 513, 514, 1999, 2000, 2999, 3000} {
-			r.submit(Writer{"ana", "tablet", launch}, r.correction(next+uint64(i), "address", func(op *lens.Op) {
+			r.submit(Writer{"ana", "tablet", launch}, r.correction(next+uint64(i), "notes", func(op *lens.Op) {
 				op.Follows = lens.MakeFollows(lens.Followed{Launch: 1, Seq: seq, Shown: true})
 			}))
 			if void := r.lastLogged().Ops[0].Sets[0].Base == ""; void != (seq%2 == 0) {

@@ -59,12 +59,18 @@ type Kept struct {
 	Draft
 	Reapplied uint64 // the position at which it has been applied since, or 0
 	Caller           // empty unless the edit is held
+	// These are zero unless another space forwarded the edit: see [Forwarded].
+	via  string
+	came passage
 }
 
 func (k *Kept) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, k.Reapplied), k.Time), k.Version)
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, k.Subject), k.Author), k.Launch)
-	return k.Caller.append(k.Draft.append(k.Rejection.Append(b)))
+	if b = k.Caller.append(k.Draft.append(k.Rejection.Append(b))); k.via == "" {
+		return b
+	}
+	return k.came.append(wire.AppendString(b, k.via))
 }
 
 func (k *Kept) read(r *wire.Reader) {
@@ -72,7 +78,10 @@ func (k *Kept) read(r *wire.Reader) {
 	k.Subject, k.Author, k.Launch = r.Text(), r.Text(), r.Uint()
 	k.Rejection.Read(r)
 	k.Draft.read(r)
-	k.Caller.read(r)
+	if k.Caller.read(r); r.More() {
+		k.via = r.Text()
+		k.came.read(r)
+	}
 }
 
 // size is what the edit counts for against its subject's quota.
@@ -83,7 +92,7 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 	j := wire.Rejection{Seq: seq, Count: 1, Code: code, Reason: reason}
 	d.outcome.Rejections = append(d.outcome.Rejections, j)
 	kept := Kept{Rejected: Rejected{j, Writer{d.writer.Subject, d.writer.Author, d.run.Launch}, d.run.Version, d.time, d.positionOf(seq)}, Draft: draft}
-	if code == lens.RuleUndecided {
+	if kept.via, kept.came = d.of.Via, d.of.Came; code == lens.RuleUndecided {
 		kept.Caller = d.caller
 	}
 	d.standing.written += kept.size()
@@ -100,9 +109,12 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 	}
 	d.space.setKeptBytes(d.writer.Subject, held)
 	d.space.keep(&kept)
-	if code == lens.RuleUndecided && reason == awaitedReason {
+	if code != lens.RuleUndecided {
+		return
+	}
+	if d.space.watch(&kept); reason == awaitedReason {
 		d.space.hold(&kept, 0) // the edit that it waits for may be about to be tried
-	} else if code == lens.RuleUndecided {
+	} else {
 		d.space.hold(&kept, d.catalog().Revision())
 	}
 }
@@ -138,9 +150,7 @@ func (e *expiry) expireKept() bool {
 			return false
 		}
 		e.room -= 1 + int(kept.size()/expiredBytes)
-		if e.space.release(kept); kept.Reapplied != 0 {
-			e.machine.delete(e.key(kindRetried).number(kept.Reapplied))
-		}
+		e.space.release(kept)
 		e.space.keepTraces(kept)
 		e.machine.delete(e.key(kindKept).number(kept.Position))
 		e.space.setKeptBytes(kept.Subject, e.space.keptBytes(kept.Subject)-kept.size())
@@ -162,7 +172,7 @@ func (d *decision) findAgain() (_ Refusal, found bool, err error) {
 	if found = err == nil && d.again != nil && d.again.Reapplied == 0; !d.isRetry() {
 		return NotKept, found, err
 	} else if found { // otherwise the run is passed over
-		d.caller = d.again.Caller
+		d.caller, d.came = d.again.Caller, d.again.came
 		found, err = d.isDue()
 	}
 	return NotRefused, found && err == nil, err
@@ -202,7 +212,8 @@ func (v *View) rejectionsOf(w Writer, seq, end uint64) (found []wire.Rejection) 
 	for k, stored := range v.reader.scan(prefix, prefix.clone().number(seq)) {
 		for _, j := range v.readRejected(w, stored) {
 			if from, to := max(j.Seq, seq), min(j.Seq+j.Count, end); from < to {
-				found = append(found, wire.Rejection{Seq: from, Count: to - from, Code: j.Code, Reason: j.Reason})
+				j.Seq, j.Count = from, to-from
+				found = append(found, j.Rejection)
 			}
 		}
 		if k.lastNumber() >= end-1 {

@@ -37,7 +37,7 @@ var ReadRepeats = Read[RepeatQuestion, []wire.Outcome]{Name: "repeats", Run: fun
 		}
 		outcome := wire.Outcome{Next: p.decided + 1, Through: p.through, Rejections: v.rejectionsOf(w, run.Seq, end)}
 		for _, j := range outcome.Rejections {
-			if err := r.Use(2 * (len(j.Reason) + len(j.Code))); err != nil {
+			if err := r.Use(2 * len(j.Append(nil))); err != nil {
 				return nil, err
 			}
 		}

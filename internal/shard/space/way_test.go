@@ -40,7 +40,11 @@ func (r *rig) findWay(b Batch) (d *Delivery, pin []byte) {
 func (r *rig) follow(b Batch) wire.Outcome {
 	for {
 		result := r.execute(b.Command())
-		if result.Refusal != Forwarding {
+		if b.Finish = ""; result.Refusal == Unread {
+			question := must.Get(ReadExcerpts.Query(ExcerptQuestion{Space: b.Runs[0].Space, Revision: result.Revision, Records: result.Unread}))
+			r.check(b.TakeExcerpts(must.Get(ReadExcerpts.Answer(must.Get(r.Query(question))))))
+			continue
+		} else if result.Refusal != Forwarding {
 			return result.Outcomes[0]
 		}
 		d, pin := r.findWay(b)
@@ -124,7 +128,7 @@ func TestABackupFindsACopyFromBeforeAPinOrATrail(t *testing.T) {
 
 // One edit changes "a", which has left and been deleted, and "b", which has stayed. The next rests on its part for "a".
 func TestAnEditOnTopOfARejectedPartLosesItsBaseWhereverItGoes(t *testing.T) {
-	r := startRig(t, fernhollow())
+	r := startRig(t, catalogOf(notesAsText))
 	r.submit(tablet, r.run(1, 1, create("a"), create("b")))
 	r.tour("a", crew, otherCrew)
 	elsewhere := func(seq uint64, kind string) {
@@ -161,7 +165,7 @@ func TestARejectedEditThatIsMadeAgainCountsOnceAcrossMoves(t *testing.T) {
 			t.Errorf("in %s, whether ticket %d counts should be %v", space, ticket, counts)
 		}
 	}
-	ofDevice := lens.Ticket(1<<45, 7, 0)
+	ofDevice := lens.Ticket(crew, 1<<45, 7, 0)
 	again(crew, ofDevice, true)
 	again(crew, 3, true)
 	again(crew, 5, true)
@@ -174,10 +178,10 @@ func TestARejectedEditThatIsMadeAgainCountsOnceAcrossMoves(t *testing.T) {
 			}
 		}
 	})
-	again(thirdCrew, ofDevice, false)
+	again(thirdCrew, lens.Ticket(thirdCrew, 1<<45, lens.Retag(1<<45, 7, crew, thirdCrew), 0), false)
 	again(thirdCrew, carried, false)
 	again(thirdCrew, 5, true) // another edit, at that position of another log
-	again(thirdCrew, ofDevice+1, true)
+	again(thirdCrew, lens.MoveTicket(ofDevice+1, crew, thirdCrew), true)
 	again(crew, ofDevice+1, false)
 }
 

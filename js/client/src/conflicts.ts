@@ -5,6 +5,7 @@
 
 import { entry, equal, freeze } from "./data.js";
 import type { Editor } from "./edit/editor.js";
+import { tagOf } from "./edit/follows.js";
 import { invalid } from "./errors.js";
 import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from "./lens/index.js";
 import {
@@ -179,7 +180,7 @@ export class Conflicts {
     const edits = [this.write(space, found.won.version, [bare(RESTORE, found)])];
     await edits[0];
     for (const { lost, work, seen } of refusals) {
-      edits.push(this.write(space, lost.version, work!, seen, ticketOf(lost)));
+      edits.push(this.write(space, lost.version, work!, seen, ticketOf(lost, tagOf(space))));
     }
     const made = await Promise.all(edits);
 

@@ -49,6 +49,37 @@ test("a job leaves one crew for another, and the first crew's offline work follo
   expect(cleo.inspections.list()).toEqual(await cluster.records(south, 5));
 });
 
+test("a device keeps the part of an edit that a new space rejects, and retries only that", async () => {
+  const [north, south] = ["north:half", "south:half"];
+  const [ana, office] = [await device(1, north), await device(1, north, south)];
+  for (const id of ["stays", "goes"]) await ana.inspections.create({ id, title: id });
+  await ana.db.synced();
+  ana.db.disconnect();
+  const edit = await ana.db.transact(north, ({ inspections }) => {
+    for (const id of ["stays", "goes"]) inspections.update(id, { notes: "Gas leak" });
+  });
+  await office.db.synced();
+  await office.inspections.move("goes", south);
+  const theirs = office.db.space(south).inspections;
+  await theirs.delete("goes");
+  await office.db.synced();
+
+  ana.db.connect();
+  const verdict = { code: "partly_applied", reason: expect.stringContaining("deleted") };
+  expect(await edit.verdict).toMatchObject({ status: "rejected", ...verdict });
+  expect(ana.inspections.get("stays").notes).toBe("Gas leak");
+  await ana.db.synced();
+  expect(ana.db.rejected).toMatchObject([{ ...verdict, ops: [{ id: "goes" }] }]);
+
+  await theirs.restore("goes");
+  await office.inspections.update("stays", { notes: "Fixed" });
+  await office.db.synced();
+  expect(await (await ana.db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
+  await office.db.synced();
+  expect(theirs.get("goes").notes).toBe("Gas leak");
+  expect(office.inspections.get("stays").notes).toBe("Fixed");
+});
+
 const quarantine = (space: string, quarantined: boolean) =>
   fetch(`${cluster.url}/v1/admin/spaces/${space}/quarantine`, {
     method: "POST",

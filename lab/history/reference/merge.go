@@ -132,6 +132,12 @@ func (t *Translator) UsesBase(slot schema.Slot, from *Origin) bool {
 	return t.rule(slot, from) != ""
 }
 
+// MayLoseBase reports whether the server may drop the base of a write that was made on top of a rejected edit. That is
+// so only if the write sets a field that merges as text.
+func (t *Translator) MayLoseBase(slot schema.Slot, from *Origin) bool {
+	return slices.ContainsFunc(append(t.marks(slot), slot), func(set schema.Slot) bool { return t.rule(set, from) == schema.MergeText })
+}
+
 func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs, ours any) (merged any, ok bool) {
 	switch {
 	case rule == "":

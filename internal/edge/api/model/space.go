@@ -41,6 +41,15 @@ type Verdict struct {
 	Code   lens.Code `json:"code,omitempty"`
 	Reason string    `json:"reason,omitempty"`
 	Rule   string    `json:"rule,omitempty"` // the one that stopped the edit, if a rule did
+	// Rejected names the records whose ops were rejected, if the code is partly_applied. The edit's other ops are applied.
+	Rejected []RejectedPart `json:"rejected,omitempty"`
+}
+
+// A RejectedPart is the ops on one record, of an edit that was partly applied.
+type RejectedPart struct {
+	Collection string    `json:"collection"`
+	ID         string    `json:"id"`
+	Code       lens.Code `json:"code"`
 }
 
 // A Document is a record as one version sees it, with its id and its lists.

@@ -85,7 +85,7 @@ export class PendingWrites {
 }
 
 /** Outside the space that it was sent to, an edit's number has this many times SEQ_SPAN added. */
-const tagOf = (space: string) => 1 + (checksum(encodeUtf8(space)) % (2 ** 20 - 1));
+export const tagOf = (space: string) => 1 + (checksum(encodeUtf8(space)) % (2 ** 20 - 1));
 
 /** Returns the ops of an edit of this launch, each naming the edits that it follows. */
 export function following(edit: WrittenEdit, launch: number, followed: Followed): Op[] {

@@ -49,6 +49,7 @@ export type Code =
   | "record_missing"
   | "record_deleted"
   | "record_erased"
+  | "partly_applied"
   | "forbidden"
   | "too_large"
   | "overtaken"
@@ -224,9 +225,16 @@ export const withoutBases = (op: Op, drops: (set: SlotValue) => boolean = () => 
   sets: op.sets.map((set) => (drops(set) ? { slot: set.slot, value: set.value } : set)),
 });
 
-/** Returns the number that names a rejected edit. An HTTP writer has no launch, so its edit goes by its position. */
-export const ticketOf = (edit: { launch: number; seq: number; position?: number }) =>
-  edit.launch ? (edit.launch % 2 ** 52) + (edit.seq % 2 ** 32) : edit.position;
+/**
+ * Returns the number by which a space knows a rejected edit. An HTTP writer has no launch, so its edit goes by its
+ * position. `tag` is that of the space, which matters only if the edit was sent to another.
+ */
+export function ticketOf(edit: { launch: number; seq: number; position?: number }, tag = 0) {
+  if (!edit.launch) return edit.position;
+  const from = Math.floor(edit.seq / 2 ** 32);
+  const shift = from && ((from - tag + 2 ** 20) % 2 ** 20) * 2 ** 32;
+  return ((((edit.launch % 2 ** 52) + (edit.seq % 2 ** 32)) % 2 ** 52) + shift) % 2 ** 52;
+}
 
 /** Returns the ticket of the edit that an op makes again, if it does. The op follows it, with the number 0. */
 export const repeated = ({ follows = [] }: Op) => follows.filter(([, seq]) => !seq);

@@ -10,7 +10,7 @@ import { entry, extended } from "../data.js";
 import { decodeUtf8, encodeUtf8 } from "../platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
 import { applied, device, QUEUE, REJECTED, SPACES, UNCHECKED, type QueuedEdit } from "./layout.js";
-import { asWritten, isOwn } from "./queue.js";
+import { asWritten, isOwn, without } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
 /** For each space. It is some 12,000 edits of a field or two. */
@@ -27,8 +27,10 @@ interface Applied extends QueuedEdit {
 export function keepApplied(tx: Transaction): void {
   const bySpace = new Map<string, NamedBytes[]>();
   for (const [key, edit] of tx.deleted(QUEUE)) {
-    if (tx.get(REJECTED, key) || !tx.get(SPACES, edit.space)) continue;
-    entry(bySpace, edit.space, () => []).push(encode(tx, key, edit));
+    const rejected = tx.get(REJECTED, key);
+    if ((rejected && rejected.code !== "partly_applied") || !tx.get(SPACES, edit.space)) continue;
+    const kept = rejected ? without(edit, rejected.ops) : edit;
+    entry(bySpace, edit.space, () => []).push(encode(tx, key, kept));
   }
   for (const [space, edits] of bySpace) {
     const rows = [...tx.all(applied(space))];

@@ -5,7 +5,8 @@
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
 import { extended } from "../data.js";
-import { ticketOf } from "../lens/index.js";
+import { ticketOf, type Op } from "../lens/index.js";
+import type { Rejection } from "../wire/frames.js";
 import { noteErasure } from "./layout.js";
 import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
 import { LAUNCHES, UPLOADS } from "./layout.js";
@@ -84,6 +85,37 @@ export function reject(tx: Transaction, key: string, { code, reason }: Grounds):
   }
   tx.put(REJECTED, key, { ...edit, code, reason, ticket });
   tx.delete(QUEUE, key);
+}
+
+/**
+ * Divides an edit that was partly applied. The ops that were rejected go to the rejected edits, so a retry repeats
+ * no others. The rest stay in the queue as an applied edit, under the same key.
+ */
+export function rejectParts(tx: Transaction, key: string, verdict: Rejection, through: number) {
+  const queued = tx.get(QUEUE, key)!;
+  const codes = new Map(verdict.parts!.map((part) => [nameOf(part), part.code]));
+  const codeOf = (op: Op) => codes.get(nameOf(op));
+  const ops = queued.ops
+    .filter(codeOf)
+    .map((op) => (codeOf(op) === "record_erased" ? { ...op, sets: [] } : op));
+  if ([...codes.values()].includes("record_erased")) noteErasure(tx);
+  const { code, reason } = verdict;
+  tx.put(REJECTED, key, { ...asWritten(queued), ops, code, reason, ticket: ticketOf(queued) });
+  tx.put(QUEUE, key, without(queued, ops));
+  acknowledge(tx, key, through);
+}
+
+const nameOf = ({ table, id }: { table: number; id: string }) => `${table} ${id}`;
+
+/** Returns an edit without its ops on the records of some others. */
+export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
+  const names = new Set(others.map(nameOf));
+  const indexes = edit.ops.flatMap((op, i) => (names.has(nameOf(op)) ? [] : i));
+  const over = Object.entries(edit.over ?? {})
+    .map(([space, shown]) => [space, indexes.flatMap((i, j) => (shown.includes(i) ? j : []))])
+    .filter(([, shown]) => shown.length > 0);
+  const ops = indexes.map((i) => edit.ops[i]);
+  return { ...edit, ops, ...(edit.over && { over: Object.fromEntries(over) }) };
 }
 
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */

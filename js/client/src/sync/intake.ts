@@ -98,6 +98,7 @@ const RETRY_LAUNCH = Number.MAX_SAFE_INTEGER;
 /** Anybody can claim this device's id, so the subject must match too, if the server checks tokens. */
 function dismissHeld(tx: Transaction, space: string, subject: string, op?: Op): void {
   const [launch = 0, seq = 0] = op?.follows?.at(-1) ?? [];
+  if (seq >= SEQ_SPAN) return; // it was sent to another space, and may be only a part of that edit
   for (const [key, edit] of tx.all(REJECTED)) {
     if (edit.space !== space || edit.code !== "rule_undecided") continue;
     if ((!subject || subject === edit.user) && edit.ticket === ticketOf({ launch, seq }))

@@ -140,7 +140,16 @@ export interface Outcome {
   status: number;
   next: number;
   through: number;
-  rejections: { seq: number; count: number; code: Code; reason: string }[];
+  rejections: Rejection[];
+}
+
+export interface Rejection {
+  seq: number;
+  count: number;
+  code: Code;
+  reason: string;
+  /** The records whose ops were rejected, if the edit's other ops were applied. */
+  parts?: { table: number; id: string; code: Code }[];
 }
 
 export interface Close {
@@ -350,11 +359,14 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     time: r.more ? r.number() : undefined,
   }),
   69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number() }),
-  70: (r) => ({
-    kind: "verdicts",
-    outcomes: new Reader(readUnpacked(r)).list(readOutcome),
-    wait: r.number(),
-  }),
+  70: (r) => {
+    const [outcomes, wait] = [new Reader(readUnpacked(r)).list(readOutcome), r.number()];
+    for (const each of outcomes.flatMap(({ rejections }) => rejections)) {
+      if (each.code === "partly_applied")
+        each.parts = r.list(() => ({ table: r.number(), id: r.text(), code: r.text() as Code }));
+    }
+    return { kind: "verdicts", outcomes, wait };
+  },
   71: (r) => ({ kind: "denied", space: r.text(), reason: r.text() }),
   72: (r) => ({ kind: "synced", id: r.number() }),
   73: (r) => ({ kind: "behind", space: r.text(), head: r.number() }),
