@@ -4,7 +4,7 @@
 
 **Cause.** Each move makes a position ten bytes longer, and nothing bounded the command that carried the edit.
 
-**Fix.** A delivery takes no further edit once it has 1 MiB, and a way ends once its edits have 2 MiB. A single edit that outgrows 2 MiB is rejected
+**Fix.** A delivery takes no further edit once it has 1 MiB, and a way ends once its edits have 3 MiB. A single edit that outgrows 3 MiB is rejected
 as `too_large`, and kept.
 
 **Test.** `TestALateEditThatGrowsOnItsWayGetsAVerdict` in `internal/shard/space/hostile_test.go`.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,8 +50,10 @@ func (c *call) decode(into any) error {
 		err = c.compute(len(body), func() error { return json.Unmarshal(body, into) })
 	}
 	if err == nil {
-		arrived.Settle()
-		return c.tab.Add(len(body)) // for what it has become
+		if arrived.Settle(); c.grant != nil { // a body may take minutes to arrive
+			err = c.stillAllowed()
+		}
+		return cmp.Or(err, c.tab.Add(len(body))) // for what it has become
 	}
 	if _, isProblem := errors.AsType[*model.Problem](err); isProblem || isOverBudget(err) {
 		return err

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"io"
+	"net/http"
 	"os"
 	"testing"
 
@@ -74,6 +75,30 @@ func TestARevocationReachesTheOpenConnectionsOfEveryNode(t *testing.T) {
 		admin.as(ana).get(crew + "/log").has(`{}`) // a token that is issued afterwards
 	}
 	colleague.get(crew + "/log").has(`{}`)
+}
+
+func TestARevokedTokenCannotFinishARequestThatItHadOpened(t *testing.T) {
+	t.Parallel()
+	admin := start(t)
+	admin.write(1, "w", 1, create("i1", `{"title": "t"}`)).verdicts("applied")
+	body, sender := io.Pipe()
+	request := must.Get(http.NewRequestWithContext(t.Context(), "POST", admin.url+crew+"/records/inspections/i1/erase?version=1", body))
+	request.Header.Set("Authorization", "Bearer "+admin.as(auth.Grant{Subject: "thief", Admin: true}).token)
+	request.Header.Set("Expect", "100-continue") // so the body is asked for only once the token has been accepted
+	status := make(chan int)
+	go func() {
+		response := must.Get((&http.Transport{ExpectContinueTimeout: patience}).RoundTrip(request))
+		defer response.Body.Close()
+		status <- response.StatusCode
+	}()
+	must.Get(io.WriteString(sender, "{"))
+	must.Get(io.WriteString(sender, " "))
+	admin.do("POST", "/v1/admin/tokens/revoke", `{"subject": "thief"}`).has(`{}`)
+	must.Get(io.WriteString(sender, "}"))
+	must.Do(t, sender.Close())
+	if got := <-status; got != http.StatusUnauthorized {
+		t.Errorf("the erasure got %d", got)
+	}
 }
 
 func TestOpenConnectionsEndWhenTheirKeyIsWithdrawn(t *testing.T) {

@@ -98,14 +98,15 @@ func TestClaimsThatAreRefused(t *testing.T) {
 		t.Fatalf("got %+v, %v; want a valid token that is no admin's", grant, err)
 	}
 	for why, changes := range map[string]map[string]any{
-		"issuer":        {"iss": "them"},
-		"audience":      {"aud": "web"},
-		"not valid yet": {"nbf": time.Now().Add(time.Hour).Unix()},
-		"expired":       {"exp": 1},
-		"subject":       {"sub": strings.Repeat("a", MaxSubjectBytes+1)},
-		"lasts longer":  {"exp": time.Now().Add(49 * time.Hour).Unix()},
-		"than the 48h":  {"iat": time.Now().Add(-25 * time.Hour).Unix()},
-		"wrong types":   {"spaces": "*"},
+		"issuer":         {"iss": "them"},
+		"audience":       {"aud": "web"},
+		"not valid yet":  {"nbf": time.Now().Add(time.Hour).Unix()},
+		"expired":        {"exp": 1},
+		"subject":        {"sub": strings.Repeat("a", MaxSubjectBytes+1)},
+		"lasts longer":   {"exp": time.Now().Add(49 * time.Hour).Unix()},
+		"than the 48h":   {"iat": time.Now().Add(-25 * time.Hour).Unix()},
+		"cluster allows": {"iat": time.Now().AddDate(10, 0, 0).Unix(), "exp": time.Now().AddDate(10, 0, 1).Unix()},
+		"wrong types":    {"spaces": "*"},
 	} {
 		if _, err := verify(signer, changes); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), why) {
 			t.Errorf("%v: got %v, want it to say %q", changes, err, why)

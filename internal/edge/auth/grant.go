@@ -14,6 +14,7 @@ package auth
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,8 @@ var (
 	// ErrUnavailable means that the token could not be judged, because the keys or the revocations could not be
 	// fetched. It is a delay: a new token would not help.
 	ErrUnavailable = errors.New("the signing keys or the revocations are unavailable")
+	// ErrNotFresh is that for an admin's token, which a new one would help.
+	ErrNotFresh = fmt.Errorf("%w: until the node has read them, it takes only an admin token that was issued after it started", ErrUnavailable)
 )
 
 // A Verifier judges tokens. Its errors wrap [ErrInvalid] or [ErrUnavailable].

@@ -36,6 +36,11 @@ func (g *Grant) Revoked() error {
 	return nil
 }
 
+// IssuedSince reports whether the token has been issued since a moment, to the second, and does not claim to come from the future.
+func (g *Grant) IssuedSince(moment time.Time) bool {
+	return g.issued.Unix() >= moment.Unix() && time.Until(g.issued) <= clockSlack
+}
+
 // Revocations are the subjects whose tokens have been revoked. The zero value has none.
 type Revocations struct {
 	adding  sync.Mutex

@@ -131,6 +131,8 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 	issued, counted := claims.IssuedAt.Time(), claims.IssuedAt.Time()
 	if claims.IssuedAt == nil && longest > 0 {
 		issued, counted = claims.Expiry.Time().Add(-longest), now
+	} else if latest := now.Add(clockSlack); counted.After(latest) { // it can be used now, whatever it says
+		counted = latest
 	}
 	switch {
 	case claims.Subject == "" || len(claims.Subject) > MaxSubjectBytes:

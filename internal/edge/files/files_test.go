@@ -20,6 +20,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/client/upload"
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
@@ -185,6 +186,35 @@ func (s *site) pass(days int) {
 		must.Get(n.Cluster.Propose(s.ctx, 0, space.TickCommand(running, 24*time.Hour)))
 		must.Do(s.t, n.Files.Sweep(s.ctx, func(uint32) bool { return true }, retention))
 	}
+}
+
+func TestUnfinishedUploadsOfOneFileDoNotPileUp(t *testing.T) {
+	const size, tries = 10_000, 20
+	s, f := start(t, 1, files.Options{}), newFile(size)
+	for i := range tries {
+		shorter := file{schema.FileRef{Hash: f.Hash, Size: int64(size - i)}, f.content}
+		s.send(0, crew, shorter, 0, size-tries, "")
+	}
+	if s.objects(f) != 1 {
+		t.Errorf("after uploads of different sizes, the store has %d parts", s.objects(f))
+	}
+
+	f = newFile(size)
+	account := budget.New(0).Open(s.subject)
+	defer account.Close()
+	var uploads []*files.Upload
+	for range tries {
+		uploads = append(uploads, must.Get(s.nodes[0].Files.Begin(s.ctx, &auth.Grant{Subject: s.subject, Write: []string{crew}}, account, crew, f.FileRef)))
+	}
+	for i, u := range uploads {
+		must.Do(t, u.Write(s.ctx, f.content[:size-tries+i]))
+		u.Close()
+	}
+	if s.objects(f) > 2 {
+		t.Errorf("after uploads at the same time, the store has %d parts", s.objects(f))
+	}
+	s.send(0, crew, f, size-1, size, "")
+	s.reads(crew, f, "")
 }
 
 func TestAnUploadGoesOnAtAnyNode(t *testing.T) {

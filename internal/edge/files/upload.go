@@ -37,8 +37,10 @@ type Upload struct {
 	space   string
 	file    schema.FileRef
 	row     space.File
-	// prefix begins the names of the parts. It is the subject's own, so nobody else can spoil the upload.
-	prefix string
+	// owner begins the names of all the subject's parts of the file, so nobody else can spoil the upload. prefix begins
+	// those that it has sent for this size.
+	owner, prefix string
+	isFirst       bool // it has made the file's row
 
 	mu        sync.Mutex
 	parts     []part // they cover the first saved bytes, and may overlap
@@ -72,11 +74,12 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 	if done(); err != nil {
 		return nil, err
 	}
-	uploader := sha256.Sum256(fmt.Append(nil, file.Size, " ", grant.Subject))
+	uploader := sha256.Sum256([]byte(grant.Subject))
 	u := &Upload{
 		service: s, ctx: context.WithoutCancel(ctx), space: name, file: file, row: row,
-		prefix: fmt.Sprintf("%x-", uploader[:16]), tab: budget.Tab{Account: account},
+		owner: fmt.Sprintf("%x-", uploader[:16]), isFirst: isNew, tab: budget.Tab{Account: account},
 	}
+	u.prefix = fmt.Sprintf("%s%d-", u.owner, file.Size)
 	if !isNew {
 		err = u.resume(ctx)
 	}
@@ -139,22 +142,48 @@ func (u *Upload) resume(ctx context.Context) error {
 	if slices.Contains(names, wholeName) {
 		return cmp.Or(u.service.failed(u.removeParts(ctx, names)), u.checkStored(ctx)) // a node may have died before it removed them
 	}
+	if u.parts, err = u.tidy(ctx, names); len(u.parts) > 0 {
+		u.saved = u.parts[len(u.parts)-1].end
+	}
+	return u.service.failed(err)
+}
+
+// tidy returns the fewest of the subject's parts that cover the most of the file from its start. The quotas count a file
+// once, so it removes the parts that were sent for another size. If connections have sent the same bytes many times over,
+// it removes those that are not needed too. An upload that relied on them must begin again.
+func (u *Upload) tidy(ctx context.Context, names []string) (cover []part, _ error) {
 	var found []part
+	var stray []string
+	var total, covered int64
 	for _, name := range names {
 		var p part
-		if strings.HasPrefix(name, u.prefix) {
-			if _, err := fmt.Sscanf(name[len(u.prefix):], "%d-%d", &p.start, &p.end); err == nil {
-				found = append(found, p)
-			}
+		if rest, ours := strings.CutPrefix(name, u.prefix); !ours && strings.HasPrefix(name, u.owner) {
+			stray = append(stray, name)
+		} else if _, err := fmt.Sscanf(rest, "%d-%d", &p.start, &p.end); ours && err == nil {
+			found, total = append(found, p), total+p.end-p.start
 		}
 	}
 	slices.SortFunc(found, func(a, b part) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
-	for _, p := range found {
-		if p.start <= u.saved && p.end > u.saved {
-			u.parts, u.saved = append(u.parts, p), p.end
+	for i := 0; i < len(found) && found[i].start <= covered; {
+		best := found[i]
+		for ; i < len(found) && found[i].start <= covered; i++ {
+			if found[i].end > best.end {
+				best = found[i]
+			}
+		}
+		if best.end > covered {
+			cover, covered = append(cover, best), best.end
 		}
 	}
-	return nil
+	for i := 0; i < len(found) && total > 2*u.file.Size; i++ {
+		if !slices.Contains(cover, found[i]) {
+			stray = append(stray, u.nameOf(found[i]))
+		}
+	}
+	if len(stray) == 0 {
+		return cover, nil
+	}
+	return cover, u.service.Store.Remove(ctx, folderOf(&u.row), stray...)
 }
 
 // checkStored keeps a reference with the wrong size from being confirmed.
@@ -251,7 +280,14 @@ func (u *Upload) save() error {
 		return u.service.failed(err)
 	}
 	u.parts, u.saved, u.held = append(u.parts, p), p.end, u.held[:0]
-	return nil
+	if u.isFirst {
+		return nil
+	}
+	names, err := u.service.Store.List(ctx, folderOf(&u.row)) // the subject's other connections may be saving too
+	if u.tab.Account.Spend(time.Duration(len(names)) * budget.Frame(0)); err == nil {
+		_, err = u.tidy(ctx, names)
+	}
+	return u.service.failed(err)
 }
 
 // finish joins the parts and what is held into the whole file.
@@ -295,7 +331,7 @@ func (u *Upload) finish() error {
 
 // removeParts removes those of some objects that are the subject's parts, from whichever connection.
 func (u *Upload) removeParts(ctx context.Context, names []string) error {
-	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, u.prefix) }); len(names) == 0 {
+	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, u.owner) }); len(names) == 0 {
 		return nil
 	}
 	return u.service.Store.Remove(ctx, folderOf(&u.row), names...)

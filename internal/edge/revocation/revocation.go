@@ -3,7 +3,8 @@
 // A revocation is an item of a list in the directory, and each node reads that list once a second. A node
 // also keeps a copy of what it has read in its data directory. A node that has just started may have missed
 // some, so it serves nobody until it has read the list once. Admins are excepted after a short wait, since it may take an
-// admin to bring the directory back. The copy then still keeps out those that the node knew to be revoked.
+// admin to bring the directory back. But an admin's token must then have been issued since the node started, so that no
+// revocation which it has missed can apply. A token that may only read metrics is judged by the copy.
 package revocation
 
 import (
@@ -95,7 +96,8 @@ func (v informed) Verify(ctx context.Context, token string) (*auth.Grant, error)
 		return nil, err
 	}
 	wait := pollTimeout
-	if grant.Admin || grant.Metrics {
+	excepted := grant.Admin && grant.IssuedSince(v.list.opened) || grant.Metrics && !grant.Admin
+	if excepted {
 		wait = adminsWait - time.Since(v.list.opened)
 	}
 	select {
@@ -106,7 +108,9 @@ func (v informed) Verify(ctx context.Context, token string) (*auth.Grant, error)
 		case <-ctx.Done():
 			return nil, auth.ErrUnavailable
 		case <-time.After(wait):
-			if !grant.Admin && !grant.Metrics {
+			if grant.Admin && !excepted {
+				return nil, auth.ErrNotFresh
+			} else if !excepted {
 				return nil, auth.ErrUnavailable
 			}
 		}

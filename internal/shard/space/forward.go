@@ -36,7 +36,7 @@ const maxParcels = 16
 // a way ends once its edits have maxForwardedBytes, and a single edit that has outgrown that is rejected and kept.
 const (
 	maxParcelBytes    = wire.MaxEditBytes
-	maxForwardedBytes = 2 * wire.MaxEditBytes
+	maxForwardedBytes = 3 * wire.MaxEditBytes
 	overgrownReason   = "the edit has grown too large, by following its records through so many moves"
 )
 

@@ -330,11 +330,16 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   private async move(record: string[], to: string): Promise<void> {
     checkSpace(to);
+    // As an edit does, a move belongs to whoever asked for it, and waits while somebody else is signed in.
+    let { user } = this;
+    const isBack = () => this.user === (user ||= this.user);
+    const token = async (): Promise<string> => {
+      const given = await this.until(isBack).then(() => this.credentials.token());
+      return isBack() ? given : token();
+    };
     await this.synced();
     const path = `/v1/spaces/${record.map(encodeURIComponent).join("/")}/move?version=${this.version}`;
-    await askToMove(this.urls, path, to, () =>
-      this.until(() => true).then(() => this.credentials.token()),
-    );
+    await askToMove(this.urls, path, to, token);
     await this.synced();
   }
 

@@ -121,3 +121,19 @@ test("an encrypted storage shows nothing, and a wrong key or none harms nothing"
   const again = await launch(1, { ...options, connect: false });
   expect(again.inspections.list()).toMatchObject([{ title: "Secret valve", notes: "Unsent" }]);
 });
+
+test("a move waits for the user who asked for it, and is not made with the next one's token", async () => {
+  const { db, inspections, options, token } = await anasTablet();
+  const asked = vi.spyOn(globalThis, "fetch");
+  onTestFinished(() => asked.mockRestore());
+  db.disconnect();
+  const move = inspections.move("a", `south:${options.spaces[0].slice(6)}`).catch((error) => error);
+  await db.signOut();
+  db.setToken(await sign("bo", "*"));
+  db.connect();
+  await db.synced();
+  await db.synced();
+  expect(asked).not.toHaveBeenCalled();
+  db.setToken(token);
+  expect(await move).toMatchObject({ code: "refused" });
+});

@@ -50,6 +50,14 @@ export interface SqlRow {
 
 /** Keeps data in three tables of the database that `connect` opens. */
 export function sql(connect: () => SqlDriver | Promise<SqlDriver>): Storage {
+  return sealedSql(connect, () => "");
+}
+
+/** The same, but it begins the line of each object with a seal: see sqlite.ts. */
+export function sealedSql(
+  connect: () => SqlDriver | Promise<SqlDriver>,
+  seal: () => string,
+): Storage {
   return {
     async open() {
       const driver = await connect();
@@ -59,7 +67,7 @@ export function sql(connect: () => SqlDriver | Promise<SqlDriver>): Storage {
         await driver.close();
         throw error;
       }
-      return new SqlStorage(driver);
+      return new SqlStorage(driver, seal);
     },
   };
 }
@@ -86,7 +94,10 @@ class SqlStorage implements OpenStorage {
       ),
   };
 
-  constructor(private readonly driver: SqlDriver) {}
+  constructor(
+    private readonly driver: SqlDriver,
+    private readonly seal: () => string,
+  ) {}
 
   load() {
     return this.transaction("BEGIN", async () => {
@@ -114,7 +125,11 @@ class SqlStorage implements OpenStorage {
         const puts: SqlValue[][] = [];
         for (const [bucket, key, value] of writes) {
           if (value)
-            puts.push([bucket, key, isBytes(value) ? value : encodeRow([bucket, key, value])]);
+            puts.push([
+              bucket,
+              key,
+              isBytes(value) ? value : this.seal() + encodeRow([bucket, key, value]),
+            ]);
           else
             await this.query("DELETE FROM shapeshift_rows WHERE bucket=? AND key=?", [bucket, key]);
         }
@@ -168,22 +183,35 @@ const isBytes = (value: object): value is Uint8Array => ArrayBuffer.isView(value
 // SQLite has no checksums, and a flipped bit in an edit would reach the server as the user's word. So
 // an object is stored as a line that has one, and that can be found even if SQLite cannot open the file.
 // The SDK checks its rows of bytes itself.
-const LINE = /#row (-?\d+) ([^\n]*)\n/g;
+const LINE = /#row (-?\d+) ([^\n]*)\n/y;
 
 function encodeRow(row: Row): string {
   const json = JSON.stringify(row);
   return `#row ${hashText(json)} ${json}\n`;
 }
 
-/** Returns the objects that are whole in some text, such as that of a damaged file. */
-export function findRows(text: string): Row[] {
-  const rows: Row[] = [];
-  LINE.lastIndex = 0;
-  for (let line; (line = LINE.exec(text));) {
-    if (hashText(line[2]) === Number(line[1])) rows.push(JSON.parse(line[2]));
-    else LINE.lastIndex = line.index + 1; // what is left of a line may have run into a whole one
+/** Returns the objects that are whole in some text, such as that of a damaged file, and that have a seal. */
+export function findRows(text: string, seal = ""): Row[] {
+  const [rows, start] = [[] as Row[], `${seal}#row `];
+  // What is left of one line may have run into a whole one, so the search goes on within each that fails.
+  for (let at = 0; (at = text.indexOf(start, at)) >= 0; at++) {
+    LINE.lastIndex = at + seal.length;
+    const line = LINE.exec(text);
+    const row = line && parseLine(line);
+    if (!row) continue;
+    rows.push(row);
+    at = LINE.lastIndex - 1;
   }
   return rows;
+}
+
+function parseLine([, hash, json]: RegExpExecArray): Row | undefined {
+  try {
+    const row = hashText(json) === Number(hash) && JSON.parse(json);
+    return Array.isArray(row) ? (row as unknown as Row) : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 export function decodeRow({ bucket, key, value }: SqlRow): Row {

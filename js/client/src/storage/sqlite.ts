@@ -1,7 +1,8 @@
 import type Database from "better-sqlite3";
-import { copyFile, readFile, rename, rm } from "node:fs/promises";
+import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { entry } from "../data.js";
-import { decodeRow, findRows, sql, type SqlRow } from "./sql.js";
+import { randomName } from "../random.js";
+import { decodeRow, findRows, sealedSql, type SqlRow } from "./sql.js";
 import { isUnreadable, UNREADABLE, type OpenStorage, type Row, type Storage } from "./storage.js";
 
 /**
@@ -41,15 +42,59 @@ export function sqlite(file: string): Storage {
 async function connect(file: string): Promise<OpenStorage> {
   const db = new (await driver())(file);
   const statements = new Map<string, Database.Statement>();
-  return sql(() => ({
-    query(text, parameters) {
-      const statement = entry(statements, text, () => db.prepare(text));
-      if (statement.reader) return statement.all(parameters);
-      statement.run(parameters);
-      return [];
-    },
-    close: () => db.close(),
-  })).open();
+  let seal = "";
+  const storage = await sealedSql(
+    () => ({
+      query(text, parameters) {
+        const statement = entry(statements, text, () => db.prepare(text));
+        if (statement.reader) return statement.all(parameters);
+        statement.run(parameters);
+        return [];
+      },
+      close: () => db.close(),
+    }),
+    () => seal,
+  ).open();
+  try {
+    seal = sealOf(db);
+  } catch (error) {
+    // With no room to seal its rows, an older file goes on as it is.
+    if ((error as { code: string }).code === "SQLITE_FULL") return storage;
+    db.close();
+    throw error;
+  }
+  if (!db.memory && (await readText(`${file}.seal`)) !== seal)
+    await writeFile(`${file}.seal`, seal).catch(() => {}); // it is only a second copy
+  return storage;
+}
+
+const readText = (file: string) => readFile(file, "utf8").catch(() => "");
+
+// A repair searches the raw bytes of the file for rows, and those bytes include what other people have
+// written. So each row begins with the file's seal, which they cannot know. FILE.seal has a copy.
+const SEALS = /#seal \w{14} /g;
+
+/** Returns the file's seal. If it has none yet, it makes one, and seals the rows that it has. */
+function sealOf(db: Database.Database): string {
+  db.exec("CREATE TABLE IF NOT EXISTS shapeshift_seal (seal TEXT NOT NULL)");
+  const read = () => db.prepare<[], string>("SELECT seal FROM shapeshift_seal").pluck().get();
+  const make = db.transaction(() => {
+    if (read()) return;
+    const seal = `#seal ${randomName()} `;
+    db.prepare("INSERT INTO shapeshift_seal VALUES (?)").run(seal);
+    db.prepare("UPDATE shapeshift_rows SET value = ? || value WHERE typeof(value) = 'text'").run(
+      seal,
+    );
+  });
+  return read() ?? (make.immediate(), read()!);
+}
+
+/** Returns the rows in a file's raw bytes. Without the copy of its seal, the file must have no other. */
+async function findSealed(file: string): Promise<Row[]> {
+  const text = `${await readText(file)}\n${await readText(`${file}-wal`)}`;
+  const [seals, copy] = [new Set(text.match(SEALS)), await readText(`${file}.seal`)];
+  if (seals.has(copy) || (copy && seals.size === 0)) return findRows(text, copy);
+  return seals.size > 1 ? [] : findRows(text, ...seals);
 }
 
 /** The new file takes the old one's place in one step, so a kill on the way loses nothing more. */
@@ -57,7 +102,7 @@ async function rebuild(file: string, revision: number): Promise<void> {
   const rows = new Map<string, Row>();
   for (const row of await salvage(file)) rows.set(JSON.stringify([row[0], row[1]]), row);
   const fresh = `${file}.new`;
-  for (const suffix of ["", "-wal", "-shm"]) await rm(fresh + suffix, { force: true });
+  for (const suffix of ["", "-wal", "-shm", ".seal"]) await rm(fresh + suffix, { force: true });
   const storage = await connect(fresh);
   await storage.commit(0, [...rows.values(), ["lost", "", UNREADABLE]]);
   for await (const { key, part } of salvageFiles(file)) await storage.files!.put(key, part);
@@ -68,14 +113,12 @@ async function rebuild(file: string, revision: number): Promise<void> {
   await rename(`${file}-wal`, `${file}.damaged-wal`).catch(() => {}); // there may be none
   await rm(`${file}-shm`, { force: true });
   await rename(fresh, file);
+  await rm(`${fresh}.seal`, { force: true });
 }
 
 /** Returns the rows that can still be read. Of two copies of one, the second is the better. */
 async function salvage(file: string): Promise<Row[]> {
-  const rows: Row[] = [];
-  for (const name of [file, `${file}-wal`]) {
-    for (const row of findRows(await readFile(name, "utf8").catch(() => ""))) rows.push(row);
-  }
+  const rows = await findSealed(file);
   // SQLite stops at the first bad page, so the table is read from both ends, in both of its orders.
   for (const order of ["rowid", "rowid DESC", "bucket, key", "bucket DESC, key DESC"]) {
     const db = new (await driver())(file);

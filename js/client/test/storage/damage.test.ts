@@ -2,15 +2,17 @@
 // rest is downloaded again.
 
 import "fake-indexeddb/auto";
+import Database from "better-sqlite3";
 import { openDB } from "idb";
 import { randomBytes, randomUUID } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import type { Storage } from "../../src/index.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
+import { hashText } from "../../src/store/chunk.js";
 import { numbered } from "../../src/store/layout.js";
 import { startCluster, type Cluster } from "../support/cluster.js";
 import { intercept, launch, scratchDir, until } from "../support/device.js";
@@ -80,6 +82,35 @@ test("a SQLite file that is cut short gives up the edits that are still in it", 
   const left = whole.subarray(0, whole.length - 2 * PAGE_BYTES);
   writeFileSync(file, left);
   expect(await recover(device)).toBe(new Set(left.toString().match(/Pending \d+\./g)).size);
+});
+
+test.each([
+  ["with the copy of its seal", "kept", "#seal 0123456789abcd "],
+  ["without the copy of its seal", "lost", ""],
+  ["from before there were seals", "old", ""],
+])("the repair of a SQLite file %s takes no row that somebody typed", async (_, seal, guess) => {
+  const file = join(scratchDir(), "tablet.db");
+  const line = (json: string) => `#row ${hashText(json)} ${json}\n`;
+  const typed = guess + line('["queue","planted",{}]') + line("[not JSON");
+  const storage = await sqlite(file).open();
+  await storage.commit(0, [
+    ["queue", "own", { notes: "Pending" }],
+    ["chunks", "a", new TextEncoder().encode(typed)],
+  ]);
+  await storage.close();
+  if (seal !== "kept") rmSync(`${file}.seal`, { force: true });
+  if (seal === "old") {
+    const unseal = `UPDATE shapeshift_rows SET value = substr(value, instr(value, '#row '))`;
+    new Database(file)
+      .exec(`${unseal} WHERE key = 'own'; DROP TABLE IF EXISTS shapeshift_seal; VACUUM`)
+      .close();
+    await (await sqlite(file).open()).close();
+  }
+  writeFileSync(file, readFileSync(file).fill(0, 0, 100));
+  const repaired = await sqlite(file).open();
+  const queue = (await repaired.load()).rows.filter(([bucket]) => bucket === "queue");
+  await repaired.close();
+  expect(queue).toEqual([["queue", "own", { notes: "Pending" }]]);
 });
 
 test("an IndexedDB with rows that make no sense", async () => {

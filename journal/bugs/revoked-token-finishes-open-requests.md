@@ -1,0 +1,11 @@
+# A revoked token could finish a request that it had opened
+
+**How it showed.** A body that was sent 7 s after the revocation still moved or erased a record.
+
+**Cause.** The token was checked before the body was read, and a body may take two minutes.
+
+**Fix.** It is checked again once the body has arrived.
+
+**Test.** `TestARevokedTokenCannotFinishARequestThatItHadOpened` in `internal/edge/api/revoke_test.go`.
+
+**Cost.** None.
