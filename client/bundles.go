@@ -25,6 +25,20 @@ func (c *Client) keepBundle() {
 	}
 }
 
+// keepFormerCatalog stores the versions of a catalog that is about to be given up, and returns their fingerprints.
+func (c *Client) keepFormerCatalog() map[uint32]string {
+	key, former := kindBundle+"/former", schema.Bundle{Versions: c.catalog.Versions()}
+	if len(former.Versions) > 0 {
+		c.bundles[key] = former
+		c.saveJSON(key, former)
+	}
+	fingerprints := map[uint32]string{}
+	for _, v := range former.Versions {
+		fingerprints[v.Number] = v.Fingerprint
+	}
+	return fingerprints
+}
+
 // readable adds to the server's catalog the app's bundle, and as much of each other as agrees.
 func (c *Client) readable(catalog *schema.Catalog) *schema.Catalog {
 	catalog = catalog.WithBundle(c.config.Bundle)
@@ -60,13 +74,17 @@ func (c *Client) writer(e *Edit) *lens.Translator {
 }
 
 // serverCells returns the server's cells of a space, without those of a version that has the number
-// of one of the app's but another fingerprint, or of any later one. Their slots mean other things.
+// of one that the app reads through but another fingerprint, or of any later one. Their slots mean other things.
 func (c *Client) serverCells(s *Space) *lens.State {
-	for _, own := range c.config.Bundle.Versions {
-		if known := c.catalog.Version(own.Number); known == nil || known.Fingerprint == own.Fingerprint {
+	for _, read := range c.translator.Catalog().Versions() {
+		written, known := s.former[read.Number]
+		if v := c.catalog.Version(read.Number); v != nil && s.former == nil {
+			written, known = v.Fingerprint, true
+		}
+		if !known || written == read.Fingerprint {
 			continue
 		}
-		foreign, state := schema.Slot(own.Number*schema.MaxSlots), lens.NewState(c.translator)
+		foreign, state := schema.Slot(read.Number*schema.MaxSlots), lens.NewState(c.translator)
 		for key, record := range s.replica.All {
 			if key.Table < foreign {
 				record = record.Clone()

@@ -206,13 +206,23 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		}
 		c.noteArrivals(s, moved, known)
 		for _, mark := range step.Marks {
-			for e := range c.writtenBy(s.name, mark.Launch, mark.Next) {
-				e.entry.Logged, e.entry.Away = true, e.entry.Away || s.mayHaveGone(e)
-				c.saveEdit(e)
-			}
+			c.absorb(s, c.identity.Subjects[c.config.User], mark)
+		}
+		for _, mark := range step.Shared {
+			c.absorb(s, mark.Subject, mark.Mark)
 		}
 		return wire.EachChange(step.Log, func(change *wire.Change) error { return c.erase(s, change) })
 	})
+}
+
+// absorb takes out of the overlay the edits of a subject that a snapshot holds.
+func (c *Client) absorb(s *Space, subject string, mark wire.Mark) {
+	for e := range c.writtenBy(s.name, mark.Launch, mark.Next) {
+		if c.identity.Subjects[e.entry.User] == subject {
+			e.entry.Logged, e.entry.Away = true, e.entry.Away || s.mayHaveGone(e)
+			c.saveEdit(e)
+		}
+	}
 }
 
 func (d *device) CaughtUp(*wire.CaughtUp) error { return nil }
@@ -260,14 +270,18 @@ func (d *device) Restored(epoch uint64) error {
 }
 
 // startOver forgets all that the device believed about the cluster's history. Its records stay on show
-// until snapshots replace them, and its queue is sent again.
+// until snapshots replace them, so the old lenses stay too. Its queue is sent again.
 func (c *Client) startOver(epoch uint64) error {
+	former := c.keepFormerCatalog()
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
 	}
 	c.identity.Epoch, c.restores, c.installs = epoch, c.restores+1, c.installs+1
 	c.saveIdentity()
 	for _, s := range c.spaces {
+		if s.replica.Cursor > 0 {
+			s.former = former
+		}
 		s.replica.Cursor, s.replica.Time = 0, 0
 		c.dropStaged(s)
 		c.forgetArrivals(s)

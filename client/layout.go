@@ -44,8 +44,9 @@ type identity struct {
 
 // A place is how far the device has got in a space.
 type place struct {
-	Cursor uint64 `json:"cursor"`
-	Time   uint64 `json:"time,omitempty"`
+	Cursor uint64            `json:"cursor"`
+	Time   uint64            `json:"time,omitempty"`
+	Former map[uint32]string `json:"former,omitempty"`
 }
 
 func entryKey(revision uint64) string { return fmt.Sprintf("%s/%016x", kindEntry, revision) }
@@ -87,7 +88,7 @@ func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
 
 func (c *Client) saveSpace(s *Space) {
 	if key := kindSpace + "/" + s.name; s.followed {
-		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time})
+		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former})
 	} else {
 		c.unsaved[key] = nil
 	}
@@ -117,6 +118,7 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 	for key, record := range s.replica.All {
 		c.unsaved[recordKey(s.name, key)] = wire.AppendRecord(nil, record)
 	}
+	s.former = nil
 	c.keepConflicts(s.name, found)
 	return nil
 }
@@ -208,7 +210,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		var at place
 		err = json.Unmarshal(data, &at)
 		s := c.space(name)
-		s.followed, s.replica.Cursor, s.replica.Time = true, at.Cursor, at.Time
+		s.followed, s.replica.Cursor, s.replica.Time, s.former = true, at.Cursor, at.Time, at.Former
 		return err
 	case kindRecord:
 		return loadRecord(c.space(name).replica, within, data)

@@ -97,3 +97,18 @@ func TestAnEditThatARestoreTakesBackWaitsForItsSecondVerdict(t *testing.T) {
 		t.Errorf("a rejected edit has the verdict %+v", verdict)
 	}
 }
+
+func TestAnotherUsersDownloadTakesAnEditOutOfTheOverlay(t *testing.T) {
+	for subject, want := range map[string]bool{"ana": true, "mallory": false} {
+		c, edits := queued(t, 1)
+		c.identity.Subjects[""], c.identity.Subjects["next"], c.config.User = "ana", "bo", "next"
+		launch, _ := edits[0].Number()
+		shared := []wire.SharedMark{{Subject: subject, Mark: wire.Mark{Launch: launch, Next: 2}}}
+		if err := (*device)(c).Snapshot(&wire.Snapshot{Space: "a:b", First: true, Cursor: 9, Shared: shared}); err != nil {
+			t.Fatal(err)
+		}
+		if got := edits[0].entry.Logged; got != want {
+			t.Errorf("after a mark for %s, whether the copy holds the edit is %v", subject, got)
+		}
+	}
+}

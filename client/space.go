@@ -20,6 +20,8 @@ type Space struct {
 	replica  *replica.Replica
 	overlay  *overlay // nil until a read needs it
 	seq      uint64   // of this launch's last edit
+	// former has the fingerprints of the versions that wrote the replica, while that is from before a restore.
+	former map[uint32]string
 }
 
 // Space returns a space. One that is not followed can be edited, but shows only pending edits.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 func TestADowngradeShowsEditsOfAVersionThatTheServerHasNotSent(t *testing.T) {
@@ -51,17 +52,44 @@ func TestTheServersCellsOfAnotherDraftAreNotShown(t *testing.T) {
 	storage := NewMemory()
 	published := draft(t, "colour")
 	c := offline(t, storage, published, "a:b")
-	for _, v := range published.Versions {
-		entry, err := json.Marshal(schema.Entry{Revision: uint64(v.Number), Kind: "publish", Number: v.Number, Version: v})
-		if err = errors.Join(err, (*device)(c).Catalog(string(entry))); err != nil {
-			t.Fatal(err)
-		}
-	}
+	publish(t, c, published)
 	create(t, c.Space("a:b"), map[string]any{"title": "Valve", "colour": "red"})
 	echo(t, c, c.Pending()[0])
 
 	record, _ := offline(t, storage, draft(t, "owner")).Space("a:b").Get("inspections", "i1")
 	if record["title"] != "Valve" || record["owner"] != nil {
 		t.Errorf("the other draft shows %v", record)
+	}
+}
+
+// publish sends a device the catalog of a bundle.
+func publish(t *testing.T, c *Client, published schema.Bundle) {
+	for _, v := range published.Versions {
+		entry, err := json.Marshal(schema.Entry{Revision: uint64(v.Number), Kind: "publish", Number: v.Number, Version: v})
+		if err = errors.Join(err, (*device)(c).Catalog(string(entry))); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAfterARestoreOldRecordsAreReadThroughTheFormerCatalog(t *testing.T) {
+	// The record is another app's, so only the catalog knows its version.
+	newer := offline(t, NewMemory(), draft(t, "colour"), "a:b")
+	site := map[string]any{"street": "1 High St", "city": "York", "postcode": "YO1"}
+	create(t, newer.Space("a:b"), map[string]any{"title": "Valve", "site": site, "colour": "red"})
+	storage := NewMemory()
+	c := offline(t, storage, bundle(t, 1), "a:b")
+	publish(t, c, draft(t, "colour"))
+	edits := wire.MakeEdits(string(newer.Pending()[0].entry.Body))
+	change := wire.Change{Space: "a:b", Position: 1, Revision: 6, Author: "office", Launch: 1, Seq: 1, Version: 6, Edits: edits}
+	if err := errors.Join((*device)(c).Change(&change), (*device)(c).Restored(2)); err != nil {
+		t.Fatal(err)
+	}
+	if record, _ := offline(t, storage, bundle(t, 1)).Space("a:b").Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
+		t.Errorf("version 1 shows %v", record)
+	}
+	record, _ := offline(t, storage, draft(t, "owner")).Space("a:b").Get("inspections", "i1")
+	if record["title"] != "Valve" || record["owner"] != nil {
+		t.Errorf("the version that took the lost one's number shows %v", record)
 	}
 }

@@ -177,6 +177,20 @@ type Snapshot struct {
 	// edits it holds.
 	Marks []Mark
 	Time  uint64 // of the change at Cursor, for a [Follow]; 0 if the server will not check it
+	// Forgotten stands for the marks of the device's launches that the server no longer remembers one by one.
+	Forgotten Forgotten
+	// Shared has the marks of the device's other users, whose queued edits the new copy may hold too.
+	Shared []SharedMark
+}
+
+// Forgotten says that a device's forgotten launches wrote nothing after a position, nor later by its own clock than Made.
+type Forgotten struct{ Through, Made uint64 }
+
+// A SharedMark is a [Mark] of a subject other than the connection's. Anybody can claim a device's id, so it
+// counts only for the edits that were made under that subject.
+type SharedMark struct {
+	Subject string
+	Mark
 }
 
 // A Mark says that a launch's edits numbered below Next are decided, and in the snapshot.
@@ -193,7 +207,12 @@ func (f *Snapshot) append(b []byte) []byte {
 	}
 	conflicts := cmp.Or(f.PackedConflicts, Packed{Data: Freeze(plain)})
 	b = conflicts.Append(AppendUint(AppendString(b, f.Log), f.Cursor))
-	return appendOptional(AppendList(AppendString(b, f.Resume), f.Marks, (*Mark).append), f.Time)
+	b = AppendList(AppendString(b, f.Resume), f.Marks, (*Mark).append)
+	if f.Forgotten == (Forgotten{}) && len(f.Shared) == 0 {
+		return appendOptional(b, f.Time)
+	}
+	b = AppendUint(AppendUint(AppendUint(b, f.Time), f.Forgotten.Through), f.Forgotten.Made)
+	return AppendList(b, f.Shared, (*SharedMark).append)
 }
 
 func (f *Snapshot) read(r *Reader) {
@@ -209,7 +228,13 @@ func (f *Snapshot) read(r *Reader) {
 		r.Fail()
 	}
 	f.Resume, f.Marks, f.Time = r.Text(), ReadList(r, (*Mark).read), readOptional(r)
+	if f.Forgotten, f.Shared = (Forgotten{}), nil; r.More() {
+		f.Forgotten, f.Shared = Forgotten{Through: r.Uint(), Made: r.Uint()}, ReadList(r, (*SharedMark).read)
+	}
 }
+
+func (m *SharedMark) append(b []byte) []byte { return m.Mark.append(AppendString(b, m.Subject)) }
+func (m *SharedMark) read(r *Reader)         { m.Subject = r.Text(); m.Mark.read(r) }
 
 func (m *Mark) append(b []byte) []byte { return AppendUint(AppendUint(b, m.Launch), m.Next) }
 func (m *Mark) read(r *Reader)         { m.Launch, m.Next = r.Uint(), r.Uint() }

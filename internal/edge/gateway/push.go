@@ -204,19 +204,19 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 	case errors.Is(err, routing.ErrRetired):
 		c.close(upgradeRequired("version %d is retired", c.hello.Version))
 	case errors.Is(err, space.ErrQuarantined) || errors.Is(err, routing.ErrSpent):
-		verdicts.Wait = jitter(heldWait)
+		verdicts.Wait = p.wait(heldWait)
 	case errors.Is(err, wire.ErrMalformed):
 		c.close(malformed("%v", err))
 	case errors.Is(err, budget.ErrNoRoom):
-		verdicts.Wait = jitter(busyWait)
+		verdicts.Wait = p.wait(busyWait)
 	case errors.Is(err, errQueueFull):
-		verdicts.Wait = jitter(fullWait)
+		verdicts.Wait = p.wait(fullWait)
 	case errors.Is(err, errPartsLost):
 	case err != nil:
 		g.Logger.Debug("a push was not decided", "author", p.Author, "error", err)
-		verdicts.Wait = jitter(retryWait)
+		verdicts.Wait = p.wait(retryWait)
 	case verdicts.Outcomes[last].Status == wire.Unpublished:
-		verdicts.Wait = jitter(heldWait)
+		verdicts.Wait = p.wait(heldWait)
 	}
 	if errors.Is(err, errPartsLost) {
 		verdicts.Outcomes = []wire.Outcome{{Status: wire.Incomplete}}
@@ -224,6 +224,16 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 		g.metrics.answered(p, verdicts, time.Since(p.arrived))
 	}
 	return verdicts
+}
+
+// wait is [jitter] for the answer to a push. Verdicts that are too long for one connection can be continued on
+// the next only if they have the same bytes, so with outcomes the wait depends on the push alone.
+func (p *push) wait(d time.Duration) uint64 {
+	if len(p.verdicts.Outcomes) == 0 {
+		return jitter(d)
+	}
+	ms, first := uint64(d.Milliseconds()), &p.Runs[0]
+	return ms/2 + (first.Launch+first.Seq)%ms // a launch is a random number
 }
 
 // awaitPushes keeps an ended connection in its subject's count until its pushes are decided.

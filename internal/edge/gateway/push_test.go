@@ -280,3 +280,22 @@ func TestAPushOfManyRunsIsNotProposedAgain(t *testing.T) {
 		t.Fatalf("the outcomes were %+v, and then %+v", first, again)
 	}
 }
+
+// Verdicts that are longer than a connection are continued on the next, which needs the same bytes.
+func TestARepeatedPushGetsTheSameWait(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	var runs []wire.Run
+	for i := range 20 {
+		runs = append(runs, backlogRun([]string{crew, "north:crew-9"}[i%2], uint64(1+i/2), 1))
+	}
+	s.dial(t, hello("ana:north", 1)).push(runs...)
+	waits := map[uint64]bool{}
+	for range 8 {
+		d := s.dial(t, hello("ana:north", 1), pushOf(append(runs, backlogRun("north:later", 1, 1))...))
+		waits[await[*wire.Verdicts](d).Wait] = true
+	}
+	if len(waits) != 1 {
+		t.Errorf("the waits were %v", waits)
+	}
+}

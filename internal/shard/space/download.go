@@ -19,6 +19,8 @@ const (
 	// maxDownloadCopies is how many times its space a download may have sent, and still go on when the
 	// log has left it behind. After that it is not gaining, and a device keeps every step until the last.
 	maxDownloadCopies = 4
+	// maxSharedMarks is how many marks a download has for each other subject, since anybody can claim a device's id.
+	maxSharedMarks = 4096
 )
 
 // A download is how far a device has got with replacing its copy of a space. The device carries it
@@ -319,26 +321,51 @@ func (s *sender) finish() (done bool) {
 	} else if s.pull.Lone {
 		last.Time = s.TimeAt(s.exact)
 	}
-	ahead := map[uint64]bool{} // the device's launches that have edits after the download
+	s.mark(&last)
+	s.add(&last)
+	return true
+}
+
+// mark says in the last step which edits the download holds, of every user of the device.
+func (s *sender) mark(last *wire.Snapshot) {
+	add := func(w Writer, next uint64) {
+		if mark := (wire.Mark{Launch: w.Launch, Next: next}); w.Subject == s.pull.Subject {
+			last.Marks = append(last.Marks, mark)
+		} else {
+			last.Shared = append(last.Shared, wire.SharedMark{Subject: w.Subject, Mark: mark})
+		}
+	}
+	ahead := map[Writer]bool{} // the launches that have edits after the download
+	shared := map[string]int{}
 	for w, progress := range s.writers(s.pull.Author) {
-		switch {
-		case w.Subject != s.pull.Subject || w.Launch == 0 || progress.through <= s.cursor:
-		case progress.through <= s.exact:
-			last.Marks = append(last.Marks, wire.Mark{Launch: w.Launch, Next: progress.decided + 1})
-		default:
-			ahead[w.Launch] = true
+		if w.Launch == 0 || progress.through <= s.cursor {
+			continue
+		}
+		if w.Subject != s.pull.Subject {
+			if shared[w.Subject]++; shared[w.Subject] > maxSharedMarks {
+				continue
+			}
+		}
+		if progress.through <= s.exact {
+			add(w, progress.decided+1)
+		} else {
+			ahead[w] = true
 		}
 	}
 	if len(ahead) > 0 {
 		for change := range s.Log(s.exact) {
-			if change.Author == s.pull.Author && change.Subject == s.pull.Subject && change.Via == "" && ahead[change.Launch] {
-				last.Marks = append(last.Marks, wire.Mark{Launch: change.Launch, Next: change.Seq})
-				if delete(ahead, change.Launch); len(ahead) == 0 {
+			if w := (Writer{change.Subject, change.Author, change.Launch}); change.Via == "" && ahead[w] {
+				add(Writer{strings.Clone(w.Subject), s.pull.Author, w.Launch}, change.Seq)
+				if delete(ahead, w); len(ahead) == 0 {
 					break
 				}
 			}
 		}
 	}
-	s.add(&last)
-	return true
+	// Only a device that has been told of a restore needs this, and its cursor is then 0.
+	if stored, ok := s.reader.get(s.forgottenKey(Writer{Subject: s.pull.Subject, Author: s.pull.Author})); ok && s.cursor == 0 {
+		var f forgotten
+		s.reader.fail(decode(string(stored), f.read))
+		last.Forgotten = wire.Forgotten{Through: f.through, Made: f.made}
+	}
 }

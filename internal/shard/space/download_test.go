@@ -19,6 +19,7 @@ type device struct {
 	writer    Writer
 	conflicts []lens.Conflict // its own, each once
 	marks     []wire.Mark
+	shared    []wire.SharedMark
 	// silentThrough is the head when it last pulled without ever having written.
 	silentThrough uint64
 
@@ -98,7 +99,7 @@ func (d *device) takeStep(step *wire.Snapshot) error {
 	}
 	found, err := d.Install(step)
 	d.keep(found)
-	d.marks = step.Marks
+	d.marks, d.shared = step.Marks, step.Shared
 	return err
 }
 
@@ -325,5 +326,16 @@ func TestReplicasThatWorkAtDifferentTimesSendTheSameBytes(t *testing.T) {
 	pull := Pull{Space: crew, Snapshot: true}
 	if first, _ := eager.pull(pull); first.Frames != must.Get(DecodePulled(must.Get(lazy.Query(pull.Query())))).Frames {
 		t.Error("they differ")
+	}
+}
+
+func TestADownloadMarksTheEditsOfADevicesOtherUsers(t *testing.T) {
+	r := startRig(t, fernhollow())
+	bo := Writer{"bo", tablet.Author, 9}
+	r.write(bo, create("a"), create("b"))
+	r.write(office, create("c"))
+	d := r.download()
+	if want := []wire.SharedMark{{Subject: "bo", Mark: wire.Mark{Launch: 9, Next: 3}}}; len(d.marks) > 0 || !slices.Equal(d.shared, want) {
+		t.Errorf("the marks are %v and %v, want none and %v", d.marks, d.shared, want)
 	}
 }

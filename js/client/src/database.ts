@@ -17,7 +17,7 @@ import { awaitsFeed, detailsOf, isCaughtUp, statusOf, type Situation } from "./s
 import type { RowWrite } from "./storage/storage.js";
 import { changeEpoch, forget, keep, markDamaged } from "./store/copies.js";
 import { DEVICE, device, numbered, QUEUE, updateDevice } from "./store/layout.js";
-import { READERS, REJECTED, SIGN_OUTS } from "./store/layout.js";
+import { READERS, REJECTED, SENT, SIGN_OUTS } from "./store/layout.js";
 import { undecided } from "./store/queue.js";
 import { removeReader, signIn } from "./store/readers.js";
 import type { Store } from "./store/store.js";
@@ -85,12 +85,23 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       credentials,
       route: new Route(this.urls, options.home),
       WebSocket: options.WebSocket ?? globalThis.WebSocket,
+      hasFiles: !!keepFiles,
       lenses: () => this.views.lenses,
       onReport: () => this.notify(),
     });
     const [{ link, urls }, spaces, closed] = [this, () => this.followed, () => !!this.closing];
-    this.fileKeeper = keepFiles?.({ store, credentials, link, urls, options, spaces, closed });
-    this.indexer = new Indexer(store, this.views, () => this.notify());
+    const saved = () => this.editor.saved();
+    this.fileKeeper = keepFiles?.({
+      store,
+      credentials,
+      link,
+      urls,
+      options,
+      spaces,
+      closed,
+      saved,
+    });
+    this.indexer = new Indexer(store, this.views, () => this.notify(), options.onError);
     store.rows.onDamage = (space) => this.downloadAgain(space);
     for (const space of store.rows.damaged) this.downloadAgain(space);
     store.onFailure = () => this.notify();
@@ -130,9 +141,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   }
 
   get details(): Details {
-    const details = detailsOf(this.situation);
-    if (!equal(details, this.lastDetails)) this.lastDetails = freeze(details);
-    return this.lastDetails!;
+    return this.detailsIn(this.situation);
   }
 
   /** Photos, signatures and other files. */
@@ -175,7 +184,15 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     let [last, started] = [[] as unknown[], false];
     const read = () => {
       // To read the lists themselves would cost each edit as much as the backlog is long.
-      const now = [this.status, this.details, this.user, this.spaces, this.ledger.revision];
+      const { situation, ledger } = this;
+      const { user, spaces } = situation;
+      const now = [
+        statusOf(situation).status,
+        this.detailsIn(situation),
+        user,
+        spaces,
+        ledger.revision,
+      ];
       return now.every((value, i) => value === last[i]) ? last : (last = now);
     };
     const stop = this.listeners.watch(read, () => started && listener());
@@ -262,6 +279,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       signIn(tx, "");
       tx.put(SIGN_OUTS, user, { tab: this.link.peers.tab, nonce: randomNumber() });
       for (const [space] of remove ? tx.all(READERS) : []) removeReader(tx, space, user);
+      for (const [hash, sent] of remove ? tx.all(SENT) : [])
+        if (sent.user === user) tx.delete(SENT, hash);
     });
     await saved;
     if (remove) await this.fileKeeper?.tidy();
@@ -350,6 +369,12 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     return { rows, lenses, report, user, spaces, saving, indexing, failure, repaired };
   }
 
+  private detailsIn(situation: Situation): Details {
+    const details = detailsOf(situation);
+    if (!equal(details, this.lastDetails)) this.lastDetails = freeze(details);
+    return this.lastDetails!;
+  }
+
   private builder(space: string, build: (collections: SpaceWriter<C>) => void) {
     checkSpace(space);
     return (write: Write) => {
@@ -381,8 +406,9 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     const signedOut = writes.some(([bucket, key]) => bucket === SIGN_OUTS && key === this.user);
     const elsewhere =
       signedOut && this.store.rows.get(SIGN_OUTS, this.user)!.tab !== this.link.peers.tab;
-    this.views.update(writes, this.user);
-    this.ledger.update(writes, this.user);
+    const { user } = this;
+    this.views.update(writes, user);
+    this.ledger.update(writes, user);
     if (writes.some(([bucket]) => bucket !== QUEUE && bucket !== DEVICE)) this.indexer.update();
     this.link.update();
     this.notify();

@@ -1,12 +1,13 @@
 import { checkSpace, Database } from "./database.js";
-import { invalid } from "./errors.js";
+import { invalid, isFull } from "./errors.js";
 import type { KeepFiles } from "./files/types.js";
 import type { Bundle } from "./lens/index.js";
 import { Pace } from "./pace.js";
 import { randomName } from "./random.js";
 import { keep } from "./store/copies.js";
-import { bundleKey, BUNDLES, initialize, SPACES } from "./store/layout.js";
-import { repair } from "./store/repair.js";
+import { bundleKey, BUNDLES, DEVICE, initialize, SPACES } from "./store/layout.js";
+import { repair, withRoom } from "./store/repair.js";
+import type { Transaction } from "./store/rows.js";
 import { Store } from "./store/store.js";
 import { Credentials } from "./sync/credentials.js";
 import type { Options, SchemaTypes, Untyped } from "./types.js";
@@ -33,16 +34,22 @@ export async function openWith<C extends SchemaTypes<C>>(
 
   const store = await Store.open(options.storage);
   try {
-    const repaired = await store.transact((tx) => repair(tx, randomName()));
+    if (keepFiles) store.emptyCache = () => keepFiles.emptyCache(store);
+    const write = <T>(step: (tx: Transaction) => T) => withRoom(store, () => store.transact(step));
+    const repaired = await write((tx) => repair(tx, randomName()));
     const credentials = new Credentials(store, token, user);
     if (typeof token === "function" && user === undefined) await identify(credentials);
     // All that a new version adds to a store is its bundle. Nothing that is there is touched.
-    await store.transact((tx) => {
+    // If even that does not fit, the pending edits must still get out.
+    const unlessFull = (error: unknown) => {
+      if (!isFull(error) || !store.rows.get(DEVICE, "")) throw error;
+    };
+    await write((tx) => {
       initialize(tx, randomName());
       tx.put(BUNDLES, bundleKey(version, own.fingerprint), { version, versions });
       for (const space of spaces) keep(tx, space);
-    });
-    await credentials.signIn();
+    }).catch(unlessFull);
+    await credentials.signIn().catch(unlessFull);
     await loadTables(store);
     const db = new Database(store, credentials, options, repaired, keepFiles);
     if (urls.length > 0 && options.connect !== false) db.connect();

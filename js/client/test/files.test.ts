@@ -7,7 +7,9 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { Copies } from "../src/files/copies.js";
+import { open as openCore } from "../src/core.js";
 import type { Database, FileStatus, Options, Storage, Untyped } from "../src/index.js";
+import { NodeSocket } from "../src/node-socket.js";
 import { encrypted } from "../src/storage/encrypted.js";
 import { indexeddb } from "../src/storage/indexeddb.js";
 import { memory } from "../src/storage/memory.js";
@@ -15,7 +17,9 @@ import { sqlite } from "../src/storage/sqlite.js";
 import type { Store } from "../src/store/store.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir } from "./support/device.js";
+import { quota } from "./support/quota.js";
 import { through } from "./support/link.js";
+import { pass, scripted } from "./support/script.js";
 import { generate } from "./support/schemas.js";
 
 const MEDIA = join(import.meta.dirname, "media");
@@ -57,7 +61,7 @@ function reading(storage: Storage, change: (part: Uint8Array) => Uint8Array): St
   return {
     async open() {
       const inner = await storage.open();
-      const get = async (key: string) => change((await inner.files!.get(key))!);
+      const get = (key: string) => inner.files!.get(key).then((part) => part && change(part));
       return { ...inner, files: { ...inner.files!, get } };
     },
   };
@@ -259,4 +263,171 @@ test("a download whose size was a lie is removed by what has come of it", async 
   };
   await new Copies(store as unknown as Store, () => "").remove("id");
   expect(deletes).toBe(2);
+});
+
+/** Returns a way to tell whether a promise has settled, once all that is ready to run has run. */
+function settled(promise: Promise<unknown>) {
+  const then = vi.fn();
+  promise.then(then, then);
+  return () => pass().then(() => then.mock.calls.length > 0);
+}
+
+test("uploaded waits for the files of whoever called it, and for an edit that is not saved yet", async () => {
+  const { db, jobs } = await device("ana", 1, { spaces: [newSpace()], connect: false });
+  const ref = await db.files.add(photo(1000));
+  scripted();
+  void jobs.create({ photo: ref });
+  const first = settled(db.files.uploaded());
+  expect(await first()).toBe(false);
+  let give!: (token: string) => void;
+  db.setToken(() => new Promise((resolve) => (give = resolve)));
+  const second = settled(db.files.uploaded());
+  expect([await first(), await second()]).toEqual([false, false]);
+  give(tokens.ana);
+  await pass();
+  await db.signOut();
+  expect([await first(), await second()]).toEqual([false, false]);
+});
+
+test("a photo that no edit has named outlasts any jump of the clock, and goes after 90 days of use", async () => {
+  const options = { spaces: [newSpace()], storage: memory(), connect: false, fileCacheBytes: 0 };
+  const { db } = await device("ana", 1, options);
+  const ref = await db.files.add(photo(1000));
+  await db.close();
+  let now = Date.now();
+  vi.spyOn(Date, "now").mockImplementation(() => now);
+  const stateAfter = async (days: number) => {
+    now += days * 86_400_000;
+    const { db } = await device("ana", 1, options);
+    await db.signOut({ remove: true }); // which waits for the files to be tidied
+    db.setToken(tokens.ana);
+    const { state } = await statusOf(db, ref);
+    await db.close();
+    return state;
+  };
+  expect(await stateAfter(365)).toBe("ready");
+  for (let day = 2; day < 90; day++) expect(await stateAfter(1)).toBe("ready");
+  await stateAfter(1);
+  expect(await stateAfter(1)).toBe("remote");
+});
+
+test("a socket for files is given longer each time that it does not open", async () => {
+  const server = scripted();
+  const { db } = await device("ana", 1, { spaces: [newSpace()], ...server.options });
+  const ref = `sha256:${"0".repeat(64)}:10:image/jpeg`;
+  db.files.get(ref, { timeoutMs: Infinity }).catch(() => {});
+  await pass(60_000);
+  const opened = server.lines.filter(({ url }) => url.endsWith("/files")).length;
+  expect(opened).toBeLessThanOrEqual(5); // 3, 6, 12, 24 and 48 s
+});
+
+test("a reference that is copied before its file has arrived is kept as an upload", async () => {
+  const [[here, there], taken] = [[newSpace(), newSpace()], photo(1000)];
+  const ana = await device("ana", 1, { spaces: [here], connect: false });
+  const ref = await ana.db.files.add(taken);
+  const bo = await device("bo", 1, { spaces: [here, there] });
+  await bo.db.space(there).jobs.create({ photo: ref });
+  await expect(bo.db.files.uploaded()).rejects.toMatchObject({ cause: { code: "not_arrived" } });
+
+  await ana.jobs.create({ photo: ref });
+  ana.db.connect();
+  await ana.db.files.uploaded();
+  await bo.db.files.uploaded();
+  await expectSame((await device("ana", 1, { spaces: [there] })).db.files.get(ref), taken);
+});
+
+test("an edit that repeats a colleague's reference does not wait for her file", async () => {
+  const [spaces, ref] = [[newSpace()], `sha256:${"1".repeat(64)}:10:image/jpeg`];
+  const ana = await device("ana", 1, { spaces });
+  await ana.jobs.create({ id: "a", extra: [ref] });
+  await ana.db.synced();
+  const bo = await device("bo", 1, { spaces });
+  await bo.db.synced();
+  await bo.jobs.update("a", { extra: [ref, "more"] });
+  await bo.db.files.uploaded();
+});
+
+test("a photo reaches a second space though the first is not followed", async () => {
+  const [[here, unfollowed], taken] = [[newSpace(), newSpace()], photo(1000)];
+  const { db, jobs } = await device("ana", 1, { spaces: [here] });
+  const ref = await db.files.add(taken);
+  await db.space(unfollowed).jobs.create({ photo: ref });
+  await db.files.uploaded();
+  await expect.poll(() => statusOf(db, ref), PATIENTLY).toMatchObject({ state: "remote" });
+  await jobs.create({ photo: ref });
+  await db.files.uploaded();
+  await expectSame((await device("bo", 1, { spaces: [here] })).db.files.get(ref), taken);
+});
+
+test("a tab that does not hold the connection has refused files tried again, and hears of it", async () => {
+  const options = { spaces: [newSpace()], storage: memory() };
+  const [leader, other] = [await device("ana", 1, options), await device("ana", 1, options)];
+  await leader.jobs.create({ photo: await leader.db.files.add(photo(3_000_001)) });
+  await expect(leader.db.files.uploaded()).rejects.toMatchObject({ code: "upload_failed" });
+  await expect(other.db.files.uploaded()).rejects.toMatchObject({ cause: { code: "too_large" } });
+});
+
+test("photos are sent while a tab with no code for files holds the connection", async () => {
+  const options = { spaces: [newSpace()], storage: memory() };
+  const schema = generate(1, MEDIA);
+  const core = await openCore({
+    ...options,
+    schema,
+    url: cluster.urls,
+    token: tokens.ana,
+    WebSocket: NodeSocket as never,
+  });
+  onTestFinished(() => core.close());
+  await core.synced();
+  const { db, jobs } = await device("ana", 1, options);
+  await jobs.create({ photo: await db.files.add(photo(1000)) });
+  await db.files.uploaded();
+});
+
+/** Returns a space whose jobs have so many photos of 400 KB. */
+async function withPhotos(count: number) {
+  const spaces = [newSpace()];
+  const { db, jobs } = await device("bo", 1, { spaces });
+  const refs = await Promise.all(Array.from({ length: count }, () => db.files.add(photo(400_000))));
+  for (const ref of refs) await jobs.create({ photo: ref });
+  await db.files.uploaded();
+  return { spaces, refs };
+}
+
+test("a cache that fills the storage gives way to the next download", async () => {
+  const { spaces, refs } = await withPhotos(6);
+  const { db } = await device("ana", 1, { spaces, storage: quota(2_200_000) });
+  await db.synced();
+  for (const ref of refs) expect(await db.files.bytes(ref)).toHaveLength(400_000);
+});
+
+test.each([
+  ["an edit", 1],
+  ["an upgrade", 2],
+])("a storage that is far over its quota gives up its cache for %s", async (_, version) => {
+  const { spaces, refs } = await withPhotos(8);
+  const storage = quota(Infinity);
+  const before = await device("ana", 1, { spaces, storage });
+  await before.db.synced();
+  await before.db.files.prefetch(refs);
+  await before.db.close();
+  storage.limit = 1_500_000;
+  const { db, jobs } = await device("ana", version, { spaces, storage });
+  expect(await (await jobs.create({ title: "Fits" })).verdict).toEqual({ status: "applied" });
+  await db.synced();
+});
+
+test("photos that fill the storage are all sent", async () => {
+  const [spaces, storage] = [[newSpace()], quota(2_000_000)];
+  const { db, jobs } = await device("ana", 1, { spaces, storage });
+  await db.synced();
+  db.disconnect();
+  const refs: string[] = [];
+  for (let i = 0; i < 10; i++) refs.push(await db.files.add(photo(60_000)));
+  for (const ref of refs) await jobs.create({ photo: ref });
+  storage.limit = storage.used - 100_000; // as when Chromium finds that a site has passed its quota
+  db.connect();
+  await Promise.all([db.synced(), db.files.uploaded()]);
+  const bo = await device("bo", 1, { spaces });
+  for (const ref of refs) expect(await bo.db.files.bytes(ref)).toHaveLength(60_000);
 });

@@ -4,12 +4,12 @@
 // disk. Edits made while one commit is under way share the next. If a commit fails, every edit that
 // is not yet saved fails with it, since any of them may have been built on one that failed.
 
-import { isFull, ShapeshiftError } from "../errors.js";
+import { ShapeshiftError } from "../errors.js";
 import { decide, MAX_OPS, repeated, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { device, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
-import { makeRoom } from "../store/repair.js";
+import { withRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Edit, Verdict } from "../types.js";
@@ -182,7 +182,7 @@ export class Editor {
   }
 
   private async saveAll(): Promise<void> {
-    const { store, views, verdict, onChange } = this.options;
+    const { views, verdict, onChange } = this.options;
     let batch: Unsaved[] = [];
     const take = (tx: Transaction) => {
       const [{ restores }, user] = [device(tx), this.options.user()];
@@ -201,12 +201,7 @@ export class Editor {
     };
     this.saving = true;
     try {
-      while (this.unsaved.length > 0) {
-        await this.commit(take, committed).catch(async (error) => {
-          const freed = isFull(error) && (await store.transact(makeRoom).catch(() => false));
-          if (!freed) throw error;
-        });
-      }
+      while (this.unsaved.length > 0) await this.commit(take, committed);
       this.saving = false;
     } catch (error) {
       for (const { shown, reject } of this.unsaved.splice(0)) {
@@ -225,6 +220,7 @@ export class Editor {
 
   /** Numbers edits and queues them. A number is spent only by a commit. */
   private commit(take: (tx: Transaction) => Made[], committed: (keys: string[]) => void) {
+    const { store, views } = this.options;
     let before: Numbering | undefined;
     const step = (tx: Transaction) => {
       // A commit that reports failure may still have happened. So the launch is given up now, and
@@ -233,6 +229,7 @@ export class Editor {
       if (!this.numbering) this.pendingWrites = undefined; // it may hold what was never committed
       this.numbering = undefined;
       let numbering = before && { ...before, last: new Map(before.last) };
+      views.lenses.keepBundle(tx); // `open` may have found no room for it
       const keys = take(tx).map((made) => {
         const { edit } = made;
         const [{ user, space }, { restores }] = [edit, device(tx)];
@@ -247,9 +244,12 @@ export class Editor {
       });
       return { keys, numbering };
     };
-    return this.options.store.transact(step, ({ keys, numbering }) => {
-      this.numbering = numbering;
-      committed(keys);
+    return withRoom(store, () => {
+      before = undefined;
+      return store.grow(step, ({ keys, numbering }) => {
+        this.numbering = numbering;
+        committed(keys);
+      });
     });
   }
 }

@@ -13,15 +13,19 @@ import type { FileParts } from "../storage/storage.js";
 import { device, FILES, REJECTED, SPACES, UPLOADS, type StoredFile } from "../store/layout.js";
 import { filesIn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
-import type { Bucket } from "../store/rows.js";
+import { withRoom } from "../store/repair.js";
+import type { Bucket, Transaction } from "../store/rows.js";
 import { guard, type Store } from "../store/store.js";
 
 export const PART_BYTES = 1 << 20;
 /** WebCrypto is many times quicker, but cannot hash a piece at a time. */
 const HASH_AT_ONCE_BYTES = 32 << 20;
 const HASH_STEP_BYTES = 64 << 10;
-/** How long a file that no edit has named is kept for a form that is still open, before it joins the cache. */
-const UNATTACHED_MS = 90 * 86_400_000;
+/** On how many days of use a file that no edit has named is kept for a form that is still open, before it joins the cache. */
+const UNATTACHED_DAYS = 90;
+const DAY_MS = 86_400_000;
+/** Over how many hours of use another tab may still be adding a file. */
+const ADDING_HOURS = 3;
 /** How long after its last use a copy is taken to be at rest. */
 const BUSY_MS = 3_600_000;
 
@@ -109,15 +113,13 @@ export class Copies {
 
   async create(copy: Omit<StoredFile, "used">): Promise<string> {
     const id = randomName();
-    await this.store.transact((tx) => tx.put(FILES, id, { ...copy, used: Date.now() }));
+    const put = (tx: Transaction) => tx.put(FILES, id, { ...copy, used: Date.now() });
+    await withRoom(this.store, () => this.store.grow(put));
     return id;
   }
 
   change(id: string, change: Partial<StoredFile>): Promise<void> {
-    return this.store.transact((tx) => {
-      const copy = tx.get(FILES, id);
-      if (copy) tx.put(FILES, id, { ...copy, ...change });
-    });
+    return withRoom(this.store, () => this.store.grow(changing(id, change)));
   }
 
   /** Keeps a copy out of the way of `tidy`, and in the user's sight, until the result is called. */
@@ -131,7 +133,7 @@ export class Copies {
     for (const key of keys) count(key, 1);
     this.used.set(id, (this.lastUse = Math.max(Date.now(), this.lastUse + 0.001)));
     if (Date.now() - (this.store.rows.get(FILES, id)?.used ?? Infinity) > BUSY_MS)
-      this.change(id, { used: Date.now() }).catch(() => {}); // it only orders the cache
+      this.store.grow(changing(id, { used: Date.now(), age: 0 })).catch(() => {}); // it only orders the cache
     return () => keys.forEach((key) => count(key, -1));
   }
 
@@ -141,7 +143,9 @@ export class Copies {
   }
 
   write(id: string, at: number, part: Uint8Array | undefined): Promise<void> {
-    return guard(() => this.parts.put(`${id} ${at}`, part));
+    const [{ store }, key] = [this, `${id} ${at}`];
+    const put = () => guard(() => this.parts.put(key, part));
+    return part ? withRoom(store, store.files ? () => store.putPart(key, part) : put) : put();
   }
 
   /** Gives each part of a copy to `take`, and reports whether they make up the file. */
@@ -178,23 +182,40 @@ export class Copies {
         ...[...rows.all(REJECTED).values()].flatMap(({ ops }) => [...filesIn(ops).keys()]),
       ])).has(hash);
     let room = cacheBytes;
+    const stuck: string[] = [];
     for (const [id, copy] of [...rows.all(FILES)].sort((a, b) => lastUse(b) - lastUse(a))) {
-      const { spaces, used, have, size } = rows.get(FILES, id) ?? copy;
-      const isNew = Date.now() - used < (have < 0 ? BUSY_MS : UNATTACHED_MS);
-      if (this.busy.has(id) || (spaces.length === 0 && isNew) || isNeeded(copy.hash)) continue;
+      const now = rows.get(FILES, id) ?? copy;
+      const { spaces, have, size } = now;
+      if (this.busy.has(id) || isNeeded(copy.hash) || this.isInDoubt(now)) continue;
+      if (spaces.length === 0 && this.mayYetBeNamed(id, now)) continue;
       const hasLeft = spaces.length > 0 && !spaces.some((space) => rows.get(SPACES, space));
       if (!hasLeft && have >= 0 && size <= room) room -= size;
       else {
-        await this.remove(id);
+        await this.remove(id).catch(() => stuck.push(id));
         needed = undefined; // an edit may have been made meanwhile
       }
     }
+    // A browser deletes no row until the parts that have gone bring it under its quota.
+    for (const id of stuck) await this.remove(id);
+  }
+
+  /** A copy ages by one step however far the clock has moved, so a clock that is put right costs it only one. */
+  private mayYetBeNamed(id: string, { have, used, age = 0 }: StoredFile): boolean {
+    const [stepMs, limit] = have < 0 ? [BUSY_MS, ADDING_HOURS] : [DAY_MS, UNATTACHED_DAYS];
+    if (age >= limit) return false;
+    if (Math.abs(Date.now() - used) >= stepMs)
+      this.store.grow(changing(id, { used: Date.now(), age: age + 1 })).catch(() => {}); // or it is kept longer
+    return true;
+  }
+
+  /** Reports whether the cluster has been restored since it confirmed a copy's upload. */
+  private isInDoubt({ restores }: StoredFile): boolean {
+    return restores !== undefined && restores !== device(this.store.rows).restores;
   }
 
   /** After the cluster has been restored from a backup, it may lack files that it had confirmed. */
   async offerAgain(): Promise<void> {
-    const stale = (copy: StoredFile) =>
-      copy.restores !== undefined && copy.restores !== device(this.store.rows).restores;
+    const stale = (copy: StoredFile) => this.isInDoubt(copy);
     if (![...this.store.rows.all(FILES).values()].some(stale)) return;
     await this.store.transact((tx) => {
       for (const [id, copy] of tx.all(FILES)) {
@@ -208,6 +229,11 @@ export class Copies {
     });
   }
 }
+
+const changing = (id: string, change: Partial<StoredFile>) => (tx: Transaction) => {
+  const copy = tx.get(FILES, id);
+  if (copy) tx.put(FILES, id, { ...copy, ...change });
+};
 
 /** Hashes a file, whose parts `read` gives in order. */
 async function hashOf(size: number, read: (at: number) => Promise<Uint8Array>): Promise<string> {

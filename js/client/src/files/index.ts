@@ -4,6 +4,8 @@
 // by the time that its user takes the first photo.
 
 import { FILES, UPLOADS } from "../store/layout.js";
+import type { Store } from "../store/store.js";
+import { Copies } from "./copies.js";
 import { FileService } from "./service.js";
 import type { FileKeeper, Files, Host } from "./types.js";
 
@@ -12,6 +14,7 @@ export function keepFiles(host: Host): FileKeeper {
   let started: FileService | undefined;
   const service = () => (started ??= new FileService(host));
   const needed = () => host.store.rows.all(UPLOADS).size + host.store.rows.all(FILES).size > 0;
+  host.store.emptyCache = async () => void (needed() && (await service().tidy(true)));
   const call =
     (name: Exclude<keyof Files, "watch">) =>
     async (...args: unknown[]) =>
@@ -38,3 +41,5 @@ export function keepFiles(host: Host): FileKeeper {
     tidy: async () => void (needed() && (await service().tidy())),
   };
 }
+
+keepFiles.emptyCache = (store: Store) => new Copies(store, () => "").tidy(0);

@@ -220,9 +220,9 @@ export class Pipe {
     clearTimeout(this.timer);
     attempt.socket?.close();
     // Silence makes the route more patient, unless the link had been quick enough until it broke.
-    const cause = failure.code === SILENT && !attempt.heard ? SILENT : LOST;
+    const mayBeSlow = failure.code === SILENT && !attempt.heard;
     if (failure.code !== "idle")
-      this.waitMs = route.next({ cause, reason: "", useful: attempt.heard }, true);
+      this.waitMs = route.next({ cause: LOST, reason: "", useful: attempt.heard, mayBeSlow }, true);
     const { size } = this.window;
     this.window = new Window();
     this.window.size = Math.min(size, this.window.size);

@@ -3,7 +3,7 @@
 import { equal } from "../data.js";
 import { isFull, messageOf, ShapeshiftError } from "../errors.js";
 import { Listeners } from "../listeners.js";
-import { COUNTERS, device, FILES, SPACES, UPLOADS } from "../store/layout.js";
+import { COUNTERS, device, FILES, SENT, SPACES, UPLOADS } from "../store/layout.js";
 import { Copies, parse, type File } from "./copies.js";
 import { Downloads } from "./download.js";
 import { Failure } from "./pipe.js";
@@ -68,21 +68,15 @@ export class FileService implements Files {
   tidy(full = !!this.host.store.failure && isFull(this.host.store.failure)): Promise<void> {
     const { fileCacheBytes = DEFAULT_CACHE_BYTES } = this.host.options;
     const done = this.lastTidy.then(async () => {
-      await this.copies.offerAgain();
+      await this.copies.offerAgain().catch(() => {}); // those files stay, and the next tidy tries again
       await this.copies.tidy(full ? 0 : fileCacheBytes);
     });
     this.lastTidy = done.catch(() => {});
     return done;
   }
 
-  async add(file: Blob | Uint8Array, { type = (file as Blob)?.type ?? "" } = {}): Promise<string> {
-    try {
-      return await this.copies.add(file, type);
-    } catch (error) {
-      if (!isFull(error)) throw error;
-      await this.tidy(true);
-      return this.copies.add(file, type);
-    }
+  add(file: Blob | Uint8Array, { type = (file as Blob)?.type ?? "" } = {}): Promise<string> {
+    return this.copies.add(file, type);
   }
 
   async get(ref: string, options?: FetchOptions): Promise<Blob> {
@@ -140,18 +134,21 @@ export class FileService implements Files {
     }));
   }
 
-  uploaded(): Promise<void> {
-    const { sending } = this;
-    sending.wake();
-    sending.update();
+  async uploaded(): Promise<void> {
+    const { sending, host } = this;
+    let { user } = host.credentials; // if they sign out, it waits until they are back and their files have gone
+    await host.saved();
+    await sending.tryAgain(user);
     return new Promise((resolve, reject) => {
       const read = () => {
-        const { own } = sending;
-        if (own.length === 0) return true;
-        if (this.host.closed()) return new ShapeshiftError("closed", "the database is closed");
-        if (!own.every(([key]) => sending.resting.has(key))) return false;
-        const { error } = own[0][1];
-        return new ShapeshiftError("upload_failed", `${error?.message}`, { cause: error });
+        const left = sending.of((user ||= host.credentials.user));
+        // Until a new token has named its user, there is no telling whose uploads count.
+        const known = user !== "" || !host.credentials.identifying;
+        if (left.length === 0 && known) return true;
+        if (host.closed()) return new ShapeshiftError("closed", "the database is closed");
+        const errors = left.map(([key, { error }]) => error ?? sending.unrecorded(key));
+        if (!known || errors.includes(undefined)) return false;
+        return new ShapeshiftError("upload_failed", errors[0]!.message, { cause: errors[0] });
       };
       const stop = this.listeners.watch(read, (outcome) => {
         if (!outcome) return;
@@ -265,8 +262,9 @@ export class FileService implements Files {
 
   private async borrow(file: File, lacking: string): Promise<string | undefined> {
     try {
+      const sentTo = this.host.store.rows.get(SENT, file.hash)?.space ?? lacking;
       const space = await this.fetching.locate(file, [
-        ...new Set([lacking, ...this.host.spaces()]),
+        ...new Set([lacking, sentTo, ...this.host.spaces()]),
       ]);
       if (space === lacking) return undefined;
       const { id, release } = await this.fetch(file, { space });
@@ -276,8 +274,7 @@ export class FileService implements Files {
       const failure = (error as Error).cause ?? error;
       if (!(failure instanceof Failure)) throw error;
       if (failure.passing) this.fetching.pipe.fail(failure);
-      if (failure.passing || failure.code === "quarantined") throw failure;
-      return undefined; // it is for the device that added the file to send it
+      throw failure;
     }
   }
 

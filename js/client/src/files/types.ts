@@ -69,6 +69,8 @@ export interface Host {
   options: Pick<Options<never>, "WebSocket" | "onError" | "fileCacheBytes">;
   spaces(): readonly string[];
   closed(): boolean;
+  /** Resolves once each edit made so far is in the queue, or has failed. */
+  saved(): Promise<void>;
 }
 
 /** What a database needs of files. */
@@ -80,4 +82,8 @@ export interface FileKeeper {
   tidy(): Promise<void>;
 }
 
-export type KeepFiles = (host: Host) => FileKeeper;
+export interface KeepFiles {
+  (host: Host): FileKeeper;
+  /** Deletes the files that the server has, before there is a database to do it. */
+  emptyCache(store: Store): Promise<void>;
+}

@@ -1,22 +1,33 @@
 // Sending files. An edit that names a file adds a row to the uploads, in the transaction that queues the edit.
 // The row goes only when the server says that the file is stored, and until then the device keeps its copy.
-// The tab that holds the connection for edits does the sending.
+// The tab that holds the connection for edits does the sending. If it has no code for files, the others do.
 
-import { messageOf } from "../errors.js";
-import { device, FILES, QUEUE, UPLOADS, type Upload } from "../store/layout.js";
-import { isOwn, isPending } from "../store/queue.js";
+import { isFull, messageOf } from "../errors.js";
+import { device, FILES, QUEUE, REJECTED, SENT, SPACES, UPLOADS } from "../store/layout.js";
+import type { Upload } from "../store/layout.js";
+import { filesIn, isOwn, isPending } from "../store/queue.js";
+import type { Transaction } from "../store/rows.js";
 import { parse, PART_BYTES, type Copies, type File } from "./copies.js";
 import { Failure, Pipe } from "./pipe.js";
-import type { Host } from "./types.js";
+import type { Host, UploadError } from "./types.js";
 
 /** A file that was refused is tried again after a wait that doubles, within these limits. */
 const FIRST_RETRY_MS = 5000;
 const MAX_RETRY_MS = 600_000;
+/** How many files are remembered that went to a space which the device does not keep. */
+const MAX_SENT = 10_000;
+
+/** An upload that has been refused, while it waits to be tried again. */
+interface Rest {
+  timer: ReturnType<typeof setTimeout>;
+  /** Why, if the storage could not record that. */
+  unrecorded?: UploadError;
+}
 
 export interface Neighbours {
   onProgress(): void;
   sleep(ms: number): Promise<void>;
-  /** Downloads a file that a space lacks from one that has it. It returns nothing if there is no need, or no way. */
+  /** Downloads a file that a space lacks from one that has it. It returns nothing if there is no need. */
   borrow(file: File, lacking: string): Promise<string | undefined>;
 }
 
@@ -24,9 +35,8 @@ export class Uploads {
   readonly pipe: Pipe;
   /** The upload that is under way, and how much of it the server has. */
   current?: { hash: string; done: number };
-  /** The uploads that have been refused, by key, while they wait to be tried again. */
-  readonly resting = new Map<string, ReturnType<typeof setTimeout>>();
 
+  private readonly resting = new Map<string, Rest>();
   private readonly refusals = new Map<string, number>();
   private running = false;
 
@@ -40,8 +50,26 @@ export class Uploads {
 
   /** The present user's, oldest first. */
   get own(): [string, Upload][] {
-    const { store, credentials } = this.host;
-    return [...store.rows.all(UPLOADS)].filter(([, upload]) => isOwn(upload, credentials.user));
+    return this.of(this.host.credentials.user);
+  }
+
+  of(user: string): [string, Upload][] {
+    return [...this.host.store.rows.all(UPLOADS)].filter(([, upload]) => isOwn(upload, user));
+  }
+
+  unrecorded(key: string): UploadError | undefined {
+    return this.resting.get(key)?.unrecorded;
+  }
+
+  /** Has a user's refused uploads tried again now. The tab that sends them sees that their errors have gone. */
+  async tryAgain(user: string): Promise<void> {
+    const clear = (tx: Transaction) => {
+      for (const [key, { error, ...upload }] of tx.all(UPLOADS))
+        if (error && isOwn(upload, user)) tx.put(UPLOADS, key, upload);
+    };
+    await this.host.store.transact(clear).catch(() => {}); // the last errors then stand
+    this.wake();
+    this.update();
   }
 
   update(): void {
@@ -51,17 +79,23 @@ export class Uploads {
 
   /** Ends the waits of those that were refused. */
   wake(): void {
-    for (const timer of this.resting.values()) clearTimeout(timer);
+    for (const { timer } of this.resting.values()) clearTimeout(timer);
     this.resting.clear();
   }
 
-  /** A file waits for the verdict on its edit, and for any backlog behind that. */
+  /**
+   * A file waits for the verdict on its edit, and for any backlog behind that. In a full storage it does
+   * not, since there may be no room for a verdict until a file has gone.
+   */
   private due(): [string, Upload] | undefined {
     const { store, link } = this.host;
-    if (!link.isLeading || link.report.sending) return undefined;
-    return this.own.find(([key, { edit }]) => {
+    const full = !!store.failure && isFull(store.failure);
+    const isSender = link.isLeading || (link.isRunning && link.report.noFiles);
+    if (!isSender || (link.report.sending && !full)) return undefined;
+    return this.own.find(([key, { edit, error }]) => {
       const queued = store.rows.get(QUEUE, edit);
-      return !this.resting.has(key) && !(queued && isPending(queued));
+      const rests = this.resting.has(key) && (error || this.unrecorded(key));
+      return !rests && (full || !(queued && isPending(queued)));
     });
   }
 
@@ -69,6 +103,8 @@ export class Uploads {
     this.running = true;
     for (let next; (next = this.due());) {
       const [key, upload] = next;
+      clearTimeout(this.resting.get(key)?.timer);
+      this.resting.delete(key);
       try {
         await this.send(key, upload);
       } catch (error) {
@@ -80,12 +116,16 @@ export class Uploads {
     [this.running, this.current] = [false, undefined];
   }
 
-  private async send(key: string, { ref, space }: Upload): Promise<void> {
+  private async send(key: string, { ref, space, repeats }: Upload): Promise<void> {
     const { pipe, copies, neighbours } = this;
     const [file, { user }] = [parse(ref), this.host.credentials];
     const { restores } = device(this.host.store.rows);
     // One user may save a form that another began. And an edit may only repeat a reference, or bring one over from another space.
-    const id = copies.whole(file, true) ?? (await neighbours.borrow(file, space));
+    const unlessRepeated = (error: Failure) => {
+      if (!repeats || error.code !== "not_arrived") throw error;
+    };
+    const id =
+      copies.whole(file, true) ?? (await neighbours.borrow(file, space).catch(unlessRepeated));
     if (user !== this.host.credentials.user) return;
     let stored = !id;
     const take = (answer: { received?: number; stored?: boolean }) => {
@@ -99,23 +139,39 @@ export class Uploads {
       const read = async (at: number, length: number): Promise<[object, Uint8Array]> => {
         const offset = at % PART_BYTES;
         if (start !== at - offset) part = await copies.read(id, (start = at - offset));
-        if (part.length < offset + length)
-          throw new Failure("damaged", "the device's copy of the file is damaged");
-        return [{}, part.subarray(offset, offset + length)];
+        if (part.length >= offset + length) return [{}, part.subarray(offset, offset + length)];
+        // If another space has the file, the next try fetches it from there.
+        if (this.host.store.rows.get(FILES, id)?.spaces.length) await copies.remove(id);
+        throw new Failure("damaged", "the device's copy of the file is damaged");
       };
       await pipe.pump([this.current!.done, file.size], read, take);
     }
     if (!stored) throw new Failure("unavailable", "the server has not stored the file");
     this.refusals.delete(key);
-    await this.host.store.transact((tx) => {
+    const { store } = this.host;
+    const done = (tx: Transaction) => {
       tx.delete(UPLOADS, key);
+      if (id && !tx.get(SPACES, space)) noteSent(tx, file.hash, space, user);
       for (const [id, { user: adder }] of copies.of(file, true)) {
         const copy = tx.get(FILES, id);
         if (!copy) continue;
         const spaces = [...new Set([...copy.spaces, space])];
         tx.put(FILES, id, { ...copy, spaces, ...(adder !== undefined && { restores }) });
       }
+    };
+    await store.transact(done).catch(async (error) => {
+      if (!isFull(error) || !id || this.isNeededBeyond(key, file.hash)) throw error;
+      await copies.remove(id); // which frees its bytes before it writes anything
+      await store.transact(done);
     });
+  }
+
+  private isNeededBeyond(key: string, hash: string): boolean {
+    const { rows } = this.host.store;
+    return (
+      [...rows.all(UPLOADS).keys()].some((other) => other !== key && other.includes(hash)) ||
+      [...rows.all(REJECTED).values()].some(({ ops }) => filesIn(ops).has(hash))
+    );
   }
 
   /** The device keeps the file, whatever the reason, unless that is an erasure. */
@@ -126,21 +182,28 @@ export class Uploads {
     const refusals = this.refusals.get(key) ?? 0;
     const retry = () => (this.resting.delete(key), this.update());
     this.refusals.set(key, refusals + 1);
+    const error = { code, message: messageOf(cause) };
+    let unrecorded: UploadError | undefined;
     try {
       if (code === "erased")
         for (const [id] of this.copies.of(parse(upload.ref), true)) await this.copies.remove(id);
       await store.transact((tx) => {
-        const [now, error] = [tx.get(UPLOADS, key), { code, message: messageOf(cause) }];
+        const now = tx.get(UPLOADS, key);
         tx.put(UPLOADS, key, now && code !== "erased" ? { ...now, error } : undefined);
       });
     } catch {
       // The storage has failed, which the app is told of. The upload is still there to be tried again.
+      unrecorded = error;
     }
     if (this.host.closed()) return;
-    this.resting.set(
-      key,
-      setTimeout(retry, Math.min(FIRST_RETRY_MS * 2 ** refusals, MAX_RETRY_MS)),
-    );
+    const timer = setTimeout(retry, Math.min(FIRST_RETRY_MS * 2 ** refusals, MAX_RETRY_MS));
+    this.resting.set(key, { timer, unrecorded });
     this.neighbours.onProgress();
   }
+}
+
+function noteSent(tx: Transaction, hash: string, space: string, user: string): void {
+  const [oldest] = tx.before.all(SENT).keys();
+  if (tx.before.all(SENT).size >= MAX_SENT) tx.delete(SENT, oldest);
+  tx.put(SENT, hash, { space, user });
 }

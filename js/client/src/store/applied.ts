@@ -9,7 +9,8 @@
 import { entry, extended } from "../data.js";
 import { decodeUtf8, encodeUtf8 } from "../platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
-import { applied, device, QUEUE, REJECTED, SPACES, UNCHECKED, type QueuedEdit } from "./layout.js";
+import { applied, cursorOf, device, QUEUE, REJECTED, SPACES, UNCHECKED } from "./layout.js";
+import type { QueuedEdit } from "./layout.js";
 import { asWritten, isOwn, without } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
@@ -21,6 +22,8 @@ const ROW_BYTES = 16 << 10;
 interface Applied extends QueuedEdit {
   /** The device's count of restores when the cluster was last known to hold the edit. */
   restores: number;
+  /** The log has it after this position. */
+  after?: number;
 }
 
 /** Keeps the edits that this transaction has taken out of the queue as applied. */
@@ -30,7 +33,8 @@ export function keepApplied(tx: Transaction): void {
     const rejected = tx.get(REJECTED, key);
     if ((rejected && rejected.code !== "partly_applied") || !tx.get(SPACES, edit.space)) continue;
     const kept = rejected ? without(edit, rejected.ops) : edit;
-    entry(bySpace, edit.space, () => []).push(encode(tx, key, kept));
+    const after = edit.absorbed ? edit.seen : cursorOf(tx.before, edit.space);
+    entry(bySpace, edit.space, () => []).push(encode(tx, key, kept, after));
   }
   for (const [space, edits] of bySpace) {
     const rows = [...tx.all(applied(space))];
@@ -44,6 +48,11 @@ export function keepApplied(tx: Transaction): void {
       if ((bytes -= oldest.length) > MAX_BYTES) tx.delete(applied(space), key);
     }
   }
+}
+
+/** Makes room in a full storage. Edits that a restore may already have lost stay. */
+export function shedApplied(tx: Transaction): void {
+  for (const [space] of tx.all(SPACES)) if (!tx.get(UNCHECKED, space)) tx.clear(applied(space));
 }
 
 export function changeApplied(tx: Transaction, space: string, to: (edit: Applied) => Applied) {
@@ -66,10 +75,16 @@ export function checkMarks(
   space: string,
   user: string,
   next: Map<number, number>,
+  forgotten = { through: 0, made: 0 },
 ) {
   const users = tx.get(UNCHECKED, space)?.users;
   if (!users?.some((each) => each === user || each === "")) return;
-  check(tx, space, (edit) => (isOwn(edit, user) ? (next.get(edit.launch) ?? 0) : undefined));
+  check(tx, space, (edit) => {
+    if (!isOwn(edit, user)) return undefined;
+    // A launch has no mark if it began after the backup, or if it had been forgotten by then.
+    const isOld = (edit.after ?? edit.seen) < forgotten.through && edit.time <= forgotten.made;
+    return next.get(edit.launch) ?? (isOld ? Infinity : 0);
+  });
   const others = users.filter((each) => each !== user && each !== "");
   tx.put(UNCHECKED, space, others.length > 0 ? { users: others } : undefined);
 }
@@ -88,7 +103,7 @@ function check(tx: Transaction, space: string, next: (edit: Applied) => number |
       const edit = decode(bytes);
       const firstLost = edit.restores === restores ? undefined : next(edit);
       if (firstLost === undefined) return [[key, bytes]];
-      if (edit.seq < firstLost) return [encode(tx, key, edit)];
+      if (edit.seq < firstLost) return [encode(tx, key, edit, edit.after)];
       // It has no number. It gets a new one if it is sent again.
       tx.put(QUEUE, key, { ...asWritten(edit), seen: 0, launch: 0, seq: 0, aside: "restored" });
       return [];
@@ -97,9 +112,9 @@ function check(tx: Transaction, space: string, next: (edit: Applied) => number |
   }
 }
 
-function encode(tx: Transaction, key: string, edit: QueuedEdit): NamedBytes {
-  const { launch, seq } = edit;
-  const kept: Applied = extended(asWritten(edit), { launch, seq, restores: device(tx).restores });
+function encode(tx: Transaction, key: string, edit: QueuedEdit, after?: number): NamedBytes {
+  const [{ launch, seq }, { restores }] = [edit, device(tx)];
+  const kept: Applied = extended(asWritten(edit), { launch, seq, restores, after });
   return [key, toBytes(kept)];
 }
 

@@ -9,6 +9,7 @@ import {
   CATALOG,
   CONFLICTS,
   DAMAGED,
+  FORMER,
   QUEUE,
   READERS,
   REJECTED,
@@ -30,7 +31,7 @@ export function keep(tx: Transaction, space: string): void {
 export function forget(tx: Transaction, space: string): void {
   tx.records.clear(space);
   tx.clear(applied(space));
-  for (const bucket of [SPACES, DAMAGED, READERS, UNCHECKED]) tx.delete(bucket, space);
+  for (const bucket of [SPACES, DAMAGED, FORMER, READERS, UNCHECKED]) tx.delete(bucket, space);
   for (const [key, arrival] of tx.all(ARRIVALS))
     if (arrival.space === space) tx.delete(ARRIVALS, key);
   dropApplied(tx);
@@ -85,10 +86,12 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   const { restores, epoch: former } = device(tx);
   if (former === epoch) return;
   updateDevice(tx, { epoch, restores: restores + 1 });
-  tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
+  if (known.length > 0) tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
+  const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
   tx.clear(CATALOG);
   tx.clear(ARRIVALS);
   for (const [space] of tx.all(SPACES)) {
+    if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
     rewind(tx, space);
     doubtApplied(tx, space);
   }

@@ -6,7 +6,7 @@ import type { Snapshot } from "../wire/frames.js";
 import { cover, decodePage, spanOf, spansOver, unpackPage, type Page } from "../wire/pages.js";
 import type { Chunk } from "./chunk.js";
 import { discardPages, rewind } from "./copies.js";
-import { DAMAGED, numbered, pieces, SPACES, type Download } from "./layout.js";
+import { DAMAGED, FORMER, numbered, pieces, SPACES, type Download } from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 const downloadOf = (tx: Transaction, space: string) => tx.get(SPACES, space)!.download!;
@@ -59,9 +59,9 @@ function joinPiece(
   }
 }
 
-/** Returns the position that the last page to cover a record is as of, or 0 if none has. */
-export function stagedAsOf(tx: Transaction, space: string, table: Slot, id: string): number {
-  return spanOf(downloadOf(tx, space).spans, { table, id })?.asOf ?? 0;
+/** Returns the position that the last page to cover a record is as of, if any has. */
+export function stagedAsOf(tx: Transaction, space: string, table: Slot, id: string) {
+  return spanOf(downloadOf(tx, space).spans, { table, id })?.asOf;
 }
 
 /** Returns a record as the new copy has it. */
@@ -92,6 +92,7 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   }
   tx.records.install(space);
   tx.delete(DAMAGED, space);
+  tx.delete(FORMER, space);
   tx.put(SPACES, space, { cursor, time });
   return true;
 }

@@ -4,7 +4,7 @@ import type { Op, SlotValue } from "../lens/index.js";
 import { decodeRecord, encodeRecord } from "../wire/bodies.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
-import { noteErasure } from "./layout.js";
+import { noteErasure, SENT } from "./layout.js";
 import type { Bucket, Transaction } from "./rows.js";
 
 /** Carries out the erasures that this transaction has heard of, once all else is in its place. */
@@ -40,6 +40,7 @@ export function erase(tx: Transaction): void {
     // No device keeps a space with no name, so the file leaves the cache.
     for (const [id, copy] of tx.all(FILES))
       if (erased.has(`0 ${copy.hash}`)) tx.put(FILES, id, { ...copy, spaces: [""] });
+    for (const { table, id } of ops) if (table === 0) tx.delete(SENT, id);
     tx.records.rewrite(
       space,
       ops.some(({ id }) => !id) &&

@@ -120,6 +120,8 @@ export interface Upload {
   user: string;
   /** The key in the queue of the last edit that named it. */
   edit: string;
+  /** Its edits only repeat a reference that their records had, so the file is another device's to send. */
+  repeats?: boolean;
   error?: { code: string; message: string };
 }
 
@@ -137,6 +139,8 @@ export interface StoredFile {
   restores?: number;
   /** When it was last read, to within an hour, by the device's clock. */
   used: number;
+  /** While no edit names it, how many days (or hours, while it is being added) the device has seen pass. */
+  age?: number;
 }
 
 export const DEVICE: Bucket<Device> = "device";
@@ -163,6 +167,8 @@ export const ARRIVALS: Bucket<Arrival> = "arrivals";
 export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";
 /** The spaces whose stored records are damaged, until they have been downloaded again. */
 export const DAMAGED: Bucket<object> = "damaged";
+/** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
+export const FORMER: Bucket<Record<number, string>> = "former";
 /** By collection, the fields that the queries of the last launch used. */
 export const QUERIED: Bucket<{ paths: string[] }> = "queried";
 /** By space, the users to whom the server has sent it. */
@@ -173,6 +179,8 @@ export const UNCHECKED: Bucket<{ users: string[] }> = "unchecked";
 export const SIGN_OUTS: Bucket<{ tab: string; nonce: number }> = "sign-outs";
 /** By space, hash and user. */
 export const UPLOADS: Bucket<Upload> = "uploads";
+/** By hash, the last files to be uploaded to a space that the device does not keep, so that it can find them again. */
+export const SENT: Bucket<{ space: string; user: string }> = "sent";
 /** By a random id, which also names its parts. */
 export const FILES: Bucket<StoredFile> = "files";
 /** By space, the erasures that a transaction has heard of. It carries them out before it commits. */

@@ -7,8 +7,8 @@ import { Catalog, functionsOf, MAX_SLOTS, Translator } from "../lens/index.js";
 import type { Bundle, Shape, Slot, StoredRecord, Version } from "../lens/index.js";
 import { decodeRecord } from "../wire/bodies.js";
 import { hashText } from "./chunk.js";
-import { bundleKey, BUNDLES, CATALOG, device, type WrittenEdit } from "./layout.js";
-import type { Rows } from "./rows.js";
+import { bundleKey, BUNDLES, CATALOG, device, FORMER, type WrittenEdit } from "./layout.js";
+import type { Rows, Transaction } from "./rows.js";
 
 /** A new one is made whenever the catalog or the bundles change. */
 export class Lenses {
@@ -22,19 +22,22 @@ export class Lenses {
   readonly reader: Translator;
   /** The collections and lists of the app's version. */
   readonly shapes: readonly Shape[];
-  /** From this slot up, the server's cells belong to another version with the app's number. */
+  /** From this slot up, the server's cells belong to another version than the reader has under that number. */
   readonly firstForeignSlot: Slot;
 
-  /** Changes whenever the same cells might give another view. To publish a version changes none. */
+  /** Changes whenever the same cells might give another view. To publish a version as it was bundled changes none. */
   readonly signature: string;
 
   private readonly versions: Map<number, Version>;
   private readonly writers = new Map<string, Translator>();
+  private readonly lacksBundle: boolean;
   private plain?: Translator;
 
   constructor(
     private readonly rows: Rows,
-    bundle: Bundle,
+    private readonly bundle: Bundle,
+    /** The fingerprints of the versions that wrote the cells, if those are not the catalog's. */
+    former?: Record<number, string>,
   ) {
     const entries = [...rows.all(CATALOG).values()];
     const beyond = entries.findIndex(({ version }) => version && version.level > LEVEL);
@@ -47,15 +50,35 @@ export class Lenses {
     this.version = bundle.version;
     this.shapes = this.reader.shapes(this.version);
     this.fingerprint = this.versions.get(bundle.version)!.fingerprint;
-    const foreign = bundle.versions.find(({ number, fingerprint }) => {
-      return (this.catalog.versions.get(number)?.fingerprint ?? fingerprint) !== fingerprint;
+    this.lacksBundle = !rows.get(BUNDLES, bundleKey(this.version, this.fingerprint));
+    const foreign = [...this.versions.values()].filter(({ number, fingerprint }) => {
+      const written = former ? former[number] : this.catalog.versions.get(number)?.fingerprint;
+      return (written ?? fingerprint) !== fingerprint;
     });
-    this.firstForeignSlot = (foreign?.number ?? Infinity) * MAX_SLOTS;
+    this.firstForeignSlot = Math.min(...foreign.map(({ number }) => number)) * MAX_SLOTS;
+    // A fingerprint leaves out the functions, which may be corrected between `gen` and `publish`.
+    const functions = bundle.versions.map(({ number }) => functionsOf(this.versions.get(number)!));
     const amendments = entries
       .filter(({ kind }) => kind === "amend" || kind === "rollback")
       .map(({ kind, number, version }) => [kind, number, version && functionsOf(version)]);
     const causes = [this.firstForeignSlot, this.tooNew, device(rows)?.restores, amendments];
-    this.signature = `${this.fingerprint}.${hashText(JSON.stringify(causes))}`;
+    this.signature = `${this.fingerprint}.${hashText(JSON.stringify([causes, functions]))}`;
+  }
+
+  /** Returns the lenses for one space, whose records may be from before a restore. */
+  of(space: string): Lenses {
+    const former = this.rows.get(FORMER, space);
+    const differs = ([number, { fingerprint }]: [number, Version]) =>
+      (former![number] ?? fingerprint) !== fingerprint;
+    const isForeign = former && [...this.versions].some(differs);
+    return isForeign ? new Lenses(this.rows, this.bundle, former) : this;
+  }
+
+  /** Stores the app's bundle, by which other versions can read its edits. */
+  keepBundle(tx: Transaction): void {
+    const { version, versions } = this.bundle;
+    if (this.lacksBundle)
+      tx.put(BUNDLES, bundleKey(version, this.fingerprint), { version, versions });
   }
 
   /** Returns a record of the server's, without the cells of a foreign version. */

@@ -6,6 +6,7 @@
 
 import { extended } from "../data.js";
 import { ticketOf, type Op } from "../lens/index.js";
+import { decodeRecord } from "../wire/bodies.js";
 import type { Rejection } from "../wire/frames.js";
 import { noteErasure } from "./layout.js";
 import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
@@ -23,9 +24,21 @@ export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   tx.put(QUEUE, numbered(edits), extended(edit, { author }));
   if (!tx.get(LAUNCHES, String(edit.launch))) noteLaunch(tx, edit, edits);
   const { space, user } = edit;
-  for (const [hash, ref] of filesIn(edit.ops))
-    tx.put(UPLOADS, `${space} ${hash} ${user}`, { ref, space, user, edit: numbered(edits) });
+  for (const [hash, ref] of filesIn(edit.ops)) {
+    const key = `${space} ${hash} ${user}`;
+    const repeats =
+      (tx.get(UPLOADS, key)?.repeats ?? !tx.get(UPLOADS, key)) && isNamed(tx, edit, hash);
+    tx.put(UPLOADS, key, { ref, space, user, edit: numbered(edits), repeats });
+  }
   return numbered(edits);
+}
+
+/** Reports whether the server's copy of a record that an edit changes names a file already. */
+function isNamed({ before }: Transaction, { space, ops }: WrittenEdit, hash: string): boolean {
+  return ops.some(({ table, id }) => {
+    const { cells } = decodeRecord(before.copy(space).table(table).get(id));
+    return JSON.stringify(cells.map(({ value }) => value)).includes(hash);
+  });
 }
 
 /** Returns the files that ops name, by hash. It looks in values of any type, since a lens may make a file of one. */

@@ -4,6 +4,7 @@
 // came from the server is fetched again, while whatever is left of it stays on show.
 
 import { isPlain } from "../data.js";
+import { isFull } from "../errors.js";
 import { isUnreadable, type Row } from "../storage/storage.js";
 import { discardPages, markDamaged } from "./copies.js";
 import {
@@ -16,8 +17,9 @@ import {
   initialize,
   numbered,
 } from "./layout.js";
-import { QUEUE, REJECTED, SPACES, spaceOfChunks, STAGED, updateDevice } from "./layout.js";
+import { QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
 import type { Transaction } from "./rows.js";
+import type { Store } from "./store.js";
 
 function isDamaged([bucket, , value]: Row): boolean {
   if (isUnreadable(value)) return true;
@@ -54,13 +56,25 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   return true;
 }
 
-/** Gives up what is cheapest to get again, so that an edit fits. Returns whether there was any. */
-export function makeRoom(tx: Transaction): boolean {
-  let any = tx.before.all(STAGED).size > 0;
-  for (const [space] of tx.all(SPACES)) {
-    any ||= tx.before.all(indexes(space)).size > 0;
-    discardPages(tx, space);
-    tx.clear(indexes(space));
+/** Gives up the cache of files, the indexes and, unless it is syncing that needs the room, unfinished downloads. */
+export async function makeRoom(store: Store, keepDownloads = false): Promise<void> {
+  await store.emptyCache().catch(() => {});
+  const dropCaches = (tx: Transaction) => {
+    for (const [space] of tx.all(SPACES)) {
+      if (!keepDownloads) discardPages(tx, space);
+      tx.clear(indexes(space));
+    }
+  };
+  await store.transact(dropCaches).catch(() => {});
+}
+
+/** Makes a write. If the storage is full, it makes room and tries once more. */
+export async function withRoom<T>(store: Store, write: () => Promise<T>): Promise<T> {
+  try {
+    return await write();
+  } catch (error) {
+    if (!isFull(error)) throw error;
+    await makeRoom(store);
+    return write();
   }
-  return any;
 }

@@ -9,11 +9,12 @@
 // function runs again. Locks and messages between tabs make that rare and cheap; nothing that is
 // written depends on them.
 
-import { messageOf, ShapeshiftError } from "../errors.js";
+import { isFull, messageOf, ShapeshiftError } from "../errors.js";
 import { Pace } from "../pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
 import { spaceOfChunks } from "./layout.js";
+import { Reserve } from "./reserve.js";
 import { Rows, Transaction } from "./rows.js";
 
 /** How long to wait for word of another tab's commit before reading everything again. */
@@ -41,9 +42,12 @@ export class Store {
   /** Why the last commit failed, if it did. */
   failure?: ShapeshiftError;
   onFailure = () => {};
+  /** Deletes the files that the server has. */
+  emptyCache = async () => {};
 
   /** Commits of other tabs that have overtaken earlier ones, by revision. */
   private readonly early = new Map<number, readonly RowWrite[]>();
+  private readonly reserve: Reserve;
   private readonly pace = new Pace();
   /** Holds back the next transaction, so that a run of them leaves time for the screen. */
   private pause?: Promise<void>;
@@ -55,6 +59,7 @@ export class Store {
 
   private constructor(private readonly storage: OpenStorage) {
     this.tabs = storage.tabs ?? ALONE;
+    this.reserve = new Reserve(storage.files, this.tabs);
     this.tabs.listen((message) => {
       this.alone = false;
       if ((message as Commit).type === "commit") this.hear(message as Commit);
@@ -74,9 +79,39 @@ export class Store {
 
   /**
    * Commits what `step` writes. It may run more than once, and so must do nothing else. `committed`
-   * runs just before the writes reach the mirror, with nothing in between.
+   * runs just before the writes reach the mirror, with nothing in between. If the storage is full,
+   * it is given the reserve.
    */
   transact<T>(step: (tx: Transaction) => T, committed?: (result: T) => void): Promise<T> {
+    return this.run(step, committed, (commit) =>
+      commit().catch(async (error) => {
+        if (!isFull(error) || !this.storage.files) throw error;
+        await this.reserve.release();
+        return commit();
+      }),
+    );
+  }
+
+  /** The same, for writes that can be refused, such as a new edit. They must leave the reserve alone. */
+  grow<T>(step: (tx: Transaction) => T, committed?: (result: T) => void): Promise<T> {
+    return this.run(step, committed, (commit) => this.besideReserve(commit));
+  }
+
+  /** Stores a part of a file, which must leave the reserve alone too. */
+  putPart(key: string, part: Uint8Array): Promise<void> {
+    const { files } = this.storage;
+    return this.noteFailure(guard(() => this.besideReserve(() => files!.put(key, part))));
+  }
+
+  private besideReserve<T>(write: () => Promise<T>): Promise<T> {
+    return this.reserve.missing ? this.reserve.hold().then(write) : write();
+  }
+
+  private run<T>(
+    step: (tx: Transaction) => T,
+    committed: ((result: T) => void) | undefined,
+    around: (commit: () => Promise<number>) => Promise<number>,
+  ): Promise<T> {
     return this.inTurn(() =>
       this.withWriteLock(async () => {
         for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -85,7 +120,8 @@ export class Store {
           const result = step(tx);
           const writes = tx.writes();
           const erases = writes.some(([, key]) => key === "erasures");
-          const commit = () => this.storage.commit(expected, writes, erases);
+          const commit = () =>
+            around(() => guard(() => this.storage.commit(expected, writes, erases)));
           const found = writes.length > 0 ? await this.noteFailure(guard(commit)) : expected;
           if (found === expected) {
             const reading = writes.length > 0 && this.rows.deferred.idle;

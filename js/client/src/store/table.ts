@@ -135,7 +135,7 @@ export class Copy {
     for (const [key, bytes] of this.rows.all(bucket)) {
       const chunk = entry(this.parsed, key, () => Chunk.read(key, bytes));
       if (chunk) this.listed.push(chunk);
-      else this.onDamage();
+      else if (!this.staged || this.counts(key)) this.onDamage();
     }
     return this.listed;
   }
@@ -171,8 +171,13 @@ export class Copy {
   }
 
   private get installed(): readonly Chunk[] {
+    const isStaging = this.rows.get(STAGED, this.space);
+    return isStaging ? this.chunks.filter(({ key }) => this.counts(key)) : this.chunks;
+  }
+
+  /** Reports whether a chunk is part of this copy. A download does not suffer from damage to what it replaces. */
+  private counts(key: string): boolean {
     const { from, keep } = this.rows.get(STAGED, this.space) ?? {};
-    if (!from) return this.chunks;
-    return this.chunks.filter(({ key }) => (this.staged ? keep || key >= from : key < from));
+    return !from || (this.staged ? keep || key >= from : key < from);
   }
 }

@@ -1,6 +1,8 @@
 // One WebSocket from start to end: it gives a session its socket, its clock and its disk.
 
-import { messageOf } from "../errors.js";
+import { isFull, messageOf } from "../errors.js";
+import { QUEUE } from "../store/layout.js";
+import { makeRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { PATH } from "../wire/frames.js";
@@ -38,6 +40,8 @@ const RENEW_AGAIN_MS = 5000;
 const RECORD_MS = 16;
 /** A socket cannot be told to wait, so one that is this far ahead of the disk is dropped. */
 const MAX_INBOX_BYTES = 128 << 20;
+/** How long a connection that is stuck for lack of room stays, before the next tries again. */
+const STUCK_MS = 5000;
 
 /** Why a connection ended: a server's Close, or one of two causes of the device's own. */
 export type Ending = Pick<Close, "cause" | "reason"> &
@@ -82,6 +86,10 @@ export class Connection {
   /** Of messages that have yet to put a frame in the inbox. */
   private partBytes = 0;
   private draining?: Promise<void>;
+  /** How many frames one transaction takes at most. It falls while the storage is full. */
+  private batchLimit = Infinity;
+  private hasMadeRoom = false;
+  private stuckMs = 0;
 
   private heardBytes = 0;
   private sinceSentMs = 0;
@@ -144,7 +152,8 @@ export class Connection {
    */
   private race(): void {
     const { route, WebSocket } = this.options;
-    if (this.attempts === MAX_ATTEMPTS) return this.end({ cause: LOST, reason: this.silence });
+    if (this.attempts === MAX_ATTEMPTS)
+      return this.end({ cause: LOST, reason: this.silence, mayBeSlow: true });
     const [index, began] = [this.attempts++, this.now];
     this.nextAttemptMs = Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
     const url = route.url(index);
@@ -214,12 +223,12 @@ export class Connection {
   private async drain(): Promise<void> {
     try {
       do {
-        await this.store.transact(
+        // The reserve is for getting the queue through, and not for a download.
+        const way = this.store.rows.all(QUEUE).size > 0 ? "transact" : "grow";
+        await this.store[way](
           (tx) => this.record(tx),
-          (taken) =>
-            this.state === "open" &&
-            this.inbox.splice(0, taken).forEach((frame) => this.note(frame)),
-        );
+          (taken) => this.take(taken),
+        ).catch((error) => this.copeWith(error));
         this.flush();
         if (this.state === "open") this.options.onProgress();
       } while (this.inbox.length > 0 && this.state === "open");
@@ -229,10 +238,31 @@ export class Connection {
     this.draining = undefined;
   }
 
+  private take(count: number): void {
+    [this.batchLimit, this.hasMadeRoom] = [2 * this.batchLimit, false];
+    if (this.state === "open") this.inbox.splice(0, count).forEach((frame) => this.note(frame));
+  }
+
+  /** Each time that the storage is full, it gives up a little more. The last thing to go on is sending the queue. */
+  private async copeWith(error: unknown): Promise<void> {
+    const { session, inbox } = this;
+    if (!isFull(error) || this.state !== "open") throw error;
+    const tried = Math.min(this.batchLimit, batchLength(inbox));
+    if (!this.hasMadeRoom) {
+      this.hasMadeRoom = true;
+      await makeRoom(this.store, true);
+    } else if (tried > 1) {
+      this.batchLimit = tried >> 1;
+    } else if (!session.economize(inbox[0])) {
+      if (!session.passOver(inbox[0])) throw error;
+      this.note(inbox.shift()!);
+    }
+  }
+
   /** Takes as many frames as it can without holding up the screen, and returns how many. */
   private record(tx: Transaction): number {
     if (this.state !== "open") return 0;
-    const batch = this.inbox.slice(0, batchLength(this.inbox));
+    const batch = this.inbox.slice(0, Math.min(this.batchLimit, batchLength(this.inbox)));
     const deadline = performance.now() + RECORD_MS;
     return this.session.record(tx, batch, () => performance.now() > deadline);
   }
@@ -265,6 +295,8 @@ export class Connection {
       if ((this.nextAttemptMs -= TICK_MS) <= 0) this.attempt(() => this.race());
       return;
     }
+    this.stuckMs = this.session.stuck ? this.stuckMs + TICK_MS : 0;
+    if (this.stuckMs >= STUCK_MS) return this.fail("the storage is full");
     const [{ pinged }, { patienceMs }] = [this.channel, this.options.route];
     this.sinceSentMs += TICK_MS;
     this.sinceHeardMs = pinged || this.session.waiting ? this.sinceHeardMs + TICK_MS : 0;

@@ -4,6 +4,7 @@
 import { decodeUtf8 } from "../platform.js";
 import { device } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
+import { withRoom } from "../store/repair.js";
 import type { Store } from "../store/store.js";
 
 /** A token, or a function that is asked for one at each connection and before it expires. */
@@ -18,6 +19,8 @@ export class Credentials {
   /** Goes up with each `use`, so that the late answer of an earlier source is ignored. */
   private uses = 0;
   private signedOut = false;
+  /** The present source has given a token. */
+  private answered = false;
 
   constructor(
     private readonly store: Store,
@@ -33,12 +36,19 @@ export class Credentials {
     return this.named ?? this.subject ?? device(this.store.rows).user;
   }
 
+  /** Reports whether a source has been given that has yet to name its user. */
+  get identifying(): boolean {
+    return (
+      !this.signedOut && this.user === "" && typeof this.source === "function" && !this.answered
+    );
+  }
+
   /**
    * A new source may be another person's, so the last user is no longer assumed. Until it names a
    * subject the device is nobody's, and edits made meanwhile go to that subject.
    */
   use(source: TokenSource): void {
-    [this.source, this.signedOut] = [source, false];
+    [this.source, this.signedOut, this.answered] = [source, false, false];
     const uses = ++this.uses;
     const token = typeof source === "function" ? ask(source) : source;
     const identify = (subject: string | undefined) => {
@@ -69,13 +79,14 @@ export class Credentials {
     if (this.named !== undefined && subject !== undefined && subject !== this.named) {
       throw new Error(`the token is for "${subject}", and the user is "${this.named}"`);
     }
+    this.answered = true;
     this.learn(subject);
     return token;
   }
 
   /** Records the user on the device. It must succeed before anything is sent in their name. */
   signIn(): Promise<void> {
-    return this.store.transact((tx) => signIn(tx, this.user));
+    return withRoom(this.store, () => this.store.transact((tx) => signIn(tx, this.user)));
   }
 
   private learn(subject: string | undefined): void {

@@ -9,7 +9,7 @@ import { addConflicts, discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install, stagedAsOf } from "../store/download.js";
 import { stagePage, updateDownload } from "../store/download.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
-import { ERASING } from "../store/layout.js";
+import { ERASING, STAGED } from "../store/layout.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
@@ -109,13 +109,14 @@ function dismissHeld(tx: Transaction, space: string, subject: string, op?: Op): 
 /** Anybody can claim this device's id, so the subject must match too. */
 function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
   const user = change.subject === by.subject ? by.user : change.subject;
+  const isAnybodys = change.subject === "" && by.subject === ""; // the server checks no tokens
   const { space, via, launch, edits } = change;
   const first = change.seq % SEQ_SPAN;
   for (const [key, edit] of tx.all(QUEUE)) {
     if (edit.launch !== launch || edit.space !== (via || space)) continue;
     if (edit.seq >= first + edits.length) return; // the rest of a backlog is later still
     const body = edits[edit.seq - first];
-    if (!body || edit.user !== user) continue;
+    if (!body || (edit.user !== user && !isAnybodys)) continue;
     // The log says whether it was applied here. If not, its verdict is still to come, or has come.
     const kind = firstKind(body);
     if (via) tx.put(QUEUE, key, forwarded(edit, space, body));
@@ -140,8 +141,11 @@ export function applyStep(
     throw new ProtocolError(`a step of ${space} does not follow those that the device holds`);
   }
   if (step.pageBytes > 0) stagePage(tx, step);
+  // The records that no page covers are the present copy's, which another connection may have brought further.
+  const known = cursorOf(tx, space);
+  const unsent = tx.get(STAGED, space)!.keep ? known : 0;
   applyOps(tx, space, changesIn(step.log), translator, {
-    asOf: (table, id) => Math.max(step.cursor, stagedAsOf(tx, space, table, id)),
+    asOf: (table, id) => Math.max(step.cursor, stagedAsOf(tx, space, table, id) ?? unsent),
     get: (table, id) => getStaged(tx, space, table, id),
     put: (table, id, body) => tx.records.stage(space, table, id, body),
   });
@@ -150,7 +154,6 @@ export function applyStep(
   if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
   if (step.resume) return updateDownload(tx, space, { resume: step.resume });
   // A view never goes back, even if another process has got further meanwhile.
-  const known = cursorOf(tx, space);
   if (step.cursor < known) return discardPages(tx, space);
   if (!install(tx, step)) return;
   // With one space and no edits, a device can know a record from nowhere else.
@@ -158,10 +161,14 @@ export function applyStep(
     noteDownload(tx, space, known, translator);
 
   const marks = new Map(step.marks.map(({ launch, next }) => [launch, next]));
-  checkMarks(tx, space, by.user, marks);
+  checkMarks(tx, space, by.user, marks, step.forgotten);
+  const shared = new Map(step.shared?.map((m) => [`${m.launch} ${m.subject}`, m.next]));
   for (const [key, edit] of tx.all(QUEUE)) {
-    if (edit.space !== space || edit.user !== by.user) continue;
-    if (edit.seq < (marks.get(edit.launch) ?? 0))
+    if (edit.space !== space) continue;
+    // A server that checks no tokens has one subject for all users.
+    const isSpeakers = edit.user === by.user || by.subject === "";
+    const next = isSpeakers ? marks.get(edit.launch) : shared.get(`${edit.launch} ${edit.user}`);
+    if (edit.seq < (next ?? 0))
       tx.put(QUEUE, key, absorbed(edit, edit.away || mayHaveGone(tx, edit)));
   }
 }

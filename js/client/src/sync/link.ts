@@ -43,6 +43,7 @@ export interface LinkOptions {
   credentials: Credentials;
   route: Route;
   WebSocket: SocketClass;
+  hasFiles: boolean;
   lenses(): Lenses;
   onReport(): void;
 }
@@ -263,7 +264,7 @@ export class Link {
 
   private share(): void {
     const report: Report = isRefusal(this.report) ? { state: "offline" } : this.report;
-    this.peers.report(this.user, report);
+    this.peers.report(this.user, { ...report, noFiles: !this.options.hasFiles });
   }
 
   /** Ends early when the link stops, and on `cancel` if there is one, or else on `wake`. */

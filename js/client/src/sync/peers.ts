@@ -18,6 +18,8 @@ export interface Report extends Partial<Progress> {
     | "upgrade-required"
     | "different-cluster";
   reason?: string;
+  /** The tab that holds it has no code for files. */
+  noFiles?: boolean;
   sending?: Transfer;
   receiving?: Transfer;
 }

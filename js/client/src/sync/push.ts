@@ -62,6 +62,8 @@ interface Flight {
 export class Pushes {
   /** Set by Verdicts that ask for a wait. Whoever has a clock clears it afterwards. */
   paused = false;
+  /** The key of the last edit whose verdict has come and found no room. Pushes go on from there. */
+  passedOver = "";
 
   private flights: Flight[] = [];
   private restores: number;
@@ -127,6 +129,13 @@ export class Pushes {
   reconnect(): void {
     [this.rewind, this.dropped, this.pongs, this.paused] = [this.skip, [], 0, false];
     this.restart();
+    if (this.flights.length === 0) this.passedOver = "";
+  }
+
+  /** Comes before `answered`, for outcomes that could not be made durable. */
+  passOver(outcomes: readonly Outcome[]): void {
+    const decided = outcomes.filter(({ status }) => status === DECIDED).length;
+    this.passedOver = this.flights[0].runs[decided - 1]?.keys.at(-1) ?? this.passedOver;
   }
 
   /** Returns the frames that let the server forget pushes which have been decided. */
@@ -239,7 +248,7 @@ export class Pushes {
     const last = this.flights.at(-1);
     if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
-    const after = last?.runs.at(-1)!.keys.at(-1) ?? "";
+    const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
     const reader = this.lenses?.().reader;
     const trim = reader === this.refused ? undefined : reader;
     const { runs, edits, left } = cut(undecided(this.rows, this.user), after, limit, trim);

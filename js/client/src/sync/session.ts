@@ -8,16 +8,16 @@
 
 import { LEVEL } from "../expr/index.js";
 import type { Entry } from "../lens/index.js";
-import { keepApplied } from "../store/applied.js";
+import { keepApplied, shedApplied } from "../store/applied.js";
 import { erase } from "../store/erase.js";
-import { changeEpoch, discardPages } from "../store/copies.js";
+import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import { CATALOG, cursorOf, device, numbered, SPACES, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import { dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
 import { Transaction, type Rows } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
-import { DECIDED, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
+import { DECIDED, GAP, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
 import { neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
 import type { Inbox } from "./inbox.js";
@@ -69,6 +69,7 @@ export class Session {
   private readonly denied = new Map<string, string>();
   /** Each Sync without an answer, with the barriers that it stands for. */
   private readonly syncs = new Map<number, Record<string, number>>();
+  private wanted = new Set<string>();
   private lastSync = 0;
   /** What the answer to one Sync will settle about records that have moved. */
   private moves?: Barrier & { id: number };
@@ -76,6 +77,10 @@ export class Session {
   private passed?: Record<string, number>;
   private blocked = false;
   private toldCursors = false;
+  /** The storage is too full to keep applied edits in case of a restore. */
+  private frugal = false;
+  /** It is too full for the feeds as well, so the connection only sends the queue. */
+  private starved = false;
 
   constructor(
     private readonly rows: Rows,
@@ -94,6 +99,12 @@ export class Session {
     const digest = this.rows.get(CATALOG, numbered(revision))?.digest;
     const app = { protocol: PROTOCOL, version, fingerprint, level: LEVEL };
     return { kind: "hello", ...app, token, author, cluster, epoch, revision, home, digest };
+  }
+
+  /** Reports whether this connection has nothing more to do, for lack of room. */
+  get stuck(): boolean {
+    const { pushes } = this.carried;
+    return (this.starved || pushes.passedOver !== "") && !pushes.waiting;
   }
 
   /** Reports whether the server owes an answer. */
@@ -115,7 +126,8 @@ export class Session {
   /** Returns the frames that should be sent now, given what each tab wants. */
   plan(wants: ReadonlyMap<string, Want>): DeviceFrame[] {
     this.checkEpoch(this.rows);
-    const wanted = new Set([...wants.values()].flatMap((want) => want.spaces));
+    const wanted = (this.wanted = new Set([...wants.values()].flatMap((want) => want.spaces)));
+    if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
     const { inbox, pushes } = this.carried;
@@ -158,7 +170,7 @@ export class Session {
       if (taken > 0 && enough()) break;
       taken++;
       if ("space" in frame) {
-        if (!this.feeds.has(frame.space)) continue;
+        if (this.starved || !this.feeds.has(frame.space)) continue;
         (frame.kind === "denied" ? removeReader : addReader)(tx, frame.space, this.speaker.user);
       }
       if (frame.kind === "snapshot") {
@@ -172,14 +184,35 @@ export class Session {
       }
     }
     dropApplied(tx);
-    keepApplied(tx);
+    if (this.frugal) shedApplied(tx);
+    else keepApplied(tx);
     erase(tx);
     return taken;
   }
 
+  /** Gives up something more, since a frame does not fit by itself. Returns false if there is nothing left. */
+  economize(frame: ServerFrame): boolean {
+    if (!this.frugal) return (this.frugal = true);
+    if (this.starved || frame.kind === "verdicts") return false;
+    this.syncs.clear();
+    this.moves = this.passed = undefined;
+    return (this.starved = true);
+  }
+
+  /**
+   * Reports whether a frame that cannot be recorded may be noted all the same. The server decides each edit
+   * once, so the rest of the queue can go, and a later connection brings the same verdicts.
+   */
+  passOver(frame: ServerFrame): boolean {
+    if (frame.kind !== "verdicts" || frame.outcomes.some(({ status }) => status === GAP))
+      return false;
+    this.carried.pushes.passOver(frame.outcomes);
+    return true;
+  }
+
   /** Follows `record`, once its writes are durable. */
   note(frame: ServerFrame): void {
-    const feed = "space" in frame ? this.feeds.get(frame.space) : undefined;
+    const feed = "space" in frame && !this.starved ? this.feeds.get(frame.space) : undefined;
     switch (frame.kind) {
       case "welcome":
         this.welcomed = true;
@@ -215,7 +248,7 @@ export class Session {
       case "welcome":
         return recordWelcome(tx, frame);
       case "catalog":
-        return recordEntry(tx, JSON.parse(frame.entry));
+        return this.starved ? undefined : recordEntry(tx, JSON.parse(frame.entry));
       case "change":
         return applyChange(tx, frame, this.lenses().server, this.speaker);
       case "caughtUp":
@@ -239,7 +272,12 @@ export class Session {
     if (!runs || outcomes.length > runs.length) {
       throw new ProtocolError("there are verdicts on edits that were not sent");
     }
-    outcomes.forEach((outcome, i) => applyOutcome(tx, runs[i], outcome));
+    outcomes.forEach((outcome, i) => {
+      // An applied edit waits for its feed only in a space that is kept, and a sign-out may have removed it.
+      const { space } = runs[i];
+      if (this.wanted.has(space) && !this.denied.has(space)) keep(tx, space);
+      applyOutcome(tx, runs[i], outcome);
+    });
   }
 
   private noteVerdicts(outcomes: readonly Outcome[], wait: number): void {
@@ -344,6 +382,7 @@ export function batchLength(frames: readonly ServerFrame[]): number {
     const frame = frames[i];
     const { kind } = frame;
     if (kind === "synced" && i > 0) return i; // edits to the copy that has just gone are saved first
+    if (kind === "close" && i > 0) return i; // what comes before a restore must be kept as from before it
     if (kind === "welcome" || kind === "denied") return i + 1;
     if (frame.kind === "snapshot" && !frame.resume) return i + 1;
     if (kind === "close" || (kind === "catalog" && frames[i + 1]?.kind !== kind)) return i + 1;

@@ -34,6 +34,8 @@ export class Indexer {
     private readonly store: Store,
     private readonly views: Views,
     private readonly onDone: () => void,
+    /** A record that cannot be indexed must not keep the app from its other records, or its pending edits. */
+    private readonly onError: (error: unknown) => void = console.error,
   ) {}
 
   /** Reports whether a query would now have much to do that this is about to. */
@@ -48,7 +50,7 @@ export class Indexer {
     this.update();
     await this.working;
     for (const space of this.store.rows.all(SPACES).keys()) {
-      await this.inSlices(this.views.space(space).readEdited());
+      await this.inSlices(this.views.space(space).readEdited()).catch(this.onError);
     }
   }
 
@@ -56,11 +58,13 @@ export class Indexer {
   update(): void {
     if (this.working) return;
     if (size(this.tasks()) <= NEGLIGIBLE_BYTES && this.slowQueries().length === 0) return;
-    this.working = this.work().finally(() => {
-      this.working = undefined;
-      this.save();
-      this.onDone();
-    });
+    this.working = this.work()
+      .catch(this.onError)
+      .finally(() => {
+        this.working = undefined;
+        this.save();
+        this.onDone();
+      });
   }
 
   /** Asks the store to save what has been built. */
@@ -126,11 +130,11 @@ export class Indexer {
 
   /** If this fails, as when the storage is full, the next launch builds the indexes again. */
   private save(): void {
-    const { signature } = this.views.lenses;
-    const commit = (step: (tx: Transaction) => void) => this.store.transact(step).catch(() => {});
+    const commit = (step: (tx: Transaction) => void) => this.store.grow(step).catch(() => {});
     for (const space of this.store.rows.all(SPACES).keys()) {
       if (this.store.rows.copy(space).chunks.every((c) => c.bytes.length < NEGLIGIBLE_BYTES))
         continue;
+      const { signature } = this.views.space(space).lenses;
       for (const columns of this.views.space(space).allColumns()) {
         const unsaved = [...columns.unsaved];
         columns.unsaved.clear();

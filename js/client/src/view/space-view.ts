@@ -205,7 +205,7 @@ export class SpaceView implements Source {
       shape,
       id,
       this.peek(shape.slot, id),
-      this,
+      shape.readsOthers ? this.readers.watching(this, shape, id) : this,
     );
     freeze(cached.deleted?.fields);
     return cached.deleted;
@@ -303,6 +303,7 @@ export class SpaceView implements Source {
   setLenses(lenses: Lenses): void {
     const sameViews = lenses.signature === this.lenses.signature;
     this.lenses = lenses;
+    this.behindStore ||= !sameViews; // other tables may be foreign now
     for (const cache of this.caches.values()) {
       cache.links = undefined;
       if (sameViews) cache.columns?.setLenses(lenses);

@@ -8,6 +8,7 @@ import {
   BUNDLES,
   CATALOG,
   cursorOf,
+  FORMER,
   QUEUE,
   READERS,
   type QueuedEdit,
@@ -47,7 +48,7 @@ export class Views {
 
   space(name: string): SpaceView {
     return entry(this.spaces, name, () => {
-      const view = new SpaceView(name, this.rows, this.lenses);
+      const view = new SpaceView(name, this.rows, this.lenses.of(name));
       view.invalidate(!mayRead(this.rows, name, this.user));
       return view;
     });
@@ -93,9 +94,9 @@ export class Views {
       for (const [name, view] of this.spaces) view.invalidate(!mayRead(this.rows, name, user));
     }
     restack ||= writes.some(([bucket]) => bucket === ARRIVALS);
-    if (writes.some(([bucket]) => bucket === CATALOG || bucket === BUNDLES)) {
+    if (writes.some(([bucket]) => [CATALOG, BUNDLES, FORMER].some((each) => each === bucket))) {
       this.lenses = new Lenses(this.rows, this.bundle);
-      for (const view of this.spaces.values()) view.setLenses(this.lenses);
+      for (const view of this.spaces.values()) view.setLenses(this.lenses.of(view.name));
       restack = true;
     }
     for (const [bucket, key] of writes) {

@@ -127,6 +127,10 @@ export interface Snapshot {
   marks: { launch: number; next: number }[];
   /** Of the change at `cursor`, if the server will check it. */
   time?: number;
+  /** The device's launches that the server has forgotten wrote nothing after `through`, nor later than `made`. */
+  forgotten?: { through: number; made: number };
+  /** The marks of the device's other users. */
+  shared?: { subject: string; launch: number; next: number }[];
 }
 
 export const DECIDED = 0;
@@ -357,6 +361,10 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     resume: r.opaque(),
     marks: r.list(() => ({ launch: r.number(), next: r.number() })),
     time: r.more ? r.number() : undefined,
+    ...(r.more && {
+      forgotten: { through: r.number(), made: r.number() },
+      shared: r.list(() => ({ subject: r.text(), launch: r.number(), next: r.number() })),
+    }),
   }),
   69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number() }),
   70: (r) => {

@@ -7,7 +7,7 @@ import { openDB } from "idb";
 import { randomBytes, randomUUID } from "node:crypto";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import type { Storage } from "../../src/index.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
@@ -16,6 +16,7 @@ import { hashText } from "../../src/store/chunk.js";
 import { numbered } from "../../src/store/layout.js";
 import { startCluster, type Cluster } from "../support/cluster.js";
 import { intercept, launch, scratchDir, until } from "../support/device.js";
+import { quota } from "../support/quota.js";
 import { MIGRATIONS } from "../support/schemas.js";
 
 const [RECORDS, PENDING, PAGE_BYTES] = [300, 20, 4096];
@@ -140,4 +141,60 @@ test("a full storage gives up its indexes to make room for an edit", async () =>
     code: "storage",
   });
   expect([db.details.storage?.kind, inspections.get("1").notes]).toEqual(["full", "Fits"]);
+});
+
+test("a chunk whose header is damaged does not spoil the download that replaces it", async () => {
+  const storage = memory();
+  const { options } = await fill(storage);
+  const raw = await storage.open();
+  const { revision, rows } = await raw.load();
+  const [bucket, key, chunk] = rows.find(([bucket]) => bucket.startsWith("chunks"))!;
+  await raw.commit(revision, [[bucket, key, (chunk as Uint8Array).map((b, i) => (i ? b : ~b))]]);
+  const { db, inspections } = await launch(1, options);
+  await db.synced();
+  expect([inspections.count(), db.details.storage]).toEqual([RECORDS, undefined]);
+});
+
+/** Returns a device that has filled its storage with edits, more than its first pushes can hold. */
+async function fullOfEdits(storage: Storage) {
+  const space = `north:${randomBytes(4).toString("hex")}`;
+  const { db, inspections } = await launch(1, { url: cluster.url, spaces: [space], storage });
+  await db.synced();
+  db.disconnect();
+  const create = () => inspections.create({ title: randomUUID() });
+  for (const length of [500, 10, 1])
+    while (await Promise.all(Array.from({ length }, create)).catch(() => false));
+  expect(db.pending.length).toBeGreaterThan(4096);
+  return { db, space, made: db.pending.length };
+}
+
+test("a storage that is full of pending edits drains", async () => {
+  const { db, space, made } = await fullOfEdits(quota(3_200_000));
+  db.connect();
+  await db.synced();
+  expect(await cluster.records(space, 1)).toHaveLength(made);
+});
+
+test("edits reach the server even if the storage can record nothing at all", async () => {
+  const storage = quota(3_200_000);
+  const { db, space, made } = await fullOfEdits(storage);
+  storage.limit = 0;
+  db.connect();
+  const arrived = async () => expect((await cluster.records(space, 1)).length).toBe(made);
+  await vi.waitFor(arrived, { timeout: 100_000, interval: 100 });
+  expect([db.pending.length, db.details.storage?.kind]).toEqual([made, "full"]);
+  storage.limit = Infinity;
+  db.reconnect();
+  await db.synced();
+  await arrived();
+});
+
+test("an upgraded app opens a storage that has no room, and sends its edits", async () => {
+  const storage = quota(Infinity);
+  const { space, options } = await fill(storage);
+  storage.limit = 0;
+  const { db } = await launch(5, options);
+  expect(db.pending).toHaveLength(PENDING);
+  const arrived = async () => expect(await cluster.log(space)).toHaveLength(RECORDS + PENDING);
+  await vi.waitFor(arrived, { timeout: 100_000, interval: 100 });
 });

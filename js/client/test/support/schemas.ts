@@ -1,7 +1,7 @@
 // Schemas as `shapeshift gen` writes them. The binary comes from `make build`.
 
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { entry } from "../../src/data.js";
@@ -33,3 +33,16 @@ export const fernhollow = (version: number) =>
 
 export const jobs = (version: number) =>
   generate(version, join(import.meta.dirname, "../migrations"));
+
+/** Returns the last version of some migrations, each given as its steps. */
+export function inline(...migrations: string[]): Bundle {
+  const dir = mkdtempSync(join(tmpdir(), "shapeshift-migrations-"));
+  migrations.forEach((steps, i) =>
+    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`),
+  );
+  try {
+    return generate(migrations.length, dir);
+  } finally {
+    rmSync(dir, { recursive: true });
+  }
+}

@@ -87,9 +87,9 @@ export class Line implements Socket {
     return this.emit("message", encodeServerFrames(frames).buffer);
   }
 
-  /** Welcomes the device, and sends what it lacks of versions 1 to 5. */
-  welcome({ epoch = 1, subject = "", expiresIn = 0 } = {}): Promise<void> {
-    const entries = fernhollow(5).versions.map((version): ServerFrame => {
+  /** Welcomes the device, and sends what it lacks of a schema's versions. */
+  welcome({ epoch = 1, subject = "", expiresIn = 0, schema = fernhollow(5) } = {}): Promise<void> {
+    const entries = schema.versions.map((version): ServerFrame => {
       const { number } = version;
       const entry = JSON.stringify({ revision: number, kind: "publish", number, version });
       return { kind: "catalog", entry };

@@ -60,7 +60,11 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       w.number(0).bytes(conflicts.finish()); // not compressed
       w.opaque(f.resume);
       w.list(f.marks, (_, mark) => w.number(mark.launch).number(mark.next));
-      if (f.time) w.number(f.time);
+      if (f.time || f.forgotten || f.shared) w.number(f.time ?? 0);
+      if (f.forgotten || f.shared) {
+        w.number(f.forgotten?.through ?? 0).number(f.forgotten?.made ?? 0);
+        w.list(f.shared ?? [], (_, m) => w.text(m.subject).number(m.launch).number(m.next));
+      }
       return 68;
     }
     case "caughtUp":

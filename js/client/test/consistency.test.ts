@@ -1,0 +1,170 @@
+// A device that says that it is level shows what the server has, whichever connection, user or
+// history has brought its records.
+
+import { expect, test } from "vitest";
+import type { Storage } from "../src/index.js";
+import { memory } from "../src/storage/memory.js";
+import { encodeEdit } from "../src/wire/bodies.js";
+import type { Snapshot } from "../src/wire/frames.js";
+import { intercept, launch, tokenFor } from "./support/device.js";
+import { inline } from "./support/schemas.js";
+import { change, close, page, pass, scripted, verdicts } from "./support/script.js";
+import { encodeServerFrames } from "./support/wire.js";
+import { CREATE, UPDATE, type Bundle, type Op, type OpKind } from "../src/lens/index.js";
+
+const JOBS = "{create: jobs, fields: {status: string, hours: {type: int, merge: sum}}}";
+
+/** A step of a download that has no page. */
+const step = (rest: Partial<Snapshot>) =>
+  page({}, { page: new Uint8Array(), pageBytes: 0, ...rest });
+
+/** An op on a job, in the words of a schema's last version. */
+function job(schema: Bundle, kind: OpKind, id: string, path: string, value: unknown): Op {
+  const { slot: table, fields } = schema.versions.at(-1)!.tables[0];
+  const { slot } = fields.find((field) => field.path === path)!;
+  return { kind, table, id, sets: [{ slot, value: value as never }] };
+}
+
+const logged = (schema: Bundle, position: number, ops: Op[]) => ({
+  ...change(position, ops),
+  version: schema.version,
+  revision: schema.version,
+});
+
+/** Launches a device, and connects it to a server that has its schema. */
+async function connected(
+  server: ReturnType<typeof scripted>,
+  schema: Bundle,
+  storage: Storage,
+  user = "",
+) {
+  const token = user ? tokenFor(user) : undefined;
+  const device = await launch(1, { schema, storage, token, ...server.options });
+  const line = await server.accept();
+  await line.welcome({ schema, subject: user });
+  return { ...device, line };
+}
+
+/** Two processes on one store, which both have a job with no hours, at position 1. */
+async function twoProcesses() {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const storage = intercept(memory(), (commit) => commit());
+  const first = await connected(server, schema, storage);
+  await first.line.say(logged(schema, 1, [job(schema, CREATE, "a", "hours", 0)]));
+  return { schema, first, second: await connected(server, schema, storage) };
+}
+
+test("a download does not apply again what another connection has stored meanwhile", async () => {
+  const { schema, first, second } = await twoProcesses();
+  const op = job(schema, UPDATE, "a", "hours", 5);
+  const ops = [{ ...op, sets: [{ ...op.sets[0], base: [0] }] }] as Op[];
+  const added = { ...logged(schema, 2, []), edits: [encodeEdit({ seen: 1, time: 0, ops })] };
+  const steps = [
+    step({ keep: true, resume: "1" }),
+    step({ first: false, resume: "2", log: encodeServerFrames([added]), cursor: 1 }),
+    step({ first: false, cursor: 2 }),
+  ];
+  for (const { line, jobs } of [first, second]) {
+    await line.say(...steps);
+    expect(jobs.get("a").hours).toBe(5);
+  }
+});
+
+test.each([
+  ["ana", undefined],
+  ["mallory", 5],
+])("another user's download with a mark for %s leaves %s on show", async (subject, hours) => {
+  const [server, schema, storage] = [scripted(), inline(JOBS), memory()];
+  const { db, jobs, line } = await connected(server, schema, storage, "ana");
+  await jobs.create({ id: "a", hours: 5 });
+  db.setToken(tokenFor("bo"));
+  const bos = await server.accept();
+  await bos.welcome({ schema, subject: "bo" });
+  // The download holds the edit, and the job has since gone.
+  await bos.say(step({ cursor: 9, shared: [{ subject, launch: line.runs[0].launch, next: 2 }] }));
+  db.setToken(tokenFor("ana"));
+  expect([jobs.get("a")?.hours, db.pending.length]).toEqual([hours, 1]);
+});
+
+test("after a sign-out has removed a space, the next user's applied edit stays until it is downloaded", async () => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { db, jobs, line } = await connected(server, schema, memory(), "ana");
+  await line.level(0);
+  await db.signOut({ remove: true });
+  db.setToken(tokenFor("bo"));
+  await jobs.create({ id: "a" });
+  const bos = await server.accept();
+  await bos.welcome({ schema, subject: "bo" });
+  await bos.say(verdicts([{ through: 1 }]));
+  expect([db.pending.length, jobs.count()]).toEqual([0, 1]);
+});
+
+test("an index is not kept when the lens that is published is not the one that was bundled", async () => {
+  const done = (closed: string) =>
+    inline(
+      JOBS,
+      `{convert: jobs, from: [status], to: {done: bool}, up: {done: 'status == "${closed}"'}, down: {status: 'done ? "${closed}" : "open"'}}`,
+    );
+  const [server, storage, old] = [scripted(), memory(), inline(JOBS)];
+  const before = await connected(server, old, storage);
+  await before.line.say(logged(old, 1, [job(old, CREATE, "a", "status", "finished")]));
+  await before.db.close();
+  const { jobs } = await launch(2, { schema: done("closed"), storage, ...server.options });
+  expect(jobs.count({ where: { done: false } })).toBe(1);
+  await (await server.accept()).welcome({ schema: done("finished") });
+  expect([jobs.get("a").done, jobs.count({ where: { done: false } })]).toEqual([true, 0]);
+});
+
+test("after a restore, the cells of a lost version are not read as those of its successor", async () => {
+  const lost = inline(JOBS, "{add: jobs.remarks, type: string}");
+  const successor = inline(JOBS, "{add: jobs.due, type: timestamp}");
+  const [server, storage] = [scripted(), memory()];
+  const before = await connected(server, lost, storage);
+  const ops = Array.from({ length: 2000 }, (_, i) => job(lost, CREATE, `${i}`, "remarks", "rusty"));
+  await before.line.say(logged(lost, 1, ops));
+  await pass(1000);
+  await before.line.say(close("restored", { epoch: 2, wait: 60_000 }));
+  expect(before.jobs.get("0").remarks).toBe("rusty");
+  await before.db.close();
+
+  const opening = launch(2, { schema: successor, storage, ...server.options });
+  await pass(1000);
+  const { jobs } = await opening;
+  expect([jobs.get("0").due, jobs.count({ where: { due: null } })]).toEqual([null, 2000]);
+  const line = await server.accept();
+  await line.welcome({ epoch: 2, schema: successor });
+  const due = "2030-01-01T00:00:00Z";
+  await line.say(step({ cursor: 0, time: 1 }));
+  await line.say(logged(successor, 1, [job(successor, CREATE, "b", "due", due)]));
+  expect(jobs.list()).toMatchObject([{ id: "b", due }]);
+});
+
+test.each([
+  ["had forgotten its launch", 2, 0],
+  ["was backed up before it", 1, 1],
+])("if a restored cluster %s, an applied edit is lost or not", async (_, through, lost) => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { db, jobs, line } = await connected(server, schema, memory());
+  await line.say(logged(schema, 1, [job(schema, CREATE, "a", "hours", 0)]));
+  await jobs.create({ id: "b" });
+  await line.say({ ...line.echo(line.runs[0], 2), revision: 1 }, close("restored", { epoch: 2 }));
+  const next = await server.accept();
+  await next.welcome({ epoch: 2, schema });
+  await next.say(step({ cursor: 9, forgotten: { through, made: Date.now() } }));
+  expect(db.setAside).toHaveLength(lost);
+});
+
+test("a deleted record follows the records that its fields read", async () => {
+  const schema = inline(
+    "{create: patients, fields: {name: string}}, {create: readings, fields: {patient: {type: ref, to: patients}}}",
+    "{add: readings.whose, type: string, from: patient.name}",
+  );
+  const { db } = await launch(2, { schema });
+  const { patients, readings } = db.space(db.spaces[0]);
+  await patients.create({ id: "p", name: "Old" });
+  await readings.create({ id: "r", patient: "p" });
+  await readings.delete("r");
+  expect(readings.list({ deleted: true })[0].whose).toBe("Old");
+  await patients.update("p", { name: "New" });
+  expect(readings.list({ deleted: true })[0].whose).toBe("New");
+});
