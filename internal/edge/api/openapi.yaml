@@ -1617,6 +1617,7 @@ components:
               zone: { type: string }
               live: { type: boolean }
               leaving: { type: boolean }
+              slow: { type: boolean }
               replicas: { type: integer }
               leaders: { type: integer }
               problem: { type: string }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type admission struct {
 	lanes  sync.Map // shard -> *lanes
 	window *window
 	queue  *budget.Node // the room for long backlogs, which subjects share as they do the whole budget
+	pages  pageLine
 }
 
 var errQueueFull = errors.New("too many backlogs are waiting")
@@ -91,7 +93,73 @@ func (a *admission) backlog(ctx context.Context, shard uint32, space string, edi
 // pull runs work in its turn. The queue is bounded by the number of connections.
 func (a *admission) pull(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
 	l := a.lanesOf(shard).pulls
-	return l.inTurn(ctx, space, func() error { return l.timed(ctx, work) })
+	return l.inTurn(ctx, space, func() error {
+		err := a.pages.await(ctx, work)
+		if err == errStalled {
+			l.dismiss()
+		}
+		return err
+	})
+}
+
+// A pageLine times a node's pulls. Their answers wait in line for the links between nodes, and for the leaders' disks.
+// So a pull is given up only when neither it nor any that began before it has been answered for shardTimeout. Those
+// are finitely many, so a pull to a shard that is down still ends.
+//
+// With a fixed deadline, each answer in a long line would reach the front just as its time ran out. It would cross
+// the link, be thrown away and be asked for again, and no download would finish.
+type pageLine struct {
+	mu   sync.Mutex
+	slow []slowPage // those of the last shardTimeout, in the order of their answers
+}
+
+// A slowPage is a pull that took long enough to have held others up.
+type slowPage struct{ began, answered time.Time }
+
+var errStalled = errors.New("the shard did not answer in time")
+
+// await runs a pull, and returns errStalled if it had to be given up.
+func (p *pageLine) await(ctx context.Context, pull func(context.Context) error) error {
+	began := time.Now()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var check func()
+	check = func() {
+		if left := p.timeLeft(began); left > 0 && ctx.Err() == nil {
+			time.AfterFunc(left, check)
+		} else {
+			cancel(errStalled)
+		}
+	}
+	defer time.AfterFunc(shardTimeout, check).Stop()
+	err := pull(ctx)
+	if err != nil && context.Cause(ctx) == errStalled {
+		return errStalled
+	} else if err == nil && time.Since(began) > shardTimeout/10 {
+		p.note(began)
+	}
+	return err
+}
+
+func (p *pageLine) note(began time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.slow) > 0 && time.Since(p.slow[0].answered) > shardTimeout {
+		p.slow = p.slow[1:]
+	}
+	p.slow = append(p.slow, slowPage{began, time.Now()})
+}
+
+// timeLeft returns how much longer a pull may take that has had shardTimeout already.
+func (p *pageLine) timeLeft(began time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, page := range slices.Backward(p.slow) {
+		if !page.began.After(began) {
+			return shardTimeout - time.Since(page.answered)
+		}
+	}
+	return 0
 }
 
 // A lane is the queue of work for one shard. Groups take turns in it, and so do the spaces of each group, so that a

@@ -61,6 +61,40 @@ func TestAShardThatIsDownKeepsNoQueue(t *testing.T) {
 	})
 }
 
+// Five shards are led across one link, which carries a page in 250 ms. All the pulls that may be in flight take 20 s.
+func TestPullsThatWaitForABusyLinkAreNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shards, each, down = 5, 100, 5
+		a, link := newAdmission(0), make(chan struct{}, 1)
+		var all sync.WaitGroup
+		var failed atomic.Int32
+		for i := range uint32(shards * each) {
+			all.Go(func() {
+				err := a.pull(t.Context(), i%shards, "north:crew", func(ctx context.Context) error {
+					link <- struct{}{}
+					time.Sleep(250 * time.Millisecond)
+					<-link
+					return ctx.Err()
+				})
+				if err != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		start := time.Now()
+		err := a.pull(t.Context(), down, "south:crew", func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		if err == nil || time.Since(start) > 4*shardTimeout {
+			t.Errorf("a pull to a shard that is down gave %v after %v", err, time.Since(start))
+		}
+		if all.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of %d pulls were given up", failed.Load(), shards*each)
+		}
+	})
+}
+
 // sendEverywhere sends a backlog that fills the window to each of many shards, and returns how long that took.
 func sendEverywhere(t *testing.T, a *admission, shards uint32, work func(shard uint32)) time.Duration {
 	var all sync.WaitGroup

@@ -11,7 +11,7 @@
 // uploads.go keeps pushes that arrive in parts, and tickets.go the tokens of devices whose connections are brief;
 // outbox.go and pacer.go write; admission.go queues work for each shard; subjects.go and unread.go
 // charge a subject's budget; rota.go says whose turn it is; steer.go sends a device to the leader
-// of its shard.
+// of its shard, and shed.go away from a slow node.
 package gateway
 
 import (
@@ -187,7 +187,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 	sweep := time.NewTicker(sweepEvery)
 	defer sweep.Stop()
-	changed := g.Shards.Changed()
+	changed, shedder := g.Shards.Changed(), &shedder{most: g.MaxConnections}
 	for {
 		select {
 		case <-ctx.Done():
@@ -203,12 +203,14 @@ func (g *Gateway) Run(ctx context.Context) {
 			g.uploads.expire(now)
 			g.deciders.dismiss()
 			leaderURL := g.leaderURLs()
+			shedder.review(g.Cluster.Self().Address, g.Cluster.Nodes())
 			all := g.all()
 			for i, c := range all {
 				prefetch.Of(all[min(i+1, len(all)-1)])
 				c.checkTimeouts(now)
 				c.sightAgain(sightEvery)
 				c.steer(now, leaderURL)
+				c.shed(shedder, now, leaderURL)
 			}
 		}
 	}

@@ -20,6 +20,8 @@ type NodeInfo struct {
 	Live    bool   `json:"live"`
 	// Leaving is set from RemoveNode until the node's replicas have moved.
 	Leaving bool `json:"leaving,omitempty"`
+	// Slow is set while it is far slower than the others, which then lead its shards.
+	Slow bool `json:"slow,omitempty"`
 }
 
 // Status is a picture of the whole cluster.
@@ -83,9 +85,10 @@ func (n *Node) Nodes() (nodes []NodeInfo) {
 		return nil
 	}
 	for _, node := range m.Nodes {
-		info := NodeInfo{node.Address, node.URL, node.Zone, !slices.Contains(silent, node.Address), node.Leaving}
+		info := NodeInfo{node.Address, node.URL, node.Zone, !slices.Contains(silent, node.Address), node.Leaving, node.Slow}
 		if node.Address == n.config.Advertise {
 			info = n.Self()
+			info.Slow = node.Slow
 		}
 		nodes = append(nodes, info)
 	}
@@ -154,7 +157,7 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 		s, live := states[node.Address]
 		status.Settled = status.Settled && !node.Leaving
 		status.Nodes = append(status.Nodes, NodeStatus{
-			NodeInfo: NodeInfo{node.Address, node.URL, node.Zone, live, node.Leaving},
+			NodeInfo: NodeInfo{node.Address, node.URL, node.Zone, live, node.Leaving, node.Slow},
 			Replicas: replicas[node.Address], Leaders: leaders[node.Address], Problem: s.problem(node),
 		})
 	}

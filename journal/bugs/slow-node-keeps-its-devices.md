@@ -1,0 +1,15 @@
+# A node that was short of CPU kept its devices waiting for minutes
+
+**How it showed.** In a storm, another program took nine tenths of one node's core. 145 devices were still waiting there 30 s
+after the last had arrived. With the same node killed, every device synced.
+
+**Cause.** The node was marked as slow and gave up its shards, but it still welcomed devices and answered their pings. Nothing
+sent away a device that had a push waiting.
+
+**Fix.** While a node is marked as slow and another is not, it sends away each device whose push has waited for 3 s. A device that
+comes back may wait twice as long each time, so one that knows no other node still has its turn. With `--steer false` no node is
+ever marked, and devices stay where they are, as that setting asks.
+
+**Test.** `TestADeviceThatWaitsAtASlowNodeIsSentToTheOthers` in `internal/edge/gateway/shed_test.go`.
+
+**Cost.** A device that can reach only the slow node loses its place in the queue a few times.
