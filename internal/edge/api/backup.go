@@ -28,8 +28,12 @@ func (s *Server) backupInfo(c *call) error {
 	if err := s.Shards.Refresh(ctx); err != nil {
 		return err
 	}
+	revoked, err := s.Revocations.Latest(ctx)
+	if err != nil {
+		return err
+	}
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
-	return c.reply(model.BackupInfo{Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries})
+	return c.reply(model.BackupInfo{Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked})
 }
 
 func (s *Server) backupShard(c *call) error {
@@ -107,7 +111,7 @@ func (s *Server) finishRestore(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	if err := s.Shards.FinishRestore(ctx, in.Backup, t); err != nil {
+	if err := s.Shards.FinishRestore(ctx, in.Backup, t, func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
 		return restoreProblem(err)
 	}
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)

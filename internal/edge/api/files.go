@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // fileStepBytes is how much of a file a request holds besides what its upload does.
@@ -148,7 +149,11 @@ func (s *Server) backupFile(c *call) error {
 	if err != nil {
 		return err
 	}
-	content, _, err := s.Files.OpenStored(c.ctx, row)
+	name := c.query.Get("storedIn")
+	if row.Stored = name != ""; row.Stored && wire.CheckSpace(name) != nil {
+		return model.BadRequest.With("storedIn must be the name of a space")
+	}
+	content, err := s.Files.OpenToBackUp(c.ctx, name, row)
 	if err != nil {
 		return err
 	}

@@ -783,7 +783,7 @@ paths:
       summary: What a backup needs besides the shards; read it again after them
       responses:
         "200":
-          description: The cluster's epoch, its number of shards and its catalog.
+          description: The cluster's epoch, its number of shards, its catalog and its revocations.
           content:
             application/json:
               schema:
@@ -793,6 +793,10 @@ paths:
                   epoch: { type: integer }
                   shards: { type: integer }
                   catalog: &entries { type: array, items: { type: object } }
+                  revoked: &revoked
+                    type: object
+                    description: By subject, the last Unix second in which a token that is now revoked was issued.
+                    additionalProperties: { type: integer }
         default: *problem
 
   /v1/admin/backup/{shard}:
@@ -861,6 +865,10 @@ paths:
       parameters:
         - *hash
         - &generation { name: generation, in: query, required: true, schema: { type: integer, minimum: 1 } }
+        - name: storedIn
+          in: query
+          description: The space, if its row says that the file was stored. If the store has lost it, the answer is then file_lost.
+          schema: { type: string }
       responses: *bytes
 
   /v1/admin/restore/files/{hash}:
@@ -882,7 +890,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [backup], properties: { backup: *backup, catalog: *entries } }
+            schema: { type: object, required: [backup], properties: { backup: *backup, catalog: *entries, revoked: *revoked } }
       responses: *restored
 
   /v1/admin/cluster:
@@ -1084,7 +1092,7 @@ components:
             [bad_request, unpublished, needs_auth, forbidden, writer_taken, no_route, no_collection,
              no_record, wrong_method, gap, number_used, trimmed, restored, too_large, refused,
              upgrade_required, rate_limited, unavailable, no_rejection, quarantined, id_taken, rule_refused, rule_undecided,
-             not_arrived, erased, wrong_hash, no_file_store, quota_exceeded, store_full]
+             not_arrived, file_lost, erased, wrong_hash, no_file_store, quota_exceeded, store_full]
         next: { type: integer, description: "With 409: the number of the writer's next edit, or the offset from which to send a file." }
         verdicts:
           description: "With 409: the verdicts on the request's first edits, if it got that far."

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -113,4 +114,21 @@ func TestOpenConnectionsEndWhenTheirKeyIsWithdrawn(t *testing.T) {
 	stolen.get(crew + "/log").fails(model.NeedsAuth)
 	s.signer = must.Get(auth.NewSigner(next))
 	s.as(ana).get(crew + "/log").has(`{}`)
+}
+
+func TestARevocationOutlivesARestore(t *testing.T) {
+	t.Parallel()
+	key, dir, quiet := newKey(t), t.TempDir(), func(backup.Progress) {}
+	withKey := func(c *node.Config) { c.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"})) }
+	old, restored := start(t, withKey), start(t, withKey, func(c *node.Config) { c.Migrations = nil })
+	for _, s := range []*server{old, restored} {
+		s.signer = must.Get(auth.NewSigner(key))
+		*s = *s.as(auth.Grant{Subject: "ops", Admin: true})
+	}
+	stolen := restored.as(ana)
+	old.do("POST", "/v1/admin/tokens/revoke", `{"subject": "ana"}`).has(`{}`)
+	must.Get(backup.Take(t.Context(), old.client(), dir, quiet))
+	must.Do(t, must.Get(backup.Open(dir)).Restore(t.Context(), restored.client(), quiet))
+	stolen.get(crew + "/log").fails(model.NeedsAuth)
+	restored.as(ana).get(crew + "/log").has(`{}`)
 }

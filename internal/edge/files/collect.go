@@ -80,7 +80,7 @@ func (s *Service) eachSpace(ctx context.Context, leads func(shard uint32) bool, 
 
 // sweepSpace is given the last time that a follower of the space was heard, of those that are absent.
 func (s *Service) sweepSpace(ctx context.Context, name string, retention time.Duration, lastAbsent time.Time) error {
-	// A device can see a reference some time before its upload begins.
+	// A device may have seen the files that were offered, or named by an edit, up to this time. Either can come first.
 	heldThrough := lastAbsent.Add(retention / 2).UnixMilli()
 	swept := uint64(math.MaxUint64)
 	for after := ""; ; {
@@ -116,7 +116,7 @@ func (s *Service) sweepSpace(ctx context.Context, name string, retention time.Du
 
 // sweepPage marks some files as used or idle, and drops those that are due. It returns the head that it went by.
 func (s *Service) sweepPage(ctx context.Context, name string, list *space.FileList, retention uint64, heldThrough int64) (uint64, error) {
-	question := space.NamingQuestion{Space: name, Hashes: hashesOf(list.Files), LogAfter: list.Swept}
+	question := space.NamingQuestion{Space: name, Hashes: hashesOf(list.Files), LogAfter: list.Swept, LoggedBy: uint64(max(heldThrough, 0))}
 	naming, err := ask(ctx, s, name, space.NamedFiles, question)
 	if err != nil {
 		return 0, err

@@ -170,13 +170,25 @@ func (s *Service) Open(ctx context.Context, account *budget.Account, name, hash 
 	return s.OpenStored(ctx, &row)
 }
 
-// OpenStored reads the bytes of a row, such as one from a backup.
+// OpenToBackUp reads the bytes of a row from the backup of a space. It tells bytes that the store has lost from those
+// that never came, or that have been erased or collected since the row was copied.
+func (s *Service) OpenToBackUp(ctx context.Context, name string, row *space.File) (io.ReadSeekCloser, error) {
+	r, _, err := s.OpenStored(ctx, row)
+	if !row.Stored || !is(err, model.NotArrived) {
+		return r, err
+	} else if now, failure := s.find(ctx, name, row.Hash); failure != nil || now.Generation != row.Generation {
+		return nil, cmp.Or(failure, err)
+	}
+	return nil, model.FileLost.With("the file was stored, and the file store no longer has it")
+}
+
+// OpenStored reads the bytes of a row.
 func (s *Service) OpenStored(ctx context.Context, row *space.File) (r io.ReadSeekCloser, size int64, err error) {
 	if err := s.needStore(); err != nil {
 		return nil, 0, err
 	}
 	if err = fs.ErrNotExist; row.Generation != 0 {
-		r, size, err = s.Store.Open(ctx, folderOf(row)+"/"+wholeName)
+		r, size, err = openWatched(ctx, s.Store, folderOf(row)+"/"+wholeName)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, model.NotArrived.With("the space does not have that file; its upload may not have finished")

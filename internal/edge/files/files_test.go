@@ -28,11 +28,13 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/lab/link"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
@@ -375,6 +377,36 @@ func TestAnAbsentDeviceKeepsTheFilesOfItsDay(t *testing.T) {
 	s.reads(crew, seen, "")
 	s.pass(10)
 	s.reads(crew, seen, "not_arrived")
+}
+
+func TestAnAbsentDeviceKeepsAFileThatItSawNamedLongBeforeItsUpload(t *testing.T) {
+	s, f := start(t, 1, files.Options{}), newFile(100)
+	n, longAgo := s.nodes[0], time.Now().Add(-100*24*time.Hour)
+	ops := must.Get(n.Shards.Translator().Resolve(1, []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "a", Set: fields{"photo": f.String()}}}))
+	batch := space.Batch{Subject: "ana", Author: "tablet", Caller: 1, Time: uint64(longAgo.UnixMilli()), Runs: []space.Run{
+		{Space: crew, Launch: 1, Seq: 1, Version: 1, Edits: wire.MakeEdits(string((&wire.Edit{Ops: ops}).Append(nil)))},
+	}}
+	must.Get(n.Cluster.Propose(s.ctx, 0, batch.Command()))
+	sighting := space.Sighting{Author: "underground", Time: longAgo.Add(time.Hour), Spaces: []uint32{space.Tag(crew)}}
+	must.Get(n.Cluster.Propose(s.ctx, 0, space.SightingsCommand([]space.Sighting{sighting})))
+	s.put(crew, f)
+	if verdict := s.write(1, 1, "update", "a", fields{"photo": nil}); verdict.Status != model.Applied {
+		t.Fatal(verdict)
+	}
+	s.pass(100)
+	s.reads(crew, f, "")
+}
+
+func TestAMoveTakesAFileThatOnlyItsHashNames(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f, checksum := s.put(crew, newFile(100)), newFile(100)
+	s.write(1, 0, "create", "a", fields{"title": f.Hash, "extra": checksum.Hash})
+	s.move("a", crew, other)
+	s.pass(100)
+	s.reads(other, f, "")
+	if list := must.Get(routing.AskAbout(s.ctx, s.nodes[0].Shards, other, space.ListFiles, space.FileQuestion{Space: other})); len(list.Files) != 1 {
+		t.Errorf("text that names no file has a row: %+v", list.Files)
+	}
 }
 
 func TestARemovalLosesToAnEditThatItHasNotSeen(t *testing.T) {

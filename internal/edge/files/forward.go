@@ -29,6 +29,26 @@ func newRows(hashes []string) (rows []space.File) {
 	return rows
 }
 
+// Among returns those of some hashes for which a space has a row that is not erased.
+func (s *Service) Among(ctx context.Context, name string, hashes []string) (found []string, _ error) {
+	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
+	for after := ""; len(hashes) > 0; {
+		// A hash without its last digit sorts just before it.
+		list, err := ask(ctx, s, name, space.ListFiles, space.FileQuestion{Space: name, Hash: max(after, hashes[0][:schema.HashDigits-1])})
+		if err != nil || len(list.Files) == 0 {
+			return found, err
+		}
+		for _, row := range list.Files {
+			at, isWanted := slices.BinarySearch(hashes, row.Hash)
+			if isWanted && !row.Erased {
+				found = append(found, row.Hash)
+			}
+			after, hashes = row.Hash, hashes[at:]
+		}
+	}
+	return found, nil
+}
+
 // Expect gives a space a row for each of some files that are to be forwarded to it. Each counts as the least that
 // a file can, until its bytes come.
 func (s *Service) Expect(ctx context.Context, name string, hashes []string, payer string, evenIfFull bool) error {
@@ -136,6 +156,9 @@ func (s *Service) copy(ctx context.Context, row *space.File, to string, passed [
 		err = present.Close()
 	} else if is(err, model.NotArrived) {
 		err = s.PutStored(ctx, &target, source, size)
+	}
+	if err == nil {
+		err = s.markStored(ctx, to, &target)
 	}
 	if err == nil {
 		target, err = s.find(ctx, to, row.Hash)

@@ -84,7 +84,9 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 		err = u.resume(ctx)
 	}
 	if err == nil && u.stored {
-		err = s.deliver(ctx, name, &row, nil)
+		if err = s.markStored(ctx, name, &row); err == nil {
+			err = s.deliver(ctx, name, &row, nil)
+		}
 	} else if err == nil && u.saved == file.Size {
 		err = u.finish()
 	}
@@ -126,6 +128,14 @@ func (s *Service) claim(
 		err = errDropped
 	}
 	return row, row.Generation == wanted.Generation, err
+}
+
+// markStored notes in a file's row that the store has its bytes, so that a backup can tell their loss from an unfinished upload.
+func (s *Service) markStored(ctx context.Context, name string, row *space.File) (err error) {
+	if !row.Stored {
+		_, err = s.change(ctx, space.FileCommand{Step: space.MarkStored, Space: name, Files: []space.File{*row}})
+	}
+	return err
 }
 
 var errDropped = errors.New("the file was removed during its upload")
@@ -313,6 +323,9 @@ func (u *Upload) finish() error {
 		err = cmp.Or(s.failed(cmp.Or(failure, u.removeParts(ctx, names))), err)
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.markStored(ctx, u.space, &u.row); err != nil {
 		return err
 	}
 	// The row may have changed while the bytes were on their way.

@@ -92,6 +92,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 	if len(c.follows) > wire.MaxFollows {
 		return malformed("a device may follow at most %d spaces", wire.MaxFollows)
 	}
+	c.sight() // so that the space keeps the files that the device may name, even if this node dies
 	go f.catchUp()
 	return nil
 }

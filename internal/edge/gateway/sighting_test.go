@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -117,4 +118,16 @@ func TestALateBacklogIsListedForReview(t *testing.T) {
 	if edits := must.Get(operator.Review(t.Context(), 6, "")).Edits; len(edits) != 1 || edits[0].Seq != 2 || !edits[0].Late {
 		t.Errorf("got %+v, want only the edit that had seen nothing since the amendment", edits)
 	}
+}
+
+func TestADeviceIsKnownToFollowASpaceWhileItIsStillConnected(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startOperated(t, 1)
+	d := nodes[0].dial(t, hello("bo:north", 1))
+	await[*wire.Welcome](d)
+	d.send(&wire.Follow{Space: "north:crew"})
+	awaitText(t, "true", func() string {
+		absent := must.Get(presence.AbsentSince(t.Context(), nodes[0].Shards, time.Now().Add(time.Hour)))
+		return fmt.Sprint(!absent.Latest("north:crew").IsZero())
+	})
 }

@@ -24,6 +24,7 @@ const (
 
 	flushEvery     = 250 * time.Millisecond
 	flushTimeout   = 5 * time.Second
+	stopTimeout    = time.Second
 	batchSightings = 2000   // in one proposal
 	maxWaiting     = 50_000 // sightings for one home, past which those of other devices are dropped
 )
@@ -72,7 +73,7 @@ func (r *Recorder) keep(home uint32, s space.Sighting) {
 	}
 }
 
-// Run proposes sightings until ctx ends. A home that is down holds up no other.
+// Run proposes sightings until ctx ends, and then those that are left. A home that is down holds up no other.
 func (r *Recorder) Run(ctx context.Context) {
 	var flushers sync.WaitGroup
 	for home := range homes(r.cluster.Identity().FirstShards) {
@@ -84,6 +85,10 @@ func (r *Recorder) Run(ctx context.Context) {
 					for r.flush(ctx, home) {
 					}
 				}
+			}
+			stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+			defer cancel()
+			for r.flush(stopping, home) {
 			}
 		})
 	}

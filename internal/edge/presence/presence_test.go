@@ -75,6 +75,16 @@ func TestEachDeviceCountsOnceThroughFailedProposals(t *testing.T) {
 	awaitCensus(t, n, "[1:6000/0 2:4000/4000]")
 }
 
+func TestARecorderThatStopsProposesWhatItHolds(t *testing.T) {
+	n, _ := start(t, 0)
+	recorder := presence.New(n.Cluster)
+	see(recorder, 10, 1, time.Now())
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	recorder.Run(stopped)
+	awaitCensus(t, n, "[1:10/10]")
+}
+
 func BenchmarkCensusOf180000(b *testing.B) {
 	n, recorder := start(b, 0)
 	began := time.Now()

@@ -13,8 +13,10 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +28,9 @@ import (
 const (
 	listName = "revocations"
 	fileName = "revocations.json"
+
+	// subjectsInItem keeps an item of the list within the size of a command.
+	subjectsInItem = 512
 
 	pollEvery   = time.Second
 	pollTimeout = 2 * time.Second
@@ -174,4 +179,36 @@ func (l *List) Revoke(ctx context.Context, subject string) (cutoff time.Time, er
 		pause.For(ctx, min(time.Until(cutoff.Add(time.Second)), time.Second))
 	}
 	return cutoff, err
+}
+
+// Latest returns every revocation that was made before the call. The caller must not change them.
+func (l *List) Latest(ctx context.Context) (auth.Cutoffs, error) {
+	_, err := l.refresh(ctx)
+	return l.All(), err
+}
+
+// Adopt takes in the revocations of a backup. It returns once the other nodes have had time to read them.
+func (l *List) Adopt(ctx context.Context, cutoffs auth.Cutoffs) error {
+	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(cutoffs)), subjectsInItem) {
+		for appended := false; !appended; {
+			length, err := l.refresh(ctx)
+			if err != nil {
+				return err
+			}
+			some := auth.Cutoffs{}
+			for _, subject := range subjects {
+				some[subject] = max(cutoffs[subject], l.All()[subject])
+			}
+			item, _ := json.Marshal(some) // it holds only text and whole numbers
+			err = l.node.Append(ctx, listName, length, item)
+			if appended = err == nil; !appended && !errors.Is(err, cluster.ErrConflict) {
+				return err
+			}
+		}
+	}
+	_, err := l.refresh(ctx)
+	if err == nil && len(cutoffs) > 0 && !pause.For(ctx, 2*pollEvery) {
+		return ctx.Err()
+	}
+	return err
 }

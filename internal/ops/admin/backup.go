@@ -10,7 +10,6 @@ import (
 	"os"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // IsFinal reports whether err is an answer that sending the request again would not change.
@@ -19,7 +18,7 @@ func IsFinal(err error) bool {
 	return ok && problem.Status < http.StatusInternalServerError && !mayPass(err)
 }
 
-// BackupInfo returns the cluster's epoch, its number of shards and its whole catalog.
+// BackupInfo returns the cluster's epoch, its number of shards, its whole catalog and its revocations.
 func (c *Client) BackupInfo(ctx context.Context) (model.BackupInfo, error) {
 	return Get[model.BackupInfo](ctx, c, "/v1/admin/backup")
 }
@@ -44,9 +43,11 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, path 
 	return c.postFile(ctx, fmt.Sprintf("/v1/admin/restore/part?backup=%s&part=%d", url.QueryEscape(backup), part), "application/zstd", path)
 }
 
-// BackupFile returns the bytes of a file that a shard's backup names, and their number. The caller must close them.
-func (c *Client) BackupFile(ctx context.Context, hash string, generation uint64) (io.ReadCloser, int64, error) {
-	response, err := c.Do(ctx, http.MethodGet, fmt.Sprintf("/v1/admin/backup/files/%s?generation=%d", hash, generation), nil)
+// BackupFile returns the bytes of a file that a shard's backup names, and their number, or -1 if a proxy has hidden it.
+// The caller must close them. storedIn is the file's space, if its row says that it was stored.
+func (c *Client) BackupFile(ctx context.Context, hash string, generation uint64, storedIn string) (io.ReadCloser, int64, error) {
+	path := fmt.Sprintf("/v1/admin/backup/files/%s?generation=%d&storedIn=%s", hash, generation, url.QueryEscape(storedIn))
+	response, err := c.Do(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -74,9 +75,9 @@ func (c *Client) postFile(ctx context.Context, target, contentType, path string)
 	return response.Body.Close()
 }
 
-// FinishRestore gives the cluster the backup's catalog, after which it serves.
-func (c *Client) FinishRestore(ctx context.Context, backup string, catalog []schema.Entry) error {
-	_, err := Post[struct{}](ctx, c, "/v1/admin/restore/finish", model.RestoreEnd{Backup: backup, Catalog: catalog})
+// FinishRestore gives the cluster the backup's catalog and revocations, after which it serves.
+func (c *Client) FinishRestore(ctx context.Context, end model.RestoreEnd) error {
+	_, err := Post[struct{}](ctx, c, "/v1/admin/restore/finish", end)
 	return err
 }
 

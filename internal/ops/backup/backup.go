@@ -3,7 +3,7 @@
 //
 // A backup has one part for each shard, and a manifest. A part is the shard at one moment, with
 // every edit that it had acknowledged when the backup began: records, logs, conflicts, and each
-// writer's numbers and rejections. The manifest has the parts' checksums and the catalog. It is
+// writer's numbers and rejections. The manifest has the parts' checksums, the catalog and the revocations. It is
 // written last, so a directory that has one is whole, and the catalog is read after the parts, so it
 // has every version that they use.
 //
@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,6 +32,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -38,7 +40,8 @@ import (
 )
 
 const (
-	manifestName = "manifest.json"
+	manifestName  = "manifest.json"
+	partialSuffix = ".partial"
 
 	partsAtOnce = 4
 	// A part whose transfer breaks off is tried this often in all, with this pause between.
@@ -55,6 +58,7 @@ type Manifest struct {
 	Parts    []Part         `json:"parts"`
 	Files    Files          `json:"files"`
 	Catalog  []schema.Entry `json:"catalog"`
+	Revoked  model.Revoked  `json:"revoked,omitempty"`
 }
 
 // A Part is the file of one shard.
@@ -93,7 +97,7 @@ type Progress struct {
 }
 
 // Take backs a cluster up to dir, which must not hold a finished backup. What an interrupted one
-// left there is replaced.
+// left there is replaced. The backup may lack files that the store has lost: see [Files.Lacking].
 func Take(ctx context.Context, client *admin.Client, dir string, report func(Progress)) (*Manifest, error) {
 	if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
 		return nil, fmt.Errorf("%s holds a backup already: give a new directory", dir)
@@ -108,10 +112,10 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	m := &Manifest{
 		Format: space.BackupFormat, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
 	}
-	cuts := make([]space.Cut, before.Shards)
+	cuts := make([]cut, before.Shards)
 	copyPart := func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
-			cuts[part] = space.NewCut()
+			cuts[part].Cut = space.NewCut()
 			m.Parts[part], err = download(ctx, client, part, partPath(dir, part), cuts[part].Add)
 			return err
 		})
@@ -134,13 +138,21 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	} else if after.Shards != before.Shards {
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
-	m.Catalog, m.Finished = after.Catalog, time.Now().UTC()
+	m.Catalog, m.Revoked, m.Finished = after.Catalog, after.Revoked, time.Now().UTC()
 	return m, writeManifest(dir, m)
+}
+
+// A cut is that of a part, with the round of [catchUp] in which the part was last copied. The first copies are round 0.
+type cut struct {
+	space.Cut
+	round int
+	// heardIn is the round since which the part has heard nothing new.
+	heardIn int
 }
 
 // catchUp copies parts again until none is from before something that another has heard of it. Otherwise a record
 // that moved meanwhile could be restored to both its spaces, or to neither. Moves wait while it does so.
-func catchUp(ctx context.Context, client *admin.Client, m *Manifest, cuts []space.Cut, copyPart func(context.Context, int) error) error {
+func catchUp(ctx context.Context, client *admin.Client, m *Manifest, cuts []cut, copyPart func(context.Context, int) error) error {
 	stale := staleParts(cuts)
 	if len(stale) == 0 {
 		return nil
@@ -160,15 +172,21 @@ func catchUp(ctx context.Context, client *admin.Client, m *Manifest, cuts []spac
 			_ = client.HoldMoves(holding, true) // if it runs out, there is only more to copy
 		}
 	})
-	for round := 0; len(stale) > 0; round, stale = round+1, staleParts(cuts) {
-		if round == len(cuts)+partTries {
+	for round := 1; len(stale) > 0; round, stale = round+1, staleParts(cuts) {
+		if round > len(cuts)+partTries {
 			return errors.New("the backup could not catch up with the records that move between spaces: take it again")
 		}
 		err := eachPart(ctx, m, func(Progress) {}, func(ctx context.Context, part int) error {
 			if !stale[part] {
 				return nil
 			}
-			return copyPart(ctx, part)
+			c, last := &cuts[part], cuts[part]
+			err := copyPart(ctx, part)
+			// Before the hold, a part may have heard of a move at a position lower than one that has been lost.
+			if c.round = round; last.round == 0 || !maps.Equal(c.Heard, last.Heard) {
+				c.heardIn = round
+			}
+			return err
 		})
 		if err != nil {
 			return err
@@ -178,21 +196,28 @@ func catchUp(ctx context.Context, client *admin.Client, m *Manifest, cuts []spac
 }
 
 // staleParts returns the parts that are behind what another has heard. A space that is in none may belong in any.
-func staleParts(cuts []space.Cut) map[int]bool {
+// A part that is still behind when it was copied after the other is not stale: the cluster itself has lost those
+// positions, as it may by `cluster abandon`.
+func staleParts(cuts []cut) map[int]bool {
 	stale, homes := map[int]bool{}, map[string]int{}
-	for part, cut := range cuts {
-		for name := range cut.Heads {
+	for part, c := range cuts {
+		for name := range c.Heads {
 			homes[name] = part
 		}
 	}
-	for _, cut := range cuts {
-		for name, position := range cut.Heard {
+	for _, hearer := range cuts {
+		behind := func(part int) {
+			if cuts[part].round <= hearer.heardIn {
+				stale[part] = true
+			}
+		}
+		for name, position := range hearer.Heard {
 			if part, found := homes[name]; !found {
 				for part := range cuts {
-					stale[part] = true
+					behind(part)
 				}
 			} else if cuts[part].Heads[name] < position {
-				stale[part] = true
+				behind(part)
 			}
 		}
 	}
@@ -249,7 +274,7 @@ func writeManifest(dir string, m *Manifest) error {
 
 // writeDurably makes a file appear at path only once it is whole and on the disk.
 func writeDurably(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

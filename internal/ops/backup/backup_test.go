@@ -245,7 +245,7 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 			t.Errorf("got %v, want a delay", err)
 		}
 	}
-	if err := fresh.FinishRestore(fresh.ctx, b.ID, b.Catalog); !admin.Is(err, model.Refused) {
+	if err := fresh.FinishRestore(fresh.ctx, model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog}); !admin.Is(err, model.Refused) {
 		t.Errorf("finishing early got %v", err)
 	}
 	if err := old.backUp().Restore(fresh.ctx, fresh.Client, quiet); !admin.Is(err, model.Refused) {

@@ -2,8 +2,10 @@ package backup_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
@@ -46,4 +48,31 @@ func TestARecordThatMovesDuringABackupIsRestoredToOneSpace(t *testing.T) {
 	if found["x"] != 1 || found["y"] != 1 {
 		t.Errorf("the records are in so many spaces: %v", found)
 	}
+}
+
+// An unsafe recovery can leave a shard without a move that another has heard of. Here, parts of two backups make such a cluster.
+func TestAClusterThatHasLostHalfOfAMoveCanBeBackedUp(t *testing.T) {
+	t.Parallel()
+	var spaces [2][]string
+	for i := 0; len(spaces[0]) < 2 || len(spaces[1]) < 2; i++ {
+		shard := routing.Of(fmt.Sprint(i, ":crew"), 2)
+		spaces[shard] = append(spaces[shard], fmt.Sprint(i, ":crew"))
+	}
+	old := start(t, local.Config{Shards: 2, Migrations: migrations})
+	old.write(spaces[0][0], "ana", edit(1, "create", "x", fields{"title": "Pump"}))
+	_, before := old.backUpAfter("")
+	old.write(spaces[0][1], "ana", edit(1, "create", "y", fields{"title": "Valve"})) // the whole of this space is lost
+	must.Get(old.Move(old.ctx, spaces[0][0], "inspections", "x", 1, spaces[1][0]))
+	must.Get(old.Move(old.ctx, spaces[0][1], "inspections", "y", 1, spaces[1][1]))
+	b, after := old.backUpAfter("")
+
+	mixed := start(t, local.Config{Shards: 2})
+	must.Get(mixed.BeginRestore(mixed.ctx, "mixed", 2))
+	for part, dir := range []string{before, after} {
+		must.Do(t, mixed.RestorePart(mixed.ctx, "mixed", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
+	}
+	must.Do(t, mixed.FinishRestore(mixed.ctx, model.RestoreEnd{Backup: "mixed", Catalog: b.Catalog}))
+	restored := start(t, local.Config{Shards: 1})
+	must.Do(t, mixed.backUp().Restore(restored.ctx, restored.Client, quiet))
+	restored.holds(mixed.contents())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -54,8 +55,12 @@ func (b *Backup) decode(data []byte) error {
 	if b.Format != space.BackupFormat {
 		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, space.BackupFormat)
 	}
+	var catalog *schema.Catalog
 	if err == nil {
-		_, err = schema.Replay(b.Catalog)
+		catalog, err = schema.Replay(b.Catalog)
+	}
+	if err == nil {
+		_, err = lens.New(catalog) // as a cluster does at the end of a restore
 	}
 	return err
 }
@@ -108,5 +113,6 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	if err := b.restoreFiles(ctx, client); err != nil {
 		return err
 	}
-	return persevere(ctx, func() error { return client.FinishRestore(ctx, b.ID, b.Catalog) })
+	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked}
+	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }

@@ -37,6 +37,8 @@ const (
 type Files interface {
 	// Expect makes room in a space for some files, at a subject's expense. It fails with [ErrOverQuota].
 	Expect(ctx context.Context, name string, hashes []string, payer string, evenIfFull bool) error
+	// Among returns those of some hashes for which a space has a file, or has begun to get one.
+	Among(ctx context.Context, name string, hashes []string) ([]string, error)
 	// Forward gives one space the files that another has, or will have.
 	Forward(ctx context.Context, from, to string, hashes []string) error
 	// Erase deletes those of some files that a space no longer names, and refuses them from then on.
@@ -197,12 +199,28 @@ func (c *Client) carry(ctx context.Context, name space.DeliveryName, account *bu
 			reply, err = c.carryRecords(ctx, d)
 		}
 	}
-	for to, hashes := range d.Files() {
-		if err == nil && reply.Obstacle == space.NoObstacle {
-			err = c.Files.Forward(ctx, name.Space, to, hashes)
-		}
+	if err == nil && reply.Obstacle == space.NoObstacle {
+		err = c.eachBatchOfFiles(ctx, d, func(to string, hashes []string) error { return c.Files.Forward(ctx, name.Space, to, hashes) })
 	}
 	return d, reply, err
+}
+
+// eachBatchOfFiles gives f the files that a delivery names for each space. Like the collector, it goes by their hashes.
+func (c *Client) eachBatchOfFiles(ctx context.Context, d *space.Delivery, f func(to string, hashes []string) error) error {
+	files, bare := d.Files()
+	for to, hashes := range bare {
+		if found, err := c.Files.Among(ctx, d.Name.Space, hashes); err != nil {
+			return err
+		} else if len(found) > 0 {
+			files[to] = append(files[to], found...)
+		}
+	}
+	for to, hashes := range files {
+		if err := f(to, hashes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pickUp reads a delivery and its size in bytes, and has its space pin it if that has yet to be done.
@@ -262,12 +280,7 @@ func (c *Client) expectFiles(ctx context.Context, d *space.Delivery, quotas spac
 	if quotas.Subject == 0 {
 		payer = ""
 	}
-	for to, hashes := range d.Files() {
-		if err := c.Files.Expect(ctx, to, hashes, payer, d.Move == nil); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.eachBatchOfFiles(ctx, d, func(to string, hashes []string) error { return c.Files.Expect(ctx, to, hashes, payer, d.Move == nil) })
 }
 
 func (c *Client) carryEdits(ctx context.Context, d *space.Delivery, account *budget.Account) error {

@@ -132,8 +132,9 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 	})
 }
 
-// FinishRestore brings in the catalog, once every part is in, and opens the shards.
-func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator) error {
+// FinishRestore brings in the catalog, once every part is in, and opens the shards. It calls beforeOpening
+// only if the cluster is ready for that.
+func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, beforeOpening func() error) error {
 	switch r, err := c.restore(ctx); {
 	case err != nil:
 		return err
@@ -143,6 +144,9 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 		return nil
 	}
 	commands, err := c.restoreCatalog(ctx, catalog.Catalog().Entries())
+	if err == nil {
+		err = beforeOpening()
+	}
 	if err != nil {
 		return err
 	}

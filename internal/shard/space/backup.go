@@ -152,7 +152,9 @@ func (item *Item) check() error {
 	case kindFile:
 		sound = checkFileItem(rest, &r)
 	case kindMention:
-		sound = isMention(rest)
+		if sound = isMention(rest); r.More() {
+			r.Uint()
+		}
 	case kindLineage:
 		_, sound = readLineage(rest)
 	case kindLedger:

@@ -1,10 +1,8 @@
 package space
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
-	"io"
 	"slices"
 	"strings"
 
@@ -49,6 +47,8 @@ type File struct {
 	Owed []string
 	// Mover is the subject whose move or late edit made the row. Its daily quota pays for the copy.
 	Mover string
+	// Stored says that the store has had the whole file. So if it lacks the bytes now, it has lost them.
+	Stored bool
 }
 
 func appendText(s *string, b []byte) []byte { return wire.AppendString(b, *s) }
@@ -56,12 +56,14 @@ func readText(s *string, r *wire.Reader)    { *s = r.Text() }
 
 func (f *File) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Generation), f.Size), f.Offered)
-	return wire.AppendString(wire.AppendList(wire.AppendBool(wire.AppendUint(b, f.IdleSince), f.Erased), f.Owed, appendText), f.Mover)
+	b = wire.AppendList(wire.AppendBool(wire.AppendUint(b, f.IdleSince), f.Erased), f.Owed, appendText)
+	return wire.AppendBool(wire.AppendString(b, f.Mover), f.Stored)
 }
 
 func (f *File) read(r *wire.Reader) {
 	f.Generation, f.Size, f.Offered, f.IdleSince, f.Erased = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	f.Owed, f.Mover = wire.ReadList(r, readText), r.Text()
+	f.Stored = r.More() && r.Bool()
 }
 
 // InTransit reports whether the space has erased the file, but has yet to give up its bytes, because it has owed
@@ -123,6 +125,8 @@ const (
 	ExpectFile
 	// WithholdFile is EraseFile, except that a file which is owed to another space is left [File.InTransit].
 	WithholdFile
+	// MarkStored records that the store has the bytes of a generation. Nobody is told so before that.
+	MarkStored
 )
 
 // A FileCommand changes the rows of some of a space's files. Its result is a [Result].
@@ -257,10 +261,11 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 		}
 	case SettleFile:
 		row.Owed = slices.DeleteFunc(row.Owed, func(to string) bool { return to == c.To })
+	case MarkStored:
+		row.Stored = row.Stored || row.Generation != 0 && row.Generation == given.Generation
 	case MarkUsed:
 		row.IdleSince = 0
 	case MarkIdle:
-		// After a restore or a split the shard's time starts again, and so does the wait.
 		if row.IdleSince == 0 || row.IdleSince > c.running+1 {
 			row.IdleSince = c.running + 1
 		}
@@ -329,21 +334,19 @@ func checkFileItem(rest string, r *wire.Reader) (sound bool) {
 	return false
 }
 
-// ReadBackupFiles calls f with the row of each file that may have bytes, in what [Store.Backup] wrote.
-func ReadBackupFiles(r io.Reader, f func(File) error) error {
-	prefix := len(shardKey(0, 0))
-	return readTransfer(bufio.NewReaderSize(r, transferBufferBytes), func(k, stored []byte) error {
-		if len(k) < prefix+hashBytes || k[prefix-1] != kindFile {
-			return nil
-		}
-		_, hash, isRow := strings.Cut(string(k[prefix+hashBytes:]), "\x00"+fileRowKey)
-		if !isRow || !schema.IsHash(hash) {
-			return nil
-		}
-		row := File{Hash: hash}
-		if err := decode(string(stored), row.read); err != nil || row.Generation == 0 {
-			return err
-		}
-		return f(row)
-	})
+// File returns the row that an item from [ReadBackup] holds, if it is that of a file.
+func (item *Item) File() (row File, ok bool) {
+	if item.Key[0] == kindFile {
+		_, row.Hash, ok = strings.Cut(item.Key[1+hashBytes:], "\x00"+fileRowKey)
+	}
+	return row, ok && schema.IsHash(row.Hash) && decode(item.Value, row.read) == nil
+}
+
+// withoutIdleTime returns an item for another shard. That has a running time of its own, so a file's wait starts again.
+func (item Item) withoutIdleTime() Item {
+	if row, ok := item.File(); ok && row.IdleSince != 0 {
+		row.IdleSince = 0
+		item.Value = string(row.append(nil))
+	}
+	return item
 }

@@ -99,6 +99,8 @@ type NamingQuestion struct {
 	Hashes []string
 	// LogAfter is the position after which an edit in the log counts too, although it may have been overwritten.
 	LogAfter uint64
+	// LoggedBy, unless it is 0, is a time in Unix milliseconds. Any edit up to then counts too.
+	LoggedBy uint64 `json:",omitempty"`
 	// OnlyLog is for bringing an earlier answer, whose head was LogAfter, up to date.
 	OnlyLog bool
 }
@@ -137,6 +139,9 @@ var NamedFiles = Read[NamingQuestion, Naming]{Name: "named files", Run: func(r *
 			search(kept.Body + kept.JSON)
 		}
 		return Naming{named, v.head}, nil
+	}
+	if q.LoggedBy != 0 {
+		v.eachLoggedBy(q.LoggedBy, search)
 	}
 	catalog, err := json.Marshal(r.translator.Catalog().Entries())
 	search(wire.Freeze(catalog))
@@ -200,13 +205,23 @@ func (d *Delivery) eachValue(f func(to, encoded string)) {
 	}
 }
 
-// Files returns the hashes of the files that a delivery names, by the space that they are for.
-func (d *Delivery) Files() map[string][]string {
-	files := map[string][]string{}
+// Files returns the hashes of the files that a delivery names, by the space that they are for. bare has the other text
+// that could be a hash. That names a file only if the space has one by that hash, as when a lens makes a reference of it.
+func (d *Delivery) Files() (refs, bare map[string][]string) {
+	refs, bare = map[string][]string{}, map[string][]string{}
 	d.eachValue(func(to, encoded string) {
-		if hashes := schema.HashesOfRefs(encoded); hashes != nil && to != d.Name.Space {
-			files[to] = append(files[to], hashes...)
+		if to == d.Name.Space {
+			return
 		}
+		inRefs := map[string]bool{}
+		for _, hash := range schema.HashesOfRefs(encoded) {
+			refs[to], inRefs[hash] = append(refs[to], hash), true
+		}
+		schema.EachHash(encoded, func(hash string) {
+			if !inRefs[hash] {
+				bare[to] = append(bare[to], hash)
+			}
+		})
 	})
-	return files
+	return refs, bare
 }

@@ -55,7 +55,7 @@ func (id Import) End() []byte { return id.command(importEnd) }
 func (id Import) Items(items []Item) (commands [][]byte) {
 	whole := id.command(importItems)
 	for _, item := range items {
-		if len(item.Value) <= ImportBytes {
+		if item = item.withoutIdleTime(); len(item.Value) <= ImportBytes {
 			whole = wire.AppendString(wire.AppendString(whole, item.Key), item.Value)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -56,4 +57,20 @@ func TestAnImportSurvivesRepeatsCrashesAndStragglers(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestAnImportedFileBeginsItsWaitAgain(t *testing.T) {
+	old := startRig(t, fernhollow())
+	files := []File{{Hash: strings.Repeat("a", schema.HashDigits), Generation: 1}}
+	old.execute((&FileCommand{Step: ClaimFile, Space: crew, Files: files}).Command(), (&FileCommand{Step: MarkIdle, Space: crew, Files: files}).Command())
+
+	const id = Import("backup")
+	standby := startRig(t, schema.NewCatalog())
+	standby.execute(TickCommand(0, 24*time.Hour), id.Begin())
+	standby.execute(id.Items(itemsOf(old))...)
+	standby.publish(fernhollow())
+	standby.execute(id.End(), (&FileCommand{Step: DropFile, Space: crew, Files: files, Retention: 1000}).Command())
+	if !slices.ContainsFunc(itemsOf(standby), func(item Item) bool { _, ok := item.File(); return ok }) {
+		t.Error("the time before the import counted as time in which the file was idle")
+	}
 }

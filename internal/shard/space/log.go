@@ -260,7 +260,7 @@ func (w *rewrite) trim(maxUnpacked, maxStored uint64) {
 		}
 		if stored, _ := w.reader.get(w.key(kindFilter).number(last)); filter(stored).mayHave(namesFiles) {
 			for _, change := range w.changesIn(frame) {
-				w.keepMentions(&change.Edits, change.Position)
+				w.keepMentions(&change.Edits, change.Position, change.Time)
 			}
 		}
 		w.delete(w.key(kindSealed).number(last))

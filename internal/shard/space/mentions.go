@@ -54,18 +54,36 @@ func (v *View) mentions() iter.Seq[mention] {
 	}
 }
 
+// eachLoggedBy gives f each edit in the log, and the hash of each file in those that have been trimmed, up to a time.
+func (v *View) eachLoggedBy(time uint64, f func(string)) {
+	prefix := v.key(kindMention)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		if r := wire.NewReader(string(stored)); r.More() && r.Uint() <= time && isMention(string(k[len(prefix):])) {
+			f(string(k[len(prefix)+8:][:schema.HashDigits]))
+		}
+	}
+	for change := range v.Log(v.floor) {
+		if change.Time > time {
+			return
+		}
+		for _, body := range change.Edits.All {
+			f(body)
+		}
+	}
+}
+
 // keepMentions stores those in a run of edits that begins at a position. Like a redaction, it looks beneath patches,
-// and passes over an edit that does not decode.
-func (w *rewrite) keepMentions(edits *wire.Edits, position uint64) {
+// and passes over an edit that does not decode. Each row holds the time of the run, from which devices could see the file.
+func (w *rewrite) keepMentions(edits *wire.Edits, position, time uint64) {
 	if edits.Patches() != "" {
-		w.keepMentions(new(edits.Patched("")), position)
+		w.keepMentions(new(edits.Patched("")), position, time)
 	}
 	var edit wire.Edit
 	for i, body := range edits.All {
 		if schema.HashesOfRefs(body) == nil || edit.Decode(body) != nil {
 			continue
 		}
-		mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), nil) })
+		mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), wire.AppendUint(nil, time)) })
 	}
 }
 

@@ -7,7 +7,11 @@ type BackupInfo struct {
 	Epoch   uint64         `json:"epoch"`
 	Shards  int            `json:"shards"`
 	Catalog []schema.Entry `json:"catalog"`
+	Revoked Revoked        `json:"revoked,omitempty"`
 }
+
+// Revoked has, by subject, the last Unix second in which a token that is now revoked was issued.
+type Revoked = map[string]int64
 
 // A Restore names a backup and says how many parts it has. In an answer it also says which of them
 // the cluster holds, and whether it is serving again.
@@ -22,6 +26,7 @@ type Restore struct {
 type RestoreEnd struct {
 	Backup  string         `json:"backup"`
 	Catalog []schema.Entry `json:"catalog"`
+	Revoked Revoked        `json:"revoked,omitempty"`
 }
 
 // Hold is a request to hold moves back for a few seconds, or to let them go on, and also its answer.

@@ -58,6 +58,7 @@ var (
 	NoRecord        = Kind{404, "no_record", "The version shows no such record"}
 	NoRejection     = Kind{404, "no_rejection", "No rejected edit is kept there"}
 	NotArrived      = Kind{404, "not_arrived", "The space does not have the file"}
+	FileLost        = Kind{404, "file_lost", "The file store has lost the file"}
 	WrongMethod     = Kind{405, "wrong_method", "The endpoint does not take this method"}
 	Gap             = Kind{409, "gap", "An edit's number leaves a gap"}
 	NumberUsed      = Kind{409, "number_used", "An edit's number was used for other content"}
