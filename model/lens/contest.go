@@ -144,7 +144,7 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 	// A sum is best added in the author's own units, unless those are too coarse for the other side's.
 	best, ok := t.mergeOwn()
 	if !ok || !t.keepsAll(best) {
-		if other := t.mergeOthers(); !ok || t.keepsAll(other) {
+		if other := t.mergeOthers(); !ok || t.keepsAll(other) && !t.hidesAddition(other) {
 			best = other
 		}
 	}
@@ -173,6 +173,12 @@ func (k *contest) setsWhole(s *slot) bool {
 		}
 	}
 	return s.def.Type.Kind == schema.Enum || s.def.Type.Kind == schema.Bool || slices.Contains(computed, s)
+}
+
+// hidesAddition reports whether an author who added to a sum as it stood would read another value than it wrote, because of a newer slot.
+func (t *trial) hidesAddition(o outcome) bool {
+	return t.ownRule == Sum && slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id }) &&
+		same(t.at(t.before, t.own), t.at(t.base, t.own)) && !same(t.at(o.after, t.own), t.at(t.ours, t.own))
 }
 
 // mergeOwn merges by the rule of the cell's own slot.

@@ -8,7 +8,8 @@ import (
 
 // A create usually sets only the fields that it is given, and the others read as their defaults. That is not enough
 // for a field that a lens produces. Suppose that version 2 changes a default from 1 to 5. An older record with no
-// cell for the field must go on reading 1, so a create at version 2 has to write the 5 explicitly.
+// cell for the field must go on reading 1, so a create at version 2 has to write the 5 explicitly. Any lens but an
+// alter can be amended, so the default of a field that it produces is written even if the lens gives that value today.
 
 // fills reports whether a create that leaves s out has to write its default, or null.
 func (s *slot) fills() bool {
@@ -18,7 +19,22 @@ func (s *slot) fills() bool {
 	case s.fallback != s.initial:
 		return s.fallback != value.Null || s.altered
 	}
-	return s.fallback == value.Null && s.nullShows()
+	if s.fallback == value.Null {
+		return s.nullShows()
+	}
+	return s.amendable && !s.disturbs()
+}
+
+// disturbs reports whether to write the default of s would end a formula, or would give a value to an empty field of which s is only a part.
+func (s *slot) disturbs() bool {
+	ends := func(f *formula) bool { return f.Slot.Version() <= s.id.Version() && s.sets(f.slot) }
+	isPart, isEmpty := false, true
+	for _, older := range s.graph.slots {
+		if older.id.Version() < s.id.Version() && s.sets(older) {
+			isPart, isEmpty = isPart || older.origin != s.origin, isEmpty && older.initial == value.Null
+		}
+	}
+	return isPart && isEmpty || slices.ContainsFunc(s.graph.formulas, ends)
 }
 
 // nullShows reports whether writing null to s changes any slot of a record with no cells.

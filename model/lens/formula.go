@@ -37,6 +37,35 @@ type subject struct {
 	src Source
 }
 
+// A recall is a space, with what one read has worked out in other records. Each of a site's readings may need the site's
+// mean, which needs every reading. Without it, the work would multiply with each formula in such a chain.
+type recall struct {
+	Source
+	inputs map[recalled]any
+}
+
+// recalled names an input of a formula, in the record or the children that have this id.
+type recalled struct {
+	*reading
+	id string
+}
+
+// recalling returns the value of an input in other records, which it finds only once in a read.
+func recalling(src Source, r *reading, id string, find func(Source) any) any {
+	known, ok := src.(*recall)
+	if src == nil {
+		return find(nil)
+	} else if !ok {
+		return find(&recall{src, map[recalled]any{}})
+	}
+	v, ok := known.inputs[recalled{r, id}]
+	if !ok {
+		v = find(known)
+		known.inputs[recalled{r, id}] = v
+	}
+	return v
+}
+
 // newReading returns a reading of some slots, which are all of g. It takes in the formulas that g
 // has so far, which for an input of a formula are only the older ones: so there are no cycles.
 func (g *graph) newReading(slots ...*slot) *reading {
@@ -135,13 +164,14 @@ func (t *Translator) inputs(f *formula, of subject, cells []Cell) []any {
 		case schema.FromRecord:
 			inputs[i], own = own[0], own[1:]
 		case schema.FromReferenced:
-			inputs[i], own = t.referenced(f.others[i], text(own[0]), of.src), own[1:]
+			id := text(own[0])
+			inputs[i], own = recalling(of.src, f.others[i], id, func(src Source) any { return t.referenced(f.others[i], id, src) }), own[1:]
 		case schema.FromChildren:
-			parent := of
+			id := of.id
 			if in.Key != 0 {
-				parent.id, own = text(own[0]), own[1:]
+				id, own = text(own[0]), own[1:]
 			}
-			inputs[i] = t.ofChildren(f.others[i], in.Via, parent)
+			inputs[i] = recalling(of.src, f.others[i], id, func(src Source) any { return t.ofChildren(f.others[i], in.Via, subject{id, nil, src}) })
 		}
 	}
 	return inputs

@@ -144,13 +144,16 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 		return append(cells, w.cell), conflicts
 	}
 	merged := set.Base != "" && w.mergeAtOnce(cells, set.Base, slackOf(index))
-	if merged && !w.clashed || !w.meetsUnseen(cells) {
+	if merged && !w.clashed {
 		return append(cells, w.cell), conflicts
 	}
-	if set.Base != "" && !merged {
+	meetsUnseen := w.meetsUnseen(cells)
+	if set.Base != "" && !merged && (meetsUnseen || w.finerSum(cells, set.Base) != nil) {
 		w.contest(cells, set.Base)
 	}
-	conflicts = w.findConflicts(cells, len(set.Value), conflicts)
+	if meetsUnseen {
+		conflicts = w.findConflicts(cells, len(set.Value), conflicts)
+	}
 	cells, _ = t.push(cells, w.cell)
 	return cells, conflicts
 }
@@ -163,8 +166,32 @@ func (w *write) saw(s *Stamp) bool { return w.from.saw(s, w.op.Follows) }
 // rivals reports whether the write overwrites, in c, something that its author may not have seen. A
 // device's own cell counts if it was merged, since the device may only know it as it was written. It also
 // counts if the op repeats a rejected edit, whose base is older than that cell, or is somebody else's.
+// An HTTP writer may serve several versions, so only its base can tell whether it knew of its own write to another slot.
 func (w *write) rivals(c *Cell) bool {
-	return c.Position > w.from.Seen && w.overwrites(c) && (c.Merge != nil || !w.saw(&c.Stamp) || w.op.Repeats() != 0)
+	return c.Position > w.from.Seen && w.overwrites(c) &&
+		(c.Merge != nil || !w.saw(&c.Stamp) || w.op.Repeats() != 0 || w.from.Launch == 0 && c.Slot != w.slot.id)
+}
+
+// finerSum returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that cell may hold
+// in finer units. Of 29 units an old app sees 2 boxes of 12, and its third box must make 41, and not 36.
+//
+// Only a lens could tell which units are finer. So a slot is taken to be if it has fractions, or is newer. A write to it is plain, and ends the chain.
+func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
+	s := w.slot
+	if len(s.route) == 0 || s.def.Type.Kind != schema.Int || w.rule(s, &w.from) != Sum || w.cell.Value == value.Null || base.Apply(w.cell.Value) == value.Null {
+		return nil
+	}
+	isFiner := func(id schema.Slot) bool {
+		other := w.Translator.slot(id)
+		return other != nil && other.origin == s.origin && (id > s.id || other.def.Type.Kind == schema.Number) && w.rule(other, &w.from) == Sum
+	}
+	if i := w.lastOverwritten(cells, s); i >= 0 {
+		last := &cells[i]
+		if isFiner(last.Slot) || last.sums() && slices.ContainsFunc(last.Merge.Contested, func(k Contest) bool { return isFiner(k.Slot) }) {
+			return last
+		}
+	}
+	return nil
 }
 
 func (w *write) meetsUnseen(cells []Cell) bool {
@@ -207,7 +234,8 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 	if !ok {
 		return false
 	}
-	if ours := w.cell.Value.Decode(); rule != Last && same(ours, base) {
+	ours := w.cell.Value.Decode()
+	if rule != Last && same(ours, base) {
 		w.cell.Value = last.Value // which is not even decoded, since this can be done to it again and again
 	} else if theirs := last.Value.Decode(); same(theirs, base) {
 		if overHTTP {
@@ -225,12 +253,15 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 	} else if last.Merge != nil && !w.saw(&last.Merge.With) {
 		w.cell.Merge = last.Merge
 	}
+	if w.cell.Merge != nil {
+		w.noteAgreed(rule, last, base, ours)
+	}
 	return true
 }
 
 // contest keeps the base in the cell, and names the slots at which the fold should try to merge it.
 func (w *write) contest(cells []Cell, diff value.Diff) {
-	s, era := w.slot, w.era(&w.from)
+	s, era, finer := w.slot, w.era(&w.from), w.finerSum(cells, diff)
 	// A slot is true here if a rival shows that its rule is meant for this record.
 	contested, depth := map[*slot]bool{}, 0
 	for i := range cells {
@@ -238,7 +269,7 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		if c.contested() && w.overwrites(c) {
 			depth++
 		}
-		if !w.rivals(c) {
+		if !w.rivals(c) && c != finer {
 			continue
 		}
 		contested[w.Translator.slot(c.Slot)] = true

@@ -507,3 +507,24 @@ func TestADeleteThatWasUndoneHidesNothing(t *testing.T) {
 		t.Error("the first delete still hides work")
 	}
 }
+
+// A back end that serves two releases adds a kilogram through each, from the same base.
+func TestAnHTTPWritersAdditionsAtTwoVersionsBothCount(t *testing.T) {
+	c := newCrew(map[string]any{"g": 1000}, "{create: c, fields: {g: {type: number, merge: sum}}}",
+		"{convert: c.g, to: {kg: number}, up: g / 1000.0, down: kg * 1000.0}")
+	post := func(version uint32, field string, base, value float64) {
+		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{field: value}, Base: map[string]any{field: base}}
+		ops := must.Get(c.Translator().Resolve(version, []lens.NamedOp{op}))
+		from := &lens.Origin{Seen: c.position, Revision: 2, Stamp: lens.Stamp{Position: c.position + 1, Version: version, Author: "back end"}}
+		if unseen := c.Translator().FirstUnseen(c.record(), &ops[0].Sets[0], &from.Stamp); unseen != 0 {
+			from.Seen = unseen - 1
+		}
+		c.position++
+		c.shown = append(c.shown, must.Get(c.Edit(ops, from))...)
+	}
+	post(2, "kg", 1, 2)
+	post(1, "g", 1000, 2000)
+	if got := c.tablet("", 1).read()["g"]; got != 3000.0 || len(c.shown) > 0 {
+		t.Errorf("the sum is %v, with %d conflicts", got, len(c.shown))
+	}
+}

@@ -70,7 +70,7 @@ func (m *model) fold(cells []lens.Cell) modelRecord {
 	}
 	for i, c := range cells {
 		r[c.Slot] = modelSlot{value: c.Value.Decode(), cells: map[int]bool{i: true}}
-		marked := []schema.Slot{c.Slot}
+		marked, own := []schema.Slot{c.Slot}, m.lensesOf(c.Version)
 		carry := func(f func(in, out []any), from, to []schema.Slot) {
 			if slices.ContainsFunc(from, func(s schema.Slot) bool { return slices.Contains(marked, s) }) {
 				m.run(r, f, from, to)
@@ -78,17 +78,36 @@ func (m *model) fold(cells []lens.Cell) modelRecord {
 			}
 		}
 		for _, l := range slices.Backward(m.lenses) {
-			if m.catalog.IsAncestor(l.version, c.Version) {
+			if own[l.Lens] {
 				carry(l.down, l.Introduces, l.Consumes)
 			}
 		}
 		for _, l := range m.lenses {
-			if !m.catalog.IsAncestor(l.version, c.Version) {
+			if !own[l.Lens] {
 				carry(l.up, l.Consumes, l.Introduces)
 			}
 		}
 	}
 	return r
+}
+
+// lensesOf returns the lenses of a version's ancestry, and those that it has adopted by restoring what they introduce.
+func (m *model) lensesOf(version uint32) map[*schema.Lens]bool {
+	own, used := map[*schema.Lens]bool{}, map[schema.Slot]bool{}
+	for _, v := range m.catalog.Ancestry(version) {
+		for _, table := range v.Tables {
+			for _, f := range table.Fields {
+				used[f.Slot] = true
+			}
+		}
+	}
+	for _, l := range slices.Backward(m.lenses) {
+		own[l.Lens] = m.catalog.IsAncestor(l.version, version) || slices.ContainsFunc(l.Introduces, func(s schema.Slot) bool { return used[s] })
+		for _, slot := range l.Consumes {
+			used[slot] = used[slot] || own[l.Lens]
+		}
+	}
+	return own
 }
 
 func (m *model) run(r modelRecord, f func(in, out []any), from, to []schema.Slot) {

@@ -87,7 +87,8 @@ type Set struct {
 	Base value.Diff `json:"base,omitempty"`
 }
 
-// A Cell is one slot's value as some edit wrote it. It keeps the base only if Merge needs it.
+// A Cell is one slot's value as some edit wrote it. It keeps the base only if it is contested. One that was merged
+// at once may hold, in its place, the additions that both sides made (agreed.go).
 type Cell struct {
 	Stamp
 	Set

@@ -50,6 +50,8 @@ type slot struct {
 	tiedSince uint32
 	// altered is set if an alter introduced the slot.
 	altered bool
+	// amendable is set if another kind of lens introduced it, or one that it is altered from.
+	amendable bool
 
 	// Both values are kept encoded, so that no two views share memory.
 	fallback value.Raw // the default, or null

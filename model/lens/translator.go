@@ -135,6 +135,9 @@ func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 		down.findSources(l.Down)
 		consumed[0].graph.addLens(up, down)
 		introduced[0].altered = l.Kind == schema.Alter
+		for _, s := range introduced {
+			s.amendable = l.Kind != schema.Alter || consumed[0].amendable
+		}
 	}
 	return nil
 }

@@ -127,7 +127,7 @@ func TestApplyRefusesDamagedVersions(t *testing.T) {
 		{3, "is not an object", show("title.fax", slot(1, 3))},
 		{3, `"photos" appears twice`, show("photos", slot(1, 3))},
 		{3, "a lens of version 2 consumed it", show("address", slot(1, 1))},
-		{8, "a lens of version 6 introduced it", show("lat", slot(6, 1))},
+		{8, "a lens of version 6 consumed it", show("lat", slot(6, 1))}, // it adopts that lens, and still shows the other side
 		{3, "a lens of version 2 consumed it", func(v *schema.Version) { v.Lenses[0].Consumes[0] = slot(1, 1) }},
 		{2, "it is not new", func(v *schema.Version) { v.Lenses[0].Introduces[0] = slot(1, 3) }},
 		{2, "not a field of the lens's table", func(v *schema.Version) { v.Lenses[0].Consumes[0] = slot(1, 11) }},

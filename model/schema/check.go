@@ -27,9 +27,12 @@ func (c *Catalog) check(v *Version) error {
 			return fmt.Errorf("slot %q: %w", def.Name, err)
 		}
 	}
+	history := c.History(v.Number, v.Parent)
+	if err := history.adoptFor(v); err != nil {
+		return err
+	}
 	// v's own lenses count as foreign until checkLensSlots reaches them, so that none can consume
 	// what a later one introduces.
-	history := c.History(v.Number, v.Parent)
 	history.addVersion(v, false)
 	for i := range v.Tables {
 		if err := c.checkTable(v, &v.Tables[i], v.Tables[:i]); err != nil {

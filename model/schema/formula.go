@@ -120,10 +120,31 @@ func (c *Catalog) Conditions(v *Version, t *Table) []Condition {
 	all := slices.Clip(t.Where)
 	for _, other := range c.Versions() {
 		for _, slot := range other.Narrows {
-			if c.Slot(slot).Table == t.Slot && !c.IsAncestor(other.Number, v.Number) {
+			if c.Slot(slot).Table == t.Slot && c.narrows(slot, v) {
 				all = append(all, Condition{slot, true})
 			}
 		}
 	}
 	return all
+}
+
+// narrows reports whether a condition for older versions holds for v. It does not if v descends from the condition's
+// version. Nor does it if v, or an ancestor, has restored a field that it reads, and so can tell the records apart itself.
+func (c *Catalog) narrows(condition Slot, v *Version) bool {
+	return !slices.ContainsFunc(c.Ancestry(v.Number), func(a *Version) bool {
+		return a.Number == condition.Version() || slices.ContainsFunc(c.Formula(condition).Inputs, func(in Operand) bool { return slices.Contains(a.used(), in.Slot) })
+	})
+}
+
+// used returns the slots that v shows, and those that its lenses consume.
+func (v *Version) used() (slots []Slot) {
+	for _, t := range v.Tables {
+		for _, f := range t.Fields {
+			slots = append(slots, f.Slot)
+		}
+	}
+	for _, l := range v.Lenses {
+		slots = append(slots, l.Consumes...)
+	}
+	return slots
 }

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // A History says what the catalog has done with each slot, as far as that limits a new version.
@@ -36,6 +37,9 @@ func (c *Catalog) History(number, parent uint32) *History {
 }
 
 func (h *History) addVersion(v *Version, ancestor bool) {
+	if ancestor {
+		_ = h.adoptFor(v) // it passed when v was published
+	}
 	for _, l := range v.Lenses {
 		h.addLens(v.Number, l, ancestor)
 	}
@@ -70,6 +74,41 @@ func (h *History) addLens(version uint32, l Lens, ancestor bool) {
 		}
 	}
 }
+
+// Adopt takes over the lenses of another branch that a slot comes through, so that the new version may show it. It is how
+// a second try gets what only a rolled-back lens's new side held. Adopt returns the slots that those lenses consume.
+func (h *History) Adopt(slot Slot) (consumed []Slot, _ error) {
+	number, foreign := h.foreign[slot]
+	if !foreign {
+		return nil, nil
+	}
+	lenses := h.catalog.Version(number).Lenses
+	l := lenses[slices.IndexFunc(lenses, func(l Lens) bool { return slices.Contains(l.Introduces, slot) })]
+	for _, input := range l.Consumes {
+		earlier, err := h.Adopt(input)
+		if err != nil {
+			return nil, err
+		} else if err = h.canKeep(input); err != nil {
+			return nil, fmt.Errorf("a lens of version %d makes it from %s, and %w", number, h.catalog.Slot(input).Name, err)
+		}
+		consumed = append(append(consumed, earlier...), input)
+	}
+	h.addLens(number, l, true)
+	return consumed, nil
+}
+
+// adoptFor adopts the lenses behind each slot that v shows or consumes.
+func (h *History) adoptFor(v *Version) error {
+	for _, slot := range v.used() {
+		if _, err := h.Adopt(slot); err != nil {
+			return fmt.Errorf("%s: %w", h.catalog.Slot(slot).Name, err)
+		}
+	}
+	return nil
+}
+
+// IsForeign reports whether a slot comes through a lens of another branch, which the new version has not adopted.
+func (h *History) IsForeign(slot Slot) bool { return h.foreign[slot] != 0 }
 
 // CanShow returns an error if the new version may not show slot. In both cases it would see one
 // value through two fields, so that a write to one moved the other, or a write would not travel.

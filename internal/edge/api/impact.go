@@ -41,6 +41,9 @@ func (s *Server) impact(c *call) error {
 	for _, field := range check.Only(t, version) {
 		impact.Only, slots = append(impact.Only, model.Held{Field: field.Path}), append(slots, field.Slot)
 	}
+	for _, field := range check.Partly(t, version) {
+		impact.Only, slots = append(impact.Only, model.Held{Field: field.Path, Partly: true}), append(slots, field.Slot)
+	}
 
 	var census model.Census
 	var counting errgroup.Group

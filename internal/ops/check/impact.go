@@ -30,6 +30,47 @@ func Only(t *lens.Translator, version uint32) (fields []schema.Field) {
 	return fields
 }
 
+// Partly returns the further fields of a version and its descendants, of which other versions see only a part: a lens of
+// theirs keeps the rest in a slot that no version shows, or gives two values of an enum one older spelling.
+func Partly(t *lens.Translator, version uint32) (fields []schema.Field) {
+	catalog, known := t.Catalog(), Only(t, version)
+	var richer []schema.Slot
+	for _, number := range catalog.Descendants(version) {
+		v := catalog.Version(number)
+		for _, l := range v.Lenses {
+			if hidesPart(v, &l) {
+				richer = append(richer, l.Introduces...)
+			}
+		}
+		for _, table := range v.Tables {
+			for _, f := range table.Fields {
+				isRicher := slices.ContainsFunc(richer, func(s schema.Slot) bool { return t.Moves(f.Slot, s) })
+				isKnown := slices.ContainsFunc(slices.Concat(known, fields), func(k schema.Field) bool { return k.Slot == f.Slot })
+				if name := table.Name + "." + f.Path; isRicher && !isKnown && f.Slot.Version() >= version {
+					if table.Source != nil && table.Source.Kind == schema.Items {
+						name = table.Collection()
+					}
+					fields = append(fields, schema.Field{Path: name, Slot: f.Slot})
+				}
+			}
+		}
+	}
+	return fields
+}
+
+func hidesPart(v *schema.Version, l *schema.Lens) bool {
+	if l.Kind == schema.Recode {
+		spellings := map[string]bool{}
+		for _, c := range l.Enum.Cases {
+			spellings[c.Spellings[0]] = true
+		}
+		return len(spellings) < len(l.Enum.Cases)
+	}
+	return slices.ContainsFunc(l.Consumes, func(s schema.Slot) bool {
+		return s.Version() == v.Number && !slices.ContainsFunc(v.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Introduces, s) })
+	})
+}
+
 // Counts is a shard's part of what a change touches.
 type Counts struct {
 	Swept

@@ -165,7 +165,7 @@ func printImpact(out io.Writer, impact model.Impact) {
 			u.Version, plural(u.Edits, "edit"), plural(u.Devices, "device"))
 	}
 	for _, held := range impact.Only {
-		fmt.Fprintf(out, "  no other version sees %s: %s%s\n", held.Field, plural(held.Values, "value"),
+		fmt.Fprintf(out, "  no other version sees %s%s: %s%s\n", when(held.Partly, "all of "), held.Field, plural(held.Values, "value"),
 			when(impact.Sampled, " in a sample of "+plural(impact.Records, "record")))
 	}
 	version := impact.Versions[0].Version

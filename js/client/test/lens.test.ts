@@ -181,3 +181,38 @@ test("born keys sort in log order, and items can be placed between them", () => 
     expect(keys[i - 1] < between && between < keys[i]).toBe(true);
   }
 });
+
+test("a chain of formulas lists a group a few times", () => {
+  // A parent has its children's counts, each child has those, and the parent then has all of theirs.
+  const [COUNTS, SIBLINGS, ALL] = [8192, 8193, 8194];
+  const formula = (slot: number, from: "children" | "referenced", input: number) => {
+    return { slot, inputs: [{ from, slot: input, via: TEXT }], value: ["input", 0] as const };
+  };
+  const chained: Version = {
+    ...v2(null),
+    slots: ["counts", "siblings", "all"].map((name) => ({
+      name,
+      table: TABLE,
+      type: { kind: "json" },
+    })),
+    tables: [{ slot: TABLE, name: "c", fields: [{ path: "all", slot: ALL }] }],
+    lenses: [],
+    formulas: [
+      formula(COUNTS, "children", COUNT),
+      formula(SIBLINGS, "referenced", COUNTS),
+      formula(ALL, "children", SIBLINGS),
+    ],
+  };
+  const parent = { born: 1, deleted: false, cells: [] };
+  const children = Array.from({ length: 20 }, (_, i) => {
+    return {
+      id: `${i}`,
+      record: { born: 2 + i, deleted: false, cells: [cell(TEXT, "r"), cell(COUNT, i)] },
+    };
+  });
+  let lists = 0;
+  const source = { record: () => parent, children: () => (lists++, children) };
+  const lenses = new Translator([v1, chained]);
+  expect(lenses.view(lenses.shape(2, TABLE)!, "r", [], source).fields.all).toHaveLength(20);
+  expect(lists).toBe(2);
+});

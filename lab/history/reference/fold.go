@@ -138,16 +138,16 @@ func (t *Translator) write(s slots, c *cell) {
 		return
 	}
 	t.set(s, c.slot, held{value: c.value})
-	t.carry(c.slot, c.Version, func(l lens, up bool) { t.run(l, up, s) })
+	t.carry(c.slot, func(l lens, up bool) { t.run(l, up, s) })
 }
 
-// carry calls hop for each lens that a version's write passes through, and returns the slots that it marks.
-func (t *Translator) carry(slot schema.Slot, version uint32, hop func(l lens, up bool)) []schema.Slot {
+// carry calls hop for each lens that a write passes through, and returns the slots that it marks.
+func (t *Translator) carry(slot schema.Slot, hop func(l lens, up bool)) []schema.Slot {
 	marked := []schema.Slot{slot}
 	isMarked := func(s schema.Slot) bool { return slices.Contains(marked, s) }
 	var passed []*schema.Lens
 	for _, l := range slices.Backward(t.lenses) {
-		if slices.ContainsFunc(l.Introduces, isMarked) && t.descends(version, l.version) {
+		if slices.ContainsFunc(l.Introduces, isMarked) {
 			hop(l, false)
 			marked, passed = append(marked, l.Consumes...), append(passed, l.Lens)
 		}

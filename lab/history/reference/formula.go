@@ -77,7 +77,7 @@ func (s *Space) meets(t *Translator, v *schema.Version, table *schema.Table, id 
 	conditions := slices.Clone(table.Where)
 	for _, other := range t.versions {
 		for _, slot := range other.Narrows {
-			if t.slot(slot).Table == table.Slot && !t.descends(v.Number, other.Number) {
+			if t.slot(slot).Table == table.Slot && !t.descends(v.Number, other.Number) && !t.knowsInputs(v, slot) {
 				conditions = append(conditions, schema.Condition{Slot: slot, Is: true})
 			}
 		}
@@ -87,6 +87,22 @@ func (s *Space) meets(t *Translator, v *schema.Version, table *schema.Table, id 
 	}
 	values := s.values(t, Key{table.Slot, id}, len(t.formulas))
 	return !slices.ContainsFunc(conditions, func(c schema.Condition) bool { return values[c.Slot].value != c.Is })
+}
+
+// knowsInputs reports whether a version, or an ancestor, shows or consumes a slot that a condition reads.
+func (t *Translator) knowsInputs(v *schema.Version, condition schema.Slot) bool {
+	var used []schema.Slot
+	for ; v != nil; v = t.versions[v.Parent] {
+		for _, f := range t.fields(v.Number, condition) {
+			used = append(used, f.Slot)
+		}
+		for _, l := range v.Lenses {
+			used = append(used, l.Consumes...)
+		}
+	}
+	return slices.ContainsFunc(t.formulas, func(f formula) bool {
+		return f.Slot == condition && slices.ContainsFunc(f.Inputs, func(in schema.Operand) bool { return slices.Contains(used, in.Slot) })
+	})
 }
 
 // meet adds to a create what makes the table's conditions hold, the newest first.

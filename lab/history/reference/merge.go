@@ -30,7 +30,7 @@ type Origin struct {
 
 // marks returns the slots that a write to one sets.
 func (t *Translator) marks(slot schema.Slot) []schema.Slot {
-	return t.carry(slot, slot.Version(), func(lens, bool) {})
+	return t.carry(slot, func(lens, bool) {})
 }
 
 // origin follows lenses of one input and one output back from a slot.
@@ -193,7 +193,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 	for _, other := range r.alive {
 		if slices.Contains(marks, other.slot) {
 			met = append(met, other)
-			if other.Position > from.Seen && (other.contested != nil || other.with != nil || !from.Saw(other.Stamp)) {
+			if other.Position > from.Seen && (other.contested != nil || other.with != nil || !from.Saw(other.Stamp) || from.Launch == 0 && other.slot != set.Slot) {
 				m.rivals = append(m.rivals, other)
 			}
 		}
@@ -204,9 +204,12 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 		return slices.ContainsFunc(met[slices.Index(met, lost)+1:], func(c *cell) bool { return c.slot == lost.slot && c.contested == nil })
 	}
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
-		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
+		undoes := t.agree(c, met[len(met)-1], *set.Base, set.Value, from)
+		if !undoes && !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
 		}
+	} else if set.Base != nil && len(met) > 0 && t.addsToFiner(c, *set.Base, met[len(met)-1], from) {
+		t.contest(c, *set.Base, met, append(slices.Clip(m.rivals), met[len(met)-1]), from)
 	} else if set.Base != nil && len(m.rivals) > 0 {
 		t.contest(c, *set.Base, met, m.rivals, from)
 	}
@@ -287,6 +290,51 @@ func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bo
 	return true
 }
 
+// addsToFiner reports whether a write adds whole numbers to a sum that the last cell may hold in finer units.
+func (t *Translator) addsToFiner(c *cell, base any, last *cell, from *Origin) bool {
+	slots := []schema.Slot{last.slot}
+	if last.contested[last.slot] == schema.MergeSum {
+		slots = last.starts()
+	}
+	return t.slot(c.slot).Type.Kind == schema.Int && t.rule(c.slot, from) == schema.MergeSum && c.value != nil && base != nil &&
+		slices.ContainsFunc(slots, func(slot schema.Slot) bool {
+			mayBeFiner := slot > c.slot || t.slot(slot).Type.Kind == schema.Number
+			return mayBeFiner && t.origin(slot) == t.origin(c.slot) && t.rule(slot, from) == schema.MergeSum
+		})
+}
+
+// agree notes what both sides of a merge added, and reports whether the write removed something that an earlier merge had noted.
+func (t *Translator) agree(c, last *cell, base, ours any, from *Origin) (undoes bool) {
+	if rule := t.rule(c.slot, from); c.with == nil || rule != schema.MergeText && rule != schema.MergeSet || t.slot(c.slot).Type.Keyed {
+		return false
+	}
+	pieces := func(v any) []any {
+		all, _ := v.([]any)
+		text, _ := v.(string)
+		for word := range threeway.ContentWords(text) {
+			all = append(all, word)
+		}
+		return all
+	}
+	counts := func(v any) func(any) int {
+		all := map[string]int{}
+		key := func(piece any) string { text, _ := json.Marshal(piece); return string(text) }
+		for _, piece := range pieces(v) {
+			all[key(piece)]++
+		}
+		return func(piece any) int { return all[key(piece)] }
+	}
+	b, th, o, m := counts(base), counts(last.value), counts(ours), counts(c.value)
+	c.agreed = slices.DeleteFunc(slices.Clone(last.agreed), func(piece any) bool { return m(piece) < th(piece) })
+	undoes = len(c.agreed) < len(last.agreed)
+	for _, piece := range pieces(c.value) {
+		if th(piece) > b(piece) && o(piece) > b(piece) && m(piece) < th(piece)+o(piece)-b(piece) && !has(c.agreed, piece) {
+			c.agreed = append(c.agreed, piece)
+		}
+	}
+	return undoes
+}
+
 func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origin) {
 	var candidates []schema.Slot
 	for _, rival := range rivals {
@@ -355,7 +403,7 @@ func (t *Translator) reach(c *cell) (reads, changes []schema.Slot) {
 	changes = []schema.Slot{c.slot}
 	for _, start := range c.starts() {
 		reads = append(reads, start)
-		t.carry(start, start.Version(), func(l lens, up bool) {
+		t.carry(start, func(l lens, up bool) {
 			if from, to := l.sides(up); l.version <= c.horizon {
 				reads = slices.Concat(reads, from, to)
 				changes = append(changes, slices.DeleteFunc(slices.Clone(to), func(s schema.Slot) bool { return !t.mayChange(c, start, s) })...)
@@ -379,7 +427,7 @@ func (t *Translator) mayChange(c *cell, at, slot schema.Slot) bool {
 func (t *Translator) afterContest(c *cell, hop func(l lens, up bool)) {
 	_, changed := t.reach(c)
 	for _, start := range c.starts() {
-		t.carry(start, start.Version(), func(l lens, up bool) {
+		t.carry(start, func(l lens, up bool) {
 			from, to := l.sides(up)
 			if l.version > c.horizon && slices.ContainsFunc(from, func(s schema.Slot) bool { return slices.Contains(changed, s) }) {
 				changed = append(changed, to...)
@@ -393,7 +441,7 @@ func (t *Translator) afterContest(c *cell, hop func(l lens, up bool)) {
 func (t *Translator) writeWithin(s slots, slot schema.Slot, v any, horizon uint32) slots {
 	s = maps.Clone(s)
 	s[slot] = held{value: v}
-	t.carry(slot, slot.Version(), func(l lens, up bool) {
+	t.carry(slot, func(l lens, up bool) {
 		if l.version <= horizon {
 			t.run(l, up, s)
 		}
@@ -407,7 +455,7 @@ func (t *Translator) setsWhole(c *cell, slot schema.Slot) bool {
 		return false
 	}
 	computed := []schema.Slot{c.slot}
-	t.carry(c.slot, c.slot.Version(), func(l lens, up bool) {
+	t.carry(c.slot, func(l lens, up bool) {
 		from, to := l.sides(up)
 		expressions := map[bool][]*expr.Node{true: l.Up, false: l.Down}[up]
 		for i, output := range to {
@@ -477,7 +525,8 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		if t.clashes(c.contested[own], own, c.base, before[own].value, c.value) {
 			ownTheirs = write(base, own, c.base)
 		}
-		if keepsAll(ownTheirs) || !keepsAll(theirs) {
+		hidden := c.contested[own] == schema.MergeSum && slices.Max(c.starts()) > own && same(before[own], base[own]) && !same(after[own], ours[own])
+		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
 			after, theirs = write(before, own, merged), ownTheirs
 		}
 	}
@@ -505,7 +554,7 @@ func (t *Translator) survivors(cells []*cell) []*cell {
 	for _, c := range cells {
 		if c.contested == nil {
 			depends[c.slot] = []*cell{c}
-			t.carry(c.slot, c.Version, hop)
+			t.carry(c.slot, hop)
 		} else {
 			reads, changes := t.reach(c)
 			flow(reads, changes, c)

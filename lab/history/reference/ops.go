@@ -143,7 +143,15 @@ func (t *Translator) fills(version uint32, slot schema.Slot) bool {
 	blank := t.blank(def.Table)
 	switch {
 	case def.Default != nil:
-		return !reflect.DeepEqual(blank[slot].value, def.Default)
+		amendable := false
+		t.carry(slot, func(l lens, up bool) { amendable = amendable || !up && l.Kind != schema.Alter })
+		ends := func(f formula) bool {
+			return f.Slot.Version() <= slot.Version() && slices.Contains(t.marks(slot), f.Slot)
+		}
+		older := slices.DeleteFunc(t.marks(slot), func(s schema.Slot) bool { return s.Version() >= slot.Version() })
+		ofEmpty := slices.ContainsFunc(older, func(s schema.Slot) bool { return t.origin(s) != t.origin(slot) }) &&
+			!slices.ContainsFunc(older, func(s schema.Slot) bool { return blank[s].value != nil })
+		return !reflect.DeepEqual(blank[slot].value, def.Default) || amendable && !ofEmpty && !slices.ContainsFunc(t.formulas, ends)
 	case def.Required:
 		return false
 	case blank[slot].value != nil:

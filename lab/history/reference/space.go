@@ -34,7 +34,8 @@ type cell struct {
 	contested map[schema.Slot]schema.MergeRule
 	horizon   uint32
 	with      *Stamp
-	kept      bool // it kept the earlier value of its own slot
+	agreed    []any // the words or members that two merged writes both added
+	kept      bool  // it kept the earlier value of its own slot
 }
 
 type record struct {

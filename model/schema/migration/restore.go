@@ -2,6 +2,8 @@ package migration
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -16,7 +18,7 @@ func (c *compiler) restore(step, subject *node) {
 		if c.older[v.Number] == nil {
 			c.older[v.Number] = newShape(v)
 		}
-		r := restoration{compiler: c, source: c.older[v.Number], subject: subject, to: step.get("to")}
+		r := restoration{compiler: c, source: c.older[v.Number], subject: subject, to: step.get("to"), adopts: step.get("from") != nil}
 		if r.run() {
 			return
 		}
@@ -56,6 +58,7 @@ type restoration struct {
 	*compiler
 	source      *shape
 	subject, to *node  // to is nil if the name stays
+	adopts      bool   // the step names a version, and so may take over its lenses
 	shownAs     string // set if something at the path is not hidden
 }
 
@@ -162,6 +165,7 @@ func (r *restoration) copy(n *node, from, to place) (restored bool) {
 			r.shownAs = "an item's place in " + to.table.fullName()
 			continue
 		}
+		r.adopt(place{from.table, path}, slot)
 		r.checkRestorable(place{from.table, path}, slot)
 		r.rules[slot] = r.source.rules[slot]
 		to.table.fields[r.moved(n, path, from.path, to)], restored = slot, true
@@ -187,6 +191,32 @@ func (c *compiler) canShow(slot schema.Slot) error {
 		return errors.New("an earlier step consumed it")
 	}
 	return c.history.CanShow(slot)
+}
+
+// adopt takes over the lenses of a rolled-back version that a slot comes through, and hides the fields that they consume.
+func (r *restoration) adopt(p place, slot schema.Slot) {
+	if !r.history.IsForeign(slot) {
+		return
+	} else if !r.adopts {
+		r.subject.fail(fmt.Sprintf("add `from: %d` to bring that lens back with it, in place of the fields that it was made from", slot.Version()),
+			"%s cannot be restored by itself: %v", p, r.history.CanShow(slot))
+	}
+	consumed, err := r.history.Adopt(slot)
+	for _, input := range consumed {
+		if slices.ContainsFunc(r.version.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Consumes, input) }) {
+			err = fmt.Errorf("it is made from %s, and an earlier step consumed that", r.def(input).Name)
+		}
+		for _, t := range r.tables {
+			// Another side of a partition keeps the field, as it did then.
+			if then := r.source.byID(t.id); then == nil || shows(then, input) == "" {
+				maps.DeleteFunc(t.fields, func(_ string, s schema.Slot) bool { return s == input })
+				delete(t.refs, input)
+			}
+		}
+	}
+	if err != nil {
+		r.subject.fail("restore it in place of the step that translates the same field", "%s cannot be restored: %v", p, err)
+	}
 }
 
 func (r *restoration) checkRestorable(p place, slot schema.Slot) {

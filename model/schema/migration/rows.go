@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -42,6 +44,9 @@ func (c *compiler) records(n *node) *table {
 
 // checkNarrowing fails unless a condition is true of every record that older versions have made.
 func (c *compiler) checkNarrowing(n *node, f schema.Formula) {
+	if c.repeatsNarrowing(f) {
+		return
+	}
 	var defaults []any
 	for _, in := range f.Inputs {
 		if in.From != schema.FromRecord || !c.isNew(in.Slot) || c.isComputed(in.Slot) {
@@ -54,6 +59,18 @@ func (c *compiler) checkNarrowing(n *node, f schema.Formula) {
 	if shown, _ := program.Eval(defaults); shown == false {
 		n.fail("give the fields defaults that pass it", "the filter would hide every record that older apps have made")
 	}
+}
+
+// repeatsNarrowing reports whether an earlier version, such as one that was rolled back, has the same filter for older versions.
+func (c *compiler) repeatsNarrowing(f schema.Formula) bool {
+	return slices.ContainsFunc(c.catalog.Versions(), func(v *schema.Version) bool {
+		return v.Number < c.version.Number && slices.ContainsFunc(v.Narrows, func(slot schema.Slot) bool {
+			earlier := c.catalog.Formula(slot)
+			was, _ := json.Marshal(earlier.Value) // both have been compiled
+			is, _ := json.Marshal(f.Value)
+			return slices.Equal(earlier.Inputs, f.Inputs) && bytes.Equal(was, is)
+		})
+	})
 }
 
 // isComputed reports whether a lens or a formula of this version gives a slot its value.

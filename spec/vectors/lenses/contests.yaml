@@ -222,3 +222,140 @@ vectors:
     - v1 compares:
         - lost: {photos: [{url: a.jpg, caption: Joint}, {url: b.jpg}, {url: c.jpg}]}
           won: {photos: [{url: a.jpg, caption: Flange}, {url: b.jpg}, {url: c.jpg}]}
+---
+about: two people make the same addition
+migrations:
+  - {version: 1, steps: [{create: c, fields: {hazards: {type: array, of: string, merge: set}, notes: {type: string, merge: text}}}]}
+bases: true
+given:
+  - v1 creates: {hazards: [height], notes: Pump 7.}
+  - bo goes offline
+  - cy goes offline
+  - ana v1 writes: {hazards: [height, gas, dust], notes: Pump 7. Seal replaced.}
+  - bo v1 writes: {hazards: [height, gas, noise], notes: Pump 7. Seal replaced.}
+  - conflicts: []
+vectors:
+  one who takes it back unawares has a conflict with the other:
+    - bo v1 writes: {hazards: [height, noise], notes: Pump 7.}
+    - conflicts: [v1 hazards over v1 hazards, v1 notes over v1 notes]
+    - v1 compares:
+        - {lost: {hazards: [height, gas, dust, noise]}, won: {hazards: [height, dust, noise]}}
+        - {lost: {notes: Pump 7. Seal replaced.}, won: {notes: Pump 7.}}
+  also after other changes:
+    - bo v1 writes: {hazards: [height, gas]}
+    - conflicts: []
+    - cy v1 writes: {hazards: [height, ice]}
+    - bo v1 writes: {hazards: [height]}
+    - conflicts: [v1 hazards over v1 hazards]
+  one who has seen both may remove it:
+    - bo comes back
+    - bo v1 writes: {hazards: [height], notes: Pump 7.}
+    - conflicts: []
+---
+about: a sum in coarser units
+migrations:
+  - {version: 1, steps: [{create: c, fields: {boxes: {type: int, merge: sum}, n: {type: int, merge: sum}}}]}
+  - version: 2
+    steps:
+      - {convert: c.boxes, to: {units: int}, up: boxes * 12, down: units / 12}
+      - {convert: c.n, to: {level: int}, up: n, down: "level < 0 ? 0 : level"}
+bases: true
+given:
+  - v2 creates: {units: 29, level: -5}
+vectors:
+  the loose units stay, whoever syncs first:
+    - bo goes offline
+    - ana v1 writes: {boxes: 3}
+    - bo v2 writes: {units: 28}
+    - conflicts: []
+    - v2 reads: {units: 40}
+  many additions keep one cell, until the finer units are written:
+    - ana v1 writes: {boxes: 3}
+    - bo v1 writes: {boxes: 5}
+    - ana v1 writes: {boxes: 1}
+    - v2 reads: {units: 17}
+    - v1 keeps: [v2 level, v2 units, v1 boxes]
+    - bo v2 writes: {units: 18}
+    - v1 keeps: [v2 level, v2 units]
+  a writer reads what it wrote, where a lens would hide the addition:
+    - ana v1 writes: {n: 1}
+    - v1 reads: {n: 1}
+---
+about: a default that a create took
+migrations:
+  - {version: 1, steps: [{create: c, fields: {priority: {type: int, default: 2}}}]}
+  - version: 2
+    steps:
+      - convert: c.priority
+        to: {level: {type: enum, values: [medium, high], default: high}}
+        up: '{2: "high", 3: "high"}[priority]'
+        down: '{"medium": 2, "high": 3}[level]'
+vectors:
+  an amendment does not change it:
+    - v2 creates: {}
+    - amend:
+        version: 2
+        steps:
+          - convert: c.priority
+            to: {level: {type: enum, values: [medium, high], default: high}}
+            up: '{2: "medium", 3: "high"}[priority]'
+            down: '{"medium": 2, "high": 3}[level]'
+    - v2 reads: {level: high}
+    - v1 reads: {priority: 3}
+---
+about: a filter for older versions is rolled back
+migrations:
+  - {version: 1, steps: [{create: c, fields: {title: string}}]}
+  - {version: 2, steps: [{add: c.is_template, type: bool, default: false}, {filter: c, where: "!is_template", for: older}]}
+given:
+  - v2 creates c/a: {is_template: true}
+  - roll back: 2
+vectors:
+  a version that restores its field shows every record, and so do its descendants:
+    - publish: {version: 3, parent: 1, steps: [{restore: c.is_template, from: 2}]}
+    - publish: {version: 4, steps: [{remove: c.is_template}]}
+    - v3 creates c/b: {is_template: true}
+    - v3 lists c: [a, b]
+    - v4 lists c: [a, b]
+    - v1 lists c: []
+  the second try may repeat the filter:
+    - publish: {version: 3, parent: 1, steps: [{restore: c.is_template, from: 2}, {filter: c, where: "!is_template", for: older}]}
+    - v3 creates c/b: {is_template: true}
+    - v3 lists c: [a, b]
+    - v2 lists c: [a, b]
+    - v1 lists c: []
+  a version that cannot tell templates from other records does not show them:
+    - publish: {version: 3, parent: 1, steps: [{add: c.note, type: string}]}
+    - v3 lists c: []
+---
+about: a second try takes over the lenses of the first
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields: {lead: string, status: {type: enum, values: [open, working]}, photos: {type: array, of: {url: string}}}
+  - version: 2
+    steps:
+      - {wrap: c.lead, into: crew}
+      - {enum: c.status, values: {open: [open], working: [working], escalated: [working]}}
+      - {extract: c.photos, into: photos, parent: job, key: url}
+      - {add: photos.caption, type: string}
+given:
+  - v2 creates: {crew: [Ana, Bo, Cy], status: escalated}
+  - v2 creates photos/p: {job: r, url: a.jpg, caption: Cracked weld}
+  - roll back: 2
+  - publish: {version: 3, parent: 1, steps: [{restore: c.crew, from: 2}, {restore: c.status, from: 2}, {restore: photos, from: 2}]}
+vectors:
+  it shows what only their new side held:
+    - v3 shows: {id: r, crew: [Ana, Bo, Cy], status: escalated}
+    - v3 reads photos/p: {caption: Cracked weld}
+  writes go both ways:
+    - v1 updates: {lead: Dee}
+    - v3 reads: {crew: [Dee, Bo, Cy]}
+    - v3 updates: {crew: [Eve]}
+    - v1 reads: {lead: Eve}
+  a later version can translate them further:
+    - publish: {version: 4, steps: [{convert: c.crew, to: {names: string}, up: 'crew.join("+")', down: 'names.split("+")'}]}
+    - v4 reads: {names: Ana+Bo+Cy}
+    - v4 updates: {names: Fay+Gil}
+    - v1 reads: {lead: Fay}

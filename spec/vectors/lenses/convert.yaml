@@ -207,9 +207,13 @@ vectors:
     - v1 writes: {s: null}
     - v2 reads: {n: 5}
     - v2 flags: {}
-  a default does not flow down:
+  a default that fills a null does not flow down:
+    - v1 writes: {t: "0"}
     - v2 writes: {m: 1}
     - v1 reads: {s: null}
+  a default that a create takes does:
+    - v2 writes: {m: 1}
+    - v1 reads: {s: "5"}
   a default fills a null before the next lens runs:
     - v1 writes: {s: null}
     - v3 reads: {twice: 10}

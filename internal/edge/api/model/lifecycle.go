@@ -71,6 +71,8 @@ type Usage struct {
 type Held struct {
 	Field  string `json:"field"`
 	Values uint64 `json:"values"`
+	// Partly says that other versions see a part of each value, such as the first of several.
+	Partly bool `json:"partly,omitempty"`
 }
 
 // Review is a page of the edits that were made while a wrong lens was in use.

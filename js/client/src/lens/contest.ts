@@ -12,7 +12,7 @@ import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
-import { LAST, merge, type Rule } from "./rules.js";
+import { LAST, merge, SUM, type Rule } from "./rules.js";
 
 /** What the fold holds for one slot. */
 interface State {
@@ -95,7 +95,7 @@ export class Contest {
     let best = this.mergeOwn();
     if (!best || !this.keepsAll(best)) {
       const other = this.mergeOthers();
-      if (!best || this.keepsAll(other)) best = other;
+      if (!best || (this.keepsAll(other) && !this.hidesAddition(other))) best = other;
     }
     this.after = best.after;
     this.load(this.before);
@@ -142,6 +142,17 @@ export class Contest {
 
   private sides(node: SlotNode): State[] {
     return [this.base, this.before, this.ours].map((world) => world.get(node)!);
+  }
+
+  /**
+   * Reports whether an author who added to a sum as it stood would read another value than it wrote,
+   * because of a newer slot.
+   */
+  private hidesAddition({ after }: Outcome): boolean {
+    const [base, before, ours] = this.sides(this.own);
+    const hasNewer = [...this.others.keys()].some(({ slot }) => slot > this.own.slot);
+    const hidden = equal(before, base) && !equal(after.get(this.own), ours);
+    return this.ownRule === SUM && hasNewer && hidden;
   }
 
   /** Merges by the rule of the cell's own slot. */

@@ -3,6 +3,7 @@
 // The fold knows nothing of this. A reader evaluates the formula over the record as it is now, and
 // puts the result in front of the record's cells, as if it had been written before any of them.
 
+import { entry } from "../data.js";
 import { compile } from "../expr/index.js";
 import type { Formula, Slot, Value, Version } from "./catalog.js";
 import { makeCell } from "./conflict.js";
@@ -19,6 +20,12 @@ interface Compiled extends Formula {
   others: (Reading | undefined)[];
   run?: ReturnType<typeof compile>;
 }
+
+/**
+ * What one read has worked out in other records, by input and id. Each of a site's readings may need the
+ * site's mean, which needs every reading. Without it, the work would multiply with each formula in such a chain.
+ */
+type Recall = Map<Reading, Map<string, Value>>;
 
 /** The formulas of a catalog. */
 export class Formulas {
@@ -67,10 +74,10 @@ export class Reading {
   }
 
   /** Returns the cells of a record, after one for each formula that has a value. */
-  started(id: string, cells: readonly Cell[], source: Source): readonly Cell[] {
+  started(id: string, cells: readonly Cell[], source: Source, recall?: Recall): readonly Cell[] {
     let count = 0;
     for (const formula of this.formulas) {
-      const value = this.compute(formula, id, cells, source);
+      const value = this.compute(formula, id, cells, source, (recall ??= new Map()));
       if (value === null) continue;
       const first = makeCell(NOBODY, formula.slot, value);
       cells = [...cells.slice(0, count), first, ...cells.slice(count++)];
@@ -78,8 +85,8 @@ export class Reading {
     return cells;
   }
 
-  values(id: string, cells: readonly Cell[], source: Source): Value[] {
-    return this.valuesIn(this.started(id, cells, source));
+  values(id: string, cells: readonly Cell[], source: Source, recall?: Recall): Value[] {
+    return this.valuesIn(this.started(id, cells, source, recall));
   }
 
   private get table(): Slot {
@@ -91,17 +98,27 @@ export class Reading {
     return this.shown.map(({ node }) => node.value);
   }
 
-  private compute(formula: Compiled, id: string, cells: readonly Cell[], source: Source): Value {
+  private compute(
+    formula: Compiled,
+    id: string,
+    cells: readonly Cell[],
+    source: Source,
+    recall: Recall,
+  ): Value {
     const own = formula.own.valuesIn(cells);
     const inputs = formula.inputs.map(({ from, via, key }, i) => {
       const other = formula.others[i];
       if (!other) return from === "id" ? id : own.shift()!;
       const target = from === "children" && !key ? id : (own.shift() as string | null);
-      if (from === "children") return target ? other.ofChildren(via!, target, source) : [];
-      const record = target && source.record(other.table, target);
-      return record && record.born && !record.deleted
-        ? other.values(target, record.cells, source)[0]
-        : null;
+      if (!target) return from === "children" ? [] : null;
+      const known = entry(recall, other, () => new Map<string, Value>());
+      if (known.has(target)) return known.get(target)!;
+      const value =
+        from === "children"
+          ? other.ofChildren(via!, target, source, recall)
+          : other.ofRecord(target, source, recall);
+      known.set(target, value);
+      return value;
     });
     try {
       const value = (formula.run ??= compile(formula.value))(inputs);
@@ -111,12 +128,19 @@ export class Reading {
     }
   }
 
-  ofChildren(link: Slot, parent: string, source: Source): Value[] {
+  ofRecord(id: string, source: Source, recall: Recall): Value {
+    const record = source.record(this.table, id);
+    return record?.born && !record.deleted
+      ? this.values(id, record.cells, source, recall)[0]
+      : null;
+  }
+
+  ofChildren(link: Slot, parent: string, source: Source, recall: Recall): Value[] {
     return source
       .children(this.table, link, parent)
       .filter(({ record }) => record.born && !record.deleted && text(record, link) === parent)
       .sort((a, b) => a.record.born - b.record.born)
-      .map(({ id, record }) => this.values(id, record.cells, source)[0])
+      .map(({ id, record }) => this.values(id, record.cells, source, recall)[0])
       .filter((value) => value !== null);
   }
 }

@@ -7,6 +7,7 @@
 //   the fold merges them whenever the record is read (contest.ts).
 
 import { equal } from "../data.js";
+import { noteAgreed } from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { makeCell, OVERWRITE, saw, stampOf, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
@@ -15,7 +16,7 @@ import { dependencies, fold } from "./fold.js";
 import { repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, SlotValue, Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
-import { affordable, LAST, merge, SUM, type Rule } from "./rules.js";
+import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import { mayTakeBack } from "./undo.js";
 import { holds } from "./values.js";
@@ -93,9 +94,9 @@ class Write {
     const merged = base && this.mergeAtOnce(base, index);
     if (merged && !this.clashed) return;
     const rivals = this.cells.filter((cell) => this.rivals(cell));
-    if (rivals.length === 0) return;
-    if (base && !merged) this.contest(base, rivals);
-    if (conflicts) this.findConflicts(value, conflicts);
+    const met = base && !merged ? [...rivals, ...this.finerSum(base)] : [];
+    if (met.length > 0) this.contest(base!, met);
+    if (conflicts && rivals.length > 0) this.findConflicts(value, conflicts);
   }
 
   private saw(stamp: Stamp | undefined): boolean {
@@ -106,10 +107,32 @@ class Write {
    * Reports whether the write overwrites, in a cell, something that its author may not have seen. A
    * device's own cell counts if it was merged, since the device may only know it as it was written.
    * It also counts if the op repeats a rejected edit, whose base is older than that cell, or is somebody else's.
+   * An HTTP writer may serve several versions, so only its base can tell whether it knew of its own write to another slot.
    */
   private rivals(cell: Cell): boolean {
     if (cell.position <= this.from.seen || !this.node.marks.has(cell.slot)) return false;
+    if (this.from.launch === 0 && cell.slot !== this.node.slot) return true;
     return !!(cell.contested ?? cell.with) || !this.saw(cell) || repeated(this.op).length > 0;
+  }
+
+  /**
+   * Returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that
+   * cell may hold in finer units. Of 29 units an old app sees 2 boxes of 12, and its third box must make
+   * 41, and not 36. Only a lens could tell which units are finer. So a slot is taken to be if it has
+   * fractions, or is newer. A write to it is plain, and ends the chain.
+   */
+  private finerSum(base: Diff): Cell[] {
+    const { rules, cells, cell, node, from } = this;
+    if (node.def.type.kind !== "int" || rules.rule(node.slot, from) !== SUM) return [];
+    const last = cells[lastOverwritten(cells, node)];
+    if (!last || cell.value === null || applyDiff(base, cell.value) === null) return [];
+    const isFiner = (slot: Slot) => {
+      const other = rules.nodes.get(slot);
+      const mayBe = slot > node.slot || other?.def.type.kind === "number";
+      return other?.origin === node.origin && mayBe && rules.rule(slot, from) === SUM;
+    };
+    const holdsFiner = sums(last) && last.contested!.some(([slot]) => isFiner(slot));
+    return holdsFiner || isFiner(last.slot) ? [last] : [];
   }
 
   /** Returns the value that the author saw, if it is one that the slot could have held. */
@@ -134,9 +157,12 @@ class Write {
       return true;
     const merged = merge(rule, node.def.type, base, last.value, cell.value, index);
     if (!merged) return false;
+    const ours = cell.value;
     [cell.value, this.clashed = false] = merged;
     if (!this.saw(last)) cell.with = stampOf(last);
     else if (!this.saw(last.with)) cell.with = last.with;
+    const hasPieces = (rule === TEXT || rule === SET) && !node.def.type.keyed;
+    if (cell.with && hasPieces && noteAgreed(cell, last, base, ours)) this.clashed = true;
     return true;
   }
 

@@ -15,6 +15,8 @@ export interface SlotNode {
   initial: Value;
   /** Whether an alter introduced it. */
   altered: boolean;
+  /** Whether another kind of lens introduced it, or one that it is altered from. */
+  amendable: boolean;
   /** Whether some version shows it as a field. */
   shown: boolean;
   /**
@@ -72,6 +74,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
       const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
       const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
       newer[0].altered = lens.kind === "alter";
+      for (const node of newer) node.amendable = !node.altered || older[0].amendable;
       if (older.length === 1 && newer.length === 1)
         [newer[0].origin, newer[0].source] = [older[0].origin, older[0]];
       edges.push({
@@ -107,6 +110,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     def,
     initial,
     altered: false,
+    amendable: false,
     shown: false,
     origin: slot,
     source: undefined,
@@ -180,18 +184,38 @@ export function cross({ from, to, run }: Hop): void {
 /**
  * Returns what a create that leaves a slot out has to write to it, if anything. If version 2
  * changes a default from 1 to 5, a record without a cell must go on reading 1, so a record that
- * version 2 creates has to say 5.
+ * version 2 creates has to say 5. Any lens but an alter can be amended, so the default of a field that
+ * it produces is written even if the lens gives that value today.
  */
-export function fillOf({ def, initial, altered, route }: SlotNode): Value | undefined {
+export function fillOf(node: SlotNode, formulas: readonly { slot: Slot }[]): Value | undefined {
+  const { def, initial, altered, amendable, route } = node;
   const fallback = def.default ?? null;
-  if (fallback !== null) return equal(fallback, initial) ? undefined : fallback;
+  if (fallback !== null) {
+    const mayChange = amendable && !disturbs(node, formulas);
+    return mayChange || !equal(fallback, initial) ? fallback : undefined;
+  }
   if (def.required) return undefined;
   if (initial !== null) return altered ? null : undefined;
   // Null is worth writing if it changes any slot of a record that has no cells.
-  for (const { from } of route) for (const node of from) node.value = node.initial;
+  for (const { from } of route) for (const input of from) input.value = input.initial;
   const shows = (hop: Hop) => {
     cross(hop);
-    return hop.to.some((node) => !equal(node.value, node.initial));
+    return hop.to.some((output) => !equal(output.value, output.initial));
   };
   return route.some(shows) ? null : undefined;
+}
+
+/**
+ * Reports whether to write a slot's default would end a formula, or would give a value to an empty
+ * field of which the slot is only a part.
+ */
+function disturbs(
+  { slot, origin, route, marks }: SlotNode,
+  formulas: readonly { slot: Slot }[],
+): boolean {
+  const first = slot - (slot % MAX_SLOTS);
+  const older = route.flatMap(({ to }) => to.filter((node) => node.slot < first));
+  const isPart = older.some((node) => node.origin !== origin);
+  const ends = formulas.some((f) => f.slot < first + MAX_SLOTS && marks.has(f.slot));
+  return ends || (isPart && older.every(({ initial }) => initial === null));
 }

@@ -9,7 +9,7 @@ import { mergeText } from "./words.js";
 /** A rule as a cell holds it: an index into RULES. */
 export type Rule = number;
 
-export const [LAST, TEXT, SUM] = [0, 1, 2];
+export const [LAST, TEXT, SUM, SET] = [0, 1, 2, 3];
 
 /** The result of a merge. One that has clashed may lack a part of one side's change, and is a conflict too. */
 export type Merged = [value: Value, clashed?: boolean];

@@ -100,7 +100,7 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
   const allow = (slot: Slot, path: string, hidden = false) => {
     const node = nodes.get(slot)!;
     const field = { path, keys: path.split("."), slot, def: node.def, node, hidden };
-    const fill = hidden ? undefined : fillOf(node);
+    const fill = hidden ? undefined : fillOf(node, formulas.all);
     if (fill !== undefined) fills.set(slot, fill);
     bySlot.set(slot, field);
     return field;

@@ -54,7 +54,14 @@ export class Translator {
     const all = oldestFirst.flatMap((v) => v.narrows ?? []);
     const inherited = new Map<number, Slot[]>();
     for (const v of oldestFirst) {
-      const own = [...(inherited.get(v.parent) ?? []), ...(v.narrows ?? [])];
+      // A version that has restored a field which a condition reads can tell the records apart itself.
+      const used = [
+        ...v.tables.flatMap((t) => t.fields.map((f) => f.slot)),
+        ...v.lenses.flatMap((l) => l.consumes),
+      ];
+      const knows = (slot: Slot) =>
+        formulas.all.find((f) => f.slot === slot)!.inputs.some((i) => used.includes(i.slot!));
+      const own = [...(inherited.get(v.parent) ?? []), ...(v.narrows ?? []), ...all.filter(knows)];
       const shapes = compileShapes(
         v,
         formulas,

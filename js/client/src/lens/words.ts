@@ -184,6 +184,10 @@ function words(value: Value): string[] {
   return all;
 }
 
+/** Returns the words of a text, but for spaces and punctuation marks. */
+export const contentWords = (value: Value) =>
+  words(value).filter((word) => !/^[\t-\r .,;:!?]$/.test(word));
+
 /**
  * Returns the hunks that turn a into b, in order. Only real words are lined up. If spaces were too,
  * two rewrites of a sentence would be shuffled together word by word.
