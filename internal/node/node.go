@@ -125,6 +125,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	events.member.Store(member)
 	go watched.watch(member.Done(), member.Fail)
 
 	n := &Node{Cluster: member, Shards: routing.New(member, catalog, store.Vetted()), disk: disk, store: store, failed: make(chan error, 1)}

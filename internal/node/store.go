@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
@@ -23,14 +25,14 @@ import (
 
 // openStore opens the state store. One that is damaged is set aside, if there are other nodes to
 // fill it again. It is not deleted, since their copies may be bad too.
-func openStore(config Config, events space.Observer, shared *budget.Node) (*space.Store, error) {
+func openStore(config Config, events *observer, shared *budget.Node) (*space.Store, error) {
 	fs, logger := config.Cluster.FS, config.Cluster.Logger
 	settings := space.Config{
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
 		CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs, EraseWithin: config.EraseWithin,
 		Reads:  slices.Concat(routing.Reads, space.FileReads, scrub.Reads, expiry.Reads, check.Reads, presence.Reads, reads.All()),
-		Budget: shared, Observer: events, Logger: logger,
+		Budget: shared, Observer: events, Siblings: events.askSiblings, Logger: logger,
 	}
 	store, err := space.Open(settings)
 	if errors.Is(err, syscall.EAGAIN) { // from the store's lock
@@ -66,6 +68,7 @@ type observer struct {
 	*feed.Source
 	catalog *routing.Catalog
 	corrupt chan uint32
+	member  atomic.Pointer[cluster.Node] // nil until it has started
 }
 
 func (o *observer) Evolved(t *lens.Translator) { o.catalog.Offer(t) }
@@ -88,4 +91,28 @@ func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, log
 			}
 		}
 	}
+}
+
+// siblingTimeout is how long one replica is waited for, before those that have answered are counted.
+const siblingTimeout = time.Second
+
+// askSiblings implements [space.Siblings].
+func (o *observer) askSiblings(ctx context.Context, shard uint32, query []byte) (answers [][]byte, voters int, votes bool) {
+	member := o.member.Load()
+	if member == nil {
+		return nil, 0, false
+	}
+	_, replicas := member.Route(shard)
+	for _, address := range replicas {
+		if address == member.Peers().Address() {
+			votes = true
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
+		if answer, err := member.QueryReplica(ctx, address, shard, query); err == nil {
+			answers = append(answers, answer)
+		}
+		cancel()
+	}
+	return answers, len(replicas), votes
 }

@@ -6,6 +6,7 @@
 package expiry
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -110,5 +111,6 @@ func (k *keeper) propose(ctx context.Context, shard uint32, command []byte) (spa
 	if err != nil {
 		return space.Result{}, err
 	}
-	return space.DecodeResult(encoded)
+	result, err := space.DecodeResult(encoded)
+	return result, cmp.Or(err, result.Err())
 }

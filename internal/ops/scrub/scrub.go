@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -121,11 +122,12 @@ func (s *Scrubber) step(ctx context.Context, shard uint32) {
 		return
 	}
 	s.compared.Inc()
-	answers := make([]*Digest, len(replicas))
+	answers, faulty := make([]*Digest, len(replicas)), make([]bool, len(replicas))
 	var asking sync.WaitGroup
 	for i, address := range replicas {
 		asking.Go(func() {
-			if d, err := Ask(ctx, s.cluster, address, shard, name); err == nil {
+			d, err := Ask(ctx, s.cluster, address, shard, name)
+			if faulty[i] = space.Is(err, space.ErrFault); err == nil {
 				answers[i] = &d
 			}
 		})
@@ -133,6 +135,10 @@ func (s *Scrubber) step(ctx context.Context, shard uint32) {
 	asking.Wait()
 	for i, address := range replicas {
 		differs, outvoted := judge(answers, i)
+		if faulty[i] { // it cannot read the space, and is rebuilt if a majority can
+			sound := slices.DeleteFunc(slices.Clone(answers), func(d *Digest) bool { return d == nil })
+			differs, outvoted = true, len(sound) > len(replicas)/2
+		}
 		if !differs {
 			continue
 		}

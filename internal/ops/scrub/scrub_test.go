@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 // replicas is a shard of one space, whose first replica is on this node. A nil one is down.
@@ -53,7 +54,9 @@ func (r *replicas) QueryReplica(_ context.Context, address string, _ uint32, que
 		return json.Marshal("north:crew-12")
 	}
 	for i, d := range r.digests {
-		if r.address(i) == address && d != nil {
+		if r.address(i) == address && d == unreadable {
+			return nil, space.ErrFault
+		} else if r.address(i) == address && d != nil {
 			return json.Marshal(d)
 		}
 	}
@@ -88,5 +91,17 @@ func TestAnOnlyCopyIsNotRead(t *testing.T) {
 	shard := newReplicas(t, &Digest{5, 1})
 	if New(shard, slog.New(slog.DiscardHandler), nil).step(t.Context(), 0); shard.queried {
 		t.Error("it was read")
+	}
+}
+
+// unreadable stands for a replica that meets a fault in the space.
+var unreadable = new(Digest)
+
+func TestAReplicaThatCannotReadASpaceIsRebuiltOnlyIfAMajorityCan(t *testing.T) {
+	for want, third := range map[bool]*Digest{true: {Head: 1}, false: unreadable} {
+		r := newReplicas(t, unreadable, &Digest{Head: 1}, third)
+		if New(r, slog.New(slog.DiscardHandler), nil).step(t.Context(), 0); r.rebuilt != want {
+			t.Errorf("it was rebuilt: %t", r.rebuilt)
+		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
+	"runtime/debug"
 )
 
 // maxServedPerLink bounds the calls and streams that one link may have running here.
@@ -104,12 +106,28 @@ func (n *Network) Call(ctx context.Context, addr, method string, req []byte) ([]
 	return l.call(ctx, method, req)
 }
 
+// answer runs the handler of a call. A mistake such as a nil pointer fails that call, and does not stop the node. Any
+// other panic was meant to.
+func (n *Network) answer(ctx context.Context, h handler, req []byte) (_ []byte, err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case runtime.Error:
+			n.config.Logger.Error("a panic was contained", "panic", cause, "stack", string(debug.Stack()))
+			err = cause
+		default:
+			panic(cause)
+		}
+	}()
+	return h.call(ctx, req)
+}
+
 func (n *Network) callSelf(ctx context.Context, method string, req []byte) ([]byte, error) {
 	h := n.handler(method, false)
 	if h.call == nil {
 		return nil, unreachable(n.Address(), errRefused)
 	}
-	answer, err := h.call(ctx, bytes.Clone(req))
+	answer, err := n.answer(ctx, h, bytes.Clone(req))
 	switch {
 	case err == nil:
 		return answer, nil
@@ -178,7 +196,7 @@ func (l *link) serveCall(m message) {
 		defer l.cancelCall(m.id)
 		answer := message{kind: kindAnswer, id: m.id}
 		var err error
-		if answer.body, err = h.call(ctx, m.body); err != nil {
+		if answer.body, err = l.network.answer(ctx, h, m.body); err != nil {
 			answer.kind, answer.body = kindFailure, []byte(err.Error())
 		}
 		if ctx.Err() == nil && l.send(answer, flow{}) != nil {

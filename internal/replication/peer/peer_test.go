@@ -110,6 +110,15 @@ func TestCallErrors(t *testing.T) {
 	})
 }
 
+func TestAHandlerThatPanicsFailsOnlyItsCall(t *testing.T) {
+	eachWay(t, func(t *testing.T, from, to *Network) {
+		to.Handle("first", func(_ context.Context, req []byte) ([]byte, error) { return []byte{req[0]}, nil })
+		if _, err := from.Call(testContext(t), to.Address(), "first", nil); err == nil {
+			t.Error("the call has succeeded")
+		}
+	})
+}
+
 func TestStreamKeepsOrderAndEndsCleanly(t *testing.T) {
 	eachWay(t, func(t *testing.T, from, to *Network) {
 		ctx := testContext(t)

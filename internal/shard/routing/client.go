@@ -8,6 +8,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -129,7 +130,8 @@ func (c *Client) propose(ctx context.Context, shard uint32, command []byte) (spa
 	if err != nil {
 		return space.Result{}, err
 	}
-	return space.DecodeResult(encoded)
+	result, err := space.DecodeResult(encoded)
+	return result, cmp.Or(err, result.Err())
 }
 
 // everyShard does work for a few shards at a time, and stops at the first error.

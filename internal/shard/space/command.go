@@ -201,6 +201,8 @@ const (
 	SubjectFilesFull
 	FileErased
 	Outrun
+
+	Faulted // see [ErrFault]; the first runs of a batch may have been decided, but have no outcomes
 )
 
 // A Result is what became of a command.
@@ -216,6 +218,14 @@ type Result struct {
 func (res *Result) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendUint(b, res.Revision), res.Outcomes, (*wire.Outcome).Append)
 	return wire.AppendString(wire.AppendList(wire.AppendUint(b, res.Refusal), res.Unread, appendKey), res.Reply)
+}
+
+// Err returns [ErrFault] if the shard could not apply the command at all.
+func (res *Result) Err() error {
+	if res.Refusal == Faulted {
+		return ErrFault
+	}
+	return nil
 }
 
 // DecodeResult decodes the result of a proposal, which it keeps.

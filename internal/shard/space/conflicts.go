@@ -154,7 +154,7 @@ func (v *View) encodedConflicts(from place, author string) iter.Seq[foundConflic
 			}
 			conflicts, err := unpackConflicts(kept.all, v.arena)
 			if err != nil {
-				v.reader.fail(corrupt(err))
+				v.reader.fail(unreadable(err))
 				return
 			}
 			for _, c := range conflicts {

@@ -39,6 +39,7 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	}
 	for i := range b.Runs {
 		run := &b.Runs[i]
+		m.save()
 		*d = decision{machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came}
 		if m.bounds.reached(Frozen, run.Space) {
 			result.Refusal = Moved

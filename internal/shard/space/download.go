@@ -269,7 +269,7 @@ func (s *sender) sendLog() {
 		}
 	}
 	if s.exact < s.head {
-		s.reader.fail(corrupt(wire.ErrMalformed))
+		s.reader.fail(unreadable(wire.ErrMalformed))
 	}
 }
 

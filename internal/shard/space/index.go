@@ -115,7 +115,7 @@ func (rows *indexRows) next() {
 	for rows.more = false; rows.it.Valid() && rows.reader.step(); rows.it.Next() {
 		entry, _, ok := readIndexRow(rows.it.Key()[rows.skip:])
 		if !ok {
-			rows.reader.fail(corrupt(wire.ErrMalformed))
+			rows.reader.fail(unreadable(wire.ErrMalformed))
 		} else if rows.more && entry != rows.entry {
 			return
 		}
@@ -167,7 +167,7 @@ func (r *Reader) entriesIn(block []byte) iter.Seq2[string, string] {
 	return func(yield func(entry, value string) bool) {
 		in := wire.NewReader(wire.Freeze(block))
 		if eachInBlock(&in, yield); in.Err() != nil {
-			r.fail(corrupt(in.Err()))
+			r.fail(unreadable(in.Err()))
 		}
 	}
 }

@@ -234,7 +234,7 @@ func (p *progress) read(r *wire.Reader) {
 	p.spilled, p.forwarded = readNumbers(r), r.More() && r.Bool()
 }
 
-// decode reads a whole stored value. Failure means that the store is damaged.
+// decode reads a whole stored value. Failure is a fault: see fault.go.
 func decode(stored string, read func(*wire.Reader)) error {
 	return decodeWith(new(wire.Reader), stored, read)
 }
@@ -243,7 +243,7 @@ func decodeWith(r *wire.Reader, stored string, read func(*wire.Reader)) error {
 	*r = wire.NewReader(stored)
 	read(r)
 	if err := r.Done(); err != nil {
-		return corrupt(err)
+		return unreadable(err)
 	}
 	return nil
 }

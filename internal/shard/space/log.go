@@ -59,7 +59,7 @@ func (v *View) firstEntry(frames []byte, end uint64) (last uint64, size int) {
 	var change wire.Change
 	rest, err := wire.DecodeChange(wire.Freeze(frames), &change)
 	if err != nil {
-		v.reader.fail(corrupt(err))
+		v.reader.fail(unreadable(err))
 		return 0, len(frames)
 	}
 	return change.Last(), len(frames) - len(rest)
@@ -87,7 +87,7 @@ func (v *View) changesInto(arena *wire.Arena, frame []byte) (changes []*wire.Cha
 		return nil
 	})
 	if err != nil {
-		v.reader.fail(corrupt(err))
+		v.reader.fail(unreadable(err))
 		return nil
 	}
 	return changes
@@ -107,7 +107,7 @@ func entrySize(frame []byte) (int, error) {
 func (v *View) unpackedSize(frame []byte) int {
 	size, err := entrySize(frame)
 	if err != nil {
-		v.reader.fail(corrupt(err))
+		v.reader.fail(unreadable(err))
 	}
 	return size
 }
@@ -138,7 +138,7 @@ func (v *View) TimeAt(position uint64) uint64 {
 func (v *View) bodiesOf(edits wire.Edits, arena *wire.Arena) wire.Edits {
 	bodies, err := edits.UnpackIn(arena)
 	if err != nil {
-		v.reader.fail(corrupt(err))
+		v.reader.fail(unreadable(err))
 		return wire.Edits{}
 	}
 	return bodies
@@ -155,7 +155,7 @@ func (v *View) edits(change *wire.Change) iter.Seq2[int, *wire.Edit] {
 				continue
 			}
 			if err := edit.Decode(body); err != nil {
-				v.reader.fail(corrupt(err))
+				v.reader.fail(unreadable(err))
 				return
 			}
 			if !yield(i, &edit) {

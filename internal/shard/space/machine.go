@@ -44,6 +44,7 @@ type machine struct {
 	recent     recent
 	follows    atomic.Bool // it folds seldom, and leaves downloads to the leader
 	pending    pending
+	faults     faults
 	// handedOver is the hash from which spaces have been deleted, until the store has compacted them away.
 	handedOver atomic.Pointer[uint32]
 	// fieldsErased is a loading, and how many erased slots all the spaces had been found to be rid of then.
@@ -56,6 +57,7 @@ type machine struct {
 	spaces   map[string]*state
 	rows     rows
 	batch    *pebble.Batch
+	saved    savepoint   // in batch
 	appended []appended  // the changes in batch
 	arena    *wire.Arena // for the bodies of edits, which nothing may keep once their entry is applied
 	edit     wire.Edit   // scratch
@@ -130,6 +132,7 @@ func (m *machine) load() error {
 		return err
 	}
 	m.applied, m.imported, m.bounds = r.applied(), importState{}, unbounded
+	m.faults.reach(m.applied)
 	m.recent.reset(max(m.applied, m.entry))
 	r.decode(shardKey(m.shard, kindBounds), m.bounds.read)
 	r.decode(shardKey(m.shard, kindImport), m.imported.read)
@@ -140,16 +143,21 @@ func (m *machine) load() error {
 	for _, stored := range r.scan(shardKey(m.shard, kindCatalog), nil) {
 		entries = append(entries, schema.Entry{})
 		if err := json.Unmarshal(stored, &entries[len(entries)-1]); err != nil {
-			r.fail(corrupt(err))
+			r.fail(unreadable(err))
 		}
 	}
 	for name := range r.Spaces("") {
 		if m.imported.unfinished {
 			break
 		}
-		m.store.upkeep.loaded(r.Space(name))
+		if m.store.upkeep.loaded(r.Space(name)); errors.Is(r.err, ErrFault) {
+			m.store.config.Logger.Error("a space cannot be read", "shard", m.shard, "space", name, "error", r.err)
+			r.err = nil
+		}
 	}
-	if err := r.close(); err != nil {
+	if err := r.close(); errors.Is(err, ErrFault) { // in the shard's own rows, without which a replica can do nothing
+		return corrupt(err)
+	} else if err != nil {
 		return err
 	}
 	catalog, err := schema.Replay(entries)
@@ -186,7 +194,7 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 	defer m.batch.Close()
 	for i := range entries {
 		m.entry, m.arena = entries[i].Index, wire.NewArena()
-		result, err := m.execute(entries[i].Command)
+		result, err := m.carryOut(entries[i].Command)
 		if err != nil {
 			return classify(fmt.Errorf("shard %d, entry %d: %w", m.shard, entries[i].Index, err))
 		}
@@ -257,6 +265,8 @@ func (m *machine) commit() error {
 		return err
 	}
 	m.batch.Reset()
+	m.saved = savepoint{}
+	m.faults.reach(m.applied)
 	for _, a := range m.appended {
 		m.store.config.Observer.Appended(m.shard, a.space.name, a.frame)
 		m.store.disk.edited.Store(true)

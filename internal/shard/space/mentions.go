@@ -43,7 +43,7 @@ func (v *View) mentions() iter.Seq[mention] {
 		for k := range v.reader.scan(prefix, nil) {
 			rest := k[len(prefix):]
 			if !isMention(string(rest)) {
-				v.reader.fail(corrupt(wire.ErrMalformed))
+				v.reader.fail(unreadable(wire.ErrMalformed))
 				return
 			}
 			hash, field := rest[8:][:schema.HashDigits], rest[8+schema.HashDigits:]
@@ -174,7 +174,7 @@ func (v *View) lineages() (all []lineage) {
 	for k := range v.reader.scan(prefix, nil) {
 		l, sound := readLineage(string(k[len(prefix):]))
 		if all = append(all, l); !sound {
-			v.reader.fail(corrupt(wire.ErrMalformed))
+			v.reader.fail(unreadable(wire.ErrMalformed))
 		}
 	}
 	return all

@@ -53,7 +53,7 @@ func (v *View) pagesFrom(first wire.Key) iter.Seq[storedPage] {
 			}
 			first = successor(page.Through)
 		}
-		v.reader.fail(corrupt(wire.ErrDamaged))
+		v.reader.fail(unreadable(wire.ErrDamaged))
 	}
 }
 
@@ -78,7 +78,7 @@ func (v *View) unpackInto(arena *wire.Arena, p storedPage) *openPage {
 	}
 	var err error
 	if open.records, err = p.UnpackIn(arena); err != nil {
-		v.reader.fail(corrupt(err))
+		v.reader.fail(unreadable(err))
 	}
 	open.Records.Data = ""
 	return open

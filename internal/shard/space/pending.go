@@ -195,7 +195,7 @@ func (m *machine) writeBackLocked() {
 	defer batch.Close()
 	p.appendTo(batch, p.rows)
 	if err := batch.Commit(pebble.NoSync); err != nil {
-		panic(fmt.Sprintf("shard %d: %v", m.shard, err)) // with no write-ahead log, Pebble has no reason to refuse
+		panic(fatal(fmt.Sprintf("shard %d: %v", m.shard, err))) // with no write-ahead log, Pebble has no reason to refuse
 	}
 	m.store.upkeep.written(p.ripe)
 	p.byKey.clear()

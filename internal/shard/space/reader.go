@@ -30,6 +30,7 @@ const turnWait = 5 * time.Second
 const (
 	queryPull = iota + 1
 	queryRead
+	queryFault
 )
 
 // A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
@@ -133,6 +134,8 @@ func (m *machine) Query(query []byte) ([]byte, error) {
 				return answer, r.meter.Answer(len(answer))
 			})
 		})
+	case queryFault:
+		return []byte{m.faults.about(in.Uint())}, in.Done()
 	case queryRead:
 		name := in.Text()
 		if read := m.store.reads[name]; read != nil {
@@ -216,6 +219,7 @@ func (m *machine) readWith(newReader func() (*Reader, error), f func(*Reader) er
 		return err
 	}
 	defer func() { err = cmp.Or(r.close(), err) }()
+	defer m.contain(&err)
 	return f(r)
 }
 
@@ -380,10 +384,10 @@ func (r *Reader) step() bool {
 func (r *Reader) within(from, to key, f func(*pebble.Iterator)) {
 	it, err := r.spare()
 	if r.fail(err); err == nil {
+		defer func() { r.spares = append(r.spares, it) }() // so that it is closed even after a panic
 		it.SetBounds(from, to)
 		f(it)
 		r.fail(it.Error())
-		r.spares = append(r.spares, it)
 	}
 }
 

@@ -69,7 +69,7 @@ func (w *rewrite) redactConflicts(x *redaction) (finished bool) {
 		w.reader.fail(decode(wire.Freeze(stored), old.read))
 		conflicts, err := unpackConflicts(old.all, nil)
 		if err != nil {
-			w.reader.fail(corrupt(err))
+			w.reader.fail(unreadable(err))
 		}
 		var common, all []byte
 		changed := false

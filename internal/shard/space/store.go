@@ -31,7 +31,7 @@
 //     now, and delivery.go is what moves and late edits share. handover.go gives whole spaces to a new shard.
 //   - Erasure: erase.go erases records and fields, erase_files.go their files, and redact.go says which values go.
 //   - Storage: pending.go holds applied writes in memory before they go to Pebble. keys.go is the format on the disk,
-//     tables.go keeps shards apart in it, and patrol.go is the checksum scrub.
+//     tables.go keeps shards apart in it, and patrol.go is the checksum scrub. fault.go contains the shard's own bugs.
 //   - Load: pressure.go measures how short of CPU the node is, and pace.go slows compactions.
 //
 // The package leaves out validation, which happens once, before the proposal, and replication.
@@ -92,6 +92,8 @@ type Config struct {
 	Budget   *budget.Node
 	Observer Observer
 	Logger   *slog.Logger
+	// Siblings is nil if there are no other replicas to ask about a fault.
+	Siblings Siblings
 
 	// Stepped leaves sealing, folding and trimming to the caller of [Store.Step].
 	Stepped bool
@@ -335,4 +337,4 @@ func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(f
 func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
 
 // Fatalf follows a failed write or fsync, after which nothing on the disk can be trusted.
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fatal(fmt.Sprintf(format, args...))) }

@@ -176,7 +176,7 @@ func (v *View) withEntry(last uint64, f func(frame []byte)) {
 		f(frame)
 		return
 	}
-	v.reader.fail(corrupt(wire.ErrMalformed))
+	v.reader.fail(unreadable(wire.ErrMalformed))
 }
 
 // peek returns a sealed entry's ops on one record. It copies and decodes only the edits that have its id in them.
@@ -261,7 +261,7 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 	*record = lens.Record{Cells: record.Cells[:0]}
 	if body != "" {
 		if err := wire.DecodeRecord(body, record); err != nil {
-			v.reader.fail(corrupt(err))
+			v.reader.fail(unreadable(err))
 		}
 	}
 	for _, t := range own {

@@ -124,7 +124,7 @@ func (v *View) summaryOf(change *wire.Change) (s summary) {
 	s.addFiles(written, patches)
 	for _, body := range v.bodiesOf(written.Patched(patches), v.arena).All {
 		if err := v.edit.Decode(body); err != nil && body != "" {
-			v.reader.fail(corrupt(err))
+			v.reader.fail(unreadable(err))
 			break
 		}
 		s.add(body, &v.edit)

@@ -1,0 +1,18 @@
+# Any bug that a writer could reach cost a whole shard, or stopped its nodes
+
+**How it showed.** Three different inputs made all three replicas declare themselves corrupt, and two others made nodes panic. Other groups could not
+read their acknowledged data.
+
+**Cause.** A stored value that did not decode counted as damage to the disk, although its checksum was good. Nothing caught a panic in Apply, in a
+read, or in an answer to a peer.
+
+**Fix.** Either is now a fault. It fails one read, or one piece of upkeep. In Apply the replica undoes the command, tries it with empty caches, and
+then asks the others. If a majority fail, all refuse the command and go on. It gives itself up only if another has applied the command, or if no
+majority answers in 20 s. The scrub rebuilds a replica that alone cannot read a space.
+
+**Test.** `internal/shard/space/fault_test.go`, `TestAnEntryOnWhichEveryReplicaPanicsStopsNone` in `internal/node/fault_test.go`,
+`TestAHandlerThatPanicsFailsOnlyItsCall` in `internal/replication/peer/peer_test.go`, and
+`TestAReplicaThatCannotReadASpaceIsRebuiltOnlyIfAMajorityCan` in `internal/ops/scrub/scrub_test.go`.
+
+**Cost.** One new query between replicas. A shard waits for their answers each time that such a command is sent. A value that is wrong on one replica,
+under a good checksum, fails that replica's reads until the scrub reaches its space.
