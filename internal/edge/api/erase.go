@@ -40,6 +40,8 @@ func (s *Server) erase(c *call) error {
 	spaces, err := s.Shards.Erase(ctx, q.Space, found.Body, c.grant.Subject, in.Reserve)
 	if errors.Is(err, routing.ErrUnknownRecord) {
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
+	} else if errors.Is(err, routing.ErrTrailLost) {
+		return model.Refused.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	} else if err != nil {
 		return err
 	}

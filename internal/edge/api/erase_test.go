@@ -135,11 +135,11 @@ rules:
 	s.get("/v1/spaces/" + south + "/changes?version=5&follow=false&after=" + before).says(`"erased":true`)
 	s.holds(kept...)
 
-	// Work that was done offline brings nothing back, and the part that concerns other records is kept.
+	// Work that was done offline brings nothing back, and the part that concerns a record which has stayed is applied.
 	bo.send(5, update("x", `{"notes": "gone-late."}`)+","+update("y", `{"notes": "kept-late."}`), create("x", `{"title": "gone-again."}`),
 		photoOf("p6", "x", s.upload(north, "gone-latephoto.")), op("update", "photos", "p6", `{"url": "gone-orphan."}`),
 		update("y", `{"notes": "kept-after."}`),
-	).verdicts("record_erased", "record_erased", "record_erased", "record_erased", "applied")
+	).verdicts("partly_applied", "record_erased", "record_erased", "record_erased", "applied")
 	s.holds(append(kept, "kept-late.", "kept-after.")...)
 	bo.send(5, update("x", `{"notes": "gone-patched."}`), padding("second")).verdicts("record_erased", "applied")
 	s.holdsIn("log", "kept-shared.") // by when the store has written its tables

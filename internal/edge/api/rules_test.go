@@ -180,3 +180,15 @@ func TestAMoveIsNoWayRoundARuleOnDeletes(t *testing.T) {
 	bob.move("i1", "north:other", "north:crew").has(`{}`)
 	bob.write(1, "b", 1, op("delete", "inspections", "i1", "")).verdicts("rule_refused")
 }
+
+func TestRulesAreNotTriedOnTheOpsOfAMove(t *testing.T) {
+	t.Parallel()
+	admin := start(t)
+	ana := admin.desk("ana", "north:crew")
+	ana.send(1, create("i1", `{"title": "t", "depth_cm": 1}`))
+	ana.look()
+	admin.move("i1", "north:crew", "north:other").has(`{}`)
+	ana.send(1, update("i1", `{"notes": "late"}`)).verdicts("applied")
+	file := fileJSON("version: 1\nrules: [%s]", `{name: depth, collection: inspections, valid: depth_cm != null}`)
+	admin.do("POST", "/v1/admin/rules/try", `{"file": `+file+`}`).has(`{"edits": 2, "complete": true}`)
+}

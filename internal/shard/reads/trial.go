@@ -97,9 +97,10 @@ func (h *rehearsal) run(request *model.TryRules, trial *model.Trial) {
 			Claims: map[string]any{"sub": subject}, Admin: slices.Contains(request.Admins, subject),
 		}
 		maps.Copy(judge.Claims, claims)
-		if !at.change.IsPurge() {
+		// The other kinds of op are the server's own, which no rule judges.
+		if written := slices.DeleteFunc(slices.Clone(edit.Ops), func(op lens.Op) bool { return op.Kind > lens.Restore }); len(written) > 0 && !at.change.IsPurge() {
 			trial.Edits++
-			h.count(trial, judge.Edit(edit.Ops, at.made()), at, given)
+			h.count(trial, judge.Edit(written, at.made()), at, given)
 		}
 		for i := range edit.Ops {
 			if op := &edit.Ops[i]; h.book.Concerns(op.Table) {

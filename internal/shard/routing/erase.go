@@ -27,11 +27,14 @@ const (
 // ErrUnknownRecord says that a space has no trace of the record that was to be erased.
 var ErrUnknownRecord = errors.New("the space has no such record, and no trace of one")
 
+// ErrTrailLost says that an erasure has followed a record to a space which no longer knows what became of it.
+var ErrTrailLost = errors.New("the record has moved, and has since expired or moved on so long ago that it cannot be followed: name the last space that had it")
+
 // Erase erases a record, with all below it, in the space where it now is and in each where it has been. It returns the
 // spaces in which it found something to do. With reserve, an id of which there is no trace is erased too, so that no
 // edit can create it.
 //
-// After any error but [ErrUnknownRecord], the erasure may yet be finished. To ask again is safe.
+// After any error but those two, the erasure may yet be finished. To ask again is safe.
 func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
 	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
 	err = e.erase(ctx, space.ErasureQuestion{Space: name, Root: record})
@@ -53,18 +56,24 @@ func (c *Client) planErasure(ctx context.Context, q space.ErasureQuestion) (spac
 
 // erase takes one space through the steps of an erasure, from whichever it has reached.
 func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
-	followed := map[string]uint64{} // by space, the record's last departure that has been followed
 	rounds := 0
 	for mine, erasedElsewhere := !slices.Contains(e.waiting, q.Space), uint64(0); ; {
 		plan, err := e.plan(ctx, q)
 		if err != nil {
 			return err
 		}
+		if q.After == 0 && !plan.Absent {
+			q.After = plan.Head // so that it is this record which is followed, if it leaves now
+		}
 		var command []byte
 		switch open := &plan.Open; {
+		case plan.Lost:
+			return ErrTrailLost
 		case plan.Moved.To != "":
-			followed[q.Space] = plan.Moved.Left
-			q.Space, q.Followed, e.reserve = plan.Moved.To, followed[plan.Moved.To], true
+			if err := e.awaitCreate(ctx, plan.Origin, q.Root); err != nil {
+				return err
+			}
+			q.Space, q.After, e.reserve = plan.Moved.To, plan.Moved.Arrived, true
 			continue
 		case !plan.Known && !e.reserve && q.Next == "" && !q.Resume:
 			return ErrUnknownRecord
@@ -102,6 +111,19 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 	}
 }
 
+// awaitCreate waits until a space, if one is given, is forwarding no edit that creates a record. Every space that such
+// an edit has skipped then knows where the record went.
+func (e *eraser) awaitCreate(ctx context.Context, origin string, record wire.Key) error {
+	for origin != "" {
+		if plan, err := e.plan(ctx, space.ErasureQuestion{Space: origin, Root: record, Arriving: true}); err != nil || !plan.Busy {
+			return err
+		} else if !pause.For(ctx, erasureRest) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 func appendNew(names []string, name string) []string {
 	if slices.Contains(names, name) {
 		return names
@@ -119,7 +141,7 @@ func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.Er
 	for _, record := range plan.Open.Records {
 		q.Records = append(q.Records, record.Key)
 	}
-	for i := 0; i < len(plan.Sources) && q.Records != nil; i++ {
+	for i := 0; i < len(plan.Sources) && q.Root != (wire.Key{}) && q.Records != nil; i++ {
 		q.Space = plan.Sources[i]
 		err = errors.Join(err, e.erase(ctx, q))
 	}

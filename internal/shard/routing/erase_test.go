@@ -61,9 +61,9 @@ func (j *journey) move(through string) {
 func (j *journey) erase(askedAt byte, meanwhile func(space.ErasurePlan)) {
 	j.check(j.EraseWhile(j.t.Context(), j.space(askedAt), j.photo, meanwhile))
 	for _, letter := range []byte(j.been) {
-		q := space.ErasureQuestion{Space: j.space(letter), Root: j.photo}
+		q := space.ErasureQuestion{Space: j.space(letter), Root: j.photo, After: j.head(j.space(letter))}
 		plan := must.Get(routing.AskAbout(j.t.Context(), j.Client, q.Space, space.PlanErasure, q))
-		if !plan.Absent || plan.Moved.To != "" || !plan.More.IsEmpty() || !plan.Open.IsEmpty() {
+		if !plan.Absent || !plan.Known || plan.Moved.To != "" || !plan.More.IsEmpty() || !plan.Open.IsEmpty() {
 			j.t.Errorf("%s has not erased the photo, which went through %s: %+v", q.Space, j.been, plan)
 		}
 	}
@@ -112,4 +112,56 @@ func TestAnErasureWaitsForALateEditThatCreatesItsRecord(t *testing.T) {
 			j.check(j.addPhoto())
 		}
 	})
+}
+
+// The carrier has told some of the spaces that the edit skips where the photo goes, and has then stalled.
+func TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit(t *testing.T) {
+	d := start(t, 1)[0]
+	for way, told := range map[string]string{"bcd": "b", "dcd": "dc"} {
+		j, ana := d.beginJourney(way), space.Writer{Author: "ana", Launch: 1}
+		j.move(way)
+		j.check(j.HoldMoves(t.Context(), true))
+		if err := j.addPhoto(); !space.Is(err, space.ErrHeld) {
+			t.Fatalf("the edit was not held back: %v", err)
+		}
+		j.check(j.HoldMoves(t.Context(), false))
+		j.check(j.Pin(t.Context(), j.space('a'), ana))
+		for _, letter := range []byte(told) {
+			j.check(j.LayTrail(t.Context(), j.space('a'), ana, j.space(letter)))
+		}
+		j.check(j.HoldMoves(t.Context(), true))
+		j.erase(told[len(told)-1], func(plan space.ErasurePlan) {
+			if plan.Busy {
+				j.check(j.HoldMoves(t.Context(), false))
+				j.check(j.addPhoto())
+			}
+		})
+	}
+}
+
+// Another inspection gets the id in a space that the first has passed through.
+func TestAnErasureTellsARecordFromItsNamesake(t *testing.T) {
+	d := start(t, 1)[0]
+	x := wire.Key{Table: d.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}
+	for asked, left := range map[string]string{"a": "b", "b": "c", "bb": "c", "ba": ""} {
+		j := d.beginJourney(asked)
+		j.move("bc")
+		edit := wire.Edit{Seen: j.head(j.space('b')), Ops: must.Get(j.Translator().Resolve(1, []lens.NamedOp{
+			{Op: "create", Collection: "inspections", ID: "x", Set: map[string]any{"title": "Another"}},
+		}))}
+		j.submit(j.run(j.space('b'), 1, string(edit.Append(nil))))
+		for _, letter := range []byte(asked) {
+			must.Get(j.Erase(t.Context(), j.space(letter), x, "ops", false))
+		}
+		var holders string
+		for _, letter := range []byte("abc") {
+			q := space.WhereQuestion{Space: j.space(letter), Record: x}
+			if must.Get(routing.AskAbout(t.Context(), j.Client, q.Space, space.Where, q)).Status == lens.Live {
+				holders += string(letter)
+			}
+		}
+		if holders != left {
+			t.Errorf("after erasures that named %q, the spaces %q have an inspection, want %q", asked, holders, left)
+		}
+	}
 }

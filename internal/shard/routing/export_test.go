@@ -31,3 +31,14 @@ func (c *Client) Pin(ctx context.Context, name string, w space.Writer) error {
 	_, _, err := c.pickUp(ctx, space.DeliveryOf(name, w), nil)
 	return err
 }
+
+// LayTrail tells one of the spaces that a writer's pinned delivery skips, and no other.
+func (c *Client) LayTrail(ctx context.Context, name string, w space.Writer, skipped string) error {
+	d, _, err := c.pickUp(ctx, space.DeliveryOf(name, w), nil)
+	for i := 0; err == nil && d != nil && i < len(d.Trails); i++ {
+		if d.Trails[i].Space == skipped {
+			_, err = c.proposeAbout(ctx, skipped, d.Trails[i].Command("", now()))
+		}
+	}
+	return err
+}

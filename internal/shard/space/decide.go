@@ -239,14 +239,15 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		var reason string
 		var repeated bool
 		draft := Draft{Body: body}
-		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
-		d.edit.Ops, d.guests = d.edit.Ops[:0], nil
-		d.forwarding.nextEdit()
 		known := refused.Seek(seq)
 		if i := len(d.run.Refused) - len(refused); known != nil && i < len(d.run.Drafts) {
 			draft = d.run.Drafts[i]
 		}
-		if d.space.aging.erased {
+		passes := d.space.aging.erased && known == nil && d.passesErased(body)
+		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
+		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes
+		d.forwarding.nextEdit()
+		if d.space.aging.erased && !passes {
 			reason = d.dropErasedRecords(&draft)
 		}
 		switch {
@@ -278,6 +279,9 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		} else if (code == lens.RecordMissing || code == lens.RecordDeleted) && d.awaits(version) {
 			code, reason = lens.RuleUndecided, awaitedReason
 		}
+		if passes && code != "" { // it would be kept here, and its values may be those that were erased
+			code, reason = lens.RecordErased, d.dropErasedRecords(&draft)
+		}
 		if code == lens.RuleUndecided && refusal == NotRefused {
 			refusal = d.mayHold(body)
 		}
@@ -285,7 +289,9 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			break
 		}
 		if code == "" {
-			if reason = d.charge(kept, len(body)); reason != "" {
+			if reason = d.charge(kept, len(body)); reason != "" && passes {
+				code, reason = lens.RecordErased, d.dropErasedRecords(&draft)
+			} else if reason != "" {
 				code = lens.QuotaExceeded
 			}
 		}

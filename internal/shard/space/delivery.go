@@ -111,6 +111,9 @@ func DecodeDelivery(name DeliveryName, answer Verbatim) (*Delivery, error) {
 	}
 	d, r := &Delivery{Name: name, heard: news{}}, wire.NewReader(wire.Freeze(answer.Bytes))
 	d.read(&r)
+	for i := range d.Trails {
+		d.Trails[i].origin = name.Space
+	}
 	if d.Revision, d.rejections = r.Uint(), make([][]wire.Rejection, len(d.Batches)); d.Move != nil {
 		d.marks, d.cargo = wire.ReadList(&r, (*mark).read), r.Rest()
 	}
@@ -314,6 +317,9 @@ func checkMoves(rest string, r *wire.Reader) bool {
 		return len(rest) == number || len(rest) >= number+slot
 	case movesGone, movesGuest, movesHeard, movesKnown, movesPart, movesSteps:
 		r.Uint()
+	case movesOrigin:
+		r.Text()
+		return len(rest) >= slot
 	case movesReply:
 		new(Reply).read(r)
 	case movesSummary:

@@ -36,7 +36,7 @@ const (
 	erasureLateFile = 'l' // hash -> nothing
 	erasureOpen     = 'o' // table, id -> an Erasure that is under way
 	erasureSummary  = 's' // -> erasures
-	erasureID       = 't' // table, id -> 1: the record is erased
+	erasureID       = 't' // table, id -> how the record was erased
 )
 
 func (s spaceKeys) erasureKey(what byte) key { return append(s.key(kindErasure), what) }
@@ -133,15 +133,24 @@ func (v *View) eachErasure(after, through uint64) iter.Seq[Erasure] {
 	}
 }
 
-// IsErased reports whether a record has been erased.
-func (v *View) IsErased(record wire.Key) bool {
-	_, found := v.reader.get(v.erasureKey(erasureID).record(record))
-	return found
+// How a space came to erase a record.
+const (
+	erasedHere = 1 // it had the record, or had never had one with that id
+	erasedGone = 2 // the record had left, and the erasure came back from the space to which it went
+)
+
+// erasedAs returns one of those, or 0.
+func (v *View) erasedAs(record wire.Key) (how uint64) {
+	v.reader.decode(v.erasureKey(erasureID).record(record), func(r *wire.Reader) { how = r.Uint() })
+	return how
 }
+
+// IsErased reports whether a record has been erased.
+func (v *View) IsErased(record wire.Key) bool { return v.erasedAs(record) != 0 }
 
 func (s *state) isErased(record wire.Key) (found bool) {
 	if _, exists := s.statuses.get(hashID(record.Table, record.ID)); s.aging.erased && !exists {
-		s.err = cmp.Or(s.err, s.machine.recall(s.erasureKey(erasureID).record(record), func(r *wire.Reader) { found = r.Bool() }))
+		s.err = cmp.Or(s.err, s.machine.recall(s.erasureKey(erasureID).record(record), func(r *wire.Reader) { found = r.Uint() != 0 }))
 	}
 	return found
 }
@@ -152,8 +161,8 @@ func (s *state) has(record wire.Key) bool {
 	return status == lens.Live || status == lens.Deleted
 }
 
-func (s *state) markErased(record wire.Key) {
-	s.machine.remember(s.erasureKey(erasureID).record(record), wire.AppendBool(nil, true))
+func (s *state) markErased(record wire.Key, how uint64) {
+	s.machine.remember(s.erasureKey(erasureID).record(record), wire.AppendUint(nil, how))
 }
 
 // Add encodes the first command, for what the plan has found. It is refused as [Changed] if that is out of date.
@@ -230,14 +239,16 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 			purges = append(purges, op)
 		}
 	}
-	records := make([]wire.Key, len(purges))
+	records, hows := make([]wire.Key, len(purges)), make([]uint64, len(purges))
 	for i := range purges {
-		records[i] = recordOf(&purges[i])
+		if records[i], hows[i] = recordOf(&purges[i]), erasedHere; !s.has(records[i]) && len(s.address(records[i])) > 0 {
+			hows[i] = erasedGone
+		}
 	}
 	s.unindex(records)
-	for _, record := range records {
+	for i, record := range records {
 		s.forgetExcerpt(rulesKey(record), s.head+1)
-		s.markErased(record)
+		s.markErased(record, hows[i])
 	}
 	if len(purges) > 0 {
 		s.aging.erased = true
@@ -294,6 +305,9 @@ func (s *state) announce(e *Erasure, now uint64) error {
 	err := m.recall(s.erasureKey(erasureSummary), summary.read)
 	all := m.catalog().Erased()
 	fresh := Erasure{Records: e.Records, Slots: without(e.Slots, all[:min(summary.slots, len(all))])}
+	if e.Root == (wire.Key{}) {
+		fresh.Records = nil // they have been erased before: see [decision.finishErased]
+	}
 	for summary.slots < len(all) && slices.Contains(e.Slots, all[summary.slots]) {
 		summary.slots++
 	}
@@ -311,10 +325,16 @@ func (s *state) announce(e *Erasure, now uint64) error {
 // erasedReason replaces the reason for a rejection, which may have quoted a value.
 const erasedReason = "the reason has been erased, with some of what the edit held"
 
+// mayQuote reports whether the reason for a rejection can quote a value.
+func mayQuote(code lens.Code) bool {
+	return code == lens.Invalid || code == lens.RuleUndecided || code == lens.PartlyApplied
+}
+
 // redactRows redacts the rows that Apply keeps: rejected and held edits, their verdicts, and the rules' excerpts.
 func (s *state) redactRows(v *View, x *redaction) {
-	m, redacted := s.machine, map[uint64]bool{}
+	m, redacted, keeps := s.machine, map[uint64]bool{}, map[uint64]bool{}
 	for kept := range v.KeptAfter(0) {
+		keeps[kept.Position] = true
 		draft := kept.Draft
 		if !x.draft(&draft, kept.Version, kept.Position) {
 			continue
@@ -339,13 +359,11 @@ func (s *state) redactRows(v *View, x *redaction) {
 		}
 	}
 	for k, stored := range v.reader.scan(s.key(kindRejections), nil) {
-		if len(redacted) == 0 {
-			break
-		}
 		receipt, changed := v.readRejected(Writer{}, stored), false
 		var verdicts []wire.Rejection
 		for _, j := range receipt {
-			if redacted[j.Position] {
+			// If the edit is not kept, nobody can tell whose value its reason quotes.
+			if redacted[j.Position] || mayQuote(j.Code) && j.Reason != erasedReason && !keeps[j.Position] {
 				j.Reason, changed = erasedReason, true
 			}
 			verdicts = append(verdicts, j.Rejection)
@@ -423,7 +441,7 @@ func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
 			continue
 		}
 		if !s.has(recordOf(op)) {
-			s.markErased(recordOf(op))
+			s.markErased(recordOf(op), erasedHere)
 			d.count(opBytes + len(op.ID))
 		}
 	}
@@ -435,6 +453,69 @@ func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
 		*draft = Draft{}
 	}
 	return reason
+}
+
+// passesErased reports whether an edit names erased ids, but only in ops that follow their records to other spaces. This
+// space cannot tell whether it is those records that were erased, or others that have had their ids here. So it forwards
+// the ops. If their records are erased, the space at the end of the way knows it, and reserves the ids of new children there.
+func (d *decision) passesErased(body string) (passes bool) {
+	s := d.space
+	if s.moves.departed == 0 || len(body) > maxForwardedBytes || d.edit.Decode(body) != nil {
+		return false
+	}
+	s.seen = d.edit.Seen
+	d.beginForwarding()
+	created := map[wire.Key]uint64{}
+	for i := range d.edit.Ops {
+		op := &d.edit.Ops[i]
+		route, isNew := created[recordOf(op)]
+		if !isNew {
+			route = d.route(op, created)
+		}
+		if op.Kind == lens.Create {
+			created[recordOf(op)] = route
+		}
+		if s.isErased(recordOf(op)) || op.Kind == lens.Create && slices.ContainsFunc(d.links.Load().parentsIn(op), s.isErased) {
+			if passes = route != 0 && d.departureAt(route).to != ""; !passes {
+				return false
+			}
+		}
+	}
+	return passes
+}
+
+// finishErased is for the part of an edit that a space with erased records has forwarded by a path, once the part has
+// its verdict, which is nil if it was applied. Until then the space has kept no mention of the part's files.
+func (d *decision) finishErased(body string, path uint64, verdict *wire.Rejection) {
+	s, draft := d.space, Draft{Body: body}
+	isErased := func(part wire.RejectedPart) bool { return part.Code == lens.RecordErased }
+	if verdict != nil && (verdict.Code == lens.RecordErased || slices.ContainsFunc(verdict.Parts, isErased)) && d.dropErasedRecords(&draft) != "" {
+		d.compactAgain(body)
+	}
+	var rest wire.Edit
+	if draft.Body == "" || schema.HashesOfRefs(draft.Body) == nil || rest.Decode(draft.Body) != nil {
+		return
+	}
+	for i := range rest.Ops {
+		for _, position := range s.address(recordOf(&rest.Ops[i])) {
+			if d.pathOf(position) == path {
+				mentionsIn(rest.Ops[i:i+1], position, s.keepMention)
+			}
+		}
+	}
+}
+
+// compactAgain has one of an edit's erased records announced again. The store has held the edit in a delivery, and an
+// announcement is what makes each replica compact that away.
+func (d *decision) compactAgain(body string) {
+	var open Erasure
+	var edit wire.Edit
+	s, more := d.space, Erasure{Time: d.time}
+	s.err = cmp.Or(s.err, d.recall(s.erasureKey(erasureOpen).record(more.Root), open.read), edit.Decode(body))
+	if i := slices.IndexFunc(edit.Ops, func(op lens.Op) bool { return s.isErased(recordOf(&op)) }); i >= 0 && len(open.Records) == 0 {
+		more.Records = []ErasedRecord{{recordOf(&edit.Ops[i]), forEver}}
+	}
+	s.extendErasure(&more)
 }
 
 // checkErasure reads the value of an item of kindErasure, and reports whether the rest of its key is sound.
@@ -457,7 +538,7 @@ func checkErasure(rest string, r *wire.Reader) bool {
 		new(erasures).read(r)
 		return size == 0
 	case string(erasureID):
-		return r.Bool() && size >= slot
+		return r.Uint() != 0 && size >= slot
 	}
 	return false
 }

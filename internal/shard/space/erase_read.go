@@ -16,9 +16,11 @@ type ErasureQuestion struct {
 	Root  wire.Key
 	// Resume asks only about an erasure that is under way. The root may be the id of a record that is to stay.
 	Resume bool
-	// Followed is the position of a departure from this space that the caller has followed already, and that has led
-	// back here. If the root has not left again since, it has expired somewhere on that circle, and is erased here.
-	Followed uint64
+	// After, unless it is 0, is a position at which the root was in this space. Its next departure is then the one to
+	// follow, whatever has its id here now.
+	After uint64
+	// Arriving asks only whether the space is Busy forwarding an edit that creates the root.
+	Arriving bool
 	// Next, if it is set, is a space that has erased Records. They are then erased here only if they went there from here.
 	Next    string
 	Records []wire.Key
@@ -31,6 +33,8 @@ type ErasurePlan struct {
 	More    Erasure      // what has yet to be added to that
 	Waiting WaitingFiles // what its announcement is to take
 	Moved   Departure    // where the root has gone, if it is to be erased there first
+	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
+	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
 	Absent  bool         // the space does not have the root
 	Known   bool         // it has it, has erased it, or has some trace of it
 	// Busy says that some of the values are on their way to another space, or that this replica has yet to redact its log.
@@ -41,7 +45,9 @@ type ErasurePlan struct {
 // PlanErasure reads that. It goes through all of the space's history.
 var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(r *Reader, q ErasureQuestion) (p ErasurePlan, _ error) {
 	v := r.Space(q.Space)
-	if v.Quarantined() && q.Next == "" {
+	if q.Arriving {
+		return ErasurePlan{Busy: v.isForwardingCreate(q.Root)}, nil
+	} else if v.Quarantined() && q.Next == "" {
 		return p, ErrQuarantined
 	}
 	p.Head, p.More.Root, p.Absent = v.head, q.Root, v.Record(q.Root.Table, q.Root.ID) == nil
@@ -60,12 +66,13 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		isHere := func(record wire.Key) bool { return v.Record(record.Table, record.ID) != nil }
 		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, isHere)
 		all.Records = union(all.Records, v.leftFor(q.Next, q.Records))
-	case q.Resume || v.IsErased(q.Root):
-	case p.Absent && v.isForwardingCreate(q.Root):
+	case q.Resume:
+	case (p.Absent || q.After != 0) && v.isForwardingCreate(q.Root):
 		// The edit may skip the next space, which has no address for the record until the edit's [Trail] is laid.
 		return ErasurePlan{Absent: true, Known: true, Busy: true}, nil
-	case p.Absent && v.Departure(q.Root).Left > q.Followed:
-		p.Moved = v.Departure(q.Root)
+	case v.traceRoot(&q, &p):
+		return p, nil
+	case v.IsErased(q.Root):
 	default:
 		all.Records = append(all.Records, ErasedRecord{q.Root, forEver})
 	}
@@ -77,7 +84,9 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	} else if v.Quarantined() {
 		return p, ErrQuarantined
 	}
-	all.Records = v.withDescendants(all.Records)
+	if q.Root != (wire.Key{}) {
+		all.Records = v.withDescendants(all.Records)
+	}
 	x := newRedaction(r.translator.Catalog(), all)
 	p.Known = v.search(x, all.Records) || p.Known
 	v.eachDelivered(func(body string) {
@@ -89,6 +98,42 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	p.More.Files = v.unheardOf(x, &p.Open)
 	return p, nil
 }}
+
+// traceRoot reports whether the record that an erasure is after has gone from this space, and if so says in the plan
+// where to. An id can be used again once its record has left, so the id alone does not say which record is meant.
+func (v *View) traceRoot(q *ErasureQuestion, p *ErasurePlan) (gone bool) {
+	var address numbers
+	v.reader.decode(v.addressKey(q.Root), address.read)
+	next, _ := slices.BinarySearch(address, q.After+1)
+	if q.After == 0 {
+		// The admin has named this space, and so means the last record that has had the id here.
+		if next = len(address) - 1; !p.Absent || next < 0 || !p.Open.IsEmpty() || v.erasedAs(q.Root) == erasedHere {
+			return false
+		}
+	}
+	if next < len(address) {
+		p.Moved = v.departureAt(address[next])
+		p.Lost = p.Moved.To == ""
+		v.reader.decode(v.originKey(q.Root), func(r *wire.Reader) { p.Origin = r.Text() })
+		return true
+	}
+	var expired tombstone
+	v.reader.decode(v.key(kindTombstone).record(q.Root), expired.read)
+	p.Lost = !p.Absent && expired != reserved && uint64(expired) > q.After || v.lastLeft(q.Root) > q.After
+	return p.Lost
+}
+
+// lastLeft returns the position of a record's last departure, even if its address has expired, or else 0.
+func (v *View) lastLeft(record wire.Key) (position uint64) {
+	prefix, suffix := v.movesKey(movesGone), string(key(nil).record(record))
+	for k, stored := range v.reader.scan(prefix, nil) {
+		rest := wire.NewReader(string(k[len(prefix):]))
+		if rest.Text(); rest.Rest() == suffix {
+			v.reader.fail(decode(string(stored), func(r *wire.Reader) { position = max(position, r.Uint()) }))
+		}
+	}
+	return position
+}
 
 // isForwardingCreate reports whether an edit that creates a record is on its way from this space to another.
 func (v *View) isForwardingCreate(record wire.Key) (found bool) {

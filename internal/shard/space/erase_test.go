@@ -8,23 +8,14 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // erase takes the crew's space through the first two commands of an erasure.
-func (r *rig) erase(root wire.Key) {
-	for {
-		query := must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))
-		plan := must.Get(PlanErasure.Answer(must.Get(r.Query(query))))
-		if plan.More.IsEmpty() {
-			r.execute(plan.Announce(crew, 1))
-			return
-		}
-		r.execute(plan.Add(crew, "ops", 1))
-	}
-}
+func (r *rig) erase(root wire.Key) { r.eraseIn(ErasureQuestion{Space: crew, Root: root}) }
 
 func (r *rig) evolveBy(entry schema.Entry, _ bool, err error) {
 	r.check(err)
@@ -157,7 +148,7 @@ func TestAnErasureKeepsUpWithARecordThatIsMoving(t *testing.T) {
 		t.Errorf("the old space has yet to finish the move, and has nothing to wait for: %+v", p)
 	}
 	r.carry(d)
-	again := ErasureQuestion{Space: crew, Followed: plan(ErasureQuestion{Space: crew}).Moved.Left}
+	again := ErasureQuestion{Space: crew, After: plan(ErasureQuestion{Space: crew}).Moved.Left}
 	if p := plan(again); p.Moved.To != "" || p.More.IsEmpty() {
 		t.Errorf("it follows one address twice: %+v", p)
 	}
@@ -166,4 +157,88 @@ func TestAnErasureKeepsUpWithARecordThatIsMoving(t *testing.T) {
 	if p := plan(again); p.Moved.To != "north:third" || !p.More.IsEmpty() {
 		t.Errorf("it does not follow the newer address: %+v", p)
 	}
+}
+
+func (y *yard) inspection(id string) wire.Key { return y.moveOf(id, "", "").Record }
+
+// eraseIn takes one space through the first two commands of an erasure.
+func (r *rig) eraseIn(q ErasureQuestion) {
+	for {
+		plan := must.Get(PlanErasure.Answer(must.Get(r.Query(must.Get(PlanErasure.Query(q))))))
+		if plan.More.IsEmpty() {
+			r.execute(plan.Announce(q.Space, 1))
+			return
+		}
+		r.execute(plan.Add(q.Space, "ops", 1))
+	}
+}
+
+// mentions reports whether any row that the replica would send to another has some text.
+func (r *rig) mentions(text string) bool {
+	return slices.ContainsFunc(r.itemsOfSpaces(), func(item Item) bool { return strings.Contains(item.Value, text) })
+}
+
+func TestALateEditFollowsItsRecordPastAnErasedNamesake(t *testing.T) {
+	y := startYard(t, "j")
+	late := y.edit(crew, note("j", "gas smell"))
+	y.tour("j", crew, otherCrew)
+	y.gets("", office, crew, y.edit(crew, create("j")))
+	toNamesake := y.edit(crew, note("j", "SECRET"))
+	y.erase(y.inspection("j"))
+	y.gets("", van, crew, late)
+	y.gets(lens.RecordErased, van, crew, toNamesake)
+	y.holds(otherCrew, "j", "notes", "gas smell")
+}
+
+// Tom adds a photo in the old space, and gives it a value in the new one, where his device shows it too.
+func TestALateChildOfAnErasedRecordIsErasedWhereItsParentWent(t *testing.T) {
+	y := startYard(t, "j")
+	photo := photoOf("p", "j")
+	photo.Set = map[string]any{"url": "SECRET"}
+	adding := y.edit(crew, photo)
+	y.tour("j", crew, otherCrew)
+	changing := y.edit(otherCrew, op("update", "inspections.photos", "p", map[string]any{"url": "SECRET"}))
+	y.eraseIn(ErasureQuestion{Space: otherCrew, Root: y.inspection("j")})
+	y.eraseIn(ErasureQuestion{Space: crew, Root: y.inspection("j"), Next: otherCrew, Records: []wire.Key{y.inspection("j")}})
+	y.gets(lens.RecordErased, van, crew, adding)
+	y.gets(lens.RecordErased, van, otherCrew, changing)
+	if y.mentions("SECRET") {
+		t.Error("the photo's value is stored")
+	}
+	// The old space has had the value in a delivery, so it must compact its tables again.
+	if y.writeBack(); !slices.Contains(must.Get(y.store.OpenErasures(y.shard)), OpenErasure{Space: crew}) {
+		t.Error("the old space has no erasure to announce")
+	}
+}
+
+func TestAnErasureLeavesNoValueInARejection(t *testing.T) {
+	y, clerk := startYard(t, "j"), Writer{"clerk", "script", 0}
+	send := func(seq uint64, reason, ops string) {
+		y.submit(clerk, Run{
+			Space: crew, Seq: seq, Version: 1, Edits: wire.MakeEdits(""), Drafts: []Draft{{JSON: ops}},
+			Refused: []wire.Rejection{{Seq: seq, Count: 1, Code: lens.Invalid, Reason: reason}},
+		})
+	}
+	send(1, `"SECRET" is not a number`, `[{"id": "j", "set": {"risk": "SECRET"}}]`)
+	y.runPastRetention()
+	send(2, "ops must be an array", `{"id": "j", "set": {"notes": "SECRET"}}`)
+	send(3, "unknown op", `[{"op": "what", "ID": "j", "set": {"notes": "SECRET"}}]`)
+	if y.erase(y.inspection("j")); y.mentions("SECRET") {
+		t.Error("a rejection still has the value")
+	}
+}
+
+func TestARedactionThatAQuarantinePutOffIsMadeOnRelease(t *testing.T) {
+	y := startYard(t, "j")
+	y.gets("", van, crew, y.edit(crew, note("j", "SECRET")))
+	y.erase(y.inspection("j"))
+	for _, quarantined := range []bool{true, false} {
+		y.execute(QuarantineCommand(crew, quarantined))
+		y.steps()
+	}
+	y.view(crew, func(v *View) {
+		if v.redacted != v.head {
+			t.Errorf("no work is due, and the log is redacted through %d of %d", v.redacted, v.head)
+		}
+	})
 }

@@ -120,6 +120,7 @@ func (e *expiry) expireAddresses() bool {
 			e.machine.remember(e.addressKey(record), rest.append(nil))
 		} else {
 			e.machine.forget(e.addressKey(record))
+			e.machine.delete(e.originKey(record))
 		}
 	}
 	e.reader.fail(e.space.err)
@@ -368,6 +369,8 @@ func (d *decision) routeOf(record wire.Key, needed bool) uint64 {
 	switch i := first(seen); {
 	case len(address) == 0:
 		return 0
+	case direct && (seen == 0 || i == len(address)) && s.isErased(record):
+		return 0 // it may be for another record that has had the id here since
 	case direct && (seen == 0 || i == len(address) && !here && needed):
 		// An author who had seen nothing needs no renumbering, and one who had heard of it all is only a little late.
 		return address[len(address)-1]
@@ -452,7 +455,9 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 		if went.renumber(d.translator.Load(), d.run.Space, &op); op.Kind == lens.Create {
 			d.space.addAddress(record, route, went.to)
 		}
-		mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
+		if !d.space.aging.erased { // otherwise see [decision.finishErased]
+			mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
+		}
 		parts[route] = append(parts[route], op)
 		logged = append(logged, lens.Op{Kind: lens.Forward, Table: op.Table, ID: op.ID})
 	}
@@ -523,7 +528,7 @@ const partlyApplied = "only part of the edit was applied, and the rest was rejec
 func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejections [][]wire.Rejection) {
 	b, first := &delivery.Batches[0], delivery.parts[0]
 	d := decision{
-		machine: m, space: s, writer: w, time: b.Time, run: &b.Runs[0], of: b,
+		machine: m, space: s, writer: w, time: b.Time, run: &Run{Space: s.name, Version: b.Runs[0].Version}, of: b, standing: new(standing),
 		firstSeq: first, firstPosition: delivery.Position - (delivery.lastSeq - first),
 	}
 	edits := map[uint64]*forwardedEdit{}
@@ -539,7 +544,11 @@ func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejec
 			var part wire.Edit
 			_ = part.Decode(body) // it was encoded here
 			seq := run.Seq + uint64(j)
-			if verdict := rejected.Seek(seq); verdict != nil && edits[seq] != nil {
+			verdict := rejected.Seek(seq)
+			if s.aging.erased {
+				d.finishErased(body, batch.Path, verdict)
+			}
+			if verdict != nil && edits[seq] != nil {
 				edits[seq].reject(verdict, batch.WriterOf(run), part.Ops)
 			} else if run.Launch != RetryLaunch {
 				d.noteReplaced(part.Ops, markLate) // for an edit that was held here after its record had left

@@ -52,7 +52,7 @@ const (
 	kindRunning    = 'p' // -> for how many milliseconds the shard has run
 	kindLedger     = 'q' // space -> ledger
 	kindBounds     = 'r' // -> Bounds
-	kindStanding   = 's' // subject -> standing
+	kindStanding   = 's' // subject -> standing; and see [decision.spilledKey]
 	kindForgotten  = 'u' // space, author, subject -> forgotten
 	kindDevice     = 'v' // author, subject -> its last Sighting
 	kindWriter     = 'w' // space, writer -> progress

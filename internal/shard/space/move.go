@@ -51,6 +51,7 @@ const (
 	movesGuest     = 'g' // table, id, another space -> the position there of the move that brought the record
 	movesHeard     = 'h' // another space -> the last of its positions that this one has acted on
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
+	movesOrigin    = 'w' // table, id -> the space that forwarded the edit which created the record, if that skipped this one
 	movesPart      = 'p' // a writer on a path, number -> true, if only that part of the edit was rejected
 	movesReply     = 'r' // another space -> the Reply to its last move here
 	movesSummary   = 's' // -> moves
@@ -504,9 +505,16 @@ func (v *View) Leaving() (root wire.Key, began uint64) {
 // Departure returns the last departure of a record, whether or not it has come back since.
 func (v *View) Departure(record wire.Key) Departure {
 	var address numbers
-	var last departure
-	if !v.reader.decode(v.addressKey(record), address.read) || !v.reader.decode(v.departureKey(address[len(address)-1]), last.read) {
+	if !v.reader.decode(v.addressKey(record), address.read) {
 		return Departure{}
 	}
-	return Departure{last.to, address[len(address)-1], arrivedAt(&last.Renumbering)}
+	return v.departureAt(address[len(address)-1])
+}
+
+func (v *View) departureAt(position uint64) Departure {
+	var went departure
+	if !v.reader.decode(v.departureKey(position), went.read) {
+		return Departure{}
+	}
+	return Departure{went.to, position, arrivedAt(&went.Renumbering)}
 }

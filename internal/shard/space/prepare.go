@@ -41,6 +41,10 @@ var Prepare = Read[Preparation, PreparationStep]{Name: "prepare excerpts", Run: 
 	if at.Revision != r.book.Revision() {
 		at = Preparation{Revision: r.book.Revision()}
 	}
+	// A replica takes up a catalog before it commits the call of Apply that brought it, and so the edits before it.
+	if _, committed := r.get(shardKey(r.shard, kindCatalog).number(at.Revision)); !committed {
+		return PreparationStep{Next: at}, nil
+	}
 	looked := 0
 	for name := range r.Spaces(at.After) {
 		if name != at.Space {

@@ -29,7 +29,15 @@ func (m *machine) quarantine(encoded []byte) (Result, error) {
 		return Result{}, err
 	}
 	l.quarantined = quarantined
-	m.remember(keys.key(kindLedger), l.append(nil))
+	if m.remember(keys.key(kindLedger), l.append(nil)); quarantined {
+		return Result{}, nil
+	}
+	// The background work that was put off reads only what Pebble has.
+	if err := m.commit(); err != nil {
+		return Result{}, err
+	}
+	m.writeBack()
+	m.store.upkeep.released(spaceID{m, keys.name})
 	return Result{}, nil
 }
 

@@ -225,6 +225,10 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 			}
 			return kept
 		case map[string]any:
+			if isErased(v) { // one that is not among the items of an array
+				changed = true
+				return []any{}
+			}
 			for name := range v {
 				if v[name] = strip(v[name]); slices.ContainsFunc(slots[name], erases) {
 					changed = true
@@ -260,10 +264,12 @@ func slotsByName(version *schema.Version) map[string][]schema.Slot {
 // idsIn returns the id and the parent that an HTTP writer has given an op or an item.
 func idsIn(item any) (ids []string) {
 	object, _ := item.(map[string]any)
-	for _, name := range []string{"id", "parent"} {
-		if id, _ := object[name].(string); id != "" && len(id) <= lens.MaxIDBytes {
+	for name, member := range object {
+		// A request is decoded without regard to the case of its names.
+		if id, _ := member.(string); id != "" && len(id) <= lens.MaxIDBytes && (strings.EqualFold(name, "id") || strings.EqualFold(name, "parent")) {
 			ids = append(ids, id)
 		}
 	}
+	slices.Sort(ids) // so that every replica looks them up in one order
 	return ids
 }

@@ -207,3 +207,28 @@ func TestAHeldEditThatWasReadUnderAnOlderCatalogWaitsForThoseBeforeIt(t *testing
 		t.Errorf("%d edits were due at first, and the log ends at %d", len(stale.Edits), r.head())
 	}
 }
+
+// onEvolving calls a function when a replica has taken up a catalog, which is before it commits that call of Apply.
+type onEvolving struct {
+	deaf
+	call func()
+}
+
+func (o onEvolving) Evolved(*lens.Translator) { o.call() }
+
+func TestNoExcerptIsPreparedFromBeforeItsCatalog(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.write(office, op("create", "inspections", "x", map[string]any{"title": "t", "inspector": "ana"}))
+	entry, _, err := migration.Rules(r.catalog(), "rules", []byte("version: 1\nrules: ["+ownRule+"]"))
+	r.check(err)
+	var early PreparationStep
+	r.store.config.Observer = onEvolving{call: func() { early = r.prepareStep(Preparation{}) }}
+	gift := r.proposal("ana", 1, 1, op("update", "inspections", "x", map[string]any{"inspector": "bo"}))
+	if r.execute(gift.Command(), must.Get(CatalogCommand(entry))); early.Command != nil {
+		r.execute(early.Command)
+	}
+	p := r.proposal("bo", 1, 1, note("x", "mine"))
+	for !r.turn(p) {
+	}
+	expect(t, p.result, "next 2")
+}

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// One shard remembers having forbidden so many of a subject's writers. Only to make room for another does it forget
-// one, and only if that is so old.
+// A subject's standing lists so many of its writers that the shard has forbidden. To make room for another, the oldest is
+// forgotten if it is so old. Otherwise it is spilled to a row of its own, which counts against the subject's daily quota.
 const (
 	maxLockouts = 1024
 	lockoutDays = 90
@@ -26,6 +27,7 @@ type standing struct {
 	uploaded uint64 // bytes of files, on that day
 	devices  uint64 // that were new to the census, on that day
 	lockouts []lockout
+	spilled  bool // it has had a lockout spilled
 }
 
 // A lockout remembers that a writer's latest edits to a space were rejected as forbidden.
@@ -42,9 +44,10 @@ type lockout struct {
 
 func (s *standing) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, s.day), s.written), s.devices)
-	return wire.AppendList(wire.AppendUint(b, s.uploaded), s.lockouts, func(l *lockout, b []byte) []byte {
+	b = wire.AppendList(wire.AppendUint(b, s.uploaded), s.lockouts, func(l *lockout, b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(appendDigest(&l.writer, b), l.through), l.day)
 	})
+	return wire.AppendBool(b, s.spilled)
 }
 
 func (s *standing) read(r *wire.Reader) {
@@ -53,6 +56,7 @@ func (s *standing) read(r *wire.Reader) {
 		readDigest(&l.writer, r)
 		l.through, l.day = r.Uint(), r.Uint()
 	})
+	s.spilled = r.More() && r.Bool()
 }
 
 // standingOf returns a subject's standing at a time. Any other day than the last starts the counts again, so a
@@ -73,13 +77,48 @@ func (d *decision) saveStanding() { d.setStanding(d.writer.Subject, d.standing) 
 
 func (d *decision) lockoutID() uint64 { return xxh3.Hash(key(d.run.Space + "\x00").writer(d.writer)) }
 
-// findLockout returns the index of the writer's lockout, or -1.
-func (d *decision) findLockout() int {
-	if len(d.standing.lockouts) == 0 {
-		return -1
+// spilledKey is that of a standing which holds only one lockout. No subject has such a name, which is not text.
+func (d *decision) spilledKey(writer uint64) key {
+	return shardKey(d.shard, kindStanding).rest(d.writer.Subject).rest("\xff").number(writer)
+}
+
+// lockedOutThrough returns the last number in the writer's lockout, or 0 if it has none.
+func (d *decision) lockedOutThrough() uint64 {
+	if len(d.standing.lockouts) == 0 && !d.standing.spilled {
+		return 0
 	}
-	id := d.lockoutID()
-	return slices.IndexFunc(d.standing.lockouts, func(l lockout) bool { return l.writer == id })
+	id, spill := d.lockoutID(), standing{}
+	if i := slices.IndexFunc(d.standing.lockouts, func(l lockout) bool { return l.writer == id }); i >= 0 {
+		return d.standing.lockouts[i].through
+	} else if d.standing.spilled {
+		d.space.err = cmp.Or(d.space.err, d.recall(d.spilledKey(id), spill.read))
+	}
+	return append(spill.lockouts, lockout{})[0].through
+}
+
+// dropLockout forgets the writer's lockout. The caller saves the standing.
+func (d *decision) dropLockout() {
+	id, s := d.lockoutID(), d.standing
+	if s.lockouts = slices.DeleteFunc(s.lockouts, func(l lockout) bool { return l.writer == id }); s.spilled {
+		d.forget(d.spilledKey(id))
+	}
+}
+
+// makeRoomForLockout reports whether there is room in the standing for one more, once it has done what it can.
+func (d *decision) makeRoomForLockout() bool {
+	s, quota := d.standing, d.of.Quotas.Subject
+	switch {
+	case len(s.lockouts) < maxLockouts:
+		return true
+	case s.lockouts[0].day+lockoutDays < s.day:
+	case quota != 0 && s.written/2 >= quota: // as for any rejection: see [decision.admit]
+		return false
+	default:
+		d.remember(d.spilledKey(s.lockouts[0].writer), (&standing{lockouts: s.lockouts[:1]}).append(nil))
+		s.written, s.spilled = s.written+keptOverhead, true
+	}
+	s.lockouts = s.lockouts[1:]
+	return true
 }
 
 func (d *decision) forbidden(seq, end uint64) wire.Rejection {
@@ -106,23 +145,21 @@ func (d *decision) forbid(maySkip bool) (_ Refusal, err error) {
 			return refusal, err
 		}
 	}
-	i, s := d.findLockout(), d.standing
-	if i >= 0 {
-		d.progress.decided = max(d.progress.decided, s.lockouts[i].through)
+	s := d.standing
+	if d.progress.decided = max(d.progress.decided, d.lockedOutThrough()); d.space.err != nil {
+		return 0, d.space.err
 	}
 	if d.run.Seq > d.progress.decided+1 && !maySkip {
 		d.outcome.Status = wire.Gap
 		return NotRefused, nil
 	}
 	if end-1 > d.progress.decided {
-		if i >= 0 {
-			s.lockouts = slices.Delete(s.lockouts, i, i+1)
-		} else if len(s.lockouts) == maxLockouts && s.lockouts[0].day+lockoutDays < s.day {
-			s.lockouts = s.lockouts[1:]
-		} else if len(s.lockouts) == maxLockouts {
+		id := d.lockoutID()
+		if !slices.ContainsFunc(s.lockouts, func(l lockout) bool { return l.writer == id }) && !d.makeRoomForLockout() {
 			return Spent, nil
 		}
-		d.progress.decided, s.lockouts = end-1, append(s.lockouts, lockout{d.lockoutID(), end - 1, s.day})
+		d.dropLockout()
+		d.progress.decided, s.lockouts = end-1, append(s.lockouts, lockout{id, end - 1, s.day})
 		d.saveStanding()
 	}
 	if first < end {
@@ -133,15 +170,15 @@ func (d *decision) forbid(maySkip bool) (_ Refusal, err error) {
 
 // readmit moves the lockout of a writer whose access has returned into its space, as ordinary rejections.
 func (d *decision) readmit() {
-	i := d.findLockout()
-	if i < 0 {
+	through := d.lockedOutThrough()
+	if through == 0 {
 		return
 	}
-	if through := d.standing.lockouts[i].through; through > d.progress.decided {
+	if through > d.progress.decided {
 		d.keepRejections([]wire.Rejection{d.forbidden(d.progress.decided+1, through+1)})
 		d.progress.decided, d.progress.rejected = through, d.progress.rejected.with(d.progress.decided+1, through)
 		d.space.setProgress(d.writer, d.progress)
 	}
-	d.standing.lockouts = slices.Delete(d.standing.lockouts, i, i+1)
+	d.dropLockout()
 	d.saveStanding()
 }

@@ -37,9 +37,25 @@ func TestForbiddenPushesLeaveNothingInTheSpace(t *testing.T) {
 	if after := fmt.Sprint(r.itemsOfSpaces()); after != before || len(r.spaces) != loaded {
 		t.Errorf("the spaces held %d bytes, and now %d; %d are in memory", len(before), len(after), len(r.spaces))
 	}
-	// To forget one of those verdicts would let it change, so a further writer gets none.
-	expect(t, r.submit(Writer{"mallory", "one more", 1}, forbidden(r.run(1, 1, create("x")))), "next 1; spent")
-	expect(t, r.submit(Writer{"mallory", "1", 1}, forbidden(r.run(2, 1, create("x")))), "next 3; 2 forbidden")
+}
+
+// To forget an old verdict would let it change, and to give a further writer none would block its device's other edits.
+func TestAnyNumberOfWritersCanBeForbidden(t *testing.T) {
+	r := startRig(t, fernhollow())
+	send := func(writer int, quota uint64, run Run) Result {
+		run.Launch = 1
+		b := Batch{Subject: "ana", Author: fmt.Sprint(writer), Caller: 1, Runs: []Run{run}, Quotas: Quotas{Subject: quota}}
+		return r.execute(b.Command())
+	}
+	first := r.run(1, 1, create("x"))
+	for i := range maxLockouts + 4 {
+		expect(t, send(i, 2*keptOverhead, forbidden(first)), "next 2; 1 forbidden")
+	}
+	// The rows for those count against the day's quota.
+	expect(t, send(-1, 2*keptOverhead, forbidden(first)), "next 1; spent")
+	r.crash()
+	expect(t, send(0, 0, forbidden(r.run(2, 1, create("x")))), "next 3; 2 forbidden")
+	expect(t, send(1, 0, r.run(1, 1, create("x"), create("y"))), "next 3; 1 forbidden")
 	expect(t, r.submit(Writer{"bo", "one more", 1}, forbidden(r.run(1, 1, create("x")))), "next 2; 1 forbidden")
 }
 

@@ -102,7 +102,8 @@ type tended struct {
 	head, headBytes uint64 // the last position in the log, and the unpacked bytes that it has ever had
 	storedBytes     uint64 // headBytes, as far as Pebble is known to have them
 	queued          map[*chore]bool
-	putOff          bool // its fold is due, and waits for a storm to pass
+	putOff          bool          // its fold is due, and waits for a storm to pass
+	releases        atomic.Uint32 // how often it has been released from a quarantine
 }
 
 // A chore is one kind of work, with the spaces that are waiting for it. It takes them in sweeps, in
@@ -199,6 +200,7 @@ func (u *upkeep) step(c *chore) (worked bool, tail float64, err error) {
 		return false, 0, nil
 	}
 	var before header
+	releases := s.releases.Load()
 	after, err := s.machine.rewrite(s.name, func(w *rewrite) {
 		before = w.header
 		c.work(w)
@@ -213,6 +215,8 @@ func (u *upkeep) step(c *chore) (worked bool, tail float64, err error) {
 		u.review(s)
 	case after.rewrites > before.rewrites: // otherwise it waits for the next edit, rather than spin
 		u.update(s, after)
+	case s.releases.Load() != releases: // it may have found the space still in quarantine
+		u.review(s)
 	}
 	return true, before.tailIntervals(s.machine), err
 }
@@ -240,6 +244,16 @@ func (c *chore) signal() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
+	}
+}
+
+// released queues the chores that a space's quarantine has put off.
+func (u *upkeep) released(id spaceID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if s := u.spaces[id]; s != nil {
+		s.releases.Add(1)
+		u.review(s)
 	}
 }
 

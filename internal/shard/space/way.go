@@ -335,7 +335,12 @@ func (m *machine) pin(r *wire.Reader) (Result, error) {
 type Trail struct {
 	Space string
 	skips []skip
+	// origin is the space that holds the delivery, and so is not stored with it. Trails are laid in any order, so an
+	// erasure waits for that space before it follows one.
+	origin string
 }
+
+func (s spaceKeys) originKey(record wire.Key) key { return s.movesKey(movesOrigin).record(record) }
 
 // A skip is a stay of some records' parents in a space: the move that brought them, and the one by which they left.
 type skip struct {
@@ -347,7 +352,7 @@ type skip struct {
 func (d *Delivery) addSkip(space string, s skip) {
 	i := slices.IndexFunc(d.Trails, func(t Trail) bool { return t.Space == space })
 	if i < 0 {
-		i, d.Trails = len(d.Trails), append(d.Trails, Trail{Space: space})
+		i, d.Trails = len(d.Trails), append(d.Trails, Trail{Space: space, origin: d.Name.Space})
 	}
 	d.Trails[i].skips = append(d.Trails[i].skips, s)
 }
@@ -367,7 +372,7 @@ func (t *Trail) read(r *wire.Reader) {
 
 // Command encodes the command that lays the trail, at a subject's expense. It is safe to repeat.
 func (t *Trail) Command(subject string, unixMilli uint64) []byte {
-	return wire.AppendUint(wire.AppendString(t.append([]byte{commandTrail}), subject), unixMilli)
+	return wire.AppendString(wire.AppendUint(wire.AppendString(t.append([]byte{commandTrail}), subject), unixMilli), t.origin)
 }
 
 // Laid notes the result of the trail with this index.
@@ -379,6 +384,9 @@ func (m *machine) layTrail(r *wire.Reader) (Result, error) {
 	var t Trail
 	t.read(r)
 	subject, now := r.Text(), r.Uint()
+	if r.More() {
+		t.origin = r.Text()
+	}
 	if refusal := m.unavailable(t.Space); r.Done() != nil || refusal != NotRefused {
 		return Result{Refusal: refusal}, r.Done()
 	}
@@ -391,6 +399,7 @@ func (m *machine) layTrail(r *wire.Reader) (Result, error) {
 		for _, record := range skipped.records {
 			s.addGuest(skipped.from, record, skipped.began)
 			s.addAddress(record, skipped.left, skipped.to)
+			m.set(s.originKey(record), wire.AppendString(nil, t.origin))
 			standing.written += opBytes + uint64(len(record.ID))
 		}
 	}

@@ -1,0 +1,11 @@
+# A late edit to a live record was rejected as erased
+
+**How it showed.** A job moved away, and its old space then erased another job with the same id. A late edit to the first was rejected as `record_erased`, and its values were dropped.
+
+**Cause.** The old space looked for erased ids before it looked where an op should go.
+
+**Fix.** An op that follows a departure is forwarded even if its id is erased here, and the space at the end of its way judges it. If that rejects it as erased, the old space erases its files, and compacts its tables again.
+
+**Test.** `TestALateEditFollowsItsRecordPastAnErasedNamesake` in `internal/shard/space/erase_test.go`.
+
+**Cost.** A late edit to a record that has moved and been erased now waits for the new space. If it also changes a live record that stayed, that part is applied.
