@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"path/filepath"
 	"reflect"
@@ -29,6 +30,7 @@ func TestClient(t *testing.T) {
 		{"rejected-edits-stay-and-block-nothing", rejectedEditsStayAndBlockNothing},
 		{"both-sides-learn-of-a-conflict", bothSidesLearnOfAConflict},
 		{"a-repeated-write-hides-no-conflict", aRepeatedWriteHidesNoConflict},
+		{"a-long-chain-tells-only-its-losers", aLongChainTellsOnlyItsLosers},
 		{"a-backup-repeats-nothing", aBackupRepeatsNothing},
 		{"full-storage-loses-nothing", fullStorageLosesNothing},
 		{"another-users-edits-wait", anotherUsersEditsWait},
@@ -167,6 +169,42 @@ func aRepeatedWriteHidesNoConflict(w *world) {
 	w.sync(a, b, a)
 	if found := a.Conflicts(); len(found) != 1 || found[0].Lost.Value != "GAS LEAK" {
 		w.Errorf("conflicts: %+v", found)
+	}
+}
+
+// Two devices correct their own parts by turns. Then the second changes the first one's part too.
+func aLongChainTellsOnlyItsLosers(w *world) {
+	storage := client.NewMemory()
+	a, first := w.open(w.config(1, storage))
+	b, second := w.open(w.config(1, client.NewMemory()))
+	must.Get(first.Create(inspections, "i", fields{"title": "Valve", "address": "0 Elm, Dover, 0"}))
+	w.sync(a, b)
+	change := func(s *client.Space, part int, text string) {
+		doc, _ := s.Get(inspections, "i")
+		parts := strings.Split(doc["address"].(string), ", ")
+		parts[part] = text
+		must.Get(s.Update(inspections, "i", fields{"address": strings.Join(parts, ", ")}))
+	}
+	for n := 1; n <= 40; n++ {
+		change(first, 0, fmt.Sprint(n, " Elm"))
+		w.sync(b)
+		change(second, 2, fmt.Sprint(n))
+		if n == 40 {
+			change(second, 0, "Oak")
+		}
+		w.sync(a)
+	}
+	w.sync(b, a)
+	w.shows(first, "i", "address", "Oak, Dover, 40")
+	for _, want := range []int{1, 0} {
+		must.Get(0, a.Close())
+		a, _ = w.open(w.config(1, storage))
+		found := a.Conflicts()
+		if len(found) != want || len(b.Conflicts()) != 1 || want == 1 && !strings.HasPrefix(found[0].Lost.Value.(string), "40 Elm") {
+			w.Fatalf("conflicts: %+v and %+v", found, b.Conflicts())
+		} else if want == 1 {
+			must.Get(0, a.DismissConflict(found[0]))
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -16,13 +17,31 @@ type Conflict struct {
 	Space string
 	lens.NamedConflict
 
-	key string
+	key  string
+	part string // tells apart those that one chained conflict stands for
 }
 
 // A conflict is a [Conflict] in slots, as the log had it.
 type conflict struct {
 	space string
 	lens.Conflict
+
+	// A chained conflict leaves out the cells of the one with the key after, and lists its parts that have been dismissed.
+	after     string
+	dismissed []string
+}
+
+func (c *conflict) append(b []byte) []byte {
+	if b = wire.AppendConflict(&c.Conflict, b); c.Kind != lens.Chained {
+		return b
+	}
+	return wire.AppendList(wire.AppendString(b, c.after), c.dismissed, func(part *string, b []byte) []byte { return wire.AppendString(b, *part) })
+}
+
+func (c *conflict) read(r *wire.Reader) {
+	if wire.ReadConflict(&c.Conflict, r); c.Kind == lens.Chained {
+		c.after, c.dismissed = r.Text(), wire.ReadList(r, func(part *string, r *wire.Reader) { *part = r.Text() })
+	}
 }
 
 // Conflicts returns the conflicts in collections that the app's version has, in each space's log
@@ -30,13 +49,25 @@ type conflict struct {
 func (c *Client) Conflicts() (all []Conflict) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for key, found := range c.conflicts {
+	show := func(key string, found conflict, losses ...lens.Conflict) {
 		space := c.space(found.space).replica
-		for each := range c.translator.Expand(found.Conflict, space) {
+		for _, each := range losses {
 			named, ok := c.translator.TranslateConflict(space.Record(each.Table, each.ID), each, c.version.Number)
-			if ok && each.Concerns(c.identity.Author) {
-				all = append(all, Conflict{Space: found.space, NamedConflict: named, key: key})
+			part := fmt.Sprint(each.Lost.Position, each.Lost.Slot)
+			if ok && each.Concerns(c.identity.Author) && !slices.Contains(found.dismissed, part) {
+				all = append(all, Conflict{Space: found.space, NamedConflict: named, key: key, part: part})
 			}
+		}
+	}
+	for key, found := range c.conflicts {
+		if found.Kind != lens.Chained {
+			show(key, found, slices.Collect(c.translator.Expand(found.Conflict, c.space(found.space).replica))...)
+		}
+	}
+	for _, last := range c.lastChained() {
+		reader := c.translator.NewConflictReader()
+		for _, key := range c.sequenceTo(last) {
+			show(key, c.conflicts[key], reader.Losses(c.conflicts[key].Conflict)...)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Conflict) int { return cmp.Compare(a.key, b.key) })
@@ -46,7 +77,10 @@ func (c *Client) Conflicts() (all []Conflict) {
 // DismissConflict forgets a conflict, and any others that the same delete caused by hiding work.
 func (c *Client) DismissConflict(dismissed Conflict) error {
 	return c.update(func() error {
-		if _, ok := c.conflicts[dismissed.key]; ok {
+		if found, ok := c.conflicts[dismissed.key]; found.Kind == lens.Chained {
+			found.dismissed = append(found.dismissed, dismissed.part)
+			c.putConflict(dismissed.key, found)
+		} else if ok {
 			delete(c.conflicts, dismissed.key)
 			c.unsaved[dismissed.key] = nil
 		}
@@ -54,21 +88,78 @@ func (c *Client) DismissConflict(dismissed Conflict) error {
 	})
 }
 
-// keepConflicts stores the conflicts that concern this device. One that comes twice has one key.
+// keepConflicts stores the conflicts of a sequence that concern this device. One that comes twice has one key.
 func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
-	var losses []lens.Conflict
+	read, written := lens.Chains{}, lens.Chains{}
+	var last map[chainedRecord]string
 	for _, found := range conflicts {
-		losses = append(losses, found.Losses()...)
-	}
-	for _, found := range losses {
-		if !found.Concerns(c.identity.Author) {
+		if found.Kind != lens.Chained {
+			for _, loss := range found.Losses() {
+				if loss.Concerns(c.identity.Author) {
+					c.putConflict(conflictKey(space, loss), conflict{space: space, Conflict: loss})
+				}
+			}
+			continue
+		} else if !read.Of(&found).Read(&found) {
 			continue
 		}
-		key := fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%x.%s", kindConflict, space,
-			found.Position(), found.Lost.Position, found.Won.Slot, found.Lost.Slot, found.Table, found.ID)
-		// An edit that writes one field twice can collide twice with one write, and only one of those may show.
-		encoded := wire.AppendConflict(&found, nil)
-		key += fmt.Sprintf(".%x", crc32.ChecksumIEEE(encoded))
-		c.conflicts[key], c.unsaved[key] = conflict{space, found}, encoded
+		whole := read.Of(&found).Whole(found)
+		key := conflictKey(space, whole)
+		if _, known := c.conflicts[key]; known || !whole.Concerns(c.identity.Author) {
+			continue
+		} else if last == nil {
+			last = c.lastChained()
+		}
+		begun, record := len(written), chainedRecord{space, replica.Key{Table: found.Table, ID: found.ID}}
+		chain := written.Of(&found)
+		if len(written) > begun {
+			for _, earlier := range c.sequenceTo(last[record]) {
+				chain.Read(new(c.conflicts[earlier].Conflict))
+			}
+		}
+		c.putConflict(key, conflict{space: space, Conflict: chain.Write(whole), after: last[record]})
+		last[record] = key
 	}
+}
+
+func conflictKey(space string, found lens.Conflict) string {
+	if found.Kind == lens.Chained {
+		found.Before, found.Kept = nil, len(found.Before)
+	}
+	// An edit that writes one field twice can collide twice with one write, and only one of those may show.
+	return fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%x.%s.%x", kindConflict, space, found.Position(), found.Lost.Position,
+		found.Won.Slot, found.Lost.Slot, found.Table, found.ID, crc32.ChecksumIEEE(wire.AppendConflict(&found, nil)))
+}
+
+func (c *Client) putConflict(key string, found conflict) {
+	c.conflicts[key], c.unsaved[key] = found, found.append(nil)
+}
+
+// A chainedRecord is a record whose chained conflicts the device keeps, as one sequence.
+type chainedRecord struct {
+	space string
+	replica.Key
+}
+
+// lastChained returns the key of each record's last chained conflict.
+func (c *Client) lastChained() map[chainedRecord]string {
+	followed, last := map[string]bool{}, map[chainedRecord]string{}
+	for _, found := range c.conflicts {
+		followed[found.after] = true
+	}
+	for key, found := range c.conflicts {
+		if found.Kind == lens.Chained && !followed[key] {
+			last[chainedRecord{found.space, replica.Key{Table: found.Table, ID: found.ID}}] = key
+		}
+	}
+	return last
+}
+
+// sequenceTo returns, in order, the keys of the chained conflicts of which one is the last.
+func (c *Client) sequenceTo(last string) (keys []string) {
+	for ; c.conflicts[last].Kind == lens.Chained; last = c.conflicts[last].after {
+		keys = append(keys, last)
+	}
+	slices.Reverse(keys)
+	return keys
 }

@@ -43,14 +43,23 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 	for key, found := range c.conflicts {
 		if found.space != s.name {
 			continue
-		} else if erased[replica.Key{Table: found.Table, ID: found.ID}] || isErased(found.Lost) || isErased(found.Won) {
+		} else if gone := erased[replica.Key{Table: found.Table, ID: found.ID}]; !gone && found.Kind == lens.Chained {
+			found.Before = slices.Clone(found.Before)
+			for _, cell := range found.Cells() {
+				if isErased(*cell) {
+					cell.Blank()
+				}
+			}
+			c.putConflict(key, found)
+			continue
+		} else if gone || isErased(found.Lost) || isErased(found.Won) {
 			delete(c.conflicts, key)
 			c.unsaved[key] = nil
 			continue
 		}
 		found.Before = slices.DeleteFunc(slices.Clone(found.Before), isErased)
 		found.Work, _ = withoutSets(found.Work, drops)
-		c.conflicts[key], c.unsaved[key] = found, wire.AppendConflict(&found.Conflict, nil)
+		c.putConflict(key, found)
 	}
 	for _, e := range slices.Concat(c.queue, c.rejected) {
 		if e.Space == s.name {

@@ -222,7 +222,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		return json.Unmarshal(data, c.arrivals[key])
 	case kindConflict:
 		found, r := conflict{space: name}, wire.NewReader(string(data))
-		wire.ReadConflict(&found.Conflict, &r)
+		found.read(&r)
 		c.conflicts[key] = found
 		return r.Done()
 	}

@@ -94,7 +94,8 @@ func (d *Download) pageOf(key Key) *wire.Page {
 // conflicts that it found in the log. After an error only the download is gone.
 func (r *Replica) Install(last *wire.Snapshot) (conflicts []lens.Conflict, err error) {
 	d, state := r.Download, lens.NewState(r.Translator())
-	r.Download = Download{}
+	r.Download, state.Chains = Download{}, lens.Chains{}
+	defer func() { state.Chains = nil }()
 	for key, record := range r.All {
 		if d.keep && d.pageOf(key) == nil {
 			state.Put(key.Table, key.ID, record.Clone())

@@ -38,7 +38,8 @@ func (r *Replica) Advance(change *wire.Change) (touched []Key, conflicts []lens.
 	if err != nil {
 		return nil, nil, err
 	}
-	r.Time = change.Time
+	r.Time, r.Chains = change.Time, lens.Chains{}
+	defer func() { r.Chains = nil }()
 	own := *change
 	own.Subject, own.Author = strings.Clone(change.Subject), strings.Clone(change.Author)
 	for i, edit := range edits {

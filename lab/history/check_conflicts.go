@@ -1,15 +1,11 @@
 package history
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
 )
-
-// omittedBytes is the least that a value takes if a conflict may leave it to an earlier one.
-const omittedBytes = 256
 
 // unseen reports whether an author, who had seen the log through a position, had not seen an earlier
 // edit when it made its own. A device has seen its own edits, unless it was put back to an older copy
@@ -111,9 +107,7 @@ type pair struct {
 func (o *collision) pair() pair { return pair{o.ID, o.Lost.Position, o.Won.Position, o.delete} }
 
 // toldBy reports whether a conflict of the same pair has the value that was lost.
-func (o *collision) toldBy(c Conflict) bool {
-	return reflect.DeepEqual(c.Value, o.Value) || c.Omitted && len(fmt.Sprint(o.Value)) > omittedBytes
-}
+func (o *collision) toldBy(c Conflict) bool { return reflect.DeepEqual(c.Value, o.Value) }
 
 func (r *replay) checkReported(by string, possible map[pair][]collision, required []collision, reported []Conflict) {
 	told := map[pair][]Conflict{}

@@ -143,7 +143,7 @@ type Conflict struct {
 	Won    uint64 `json:"won"`
 	Value  any    `json:"value"`
 	Delete bool   `json:"delete,omitempty"`
-	// Omitted is set instead of Value, if an earlier conflict holds that.
+	// Omitted is set instead of Value, if that was too large to keep. The checker does not excuse it.
 	Omitted bool `json:"omitted,omitempty"`
 }
 

@@ -20,6 +20,9 @@ const (
 	Refusal
 	// Deletion: Won deleted the record. It stands for the burials that this caused, if there are any.
 	Deletion
+	// Chained: Won met writes that its author had not seen, and it would take too much to name them. It stands for the
+	// overwrites that a [ConflictReader] finds, if there are any.
+	Chained
 )
 
 // A Conflict records that two edits of one record collided, because an author had not seen the other.
@@ -28,14 +31,18 @@ type Conflict struct {
 	Table schema.Slot
 	ID    string
 	// Lost and Won are the two writes. A delete, and work that was lost to one, have only a stamp. A
-	// large value is left empty if an earlier conflict holds it.
+	// large value is left empty if the two were merged at once and clashed, and the write was much smaller.
 	Lost, Won Cell
 	// Before is, for an overwrite that may have merged, the cells that the merge reads. Won may have overwritten those
 	// too, and one conflict then stands for all: see [Conflict.Losses].
+	// In a chained conflict it is the record's cells, after the first Kept of the record's previous one: see [Chain].
 	Before []Cell
+	Kept   int
+	// Since is, in a chained conflict, the position of the record's last one that kept no cell.
+	Since uint64
 	// Work is, for a burial or a refusal, what Lost's edit wrote.
 	Work []Op
-	// Seen is that of the later edit, in a refusal or a deletion. Follows is that of a deletion's op.
+	// Seen is that of the later edit, in a refusal, a deletion or a chained conflict. In the last two, Follows is that of its op.
 	Seen    uint64
 	Follows Follows
 }
@@ -43,9 +50,9 @@ type Conflict struct {
 // Position returns the position of the edit that caused the conflict, which is the later of the two.
 func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Position) }
 
-// Concerns reports whether the device with this id may have made one of the two edits.
+// Concerns reports whether the device with this id may have made one of the two edits. A chained conflict must be whole.
 func (c *Conflict) Concerns(author string) bool {
-	return c.Kind == Deletion || slices.Contains(c.Authors(), author)
+	return c.Kind == Deletion || c.Kind == Chained && c.mayHaveLost(author) || slices.Contains(c.Authors(), author)
 }
 
 // Authors returns the devices that made the edits of c, and of the overwrites that it stands for.
@@ -64,6 +71,9 @@ func (c *Conflict) Authors() []string {
 // Suppose that twenty writes wait to merge in an address, and a late one meets them all. Each of its twenty conflicts needs
 // those twenty cells to show that it merged. So only the first conflict is stored, and it marks the other losers among its cells.
 func (c Conflict) Losses() (all []Conflict) {
+	if c.Kind != Overwrite {
+		return []Conflict{c}
+	}
 	losers := c.losers()
 	c.Before = unmarked(c.Before)
 	for _, c.Lost = range losers {
@@ -75,7 +85,7 @@ func (c Conflict) Losses() (all []Conflict) {
 // losers returns Lost, and then the writes that are marked in Before: each With, and each cell that is Reported.
 func (c *Conflict) losers() []Cell {
 	losers := []Cell{c.Lost}
-	for i := range c.Before {
+	for i := 0; c.Kind == Overwrite && i < len(c.Before); i++ {
 		cell := &c.Before[i]
 		set := Set{Slot: cell.Slot, Value: cell.Value}
 		if cell.Merge != nil && cell.Merge.With.Position != 0 {
@@ -102,79 +112,136 @@ func unmarked(cells []Cell) []Cell {
 	return cells
 }
 
-// What one write adds in conflicts is bounded by its own size. The first conflict that a cell loses
-// holds its value, which its own writer has paid for, and likewise the first that it wins. All else
-// comes out of an allowance, as do both values of a merge that clashed. Without one, many small edits over one large value would each copy it.
+// What one write adds in conflicts is bounded by its own size. The first conflict that a cell loses holds its value, which its own
+// writer has paid for, and likewise the first that it wins. All else comes out of an allowance, or many small edits
+// over one large value would each copy it. A write whose allowance falls short has one conflict instead, which is [Chained].
 const (
-	allowanceBytes  = 8 << 10
-	allowanceFactor = 8   // times the size of the write's value
-	smallValueBytes = 256 // are repeated even when the allowance is spent
-	stampBytes      = 24  // besides its names
+	allowanceBytes  = 2 << 10
+	allowanceFactor = 8  // times the size of the write's value
+	stampBytes      = 24 // besides its names
+	// listedCells is the most losers that the conflicts of a write name, and the most cells in their context.
+	listedCells = 32
+
+	// Both values of a merge that clashed are new, so no chain could share them. They are omitted if the allowance falls short.
+	clashAllowanceBytes = 8 << 10 // for the first op of an edit, and half of that for the second, and so on
+	smallValueBytes     = 256     // are never omitted
 )
 
-// findConflicts appends a conflict for each write that this one overwrites unseen, and marks the losers.
-// written is the size of its value before any merge.
-func (w *write) findConflicts(cells []Cell, written int, conflicts []Conflict) []Conflict {
-	allowance, first := allowanceBytes+allowanceFactor*written, len(conflicts)
-	afford := func(bytes int) bool {
-		if bytes > allowance {
-			return false
-		}
-		allowance -= bytes
-		return true
+// findConflicts appends the conflicts of a write with those that it overwrites unseen. written is the size
+// of its value before any merge, and index is the place of its op.
+func (w *write) findConflicts(cells []Cell, written, index int, chains Chains, conflicts []Conflict) []Conflict {
+	losers := w.losers(cells)
+	if len(losers) == 0 {
+		return conflicts
 	}
-	side := func(stamp Stamp, set *Set, repeat bool) Cell {
-		if (repeat || w.clashed) && len(set.Value) > smallValueBytes && !afford(len(set.Value)) {
-			return Cell{Stamp: stamp, Set: Set{Slot: set.Slot}}
-		}
-		return Cell{Stamp: stamp, Set: Set{Slot: set.Slot, Value: set.Value}}
+	listed, fits := conflicts, true
+	if w.clashed {
+		losers = losers[max(len(losers)-listedCells, 0):]
+		listed = w.listClashes(cells, losers, clashAllowanceBytes/(index+1)+allowanceFactor*written, conflicts)
+	} else if fits = len(losers) <= listedCells; fits {
+		listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts)
 	}
+	if !fits {
+		return append(conflicts, w.chained(cells, chains))
+	}
+	for _, i := range losers {
+		cells[i].Reported = true
+	}
+	return listed
+}
+
+// listOverwrites appends a conflict for each loser, and reports whether the allowance was enough.
+func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, conflicts []Conflict) (_ []Conflict, fits bool) {
 	before, beforeBytes := w.context(cells)
-	var shared []Cell // the first conflict's copy of before
-	for _, i := range w.losers(cells) {
-		lost, stamps, at := &cells[i], []Stamp{cells[i].Stamp}, slices.Index(before, cells[i])
-		if lost.Merge != nil {
-			stamps = []Stamp{lost.Merge.With, lost.Stamp}
-		}
-		for _, stamp := range stamps {
-			if w.saw(&stamp) {
+	if len(before) > listedCells || beforeBytes > allowance {
+		return nil, false
+	}
+	first := len(conflicts)
+	for _, i := range losers {
+		lost, at := &cells[i], slices.Index(before, cells[i])
+		for _, stamp := range w.unseen(lost) {
+			if len(conflicts) > first && at >= 0 {
+				conflicts[first].Before[at].mark(lost, stamp)
 				continue
 			}
-			if shared != nil && at >= 0 {
-				shared[at].mark(lost, stamp)
-				continue
-			}
-			c := Conflict{Table: w.op.Table, ID: w.op.ID, Lost: side(stamp, &lost.Set, lost.Reported)}
-			c.Won = side(w.cell.Stamp, &w.cell.Set, len(conflicts) > first)
-			if before != nil && c.Won.Value != "" && afford(beforeBytes) {
+			c := w.overwrite(lost, stamp)
+			if allowance -= beforeBytes; before != nil {
 				c.Won, c.Before = w.cell, unmarked(before)
 			}
-			if len(conflicts) == first {
-				shared = c.Before
+			if lost.Reported {
+				allowance -= c.Lost.bytes()
 			}
-			conflicts, lost.Reported = append(conflicts, c), true
+			if len(conflicts) > first {
+				allowance -= c.Won.bytes()
+			}
+			conflicts = append(conflicts, c)
+		}
+	}
+	return conflicts, allowance >= 0
+}
+
+// listClashes appends a conflict for each loser of a write that was merged at once.
+func (w *write) listClashes(cells []Cell, losers []int, allowance int, conflicts []Conflict) []Conflict {
+	for _, i := range losers {
+		for _, stamp := range w.unseen(&cells[i]) {
+			c := w.overwrite(&cells[i], stamp)
+			for _, side := range []*Cell{&c.Lost, &c.Won} {
+				if size := len(side.Value); size > max(allowance, smallValueBytes) {
+					side.Value = ""
+				} else if size > smallValueBytes {
+					allowance -= size
+				}
+			}
+			conflicts = append(conflicts, c)
 		}
 	}
 	return conflicts
 }
 
+// overwrite returns the conflict of the write with one that a cell includes.
+func (w *write) overwrite(lost *Cell, stamp Stamp) Conflict {
+	return Conflict{
+		Table: w.op.Table, ID: w.op.ID,
+		Lost: Cell{Stamp: stamp, Set: Set{Slot: lost.Slot, Value: lost.Value}},
+		Won:  Cell{Stamp: w.cell.Stamp, Set: Set{Slot: w.cell.Slot, Value: w.cell.Value}},
+	}
+}
+
+// stamps returns those of the writes that c is known to include, in order.
+func (c *Cell) stamps() []Stamp {
+	if c.Merge != nil && c.Merge.With.Position != 0 {
+		return []Stamp{c.Merge.With, c.Stamp}
+	}
+	return []Stamp{c.Stamp}
+}
+
+// unseen returns those of a cell's stamps that the write's author had not seen.
+func (w *write) unseen(c *Cell) []Stamp {
+	return slices.DeleteFunc(c.stamps(), func(s Stamp) bool { return w.saw(&s) })
+}
+
+// bytes returns about how much c takes in a conflict.
+func (c *Cell) bytes() int {
+	return stampBytes + len(c.Subject) + len(c.Author) + len(c.Value) + len(c.Base)
+}
+
 // mark notes in c, a copy of lost, that the write with this stamp has been overwritten.
 func (c *Cell) mark(lost *Cell, stamp Stamp) {
-	if lost.Reported = true; stamp == lost.Stamp {
+	if stamp == lost.Stamp {
 		c.Reported = true
 	} else {
 		c.Merge = lost.Merge
 	}
 }
 
-// losers returns, in order, the indexes of the cells whose authors should hear of the write. One who
-// has been told once is not told again after a later write has replaced theirs in the same slot.
+// losers returns, in order, the indexes of the cells whose authors should hear of the write, or the last of them if there are too
+// many to list. One who has been told once is not told again after a later write has replaced theirs in the same slot.
 func (w *write) losers(cells []Cell) (found []int) {
 	var replaced []schema.Slot
-	for i := len(cells) - 1; i >= 0 && cells[i].Position > w.from.Seen; i-- {
+	for i := len(cells) - 1; i >= 0 && cells[i].Position > w.from.Seen && len(found) <= listedCells; i-- {
 		c := &cells[i]
 		known := slices.Contains(replaced, c.Slot)
-		if w.rivals(c) && !(c.Reported && known) {
+		if !(c.Reported && known) && w.overwrites(c) && (!w.saw(&c.Stamp) || c.Merge != nil && !w.saw(&c.Merge.With)) {
 			found = append(found, i)
 		}
 		if !known && !c.contested() {
@@ -185,25 +252,25 @@ func (w *write) losers(cells []Cell) (found []int) {
 	return found
 }
 
-// context returns the cells that the fold reads to merge the write, and about how many bytes a
-// conflict needs to hold them and the write's base. It returns nil unless the write is contested.
+// context returns the cells that the fold reads to merge the write, or the last of them if there are too many to list, and
+// about how many bytes a conflict needs to hold them and the write's base. It returns nil unless the write is contested.
 func (w *write) context(cells []Cell) (before []Cell, bytes int) {
 	if !w.cell.contested() {
 		return nil, 0
 	}
 	k := w.Translator.contest(w.slot, w.cell.Merge)
-	before, bytes = w.dependencies(k.from, cells), len(w.cell.Base)
+	before, bytes = w.lastDependencies(k.from, cells, listedCells+1), len(w.cell.Base)
 	for i := range before {
-		c := &before[i]
-		bytes += stampBytes + len(c.Subject) + len(c.Author) + len(c.Value) + len(c.Base)
+		bytes += before[i].bytes()
 	}
 	return before, bytes
 }
 
-// Unmerged returns those of the [Conflict.Losses] of some conflicts that have not merged.
+// Unmerged returns the overwrites that a sequence of conflicts stands for and that have not merged, and its other conflicts.
 func (t *Translator) Unmerged(conflicts ...Conflict) (shown []Conflict) {
+	reader := t.NewConflictReader()
 	for _, c := range conflicts {
-		shown = append(shown, slices.DeleteFunc(c.Losses(), func(c Conflict) bool { return t.Merged(&c) })...)
+		shown = append(shown, slices.DeleteFunc(reader.Losses(c), func(c Conflict) bool { return t.Merged(&c) })...)
 	}
 	return shown
 }

@@ -101,9 +101,10 @@ func (t *Translator) compileContest(s *slot, m *Merge) *contest {
 }
 
 // within reports whether the lens of a hop was published before the cell was logged.
-func (k *contest) within(h *hop) bool {
-	return max(h.from[0].id, h.to[0].id).Version() <= k.horizon
-}
+func (k *contest) within(h *hop) bool { return h.version() <= k.horizon }
+
+// version returns that which published the lens of h.
+func (h *hop) version() uint32 { return max(h.from[0].id, h.to[0].id).Version() }
 
 // mayChange reports whether merging at r may change a slot. Besides those that the write itself sets,
 // it may change the hidden rest of an array whose first item is all that the author can see.

@@ -74,13 +74,13 @@ func refusal(r *Record, op *Op, from *Origin, conflicts []Conflict) []Conflict {
 
 // Expand ranges over the conflicts that c stands for. For a Deletion, there is a burial for each edit and
 // record in which it hid an unseen write, and none once the record is restored. Any other conflict
-// stands for its [Conflict.Losses].
+// stands for its [ConflictReader.Losses], so a chained one must be whole.
 func (t *Translator) Expand(c Conflict, src Source) iter.Seq[Conflict] {
 	return func(yield func(Conflict) bool) {
 		if c.Kind != Deletion {
-			slices.Values(c.Losses())(yield)
+			slices.Values(t.NewConflictReader().Losses(c))(yield)
 		} else if r := src.Record(c.Table, c.ID); r.Status() == Deleted && r.Deletion.Position == c.Won.Position {
-			b := burial{t, &c, src, map[key]bool{}, yield}
+			b := burial{t, &c, src, yield}
 			b.search(key{c.Table, c.ID}, r)
 		}
 	}
@@ -90,13 +90,33 @@ type burial struct {
 	*Translator
 	deletion *Conflict
 	src      Source
-	visited  map[key]bool // two versions may link two tables in opposite directions
 	yield    func(Conflict) bool
 }
 
-// search yields the unseen writes in a record and in the live ones below it, and reports whether to go on.
-func (b *burial) search(k key, r *Record) bool {
-	b.visited[k] = true
+// search yields the unseen writes in a record and in the live ones below it, depth first. A writer can make that very deep.
+func (b *burial) search(top key, r *Record) {
+	type place struct {
+		key
+		record *Record
+	}
+	visited := map[key]bool{} // two versions may link two tables in opposite directions
+	for left := []place{{top, r}}; len(left) > 0; {
+		at := left[len(left)-1]
+		if left = left[:len(left)-1]; visited[at.key] {
+			continue
+		} else if visited[at.key] = true; !b.visit(at.key, at.record) {
+			return
+		}
+		for _, link := range slices.Backward(b.below[at.table]) {
+			for _, child := range slices.Backward(childrenOf(b.src, link.table, link.slot, at.id)) {
+				left = append(left, place{key{link.table, child.id}, child.Record})
+			}
+		}
+	}
+}
+
+// visit yields the unseen writes in one record, and reports whether to go on.
+func (b *burial) visit(k key, r *Record) bool {
 	c, deleter := b.deletion, Origin{Stamp: b.deletion.Won.Stamp, Seen: b.deletion.Seen}
 	for cells := writesIn(r.Cells); len(cells) > 0; {
 		stamp, work := cells[0].Stamp, Op{Kind: Update, Table: k.table, ID: k.id}
@@ -113,13 +133,6 @@ func (b *burial) search(k key, r *Record) bool {
 		}
 		if !b.yield(Conflict{Kind: Burial, Table: c.Table, ID: c.ID, Lost: Cell{Stamp: stamp}, Won: c.Won, Work: []Op{work}}) {
 			return false
-		}
-	}
-	for _, link := range b.below[k.table] {
-		for _, child := range childrenOf(b.src, link.table, link.slot, k.id) {
-			if below := (key{link.table, child.id}); !b.visited[below] && !b.search(below, child.Record) {
-				return false
-			}
 		}
 	}
 	return true

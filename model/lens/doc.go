@@ -14,6 +14,7 @@
 //
 // A write that meets others which its author had not seen is merged with them where that loses
 // nothing (merge.go, contest.go, rules.go), and is otherwise a conflict (conflict.go, deletion.go).
+// Any number of writes can merge in a row (chain.go, losers.go).
 //
 // The write path is [Translator.Validate], [Decide] and [Translator.Apply]. It runs no lens,
 // so a backlog costs the same however old its version is. The read path is

@@ -53,7 +53,8 @@ func (t *Translator) fold(sh *shape, cells []Cell) *fold {
 	f := newFold(sh.graph)
 	f.steps = f.steps[:0]
 	copy(f.wanted, sh.shown)
-	for i := len(cells) - 1; i >= 0; i-- {
+	var start []state
+	for i := len(cells) - 1; i >= 0 && start == nil; i-- {
 		if s := t.slotIn(sh.graph, cells[i].Slot); s != nil && cells[i].contested() {
 			k := t.contest(s, cells[i].Merge)
 			if f.planHops(k.later); f.wanted.rewind(&k.hop) {
@@ -61,10 +62,16 @@ func (t *Translator) fold(sh *shape, cells []Cell) *fold {
 			}
 		} else if s != nil {
 			f.plan(s, cells[i].Value)
+		} else if cells[i].Merge != nil {
+			start = cells[i].Merge.states
 		}
 	}
 	for i := range f.wanted.indexes {
-		f.states[i] = state{value: sh.graph.slots[i].initial.Decode()}
+		if start != nil {
+			f.states[i] = start[i]
+		} else {
+			f.states[i] = state{value: sh.graph.slots[i].initial.Decode()}
+		}
 	}
 	for _, step := range slices.Backward(f.steps) {
 		switch {

@@ -25,6 +25,9 @@ type Merge struct {
 	Horizon uint32
 	// With, if its position is not 0, is the last write by somebody else that the value includes.
 	With Stamp
+
+	// states is set only while conflicts are read, in a cell that stands for all those before it: see [point.cell].
+	states []state
 }
 
 // A Contest is one slot that a cell and an unseen write both set, and its rule for merging.
@@ -32,10 +35,6 @@ type Contest struct {
 	Slot schema.Slot
 	Rule Rule
 }
-
-// maxContested is how many contested cells a field may rest on. Each keeps those under it alive, so a
-// write that would be one more replaces them all instead, and is a conflict.
-const maxContested = 32
 
 // An era is the catalog as it stood at some revision.
 type era struct{ head, latest uint32 }
@@ -138,7 +137,7 @@ type write struct {
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
-func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, conflicts []Conflict) ([]Cell, []Conflict) {
+func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, chains Chains, conflicts []Conflict) ([]Cell, []Conflict) {
 	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
@@ -152,7 +151,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 		w.contest(cells, set.Base)
 	}
 	if meetsUnseen {
-		conflicts = w.findConflicts(cells, len(set.Value), conflicts)
+		conflicts = w.findConflicts(cells, len(set.Value), index, chains, conflicts)
 	}
 	cells, _ = t.push(cells, w.cell)
 	return cells, conflicts
@@ -263,12 +262,9 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 func (w *write) contest(cells []Cell, diff value.Diff) {
 	s, era, finer := w.slot, w.era(&w.from), w.finerSum(cells, diff)
 	// A slot is true here if a rival shows that its rule is meant for this record.
-	contested, depth := map[*slot]bool{}, 0
+	contested := map[*slot]bool{}
 	for i := range cells {
 		c := &cells[i]
-		if c.contested() && w.overwrites(c) {
-			depth++
-		}
 		if !w.rivals(c) && c != finer {
 			continue
 		}
@@ -306,7 +302,7 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		merge.Contested = append(merge.Contested, Contest{s.id, ownRule})
 	}
 	base, ok := w.baseOf(diff)
-	if ok && hasParts && len(merge.Contested) > 0 && depth < maxContested && affordable(base, w.cell.Value.Decode()) {
+	if ok && hasParts && len(merge.Contested) > 0 && affordable(base, w.cell.Value.Decode()) {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
 	}

@@ -349,55 +349,33 @@ func TestClashesAreBoundedByTheirEdits(t *testing.T) {
 	}
 }
 
-func TestContestedCellsAreBounded(t *testing.T) {
+func TestABacklogKeepsOneContestedCell(t *testing.T) {
 	c := newCrew(map[string]any{"s": "a,b,c"}, splits...)
-	var tablets []*tablet
-	for i := range 200 {
-		tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", i), 1))
-	}
+	ana := c.tablet("ana", 1)
 	c.write(c.tablet("new", 2), "update", map[string]any{"p2": "z"})
 	for n := range 200 {
-		c.write(tablets[0], "update", changePart(tablets[0], 0, fmt.Sprint(n)))
+		c.write(ana, "update", changePart(ana, 0, fmt.Sprint(n)))
 	}
 	if cells := len(c.record().Cells); cells != 3 || c.tablet("", 1).read()["s"] != "199,b,z" || len(c.shown) > 0 {
 		t.Errorf("one tablet's backlog leaves %d cells and %d conflicts", cells, len(c.shown))
 	}
-	for n, tablet := range tablets {
-		if c.write(tablet, "update", changePart(tablet, 0, fmt.Sprint("y", n))); len(c.record().Cells) > 40 {
-			t.Fatalf("%d tablets leave %d cells", n, len(c.record().Cells))
-		}
-	}
 }
 
-// Two old apps take turns, and neither hears of the other. The limit counts their turns, and not their writes or their number.
-func TestAFieldMergesThirtyTwoTurnsInARow(t *testing.T) {
+// Two old apps take turns, and neither hears of the other.
+func TestAFieldMergesAnyNumberOfTurnsInARow(t *testing.T) {
 	c := newCrew(map[string]any{"s": "a,b,c"}, splits[:2]...)
-	for round, turns := range []int{32, 32, 33} {
-		// Writes that have missed nothing begin the count again, if they set the whole field or all of its parts.
-		if round == 1 {
-			c.write(c.tablet("office", 1), "update", map[string]any{"s": "a,b,c"})
-		} else {
-			c.write(c.tablet("office", 2), "update", map[string]any{"p0": "a", "p1": "b", "p2": "c"})
-		}
-		tablets, want := []*tablet{c.tablet("ana", 1), c.tablet("bo", 1)}, []string{"a", "b", "z"}
-		c.write(c.tablet("cy", 2), "update", map[string]any{"p2": "z"})
-		for turn := range turns {
-			for n := 0; n == 0 || n < 5 && turn < 31; n++ {
-				who := turn % 2
-				want[who] = fmt.Sprintf("%dx%dx%d", turn, n, turn)
-				c.write(tablets[who], "update", changePart(tablets[who], who, want[who]))
-			}
-		}
-		told := map[string]bool{}
-		for _, conflict := range c.shown {
-			told[conflict.Lost.Author] = true
-		}
-		got := c.tablet("", 1).read()["s"]
-		if turns == 32 && (got != strings.Join(want, ",") || len(told) > 0) {
-			t.Fatalf("round %d: the record has %q, and %v are told of conflicts", round, got, told)
-		} else if turns == 33 && (got != "32x0x32,b,c" || !told["bo"] || !told["cy"]) {
-			t.Fatalf("past the limit, the record has %q, and %v are told of conflicts", got, told)
-		}
+	tablets := []*tablet{c.tablet("ana", 1), c.tablet("bo", 1)}
+	c.write(c.tablet("cy", 2), "update", map[string]any{"p2": "z"})
+	for turn := range 100 {
+		who := turn % 2
+		c.write(tablets[who], "update", changePart(tablets[who], who, fmt.Sprint(turn)))
+	}
+	if got := c.tablet("", 1).read()["s"]; got != "98,99,z" || len(c.shown) > 0 {
+		t.Fatalf("the record has %q, with %d conflicts", got, len(c.shown))
+	}
+	// A write that has missed nothing ends the chain.
+	if c.write(c.tablet("office", 1), "update", map[string]any{"s": "a,b,c"}); len(c.record().Cells) != 1 {
+		t.Errorf("%d cells are left", len(c.record().Cells))
 	}
 }
 
@@ -406,6 +384,7 @@ func TestConflictsAreBoundedByTheirEdits(t *testing.T) {
 	const edits, large = 300, 200_000
 	for _, tablets := range []int{1, edits} {
 		c := newCrew(map[string]any{"s": "a,b,c"}, splits...)
+		c.Chains = lens.Chains{}
 		var all []*tablet
 		for i := range tablets {
 			all = append(all, c.tablet(fmt.Sprint("tablet-", i), 2))

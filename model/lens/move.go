@@ -37,6 +37,9 @@ func (t *Translator) Renumber(arrivals []Op, from, to string, base uint64) Renum
 		for j := range c.Conflicts {
 			conflict := &c.Conflicts[j]
 			conflict.Seen, conflict.Follows = n.Position(conflict.Seen), conflict.Follows.Retag(from, to)
+			if conflict.Kind == Chained {
+				conflict.Since = n.Position(conflict.Since)
+			}
 		}
 	}
 	return n

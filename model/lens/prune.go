@@ -14,6 +14,12 @@ const longChain = 32
 //
 // Apply changes r.Cells in place. It runs no lens, and its result is the same under every later catalog.
 func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts []Conflict) []Conflict {
+	return t.ApplyInSequence(r, op, index, from, nil, conflicts)
+}
+
+// ApplyInSequence is Apply for one of many ops whose conflicts are kept together. A [Chained] conflict is then not whole,
+// but the next of a sequence. With no chains, it is whole.
+func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin, chains Chains, conflicts []Conflict) []Conflict {
 	switch op.Kind {
 	case Create:
 		if r.Born == 0 {
@@ -36,7 +42,7 @@ func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts
 	plain := true // every cell has simply been added
 	r.Cells = slices.Grow(r.Cells, len(op.Sets))
 	for i := range op.Sets {
-		r.Cells, conflicts = t.join(r.Cells, &op.Sets[i], op, index, from, conflicts)
+		r.Cells, conflicts = t.join(r.Cells, &op.Sets[i], op, index, from, chains, conflicts)
 		plain = plain && r.Cells[len(r.Cells)-1].Merge == nil
 		if s := t.slot(op.Sets[i].Slot); s != nil && len(s.route) > 0 {
 			lensed = s.graph
@@ -117,11 +123,16 @@ func (t *Translator) rewind(wanted slotSet, s *slot, c *Cell) bool {
 
 // dependencies returns, in order, the cells on which some slots of one table depend. Pruning keeps
 // them all, so the answer is the same on every device.
-func (t *Translator) dependencies(slots []*slot, cells []Cell) (found []Cell) {
+func (t *Translator) dependencies(slots []*slot, cells []Cell) []Cell {
+	return t.lastDependencies(slots, cells, len(cells))
+}
+
+// lastDependencies returns at most so many dependencies.
+func (t *Translator) lastDependencies(slots []*slot, cells []Cell, most int) (found []Cell) {
 	g := slots[0].graph
 	wanted := g.newSet()
 	wanted.add(slots...)
-	for i := len(cells) - 1; i >= 0; i-- {
+	for i := len(cells) - 1; i >= 0 && len(found) < most; i-- {
 		if s := t.slotIn(g, cells[i].Slot); s != nil && t.rewind(wanted, s, &cells[i]) {
 			found = append(found, cells[i])
 		}

@@ -14,6 +14,9 @@ type State struct {
 	translator *Translator
 	tables     map[schema.Slot]map[string]*Record
 	children   map[family]map[string]*Record // for every link of every version
+
+	// Chains, if set, makes the conflicts of ops a sequence: see [Translator.ApplyInSequence].
+	Chains Chains
 }
 
 // A family is the records that hold one parent's id in one link slot.
@@ -122,7 +125,7 @@ func (s *State) ApplyOp(op *Op, index int, from *Origin, conflicts []Conflict) [
 	if moves {
 		s.unlink(op.ID, r)
 	}
-	conflicts = s.translator.Apply(r, op, index, from, conflicts)
+	conflicts = s.translator.ApplyInSequence(r, op, index, from, s.Chains, conflicts)
 	if moves {
 		s.link(op.ID, r)
 	}

@@ -38,7 +38,7 @@ type ConflictSide struct {
 	Write
 	// Set is what the contested fields would read if this side were kept now.
 	Set map[string]any `json:"set"`
-	// Omitted says that the value is large and an earlier conflict has it. Value and Set are then empty.
+	// Omitted says that the value is large, and a much smaller write clashed with it. Value and Set are then empty.
 	Omitted bool `json:"omitted,omitempty"`
 }
 

@@ -127,6 +127,9 @@ func AppendConflict(c *lens.Conflict, b []byte) []byte {
 		return AppendString(b, Freeze(appendCells(nil, c.Before)))
 	case lens.Deletion:
 		return AppendString(AppendUint(b, c.Seen), c.Follows)
+	case lens.Chained:
+		b = AppendUint(AppendUint(AppendString(AppendUint(b, c.Seen), c.Follows), c.Since), c.Kept)
+		return AppendString(b, Freeze(appendCells(nil, c.Before)))
 	}
 	return AppendList(AppendUint(b, c.Seen), c.Work, appendOp)
 }
@@ -139,6 +142,9 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 		readCell(side, r)
 	}
 	switch c.Kind {
+	case lens.Chained:
+		c.Seen, c.Follows, c.Since, c.Kept = r.Uint(), readFollows(r), r.Uint(), int(r.Uint32())
+		fallthrough
 	case lens.Overwrite:
 		cells := NewReader(r.Text())
 		if c.Before = readCells(&cells, nil); cells.failed {

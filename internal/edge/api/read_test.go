@@ -142,6 +142,25 @@ func TestHistoryShowsWhatWasOverwritten(t *testing.T) {
 	}
 }
 
+// The delete comes first, so the conflict is at the position of the edit that lost.
+func TestAHistoryInPagesListsARejectedEditsConflictOnce(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "ana", 1, create("i1", `{"title": "x"}`))
+	bo := s.desk("bo", "north:crew").look()
+	s.write(1, "ana", 2, op("delete", "inspections", "i1", ""))
+	bo.send(1, update("i1", `{"title": "a"}`), update("i1", `{"title": "b"}`), update("i1", `{"title": "c"}`))
+	s.write(1, "ana", 3, op("restore", "inspections", "i1", ""))
+	var conflicts []lens.NamedConflict
+	for after := (&model.Cursor{}); after != nil; {
+		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=1&limit=1&after=" + after.String()).body)
+		conflicts, after = append(conflicts, page.Conflicts...), page.Next
+	}
+	if len(conflicts) != 3 {
+		t.Errorf("three edits were rejected, and the pages have %d conflicts", len(conflicts))
+	}
+}
+
 func TestATrimmedLogSaysSo(t *testing.T) {
 	t.Parallel()
 	s := start(t, func(c *node.Config) { c.LogBytes = 1 })

@@ -50,7 +50,7 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 	}
 	page.Conflicts, through = s.conflicts(max(s.After, left), through, func(key recordKey) bool { return records[key] != nil })
 	page.Rejected, through = s.rejectedEdits(through, records)
-	page.Conflicts = slices.DeleteFunc(page.Conflicts, func(c lens.NamedConflict) bool { return c.Won.Position > through })
+	page.Conflicts = slices.DeleteFunc(page.Conflicts, func(c lens.NamedConflict) bool { return max(c.Lost.Position, c.Won.Position) > through })
 	page.History = slices.DeleteFunc(page.History, func(e model.Event) bool { return e.Position > through })
 	if through < s.Head() {
 		page.Next = s.cursor(through)

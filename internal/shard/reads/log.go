@@ -3,6 +3,7 @@ package reads
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
@@ -134,20 +135,31 @@ func (s *scene) conflicts(after, end uint64, wanted func(recordKey) bool) (page 
 	about := func(table schema.Slot, id string) bool { return wanted(recordKey{table, id}) }
 	records := map[recordKey]*lens.Record{} // to load one replays its part of the tail, which may be long
 	returns := map[recordKey]uint64{}
+	reader, chained := s.t.NewConflictReader(), 0
 	for c := range s.ConflictsAbout(after, about) {
 		switch {
 		case c.Position() > end:
 			return page, end
-		case (room.spent() || s.worked > pageWork) && through > 0 && c.Position() > through:
+		case (room.spent() || s.worked+chained > pageWork) && through > 0 && c.Position() > through:
 			return page, through
 		}
+		if c.Kind == lens.Chained {
+			weight := (&lens.Record{Cells: append(slices.Clip(c.Before), c.Won)}).Weight()
+			if s.use(weight); s.stopped != nil {
+				return page, through
+			}
+			chained += weight
+		}
+		losses := reader.Losses(c)
 		if through = c.Position(); s.cameBackWith(&c, returns) {
 			continue
 		}
-		for c := range s.t.Expand(c, s) {
-			if named, shown := s.translateConflict(c, records); shown {
-				room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + len(c.Lost.Value) + len(c.Won.Value) + 2*weighOps(named.Work))
-				page = append(page, named)
+		for _, loss := range losses {
+			for c := range s.t.Expand(loss, s) {
+				if named, shown := s.translateConflict(c, records); shown {
+					room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + len(c.Lost.Value) + len(c.Won.Value) + 2*weighOps(named.Work))
+					page = append(page, named)
+				}
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (a place) compare(b place) int {
 type chunk struct {
 	time    uint64
 	authors []string
-	common  wire.Packed // a copy of those that concern every device
+	common  wire.Packed // a copy of those that may concern any device
 	all     wire.Packed
 }
 
@@ -93,8 +93,43 @@ func (v *View) Conflicts(after uint64) iter.Seq[lens.Conflict] {
 	return v.ConflictsAbout(after, func(schema.Slot, string) bool { return true })
 }
 
-// ConflictsAbout is [View.Conflicts] for some records only.
+// ConflictsAbout is [View.Conflicts] for some records only. The first chained conflict of each record is whole.
 func (v *View) ConflictsAbout(after uint64, wanted func(table schema.Slot, id string) bool) iter.Seq[lens.Conflict] {
+	return func(yield func(lens.Conflict) bool) {
+		begun := map[wire.Key]bool{}
+		for c := range v.conflictsAsKept(after, wanted) {
+			if record := placeOf(&c).record; c.Kind == lens.Chained && !begun[record] {
+				chain := new(lens.Chain)
+				if begun[record] = v.readChain(chain, &c); !begun[record] {
+					continue
+				}
+				c = chain.Whole(c)
+			}
+			if !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// readChain reads the first chained conflict of its record at some position. If that leaves out cells, it first reads the
+// earlier ones that have them, which the same fold found. It returns false if those have expired.
+func (v *View) readChain(chain *lens.Chain, c *lens.Conflict) bool {
+	if c.Kept > 0 && c.Since < c.Position() {
+		isIts := func(table schema.Slot, id string) bool { return table == c.Table && id == c.ID }
+		for earlier := range v.conflictsAsKept(max(c.Since, 1)-1, isIts) {
+			if earlier.Position() >= c.Position() {
+				break
+			} else if earlier.Kind == lens.Chained {
+				chain.Read(&earlier)
+			}
+		}
+	}
+	return chain.Read(c)
+}
+
+// conflictsAsKept is [View.ConflictsAbout], except that a chained conflict may leave out the cells of one before the first.
+func (v *View) conflictsAsKept(after uint64, wanted func(table schema.Slot, id string) bool) iter.Seq[lens.Conflict] {
 	return func(yield func(lens.Conflict) bool) {
 		for found := range v.encodedConflicts(place{position: min(after, v.head) + 1}, "") {
 			if !wanted(found.record.Table, found.record.ID) {
@@ -175,7 +210,15 @@ type foundConflict struct {
 	place
 	encoded string
 	authors []string
-	common  bool
+	common  bool // it does not say whom it concerns
+}
+
+// foundConflictBytes is about what a foundConflict takes in memory, besides its encoding.
+const foundConflictBytes = 192
+
+// isChained reports whether the kind of c, with which its encoding begins, is [lens.Chained].
+func (c *foundConflict) isChained() bool {
+	return strings.HasPrefix(c.encoded, string(rune(lens.Chained)))
 }
 
 func (c *foundConflict) append(b []byte) []byte {
@@ -207,8 +250,8 @@ func (s *sorter) add(c *lens.Conflict) {
 	encoded, own := string(s.scratch), lens.Conflict{}
 	r := wire.NewReader(encoded)
 	wire.ReadConflict(&own, &r)
-	s.found = append(s.found, foundConflict{placeOf(&own), encoded, own.Authors(), c.Concerns("")})
-	if s.bytes += len(encoded); s.bytes > 2*s.maxBytes {
+	s.found = append(s.found, foundConflict{placeOf(&own), encoded, own.Authors(), c.Kind == lens.Chained || c.Concerns("")})
+	if s.bytes += len(encoded) + foundConflictBytes; s.bytes > 2*s.maxBytes {
 		s.shed()
 	}
 }
@@ -220,7 +263,7 @@ func (s *sorter) shed() {
 			s.until, s.found = &c.place, slices.Delete(s.found, i, len(s.found))
 			break
 		}
-		s.bytes += len(c.encoded)
+		s.bytes += len(c.encoded) + foundConflictBytes
 	}
 	s.maxBytes = max(s.maxBytes, s.bytes) // one place is never cut
 }

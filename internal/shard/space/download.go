@@ -21,6 +21,9 @@ const (
 	maxDownloadCopies = 4
 	// maxSharedMarks is how many marks a download has for each other subject, since anybody can claim a device's id.
 	maxSharedMarks = 4096
+	// maxChainBytes is the most of a record's cells that a conflict takes to a device. Only a record far over the usual
+	// quota has more, and the device is then sent the overwrites that have not merged.
+	maxChainBytes = 24 << 20
 )
 
 // A download is how far a device has got with replacing its copy of a space. The device carries it
@@ -210,19 +213,27 @@ func (s *sender) sendConflicts() bool {
 		s.arena = s.reader.memory()
 		defer func() { s.arena = nil }()
 		from, had := s.conflicts, s.within
+		chains := chainSender{sender: s, read: lens.Chains{}, sent: lens.Chains{}}
 		s.within = 0
 		for c := range s.encodedConflicts(from, s.pull.Author) {
 			if c.place != s.conflicts {
 				s.conflicts, s.within = c.place, 0
 			}
-			if len(encoded) >= s.room {
+			if len(encoded)+chains.passed >= s.room+chains.grace {
 				send()
+				s.room -= chains.passed
 				return false
 			}
 			if encoded == nil {
 				encoded = s.arena.Room(s.room + chunkBytes)
 			}
-			if s.within++; s.conflicts != from || s.within > had {
+			s.within++
+			switch lacks := s.conflicts != from || s.within > had; {
+			case c.isChained() && lacks:
+				encoded = chains.append(encoded, &c)
+			case c.isChained():
+				chains.take(&c)
+			case lacks:
 				encoded = append(encoded, c.encoded...)
 			}
 		}
@@ -231,6 +242,50 @@ func (s *sender) sendConflicts() bool {
 		send()
 	}
 	return true
+}
+
+// A chainSender picks a device's chained conflicts for one step. They are a sequence of their own, so the step needs no other.
+type chainSender struct {
+	*sender
+	read, sent lens.Chains
+	passed     int // bytes that it has read
+	// grace is room beyond the step's own. A step that ended with the first conflict of a large chain would leave
+	// the next step to send the whole chain again.
+	grace int
+}
+
+// take reads the next chained conflict, and returns it whole unless it has expired.
+func (s *chainSender) take(found *foundConflict) (_ lens.Conflict, ok bool) {
+	c := s.decodeConflict(found)
+	known := len(s.read)
+	chain := s.read.Of(&c)
+	if len(s.read) > known {
+		ok = s.readChain(chain, &c)
+	} else {
+		ok = chain.Read(&c)
+	}
+	return chain.Whole(c), ok
+}
+
+// append takes the next chained conflict, and appends it if it concerns the device.
+func (s *chainSender) append(b []byte, found *foundConflict) []byte {
+	c, ok := s.take(found)
+	if s.passed += len(found.encoded); !ok || !c.Concerns(s.pull.Author) {
+		return b
+	}
+	sent := s.sent.Of(&c)
+	with := wire.AppendConflict(new(sent.Write(c)), b)
+	if size := len(with) - len(b); size <= maxChainBytes {
+		s.grace = max(s.grace, size+min(2*size, pieceBytes))
+		return with
+	}
+	*sent = lens.Chain{}
+	for _, loss := range s.reader.translator.Unmerged(c) {
+		if loss.Concerns(s.pull.Author) && len(b) < maxChainBytes {
+			b = wire.AppendConflict(&loss, b)
+		}
+	}
+	return b
 }
 
 func (s *sender) skipConflictsThrough(position uint64) {

@@ -136,7 +136,7 @@ func (w *rewrite) fold() { w.foldTo(w.checkpoint(w.name, w.reader.machine)) }
 
 // foldTo folds the entries that begin before a weight of the log, or goes on with a fold that has begun.
 //
-// Most folds are one commit. In a large space the first commit stores all the conflicts and notes the
+// Most folds are one commit. In a large space, or if there are many conflicts, the first commit stores all the conflicts and notes the
 // goal in the header, and each of the others rewrites some of the pages.
 func (w *rewrite) foldTo(goal uint64) {
 	done := w.next // the header once the fold is over, but for its counts of pages and conflicts
@@ -162,22 +162,30 @@ func (w *rewrite) foldTo(goal uint64) {
 		if !w.rewritePages(ts, w.config.rewriteBytes, func(*lens.Conflict) {}) {
 			return
 		}
-	case w.recordBytes > uint64(w.config.rewriteBytes):
+	case w.recordBytes > uint64(w.config.rewriteBytes) || !w.foldAtOnce(ts):
 		for k := range w.reader.scan(w.key(kindConflicts), w.key(kindConflicts).number(w.folded+1)) {
 			w.delete(k) // left by an attempt that did not finish
 		}
 		w.keepConflicts(w.conflictsOf(ts, w.folded), w.spill)
 		return
-	default:
-		conflicts := sorter{maxBytes: math.MaxInt / 2}
-		w.rewritePages(ts, math.MaxInt, conflicts.add)
-		w.keepConflicts(slices.Values(conflicts.sorted()), func() {})
 	}
 	w.next.folded, w.next.foldedBytes, w.next.historyBytes = done.folded, done.foldedBytes, done.historyBytes
 	w.next.foldedWeight, w.next.lastCheckpoint = done.foldedWeight, min(goal, done.foldedWeight)
 	w.trim(uint64(w.config.LogBytes), math.MaxUint64)
 	w.expireConflicts()
 	w.packIndex()
+}
+
+// foldAtOnce rewrites the pages and stores the conflicts. If those are too many to hold, it writes nothing and returns false.
+func (w *rewrite) foldAtOnce(ts touches) bool {
+	next, conflicts := w.next, sorter{maxBytes: w.config.rewriteBytes}
+	if w.rewritePages(ts, math.MaxInt, conflicts.add); conflicts.until != nil {
+		w.batch.Reset() // which held nothing before
+		w.next = next
+		return false
+	}
+	w.keepConflicts(slices.Values(conflicts.sorted()), func() {})
+	return true
 }
 
 // rewritePages applies sorted touches to the pages that lack them, and reports whether it got through

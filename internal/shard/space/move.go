@@ -231,9 +231,16 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 		}
 	}
 	about := func(table schema.Slot, id string) bool { return carried[wire.Key{Table: table, ID: id}] != nil }
+	read, written := lens.Chains{}, lens.Chains{} // each fold began its chains afresh, and a move need not
 	for c := range v.ConflictsAbout(max(oldest, 1)-1, about) {
+		if c.Kind == lens.Chained && !read.Of(&c).Read(&c) {
+			continue
+		}
 		// An older conflict is from an earlier stay in this space. The record has brought a copy of it back.
 		if own := carried[placeOf(&c).record]; c.Position() >= own.Born/lens.MaxOps {
+			if c.Kind == lens.Chained {
+				c = written.Of(&c).Write(read.Of(&c).Whole(c))
+			}
 			scratch = wire.AppendConflict(&c, scratch[:0])
 			if own.Conflicts, size = append(own.Conflicts, c), size+len(scratch)+movedConflictBytes; size > maxMoveBytes {
 				return "", nil

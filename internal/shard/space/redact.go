@@ -127,10 +127,24 @@ func (x *redaction) edits(edits *wire.Edits, position uint64) (changed bool) {
 
 func (x *redaction) conflict(c *lens.Conflict) (stays, changed bool) {
 	whole := x.covers(placeOf(c).record, c.Position())
+	if c.Kind == lens.Chained && !whole {
+		return true, x.blank(c)
+	}
 	lost, won := x.drops(&c.Lost.Set, whole), x.drops(&c.Won.Set, whole)
 	before, work := x.cells(&c.Before, whole), x.work(&c.Work, c.Position())
 	stays = !lost && !won && !(work && len(c.Work) == 0)
 	return stays, !stays || before || work
+}
+
+// blank takes the values of erased fields out of a chained conflict. Their cells stay, since later conflicts count them.
+func (x *redaction) blank(c *lens.Conflict) (changed bool) {
+	for _, cell := range c.Cells() {
+		if cell.Value != "" && x.drops(&cell.Set, false) {
+			cell.Blank()
+			changed = true
+		}
+	}
+	return changed
 }
 
 // mention reports whether a mention goes.

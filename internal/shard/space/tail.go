@@ -264,9 +264,10 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 			v.reader.fail(unreadable(err))
 		}
 	}
+	chains := lens.Chains{}
 	for _, t := range own {
 		if t.from.Position > asOf && v.reader.mayReplay(t) {
-			if v.found = v.reader.translator.Apply(record, &t.op, t.index, t.from, v.found[:0]); t.op.Kind == lens.Arrive {
+			if v.found = v.reader.translator.ApplyInSequence(record, &t.op, t.index, t.from, chains, v.found[:0]); t.op.Kind == lens.Arrive {
 				v.found = append(v.found, t.op.Carried.Conflicts...)
 			}
 			for i := range v.found {

@@ -1,7 +1,8 @@
 // The conflicts that the app sees, and what it can do about them.
 //
 // The store holds more than is shown. An overwrite that merged stays hidden, unless an amendment undoes
-// the merge. A delete is stored as one row, which stands for each piece of unseen work that it hid.
+// the merge. A delete is stored as one row, which stands for each piece of unseen work that it hid,
+// and a chained conflict likewise stands for any number of overwrites.
 
 import { entry, equal, freeze } from "./data.js";
 import type { Editor } from "./edit/editor.js";
@@ -10,6 +11,7 @@ import { invalid } from "./errors.js";
 import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from "./lens/index.js";
 import {
   REFUSAL,
+  CHAINED,
   RESTORE,
   UPDATE,
   type Conflict as Found,
@@ -17,6 +19,7 @@ import {
   type Stamp,
 } from "./lens/index.js";
 import type { RowWrite } from "./storage/storage.js";
+import { byArrival, ChainedReader, partOf } from "./store/conflicts.js";
 import { BUNDLES, CATALOG, CONFLICTS, cursorOf, DELETIONS, device } from "./store/layout.js";
 import { LAUNCHES, QUEUE, READERS, REJECTED, type StoredConflict } from "./store/layout.js";
 import { dismiss } from "./store/queue.js";
@@ -33,6 +36,7 @@ export class Conflicts {
   private items = new WeakMap<StoredConflict, Conflict[]>();
   /** The deletes that the list has looked at, with whether each stood at the time. */
   private deletes = new Map<StoredConflict, boolean>();
+  private chained?: ChainedReader;
   private list: readonly Conflict[] = Object.freeze([]);
   private stale = true;
 
@@ -49,7 +53,10 @@ export class Conflicts {
     [this.stale, this.deletes] = [false, new Map()];
     const { rows } = this.store;
     const [list, others] = [[] as Conflict[], [] as string[]];
-    for (const [key, row] of [...rows.all(CONFLICTS), ...rows.all(DELETIONS)]) {
+    for (const [key, row] of [
+      ...[...rows.all(CONFLICTS)].sort(byArrival),
+      ...rows.all(DELETIONS),
+    ]) {
       if (!mayRead(rows, row.space, this.user)) continue;
       const stands = row.kind !== DELETION || this.stands(row);
       const items = stands ? entry(this.items, row, () => this.present(key, row)) : [];
@@ -58,7 +65,7 @@ export class Conflicts {
       this.deletes.set(row, stands);
       // A pending restore may yet be rejected, and a download may yet bring the delete.
       const certain = rows.all(QUEUE).size === 0 && cursorOf(rows, row.space) >= row.won.position;
-      if (items.length === 0 && certain && (!stands || this.hidden(row).length === 0))
+      if (items.length === 0 && certain && (!stands || this.hidden(key, row).length === 0))
         others.push(key);
     }
     if (others.length > 0) {
@@ -75,7 +82,7 @@ export class Conflicts {
   update(writes: readonly RowWrite[], user: string): boolean {
     const wrote = (...buckets: string[]) => writes.some(([bucket]) => buckets.includes(bucket));
     const all = user !== this.user || wrote(CATALOG, BUNDLES, READERS);
-    if (all) [this.items, this.user] = [new WeakMap(), user];
+    if (all) [this.items, this.chained, this.user] = [new WeakMap(), undefined, user];
     const moved = () =>
       writes.some(([bucket, key]) => bucket === QUEUE || changedCopy(bucket, key)) &&
       [...this.deletes].some(([row, stood]) => this.stands(row) !== stood);
@@ -92,12 +99,16 @@ export class Conflicts {
   }
 
   /** Returns the conflicts that a row stands for, in which this device took part and is not done with. */
-  private hidden(row: StoredConflict): Found[] {
+  private hidden(key: string, row: StoredConflict): Found[] {
     const view = this.views.space(row.space);
     view.refresh();
     const { author } = device(this.store.rows);
     const ours = ({ lost, won }: Found) => [lost, won].some((s) => s.author === author && s.launch);
-    const found = view.lenses.reader.deletions.burials(row, view);
+    const { reader } = view.lenses;
+    const found =
+      row.kind === CHAINED
+        ? (this.chained ??= new ChainedReader(reader)).losses(this.store.rows, key, row)
+        : reader.deletions.burials(row, view);
     return found.filter((conflict) => ours(conflict) && !row.dismissed?.includes(partOf(conflict)));
   }
 
@@ -106,7 +117,7 @@ export class Conflicts {
     const { space } = row;
     const view = this.views.space(space);
     const { reader, version } = view.lenses;
-    return this.hidden(row).flatMap((found) => {
+    return this.hidden(key, row).flatMap((found) => {
       const { table, id, lost, won, work } = found;
       const named = reader.translateConflict(view.record(table, id).cells, found, version);
       if (!named) return [];
@@ -115,7 +126,7 @@ export class Conflicts {
         return reader.shape(lost.version, op.table) ? describe(reader, lost.version, op) : [];
       });
       return {
-        key: row.kind === DELETION ? `${key} ${partOf(found)}` : key,
+        key: hasParts(row) ? `${key} ${partOf(found)}` : key,
         space,
         ...freeze({ ...named, ...(described && { work: described }) }),
         outcome: this.share(won) >= this.share(lost) ? "won" : "lost",
@@ -151,8 +162,7 @@ export class Conflicts {
     if (found.kind !== OVERWRITE) {
       return record.deleted ? APPLIED : this.write(space, version, [bare(DELETE, found)]);
     }
-    if (omitted)
-      throw invalid("the value is too large to be held twice; an earlier conflict has it");
+    if (omitted) throw invalid("the value was too large for the conflict to hold");
     const { reader } = view.lenses;
     const sets = keeping(reader, record.cells, found, side).map(({ slot, value }) => {
       return { slot, value, base: makeDiff(reader.slotValue(slot, record.cells), value) };
@@ -218,11 +228,11 @@ const positionOf = ({ lost, won }: Conflict) => Math.max(lost.position, won.posi
 const recordOf = ({ table, id }: Op) => `${table} ${id}`;
 const bare = (kind: Op["kind"], { table, id }: Found): Op => ({ kind, table, id, sets: [] });
 
-/** Tells apart the conflicts that one delete stands for. */
-const partOf = ({ lost, work }: Found) => `${lost.position} ${work ? recordOf(work[0]) : ""}`;
+const hasParts = ({ kind }: Found) => kind === DELETION || kind === CHAINED;
 
 function dismissPart(tx: Transaction, key: string, row: StoredConflict, part: Found): void {
-  if (row.kind !== DELETION) return tx.delete(CONFLICTS, key);
-  const now = tx.get(DELETIONS, key);
-  if (now) tx.put(DELETIONS, key, { ...now, dismissed: [...(now.dismissed ?? []), partOf(part)] });
+  if (!hasParts(row)) return tx.delete(CONFLICTS, key);
+  const bucket = row.kind === DELETION ? DELETIONS : CONFLICTS;
+  const now = tx.get(bucket, key);
+  if (now) tx.put(bucket, key, { ...now, dismissed: [...(now.dismissed ?? []), partOf(part)] });
 }

@@ -4,8 +4,10 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { entry } from "../src/data.js";
 import { compose, rowsOf, type Documents } from "../src/lens/composite.js";
-import { NOBODY, Catalog, Translator, decide, losses } from "../src/lens/index.js";
+import { Pass } from "../src/lens/chain.js";
+import { CHAINED, NOBODY, Catalog, Translator, decide, losses } from "../src/lens/index.js";
 import { merged } from "../src/lens/merge.js";
 import type { Conflict, Entry, Op, Source, StoredRecord, Write } from "../src/lens/index.js";
 import { encodeUtf8 } from "../src/platform.js";
@@ -133,8 +135,11 @@ export class Player implements Source {
 
   private shown(): Conflict[] {
     const { nodes, deletions } = this.translator;
+    const passes = new Map<string, Pass>();
+    const passOf = ({ table, id }: Conflict) =>
+      entry(passes, `${table} ${id}`, () => new Pass(nodes, table));
     return this.conflicts
-      .flatMap(losses)
+      .flatMap((c) => (c.kind === CHAINED ? passOf(c).losses(c) : losses(c)))
       .flatMap((c) => (merged(nodes, c) ? [] : deletions.burials(c, this)));
   }
 

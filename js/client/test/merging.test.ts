@@ -186,6 +186,35 @@ test("both sides bring back a rejected addition, and it counts once", async () =
 });
 
 // Version 5 has width and height the wrong way round, so this must be the last test.
+/** Two old apps each change their own side of the size, always one edit behind the other. */
+async function takeTurns(turns: number) {
+  const [a, b] = await devices(1, 1);
+  const change = ({ parcels }: typeof a, side: number, to: number) => {
+    const sides = parcels.get("p").size.split("x");
+    sides[side] = to;
+    return parcels.update("p", { size: sides.join("x") });
+  };
+  for (let n = 1; n <= turns; n++) {
+    await change(a, 0, 100 + n);
+    await sync(b);
+    await change(b, 1, 200 + n);
+    await sync(a);
+  }
+  return { a, b, change };
+}
+
+test("any number of writes merge in a row, and only one that loses something is a conflict", async () => {
+  const { a, b, change } = await takeTurns(50);
+  await sync(b, a);
+  const outcome = ({ db, parcels }: typeof a) => [parcels.get("p").size, db.conflicts.length];
+  expect([a, b].map(outcome)).toEqual([a, b].map(() => ["150x250", 0]));
+
+  await change(a, 0, 1);
+  await change(b, 0, 2);
+  await sync(a, b);
+  expect([a, b].map(outcome)).toEqual([a, b].map(() => ["2x250", 1]));
+});
+
 test("after an amendment, writes merge as they would have under the right lens", async () => {
   const [[a, b], [c, d]] = [await devices(1, 5), await devices(1, 5)];
   for (const old of [a, c]) await old.parcels.update("p", { size: "11x20" });

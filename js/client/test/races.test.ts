@@ -431,7 +431,7 @@ test("many small edits over a large value put one copy of it on the loser's devi
   const { device, http } = await scene();
   const storage = memory();
   const [victim, other] = [await device(1, "ana", { storage }), await device(2, "bo")];
-  await victim.inspections.update("i", { address: `${"x".repeat(1e6)}, Dover, 1` });
+  await victim.inspections.update("i", { address: `${"x".repeat(1e6)}, Derby, 1` });
   await Promise.all(
     Array.from({ length: 600 }, (_, n) => other.inspections.update("i", { city: `${n}` })),
   );
@@ -440,7 +440,7 @@ test("many small edits over a large value put one copy of it on the loser's devi
   const conflicts = rows.filter(([bucket]) => bucket === "conflicts");
   expect(JSON.stringify(conflicts).length).toBeLessThan(2e6);
   expect(victim.db.conflicts[0].lost.value).toHaveLength(1e6 + 10);
-  expect(victim.db.conflicts[1].lost.omitted).toBe(true);
+  expect(victim.db.conflicts.filter(({ lost }) => lost.omitted)).toEqual([]);
   expect((await http("conflicts?version=2")).conflicts[0].lost.value).toHaveLength(1e6 + 10);
 });
 

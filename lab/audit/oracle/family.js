@@ -6,8 +6,6 @@
 import { isDeepStrictEqual as same } from "node:util";
 import { FAILED, LENSES, fieldsOf } from "./museum.js";
 
-const MAX_CONTESTED = 32;
-
 const routes = new Map();
 
 /** The lenses that a write to a fact passes through, each in one direction, and the facts that it sets. */
@@ -94,7 +92,7 @@ export class Family {
         (rivals.some((c) => c.fact === other || c.contested?.includes(other)) ||
           (parts.includes(other) && fieldOf(other) !== fieldOf(fact))),
     );
-    if (contested.length === 0 || met.filter((c) => c.contested).length >= MAX_CONTESTED) return;
+    if (contested.length === 0) return;
     Object.assign(cell, {
       base,
       contested,

@@ -68,6 +68,8 @@ type world struct {
 	space      *reference.Space
 	translator *reference.Translator
 	last       *reference.Translator // of the whole history, as the checker has when it applies edits
+	// applied, if set, is told the conflicts that the reference allows an edit.
+	applied func(story.Step, []reference.Conflict)
 }
 
 func newWorld(t *testing.T) *world { return &world{T: t, space: reference.NewSpace()} }
@@ -135,7 +137,7 @@ func (w *world) edit(step story.Step) {
 		}
 		return
 	}
-	w.space.Apply(w.last, ops, &reference.Origin{
+	possible := w.space.Apply(w.last, ops, &reference.Origin{
 		Stamp: reference.Stamp{Position: step.Position, Version: step.Version, Author: step.Author, Launch: step.Launch},
 		Seen:  step.Seen, Head: w.catalog().Head(), Latest: w.catalog().Latest(),
 		Saw: func(s reference.Stamp) bool {
@@ -146,6 +148,9 @@ func (w *world) edit(step story.Step) {
 			return s.Position <= step.Seen || s.Author == step.Author && own
 		},
 	})
+	if w.applied != nil {
+		w.applied(step, possible)
+	}
 	if len(ops) == len(step.Ops) { // or else the op was dropped
 		w.checkChanges(step.Ops, changes, views)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"math/big"
 	"reflect"
 	"slices"
 
@@ -15,8 +16,6 @@ import (
 
 // This file is section 8 of the spec. It leaves out the limits on the size of what is merged, which no
 // recorded workload comes near.
-
-const maxContested = 32
 
 // An Origin is an edit's stamp, and what was known when it was made and when it was logged.
 type Origin struct {
@@ -170,7 +169,7 @@ func (t *Translator) clashes(rule schema.MergeRule, slot schema.Slot, base, thei
 
 // A meeting is what became of a write and the cells that its author had not seen.
 type meeting struct {
-	rivals []*cell
+	met, rivals []*cell // the surviving cells that it overwrites, and those of them that its author may have missed
 	// kept reports whether the write left a slot's earlier value in place, or merged with it.
 	kept func(schema.Slot) bool
 	// stands reports whether what a rival changed is still there, although its slot was not kept.
@@ -182,8 +181,6 @@ type meeting struct {
 	// repeats is the author's own cell that the write continues, if that had already failed to keep its slot. What that
 	// one absorbed was told of then, and the spec says that a backlog does not tell of it again.
 	repeats *cell
-	// crowded is set if the conflicts may have had no room for the cells that show that they merged.
-	crowded bool
 }
 
 // join adds the cell for one set to r.
@@ -198,10 +195,14 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 			}
 		}
 	}
+	m.met = met
 	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
 	m.mistaken = func(*cell) bool { return false }
 	m.replaced = func(lost *cell) bool {
 		return slices.ContainsFunc(met[slices.Index(met, lost)+1:], func(c *cell) bool { return c.slot == lost.slot && c.contested == nil })
+	}
+	if set.Base != nil && *set.Base != nil && !holds(t.slot(set.Slot).Type, *set.Base) {
+		set.Base = nil
 	}
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
 		undoes := t.agree(c, met[len(met)-1], *set.Base, set.Value, from)
@@ -214,7 +215,6 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 		t.contest(c, *set.Base, met, m.rivals, from)
 	}
 	if c.contested != nil {
-		m.crowded = crowded(r.alive, len(m.rivals))
 		base := c.base
 		if earlier := t.absorb(c, met); earlier != nil {
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
@@ -259,15 +259,6 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, after
 	twice := maps.Clone(after)
 	t.settle(twice, &again)
 	return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !reflect.DeepEqual(after[slot], twice[slot]) })
-}
-
-func crowded(cells []*cell, rivals int) bool {
-	bytes := 0
-	for _, c := range cells {
-		values, _ := json.Marshal([]any{c.value, c.base})
-		bytes += 64 + len(values)
-	}
-	return 2*rivals*bytes > 8<<10
 }
 
 func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bool {
@@ -361,8 +352,7 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 	if own != "" && (len(contested) > 0 || met[len(met)-1].contested != nil) {
 		contested[c.slot] = own
 	}
-	depth := len(slices.DeleteFunc(slices.Clone(met), func(other *cell) bool { return other.contested == nil }))
-	if hasParts && len(contested) > 0 && depth < maxContested {
+	if hasParts && len(contested) > 0 {
 		c.base, c.contested, c.horizon = base, contested, horizon
 	}
 }
@@ -539,28 +529,39 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 
 // survivors returns the cells on which some slot depends, by running the fold over sets of cells.
 // Merging needs them, since only a surviving cell can be contested. Views never use them.
-func (t *Translator) survivors(cells []*cell) []*cell {
-	depends := map[schema.Slot][]*cell{}
-	flow := func(from, to []schema.Slot, union ...*cell) {
-		for _, slot := range from {
-			union = append(union, depends[slot]...)
+func (t *Translator) survivors(cells []*cell) (alive []*cell) {
+	depends := map[schema.Slot]*big.Int{} // a bit for each cell
+	flow := func(from, to []schema.Slot, own ...int) {
+		union := new(big.Int)
+		for _, i := range own {
+			union.SetBit(union, i, 1)
 		}
-		slices.SortFunc(union, func(a, b *cell) int { return cmp.Compare(slices.Index(cells, a), slices.Index(cells, b)) })
+		for _, slot := range from {
+			union.Or(union, cmp.Or(depends[slot], union))
+		}
 		for _, slot := range to {
-			depends[slot] = slices.Compact(slices.Clone(union))
+			depends[slot] = union
 		}
 	}
 	hop := func(l lens, up bool) { flow(l.sides(up)) }
-	for _, c := range cells {
+	for i, c := range cells {
 		if c.contested == nil {
-			depends[c.slot] = []*cell{c}
+			flow(nil, []schema.Slot{c.slot}, i)
 			t.carry(c.slot, hop)
 		} else {
 			reads, changes := t.reach(c)
-			flow(reads, changes, c)
+			flow(reads, changes, i)
 			t.afterContest(c, hop)
 		}
 	}
-	needed := slices.Concat(slices.Collect(maps.Values(depends))...)
-	return slices.DeleteFunc(slices.Clone(cells), func(c *cell) bool { return !slices.Contains(needed, c) })
+	needed := new(big.Int)
+	for _, bits := range depends {
+		needed.Or(needed, bits)
+	}
+	for i, c := range cells {
+		if needed.Bit(i) == 1 {
+			alive = append(alive, c)
+		}
+	}
+	return alive
 }

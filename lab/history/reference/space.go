@@ -36,6 +36,7 @@ type cell struct {
 	with      *Stamp
 	agreed    []any // the words or members that two merged writes both added
 	kept      bool  // it kept the earlier value of its own slot
+	gone      bool  // a later write has overwritten its change, and answered for that
 }
 
 type record struct {
@@ -191,7 +192,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			m := r.join(t, op.Table, set, from)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
 			for _, lost := range slices.Backward(m.rivals) {
-				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost)
+				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost) && !lost.gone
 				stands := !kept && m.stands(lost)
 				if m.mistaken(lost) {
 					kept, stands = false, false
@@ -199,10 +200,13 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				owed[lost.slot] = answers && stands && lost.contested != nil
 				for _, stamp := range []*Stamp{lost.with, &lost.Stamp} {
 					repeated := lost == m.repeats && stamp == lost.with
-					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && (!hidden || m.crowded) {
-						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, !hidden && answers && !repeated})
+					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && !hidden {
+						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, answers && !repeated})
 					}
 				}
+			}
+			for _, c := range m.met {
+				c.gone = c.gone || !m.kept(c.slot) && !m.stands(c)
 			}
 			for _, slot := range t.marks(set.Slot) {
 				if last := r.writers[slot]; last == nil || last.slot != slot || !m.kept(slot) || slot == set.Slot {

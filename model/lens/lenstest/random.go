@@ -31,19 +31,24 @@ type generator struct {
 	translator *lens.Translator
 	bases      bool     // most updates say what their authors saw
 	kinds      []string // of step
+	crowded    bool     // see [CrowdedHistory]
 }
 
 // History returns about this many random edits, from every version of a random tree of migrations
 // that grows, forks and is amended among them. The steps have no answers.
-func History(d Dice, edits int) []story.Step { return history(d, edits, StepKinds) }
+func History(d Dice, edits int) []story.Step { return history(d, edits, StepKinds, false) }
+
+// CrowdedHistory is a [History] in which nearly every edit updates one record, and says what its author saw, which is
+// little of the others. So its fields have long chains of merged writes. It has no amendments.
+func CrowdedHistory(d Dice, edits int) []story.Step { return history(d, edits, StepKinds, true) }
 
 // WideHistory is a [History] that also has the steps which reach beyond one record, and one of them most of all.
 func WideHistory(d Dice, edits int, most string) []story.Step {
-	return history(d, edits, slices.Concat(StepKinds, WideStepKinds, slices.Repeat([]string{most}, len(StepKinds)/2)))
+	return history(d, edits, slices.Concat(StepKinds, WideStepKinds, slices.Repeat([]string{most}, len(StepKinds)/2)), false)
 }
 
-func history(d Dice, edits int, kinds []string) []story.Step {
-	g := &generator{Dice: d, kinds: kinds, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}, bases: !d.oneIn(3)}
+func history(d Dice, edits int, kinds []string, crowded bool) []story.Step {
+	g := &generator{Dice: d, kinds: kinds, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}, bases: !d.oneIn(3) || crowded, crowded: crowded}
 	root := g.fields(4, 2)
 	root["s"], root["t"], root["items"] = "string", "string", object{"type": "list", "of": g.fields(2, 1)}
 	g.drafts[1] = []draft{fixed(object{"create": "c", "fields": root})}
@@ -55,11 +60,14 @@ func history(d Dice, edits int, kinds []string) []story.Step {
 	}
 	g.publish(1, 0, nil)
 	g.grow()
+	for crowded && g.catalog.Latest() < maxVersions/2 {
+		g.grow()
+	}
 	for range edits {
 		switch {
 		case g.catalog.Latest() < maxVersions && g.oneIn(1+edits/(2*maxVersions)):
 			g.grow()
-		case g.oneIn(1 + edits/3):
+		case !crowded && g.oneIn(1+edits/3):
 			g.amend()
 		}
 		g.edit()
@@ -70,9 +78,14 @@ func history(d Dice, edits int, kinds []string) []story.Step {
 // Random returns a history in which each edit is followed by every question about the record that
 // it names first, at every version, with the answers of the Go implementation.
 func Random(name string, d Dice, edits int) (story.Script, error) {
-	script, player := story.Script{Name: name}, story.Player{}
 	wide := func(d Dice, edits int) []story.Step { return WideHistory(d, edits, choose(d, WideStepKinds...)) }
-	for _, step := range choose(d, History, wide)(d, edits) {
+	return Answered(name, choose(d, History, wide)(d, edits))
+}
+
+// Answered is [Random] for the steps of a given history.
+func Answered(name string, steps []story.Step) (story.Script, error) {
+	script, player := story.Script{Name: name}, story.Player{}
+	for _, step := range steps {
 		for queue := []story.Step{step}; len(queue) > 0; queue = queue[1:] {
 			step := queue[0]
 			var err error
@@ -216,6 +229,9 @@ func (g *generator) edit() {
 	step := story.Step{Do: story.Edit, Version: v.Number, Position: g.edits + 1, Author: choose(g.Dice, "ana", "bo", "cy")}
 	step.Seen = g.edits - min(g.edits, choose[uint64](g.Dice, 0, 0, 3, 20))
 	step.Launch, step.Revision = choose[uint64](g.Dice, 1, 1, 1, 1, 1, 1, 2, 0), g.catalog.Revision()
+	if g.crowded {
+		step.Author, step.Seen = fmt.Sprint("tablet-", choose(g.Dice, 0, 0, 1, g.Dice(12))), g.edits/100*50+min(g.edits, 3)
+	}
 	var follows lens.Follows
 	if g.oneIn(4) {
 		follows = lens.MakeFollows(lens.Followed{Launch: 1, Seq: g.edits - min(g.edits, 2)})
@@ -223,7 +239,7 @@ func (g *generator) edit() {
 	for range choose(g.Dice, 1, 1, 1, 1, 1, 2, 3) {
 		op := g.op(choose(g.Dice, v.Tables[0], choose(g.Dice, v.Tables...)))
 		op.Follows = follows
-		if g.bases && op.Kind == lens.Update && !g.oneIn(8) {
+		if g.bases && op.Kind == lens.Update && (!g.oneIn(8) || g.crowded && !g.oneIn(12)) {
 			g.addBases(&step, &op)
 		}
 		step.Ops = append(step.Ops, op)
@@ -275,6 +291,10 @@ func splice[T any](d Dice, old, fresh []T) []T {
 func (g *generator) op(table schema.Table) lens.Op {
 	op := lens.Op{Kind: lens.Update, Table: table.Slot, ID: choose(g.Dice, ids...)}
 	switch roll := g.Dice(40); {
+	case g.crowded && g.edits >= 3:
+		op.ID = ids[0]
+	case g.crowded:
+		op.ID, op.Kind = ids[0], lens.Create
 	case roll == 39:
 		op.Kind = lens.Delete
 		return op

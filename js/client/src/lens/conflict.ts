@@ -1,5 +1,6 @@
 // Who had seen what, and the conflicts that follow from it. spec/lenses.md, section 7, has the rules.
 
+import { equal } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
 import type { Cell, Follows, Op, Stamp } from "./record.js";
 
@@ -11,25 +12,33 @@ export const BURIAL = 1;
 export const REFUSAL = 2;
 /** `won` deleted the record. It stands for the burials that this caused, if there are any. */
 export const DELETION = 3;
+/** `won` met unseen writes, and it would take too much to name them. chain.ts finds those that lost. */
+export const CHAINED = 4;
 
 /** A number above this has a tag added, for the other space that its edit was sent to. */
 export const SEQ_SPAN = 2 ** 32;
 
 /** Records that two edits of one record collided, because an author had not seen the other. */
 export interface Conflict {
-  kind: typeof OVERWRITE | typeof BURIAL | typeof REFUSAL | typeof DELETION;
+  kind: typeof OVERWRITE | typeof BURIAL | typeof REFUSAL | typeof DELETION | typeof CHAINED;
   table: Slot;
   id: string;
   /** A delete, and work that was lost to one, have only a stamp. */
   lost: Cell;
   won: Cell;
-  /** For an overwrite that may have merged, the cells that the merge reads. See {@link losses}. */
+  /**
+   * For an overwrite that may have merged, the cells that the merge reads: see {@link losses}. For a
+   * chained conflict, the record's cells after those that it has `kept` of the previous one.
+   */
   before?: Cell[];
+  kept?: number;
+  /** Where the server finds the cells that it has kept. A device has no use for it. */
+  since?: number;
   /** For a burial or a refusal, what the losing edit wrote. */
   work?: Op[];
-  /** That of the later edit, in a refusal or a deletion. */
+  /** That of the later edit, in a refusal, a deletion or a chained conflict. */
   seen?: number;
-  /** That of a deletion's op. */
+  /** That of the op, in a deletion or a chained conflict. */
   follows?: Follows;
 }
 
@@ -63,6 +72,43 @@ export function losses(conflict: Conflict): Conflict[] {
   );
   return [conflict.lost, ...marked].map((lost) => ({ ...conflict, lost, before }));
 }
+
+/** The cells of the last chained conflict of one record, in some sequence of conflicts. */
+export class Chain {
+  readonly cells: Cell[] = [];
+
+  /** Takes in the next conflict, and returns false if it leaves out cells that no earlier one had. */
+  read({ kept = 0, before = [] }: Conflict): boolean {
+    if (kept > this.cells.length) return false;
+    this.cells.length = kept;
+    for (const cell of before) this.cells.push(cell);
+    return true;
+  }
+
+  /** Returns a conflict that has these cells as the next of the sequence. */
+  write<T extends Conflict>(conflict: T, cells: readonly Cell[]): T {
+    const most = Math.min(cells.length, this.cells.length);
+    let kept = 0;
+    while (kept < most && sameCell(cells[kept], this.cells[kept])) kept++;
+    const next = { ...conflict, kept, before: cells.slice(kept) };
+    this.read(next);
+    return next;
+  }
+}
+
+/** Reports whether two cells of a record are one, whether or not it has been reported since. */
+export const sameCell = (a: Cell, b: Cell): boolean =>
+  a === b ||
+  (a.position === b.position &&
+    a.slot === b.slot &&
+    a.horizon === b.horizon &&
+    a.with?.position === b.with?.position &&
+    equal(a.value, b.value) &&
+    equal(a.base, b.base) &&
+    equal(a.contested, b.contested));
+
+/** Returns the stamps of the writes that a cell is known to include, in order. */
+export const stampsOf = (cell: Cell): Stamp[] => (cell.with ? [cell.with, cell] : [cell]);
 
 export const unmarked = (cells: Cell[]): Cell[] =>
   cells.map(({ with: _with, reported: _reported, ...cell }) => cell);

@@ -83,7 +83,13 @@ export class Deletions {
     const deleter = { ...won, seen: conflict.seen! };
     const found: Conflict[] = [];
     const visited = new Set<string>(); // two versions may link two tables in opposite directions
-    const search = (table: Slot, id: string, { born, cells }: StoredRecord) => {
+    const top = source.record(conflict.table, conflict.id);
+    if (top?.deletion?.position !== won.position) return [];
+    // Depth first, with the next record last. A writer can make this too deep for a function that calls itself.
+    const left: [Slot, string, StoredRecord][] = [[conflict.table, conflict.id, top]];
+    while (left.length > 0) {
+      const [table, id, { born, cells }] = left.pop()!;
+      if (visited.has(`${table} ${id}`)) continue;
       visited.add(`${table} ${id}`);
       const edits = new Map<number, Cell[]>();
       for (const cell of writesIn(cells)) {
@@ -102,18 +108,16 @@ export class Deletions {
         const place = { table: conflict.table, id: conflict.id };
         found.push({ kind: BURIAL, ...place, lost: stampOnly(written[0]), won, work: [op] });
       }
-      for (const [slot, link] of this.below.get(table) ?? []) {
+      for (const [slot, link] of [...(this.below.get(table) ?? [])].reverse()) {
         const children = source
           .children(link.table, slot, id)
-          .sort((a, b) => compareText(a.id, b.id));
+          .sort((a, b) => compareText(b.id, a.id));
         for (const { id: child, record } of children) {
           const live = record.born && !record.deleted && text(record, slot) === id;
-          if (live && !visited.has(`${link.table} ${child}`)) search(link.table, child, record);
+          if (live) left.push([link.table, child, record]);
         }
       }
-    };
-    const record = source.record(conflict.table, conflict.id);
-    if (record?.deletion?.position === won.position) search(conflict.table, conflict.id, record);
+    }
     return found;
   }
 }

@@ -1,9 +1,11 @@
 // Reading, pruning and blame. All three walk a record's cells backwards along their routes, turning
 // the slots that are wanted after each step into those that are wanted before it.
 
+import { entry, equal } from "../data.js";
 import type { Slot } from "./catalog.js";
+import { makeCell, sameCell } from "./conflict.js";
 import { Contest } from "./contest.js";
-import type { Cell } from "./record.js";
+import { NOBODY, type Cell } from "./record.js";
 import { cross, type Hop, type SlotNode } from "./route.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
@@ -14,6 +16,8 @@ let walks = 0;
 class Walk {
   private readonly id = ++walks;
   private readonly full: boolean;
+  /** The last contested cell of each slot. The cells of a chain are mostly alike, and can share its steps. */
+  private last?: Map<SlotNode, [Cell, Contest]>;
 
   /** It starts with every slot, or with none. */
   constructor(full: boolean) {
@@ -42,10 +46,18 @@ class Walk {
 
   /** Steps back over a whole cell, and reports whether any wanted slot depends on it. */
   rewindCell(nodes: Nodes, node: SlotNode, cell: Cell): boolean {
-    const contest = cell.contested && new Contest(nodes, cell);
+    const contest = cell.contested && this.contestLike(nodes, node, cell);
     const route = contest ? contest.later : node.route;
     for (let i = route.length; i-- > 0;) this.rewind(route[i]);
     return contest ? this.rewind(contest) : this.remove(node);
+  }
+
+  private contestLike(nodes: Nodes, node: SlotNode, cell: Cell): Contest {
+    const [like, contest] = (this.last ??= new Map()).get(node) ?? [];
+    if (like && like.horizon === cell.horizon && equal(like.contested, cell.contested))
+      return contest;
+    this.last.set(node, [cell, new Contest(nodes, cell)]);
+    return this.last.get(node)![1];
   }
 }
 
@@ -59,6 +71,7 @@ function reset(node: SlotNode, value = node.initial): void {
  * depend, and then runs only these. Cells of unknown slots are ignored.
  */
 export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: readonly Cell[]) {
+  if (cells.length > LONG_CHAIN) cells = shortened(nodes, cells);
   const wanted = new Walk(false);
   for (const { node } of shown) {
     wanted.add(node);
@@ -67,6 +80,11 @@ export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: 
   const steps: (Hop | Contest | Cell)[] = []; // last first
   for (let i = cells.length; i-- > 0;) {
     const node = nodes.get(cells[i].slot);
+    if (!node && cells[i].states) {
+      for (const [slot, state] of cells[i].states!)
+        if (wanted.remove(slot as SlotNode)) Object.assign(slot, state);
+      break;
+    }
     if (!node) continue;
     const contest = cells[i].contested && new Contest(nodes, cells[i]);
     const route = contest ? [contest, ...contest.later] : node.route;
@@ -88,6 +106,59 @@ export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: 
   }
 }
 
+/** Returns every slot of a table. */
+export const slotsOf = (nodes: Nodes, table: Slot): SlotNode[] =>
+  [...nodes.values()].filter(({ def }) => def.table === table);
+
+/** Returns a cell that stands for some others, in a fold of these slots. */
+export function summarize(nodes: Nodes, slots: SlotNode[], cells: readonly Cell[]): Cell {
+  const shown = slots.map((node) => ({ node }));
+  fold(nodes, shown, cells);
+  const states = new Map(slots.map((s) => [s, { value: s.value, untranslated: s.untranslated }]));
+  return { ...makeCell(NOBODY, 0, null), states };
+}
+
+// A record keeps every cell of a chain of merged writes, and is read again after each. So the lenses are
+// not run for the cells that it had last time: a summary of those stands in for them.
+const LONG_CHAIN = 64;
+const SUMMARY_CELLS = 16;
+const REMEMBERED_CHAINS = 32;
+
+/** Cells that have been folded, and a summary after every so many. */
+interface Remembered {
+  cells: Cell[];
+  summaries: Cell[];
+}
+
+/** The most recently used comes last. */
+const remembered = new WeakMap<Nodes, Remembered[]>();
+
+/** Returns fewer cells that have the same fold. */
+function shortened(nodes: Nodes, all: readonly Cell[]): readonly Cell[] {
+  const isLensed = ({ slot }: Cell) => Boolean(nodes.get(slot)?.route.length);
+  const cells = all.filter(isLensed);
+  if (cells.length <= LONG_CHAIN || all.some((cell) => cell.states)) return all;
+  const chains = entry(remembered, nodes, () => []);
+  let [chain, shared]: [Remembered, number] = [{ cells, summaries: [] }, SUMMARY_CELLS - 1];
+  for (const other of chains) {
+    let n = 0;
+    while (cells[n] && other.cells[n] && sameCell(cells[n], other.cells[n])) n++;
+    if (n > shared) [chain, shared] = [other, n];
+  }
+  remembered.set(nodes, [...chains.filter((c) => c !== chain).slice(1 - REMEMBERED_CHAINS), chain]);
+
+  const { summaries } = Object.assign(chain, { cells });
+  const slots = slotsOf(nodes, nodes.get(cells[0].slot)!.def.table).filter((s) => s.route.length);
+  summaries.length = Math.min(summaries.length, Math.floor(shared / SUMMARY_CELLS));
+  const rest = (count?: number) => {
+    const start = summaries.length * SUMMARY_CELLS;
+    return [...summaries.slice(-1), ...cells.slice(start, count && start + count)];
+  };
+  while ((summaries.length + 1) * SUMMARY_CELLS < cells.length)
+    summaries.push(summarize(nodes, slots, rest(SUMMARY_CELLS)));
+  return [...rest(), ...all.filter((cell) => !isLensed(cell))];
+}
+
 /** Drops, in place, each cell on which no slot of any version depends. It calls no lens. */
 export function prune(nodes: Nodes, cells: Cell[]): void {
   let wanted = new Walk(true);
@@ -102,12 +173,17 @@ export function prune(nodes: Nodes, cells: Cell[]): void {
   }
 }
 
-/** Returns the cells on which some slots depend. Pruning keeps them, so all devices agree. */
-export function dependencies(nodes: Nodes, targets: SlotNode[], cells: readonly Cell[]): Cell[] {
+/** Returns the cells on which some slots depend, or the last so many. Pruning keeps them, so all devices agree. */
+export function dependencies(
+  nodes: Nodes,
+  targets: SlotNode[],
+  cells: readonly Cell[],
+  most = cells.length,
+): Cell[] {
   const wanted = new Walk(false);
   for (const target of targets) wanted.add(target);
   const found: Cell[] = [];
-  for (let i = cells.length; i-- > 0;) {
+  for (let i = cells.length; i-- > 0 && found.length < most;) {
     const node = nodes.get(cells[i].slot);
     if (node && wanted.rewindCell(nodes, node, cells[i])) found.push(cells[i]);
   }

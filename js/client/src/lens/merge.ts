@@ -6,16 +6,17 @@
 // - If it meets unseen writes through a lens, it keeps its base and names the contested slots, and
 //   the fold merges them whenever the record is read (contest.ts).
 
-import { equal } from "../data.js";
+import { entry, equal } from "../data.js";
 import { noteAgreed } from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
-import { makeCell, OVERWRITE, saw, stampOf, unmarked, type Conflict } from "./conflict.js";
+import { Chain, CHAINED, makeCell, OVERWRITE, saw, stampOf, stampsOf } from "./conflict.js";
+import { unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
-import { repeated, UPDATE } from "./record.js";
+import { NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, SlotValue, Stamp } from "./record.js";
-import type { SlotNode } from "./route.js";
+import type { Hop, SlotNode } from "./route.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import { mayTakeBack } from "./undo.js";
@@ -33,22 +34,26 @@ export interface Rules {
   shape(version: number, table: Slot): Shape | undefined;
 }
 
-/**
- * How many contested cells a field may rest on. Each keeps those under it alive, so a write that
- * would be one more replaces them all instead, and is a conflict.
- */
-const MAX_CONTESTED = 32;
-
 // What one write adds in conflicts is bounded by its own size. The first conflict that a cell loses
 // holds its value, which its own writer has paid for, and likewise the first that it wins. All else
-// comes out of an allowance, as do both values of a merge that clashed. Without one, many small edits over one large value would each copy it.
-const ALLOWANCE_BYTES = 8 << 10;
+// comes out of an allowance, or many small edits over one large value would each copy it. A write whose
+// allowance falls short has one conflict instead, which is CHAINED.
+const ALLOWANCE_BYTES = 2 << 10;
 /** Times the size of the write's value. */
 const ALLOWANCE_FACTOR = 8;
-/** Values up to this size are repeated even when the allowance is spent. */
-const SMALL_VALUE_BYTES = 256;
 /** What a stamp takes besides its names. */
 const STAMP_BYTES = 24;
+/** The most losers that the conflicts of a write name, and the most cells in their context. */
+const LISTED_CELLS = 32;
+
+// Both values of a merge that clashed are new, so no chain could share them. They are omitted if the allowance falls short.
+/** For the first op of an edit, and half of that for the second, and so on. */
+const CLASH_ALLOWANCE_BYTES = 8 << 10;
+/** Values up to this size are never omitted. */
+const SMALL_VALUE_BYTES = 256;
+
+/** The conflicts in one list are a sequence, in which each record has a chain. */
+const sequences = new WeakMap<Conflict[], Map<string, Chain>>();
 
 /** Appends the cell for one set of an op, and its conflicts if they are wanted. It does not prune. */
 export function join(
@@ -96,7 +101,7 @@ class Write {
     const rivals = this.cells.filter((cell) => this.rivals(cell));
     const met = base && !merged ? [...rivals, ...this.finerSum(base)] : [];
     if (met.length > 0) this.contest(base!, met);
-    if (conflicts && rivals.length > 0) this.findConflicts(value, conflicts);
+    if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
   }
 
   private saw(stamp: Stamp | undefined): boolean {
@@ -190,8 +195,7 @@ class Write {
     if (ownRule === LAST && contested.every(isWhole)) return;
     const last = cells[lastOverwritten(cells, node)];
     if (ownRule !== LAST && (contested.length > 0 || last.contested)) contested.push(node.slot);
-    const depth = cells.filter((c) => c.contested && node.marks.has(c.slot)).length;
-    const base = contested.length > 0 && depth < MAX_CONTESTED ? this.baseOf(diff) : undefined;
+    const base = contested.length > 0 ? this.baseOf(diff) : undefined;
     if (base === undefined || !affordable(base, cell.value)) return;
     cell.base = diff;
     cell.contested = contested.sort((a, b) => a - b).map((slot) => [slot, ruleOf(slot)]);
@@ -214,69 +218,117 @@ class Write {
     return rule === LAST || !!def.type.keyed || !tables.some(lacksRule);
   }
 
-  /** Appends a conflict for each write that this one overwrites unseen, and marks the losers. */
-  private findConflicts(written: Value, conflicts: Conflict[]): void {
-    const { cells, cell, op } = this;
-    const first = conflicts.length;
-    let allowance = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(written);
-    const afford = (bytes: number) => bytes <= allowance && (allowance -= bytes) >= 0;
-    const side = (stamp: Stamp, { slot, value }: Cell, repeat?: boolean): Cell => {
-      const bytes = repeat || this.clashed ? sizeOf(value, allowance + SMALL_VALUE_BYTES) : 0;
-      if (bytes <= SMALL_VALUE_BYTES || afford(bytes)) return makeCell(stamp, slot, value);
-      return { ...makeCell(stamp, slot, null), omitted: true };
-    };
-    const [before, beforeBytes] = this.context(allowance);
-    const conflictWith = (loser: Cell, stamp: Stamp): Conflict => {
-      const lost = side(stamp, loser, loser.reported);
-      const won = side(cell, cell, conflicts.length > first);
-      const conflict: Conflict = { kind: OVERWRITE, table: op.table, id: op.id, lost, won };
-      const mayHaveMerged = before.length > 0 && !won.omitted && afford(beforeBytes);
-      return mayHaveMerged ? { ...conflict, won: cell, before: unmarked(before) } : conflict;
-    };
-    for (const i of this.losers()) {
-      const at = before.indexOf(cells[i]);
-      for (const [n, stamp] of [cells[i].with, cells[i]].entries()) {
-        if (this.saw(stamp)) continue;
+  /** Appends the conflicts of the write with those that it overwrites unseen, and marks the losers. */
+  private findConflicts(written: Value, index: number, conflicts: Conflict[]): void {
+    const { cells } = this;
+    let losers = this.losers();
+    if (losers.length === 0) return;
+    const own = ALLOWANCE_FACTOR * sizeOf(written);
+    if (this.clashed) losers = losers.slice(-LISTED_CELLS);
+    const listed = this.clashed
+      ? this.listClashes(losers, Math.floor(CLASH_ALLOWANCE_BYTES / (index + 1)) + own)
+      : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
+    if (!listed) return void conflicts.push(this.chained(conflicts));
+    conflicts.push(...listed);
+    for (const i of losers) cells[i] = { ...cells[i], reported: true };
+  }
+
+  /** Returns a conflict for each loser, if the allowance is enough. */
+  private listOverwrites(losers: number[], allowance: number): Conflict[] | undefined {
+    const { rules, cells, cell } = this;
+    const limit = allowance;
+    const bytes = (c: Cell) =>
+      STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
+    // The cells that the fold reads to merge the write.
+    const reads = cell.contested && new Contest(rules.nodes, cell).from;
+    const before = reads ? dependencies(rules.nodes, reads, cells, LISTED_CELLS + 1) : [];
+    if (before.length > LISTED_CELLS) return undefined;
+    const beforeBytes = before.reduce((sum, c) => sum + bytes(c), diffSize(cell.base));
+    const listed: Conflict[] = [];
+    for (const loser of losers.map((i) => cells[i])) {
+      for (const stamp of this.unseen(loser)) {
         // The first conflict stands for those with the other cells that it holds.
-        const held = conflicts[first]?.before?.[at];
-        if (held) Object.assign(held, n ? { reported: true } : { with: stamp });
-        else conflicts.push(conflictWith(cells[i], stamp!));
-        cells[i] = { ...cells[i], reported: true };
+        const held = listed[0]?.before?.[before.indexOf(loser)];
+        if (held) {
+          Object.assign(held, stamp === loser ? { reported: true } : { with: stamp });
+          continue;
+        }
+        const conflict = this.overwrite(loser, stamp);
+        allowance -= beforeBytes + (loser.reported ? bytes(conflict.lost) : 0);
+        allowance -= listed.length > 0 ? bytes(conflict.won) : 0;
+        if (allowance < 0) return undefined;
+        listed.push(before[0] ? { ...conflict, won: cell, before: unmarked(before) } : conflict);
       }
     }
+    return listed;
+  }
+
+  /** Returns a conflict for each loser of a write that was merged at once. */
+  private listClashes(losers: number[], allowance: number): Conflict[] {
+    const side = (cell: Cell): Cell => {
+      const size = sizeOf(cell.value, allowance + SMALL_VALUE_BYTES);
+      if (size <= SMALL_VALUE_BYTES) return cell;
+      if (size > allowance) return { ...cell, value: null, omitted: true };
+      allowance -= size;
+      return cell;
+    };
+    return losers
+      .flatMap((i) => this.unseen(this.cells[i]).map((s) => this.overwrite(this.cells[i], s)))
+      .map((conflict) => ({ ...conflict, lost: side(conflict.lost), won: side(conflict.won) }));
+  }
+
+  /** Returns the one conflict that stands for all of the write's. It has the cells that a lens had reached by then. */
+  private chained(sequence: Conflict[]): Conflict {
+    const { rules, node, cell: won, from } = this;
+    const { table, id, follows = [] } = this.op;
+    const horizon = Math.max(rules.era(from).latest, from.version, won.horizon ?? 0);
+    const known = (hop: Hop) =>
+      Math.max(hop.from[0].slot, hop.to[0].slot) < (horizon + 1) * MAX_SLOTS;
+    const cells = this.cells.filter(
+      ({ slot }) => node.marks.has(slot) || rules.nodes.get(slot)?.route.some(known),
+    );
+    const lost = { ...makeCell(NOBODY, 0, null), omitted: true };
+    const conflict: Conflict = { kind: CHAINED, table, id, lost, won, seen: from.seen, follows };
+    const chains = entry(sequences, sequence, () => new Map());
+    return entry(chains, `${table} ${id}`, () => new Chain()).write(conflict, cells);
+  }
+
+  /** Returns the conflict of the write with one that a cell includes. */
+  private overwrite({ slot, value }: Cell, stamp: Stamp): Conflict {
+    const { cell, op } = this;
+    const [lost, won] = [makeCell(stamp, slot, value), makeCell(cell, cell.slot, cell.value)];
+    return { kind: OVERWRITE, table: op.table, id: op.id, lost, won };
+  }
+
+  private unseen(cell: Cell): Stamp[] {
+    return stampsOf(cell).filter((stamp) => !this.saw(stamp));
   }
 
   /**
-   * Returns, in order, the indexes of the cells whose authors should hear of the write. One who has
-   * been told once is not told again after a later write has replaced theirs in the same slot.
+   * Returns, in order, the indexes of the cells whose authors should hear of the write, or the last of
+   * them if there are too many to list. One who has been told once is not told again after a later
+   * write has replaced theirs in the same slot.
    */
   private losers(): number[] {
-    const { cells } = this;
+    const { cells, node } = this;
     const [found, replaced] = [[] as number[], new Set<Slot>()];
     for (let i = cells.length; i-- > 0 && cells[i].position > this.from.seen;) {
       const { slot, reported, contested } = cells[i];
-      if (this.rivals(cells[i]) && !(reported && replaced.has(slot))) found.push(i);
+      const isNews = node.marks.has(slot) && !(reported && replaced.has(slot));
+      if (isNews && !(this.saw(cells[i]) && this.saw(cells[i].with))) found.push(i);
+      if (found.length > LISTED_CELLS) break;
       if (!contested) replaced.add(slot);
     }
     return found.reverse();
   }
-
-  /**
-   * Returns the cells that the fold reads to merge the write, and about how many bytes a conflict
-   * needs to hold them and the write's base. There are none unless the write is contested.
-   */
-  private context(limit: number): [Cell[], number] {
-    const { rules, cells, cell } = this;
-    if (!cell.contested) return [[], 0];
-    const before = dependencies(rules.nodes, new Contest(rules.nodes, cell).from, cells);
-    const bytes = (c: Cell) =>
-      STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
-    return [before, before.reduce((sum, c) => sum + bytes(c), diffSize(cell.base))];
-  }
 }
 
 /** Returns the index of the last cell before `end` that a write to a slot overwrites, or -1. */
-function lastOverwritten(cells: readonly Cell[], { marks }: SlotNode, end = cells.length): number {
+export function lastOverwritten(
+  cells: readonly Cell[],
+  { marks }: SlotNode,
+  end = cells.length,
+): number {
   let i = end - 1;
   while (i >= 0 && !marks.has(cells[i].slot)) i--;
   return i;
@@ -293,7 +345,7 @@ const sums = (cell: Cell) => ownRuleOf(cell) === SUM;
  * backlog of writes over one unseen cell keeps two cells, and not one for each write. It reports
  * whether the cell continued its own author's last write.
  */
-function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
+export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   cells.push(cell);
   if (!cell.contested) return false;
   const node = nodes.get(cell.slot)!;

@@ -130,7 +130,7 @@ export const NOBODY: Origin = {
 export interface Cell extends Stamp, SlotValue {
   /** It has lost a conflict, which therefore holds its value. */
   reported?: boolean;
-  /** In a conflict: it has no value, or a large one that an earlier conflict holds. */
+  /** In a conflict: it has no value, or a large one with which a much smaller write clashed. */
   omitted?: boolean;
   /** The slots whose earlier values the fold tries to keep, in ascending order, with their rules. */
   contested?: readonly (readonly [slot: Slot, rule: number])[];
@@ -138,6 +138,8 @@ export interface Cell extends Stamp, SlotValue {
   horizon?: number;
   /** The last write by somebody else that the value includes. */
   with?: Stamp;
+  /** Makes it a summary, which stands in a fold for all the cells before it. No record has one. */
+  states?: ReadonlyMap<object, { value: Value; untranslated: boolean }>;
 }
 
 /** The cells that still matter, in log order. A list item is a record too. */
@@ -177,7 +179,7 @@ export interface View {
 /** One write of a conflict. `set` is what the contested fields would read if it were kept now. */
 export interface ConflictSide extends Write {
   set: Fields;
-  /** The value is large, and an earlier conflict has it. `value` and `set` are then empty. */
+  /** The value is large, and a much smaller write clashed with it. `value` and `set` are then empty. */
   omitted?: boolean;
 }
 

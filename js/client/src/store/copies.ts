@@ -1,13 +1,11 @@
 // The device's copies of spaces: starting one, and giving one up.
 
-import { equal } from "../data.js";
-import { DELETION, losses, type Conflict, type Version } from "../lens/index.js";
+import type { Version } from "../lens/index.js";
 import { doubtApplied } from "./applied.js";
 import {
   ARRIVALS,
   BUNDLES,
   CATALOG,
-  CONFLICTS,
   DAMAGED,
   FORMER,
   QUEUE,
@@ -15,13 +13,9 @@ import {
   REJECTED,
   SPACES,
 } from "./layout.js";
-import { applied, device, numbered, UNCHECKED, updateDevice } from "./layout.js";
-import { DELETIONS, type StoredConflict } from "./layout.js";
+import { applied, device, UNCHECKED, updateDevice } from "./layout.js";
 import { asWritten, dropApplied } from "./queue.js";
-import type { Bucket, Transaction } from "./rows.js";
-
-/** How many conflicts are kept for an app that never dismisses any. The server keeps its own. */
-const MAX_CONFLICTS = 10_000;
+import type { Transaction } from "./rows.js";
 
 export function keep(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0 });
@@ -49,33 +43,6 @@ export function discardPages(tx: Transaction, space: string): void {
   if (!copy?.download) return;
   tx.records.discard(space);
   tx.put(SPACES, space, { cursor: copy.cursor, time: copy.time });
-}
-
-const writesIn = ({ won, before = [] }: Conflict) =>
-  [won, ...before].map(({ position, value, base }) => [position, value, base]);
-
-/** Keeps the conflicts that this device may have won or lost. Adding one again changes nothing. */
-export function addConflicts(tx: Transaction, space: string, conflicts: Conflict[]): void {
-  const { author } = device(tx);
-  const added = new Map<Bucket<StoredConflict>, number>();
-  for (const conflict of conflicts.flatMap(losses)) {
-    const { kind, table, id, lost, won } = conflict;
-    if (kind !== DELETION && lost.author !== author && won.author !== author) continue;
-    const bucket = kind === DELETION ? DELETIONS : CONFLICTS;
-    const parts = [numbered(won.position), space, table, won.slot, lost.position, lost.slot, id];
-    let [key, known]: [string, StoredConflict?] = [parts.join(" ")];
-    // An edit that writes one field twice can collide twice with one write, and only one of those may show.
-    while ((known = tx.get(bucket, key)) && !equal(writesIn(known), writesIn(conflict)))
-      key += "\n";
-    if (!known) tx.put(bucket, key, { ...conflict, space });
-    added.set(bucket, (added.get(bucket) ?? 0) + 1);
-  }
-  for (const [bucket, count] of added) {
-    if (tx.before.all(bucket).size + count <= MAX_CONFLICTS) continue;
-    // Those that may have merged are the first to go.
-    const rows = [...tx.all(bucket)].sort(([, a], [, b]) => Number(!a.before) - Number(!b.before));
-    for (const [key] of rows.slice(0, -MAX_CONFLICTS)) tx.delete(bucket, key);
-  }
 }
 
 /**

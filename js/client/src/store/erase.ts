@@ -1,6 +1,6 @@
 // Forgetting what the server has erased: records, fields and files. docs/erasure.md says what goes.
 
-import type { Op, SlotValue } from "../lens/index.js";
+import { CHAINED, makeCell, type Cell, type Op, type SlotValue } from "../lens/index.js";
 import { decodeRecord, encodeRecord } from "../wire/bodies.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
@@ -32,11 +32,14 @@ export function erase(tx: Transaction): void {
     );
     changeApplied(tx, space, redactEdit);
     for (const bucket of [CONFLICTS, DELETIONS])
-      change(bucket, (c) =>
-        isGone(c) || !stays(c.lost) || !stays(c.won)
-          ? undefined
-          : { ...c, before: c.before?.filter(stays), work: c.work?.map(redact) },
-      );
+      change(bucket, (c) => {
+        if (isGone(c)) return undefined;
+        // The cells of a chained conflict keep their places, since later ones count them.
+        const blank = (cell: Cell) => (stays(cell) ? cell : makeCell(cell, 0, null));
+        if (c.kind === CHAINED) return { ...c, won: blank(c.won), before: c.before!.map(blank) };
+        if (!stays(c.lost) || !stays(c.won)) return undefined;
+        return { ...c, before: c.before?.filter(stays), work: c.work?.map(redact) };
+      });
     // No device keeps a space with no name, so the file leaves the cache.
     for (const [id, copy] of tx.all(FILES))
       if (erased.has(`0 ${copy.hash}`)) tx.put(FILES, id, { ...copy, spaces: [""] });

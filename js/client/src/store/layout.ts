@@ -86,8 +86,15 @@ export interface StoredRejection extends WrittenEdit, Grounds {
 
 export interface StoredConflict extends Conflict {
   space: string;
-  /** For a delete, which of the conflicts that it stands for the app is done with. */
+  /** For a delete or a chained conflict, which of those that it stands for the app is done with. */
   dismissed?: string[];
+  /** It is higher for a row that the device added later. */
+  arrival?: number;
+  /** For a chained conflict, the keys of the previous row of its sequence, and of the first. */
+  after?: string;
+  first?: string;
+  /** It had not merged when the device last ran out of room for those that may have. */
+  shown?: boolean;
 }
 
 /** A space of which the device keeps a copy. */

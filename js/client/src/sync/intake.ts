@@ -5,7 +5,8 @@ import { entry, extended } from "../data.js";
 import { ERASE, FORWARD, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
 import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { checkMarks } from "../store/applied.js";
-import { addConflicts, discardPages, keep } from "../store/copies.js";
+import { addConflicts } from "../store/conflicts.js";
+import { discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install, stagedAsOf } from "../store/download.js";
 import { stagePage, updateDownload } from "../store/download.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
@@ -89,7 +90,7 @@ function applyOps(
     for (const [id, record] of records)
       target.put(table, id, record.born ? encodeRecord(record) : undefined);
   }
-  addConflicts(tx, space, conflicts);
+  addConflicts(tx, space, conflicts, translator);
 }
 
 /** The server applies a held edit under this launch, and as following the edit that it was. */
@@ -150,7 +151,7 @@ export function applyStep(
     put: (table, id, body) => tx.records.stage(space, table, id, body),
   });
   if (step.log.length > 0) updateDownload(tx, space, { logged: true });
-  addConflicts(tx, space, step.conflicts);
+  addConflicts(tx, space, step.conflicts, translator);
   if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
   if (step.resume) return updateDownload(tx, space, { resume: step.resume });
   // A view never goes back, even if another process has got further meanwhile.

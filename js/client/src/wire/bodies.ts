@@ -4,6 +4,7 @@
 import {
   ARRIVE,
   CREATE,
+  CHAINED,
   DELETION,
   ERASE,
   makeCell,
@@ -110,7 +111,12 @@ export function writeConflict(w: Writer, c: Conflict): void {
   for (const cell of [c.lost, c.won]) writeCell(writeStamp(w, cell), cell);
   if (c.kind === OVERWRITE) w.bytes(writeCells(new Writer(), c.before ?? []).finish());
   else if (c.kind === DELETION) writeFollows(w.number(c.seen!), c.follows ?? []);
-  else w.number(c.seen!).list(c.work!, writeOp);
+  else if (c.kind === CHAINED) {
+    writeFollows(w.number(c.seen!), c.follows ?? []);
+    w.number(c.since ?? 0)
+      .number(c.kept!)
+      .bytes(writeCells(new Writer(), c.before!).finish());
+  } else w.number(c.seen!).list(c.work!, writeOp);
 }
 
 export function readConflict(r: Reader): Conflict {
@@ -123,6 +129,10 @@ export function readConflict(r: Reader): Conflict {
     won: readCell(r, readStamp(r)),
   };
   if (kind === DELETION) return { ...sides, seen: r.number(), follows: readFollows(r) };
+  if (kind === CHAINED) {
+    const [seen, follows, since, kept] = [r.number(), readFollows(r), r.number(), r.number()];
+    return { ...sides, seen, follows, since, kept, before: readCells(new Reader(r.bytes()), []) };
+  }
   if (kind !== OVERWRITE) return { ...sides, seen: r.number(), work: r.list(readOp) };
   const before = readCells(new Reader(r.bytes()), []);
   return before.length > 0 ? { ...sides, before } : sides;

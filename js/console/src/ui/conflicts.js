@@ -19,9 +19,7 @@ export function sides(place, conflict) {
   if (kind === "overwrite") {
     return [lost, won].map((side) => [
       byline(side),
-      side.omitted
-        ? h("span.muted", "Shown in an earlier conflict")
-        : field(side.field, side.value),
+      side.omitted ? h("span.muted", "Too large to be kept here") : field(side.field, side.value),
       !side.omitted && side.field && keeping(place, conflict, side),
     ]);
   }

@@ -38,6 +38,12 @@ func main() {
 		script, err := lenstest.Random(fmt.Sprintf("seed %d, history %d", *seed, i), dice, editsPerScript)
 		check(err)
 		check(encoder.Encode(script))
+		if i%4 == 0 {
+			crowded := lenstest.CrowdedHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript)
+			script, err = lenstest.Answered(fmt.Sprintf("seed %d, crowded history %d", *seed, i), crowded)
+			check(err)
+			check(encoder.Encode(script))
+		}
 		script, err = lenstest.Texts(dice, editsPerScript)
 		check(err)
 		check(encoder.Encode(script))

@@ -1,0 +1,131 @@
+package space
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// startChain makes a record whose address has a chain of writes, and folds it now and then. Two writers who have seen only the
+// create take turns to change the postcode and the street. Every tenth turn the first changes the street too.
+func startChain(t *testing.T, turns, cityBytes int) *rig {
+	r, city := startRig(t, fernhollow()), noise(1, cityBytes)
+	first := "0, " + city + ", 0"
+	r.submit(Writer{"cy", "office", 1}, r.run(1, 1, op("create", "inspections", "i", map[string]any{"title": "x", "address": first})))
+	saw := []string{first, first}
+	for turn := 1; turn <= turns; turn++ {
+		for who, w := range []Writer{tablet, {"bo", "other", 1}} {
+			parts := strings.Split(saw[who], ", ")
+			if parts[2-2*who] = fmt.Sprint(w.Author, turn); turn%10 == 0 {
+				parts[0] = fmt.Sprint(w.Author, turn)
+			}
+			update := op("update", "inspections", "i", map[string]any{"address": strings.Join(parts, ", ")})
+			update.Base, saw[who] = map[string]any{"address": saw[who]}, strings.Join(parts, ", ")
+			edit := wire.Edit{Seen: 1, Ops: must.Get(r.translator.Load().Resolve(1, []lens.NamedOp{update}))}
+			r.submit(w, Run{Space: crew, Seq: uint64(turn), Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+		}
+		if turn%25 == 0 {
+			r.foldAll()
+		}
+	}
+	return r
+}
+
+// losses names the overwrites that a sequence of conflicts shows.
+func (r *rig) losses(conflicts []lens.Conflict) (names []string) {
+	for _, c := range r.translator.Load().Unmerged(conflicts...) {
+		names = append(names, fmt.Sprintf("%04d %s over %s", c.Won.Position, c.Won.Author, c.Lost.Value.Text()[:8]))
+	}
+	return names
+}
+
+func TestTheConflictsOfAChainAreTheSameFromAnyPosition(t *testing.T) {
+	r := startChain(t, 60, 20)
+	r.view(crew, func(v *View) {
+		all := r.losses(slices.Collect(v.Conflicts(0)))
+		if len(all) < 12 || v.conflictBytes > 100*1000 {
+			t.Fatalf("%d conflicts take %d bytes", len(all), v.conflictBytes)
+		}
+		for after := uint64(1); after < v.head; after += 7 {
+			want := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name < fmt.Sprintf("%04d", after+1) })
+			if got := r.losses(slices.Collect(v.Conflicts(after))); !slices.Equal(got, want) {
+				t.Errorf("after %d there are %q, want %q", after, got, want)
+			}
+		}
+	})
+}
+
+// The chain is larger than an answer, and each answer must begin with all of it so far.
+func TestADownloadBringsTheConflictsOfALargeChainInFewSteps(t *testing.T) {
+	r := startChain(t, 50, 20_000)
+	var got, want []string
+	r.view(crew, func(v *View) { want = r.losses(slices.Collect(v.Conflicts(0))) })
+	pull, steps := Pull{Space: crew, Subject: tablet.Subject, Author: tablet.Author, Snapshot: true}, 0
+	for more := true; more; more = pull.Resume != "" {
+		answer := must.Get(DecodePulled(must.Get(r.Query(pull.Query()))))
+		for rest := answer.Frames; rest != ""; {
+			frame, after, err := wire.NextFrame(rest)
+			if r.check(err); len(frame.(*wire.Snapshot).Conflicts) > 0 {
+				got, steps = append(got, r.losses(frame.(*wire.Snapshot).Conflicts)...), steps+1
+			}
+			rest = after
+		}
+		pull.Resume = answer.Resume
+	}
+	if !slices.Equal(got, want) || steps < 2 || steps > 10 {
+		t.Errorf("%d steps bring %q, want %q", steps, got, want)
+	}
+}
+
+func TestAChainMovesWithItsConflicts(t *testing.T) {
+	r := startChain(t, 60, 20)
+	var before, after []string
+	r.view(crew, func(v *View) { before = r.losses(slices.Collect(v.Conflicts(0))) })
+	r.carry(r.begin(r.moveOf("i", crew, otherCrew)))
+	r.fold(otherCrew)
+	r.view(otherCrew, func(v *View) {
+		after = r.losses(slices.Collect(v.Conflicts(0)))
+		if last := r.losses(slices.Collect(v.Conflicts(v.head - 10))); len(last) == 0 || !slices.Equal(last, after[len(after)-len(last):]) {
+			t.Errorf("the last conflicts are %q", last)
+		}
+	})
+	if !slices.EqualFunc(before, after, func(a, b string) bool { return a[4:] == b[4:] }) {
+		t.Errorf("the conflicts were %q, and are %q", before, after)
+	}
+}
+
+func TestAnErasedFieldLeavesAChainedConflictAndItsCellsKeepTheirPlaces(t *testing.T) {
+	cell := func(position uint64) lens.Cell {
+		return lens.Cell{Stamp: lens.Stamp{Position: position}, Set: lens.Set{Slot: 4097, Value: "secret"}}
+	}
+	c := lens.Conflict{Kind: lens.Chained, Won: cell(3), Before: []lens.Cell{cell(1), cell(2)}}
+	stays, changed := newRedaction(fernhollow(), Erasure{Slots: []schema.Slot{4097}}).conflict(&c)
+	if !stays || !changed || len(c.Before) != 2 || strings.Contains(string(wire.AppendConflict(&c, nil)), "secret") {
+		t.Errorf("what is left is %+v", c)
+	}
+}
+
+// The space is small, so its pages could be rewritten in one commit.
+func TestAFoldHoldsOnlySoManyConflicts(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{rewriteBytes: 16 << 10})
+	defer r.close()
+	r.submit(tablet, r.run(1, 1, op("create", "inspections", "i", map[string]any{"title": "x", "address": "a, b, c"})))
+	city := op("update", "inspections", "i", map[string]any{"city": "York"})
+	r.submit(Writer{"bo", "other", 1}, r.run(1, 2, slices.Repeat([]lens.NamedOp{city}, 1000)...))
+	r.sealAll()
+	if h := r.tend(crew, foldSealed); !h.unfinished() {
+		t.Error("the fold has held all its conflicts at once")
+	}
+	r.foldAll()
+	r.view(crew, func(v *View) {
+		if got := len(slices.Collect(v.Conflicts(0))); got != 1000 || v.Record(r.catalog().Version(1).Tables[0].Slot, "i") == nil {
+			t.Errorf("there are %d conflicts", got)
+		}
+	})
+}

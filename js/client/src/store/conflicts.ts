@@ -1,0 +1,174 @@
+// The conflicts that the device keeps: those that it may have won or lost.
+//
+// A write that may have merged is kept too, because an amendment can undo a merge. No app sees those or
+// dismisses them, so they have a limit of their own and never take the place of a real conflict.
+
+import { entry, equal } from "../data.js";
+import { Pass } from "../lens/chain.js";
+import { CHAINED, Chain, DELETION, losses, OVERWRITE } from "../lens/index.js";
+import type { Cell, Conflict, Translator } from "../lens/index.js";
+import { merged } from "../lens/merge.js";
+import { CONFLICTS, DELETIONS, device, numbered, type StoredConflict } from "./layout.js";
+import type { Bucket, Readable, Transaction } from "./rows.js";
+
+/** How many conflicts of each sort are kept for an app that never dismisses any. The server keeps its own. */
+const MAX_CONFLICTS = 10_000;
+/** How many of those that may have merged are left when there have been too many. */
+const SPARED_MERGES = 9_000;
+
+type Row = [key: string, row: StoredConflict];
+
+/** Keeps the conflicts of a sequence that concern this device. Adding one again changes nothing. */
+export function addConflicts(
+  tx: Transaction,
+  space: string,
+  conflicts: Conflict[],
+  translator: Translator,
+): void {
+  if (conflicts.length === 0) return;
+  const rows = new ConflictRows(tx);
+  const chains = new Map<string, Chain>();
+  for (const conflict of conflicts) {
+    if (conflict.kind !== CHAINED) {
+      for (const loss of losses(conflict)) rows.add({ ...loss, space });
+      continue;
+    }
+    const chain = entry(chains, recordOf({ ...conflict, space }), () => new Chain());
+    if (chain.read(conflict)) rows.addChained({ ...conflict, space }, chain.cells);
+  }
+  rows.trim(translator);
+}
+
+const recordOf = ({ space, table, id }: StoredConflict) => `${space} ${table} ${id}`;
+const mayHaveMerged = ({ before, shown }: StoredConflict) => !!before && !shown;
+const writesIn = ({ kind, won, before = [] }: Conflict) =>
+  [won, ...(kind === CHAINED ? [] : before)].map((c) => [c.position, c.value, c.base]);
+
+export const byArrival = ([, a]: Row, [, b]: Row) => (a.arrival ?? 0) - (b.arrival ?? 0);
+
+/** Tells apart the conflicts that one row stands for. */
+export const partOf = ({ lost, work }: Conflict) =>
+  `${lost.position} ${work ? `${work[0].table} ${work[0].id}` : lost.slot}`;
+
+/** Returns the chained rows of which one is the last, in order. */
+function sequenceTo(rows: Pick<Readable, "get">, last: string | undefined): StoredConflict[] {
+  const found: StoredConflict[] = [];
+  for (let row; last && (row = rows.get(CONFLICTS, last)); last = row.after) found.push(row);
+  return found.reverse();
+}
+
+/** Adds rows in one transaction. */
+class ConflictRows {
+  private readonly author: string;
+  /** That of the latest row, once one has been added. */
+  private arrival = 0;
+  /** For each key, how many others with it have been passed. */
+  private readonly repeats = new Map<string, number>();
+  /** For each record, the key of its last chained row, and the cells as of that once they are needed. */
+  private readonly ends = new Map<string, { key?: string; row?: StoredConflict; chain?: Chain }>();
+
+  constructor(private readonly tx: Transaction) {
+    this.author = device(tx).author;
+  }
+
+  add(row: StoredConflict): void {
+    const { kind, lost, won } = row;
+    if (kind !== DELETION && lost.author !== this.author && won.author !== this.author) return;
+    const bucket = kind === DELETION ? DELETIONS : CONFLICTS;
+    const key = this.freeKey(bucket, row);
+    if (key) this.tx.put(bucket, key, { ...row, arrival: this.nextArrival() });
+  }
+
+  /** Adds a chained conflict that has these cells. It leaves out those that its record's last row has. */
+  addChained(row: StoredConflict, cells: readonly Cell[]): void {
+    const mayHaveLost = (cell: Cell) =>
+      cell.position > row.seen! &&
+      (cell.author === this.author || cell.with?.author === this.author);
+    if (row.won.author !== this.author && !cells.some(mayHaveLost)) return;
+    const key = this.freeKey(CONFLICTS, row);
+    if (!key) return;
+    const arrival = this.nextArrival();
+    const end = entry(this.ends, recordOf(row), () => ({}));
+    if (!end.chain) {
+      end.chain = new Chain();
+      for (const earlier of sequenceTo(this.tx, end.key)) end.chain.read(earlier);
+    }
+    const next = end.chain.write(row, cells);
+    const links = next.kept ? { after: end.key, first: end.row!.first } : { first: key };
+    [end.key, end.row] = [key, { ...next, ...links, arrival }];
+    this.tx.put(CONFLICTS, key, end.row);
+  }
+
+  /** Returns the key for a conflict, unless it is stored already. */
+  private freeKey(bucket: Bucket<StoredConflict>, row: StoredConflict): string | undefined {
+    const { kind, space, table, id, lost, won } = row;
+    const parts = [numbered(won.position), space, table, won.slot, lost.position, lost.slot, id];
+    const stem = parts.join(" ");
+    // An edit that writes one field twice can collide twice with one write, and only one of those may
+    // show. If both are sure to, the later says all.
+    for (let n = this.repeats.get(stem) ?? 0; ; this.repeats.set(stem, ++n)) {
+      const key = n ? `${n}+${stem}` : stem;
+      const known = this.tx.get(bucket, key);
+      if (known && equal(writesIn(known), writesIn(row))) return undefined;
+      if (!known || (kind === OVERWRITE && !known.before && !row.before)) return key;
+    }
+  }
+
+  private nextArrival(): number {
+    if (this.arrival > 0) return ++this.arrival;
+    for (const [key, row] of [...this.tx.all(CONFLICTS), ...this.tx.all(DELETIONS)]) {
+      const { arrival = 0, kind } = row;
+      this.arrival = Math.max(this.arrival, arrival);
+      if (kind === CHAINED && arrival > (this.ends.get(recordOf(row))?.row!.arrival ?? 0))
+        this.ends.set(recordOf(row), { key, row });
+    }
+    return ++this.arrival;
+  }
+
+  /** Drops the oldest rows of each sort that has too many. */
+  trim(translator: Translator): void {
+    if (this.arrival === 0) return;
+    const { tx } = this;
+    const merges = [...tx.all(CONFLICTS)].filter(([, row]) => mayHaveMerged(row));
+    if (merges.length > MAX_CONFLICTS) this.settle(merges.sort(byArrival), translator);
+    for (const bucket of [CONFLICTS, DELETIONS]) {
+      const rows = [...tx.all(bucket)].filter(([, row]) => !mayHaveMerged(row));
+      if (rows.length <= MAX_CONFLICTS) continue;
+      for (const [key] of rows.sort(byArrival).slice(0, -MAX_CONFLICTS)) tx.delete(bucket, key);
+    }
+  }
+
+  /** Drops the oldest rows that have merged under the present lenses, and keeps what has not as real conflicts. */
+  private settle(merges: Row[], translator: Translator): void {
+    const { tx } = this;
+    const reader = new ChainedReader(translator);
+    const ended = new Set<string | undefined>(); // a sequence goes as a whole
+    for (const [i, [key, row]] of merges.entries()) {
+      const isOld = i < merges.length - SPARED_MERGES;
+      if (row.kind === CHAINED && (isOld || ended.has(row.first))) {
+        ended.add(row.first);
+        for (const loss of reader.losses(tx, key, row))
+          if (!row.dismissed?.includes(partOf(loss))) this.add({ ...loss, space: row.space });
+        tx.delete(CONFLICTS, key);
+      } else if (isOld) {
+        tx.put(CONFLICTS, key, merged(translator.nodes, row) ? undefined : { ...row, shown: true });
+      }
+    }
+  }
+}
+
+/** Finds the overwrites that chained rows stand for. That is quick if they are asked about in order of arrival. */
+export class ChainedReader {
+  private readonly passes = new Map<string | undefined, { last: string; pass: Pass }>();
+
+  constructor(private readonly translator: Translator) {}
+
+  losses(rows: Pick<Readable, "get">, key: string, row: StoredConflict): Conflict[] {
+    const open = this.passes.get(row.first);
+    const goesOn = open && open.last === row.after;
+    const pass = goesOn ? open.pass : new Pass(this.translator.nodes, row.table);
+    if (!goesOn) for (const earlier of sequenceTo(rows, row.after)) pass.read(earlier);
+    this.passes.set(row.first, { last: key, pass });
+    return pass.losses(row);
+  }
+}

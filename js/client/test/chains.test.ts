@@ -1,0 +1,168 @@
+// Long chains of merged writes, and the conflicts that a device keeps. No server takes part.
+
+import { expect, test } from "vitest";
+import { Deletions } from "../src/lens/deletion.js";
+import {
+  CREATE,
+  DELETION,
+  ERASE,
+  makeDiff,
+  NOBODY,
+  Translator,
+  UPDATE,
+} from "../src/lens/index.js";
+import type { Conflict, OpKind, StoredRecord, Version } from "../src/lens/index.js";
+import { merged } from "../src/lens/merge.js";
+import { addConflicts, byArrival, ChainedReader } from "../src/store/conflicts.js";
+import { erase } from "../src/store/erase.js";
+import { CONFLICTS, ERASING, updateDevice } from "../src/store/layout.js";
+import { Rows, Transaction } from "../src/store/rows.js";
+import { fernhollow } from "./support/schemas.js";
+
+/** Ana's device, which applies the edits of a log to records of Fernhollow's version 2. */
+class Device {
+  readonly translator = new Translator(fernhollow(2).versions, [{ head: 2, latest: 2 }]);
+  readonly rows = new Rows();
+  readonly table = this.translator.shape(1, "inspections")!.slot;
+  private readonly records = new Map<string, StoredRecord>();
+  private found: Conflict[] = [];
+  position = 0;
+
+  constructor() {
+    this.transact((tx) => updateDevice(tx, { author: "ana" }));
+  }
+
+  transact(work: (tx: Transaction) => void) {
+    const tx = new Transaction(this.rows);
+    work(tx);
+    this.rows.apply(tx.writes());
+  }
+
+  slot = (field: string) =>
+    this.translator
+      .shape(field === "address" ? 1 : 2, this.table)!
+      .fields.find((f) => f.path === field)!.slot;
+
+  /** Logs an edit with an op for each value. */
+  write(author: string, seen: number, id: string, field: string, values: string[], base?: string) {
+    const record = this.records.get(id) ?? { born: 0, deleted: false, cells: [] };
+    const from = { ...NOBODY, position: ++this.position, version: 2, author, launch: 1, seen };
+    values.forEach((value, i) => {
+      const sets = [
+        { slot: this.slot(field), value, ...(base && { base: makeDiff(base, value) }) },
+      ];
+      const kind: OpKind = record.born ? UPDATE : CREATE;
+      this.translator.apply(record, { kind, table: this.table, id, sets }, i, from, this.found);
+    });
+    this.records.set(id, record);
+    return record;
+  }
+
+  /** Stores the conflicts that have been found since the last time. */
+  store(times = 1) {
+    for (let n = 0; n < times; n++)
+      this.transact((tx) => addConflicts(tx, "crew", this.found, this.translator));
+    this.found = [];
+  }
+
+  /** Returns the values that have lost. */
+  lost() {
+    const reader = new ChainedReader(this.translator);
+    return [...this.rows.all(CONFLICTS)]
+      .sort(byArrival)
+      .flatMap(([key, row]) => (row.first ? reader.losses(this.rows, key, row) : [row]))
+      .filter((conflict) => !merged(this.translator.nodes, conflict))
+      .map(({ lost }) => lost.value);
+  }
+
+  /** Ana and Bo, who have seen only the create, take turns to change their own parts of an address. */
+  takeTurns(id: string, turns: number, between = () => {}) {
+    const record = this.write("office", 0, id, "address", ["0, c, 0"]);
+    const seen = this.position;
+    for (let n = 1; n <= turns; n++) {
+      this.write("ana", seen, id, "address", [`${n}, c, 0`], `${n - 1}, c, 0`);
+      this.write("bo", seen, id, "address", [`0, c, ${n}`], `0, c, ${n - 1}`);
+      between();
+    }
+    return { record, seen };
+  }
+}
+
+test("a device stores each cell of a chain once, however its edits come", () => {
+  const device = new Device();
+  const { seen } = device.takeTurns("i", 200, () => device.store(2));
+  device.write("cy", seen, "i", "street", ["Oak"], "0");
+  device.store(2);
+  expect(device.lost().at(-1)).toBe("200, c, 0");
+  const chained = [...device.rows.all(CONFLICTS).values()].filter(({ first }) => first);
+  expect(chained.flatMap(({ before }) => before)).toHaveLength(400);
+
+  const ops = [{ kind: ERASE as OpKind, table: device.slot("address"), id: "", sets: [] }];
+  device.transact((tx) => (tx.put(ERASING, "crew", { ops }), erase(tx)));
+  expect(JSON.stringify([...device.rows])).not.toContain(", c, ");
+});
+
+test("a read after one more write runs the lenses of a few cells, and not of the whole chain", () => {
+  const device = new Device();
+  const { record, seen } = device.takeTurns("i", 200);
+  const read = () =>
+    device.translator.slotValue(device.slot("address"), structuredClone(record.cells));
+  expect(read()).toBe("200, c, 200");
+  let runs = 0;
+  const [hop] = device.translator.nodes.get(device.slot("address"))!.route;
+  const { run } = hop;
+  Object.assign(hop, { run: (...args: Parameters<typeof run>) => (runs++, run(...args)) });
+  device.write("cy", seen, "i", "city", ["Ely"], "c");
+  expect([read(), runs < 100]).toEqual(["200, Ely, 200", true]);
+  // What is remembered is of no use once an early cell differs.
+  record.cells[0] = { ...record.cells[0], value: "0, York, 0" };
+  record.cells.pop();
+  expect(read()).toBe("200, York, 200");
+});
+
+test("writes that have merged never take the place of a real conflict", () => {
+  const device = new Device();
+  const { seen } = device.takeTurns("chain", 40);
+  device.write("bo", seen, "chain", "street", ["Oak"], "0");
+  device.write("ana", 0, "short", "address", ["14 Elm, c, 0"]);
+  device.write("bo", 0, "short", "address", ["16 Elm, c, 0"], "12 Elm, c, 0");
+  device.store();
+  const real = device.lost().sort();
+  expect(real).toEqual(expect.arrayContaining(["14 Elm, c, 0", "40, c, 0"]));
+  for (let i = 0; i < 10_100; i++) device.takeTurns(`i${i}`, 1);
+  device.store();
+  expect(device.lost().sort()).toEqual(real);
+  expect(device.rows.all(CONFLICTS).size).toBeLessThan(10_000);
+});
+
+test("an edit that overwrites one value again and again leaves one conflict", () => {
+  const device = new Device();
+  device.write("ana", 0, "i", "address", ["5 High St, Leeds, LS1"]);
+  device.write(
+    "mallory",
+    0,
+    "i",
+    "city",
+    Array.from({ length: 4096 }, (_, i) => `c${i}`),
+  );
+  device.store(2);
+  expect([...device.rows.all(CONFLICTS).values()].map(({ won }) => won.value)).toEqual(["c4095"]);
+});
+
+test("a delete is searched for hidden work to any depth", () => {
+  const [table, parent, depth] = [4096, 4097, 50_000];
+  const folders = { slot: table, link: { table, slot: parent } };
+  const deletions = new Deletions([{ number: 1, tables: [folders] } as unknown as Version]);
+  const won = { ...NOBODY, position: depth + 1, author: "bo", slot: 0, value: null };
+  const folder = (n: number): StoredRecord => {
+    const cells = [{ ...NOBODY, position: n, author: "ana", slot: parent, value: `${n - 1}` }];
+    return { born: 1, deleted: n === 1, deletion: won, cells };
+  };
+  const source = {
+    record: (_: number, id: string) => folder(+id),
+    children: (_table: number, _link: number, id: string) =>
+      +id < depth ? [{ id: `${+id + 1}`, record: folder(+id + 1) }] : [],
+  };
+  const conflict: Conflict = { kind: DELETION, table, id: "1", lost: won, won, seen: 0 };
+  expect(deletions.burials(conflict, source)).toHaveLength(depth);
+});

@@ -1,0 +1,42 @@
+package reference_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
+	"github.com/shapeshift-sync/shapeshift/model/lens/story"
+)
+
+// The reference asks of every unseen write whether it was spared, and knows nothing of chained conflicts or of claims.
+func TestTheReferenceAgreesOnTheConflictsOfLongChains(t *testing.T) {
+	chained, longest := 0, 0
+	for seed := range *histories / 6 {
+		w := newWorld(t)
+		w.applied = func(step story.Step, possible []reference.Conflict) {
+			for _, c := range w.player.Conflicts {
+				if c.Kind == lens.Chained {
+					chained, longest = chained+1, max(longest, len(c.Before))
+				}
+			}
+			shown := w.player.State.Translator().Unmerged(w.player.Conflicts...)
+			for _, c := range shown {
+				if !slices.ContainsFunc(possible, func(p reference.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
+					t.Errorf("seed %d: the write at %d has not lost to that at %d", seed, c.Lost.Position, step.Position)
+				}
+			}
+			for _, p := range possible {
+				if p.Required && !slices.ContainsFunc(shown, func(c lens.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
+					t.Errorf("seed %d: nobody is told that the write at %d has lost to that at %d", seed, p.Lost.Position, step.Position)
+				}
+			}
+		}
+		w.play(lenstest.CrowdedHistory(rand.New(rand.NewPCG(seed, 1)).IntN, 150))
+	}
+	if chained < 100 || longest < 64 {
+		t.Errorf("there were %d chained conflicts, of at most %d cells", chained, longest)
+	}
+}

@@ -1,0 +1,126 @@
+package lens
+
+import (
+	"slices"
+)
+
+// Suppose that forty tablets each add a photo to one array while they are offline. Each write is merged with all those
+// before it, and the record keeps all forty cells: they are a chain. Whether the fortieth has lost anybody's work depends
+// on every one of them, and on lenses that can be amended. If its conflicts held those cells, a chain would take space in
+// proportion to the square of its length.
+//
+// So a write whose conflicts would be large makes a single one, of kind [Chained], which names no loser. It holds the
+// record's cells as they were, and in a sequence of conflicts it leaves out those that the last such conflict of its record
+// has. The losers are found when the sequence is read, in one pass over the cells (losers.go).
+
+// A Chain is the cells of the last [Chained] conflict of one record, in some sequence of conflicts. Its zero value is
+// the start of a sequence.
+type Chain struct {
+	cells []Cell
+	since uint64 // the position of the last conflict that left out nothing
+}
+
+// Read takes in the next conflict of the sequence. It returns false if that leaves out cells which the chain lacks.
+// Those were in conflicts that have expired, and so this one has too.
+func (ch *Chain) Read(c *Conflict) bool {
+	if c.Kept > len(ch.cells) {
+		return false
+	}
+	ch.cells = append(ch.cells[:c.Kept], c.Before...)
+	return true
+}
+
+// Whole returns the conflict that has just been read, with nothing left out. It is good until the next is read.
+func (ch *Chain) Whole(c Conflict) Conflict {
+	c.Before, c.Kept, c.Since = slices.Clip(ch.cells), 0, c.Position()
+	return c
+}
+
+// Write returns a whole conflict as the next of the sequence.
+func (ch *Chain) Write(c Conflict) Conflict { return ch.write(c, func(*Cell) bool { return true }) }
+
+// write is Write, and also drops the cells that do not matter.
+func (ch *Chain) write(c Conflict, matters func(*Cell) bool) Conflict {
+	cells := c.Before
+	c.Before, c.Kept = nil, 0
+	for i := range cells {
+		switch cell := &cells[i]; {
+		case !matters(cell):
+		case c.Before == nil && c.Kept < len(ch.cells) && sameCell(cell, &ch.cells[c.Kept]):
+			c.Kept++
+		default:
+			c.Before = append(c.Before, Cell{Stamp: cell.Stamp, Set: cell.Set, Merge: cell.Merge})
+		}
+	}
+	if c.Kept == 0 {
+		ch.since = c.Position()
+	}
+	c.Since = ch.since
+	ch.Read(&c)
+	return c
+}
+
+func sameCell(a, b *Cell) bool {
+	if a.Position != b.Position || a.Set != b.Set {
+		return false
+	} else if a.Merge == b.Merge || a.Merge == nil || b.Merge == nil {
+		return a.Merge == b.Merge
+	}
+	return a.Merge.With == b.Merge.With && a.Merge.Horizon == b.Merge.Horizon && slices.Equal(a.Merge.Contested, b.Merge.Contested)
+}
+
+// Chains is a [Chain] for each record of a sequence of conflicts.
+type Chains map[key]*Chain
+
+// Of returns the chain of a conflict's record.
+func (all Chains) Of(c *Conflict) *Chain {
+	k := key{c.Table, c.ID}
+	if all[k] == nil {
+		all[k] = new(Chain)
+	}
+	return all[k]
+}
+
+// chained returns the one conflict that stands for all of the write's. It has the cells that a lens had reached by then.
+func (w *write) chained(cells []Cell, chains Chains) Conflict {
+	c := Conflict{Kind: Chained, Table: w.op.Table, ID: w.op.ID, Won: w.cell, Before: cells, Seen: w.from.Seen, Follows: w.op.Follows}
+	chain, horizon := new(Chain), max(w.era(&w.from).latest, w.from.Version)
+	if chains != nil {
+		chain = chains.Of(&c)
+	}
+	if w.cell.contested() {
+		horizon = max(horizon, w.cell.Merge.Horizon)
+	}
+	known := func(h *hop) bool { return h.version() <= horizon }
+	return chain.write(c, func(cell *Cell) bool {
+		s := w.slotIn(w.slot.graph, cell.Slot)
+		return s != nil && (w.slot.sets(s) || slices.ContainsFunc(s.route, known))
+	})
+}
+
+// missed reports whether the winner of a [Chained] conflict had not seen a write.
+func (c *Conflict) missed(write *Stamp) bool {
+	return !(&Origin{Stamp: c.Won.Stamp, Seen: c.Seen}).saw(write, c.Follows)
+}
+
+// mayHaveLost reports whether the winner of a whole [Chained] conflict had not seen one of an author's cells.
+func (c *Conflict) mayHaveLost(author string) bool {
+	for i := len(c.Before) - 1; i >= 0 && c.Before[i].Position > c.Seen; i-- {
+		if cell := &c.Before[i]; cell.Author == author || cell.Merge != nil && cell.Merge.With.Author == author {
+			return true
+		}
+	}
+	return false
+}
+
+// Cells returns the winner of a [Chained] conflict, and the cells that it holds.
+func (c *Conflict) Cells() []*Cell {
+	cells := []*Cell{&c.Won}
+	for i := range c.Before {
+		cells = append(cells, &c.Before[i])
+	}
+	return cells
+}
+
+// Blank erases a cell of a [Chained] conflict, and leaves one of no slot in its place.
+func (c *Cell) Blank() { *c = Cell{Stamp: c.Stamp} }

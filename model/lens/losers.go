@@ -1,0 +1,196 @@
+package lens
+
+import (
+	"slices"
+)
+
+// A write of a long chain may have missed thousands of others, and asking [Translator.Merged] of each pair would take far too
+// long. So the fold keeps, for each slot, the cells that have a claim on it: those that changed it, since the last write
+// that failed to keep it. A write that fails to keep a slot ends the claims on it, and only their cells can have lost anything.
+// If Ana corrects a house number, Bo a postcode, and Cy and then Di the postcode too, then Di's write concerns Cy alone.
+
+// A claim is a list of cells, by their indexes, the latest first.
+type claim struct {
+	cell    int
+	earlier *claim
+}
+
+// A point is the fold of the first cells of a chain.
+type point struct {
+	states []state  // by slot index
+	claims []*claim // likewise
+	broken []*slot  // the slots that the last of the cells failed to keep
+}
+
+// cell returns a cell that stands, in a fold, for all the cells up to p.
+func (p *point) cell() Cell { return Cell{Merge: &Merge{states: p.states}} }
+
+// recentPoints is how many of its last points a pass keeps. Of the earlier ones it keeps one in so many.
+const recentPoints = 32
+
+// A pass folds the chain of one record as its conflicts are read.
+type pass struct {
+	*Translator
+	Chain
+	graph  *graph
+	all    *shape   // shows every slot
+	folded []Cell   // the cells of the last conflict, with its winner pushed
+	agreed int      // how many of those are known to be the first of the chain's
+	points []*point // the one at index n is after n of those, or nil
+}
+
+// A ConflictReader finds the overwrites that a sequence of conflicts stands for. It must be given them in order.
+type ConflictReader struct {
+	translator *Translator
+	passes     map[key]*pass
+}
+
+// NewConflictReader returns a reader at the start of a sequence.
+func (t *Translator) NewConflictReader() *ConflictReader { return &ConflictReader{t, map[key]*pass{}} }
+
+// Losses is [Conflict.Losses] for the next conflict of the sequence. For a [Chained] one, it returns only the
+// overwrites that have not merged.
+func (r *ConflictReader) Losses(c Conflict) []Conflict {
+	if c.Kind != Chained {
+		return c.Losses()
+	}
+	p := r.passes[key{c.Table, c.ID}]
+	if p == nil {
+		p = &pass{Translator: r.translator}
+		r.passes[key{c.Table, c.ID}] = p
+	}
+	if !p.Read(&c) {
+		return nil
+	}
+	if p.agreed = min(p.agreed, c.Kept); p.slot(c.Won.Slot) == nil {
+		return nil // the field has been erased
+	}
+	return p.losses(&c)
+}
+
+func (p *pass) losses(c *Conflict) (shown []Conflict) {
+	won, cells := p.slot(c.Won.Slot), p.cells
+	absorbed, continued := p.follow(won.graph, c.Won)
+	last := len(p.folded) - 1
+	before, after := p.at(last), p.at(last+1)
+
+	// What the write has absorbed is no longer in the fold. If it continues that, their losers have been told already.
+	broken, suspects, first := after.broken, []int(nil), max(p.lastOverwritten(cells, won), 0)
+	if absorbed >= 0 {
+		suspects, first = append(suspects, absorbed), absorbed
+	}
+	start := p.at(first)
+	if continued {
+		told := p.step(start, &cells[absorbed], absorbed).broken
+		broken = slices.DeleteFunc(slices.Clone(broken), func(s *slot) bool { return slices.Contains(told, s) })
+	}
+	for i, s := range p.graph.slots {
+		claims, isBroken := before.claims[i], slices.Contains(broken, s)
+		// The last write to a slot is asked about even if the slot was kept, since a lens may have hidden its loss.
+		isLast := claims != nil && p.folded[claims.cell].Slot == s.id && !same(before.states[i], after.states[i])
+		for ; claims != nil && p.folded[claims.cell].Position > c.Seen && (isBroken || isLast); claims, isLast = claims.earlier, false {
+			if absorbed >= 0 && claims.cell >= absorbed {
+				suspects = append(suspects, claims.cell+1)
+			} else {
+				suspects = append(suspects, claims.cell)
+			}
+		}
+	}
+	slices.Sort(suspects)
+
+	// The first cell of the context is a place for a loser that comes before the start. The fold does not read it.
+	context := append([]Cell{{}, start.cell()}, cells[first:]...)
+	for _, i := range slices.Compact(suspects) {
+		lost := &cells[i]
+		if context[0] = (Cell{}); i < first && !c.Won.hasRules() {
+			context[0] = *lost
+		}
+		for _, stamp := range lost.stamps() {
+			overwrite := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Before: context}
+			overwrite.Lost = Cell{Stamp: stamp, Set: Set{Slot: lost.Slot, Value: lost.Value}}
+			if won.sets(p.slot(lost.Slot)) && c.missed(&stamp) && !p.Merged(&overwrite) {
+				overwrite.Before = nil
+				shown = append(shown, overwrite)
+			}
+		}
+	}
+	return shown
+}
+
+// follow makes p.folded the chain's cells with a write pushed, and drops the points that no longer hold. It returns the
+// index of the cell that the write has absorbed, or -1, and whether it continues that cell.
+func (p *pass) follow(g *graph, won Cell) (absorbed int, continued bool) {
+	if p.graph != g {
+		p.graph, p.all, p.folded, p.agreed = g, g.newReading(g.slots...).shape, nil, 0
+		p.points = []*point{{states: p.statesAfter(), claims: make([]*claim, len(g.slots))}}
+	}
+	n, cells := p.agreed, p.cells
+	for n < min(len(cells), len(p.folded)) && sameCell(&cells[n], &p.folded[n]) {
+		n++
+	}
+	p.folded, continued = p.push(append(p.folded[:n], cells[n:]...), won)
+	absorbed, p.agreed = -1, len(cells)
+	if len(p.folded) == len(cells) {
+		for absorbed = len(cells) - 1; cells[absorbed].Slot != won.Slot; {
+			absorbed--
+		}
+		p.agreed = absorbed
+	}
+	p.points = p.points[:min(len(p.points), n+1, p.agreed+1)]
+	return absorbed, continued
+}
+
+// at returns the point after n of the folded cells.
+func (p *pass) at(n int) *point {
+	from := min(n, len(p.points)-1)
+	for p.points[from] == nil {
+		from--
+	}
+	now := p.points[from]
+	for i := from; i < n; i++ {
+		if now = p.step(now, &p.folded[i], i); i+1 < len(p.points) {
+			p.points[i+1] = now
+			continue
+		}
+		p.points = append(p.points, now)
+		if old := i + 1 - recentPoints; old > 0 && old%recentPoints != 0 {
+			p.points[old] = nil
+		}
+	}
+	return now
+}
+
+// step returns the point after one more cell, which has this index.
+func (p *pass) step(from *point, c *Cell, index int) *point {
+	own := p.slotIn(p.graph, c.Slot)
+	if own == nil {
+		return &point{states: from.states, claims: from.claims}
+	}
+	to := &point{states: p.statesAfter(from.cell(), *c), claims: slices.Clone(from.claims)}
+	breaks, changes := own.sets, own.sets
+	if c.contested() {
+		k, f := p.contest(own, c.Merge), p.fold(p.all, []Cell{from.cell()})
+		defer f.release()
+		keeps, _ := k.resolve(f, &c.Set)
+		base := p.statesAfter(from.cell(), Cell{Set: Set{Slot: c.Slot, Value: c.Base.Apply(c.Value)}})
+		ours := p.statesAfter(from.cell(), Cell{Set: Set{Slot: c.Slot, Value: c.Value}})
+		breaks = func(s *slot) bool { return slices.Contains(k.to, s) && !keeps(s) }
+		changes = func(s *slot) bool { return s == own || !same(base[s.index], ours[s.index]) }
+	}
+	for i, s := range p.graph.slots {
+		if breaks(s) {
+			to.broken, to.claims[i] = append(to.broken, s), nil
+		}
+		if changes(s) {
+			to.claims[i] = &claim{index, to.claims[i]}
+		}
+	}
+	return to
+}
+
+// statesAfter returns the state of every slot after some cells.
+func (p *pass) statesAfter(cells ...Cell) []state {
+	f := p.fold(p.all, cells)
+	defer f.release()
+	return slices.Clone(f.states)
+}

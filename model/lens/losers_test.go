@@ -1,0 +1,109 @@
+package lens_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// together returns tablets that have all seen the same.
+func (c *crew) together(count int, version func(i int) uint32) (tablets []*tablet) {
+	for i := range count {
+		tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", i), version(i)))
+	}
+	return tablets
+}
+
+func onVersionOne(int) uint32 { return 1 }
+
+func TestEveryTabletsItemArrivesAndNobodyIsTold(t *testing.T) {
+	var items []any
+	for i := range 50 {
+		items = append(items, map[string]any{"sku": fmt.Sprint("part-", i)})
+	}
+	c := newCrew(map[string]any{"parts": items},
+		"{create: c, fields: {parts: {type: array, of: {type: object, fields: {sku: string}}}}}", "{alter: c.parts, type: list, key: sku}")
+	for _, tablet := range c.together(40, onVersionOne) {
+		c.write(tablet, "update", map[string]any{"parts": append(slices.Clip(items), map[string]any{"sku": tablet.name})})
+	}
+	if got := len(c.tablet("", 1).read()["parts"].([]any)); got != 90 || len(c.shown) > 0 {
+		t.Errorf("there are %d items, and %d conflicts", got, len(c.shown))
+	}
+}
+
+// A decimal cannot have the rule itself, so each addition keeps a cell.
+func TestAdditionsThroughADecimalAllCount(t *testing.T) {
+	c := newCrew(map[string]any{"cost": "10.00"}, "{create: c, fields: {cost: decimal}}",
+		`{convert: c.cost, to: {pence: {type: int, merge: sum}}, up: "fromDecimal(cost, 2)", down: "toDecimal(pence, 2)"}`)
+	for _, tablet := range c.together(100, onVersionOne) {
+		c.write(tablet, "update", map[string]any{"cost": "11.00"})
+	}
+	if got := c.tablet("", 2).read()["pence"]; got != 11_000.0 || len(c.shown) > 0 {
+		t.Errorf("the sum is %v, with %d conflicts", got, len(c.shown))
+	}
+}
+
+// Tablets fight over the parts of a value for hundreds of writes. The conflicts are read only at the end, when the chain has been
+// pruned, and from their encoding. They must take a few bytes for each write, and show every part that was replaced unseen.
+func TestALongChainStoresEachCellOnceAndHidesNoLoss(t *testing.T) {
+	const edits = 400
+	for seed := range uint64(6) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		c, want := newCrew(map[string]any{"s": "a,b,c"}, splits...), []string{"a", "b", "c"}
+		c.Chains = lens.Chains{}
+		tablets := c.together(6, func(i int) uint32 { return 1 + uint32(i)%4 })
+		var stored []byte
+		lost := map[uint64]string{}
+		for n := range edits {
+			tablet, part := tablets[random.IntN(len(tablets))], random.IntN(len(want))
+			if !strings.Contains(fmt.Sprint(tablet.read()), want[part]) {
+				lost[c.position+1] = want[part]
+			}
+			want[part] = fmt.Sprintf("x%03d", n)
+			for _, conflict := range c.write(tablet, "update", changePart(tablet, part, want[part])) {
+				stored = wire.AppendConflict(&conflict, stored)
+			}
+		}
+		if got := c.tablet("", 1).read()["s"]; got != strings.Join(want, ",") || len(stored) > 400*edits {
+			t.Fatalf("seed %d: the record has %q for %q, and the conflicts take %d bytes", seed, got, want, len(stored))
+		}
+		c.write(c.tablet("office", 1), "update", map[string]any{"s": "a,b,c"})
+
+		var conflicts []lens.Conflict
+		for r := wire.NewReader(string(stored)); r.More(); wire.ReadConflict(&conflicts[len(conflicts)-1], &r) {
+			conflicts = append(conflicts, lens.Conflict{})
+		}
+		shown := c.Translator().Unmerged(conflicts...)
+		for position, text := range lost {
+			if !slices.ContainsFunc(shown, func(c lens.Conflict) bool {
+				return c.Won.Position == position && strings.Contains(c.Lost.Value.Text(), text)
+			}) {
+				t.Fatalf("seed %d: the write at %d replaced %q unseen, and no conflict shows it", seed, position, text)
+			}
+		}
+		if len(shown) > 5*edits {
+			t.Errorf("seed %d: %d writes show %d conflicts", seed, edits, len(shown))
+		}
+	}
+}
+
+// The ops have no base, and each overwrites a part of the same large value.
+func TestManySmallOpsStoreOneLargeValueOnce(t *testing.T) {
+	c := newCrew(map[string]any{"s": strings.Repeat("a", 7900) + ",b,c"}, splits[:2]...)
+	c.Chains = lens.Chains{}
+	ops := must.Get(c.Translator().Resolve(2, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"p1": "x"}}}))
+	from := &lens.Origin{Revision: 2, Stamp: lens.Stamp{Position: 2, Version: 2, Author: "mallory", Launch: 1}}
+	var stored []byte
+	for _, conflict := range must.Get(c.Edit(slices.Repeat(ops, lens.MaxOps), from)) {
+		stored = wire.AppendConflict(&conflict, stored)
+	}
+	if len(stored) > 100*lens.MaxOps {
+		t.Errorf("the conflicts of %d ops take %d bytes", lens.MaxOps, len(stored))
+	}
+}
