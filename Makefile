@@ -175,10 +175,11 @@ damage:
 planted-bugs:
 	go run ./lab/faults/plant
 
-# Whole clusters in the simulator, and then the bugs that it must catch. About four hours of CPU.
+# Whole clusters in the simulator, and then the bugs that it must catch. About six hours of CPU.
 simulate:
 	go run ./lab/sim/simulate -seeds 100000
 	go run ./lab/sim/simulate -seeds 100000 -seed 1000000
+	go run ./lab/sim/simulate -seeds 10000 -seed 2000000
 	go run ./lab/sim/simulate -seeds 300 -real
 	go run ./lab/sim/simulate -seeds 1000 -moves
 	go run ./lab/sim/simulate -seeds 10 -steps

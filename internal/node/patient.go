@@ -106,11 +106,11 @@ func (f patientFile) WriteAt(p []byte, offset int64) (int, error) {
 func (patientFile) Preallocate(_, _ int64) error { return nil }
 
 // finish goes on from wherever a write stopped. A compaction only pauses, and then fails: that
-// frees what it has written, and Pebble begins it again.
+// frees what it has written, and Pebble begins it again. So does a copy of a shard.
 func (f patientFile) finish(write func(done int) (int, error)) (done int, err error) {
 	for {
 		n, err := write(done)
-		if done += n; !f.disk.waits(err) || f.category == space.CompactionFile {
+		if done += n; !f.disk.waits(err) || f.category == space.CompactionFile || f.category == space.IncomingFile {
 			return done, err
 		}
 	}

@@ -30,7 +30,7 @@ func TestOnlyWritesThatCannotFailSafelyWaitForSpace(t *testing.T) {
 		category vfs.DiskWriteCategory
 		running  bool
 		want     string
-	}{{"pebble-wal", true, "abcde"}, {"pebble-wal", false, "ab"}, {space.CompactionFile, true, "ab"}} {
+	}{{"pebble-wal", true, "abcde"}, {"pebble-wal", false, "ab"}, {space.CompactionFile, true, "ab"}, {space.IncomingFile, true, "ab"}} {
 		disk := newPatientDisk(vfs.NewMem(), slog.New(slog.DiscardHandler))
 		disk.closing.Store(!c.running)
 		inner, _ := disk.FS.Create("f", c.category)

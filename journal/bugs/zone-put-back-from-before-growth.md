@@ -8,6 +8,6 @@
 
 One case is left, and no fix for it is possible. Take two runs. In the first, three nodes lose power and start again. In the second, they grow, and are put back to copies from that same moment while every newer node is cut off. The three disks, and every message that the three nodes get, are the same in both. They must serve in the first, so they serve in the second. Only a record outside the cluster, or an operator's word at every restart, could tell them apart.
 
-**Test.** `TestAZoneThatIsPutBackToBeforeTheClusterGrewLosesNothing` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/older_than_members.txt`.
+**Test.** The story `lab/sim/testdata/older_than_members.txt`.
 
 **Cost.** A shard whose voters all restart together is down for two seconds longer. A report has two more fields.

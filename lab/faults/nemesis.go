@@ -22,7 +22,9 @@ import (
 const (
 	// A fault lasts between these: from too short to notice to long enough for an election.
 	shortestFault, longestFault = 200 * time.Millisecond, 3 * time.Second
-	awaitInterval               = 100 * time.Millisecond
+	// stallLimit is how long a shard may go without an ack, once a fault has been repaired and so it has a healthy quorum.
+	stallLimit    = 30 * time.Second
+	awaitInterval = 100 * time.Millisecond
 )
 
 // An Outcome is what one fault cost.
@@ -126,6 +128,9 @@ func (n *nemesis) inflict(ctx context.Context, f fault) error {
 	outcome.Rejoining = slices.ContainsFunc(n.rejoining, func(name string) bool { return !slices.Contains(n.victims, name) })
 	for _, o := range n.offices {
 		outcome.Stall = max(outcome.Stall, o.stall())
+	}
+	if outcome.Recovery > stallLimit {
+		n.must(fmt.Errorf("a shard gave no verdict for %v after the fault was repaired", outcome.Recovery))
 	}
 	if f.needsWhole {
 		n.must(n.await(ctx, "every replica to catch up", n.whole))

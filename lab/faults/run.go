@@ -9,8 +9,8 @@
 // fix how processes are scheduled, so a failed run keeps its history, its logs and its disks.
 //
 // A run fails if the history breaks a promise, if a node exits unasked, if a good request gets a
-// wrong answer, or if the cluster does not recover by itself. No limit on a stall fails it: stalls
-// are measured and reported.
+// wrong answer, or if the cluster does not recover by itself. Stalls are measured and reported, and one of 30 s
+// fails it if the shard had a healthy quorum.
 package faults
 
 import (

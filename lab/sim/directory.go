@@ -120,7 +120,11 @@ func (w *world) established(group int) bool {
 func (w *world) split(*node) {
 	m, nodes := w.newestMap().Next(), map[string]placement.NodeView{}
 	for _, node := range m.Nodes {
-		nodes[node.Address] = placement.NodeView{Zone: node.Zone, Health: placement.Live}
+		view := placement.NodeView{Zone: node.Zone, Health: placement.Live}
+		if p := w.byAddress[node.Address].process; p != nil {
+			view.Process = p.id
+		}
+		nodes[node.Address] = view
 	}
 	if m.Shards() < w.Shards+maxSplits && m.Split(uint32(w.random.IntN(m.Shards())), nodes) == nil {
 		m.Seal(w.newestMap())

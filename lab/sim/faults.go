@@ -24,6 +24,8 @@ const (
 	resumeLimit  = 5 * time.Second
 	// From firstBusySeed on, the clients write more often. The lower seeds keep the load under which they found their bugs.
 	firstBusySeed = 1_000_000
+	// From firstOrdealSeed on, some clusters are in zones, storms destroy disks, and the ordeals follow them.
+	firstOrdealSeed = 2_000_000
 )
 
 // A Result is what came of one run.
@@ -46,6 +48,9 @@ func Run(seed uint64, real bool, trace io.Writer) (result Result) {
 	config.Founders = config.Replicas + dice.IntN(config.Nodes-config.Replicas+1)
 	config.DeadAfter = []time.Duration{3 * time.Second, 6 * time.Second, time.Hour}[dice.IntN(3)]
 	config.Single = dice.IntN(8) == 0
+	if config.Zones = seed >= firstOrdealSeed && config.Replicas == 3 && dice.IntN(2) == 0; config.Zones {
+		config.Nodes, config.Founders, config.Single = 6, 6, false
+	}
 	w := newWorld(config)
 	defer w.close()
 	result.Err = w.guard(func() {
@@ -70,7 +75,9 @@ func Run(seed uint64, real bool, trace io.Writer) (result Result) {
 		}
 		w.loseOneAndRestartAnother()
 		w.recoverFully()
-		if w.oneIn(4) && !real {
+		if seed >= firstOrdealSeed {
+			w.ordeals()
+		} else if w.oneIn(4) && !real {
 			w.loseTooMuch()
 		}
 	})
@@ -98,7 +105,7 @@ func (w *world) recoverFully() {
 	w.storming, w.onChange, w.onReport = false, nil, nil
 	w.heal()
 	for _, n := range w.nodes {
-		n.syncTime, n.applyTime, n.conditions.Closed, n.conditions.Full = 0, 0, false, false
+		n.syncTime, n.applyTime, n.conditions = 0, 0, replica.Conditions{}
 		n.start()
 	}
 	for _, n := range w.nodes {
@@ -209,7 +216,9 @@ func (w *world) storm() {
 			mix = append(mix, fault)
 		}
 	}
-	mix = append(mix, w.restart)
+	if mix = append(mix, w.restart); w.Seed >= firstOrdealSeed {
+		mix = append(mix, w.destroy)
+	}
 	inflict := func(n *node) {
 		w.Faults++
 		mix[w.random.IntN(len(mix))](n)
@@ -378,6 +387,21 @@ func (w *world) loseDisk(n *node) {
 		w.restart(n)
 		w.harmDisk(n)
 	}
+}
+
+// destroy ends a node and its disk, and has the operator say so until an empty one is started in its place.
+func (w *world) destroy(n *node) {
+	if !w.mayHarm(n) {
+		return
+	}
+	n.crash(w.oneIn(2))
+	w.tracef("%s is destroyed", n.address)
+	w.BadDisks++
+	n.disk, n.badLog, n.badState = vfs.NewCrashableMem(), true, true
+	for _, other := range w.nodes {
+		other.conditions.Destroyed = append(slices.Clip(other.conditions.Destroyed), n.address)
+	}
+	w.undo(n.start)
 }
 
 func (w *world) harmDisk(n *node) {

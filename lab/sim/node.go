@@ -74,7 +74,7 @@ type worker struct {
 
 func newNode(w *world, i int) *node {
 	n := &node{world: w, address: fmt.Sprint("n", i), disk: vfs.NewCrashableMem(), nextID: 1 + w.random.Uint64N(value.MaxSafeInt)}
-	if w.Large {
+	if w.Large || w.Zones {
 		n.zone = fmt.Sprint(i % 3)
 	}
 	return n
@@ -91,6 +91,11 @@ func (n *node) start() {
 		return
 	}
 	w.tracef("%s starts", n.address)
+	for _, other := range w.nodes {
+		if slices.Contains(other.conditions.Destroyed, n.address) {
+			other.conditions.Destroyed = nil
+		}
+	}
 	p := &process{node: n, id: n.nextID, workers: map[uint64]*worker{}}
 	n.process, n.starts, n.nextID = p, n.starts+1, 1+w.random.Uint64N(value.MaxSafeInt)
 	var err error

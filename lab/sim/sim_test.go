@@ -14,7 +14,7 @@ func TestRandomFaults(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for seed := range uint64(50) {
-		seeds = append(seeds, firstBusySeed+seed)
+		seeds = append(seeds, firstBusySeed+seed, firstOrdealSeed+seed)
 	}
 	for _, seed := range seeds {
 		if result := Run(seed, false, nil); result.Err != nil {

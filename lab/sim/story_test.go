@@ -97,6 +97,10 @@ func (s *story) act(words []string) {
 		for end := s.now + recoveryLimit; !nodes[0].process.core.Replica(shard).Status().Leads; s.run(50 * time.Microsecond) {
 			s.must(s.now < end, "it does not lead")
 		}
+	case "until-admitted":
+		for s.newestMap().Node(addresses[0]) == nil {
+			s.run(time.Millisecond)
+		}
 	case "write":
 		s.writeAll(count)
 	case "start":

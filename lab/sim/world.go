@@ -9,7 +9,7 @@
 // The fault suite covers those, on real processes.
 //
 // world.go has time and the network; node.go is one node and its disk; directory.go plans the map; check.go has the
-// clients and all that is checked; faults.go is a random run; machines.go has the state machines; moves.go moves records
+// clients and all that is checked; faults.go is a random run, and ordeals.go its longer faults; machines.go has the state machines; moves.go moves records
 // between real shards. The stories in
 // testdata are written by hand, and run on the same world.
 package sim
@@ -39,6 +39,8 @@ type Config struct {
 	KeepBytes uint64
 	// Large spreads the nodes over three zones, and leaves out the checks that would take too long with a thousand.
 	Large bool
+	// Zones spreads the nodes over three zones.
+	Zones bool
 	// Real makes each shard a real one, on a real store.
 	Real bool
 	// Trace, if set, is told of everything that happens.

@@ -62,9 +62,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) answered(p *push, verdicts *wire.Verdicts, took time.Duration) {
 	var decided, rejected uint64
 	for i, outcome := range verdicts.Outcomes {
-		if outcome.Status == wire.Decided {
-			decided += uint64(p.Runs[i].Edits.Count)
+		if outcome.Status != wire.Decided {
+			continue // the device sends the run again, and it is counted then
 		}
+		decided += uint64(p.Runs[i].Edits.Count)
 		for _, j := range outcome.Rejections {
 			rejected += j.Count
 		}

@@ -127,6 +127,33 @@ func membersCommand(
 	return cmd
 }
 
+// directiveCommand completes a command that should start shards which are waiting. It fails if any still has no leader
+// when the cluster has stopped acting on it.
+func directiveCommand(
+	r *remote, give func(*admin.Client, context.Context, ...string) error, cmd *cobra.Command,
+) *cobra.Command {
+	return membersCommand(r, func(client *admin.Client, ctx context.Context, addresses ...string) error {
+		if err := give(client, ctx, addresses...); err != nil {
+			return err
+		}
+		var last cluster.Status
+		end := time.Now().Add(cluster.DirectiveLifetime)
+		err := waitUntil(ctx, client, func(status cluster.Status) bool {
+			last = status
+			return allLed(status) || time.Now().After(end)
+		})
+		if err != nil || allLed(last) {
+			return err
+		}
+		printShards(cmd.ErrOrStderr(), last, false)
+		return errors.New("the cluster has acted on the command, but some shards still have no leader")
+	}, cmd)
+}
+
+func allLed(status cluster.Status) bool {
+	return status.Directory.Leader != "" && !slices.ContainsFunc(status.Placement, func(s cluster.ShardStatus) bool { return s.Leader == "" })
+}
+
 func waitSettled(ctx context.Context, client *admin.Client) error {
 	return waitUntil(ctx, client, func(status cluster.Status) bool {
 		return status.Settled && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Leaving })
@@ -183,7 +210,7 @@ func splitAndWait(ctx context.Context, client *admin.Client, shard uint32) error
 }
 
 func newClusterDestroyedCommand(r *remote) *cobra.Command {
-	return membersCommand(r, (*admin.Client).DeclareDestroyed, &cobra.Command{
+	return directiveCommand(r, (*admin.Client).DeclareDestroyed, &cobra.Command{
 		Use:   "destroyed ADDRESS...",
 		Short: "Stop waiting for a node that went down with others, and whose disk is gone",
 		Long: `Start the replicas that are waiting to hear from the nodes named, as if each had come back with an
@@ -195,7 +222,7 @@ Use it only for a node that is not running, and only if the other nodes have the
 }
 
 func newClusterAbandonCommand(r *remote) *cobra.Command {
-	cmd := membersCommand(r, (*admin.Client).AbandonNodes, &cobra.Command{
+	cmd := directiveCommand(r, (*admin.Client).AbandonNodes, &cobra.Command{
 		Use:   "abandon [ADDRESS...]",
 		Short: "Stop waiting for data that is gone for good; may lose acknowledged edits",
 		Long: `Start the replicas that are waiting to hear from the nodes named, or for a quorum of disks that

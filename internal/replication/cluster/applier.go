@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
 )
@@ -87,7 +88,10 @@ func (a *Applier) Run(t replica.Task, fetch Fetcher) (outcome Outcome, err error
 	return outcome, err
 }
 
-var errMoved = errors.New("the replica has moved")
+var (
+	errMoved        = errors.New("the replica has moved")
+	errNoRoomToCopy = errors.New("the disk has no room for a copy of the shard beside its old state")
+)
 
 // use runs f, a call of the Machine, unless the state is bad. It takes note of any damage that f finds.
 func (a *Applier) use(f func() error) error {
@@ -182,6 +186,10 @@ func (a *Applier) refill(t replica.Task, fetch Fetcher) (Outcome, error) {
 	switch {
 	case err == nil:
 		return Outcome{Tell: func() { t.Replica.Refilled(base) }, Refilled: true}, nil
+	case errors.Is(err, errNoRoomToCopy) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+		// The old state is of no use, since no log follows on from it. The next try deletes it first.
+		a.Condemn(errNoRoomToCopy)
+		return Outcome{Tell: func() { t.Replica.RefillFailed(); t.Replica.Damaged(errNoRoomToCopy) }}, nil
 	case in.broken || a.spoiledBy(err):
 		return failed, nil
 	}

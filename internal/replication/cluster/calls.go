@@ -28,8 +28,13 @@ func serveJSON[Request, Reply any](serve func(context.Context, Request) (Reply, 
 	}
 }
 
+// A caller is the network, or a relay over it.
+type caller interface {
+	Call(ctx context.Context, addr, method string, request []byte) ([]byte, error)
+}
+
 func callJSON[Reply any](
-	ctx context.Context, peers *peer.Network, addr, method string, request any,
+	ctx context.Context, peers caller, addr, method string, request any,
 ) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -51,6 +52,7 @@ func receiveWithin(ctx context.Context, stream *peer.Stream, limit time.Duration
 // A copier is the receiving end of one copy.
 type copier struct {
 	node          *Node
+	group         uint64
 	stream        *peer.Stream
 	chunk, unread []byte
 	ended         bool
@@ -77,6 +79,9 @@ func (c *copier) Read(p []byte) (int, error) {
 	for len(c.unread) == 0 {
 		if c.ended {
 			return 0, io.EOF
+		}
+		if c.node.room.Load() == full && c.group != placement.Directory {
+			return 0, errNoRoomToCopy
 		}
 		pause.For(c.node.ctx, time.Until(c.due))
 		packed, err := receiveWithin(c.node.ctx, c.stream, chunkTimeout)

@@ -23,3 +23,8 @@ func (n *Node) HearDirective(id uint64, age time.Duration) (held uint64, until t
 	w := n.directive.Load()
 	return w.Recovery, w.until
 }
+
+// Recovering reports whether an unsafe recovery is in force, or the map has yet to leap to the last.
+func (n *Node) Recovering() bool {
+	return n.directive.Load().conditions().UnsafeRecovery || n.layout.Load().Revision < n.recovered().latest()
+}

@@ -129,7 +129,7 @@ func (n *Node) sendHeartbeat(seen digestVersion) (heartbeatReply, error) {
 	}
 	s := n.state()
 	s.Digest = seen
-	reply, err := callJSON[heartbeatReply](h.ctx, n.peers, h.leader, methodHeartbeat, s)
+	reply, err := callJSON[heartbeatReply](h.ctx, relay{n, placement.Directory}, h.leader, methodHeartbeat, s)
 	if err != nil {
 		route.doubt(h)
 		n.news.raise()

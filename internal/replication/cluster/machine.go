@@ -7,7 +7,7 @@ import (
 
 // ErrCorrupt marks damage to a Machine's stored state. When an error that wraps it comes from
 // any method of a Machine, the node throws that replica away and rebuilds it from the others.
-// Any other error from Open, Apply, Sync or Restore stops the node.
+// Any other error from Open, Apply, Sync or Restore stops the node, unless a Restore lacks space.
 var ErrCorrupt = errors.New("stored state is corrupt")
 
 // An Entry is one committed command.

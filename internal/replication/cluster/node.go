@@ -20,7 +20,7 @@
 // heartbeat.
 //
 // A guide to the files: form.go founds, joins or widens a cluster, and maps.go keeps its map; loop.go, storage.go and worker.go are those
-// goroutines; applier.go runs a Machine, and copy.go carries its state to another node; routes.go and request.go
+// goroutines; applier.go runs a Machine, and copy.go carries its state to another node; routes.go, request.go and relay.go
 // carry a request to a leader; heartbeat.go, coordinator.go and traffic.go feed package placement; reach.go and
 // status.go say how things stand; recovery.go is for when disks are gone for good.
 package cluster
@@ -177,6 +177,7 @@ const (
 	methodQuery     = "cluster.query"
 	methodPeek      = "cluster.peek"
 	methodLeads     = "cluster.leads"
+	methodRelay     = "cluster.relay"
 	methodHello     = "cluster.hello"
 	methodHeartbeat = "cluster.heartbeat"
 	methodState     = "cluster.state"
@@ -190,6 +191,7 @@ func (n *Node) serve() {
 	n.peers.Handle(methodQuery, n.serveReplica((*worker).query))
 	n.peers.Handle(methodPeek, n.serveReplica((*worker).peek))
 	n.peers.Handle(methodLeads, n.serveReplica((*worker).claim))
+	n.peers.Handle(methodRelay, n.serveRelay)
 	n.peers.Handle(methodHeartbeat, serveJSON(n.answerHeartbeat))
 	n.peers.Handle(methodState, serveJSON(n.answerState))
 	n.peers.HandleGuest(methodDirective, serveJSON(n.answerDirective))

@@ -36,9 +36,9 @@ const (
 	// recoveriesValue names the set in the log. Stored there, it is lost only with the logs.
 	recoveriesValue = "recoveries"
 
-	// directiveLifetime is how long a recovery relaxes the fence. It is short, and ends with the
+	// DirectiveLifetime is how long a recovery relaxes the fence. It is short, and ends with the
 	// process, so that it cannot excuse some later loss that the operator knows nothing of.
-	directiveLifetime = 10 * time.Second
+	DirectiveLifetime = 10 * time.Second
 	// directiveRetry is the pause before a node that has missed a directive is tried again.
 	directiveRetry = 200 * time.Millisecond
 )
@@ -167,7 +167,7 @@ func (n *Node) announce(ctx context.Context, w directive) error {
 	})
 	tried := make(chan struct{})
 	go func() {
-		ctx, cancel := context.WithDeadline(n.ctx, given.Add(directiveLifetime))
+		ctx, cancel := context.WithDeadline(n.ctx, given.Add(DirectiveLifetime))
 		defer cancel()
 		triedOnce := sync.OnceFunc(func() { close(tried) })
 		for again := true; again; again = len(untold) > 0 && pause.For(ctx, directiveRetry) {
@@ -191,7 +191,7 @@ func (n *Node) answerDirective(_ context.Context, w directive) (struct{}, error)
 	} else {
 		n.logger.Warn("the operator has begun an unsafe recovery: acknowledged writes may be lost", "abandoned", w.Excused)
 	}
-	w.until = time.Now().Add(directiveLifetime - w.Age)
+	w.until = time.Now().Add(DirectiveLifetime - w.Age)
 	for { // one that is repeated must not replace a newer
 		last := n.directive.Load()
 		if last != nil && last.until.After(w.until) || n.directive.CompareAndSwap(last, &w) {

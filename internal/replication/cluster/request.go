@@ -187,7 +187,7 @@ func (n *Node) at(
 	if addr == n.config.Advertise {
 		return n.here(ctx, group, serve, body)
 	}
-	answer, err := n.peers.Call(ctx, addr, method, addressed(group, body))
+	answer, err := relay{n, group}.Call(ctx, addr, method, addressed(group, body))
 	if text, ok := err.(peer.RemoteError); ok {
 		for _, known := range []error{replica.ErrNotHere, replica.ErrBusy, errNoRoom} {
 			if string(text) == known.Error() {

@@ -95,7 +95,7 @@ func (n *Node) askClaims(group uint64) {
 func (n *Node) askClaim(group uint64, addr string) {
 	ctx, cancel := context.WithTimeout(n.ctx, controlTimeout)
 	defer cancel()
-	claim, err := n.peers.Call(ctx, addr, methodLeads, addressed(group, nil))
+	claim, err := relay{n, group}.Call(ctx, addr, methodLeads, addressed(group, nil))
 	r := wire.NewReader(wire.Freeze(claim))
 	if term, silence := r.Uint(), r.Uint32(); err == nil && r.Done() == nil {
 		if n.groups[group].route.learn(addr, term); group != placement.Directory {
@@ -143,8 +143,7 @@ func (n *Node) Route(shard uint32) (leader string, replicas []string) {
 	if h.leader != "" && !n.peers.Down(h.leader) {
 		return h.leader, replicas
 	}
-	route.doubt(h)
-	n.seek(group)
+	n.seek(group) // the hop is kept, since requests may be reaching that leader through a relay
 	return "", replicas
 }
 

@@ -50,10 +50,8 @@ func (n *Node) BeginSplit(ctx context.Context, shard uint32) error {
 			return fmt.Errorf("%w: a cluster has at most %d shards", ErrRefused, MaxShards)
 		}
 		live := map[string]placement.NodeView{}
-		for _, node := range n.Nodes() {
-			if node.Live {
-				live[node.Address] = placement.NodeView{URL: node.URL, Zone: node.Zone, Health: placement.Live}
-			}
+		for addr, s := range callAll[state](ctx, n.peers, n.addresses(), methodState, struct{}{}) {
+			live[addr] = (&contact{state: &s}).view()
 		}
 		if err := m.Split(shard, live); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)

@@ -33,6 +33,8 @@ type toys struct {
 	discards atomic.Int64
 	// beforeRestore, if set, runs as a Restore begins.
 	beforeRestore atomic.Pointer[func()]
+	// restoreError, if set, fails every Restore, until the state is discarded.
+	restoreError atomic.Pointer[error]
 }
 
 func toyPath(shard uint32) string { return fmt.Sprintf("/data/state/%d", shard) }
@@ -51,6 +53,7 @@ func (t *toys) flush() (err error) {
 
 func (t *toys) Discard(shard uint32) error {
 	t.rotten.Store(false)
+	t.restoreError.Store(nil)
 	t.discards.Add(1)
 	return writeFile(t.files, toyPath(shard), []byte("{}"))
 }
@@ -147,6 +150,9 @@ func (t *toy) Snapshot() (cluster.Snapshot, error) {
 func (t *toy) Restore(r io.Reader) error {
 	if hook := t.beforeRestore.Load(); hook != nil {
 		(*hook)()
+	}
+	if err := t.restoreError.Load(); err != nil {
+		return *err
 	}
 	var state toyState
 	if err := json.NewDecoder(r).Decode(&state); err != nil {

@@ -182,7 +182,7 @@ func (w *worker) perform(j *job) error {
 	}
 	var fetch Fetcher
 	if j.Kind == replica.Refill {
-		copier := &copier{node: n}
+		copier := &copier{node: n, group: w.group}
 		defer copier.close()
 		fetch = copier.fetch
 	}

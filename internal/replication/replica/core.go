@@ -112,6 +112,7 @@ type Core struct {
 	unsynced   []batch    // oldest first
 	synced     uint64
 	waryUntil  int
+	replacing  int        // how many replicas are receiving a copy beside a state of their own, as of this tick
 	syncing    []*Replica // those with records that are not yet synced
 }
 
@@ -296,6 +297,12 @@ func (c *Core) Tick() {
 			beats = append(beats, Envelope{To: address, Message: Message{Kind: kindBeat, Beat: n.next}})
 		}
 		return n.next
+	}
+	c.replacing = 0
+	for _, r := range c.held {
+		if r.sound && r.refilling {
+			c.replacing++
+		}
 	}
 	for _, r := range c.held {
 		r.tick()

@@ -51,8 +51,8 @@ import (
 //
 // # Why that is safe
 //
-// Assume that fewer than half of a group's replicas have bad logs at once. There is never more than one voter
-// fewer than the replicas, so every majority of the voters includes a good log. Nothing more arrives from the
+// Assume that fewer than half of a group's replicas have bad logs at once. A majority of the voters is never
+// less than half of the replicas, since vacancies count towards it (see seats), so it includes a good log. Nothing more arrives from the
 // replica's earlier process (see Core.Receive). Call the moment between the two rounds "now".
 //
 // K is nearly the newest. A change is committed by a majority of the voters before it, and is proposed only
@@ -108,6 +108,11 @@ import (
 // A replica cannot start while a voter is down, until that voter returns or is demoted, which takes a quorum. So
 // nodes that go down together must all come back, unless an operator says that a disk is destroyed. That is as
 // safe as an empty disk at its address. An operator may also order an unsafe recovery, and then nothing above holds.
+//
+// If the other voters are no quorum without a destroyed one, they cannot even promote a learner that has come back. Then
+// the one with the best log among them decrees that change, and takes its whole log for committed. Its log reaches the
+// floor, so it lacks no committed entry. And nobody else can commit anything in the place of its tail: the voters that are
+// left are no quorum of its last two sets of members, and those differ by one, so without it they are a quorum of neither.
 //
 // # Beyond the assumption
 //
@@ -167,10 +172,15 @@ func (r *Replica) report(asker uint64) *Report {
 
 // counted returns the end of that part of a member's log which counts for the floor (rule 5).
 func (report *Report) counted(id uint64) Position {
-	if (quorum{&report.Settled, &report.Latest}).includes(id) {
+	if report.stands(id) {
 		return report.Last
 	}
 	return report.Committed
+}
+
+// stands reports whether a member is a voter by its own log.
+func (report *Report) stands(id uint64) bool {
+	return quorum{settled: &report.Settled, latest: &report.Latest}.includes(id)
 }
 
 func (r *Replica) onQuestion(from string, m *Message) {
@@ -217,7 +227,8 @@ func (r *Replica) tickFence() {
 	if r.phase == running && r.floor.Index != 0 && !r.log.last.Less(r.floor) {
 		r.liftFloor()
 	}
-	stuck := !r.sound && r.refills > 1 || r.core.conditions.UnsafeRecovery && r.leader == 0
+	directed := r.core.conditions.UnsafeRecovery || len(r.core.conditions.Destroyed) > 0
+	stuck := !r.sound && r.refills > 1 || directed && r.leader == 0
 	if r.phase == running && r.floor.Index == 0 && !stuck {
 		r.reports, r.previous, r.obstacle, r.obstacleTicks = nil, nil, "", 0
 		return
@@ -305,9 +316,9 @@ func (r *Replica) cold() bool {
 type round struct {
 	required []Member
 	reports  map[uint64]*Report
-	// empty counts the required members that have no log. destroyed and excused count those that did not
+	// empty are the required members that have no log. destroyed and excused are those that did not
 	// answer, and that an operator has spoken for.
-	empty, destroyed, excused int
+	empty, destroyed, excused []uint64
 	// cold and listening are as in rule 7.
 	cold, listening bool
 }
@@ -322,20 +333,20 @@ func (r *Replica) judge() {
 		switch {
 		case member.ID == r.ID:
 			if r.log.empty() {
-				round.empty++
+				round.empty = append(round.empty, member.ID)
 			}
 		case now != nil:
 			steady = steady && before != nil && now.Life == before.Life &&
 				now.Settled.At == before.Settled.At && now.Latest.At == before.Latest.At
 			round.listening = round.listening || now.Listening
 			if now.Last.Index == 0 {
-				round.empty++
+				round.empty = append(round.empty, member.ID)
 			}
 		case conditions.UnsafeRecovery && r.plan().Retired(member.ID):
 		case slices.Contains(conditions.Destroyed, member.Address) && !r.core.live(member.Address):
-			round.destroyed++
+			round.destroyed = append(round.destroyed, member.ID)
 		case conditions.UnsafeRecovery && slices.Contains(conditions.Excused, member.Address):
-			round.excused++
+			round.excused = append(round.excused, member.ID)
 		default:
 			silent = append(silent, member)
 		}
@@ -394,8 +405,7 @@ func (r *Replica) decide(round round) {
 		// single node's widening is not yet committed, the replicas that it gained have had nothing to lose.
 		// Nor has the child of a split that is under way.
 		unbegun := higher(best, r.log.last) == genesis || widening || r.plan().Parent != placement.Directory
-		tooMany := round.empty+round.destroyed > r.core.layout.Replicas/2 && !unbegun
-		if tooMany && (r.log.empty() || round.destroyed > 0) && !r.core.conditions.UnsafeRecovery {
+		if r.lostQuorum(round) && !unbegun && (r.log.empty() || len(round.destroyed) > 0) && !r.core.conditions.UnsafeRecovery {
 			r.obstacle = "an operator: a quorum of the replicas have lost their data"
 			return
 		}
@@ -424,13 +434,63 @@ func (r *Replica) decide(round round) {
 	if !r.log.last.Less(r.floor) {
 		r.liftFloor()
 	}
-	r.recover(round, term)
+	if !r.replaceLostVoters(round, term) {
+		r.recover(round, term)
+	}
+}
+
+// lostQuorum reports whether the members that have lost their logs may have committed an entry that no other has. While
+// a replica moves there is one more voter, and two of four, as in one zone, are no quorum.
+func (r *Replica) lostQuorum(round round) bool {
+	lost := slices.Concat(round.empty, round.destroyed)
+	if len(lost) <= r.core.layout.Replicas/2 {
+		return false
+	}
+	reports := append(slices.Collect(maps.Values(round.reports)), r.report(0))
+	newest := slices.MaxFunc(reports, func(a, b *Report) int { return a.Settled.At.compare(b.Settled.At) }).Settled
+	among := func(m *Members) bool {
+		return len(m.voters()) < 2 || quorum{m, m, r.core.layout.Replicas}.agrees(func(id uint64) bool { return slices.Contains(lost, id) })
+	}
+	return among(&newest) || slices.ContainsFunc(reports, func(report *Report) bool { return report.Settled.At == newest.At && among(&report.Latest) })
+}
+
+// replaceLostVoters gives the votes of members that are gone for good to learners, if the group has no quorum without them
+// and this replica has the best log of the voters that are left. It reports whether it has done so.
+func (r *Replica) replaceLostVoters(round round, term uint64) bool {
+	c, gone := r.core, slices.Concat(round.destroyed, round.excused)
+	if len(gone) == 0 || r.leader != 0 || r.refilling || r.settingAside || !r.mayStand() ||
+		r.quorum().agrees(func(id uint64) bool { return !slices.Contains(gone, id) }) ||
+		len(gone)+len(round.empty) > (c.layout.Replicas-1)/2 && !c.conditions.UnsafeRecovery {
+		return false
+	}
+	for id, report := range round.reports {
+		if report.stands(id) && (r.log.last.Less(report.Last) || report.Last == r.log.last && id < r.ID) {
+			return false
+		}
+	}
+	members := *r.latest()
+	for _, member := range r.latest().List {
+		planned, _ := r.plan().Member(member.ID)
+		if slices.Contains(gone, member.ID) {
+			members = members.with(Member{member.ID, member.Address, Learner})
+		} else if planned.Voter && (member.ID == r.ID || c.live(member.Address)) {
+			members = members.with(Member{member.ID, member.Address, Voter})
+		}
+	}
+	if len(members.voters()) < fewestVoters(c.layout.Replicas) {
+		return false
+	}
+	r.logger.Warn("giving the votes of nodes that are gone to the other replicas, as the operator allowed")
+	r.head.Commit = r.log.last.Index + 1
+	r.decree(max(term, r.head.Term)+1, members)
+	return true
 }
 
 // admit lets the replica into Raft.
 func (r *Replica) admit() {
 	r.obstacle, r.obstacleTicks = "", 0
 	r.startRaft()
+	r.leaveOldTerms()
 	r.standAt, r.refillAt = r.core.now+r.standDelay(0), r.core.now+refillTicks
 	if !r.log.last.Less(r.floor) {
 		r.liftFloor()
@@ -473,8 +533,7 @@ func (r *Replica) recover(round round, term uint64) {
 		// A sound replica can bring its state up to this log if its own log reaches that far, or will lead.
 		reaches := report.Committed.Index >= r.log.base.Index || r.log.holds(report.Last) || !report.Last.Less(r.log.last)
 		anySource = anySource || report.Sound && reaches
-		stands := (quorum{&report.Settled, &report.Latest}).includes(id)
-		anyCandidate = anyCandidate || stands && !report.Last.Less(r.log.at(r.head.Commit))
+		anyCandidate = anyCandidate || report.stands(id) && !report.Last.Less(r.log.at(r.head.Commit))
 		first = first && (report.Last.Less(r.log.last) || report.Last == r.log.last && id > r.ID)
 	}
 	unsafe, newborn := r.core.conditions.UnsafeRecovery, r.plan().Parent != placement.Directory
@@ -505,7 +564,7 @@ func (r *Replica) recover(round round, term uint64) {
 	case !r.log.empty():
 		r.setAside()
 	case anyLog || !first || r.refilling:
-	case round.excused > 0:
+	case len(round.excused) > 0:
 		r.obstacle = "every voter to answer: only the silent ones can have any data"
 	default:
 		at := genesis // so that a newborn which begins twice does so in the same way

@@ -44,6 +44,8 @@ type tenure struct {
 	// first is the index of its first entry. Until that is committed, it does not know what else is.
 	first     uint64
 	followers []*follower
+	// lately is the commit index of between one and two times recentTicks ago, and next will take its place.
+	lately, next uint64
 
 	transferee              uint64
 	transferEnd, transferAt int
@@ -64,8 +66,8 @@ type follower struct {
 	probeAt    int      // when it may next be sent again what it lacks
 	hint       Position // where it last said that its log ends
 	hintUntil  int
-	sparedAt   int    // when trimming last did not have to wait for it
 	confirms   uint64 // the last round of reads for which it confirmed this leader
+	sparing
 }
 
 func (r *Replica) follower(id uint64) *follower {
@@ -73,17 +75,18 @@ func (r *Replica) follower(id uint64) *follower {
 	if i := slices.IndexFunc(t.followers, func(f *follower) bool { return f.id == id }); i >= 0 {
 		return t.followers[i]
 	}
-	t.followers = append(t.followers, &follower{id: id, heardAt: r.core.now, sparedAt: r.core.now})
+	t.followers = append(t.followers, &follower{id: id, heardAt: r.core.now, sparing: sparing{since: r.core.now, busyAt: r.core.now}})
 	return t.followers[len(t.followers)-1]
 }
 
 // keepsUp reports whether a follower has just said that it is sound and up to date.
 func (r *Replica) keepsUp(id uint64) bool { return r.core.now < r.follower(id).currentUntil }
 
-// acksAll reports whether a follower has just acknowledged all that is committed.
-func (r *Replica) acksAll(id uint64) bool {
+// hasLog reports whether a follower has just acknowledged the latest members, and all that was committed a moment ago.
+// Under load, one that is slower than the quorum never has all that is committed now.
+func (r *Replica) hasLog(id uint64) bool {
 	f := r.follower(id)
-	return r.core.now < f.ackedUntil && f.acked.Index >= r.head.Commit
+	return r.core.now < f.ackedUntil && f.acked.Index >= max(r.tenure.lately, r.latest().At.Index)
 }
 
 // follow takes note of Raft's role and leader.
@@ -107,7 +110,7 @@ func (r *Replica) follow(role raft.StateType, leader uint64) {
 		return
 	case role == raft.StateLeader:
 		assert(!r.log.last.Less(r.floor), "a leader's log has reached its floor")
-		r.tenure = &tenure{first: r.log.last.Index}
+		r.tenure = &tenure{first: r.log.last.Index, lately: r.head.Commit, next: r.head.Commit}
 		r.goal, r.goalAt = r.tenure.first, now
 	}
 	r.leaderAddress, r.heardAt, r.inTouchAt, r.patience, r.standAt = r.addressOf(leader), now, now, 0, 0
@@ -249,7 +252,9 @@ func (r *Replica) pulse(to func(address string) *Beat) {
 	}
 	p := Pulse{Group: r.Group, From: r.ID, To: r.leader, Term: r.head.Term}
 	if !r.leads() {
-		p.Current = r.current()
+		if p.Current = r.current(); r.refilling {
+			p.Copy = r.copies
+		}
 		beat := to(r.leaderAddress)
 		beat.Pulses = append(beat.Pulses, p)
 		return
@@ -258,7 +263,7 @@ func (r *Replica) pulse(to func(address string) *Beat) {
 		p.Goal = r.head.Commit
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == r.ID {
+		if id == r.ID || id >= firstVacancy {
 			return
 		}
 		p.To, p.Commit, p.Base = id, Position{}, Position{}
@@ -281,6 +286,7 @@ func (r *Replica) onPulse(from string, p *Pulse) {
 			if f.heardAt, f.currentUntil = now, 0; p.Current {
 				f.currentUntil = now + recentTicks + 1
 			}
+			r.noteCopy(f, p.Copy)
 			r.probe(f)
 		}
 		return
@@ -405,6 +411,9 @@ func (r *Replica) tickLeader() {
 	if !r.quorum().agrees(heard) {
 		r.startRaft()
 		return
+	}
+	if now%recentTicks == 0 {
+		t.lately, t.next = t.next, r.head.Commit
 	}
 	if r.head.Commit >= t.first {
 		r.aimAt(r.head.Commit)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -35,6 +36,10 @@ var genesis = Position{Term: 1, Index: 1}
 // Less orders positions as Raft orders logs in an election.
 func (p Position) Less(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+func (p Position) compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 func higher(p, q Position) Position {

@@ -140,9 +140,36 @@ func (r *Replica) settled() *Members {
 
 // A quorum is a majority of the settled voters together with a majority of the latest. So a change binds a
 // replica from the moment that it is in its log, and the old voters count until it is committed.
-type quorum struct{ settled, latest *Members }
+type quorum struct {
+	settled, latest *Members
+	replicas        int
+}
 
-func (r *Replica) quorum() quorum { return quorum{r.settled(), r.latest()} }
+func (r *Replica) quorum() quorum { return quorum{r.settled(), r.latest(), r.core.layout.Replicas} }
+
+// fewestVoters is more than half of the replicas, so that a quorum is always larger than the disks that may be bad.
+// It is never one, since an old copy of a lone voter's disk could elect itself.
+func fewestVoters(replicas int) int { return max(replicas/2+1, 2) }
+
+// firstVacancy is above the id of every member.
+const firstVacancy = 1 << 48
+
+// seats returns the voters of m, and the ids of any vacancies. Those are voters that never answer, and keep a majority from
+// shrinking below half of the replicas. With five replicas of which two are demoted, it is three of four, and not two of three.
+func (q quorum) seats(m *Members) []uint64 {
+	ids := m.voters()
+	for range q.vacancies(len(ids)) {
+		ids = append(ids, firstVacancy+uint64(len(ids)))
+	}
+	return ids
+}
+
+func (q quorum) vacancies(voters int) int {
+	if voters < fewestVoters(q.replicas) {
+		return 0 // these are from before a single node was widened
+	}
+	return max(q.replicas-1-voters, 0)
+}
 
 func (q quorum) includes(id uint64) bool {
 	return q.settled.role(id) == Voter || q.latest.role(id) == Voter
@@ -157,6 +184,7 @@ func (q quorum) agreed(value func(id uint64) uint64) uint64 {
 				values = append(values, value(member.ID))
 			}
 		}
+		values = append(values, make([]uint64, q.vacancies(len(values)))...)
 		slices.Sort(values)
 		return values[(len(values)-1)/2]
 	}
@@ -177,8 +205,8 @@ func (q quorum) agrees(yes func(id uint64) bool) bool {
 
 // confState is the quorum as Raft knows it: a joint configuration while the voters are changing.
 func (q quorum) confState() raftpb.ConfState {
-	s := raftpb.ConfState{Voters: q.latest.voters()}
-	if old := q.settled.voters(); !slices.Equal(old, s.Voters) {
+	s := raftpb.ConfState{Voters: q.seats(q.latest)}
+	if old := q.seats(q.settled); !slices.Equal(old, s.Voters) {
 		s.VotersOutgoing = old
 	}
 	for _, member := range q.latest.List {
@@ -256,12 +284,10 @@ func (r *Replica) nextRole(member Member) Role {
 				serving++
 			}
 		}
-		// With one voter fewer than the replicas, a quorum is still larger than the disks that may be bad.
-		// A lone voter is never left, since an old copy of its disk could elect itself.
-		silent := r.core.silence(member.Address) >= silentTicks && r.core.now >= r.follower(member.ID).ackedUntil && len(voters) >= max(replicas, 3)
+		silent := r.core.silence(member.Address) >= silentTicks && r.core.now >= r.follower(member.ID).ackedUntil && len(voters) > fewestVoters(replicas)
 		// One that works goes only when another has come, and enough others work.
 		replaced := leaving && len(voters) > replicas && (serving >= replicas || !r.keepsUp(member.ID))
-		if (silent || replaced) && acking > (len(voters)-1)/2 {
+		if (silent || replaced) && acking > max(len(voters)-1, replicas-1)/2 {
 			return Interim
 		}
 		return Voter
@@ -273,8 +299,10 @@ func (r *Replica) nextRole(member Member) Role {
 		return member.Role - 1
 	// A vote needs only the log, so a member that has that need not have applied it. One that has stored nothing
 	// yet would look like a lost disk after a crash.
-	case planned.Voter && (r.keepsUp(member.ID) && r.follower(member.ID).acked.Index != 0 || r.acksAll(member.ID)):
+	case planned.Voter && (r.keepsUp(member.ID) && r.follower(member.ID).acked.Index != 0 || r.hasLog(member.ID)):
 		return member.Role + 1
+	case planned.Voter && member.Role == Interim && r.core.now < r.follower(member.ID).ackedUntil:
+		return Interim // its acknowledgement of that very change may be on its way
 	}
 	return Learner
 }
@@ -283,7 +311,7 @@ func (r *Replica) changeRole(member Member) {
 	had := r.latest().role(member.ID)
 	assert(max(had, member.Role)-min(had, member.Role) <= 1, "a role changes by one step at a time")
 	next := r.latest().with(member)
-	assert(len(next.voters()) >= min(len(r.latest().voters()), r.core.layout.Replicas-1), "at most one voter is missing")
+	assert(len(next.voters()) >= min(len(r.latest().voters()), fewestVoters(r.core.layout.Replicas)), "enough voters are left")
 	if had == Voter || member.Role == Voter {
 		r.logger.Info("changing the voters", "member", member.Address, "votes", member.Role == Voter)
 	}
@@ -295,6 +323,14 @@ func (r *Replica) changeRole(member Member) {
 		change.Changes[0].Type, change.Transition = raftpb.ConfChangeAddNode, raftpb.ConfChangeTransitionJointExplicit
 	case had == Voter:
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit
+	}
+	before, after := r.quorum().seats(r.latest()), r.quorum().seats(&next)
+	for _, id := range slices.Concat(before, after) {
+		if id >= firstVacancy && !slices.Contains(before, id) {
+			change.Changes = append(change.Changes, raftpb.ConfChangeSingle{NodeID: id, Type: raftpb.ConfChangeAddNode})
+		} else if id >= firstVacancy && !slices.Contains(after, id) {
+			change.Changes = append(change.Changes, raftpb.ConfChangeSingle{NodeID: id, Type: raftpb.ConfChangeRemoveNode})
+		}
 	}
 	r.raft.ApplyConfChange(change)
 	r.propose(Entry{Type: EntryMembers, Data: next.Append(nil)})

@@ -80,6 +80,8 @@ type Pulse struct {
 	Goal         uint64
 	// Current is the member's word that it keeps up.
 	Current bool
+	// Copy numbers the copy of the state that the member is receiving. It is zero if there is none.
+	Copy uint64
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {
@@ -154,7 +156,7 @@ func (beat *Beat) append(b []byte) []byte {
 	b = appendNumbers(b, beat.Process, beat.MapRevision, uint64(beat.Silence))
 	b = wire.AppendBool(wire.AppendBool(b, beat.Ready), beat.Closed)
 	return wire.AppendList(b, beat.Pulses, func(p *Pulse, b []byte) []byte {
-		b = appendNumbers(b, p.Group, p.From, p.To, p.Term, p.Commit.Term, p.Commit.Index, p.Goal, p.Base.Term, p.Base.Index)
+		b = appendNumbers(b, p.Group, p.From, p.To, p.Term, p.Commit.Term, p.Commit.Index, p.Goal, p.Base.Term, p.Base.Index, p.Copy)
 		return wire.AppendBool(wire.AppendBool(b, p.Leads), p.Current)
 	})
 }
@@ -164,7 +166,7 @@ func readBeat(r *wire.Reader) *Beat {
 	beat.Pulses = make([]Pulse, r.Count())
 	for i := range beat.Pulses {
 		p := &beat.Pulses[i]
-		readNumbers(r, &p.Group, &p.From, &p.To, &p.Term, &p.Commit.Term, &p.Commit.Index, &p.Goal, &p.Base.Term, &p.Base.Index)
+		readNumbers(r, &p.Group, &p.From, &p.To, &p.Term, &p.Commit.Term, &p.Commit.Index, &p.Goal, &p.Base.Term, &p.Base.Index, &p.Copy)
 		p.Leads, p.Current = r.Bool(), r.Bool()
 	}
 	return beat

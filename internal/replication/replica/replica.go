@@ -47,6 +47,8 @@ type Replica struct {
 	fresh bool
 	// life is random. It changes whenever the replica may have forgotten something.
 	life uint64
+	// copies counts the copies of the state that it has asked for.
+	copies uint64
 
 	head Head
 	log  log
@@ -408,6 +410,9 @@ func (r *Replica) resetLog(base Base) {
 }
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
+	if m.To >= firstVacancy {
+		return
+	}
 	e := Envelope{To: r.addressOf(m.To), Message: Message{Kind: kindRaft, Group: r.Group, From: r.ID, To: m.To, Raft: *m}}
 	promise := false
 	switch m.Type {

@@ -22,8 +22,11 @@ const (
 	// refillTicks is the pause before a copy of the state is first asked for, in which a leader is usually
 	// heard, and between two attempts.
 	refillTicks = 2
-	// maxSpareTicks is how long a leader puts off trimming its log for one follower: five minutes.
+	// maxSpareTicks is how long a leader puts off trimming its log for a follower that is not copying the state: five minutes.
 	maxSpareTicks = 3000
+	// maxReplacing is how many of a node's replicas may receive a copy at once while they keep a state of their own,
+	// since the disk must hold both.
+	maxReplacing = 2
 )
 
 // A TaskKind is something that the host does with a replica's state machine. Most end in a call of the
@@ -127,8 +130,18 @@ func (r *Replica) Opened(applied uint64, damage error) {
 	r.phase = fenced
 	if r.changed(); r.fresh {
 		r.admit()
+		r.foundChild()
 	} else {
 		r.tickFence()
+	}
+}
+
+// foundChild begins the log of one of the first members of a split's child, as [Found] does for a new cluster. Having no
+// past, it need not wait for the others, one of which may have just died.
+func (r *Replica) foundChild() {
+	if plan := r.plan(); plan.Parent != placement.Directory && plan.NextID == uint64(r.core.layout.Replicas+1) && r.log.empty() {
+		r.refilling = true
+		r.task(Task{Kind: Begin, Base: &Base{Position: genesis, Members: founders(plan, genesis)}})
 	}
 }
 
@@ -244,6 +257,26 @@ func (r *Replica) Trim(index uint64) {
 	}
 }
 
+// sparing is what a leader knows of the entries that it keeps for one follower.
+type sparing struct {
+	since  int    // when it began to keep them
+	busyAt int    // the same, or when the follower was last copying the state
+	from   uint64 // those up to here are not kept
+	copy   uint64
+}
+
+// noteCopy takes a follower's word of the copy that it is receiving. Entries are kept for as long as one copy runs, which holds on
+// to the same old values in any case. But copies that keep failing must not keep the log for ever, and a new one needs only its end.
+func (r *Replica) noteCopy(f *follower, number uint64) {
+	if number == 0 {
+		return
+	}
+	if now := r.core.now; number != f.copy && now-f.since >= maxSpareTicks {
+		f.since, f.from = now, min(r.trimTo, r.handed)
+	}
+	f.copy, f.busyAt = number, r.core.now
+}
+
 // spareFollowers lowers the index to trim through, so that a follower which is catching up finds the entries that it
 // needs next. Otherwise one whose copy of the state takes a while would need another by then, and so on for ever.
 func (r *Replica) spareFollowers(index uint64) uint64 {
@@ -254,9 +287,9 @@ func (r *Replica) spareFollowers(index uint64) uint64 {
 		}
 		f := r.follower(member.ID)
 		if f.acked.Index >= index || c.now-f.heardAt > electionTicks || c.contact(member.Address).beat.Closed {
-			f.sparedAt = c.now
-		} else if c.now-f.sparedAt < maxSpareTicks && !c.conditions.Closed {
-			spared = min(spared, f.acked.Index)
+			f.since, f.busyAt = c.now, c.now
+		} else if c.now-f.busyAt < maxSpareTicks && !c.conditions.Closed {
+			spared = min(spared, max(f.acked.Index, f.from))
 		}
 	}
 	return spared
@@ -286,7 +319,7 @@ func (r *Replica) tickState() {
 		r.due, r.dueAt = r.head.Commit, c.now
 	}
 	needs, hasRoom := !r.sound || r.needed > r.head.Commit, !c.conditions.Full || r.Group == placement.Directory
-	if !needs || !hasRoom || r.refilling || r.settingAside || c.now < r.refillAt {
+	if !needs || !hasRoom || r.refilling || r.settingAside || c.now < r.refillAt || r.sound && c.replacing >= maxReplacing {
 		return
 	}
 	var sources []string
@@ -301,7 +334,9 @@ func (r *Replica) tickState() {
 		consider(member.Address)
 	}
 	if len(sources) > 0 {
-		r.refilling = true
+		if r.refilling, r.copies = true, r.copies+1; r.sound {
+			c.replacing++
+		}
 		r.task(Task{Kind: Refill, Source: sources[r.refills%len(sources)], Index: max(r.needed, r.log.base.Index, genesis.Index)})
 	}
 	r.refills++

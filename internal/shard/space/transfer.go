@@ -86,6 +86,9 @@ func (m *machine) Restore(r io.Reader) error {
 
 func (s *Store) incomingDir() string { return s.config.FS.PathJoin(s.config.Dir, "incoming") }
 
+// IncomingFile is the category of the files that a copy of a shard is written to.
+const IncomingFile vfs.DiskWriteCategory = "incoming-shard"
+
 // incoming is a shard on its way into table files.
 type incoming struct {
 	store     *Store
@@ -166,7 +169,7 @@ func (in *incoming) add(k, stored []byte) error {
 	if in.file == nil {
 		s := in.store
 		path := s.config.FS.PathJoin(in.dir, fmt.Sprintf("%d.sst", len(in.paths)))
-		file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+		file, err := s.config.FS.Create(path, IncomingFile)
 		if err != nil {
 			return err
 		}

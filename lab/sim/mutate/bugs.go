@@ -61,9 +61,13 @@ var bugs = []bug{
 	{name: "cold-start-unheard", changes: in("replica/fence.go", "case round.cold && (", "case false && (")},
 	{name: "old-terms-kept", changes: in("replica/core.go", "\trecovered := conditions", "\tconditions.LeastTerm = 0\n\trecovered := conditions")},
 	{name: "unsynced-leader-commits", changes: in("replica/leadership.go", "if index > r.log.durable {", "if false {")},
-	{name: "two-voters-demoted", changes: append(
-		in("replica/members.go", "len(voters) >= max(replicas, 3)", "len(voters) >= 3"),
-		in("replica/members.go", "r.core.layout.Replicas-1), ", "2), ")...)},
+	{name: "two-of-four-are-a-quorum", changes: in("replica/fence.go", "return len(m.voters()) < 2 ||", "return true ||")},
+	{name: "interim-not-awaited", changes: in("replica/members.go", "case planned.Voter && member.Role == Interim &&", "case false &&")},
+	{name: "stuck-state-leads", changes: in("replica/leadership.go", " || r.lags()", "")},
+	{name: "no-vacancies", changes: in("replica/members.go", "return max(q.replicas-1-voters, 0)", "return 0")},
+	{name: "any-log-decrees", changes: append(
+		in("replica/fence.go", "if report.stands(id) && (r.log.last.Less", "if false && report.stands(id) && (r.log.last.Less"),
+		in("replica/fence.go", "r.settingAside || !r.mayStand() ||", "r.settingAside || r.log.empty() ||")...)},
 
 	{name: "no-demotion", changes: in("replica/members.go", "if (silent || replaced) &&", "if (silent && false || replaced) &&")},
 	{name: "broken-copy-completed", changes: append(

@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A relay calls the members of one group. If the link to one is down, it goes through another, since a leader is in
+// touch with most of its group. So one broken link leaves no shard out of reach.
+type relay struct {
+	node  *Node
+	group uint64
+}
+
+func (r relay) Call(ctx context.Context, addr, method string, request []byte) ([]byte, error) {
+	n := r.node
+	if !n.isDown(addr) {
+		return n.peers.Call(ctx, addr, method, request)
+	}
+	var others []string
+	for _, member := range n.layout.Load().Groups[r.group].Members {
+		if member.Address != addr && member.Address != n.config.Advertise && !n.isDown(member.Address) {
+			others = append(others, member.Address)
+		}
+	}
+	if len(others) == 0 {
+		return n.peers.Call(ctx, addr, method, request)
+	}
+	wrapped := wire.AppendString(wire.AppendString(wire.AppendString(nil, addr), method), wire.Freeze(request))
+	return n.peers.Call(ctx, others[rand.N(len(others))], methodRelay, wrapped)
+}
+
+// isDown reports whether the link to a node is down, and if so has it dialled again.
+func (n *Node) isDown(addr string) bool {
+	down := n.peers.Down(addr)
+	if down {
+		n.peers.Hurry(addr)
+	}
+	return down
+}
+
+func (n *Node) serveRelay(ctx context.Context, wrapped []byte) ([]byte, error) {
+	r := wire.NewReader(wire.Freeze(wrapped))
+	addr, method, request := strings.Clone(r.Text()), r.Text(), r.Text()
+	if err := r.Done(); err != nil {
+		return nil, err
+	} else if method == methodRelay || n.layout.Load().Node(addr) == nil || n.isDown(addr) {
+		return nil, replica.ErrNotHere
+	}
+	answer, err := n.peers.Call(ctx, addr, method, []byte(request))
+	if errors.Is(err, peer.ErrUnreachable) {
+		return nil, replica.ErrNotHere
+	}
+	return answer, err
+}

@@ -1,0 +1,150 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+)
+
+func TestOneBrokenLinkLeavesNoShardOutOfReach(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 6})
+	f.wires.sever(address(0), address(1), true)
+	f.eventually(func() error {
+		if !f.node(0).Peers().Down(address(1)) {
+			return errors.New("the link is not yet down")
+		}
+		return nil
+	})
+	for i := range 3 {
+		f.write(i, 1)
+		must.Do(t, f.node(i).Append(f.context(), address(i), 0, nil))
+	}
+	f.verify()
+}
+
+func TestASplitIsPlacedOnlyOnNodesThatAnswerAndHaveRoom(t *testing.T) {
+	f := newFleet(t, 5, cluster.Config{Shards: 4})
+	f.disks[3].full.Store(true)
+	status := f.awaitStatus("a full disk", func(s cluster.Status) bool { return s.Nodes[3].Problem != "" })
+	dead := 4
+	if status.Directory.Leader == address(dead) {
+		dead = 2
+	}
+	f.crash(dead)
+	must.Do(t, f.node(0).BeginSplit(f.context(), 0))
+	if _, placed := f.node(0).Route(4); slices.Contains(placed, address(3)) || slices.Contains(placed, address(dead)) {
+		t.Errorf("node 3 is full and node %d is dead, and the new shard is on %v", dead, placed)
+	}
+}
+
+func TestASplitBeginsAlthoughANodeDiesJustAfterItIsChosen(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	via := indexOf(f.settle().Directory.Leader)
+	victim := (via + 1) % 3
+	f.disks[victim].hang.Lock() // so that it answers, but cannot store the map
+	begun := f.node(via).BeginSplit(f.context(), 0)
+	f.wires.isolate(address(victim), true)
+	f.disks[victim].hang.Unlock()
+	must.Do(t, begun)
+	split, _ := f.node(via).Splitting()
+	f.eventually(func() error {
+		if !f.node(via).Established(split) && !f.node((via+2)%3).Established(split) {
+			return fmt.Errorf("the new shard still waits for node %d", victim)
+		}
+		return nil
+	})
+}
+
+// simulated runs a test on a cluster with a simulated clock, so that long waits cost nothing. That clock stands still
+// while anything waits for a mutex, so the test must not move replicas or change the map.
+func simulated(t *testing.T, founders int, base cluster.Config, test func(f *fleet)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := planFleet(t, founders, base)
+		defer func() {
+			f.crash(f.running()...)
+			time.Sleep(time.Minute) // for what the nodes left to time out
+		}()
+		for i := range founders {
+			f.start(i)
+		}
+		f.settle()
+		test(f)
+	})
+}
+
+// leaveBehind takes a node down for so long that it must copy every shard, and has hook run as each copy begins.
+func (f *fleet) leaveBehind(i int, hook func()) {
+	f.write(i, 1)
+	f.verifyReplicas()
+	must.Do(f.t, f.toys[i].flush())
+	f.crash(i)
+	time.Sleep(5 * time.Second)
+	for range 3 {
+		f.write((i+1)%3, 40)
+		time.Sleep(time.Second)
+	}
+	f.toys[i] = &toys{files: f.disks[i]}
+	f.toys[i].beforeRestore.Store(&hook)
+}
+
+func TestANodeThatReturnsReplacesOnlyAFewStatesAtOnce(t *testing.T) {
+	simulated(t, 3, cluster.Config{Shards: 6, TrimBytes: 1 << 10}, func(f *fleet) {
+		var copying, copies atomic.Int32
+		f.leaveBehind(0, func() {
+			if copies.Add(1); copying.Add(1) > 2 {
+				f.t.Error("a third copy has begun")
+			}
+			time.Sleep(time.Second)
+			copying.Add(-1)
+		})
+		f.start(0)
+		f.settle()
+		if f.verifyReplicas(); copies.Load() < 6 {
+			f.t.Errorf("only %d shards were copied", copies.Load())
+		}
+	})
+}
+
+func TestAStateThatLeavesNoRoomForItsCopyIsDeletedFirst(t *testing.T) {
+	simulated(t, 3, cluster.Config{Shards: 1, TrimBytes: 1 << 10}, func(f *fleet) {
+		f.leaveBehind(0, func() {})
+		f.toys[0].restoreError.Store(new(error(syscall.ENOSPC)))
+		f.start(0)
+		f.settle()
+		f.verifyReplicas()
+	})
+}
+
+func TestAFollowerCatchesUpWithOneCopyHoweverLongThatTakes(t *testing.T) {
+	simulated(t, 3, cluster.Config{Shards: 1, TrimBytes: 1 << 10}, func(f *fleet) {
+		leader, follower, _ := f.roles(0)
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		var copies atomic.Int32
+		f.leaveBehind(follower, func() {
+			copies.Add(1)
+			select {
+			case <-time.After(6 * time.Minute):
+			case <-ctx.Done():
+			}
+		})
+		f.start(follower)
+		for range 13 * 6 {
+			f.write(leader, 2)
+			time.Sleep(5 * time.Second)
+		}
+		if !f.node(follower).Current(0) || copies.Load() != 1 {
+			f.t.Errorf("it has begun %d copies, and has not caught up", copies.Load())
+		}
+	})
+}
