@@ -53,11 +53,27 @@ func (n *Node) BeginSplit(ctx context.Context, shard uint32) error {
 		for addr, s := range callAll[state](ctx, n.peers, n.addresses(), methodState, struct{}{}) {
 			live[addr] = (&contact{state: &s}).view()
 		}
+		// If too few answer, one that may only be restarting will do, since the others begin without it.
+		for _, node := range n.Nodes() {
+			if _, answered := live[node.Address]; !answered && node.Live && !node.Leaving && open(m, live) < m.Replicas {
+				live[node.Address] = placement.NodeView{URL: node.URL, Zone: node.Zone, Health: placement.Live}
+			}
+		}
 		if err := m.Split(shard, live); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		return nil
 	})
+}
+
+// open counts the nodes that may be given a replica.
+func open(m *placement.Map, live map[string]placement.NodeView) (count int) {
+	for _, node := range m.Nodes {
+		if seen, ok := live[node.Address]; ok && !seen.Closed && !node.Leaving {
+			count++
+		}
+	}
+	return count
 }
 
 // Established reports whether this node leads a split's child, and knows that all of its voters have begun their logs.
