@@ -39,7 +39,8 @@ type Row struct {
 	Table  *schema.Table
 	Record string
 
-	index int // of an item
+	index int    // of an item
+	born  uint64 // of the stored record
 }
 
 func compileComposites(v *schema.Version, shapes map[schema.Slot]*shape) map[string]*composite {
@@ -104,13 +105,13 @@ func (t *Translator) row(c *composite, id string, src Space) (Row, bool) {
 }
 
 // rows returns the records of a composite by id. Two sources, or two arrays, may use one id. The
-// first then keeps it, and each of the others adds where it is: "7@relations".
+// row of the older record then keeps it, and each of the others adds where it is: "7@relations".
 func (t *Translator) rows(c *composite, src Space) map[string]Row {
 	rows, rest := map[string]Row{}, []Row{}
 	for _, sh := range c.sources {
 		for id, r := range src.Scan(sh.Slot, "") {
 			for _, row := range t.rowsOf(sh, subject{id, r, src}) {
-				if row.derived() {
+				if row.born = r.Born; row.derived() {
 					rows[row.ID] = row
 				} else {
 					rest = append(rest, row)
@@ -118,6 +119,7 @@ func (t *Translator) rows(c *composite, src Space) map[string]Row {
 			}
 		}
 	}
+	slices.SortStableFunc(rest, func(a, b Row) int { return cmp.Compare(a.born, b.born) })
 	for _, row := range rest {
 		if _, taken := rows[row.ID]; taken {
 			row.ID += "@" + row.place()
@@ -174,15 +176,24 @@ func (t *Translator) rowsOf(sh *shape, of subject) []Row {
 	return []Row{{ID: sh.rowID(of), Document: doc, Untranslated: untranslated, Table: sh.Table, Record: of.id}}
 }
 
-// rowID returns the id under which a record of a union shows. The first source that has an id keeps
-// it, even while its record is deleted, so that a repeated delete cannot hit another record.
+// rowID returns the id under which a record of a union shows. The oldest record that has an id keeps
+// it, even while it is deleted, so that an edit which names a row cannot hit a newcomer.
 func (sh *shape) rowID(of subject) string {
-	for _, earlier := range sh.composite.sources[:slices.Index(sh.composite.sources, sh)] {
-		if of.src != nil && of.src.Record(earlier.Slot, of.id).Status() != Missing {
-			return of.id + sh.placeMark()
-		}
+	if of.src != nil && sh.composite.kind == schema.Union && cmp.Or(sh.composite.holder(of.id, of.src), sh) != sh {
+		return of.id + sh.placeMark()
 	}
 	return of.id
+}
+
+// holder returns the source that has the oldest record with an id, or nil.
+func (c *composite) holder(id string, src Source) (oldest *shape) {
+	var born uint64
+	for _, sh := range c.sources {
+		if r := src.Record(sh.Slot, id); r.Status() != Missing && (oldest == nil || r.Born < born) {
+			oldest, born = sh, r.Born
+		}
+	}
+	return oldest
 }
 
 func (sh *shape) placeMark() string { return "@" + (&Row{Table: sh.Table}).place() }

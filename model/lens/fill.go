@@ -11,6 +11,17 @@ import (
 // cell for the field must go on reading 1, so a create at version 2 has to write the 5 explicitly. Any lens but an
 // alter can be amended, so the default of a field that it produces is written even if the lens gives that value today.
 
+// IsFill reports whether a set of a create is only for a record that the create makes. Its base says so, by being
+// its value: the author changed nothing.
+func (set *Set) IsFill() bool {
+	return set.Base != "" && same(set.Base.Apply(set.Value).Decode(), set.Value.Decode())
+}
+
+// WithoutFills returns the sets that a create writes to a record which exists.
+func WithoutFills(sets []Set) []Set {
+	return slices.DeleteFunc(slices.Clone(sets), func(set Set) bool { return set.IsFill() })
+}
+
 // fills reports whether a create that leaves s out has to write its default, or null.
 func (s *slot) fills() bool {
 	switch {

@@ -235,6 +235,9 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		base := must.Get(value.Encode(w.translator().Values(op.ID, before, nil, []schema.Slot{set.Slot})[0]))
 		op.Sets[i].Base = value.MakeDiff(base, set.Value)
 	}
+	if op.Kind == lens.Create && before.Born != 0 {
+		op.Sets = lens.WithoutFills(op.Sets)
+	}
 	with, without := before.Clone(), before.Clone()
 	w.expect(aloneIsPlain, len(w.translator().Apply(with, &op, 0, step.Origin(), nil)), 0, step.Position)
 	op.DropBases()

@@ -53,9 +53,12 @@ func (d *draft) look() error {
 	}
 	for ; d.applied < len(d.ops); d.applied++ {
 		op := &d.ops[d.applied]
-		r := d.Record(op.Table, op.ID).Clone()
+		r, sets := d.Record(op.Table, op.ID).Clone(), op.Sets
+		if op.Kind == Create && r.Born != 0 {
+			sets = WithoutFills(sets)
+		}
 		r.Born, r.Deleted = cmp.Or(r.Born, value.MaxSafeInt-MaxOps+uint64(d.applied)), op.Kind == Delete
-		for _, set := range op.Sets {
+		for _, set := range sets {
 			r.Cells = append(r.Cells, Cell{Set: Set{Slot: set.Slot, Value: set.Value}})
 		}
 		d.Top.Put(op.Table, op.ID, r)
@@ -69,12 +72,14 @@ func (d *draft) lower(c *composite, n NamedOp) ([]NamedOp, error) {
 		return nil, err
 	}
 	if n.Op == Restore.String() && c.kind != schema.Items {
+		if sh := c.holder(n.ID, d); sh != nil {
+			n.Collection = sh.Name
+			return []NamedOp{n}, nil
+		}
 		for _, sh := range c.sources {
-			for _, id := range []string{n.ID, strings.TrimSuffix(n.ID, sh.placeMark())} {
-				if d.Record(sh.Slot, id).Status() != Missing {
-					n.Collection, n.ID = sh.Name, id
-					return []NamedOp{n}, nil
-				}
+			if id := strings.TrimSuffix(n.ID, sh.placeMark()); d.Record(sh.Slot, id).Status() != Missing {
+				n.Collection, n.ID = sh.Name, id
+				return []NamedOp{n}, nil
 			}
 		}
 		return nil, missing(c, n.ID)
@@ -106,8 +111,7 @@ func (d *draft) lowerUnion(c *composite, n NamedOp) ([]NamedOp, error) {
 		v, _ := lookUp(n.Set, f.path)
 		return v == f.def.Default
 	}
-	stored := func(sh *shape) bool { return d.Record(sh.Slot, n.ID).Status() != Missing }
-	i := slices.IndexFunc(c.sources, stored)
+	i := slices.Index(c.sources, c.holder(n.ID, d))
 	if n.Op == Create.String() {
 		if tagged := slices.IndexFunc(c.sources, named); tagged >= 0 {
 			i = tagged
@@ -140,7 +144,8 @@ func (d *draft) lowerEntity(c *composite, n NamedOp) ([]NamedOp, error) {
 	if _, implied := d.row(c, n.ID, d); !implied {
 		return nil, missing(c, n.ID)
 	}
-	return []NamedOp{{Op: Create.String(), Collection: sh.Name, ID: n.ID}, n}, nil
+	d.ops = append(d.ops, Op{Kind: Create, Table: sh.Slot, ID: n.ID}) // with no fills, so that it shows what it did
+	return []NamedOp{n}, nil
 }
 
 // dropFixed takes out of an op the fields that follow from which record it is. They must be right.
@@ -182,7 +187,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 			row, exists = rows[i], true
 		}
 	} else {
-		row, exists = d.row(c, n.ID, d)
+		row, exists = d.itemRow(c, n)
 	}
 	switch {
 	case !creates && n.Op != Update.String() && n.Op != Delete.String():
@@ -226,6 +231,22 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	}
 	last[schema.ItemsField] = slices.Insert(array, index, any(item))
 	return ops, nil
+}
+
+// itemRow returns the row that an op means. Where old apps choose the ids, two records may have items with the
+// same one, and which row has it can change. So if the op's base names a parent, the item is looked for only there.
+func (d *draft) itemRow(c *composite, n NamedOp) (Row, bool) {
+	sh := c.sources[0]
+	parent, named := n.Base[sh.Source.Parent].(string)
+	if !named || slices.ContainsFunc(sh.fields[0].route, func(h *hop) bool { return h.items != nil && h.items.DropsIDs() }) {
+		return d.row(c, n.ID, d)
+	}
+	for _, row := range d.rowsOf(sh, subject{parent, d.Record(sh.Slot, parent), d}) {
+		if row.ID == n.ID || row.ID+"@"+parent == n.ID {
+			return row, true
+		}
+	}
+	return Row{}, false
 }
 
 // array returns a copy of the items in one record of a source. It fails if a lens could not bring them

@@ -42,3 +42,18 @@ func TestNoItemIsWrittenWhileItsArrayIsUntranslated(t *testing.T) {
 	}
 	sameJSON(t, s.List(1, "inspections"), `[{"id": "i1", "parts": "a seal and a bolt"}]`)
 }
+
+func TestAnItemIsFoundByTheParentInItsBase(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(), `{create: inspections, fields: {lines: {type: array, of: {id: string, text: string}}}}`,
+		`{extract: inspections.lines, into: lines, parent: job}`))
+	must.Get(s.edit(1, create(`{"lines": [{"id": "1", "text": "Theirs"}]}`)))
+	must.Get(s.edit(1, strings.Replace(create(`{"lines": [{"id": "1", "text": "Mine"}]}`), "i1", "i2", 1)))
+	op := `{"op": "update", "collection": "lines", "id": "1", "set": {"text": "Corrected"}, "base": {"job": "i2", "text": "Mine"}}`
+	if err := s.lower(2, op); err != nil {
+		t.Fatal(err)
+	}
+	sameJSON(t, s.List(2, "lines"), `[{"id": "1", "job": "i1", "text": "Theirs"}, {"id": "1@i2", "job": "i2", "text": "Corrected"}]`)
+	if err := s.lower(2, strings.Replace(op, "i2", "i3", 1)); err == nil {
+		t.Error("an edit of an item that has gone reached another with its id")
+	}
+}

@@ -20,10 +20,13 @@ func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts
 // ApplyInSequence is Apply for one of many ops whose conflicts are kept together. A [Chained] conflict is then not whole,
 // but the next of a sequence. With no chains, it is whole.
 func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin, chains Chains, conflicts []Conflict) []Conflict {
+	sets := op.Sets
 	switch op.Kind {
 	case Create:
 		if r.Born == 0 {
 			r.Born = from.Position*MaxOps + uint64(index)
+		} else {
+			sets = WithoutFills(sets)
 		}
 	case Delete:
 		r.Deleted, r.Deletion = true, from.Stamp
@@ -40,18 +43,18 @@ func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin,
 	}
 	var lensed *graph
 	plain := true // every cell has simply been added
-	r.Cells = slices.Grow(r.Cells, len(op.Sets))
-	for i := range op.Sets {
-		r.Cells, conflicts = t.join(r.Cells, &op.Sets[i], op, index, from, chains, conflicts)
+	r.Cells = slices.Grow(r.Cells, len(sets))
+	for i := range sets {
+		r.Cells, conflicts = t.join(r.Cells, &sets[i], op, index, from, chains, conflicts)
 		plain = plain && r.Cells[len(r.Cells)-1].Merge == nil
-		if s := t.slot(op.Sets[i].Slot); s != nil && len(s.route) > 0 {
+		if s := t.slot(sets[i].Slot); s != nil && len(s.route) > 0 {
 			lensed = s.graph
 		} else if s != nil {
 			r.Cells = t.dropOverwritten(r.Cells, s)
 		}
 	}
 	if lensed != nil && plain && len(r.Cells) > longChain {
-		r.Cells = t.pruneEnd(lensed, r.Cells, len(op.Sets))
+		r.Cells = t.pruneEnd(lensed, r.Cells, len(sets))
 	} else if lensed != nil {
 		r.Cells = t.prune(lensed, r.Cells)
 	}

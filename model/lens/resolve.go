@@ -113,7 +113,7 @@ func (d *draft) resolve(n *NamedOp) error {
 	r.op.Sets = slices.Compact(r.op.Sets) // saying the same thing twice is harmless
 	for i, set := range r.op.Sets {
 		f := sh.bySlot[set.Slot]
-		if seen, ok := lookUp(n.Base, f.path); ok {
+		if seen, ok := lookUp(n.Base, f.path); ok && set.Base == "" { // a fill has its own
 			base, err := value.Encode(seen)
 			if err != nil {
 				return fmt.Errorf("the base of %s: %w", f.path, err)

@@ -19,6 +19,7 @@ const (
 	Text                // both sides' changes to the words are kept
 	Sum                 // both sides' differences are added
 	Members             // both sides' additions and removals are made
+	List                // likewise, but equal items are not the same item
 )
 
 // rules has, for each rule, its name and its three-way merge.
@@ -30,6 +31,7 @@ var rules = [...]struct {
 	Text:    {schema.MergeText, threeway.Text},
 	Sum:     {schema.MergeSum, threeway.Sum},
 	Members: {schema.MergeSet, threeway.Set},
+	List:    {schema.MergeList, threeway.List},
 }
 
 func ruleNamed(name schema.MergeRule) Rule {
@@ -63,7 +65,7 @@ func (r Rule) merge(s *slot, base, theirs, ours any, slack int) (merged any, cla
 		return nil, false, false
 	case same(theirs, base):
 		return ours, false, true
-	case same(ours, base), same(ours, theirs) && r != Sum:
+	case same(ours, base), same(ours, theirs) && r != Sum && r != List && !s.def.Type.Keyed:
 		return theirs, false, true
 	case bulk(theirs) > slack+bulk(base)+2*bulk(ours):
 		return nil, false, false

@@ -121,8 +121,8 @@ func (sh *shape) allow(s *slot, path string) *field {
 	sh.bySlot[s.id] = f
 	if s.def.Required && s.def.Default == nil || sh.isListLink(s.id) {
 		sh.needed = append(sh.needed, f)
-	} else if s.fills() {
-		sh.fills = append(sh.fills, Set{Slot: s.id, Value: s.fallback})
+	} else if sh.Part == nil && s.fills() {
+		sh.fills = append(sh.fills, Set{Slot: s.id, Value: s.fallback, Base: value.MakeDiff(s.fallback, s.fallback)})
 	}
 	return f
 }

@@ -94,7 +94,7 @@ func (t *Translator) writerOf(version uint32, op *Op) *shape {
 			if f := sh.bySlot[set.Slot]; f != nil && !f.hidden {
 				count++
 			}
-			if slices.Contains(sh.fills, Set{Slot: set.Slot, Value: set.Value}) {
+			if slices.ContainsFunc(sh.fills, func(fill Set) bool { return fill.Slot == set.Slot && fill.Value == set.Value }) {
 				count++
 			}
 		}

@@ -237,6 +237,8 @@ const (
 	MergeText MergeRule = "text" // both sides' changes to the words are kept
 	MergeSum  MergeRule = "sum"  // both sides' differences are added
 	MergeSet  MergeRule = "set"  // both sides' additions and removals are made
+	// MergeList is MergeSet for an array in which a value may be repeated. Only `alter` with `type: list` gives it.
+	MergeList MergeRule = "list"
 )
 
 // Suits reports whether a field of this type can have the rule.
@@ -246,7 +248,7 @@ func (r MergeRule) Suits(t *Type) bool {
 		return t.Kind == String
 	case MergeSum:
 		return t.Kind == Int || t.Kind == Number
-	case MergeSet:
+	case MergeSet, MergeList:
 		return t.Kind == Array
 	}
 	return r == ""

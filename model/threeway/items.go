@@ -4,6 +4,10 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 )
 
 // Items merges arrays of objects that have ids, item by item and field by field. Where both sides
@@ -18,6 +22,19 @@ func Items(base, theirs, ours any) (merged any, clashed, ok bool) {
 		}
 	}
 	b, t, o := sides[0], sides[1], sides[2]
+	// Two new items that are merely alike are two items, so ours takes another id.
+	suffixes := map[string]int{}
+	for i, id := range ids[2] {
+		if name := id.(string); expr.IsGuessed(name) && b[id] == nil && t[id] != nil {
+			stem, _, _ := strings.Cut(name, "-")
+			for b[name] != nil || t[name] != nil || o[name] != nil {
+				suffixes[stem]++
+				name = stem + "-" + strconv.Itoa(suffixes[stem])
+			}
+			ids[2][i], o[name] = name, either(o[id], map[string]any{"id": name})
+			delete(o, id)
+		}
+	}
 	// An item that they removed and we changed comes back, as if we had added it.
 	ids[0] = slices.DeleteFunc(ids[0], func(id any) bool {
 		revived := t[id] == nil && o[id] != nil && differ(o[id], b[id])

@@ -52,6 +52,50 @@ func Set(base, theirs, ours any) (_ any, clashed, ok bool) {
 	return merged, false, true
 }
 
+// List is [Set] for an array whose equal items are different items, so each side's additions all arrive. Where both
+// sides removed a value that the base repeats, they may not have meant the same item, and the merge clashes.
+func List(base, theirs, ours any) (_ any, clashed, ok bool) {
+	var counts [3]map[value.Raw]int
+	var sides [3]any
+	var values []any // by the number that stands for each item
+	type identity struct {
+		key        value.Raw
+		nth, adder int
+	}
+	numbers := map[identity]float64{}
+	for side, v := range [...]any{base, theirs, ours} {
+		array, _ := v.([]any)
+		items := make([]any, len(array))
+		counts[side] = map[value.Raw]int{}
+		for i, item := range array {
+			key, _ := value.Encode(item)
+			counts[side][key]++
+			id := identity{key, counts[side][key], 0}
+			if id.nth > counts[0][key] {
+				id.adder = side
+			}
+			if _, known := numbers[id]; !known {
+				numbers[id], values = float64(len(values)), append(values, item)
+			}
+			items[i] = numbers[id]
+		}
+		sides[side] = items
+	}
+	for key, count := range counts[0] {
+		t, o := counts[1][key], counts[2][key]
+		clashed = clashed || min(t, o) > 0 && max(t, o) < count
+	}
+	order, _, _ := Set(sides[0], sides[1], sides[2])
+	merged := order.([]any)
+	for i, number := range merged {
+		merged[i] = values[int(number.(float64))]
+	}
+	if len(merged) == 0 && ours == nil {
+		return nil, clashed, true
+	}
+	return merged, clashed, true
+}
+
 // members are the distinct items of an array, by their encoding.
 type members struct {
 	keys  []value.Raw

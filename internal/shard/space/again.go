@@ -165,6 +165,10 @@ func (d *decision) dropRepeated() (found bool) {
 			done = len(op.Sets) == 0
 		}
 		if len(op.Sets) < given {
+			if op.Kind == lens.Create {
+				op.Sets = lens.WithoutFills(op.Sets)
+				done = len(op.Sets) == 0
+			}
 			op.Kind = lens.Update // the record has been created since, and what is left may not be enough to create it
 		}
 		if found = found || done || len(op.Sets) < given; !done {

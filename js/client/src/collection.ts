@@ -96,8 +96,11 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
 function compositeWriter(place: Place, write: Write): CollectionWriter {
   const [{ view, name }, reading] = [place, reads(place)];
   const shape = view.shape(name)!;
-  const writer = new CompositeWriter(view, shape, (source) =>
-    collectionWriter({ ...place, name: source.name }, write),
+  const writer = new CompositeWriter(
+    view,
+    shape,
+    (source) => collectionWriter({ ...place, name: source.name }, write),
+    write,
   );
   return {
     ...reading,

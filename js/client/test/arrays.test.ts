@@ -52,6 +52,7 @@ test("a zero that stands in for a value is written only when the app asks for ju
   await old.jobs.update("draft", (job) => void (job.hours = 0));
   await old.jobs.update("patch", { hours: 0 });
   await old.jobs.update("whole", { ...old.jobs.get("whole") });
+  await old.jobs.create({ ...old.jobs.get("whole") });
   await sync();
   expect(ids.map((id) => now.jobs.get(id)!.hours)).toEqual(["2 to 3", "0", "0", "2 to 3"]);
 });
@@ -67,4 +68,56 @@ test("no item is written while the whole of its array is untranslated", async ()
   await expect(now.parts.create({ job: "j", name: "gasket" })).rejects.toThrow(/cannot show/);
   await sync();
   expect(old.jobs.get("j")!.parts).toBe("a seal and a bolt");
+});
+
+test("a create of a live record, or an update of an implied one, leaves other fields alone", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {title: string, site: string, priority: {type: int, default: 3}}}",
+    `{alter: jobs.priority, default: 5}, {extract: jobs, key: [site], into: sites, reference: site_id},
+     {add: sites.name, type: string}, {add: sites.risk, type: int, default: 3}, {alter: sites.risk, default: 5}`,
+  );
+  await old.jobs.create({ id: "j", site: "york", priority: 1 });
+  await sync();
+  await now.jobs.create({ id: "j", title: "Pump" });
+  await now.jobs.create({ id: "k" });
+  await now.sites.update("york", { name: "York" });
+  await sync();
+  expect(old.jobs.list({ orderBy: "id" })).toMatchObject([{ priority: 1 }, { priority: 5 }]);
+  expect(now.sites.get("york")).toMatchObject({ name: "York", risk: 3 });
+});
+
+test("a form saves to the item that it showed, whichever has its id now", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {lines: {type: array, of: {id: string, text: string}}}}",
+    "{extract: jobs.lines, into: lines, parent: job}",
+  );
+  const texts = () => old.jobs.list({ orderBy: "id" }).map(({ lines }) => lines[0]?.text);
+  await old.jobs.create({ id: "a", lines: [] });
+  await old.jobs.create({ id: "b", lines: [{ id: "1", text: "Mine" }] });
+  await sync();
+  const shown = now.lines.get("1")!;
+  await old.jobs.update("a", { lines: [{ id: "1", text: "Theirs" }] });
+  await sync();
+  await now.lines.update(shown, { ...shown, text: "Corrected" });
+  await sync();
+  expect(texts()).toEqual(["Theirs", "Corrected"]);
+
+  await old.jobs.update("b", { lines: [] });
+  await sync();
+  await expect(now.lines.update(shown, { text: "Again" })).rejects.toMatchObject({
+    code: "record_missing",
+  });
+});
+
+test("a form follows an item that has moved to another record", async () => {
+  const { now } = await pair(
+    "{create: jobs, fields: {lines: {type: array, of: {text: string, note: string}}}}",
+    "{extract: jobs.lines, into: lines, parent: job}",
+  );
+  for (const id of ["a", "b"]) await now.jobs.create({ id });
+  await now.lines.create({ id: "x", job: "a", text: "Mine" });
+  const shown = now.lines.get("x")!;
+  await now.lines.update("x", { job: "b", note: "Moved" });
+  await now.lines.update(shown, { ...shown, text: "Corrected" });
+  expect(now.lines.list()).toEqual([{ id: "x", job: "b", text: "Corrected", note: "Moved" }]);
 });

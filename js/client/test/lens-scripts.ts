@@ -86,7 +86,7 @@ export class Player implements Source {
 
   private readonly documents: Documents = {
     ids: ({ slot }) => [...(this.tables.get(slot)?.keys() ?? [])].sort(byBytes),
-    has: ({ slot }, id) => Boolean(this.record(slot, id)?.born),
+    born: ({ slot }, id) => this.record(slot, id)?.born ?? 0,
     document: (shape, id) => this.translator.document(shape, id, this.record(shape.slot, id), this),
     rows: (shape, id) => {
       const view = this.documents.document(shape, id);

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -13,29 +14,32 @@ import (
 type row struct {
 	doc   Document
 	place string
-	own   bool // its id cannot be taken from it
+	own   bool   // its id cannot be taken from it
+	born  uint64 // of its record
 }
 
 // compose returns the records of the composite that has these sources.
 func (s *Space) compose(t *Translator, v *schema.Version, sources []*schema.Table) map[string]Document {
 	var rows []row
-	for i, source := range sources {
+	for _, source := range sources {
 		docs := s.Read(t, v.Number, source.Name, "")
 		for _, id := range slices.Sorted(maps.Keys(docs)) {
+			born := s.record(Key{source.Slot, id}).born
 			if source.Source.Kind == schema.Items {
-				rows = append(rows, itemRows(t, source, id, docs[id])...)
+				rows = append(rows, itemRows(t, source, id, born, docs[id])...)
 				continue
 			}
 			place := source.Name[len(source.Collection())+1:]
-			if slices.ContainsFunc(sources[:i], func(earlier *schema.Table) bool {
-				r := s.record(Key{earlier.Slot, id})
-				return r != nil && r.born != 0
+			if slices.ContainsFunc(sources, func(other *schema.Table) bool {
+				r := s.record(Key{other.Slot, id})
+				return r != nil && r.born != 0 && r.born < born
 			}) {
 				docs[id]["id"] = id + "@" + place
 			}
-			rows = append(rows, row{doc: docs[id], place: place})
+			rows = append(rows, row{doc: docs[id], place: place, born: born})
 		}
 	}
+	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(a.born, b.born) })
 	found := map[string]Document{}
 	for _, own := range []bool{true, false} {
 		for _, r := range rows {
@@ -53,7 +57,7 @@ func (s *Space) compose(t *Translator, v *schema.Version, sources []*schema.Tabl
 	return found
 }
 
-func itemRows(t *Translator, source *schema.Table, record string, holder Document) (rows []row) {
+func itemRows(t *Translator, source *schema.Table, record string, born uint64, holder Document) (rows []row) {
 	items, _ := expr.Identify(holder[schema.ItemsField], "").([]any)
 	for i, item := range items {
 		doc := Document{source.Source.Parent: record}
@@ -68,7 +72,7 @@ func itemRows(t *Translator, source *schema.Table, record string, holder Documen
 			doc[source.Source.Position] = float64(i)
 		}
 		rest, prefixed := strings.CutPrefix(id, record)
-		rows = append(rows, row{doc, record, prefixed && strings.LastIndex(rest, "~") == 0})
+		rows = append(rows, row{doc, record, prefixed && strings.LastIndex(rest, "~") == 0, born})
 	}
 	return rows
 }

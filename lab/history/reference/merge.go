@@ -143,7 +143,7 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 		return nil, false
 	case reflect.DeepEqual(theirs, base):
 		return ours, true
-	case reflect.DeepEqual(ours, base), reflect.DeepEqual(ours, theirs) && rule != schema.MergeSum:
+	case reflect.DeepEqual(ours, base), reflect.DeepEqual(ours, theirs) && rule != schema.MergeSum && rule != schema.MergeList && !t.slot(slot).Type.Keyed:
 		return theirs, true
 	case rule == schema.MergeText:
 		merged, ok = mergeText(base, theirs, ours), true
@@ -151,6 +151,8 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 		merged, ok = mergeSum(base, theirs, ours)
 	case t.slot(slot).Type.Keyed:
 		merged, _, ok = threeway.Items(base, theirs, ours)
+	case rule == schema.MergeList:
+		merged, ok = mergeList(base, theirs, ours), true
 	default:
 		merged, ok = mergeSet(base, theirs, ours), true
 	}
@@ -162,6 +164,10 @@ func (t *Translator) clashes(rule schema.MergeRule, slot schema.Slot, base, thei
 	if t.slot(slot).Type.Kind == schema.String {
 		_, clashed, _ := threeway.Text(base, theirs, ours)
 		return clashed && rule == schema.MergeText && !reflect.DeepEqual(ours, theirs)
+	}
+	if items, _ := base.([]any); rule == schema.MergeList && !t.slot(slot).Type.Keyed {
+		thins := func(side, item any) bool { return count(side, item) > 0 && count(side, item) < count(base, item) }
+		return slices.ContainsFunc(items, func(item any) bool { return thins(theirs, item) && thins(ours, item) })
 	}
 	_, clashed, _ := threeway.Items(base, theirs, ours)
 	return clashed && t.slot(slot).Type.Keyed

@@ -103,8 +103,9 @@ func (t *Translator) resolve(version uint32, table *schema.Table, n NamedOp, op 
 		t.meet(table, op)
 	}
 	for _, field := range table.Fields {
-		if n.Op == Create && op.find(field.Slot) < 0 && t.fills(version, field.Slot) {
-			op.Sets = append(op.Sets, Set{Slot: field.Slot, Value: t.slot(field.Slot).Default})
+		if n.Op == Create && table.Part == nil && op.find(field.Slot) < 0 && t.fills(version, field.Slot) {
+			fill := t.slot(field.Slot).Default
+			op.Sets = append(op.Sets, Set{Slot: field.Slot, Value: fill, Base: &fill})
 		}
 	}
 	if table.Part != nil && (n.Op == Create || n.Op == Delete && op.Sets == nil) {

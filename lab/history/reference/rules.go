@@ -35,6 +35,35 @@ func mergeSet(base, theirs, ours any) any {
 	return merged
 }
 
+// mergeList merges as a set, once each item says which of the equal ones it is, and who added it.
+func mergeList(base, theirs, ours any) any {
+	label := func(side any, adder string) any {
+		items, _ := side.([]any)
+		labelled := []any{}
+		for i, item := range items {
+			if nth := count(items[:i], item); nth < count(base, item) {
+				labelled = append(labelled, []any{item, nth})
+			} else {
+				labelled = append(labelled, []any{item, nth, adder})
+			}
+		}
+		return labelled
+	}
+	merged := []any{}
+	for _, labelled := range mergeSet(label(base, ""), label(theirs, "theirs"), label(ours, "ours")).([]any) {
+		merged = append(merged, labelled.([]any)[0])
+	}
+	if len(merged) == 0 && ours == nil {
+		return nil
+	}
+	return merged
+}
+
+func count(array, item any) int {
+	items, _ := array.([]any)
+	return len(shared(items, []any{item}))
+}
+
 func has(items []any, item any) bool {
 	return slices.ContainsFunc(items, func(other any) bool { return reflect.DeepEqual(item, other) })
 }

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -187,6 +188,9 @@ func (s *Space) deletedAncestor(v *schema.Version, table *schema.Table, r *recor
 // must be in which a slot still held what another edit wrote straight to it, and now does not.
 func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Conflict) {
 	for i, op := range ops {
+		if was := s.record(op.Key); op.Kind == Create && was != nil && was.born != 0 {
+			op.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set Set) bool { return set.Base != nil && reflect.DeepEqual(*set.Base, set.Value) })
+		}
 		r := s.begin(t, op, i, from)
 		for _, set := range op.Sets {
 			m := r.join(t, op.Table, set, from)

@@ -62,6 +62,11 @@ func (d *Direction) Run(in, out []any) {
 // Computes reports whether the direction has expressions, which may fail or be wrong.
 func (d *Direction) Computes() bool { return len(d.compute) > 0 }
 
+// DropsIDs reports whether the direction leads to items that have no ids of their own.
+func (d *Direction) DropsIDs() bool {
+	return d.source.Keyed && slices.Contains(d.from, "id") && len(d.Route) == 0
+}
+
 func (d *Direction) translate(v, memory any) any {
 	if d.back.wraps() {
 		return d.unwrap(v)

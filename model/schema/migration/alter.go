@@ -91,6 +91,6 @@ func (c *compiler) alterForm(step, subject *node, toArray bool) {
 	case !toArray && c.def(p.table.fields[p.path]).Type.Of.Kind == schema.Object:
 		c.keyItems(step, p)
 	case !toArray:
-		c.rules[p.table.fields[p.path]] = schema.MergeSet
+		c.rules[p.table.fields[p.path]] = schema.MergeList
 	}
 }

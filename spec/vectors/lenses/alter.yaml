@@ -97,3 +97,44 @@ vectors:
     - v1 creates: {y: 2, z: null}
     - v2 reads: {z: null}
     - v2 flags: {}
+---
+about: a create of a record that exists, after a default has changed
+migrations:
+  - {version: 1, steps: [{create: c, fields: {title: string, priority: {type: int, default: 3}}}]}
+  - {version: 2, steps: [{alter: c.priority, default: 5}]}
+vectors:
+  it leaves alone the fields that it does not name:
+    - v2 creates: {priority: 1}
+    - v2 creates: {title: Pump}
+    - v2 reads: {title: Pump, priority: 1}
+  even if its author had not seen the record:
+    - ana goes offline
+    - v2 creates: {priority: 1}
+    - ana v2 creates: {title: Pump}
+    - conflicts: []
+    - v2 reads: {title: Pump, priority: 1}
+  it can still name the default:
+    - v2 creates: {priority: 1}
+    - v2 creates: {priority: 5}
+    - v2 reads: {priority: 5}
+---
+about: a default changes in a part and in an entity
+migrations:
+  - {version: 1, steps: [{create: c, fields: {site: string, note: string, priority: {type: int, default: 3}}}]}
+  - version: 2
+    steps:
+      - {extract: c, fields: [note, priority], into: plans}
+      - {extract: c, key: [site], into: sites, reference: site_id}
+      - {add: sites.name, type: string}
+      - {add: sites.risk, type: int, default: 3}
+  - {version: 3, steps: [{alter: plans.priority, default: 5}, {alter: sites.risk, default: 5}]}
+given:
+  - v1 creates: {site: york, priority: 1}
+vectors:
+  a create of a part is an update:
+    - v3 creates plans/r: {note: Soon}
+    - v3 reads plans/r: {priority: 1}
+  an update of an entity that was only implied changes nothing else:
+    - v3 reads sites/york: {risk: 3}
+    - v3 updates sites/york: {name: York}
+    - v3 reads sites/york: {risk: 3}

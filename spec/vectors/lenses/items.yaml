@@ -169,3 +169,79 @@ vectors:
     - v2 creates: {parts: [{kind: tee, tested: true}, {kind: tee, tested: false}]}
     - v1 updates: {parts: [{kind: tee, note: bent}, {kind: tee}]}
     - v2 reads: {parts: [{kind: tee, note: bent, tested: true}, {kind: tee, tested: false}]}
+---
+about: two apps each add an item
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          parts: {type: array, of: {serial: string, name: string, note: string}}
+          readings: {type: array, of: int}
+  - version: 2
+    steps:
+      - {extract: c.parts, into: parts, parent: job, key: serial}
+      - {alter: c.readings, type: list}
+given:
+  - v1 creates: {parts: [], readings: [5, 5, 7, 5]}
+  - ana goes offline
+vectors:
+  items that have no value for the key stay apart:
+    - v1 updates: {parts: [{name: seal}]}
+    - ana v1 updates: {parts: [{note: bent}]}
+    - conflicts: []
+    - v1 reads: {parts: [{name: seal}, {note: bent}]}
+  even if they are equal:
+    - v1 updates: {parts: [{name: washer}]}
+    - ana v1 updates: {parts: [{name: washer}]}
+    - conflicts: []
+    - v1 reads: {parts: [{name: washer}, {name: washer}]}
+  items with one key are one item:
+    - v1 updates: {parts: [{serial: "1", name: seal}]}
+    - ana v1 updates: {parts: [{serial: "1", note: bent}]}
+    - v1 reads: {parts: [{serial: "1", name: seal, note: bent}]}
+  a list of plain values keeps its repeats:
+    - v2 updates: {readings: [5, 5, 7, 5, 7]}
+    - ana v1 updates: {readings: [5, 5, 7, 5, 9]}
+    - conflicts: []
+    - v2 reads: {readings: [5, 5, 7, 5, 7, 9]}
+  and both of two equal additions:
+    - v2 updates: {readings: [5, 5, 7, 5, 9]}
+    - ana v2 updates: {readings: [5, 5, 7, 5, 9]}
+    - v2 reads: {readings: [5, 5, 7, 5, 9, 9]}
+  one removal takes away one of them:
+    - v2 updates: {readings: [5, 5, 7, 5, 9]}
+    - ana v2 updates: {readings: [5, 7, 5]}
+    - conflicts: []
+    - v2 reads: {readings: [5, 7, 5, 9]}
+  two removals of a repeated value may not be of the same item, so they are a conflict:
+    - v2 updates: {readings: [5, 5, 7]}
+    - ana v2 updates: {readings: [5, 7, 5]}
+    - conflicts: [v2 readings over v2 readings]
+---
+about: a newcomer has the id of a row
+migrations:
+  - version: 1
+    steps:
+      - {create: jobs, fields: {lines: {type: array, of: {id: string, text: string}}}}
+      - {create: calls, fields: {text: string}}
+      - {create: emails, fields: {text: string}}
+  - version: 2
+    steps:
+      - {extract: jobs.lines, into: lines, parent: job}
+      - {union: [calls, emails], into: contacts, by: kind}
+vectors:
+  the item of the older record keeps it:
+    - v1 creates jobs/b: {lines: [{id: "1", text: Mine}]}
+    - v1 creates jobs/a: {lines: [{id: "1", text: Theirs}]}
+    - v2 lists lines: ["1", 1@a]
+    - v2 reads lines/1: {text: Mine}
+  in a union the older record keeps it, even while it is deleted:
+    - v1 creates emails/7: {text: Mine}
+    - v1 creates calls/7: {text: Theirs}
+    - v2 reads contacts/7: {text: Mine}
+    - v2 deletes contacts/7
+    - v2 lists contacts: [7@calls]
+    - v2 restores contacts/7
+    - v2 lists contacts: ["7", 7@calls]

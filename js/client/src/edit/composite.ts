@@ -4,10 +4,19 @@
 import { equal, isPlain, valueAt, type Plain } from "../data.js";
 import { invalid, ShapeshiftError } from "../errors.js";
 import { toJson } from "../expr/index.js";
-import { isDerived, ITEMS, keyed, NO_RECORDS, type Row, type Shape } from "../lens/index.js";
+import {
+  CREATE,
+  isDerived,
+  ITEMS,
+  keyed,
+  NO_RECORDS,
+  type Row,
+  type Shape,
+} from "../lens/index.js";
 import type { CollectionWriter } from "../types.js";
 import type { SpaceView } from "../view/space-view.js";
 import { detach, isWithin, makeDraft } from "./draft.js";
+import type { Write } from "./editor.js";
 import { checkNames } from "./ops.js";
 
 /** Returns the id that a new record of a composite must have, if its fields decide that. */
@@ -24,6 +33,7 @@ export class CompositeWriter {
     private readonly view: SpaceView,
     private readonly shape: Shape,
     private readonly writerOf: (source: Shape) => CollectionWriter,
+    private readonly write: Write,
   ) {}
 
   create(id: string, fields: Plain): void {
@@ -40,9 +50,12 @@ export class CompositeWriter {
 
   /** `shown` is the record as the user saw it, if that may not be as it is now. */
   update(id: string, values: Plain, shown?: Plain): void {
-    const row = this.row(id);
+    const row = shown ? this.shownRow(id, shown) : this.row(id);
     const { source, record } = row;
-    if (source.source!.kind === "items") return this.writeItem(id, row, values, shown);
+    if (source.source!.kind === "items") {
+      checkNames(this.shape, id, values);
+      return this.writeItem(row.view.fields.id as string, row, { ...values, id: undefined }, shown);
+    }
     const writer = this.materialize(row);
     const own = { ...this.withoutFixed(source, record, values), id: undefined };
     if (shown) writer.update({ ...shown, id: record }, own);
@@ -77,11 +90,11 @@ export class CompositeWriter {
 
   restore(id: string): void {
     if (this.shape.source!.kind === "items") throw invalid("create a deleted item again instead");
+    const holder = this.holder(id);
+    if (this.view.record(holder.slot, id).born) return this.writerOf(holder).restore(id);
     for (const source of this.shape.sources!) {
-      const mark = `@${source.name.split(".")[1]}`;
-      const own = id.endsWith(mark) ? [id, id.slice(0, -mark.length)] : [id];
-      const record = own.find((each) => this.view.record(source.slot, each).born);
-      if (record) return this.writerOf(source).restore(record);
+      const record = unmarked(id, source.name.split(".")[1]);
+      if (this.view.record(source.slot, record).born) return this.writerOf(source).restore(record);
     }
     this.row(id); // which fails, unless it is an entity that is only implied
   }
@@ -89,19 +102,56 @@ export class CompositeWriter {
   private row(id: string): Row {
     const row = this.view.composed(this.shape).get(id);
     if (row) return row;
-    throw new ShapeshiftError("record_missing", `${this.shape.name} "${id}" is not on this device`);
+    throw this.missing(id);
   }
 
+  private missing(id: string): ShapeshiftError {
+    return new ShapeshiftError(
+      "record_missing",
+      `${this.shape.name} "${id}" is not on this device`,
+    );
+  }
+
+  /**
+   * Returns the row that a form showed. Two records may each have an item "1", and which row has
+   * that id can change. So the row must also have the parent, or the kind, that was shown.
+   */
+  private shownRow(id: string, shown: Plain): Row {
+    const { source, bySlot, sources } = this.shape;
+    const { kind, parent, position, fixed } = source!;
+    const keys = kind === "items" ? [parent!] : kind === "union" && bySlot.get(fixed![0])?.keys;
+    const place = keys && valueAt(shown, keys);
+    if (typeof place !== "string") return this.row(id);
+    const own = unmarked(id, place);
+    const rows = [id, own, `${own}@${place}`].map((each) =>
+      this.view.composed(this.shape).get(each),
+    );
+    const there = rows.find((row) => row && valueAt(row.view.fields, keys as string[]) === place);
+    if (there) return there;
+    // An item may have moved. That is sure if only this version gives ids, or if nothing else differs.
+    const [moved] = rows;
+    const isAlike = ([name, value]: [string, unknown]) =>
+      name === parent || name === position || equal(value, shown[name]);
+    if (kind !== "items" || !moved) throw this.missing(id);
+    const givesIds = sources![0].fields[0].node.route.some(({ items }) => items?.dropsIds);
+    if (givesIds || Object.entries(moved.view.fields).every(isAlike)) return moved;
+    throw this.missing(id);
+  }
+
+  /** Returns the source that has the oldest record with an id, or else the first. */
   private holder(id: string): Shape {
-    const { sources } = this.shape;
-    return sources!.find(({ slot }) => this.view.record(slot, id).born) ?? sources![0];
+    const born = ({ slot }: Shape) => this.view.record(slot, id).born || Infinity;
+    return this.shape.sources!.reduce((oldest, each) =>
+      born(each) < born(oldest) ? each : oldest,
+    );
   }
 
-  /** Creates an entity that so far was only implied. */
+  /** Creates an entity that so far was only implied. With no fills, it goes on showing what it did. */
   private materialize({ source, record }: Row): CollectionWriter {
-    const writer = this.writerOf(source);
-    if (!this.view.record(source.slot, record).born) writer.create({ id: record });
-    return writer;
+    if (!this.view.record(source.slot, record).born) {
+      this.write([{ kind: CREATE, table: source.slot, id: record, sets: [] }]);
+    }
+    return this.writerOf(source);
   }
 
   /** Leaves out the fields that follow from which record this is. They must be right. */
@@ -159,6 +209,10 @@ export class CompositeWriter {
     else writer.update(record, { [ITEMS]: array });
   }
 }
+
+/** Returns an id without the mark of a place, which it has if another row had taken it. */
+const unmarked = (id: string, place: string) =>
+  id.endsWith(`@${place}`) ? id.slice(0, -place.length - 1) : id;
 
 function setOrClear(item: Plain, name: string, value: unknown): void {
   if (value === null || value === undefined) delete item[name];

@@ -40,13 +40,21 @@ export class OpBuilder {
   /** `links` are the parent and the position of a list's item. */
   create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): this {
     checkNames(shape, id, wanted);
-    const values = new Map(shape.fills);
+    const sets = new Map(shape.fills);
+    const { cells } = this.view.record(shape.slot, id);
+    const { reader } = this.view.lenses;
+    const standIns =
+      cells[0] && !shape.part ? reader.view(shape, id, cells, this.view).standIns : [];
     for (const field of shape.fields) {
+      const { slot, def } = field;
       const value = given(field, wanted);
-      if (value !== undefined) values.set(field.slot, value);
+      if (value === undefined) continue;
+      // A zero that is passed back must not replace the value that it stands in for.
+      const hides = standIns.includes(slot) && cells.some((c) => reader.marks(c.slot, slot));
+      const isFill = hides && equal(value, zero(def.type));
+      sets.set(slot, isFill ? { slot, value, base: makeDiff(value, value) } : { slot, value });
     }
-    const sets = Array.from(values, ([slot, value]) => ({ slot, value }));
-    this.push(shape.part ? UPDATE : CREATE, shape, id, [...sets, ...links]);
+    this.push(shape.part ? UPDATE : CREATE, shape, id, [...sets.values(), ...links]);
     return this.lists(shape, id, wanted);
   }
 

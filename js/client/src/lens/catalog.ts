@@ -54,7 +54,7 @@ export interface Field {
 }
 
 /** How two writes to a field are combined, when neither author had seen the other's. */
-export type MergeRule = "text" | "sum" | "set";
+export type MergeRule = "text" | "sum" | "set" | "list";
 
 /** Ties records to those of the parent's table, whose id they hold in a slot. */
 export interface Link {

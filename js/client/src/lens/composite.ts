@@ -68,10 +68,9 @@ export function rowsOf(source: Shape, record: string, view: View): Row[] {
 
 /** What working out a composite needs to know of a space. */
 export interface Documents {
-  /** In order, since the first of two records with one id keeps it. */
   ids(shape: Shape): Iterable<string>;
-  /** Whether the record has been created, even if it is deleted now. */
-  has(shape: Shape, id: string): boolean;
+  /** When the record was created, even if it is deleted now, or else 0. */
+  born(shape: Shape, id: string): number;
   rows(source: Shape, id: string): Row[];
   document(shape: Shape, id: string): View | undefined;
   /** Returns the document of a record as it would be if it existed, unless it does. */
@@ -81,6 +80,8 @@ export interface Documents {
 /** Returns the records of a composite by id. One whose id is taken adds its place: "7@relations". */
 export function compose({ sources, referrers }: Shape, space: Documents): Map<string, Row> {
   const all = sources!.flatMap((s) => [...space.ids(s)].flatMap((id) => space.rows(s, id)));
+  const born = ({ source, record }: Row) => space.born(source, record);
+  all.sort((a, b) => born(a) - born(b)); // of two rows with one id, that of the older record keeps it
   const items = sources![0].source!.kind === "items";
   const idOf = (row: Row) => row.view.fields.id as string;
   const derived = (row: Row) =>
@@ -90,9 +91,9 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
     if (derived(row)) continue;
     const { source, record, view } = row;
     const mark = `@${items ? record : source.name.split(".")[1]}`;
-    // An earlier source keeps an id even while its record is deleted.
-    const earlier = sources!.slice(0, sources!.indexOf(source));
-    let id = idOf(row) + (earlier.some((s) => space.has(s, record)) ? mark : "");
+    // It does so even while it is deleted.
+    const isOlder = (other: Shape) => (space.born(other, record) || Infinity) < born(row);
+    let id = idOf(row) + (sources!.some(isOlder) ? mark : "");
     if (rows.has(id)) id += mark;
     if (id !== idOf(row)) row = { ...row, view: { ...view, fields: { ...view.fields, id } } };
     rows.set(idOf(row), row);

@@ -65,6 +65,11 @@ export class Direction {
     }
   };
 
+  /** Whether it leads to items that have no ids of their own. */
+  get dropsIds(): boolean {
+    return !!this.source.keyed && this.from.includes("id") && this.route.length === 0;
+  }
+
   /** Whether it puts plain values into objects, each with one field. */
   private get wraps(): boolean {
     return this.source.of!.kind !== "object" && this.target.of!.kind === "object";

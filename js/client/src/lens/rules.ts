@@ -1,6 +1,7 @@
 // The rules by which two changes to one field are combined. spec/lenses.md, section 8.5, has them.
 
 import { equal } from "../data.js";
+import { GUESSED } from "../expr/index.js";
 import type { MergeRule, Type, Value } from "./catalog.js";
 import { sizeOf } from "./diff.js";
 import { holds } from "./values.js";
@@ -9,7 +10,7 @@ import { mergeText } from "./words.js";
 /** A rule as a cell holds it: an index into RULES. */
 export type Rule = number;
 
-export const [LAST, TEXT, SUM, SET] = [0, 1, 2, 3];
+export const [LAST, TEXT, SUM, SET, LIST] = [0, 1, 2, 3, 4];
 
 /** The result of a merge. One that has clashed may lack a part of one side's change, and is a conflict too. */
 export type Merged = [value: Value, clashed?: boolean];
@@ -23,6 +24,7 @@ const RULES: [MergeRule?, string[]?, ((...sides: Value[]) => Merged | undefined)
   ["text", ["string"], mergeText],
   ["sum", ["int", "number"], mergeSum],
   ["set", ["array"], mergeSet],
+  ["list", ["array"], mergeList],
 ];
 
 /** Returns the rule with this name, if it suits a type. */
@@ -68,7 +70,8 @@ export function merge(
   const combine = RULES[rule]?.[2];
   if (!combine) return undefined;
   if (equal(theirs, base)) return [ours];
-  if (equal(ours, base) || (rule !== SUM && equal(ours, theirs))) return [theirs];
+  const counts = rule === SUM || rule === LIST || type.keyed; // the same change twice is two changes
+  if (equal(ours, base) || (!counts && equal(ours, theirs))) return [theirs];
   const slack = Math.max(MERGE_SLACK_BYTES / (index + 1), LEAST_SLACK_BYTES);
   if (bulk(theirs) > slack + bulk(base) + 2 * bulk(ours)) return undefined;
   const merged = (type.keyed ? mergeItems : combine)(base, theirs, ours);
@@ -85,9 +88,23 @@ export function merge(
 function mergeItems(...sides: Value[]): Merged | undefined {
   type Item = Record<string, Value>;
   const arrays = sides.map((side) => (side ?? []) as Item[]);
-  const [b, t, o] = arrays.map((items) => new Map(items.map((item) => [item.id, item])));
-  if ([b, t, o].some((side, i) => side.size < arrays[i].length)) return undefined;
+  const [b, t, written] = arrays.map((items) => new Map(items.map((item) => [item.id, item])));
+  if ([b, t, written].some((side, i) => side.size < arrays[i].length)) return undefined;
   if (arrays.flat().some(({ id }) => typeof id !== "string")) return undefined;
+  // Two new items that are merely alike are two items, so ours takes another id.
+  const [o, suffixes] = [new Map<Value, Item>(), new Map<string, number>()];
+  for (const item of arrays[2]) {
+    let id = item.id as string;
+    const collides = id.startsWith(GUESSED) && !b.has(id) && t.has(id);
+    for (
+      const [stem] = id.split("-");
+      collides && [b, t, written, o].some((side) => side.has(id));
+    ) {
+      suffixes.set(stem, (suffixes.get(stem) ?? 0) + 1);
+      id = `${stem}-${suffixes.get(stem)}`;
+    }
+    o.set(id, collides ? { ...item, id } : item);
+  }
   const at = (item: Item, name: string) => (Object.hasOwn(item, name) ? item[name] : null);
   const changes = (from: Item, to = from) =>
     Object.keys({ ...from, ...to }).filter((name) => !equal(at(from, name), at(to, name)));
@@ -135,16 +152,40 @@ function mergeSet(base: Value, theirs: Value, ours: Value): Merged {
   return [merged.length === 0 && ours === null ? null : merged.map(([, item]) => item)];
 }
 
-/** The distinct items of an array, each by a text that does not depend on the order of its keys. */
+/**
+ * Merges as a set whose equal items are different items, so each side's additions all arrive. Where
+ * both sides removed a value that the base repeats, they may not have meant the same item.
+ */
+function mergeList(...sides: Value[]): Merged {
+  const counts = sides.map(() => new Map<string, number>());
+  const count = (side: number, key: string) => counts[side].get(key) ?? 0;
+  const [base, theirs, ours] = sides.map(
+    (array, side) =>
+      array &&
+      (array as Value[]).map((item) => {
+        const key = keyOf(item);
+        const nth = count(side, key);
+        counts[side].set(key, nth + 1);
+        return [item, nth, nth < count(0, key) ? 0 : side];
+      }),
+  );
+  const thins = (side: number, key: string) =>
+    count(side, key) > 0 && count(side, key) < count(0, key);
+  const merged = mergeSet(base, theirs, ours)[0] as Value[][] | null;
+  const clashed = [...counts[0].keys()].some((key) => thins(1, key) && thins(2, key));
+  return [merged && merged.map(([item]) => item), clashed];
+}
+
+/** The distinct items of an array, each by its key. */
 type Members = Map<string, Value>;
 
+const membersOf = (array: Value): Members =>
+  new Map(((array as Value[] | null) ?? []).map((item) => [keyOf(item), item]));
+
+/** Returns a text for a value that does not depend on the order of its keys. */
 export function keyOf(v: Value): string {
   if (v === null || typeof v !== "object") return JSON.stringify(v);
   if (Array.isArray(v)) return `[${v.map(keyOf)}]`;
   const members = Object.entries(v).map(([key, item]) => keyOf(key) + keyOf(item as Value));
   return `{${members.sort()}}`;
-}
-
-function membersOf(array: Value): Members {
-  return new Map(((array as Value[] | null) ?? []).map((item) => [keyOf(item), item]));
 }

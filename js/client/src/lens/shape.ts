@@ -3,9 +3,11 @@
 import { encodeUtf8 } from "../platform.js";
 import { entry } from "../data.js";
 import { MAX_SLOTS } from "./catalog.js";
-import type { Condition, Slot, SlotDef, Table, Type, Value, Version } from "./catalog.js";
+import type { Condition, Slot, SlotDef, Table, Type, Version } from "./catalog.js";
+import { makeDiff } from "./diff.js";
 import { Reading, type Formulas } from "./formula.js";
 import { CREATE, DELETE, MAX_ID_BYTES, UPDATE, type Fields, type Op } from "./record.js";
+import type { SlotValue } from "./record.js";
 import { fillOf, type SlotNode } from "./route.js";
 import { holds, isText } from "./values.js";
 
@@ -32,7 +34,7 @@ export interface Shape extends Omit<Table, "fields"> {
   /** All that the version may write: the fields, a list's link and order, and the hidden ones. */
   readonly bySlot: Map<Slot, ShapeField>;
   /** What a create writes to the slots that it leaves out. Usually nothing. */
-  readonly fills: Map<Slot, Value>;
+  readonly fills: Map<Slot, SlotValue>;
   /** Of the fields. */
   readonly reading: Reading;
   /** What must be true of a record for it to show, and a reading of those slots. */
@@ -96,12 +98,13 @@ export function parentsOf({ link, refs = [] }: Pick<Table, "link" | "refs">) {
 function compileFields(version: number, table: Table, formulas: Formulas, narrows: Slot[]) {
   const { nodes } = formulas;
   const { link, list, where = [] } = table;
-  const [bySlot, fills] = [new Map<Slot, ShapeField>(), new Map<Slot, Value>()];
+  const [bySlot, fills] = [new Map<Slot, ShapeField>(), new Map<Slot, SlotValue>()];
   const allow = (slot: Slot, path: string, hidden = false) => {
     const node = nodes.get(slot)!;
     const field = { path, keys: path.split("."), slot, def: node.def, node, hidden };
-    const fill = hidden ? undefined : fillOf(node, formulas.all);
-    if (fill !== undefined) fills.set(slot, fill);
+    // With its value as its base, a default is left out if the record turns out to exist.
+    const value = hidden || table.part ? undefined : fillOf(node, formulas.all);
+    if (value !== undefined) fills.set(slot, { slot, value, base: makeDiff(value, value) });
     bySlot.set(slot, field);
     return field;
   };
@@ -120,7 +123,7 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
   }
   for (const { slot, is } of where) {
     const formula = formulas.all.find((each) => each.slot === slot)!;
-    for (const set of (is ? formula.then : formula.else) ?? []) fills.set(set.slot, set.value);
+    for (const set of (is ? formula.then : formula.else) ?? []) fills.set(set.slot, set);
   }
   const own = narrows.filter((slot) => nodes.get(slot)!.def.table === table.slot);
   const conditions = [...where, ...own.map((slot) => ({ slot, is: true }))];

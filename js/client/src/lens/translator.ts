@@ -3,6 +3,7 @@ import type { Era, Field, Slot, Value, Version } from "./catalog.js";
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
+import { applyDiff } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, prune } from "./fold.js";
 import { Formulas } from "./formula.js";
@@ -169,7 +170,9 @@ export class Translator {
   writerOf(version: number, { table, sets }: Op): Shape | undefined {
     return best(this.shape(version, table), ({ bySlot, fills }) => {
       const shown = sets.filter(({ slot }) => bySlot.get(slot)?.hidden === false);
-      return shown.length + sets.filter(({ slot, value }) => equal(fills.get(slot), value)).length;
+      return (
+        shown.length + sets.filter(({ slot, value }) => equal(fills.get(slot)?.value, value)).length
+      );
     });
   }
 
@@ -208,6 +211,9 @@ export class Translator {
     if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
     const { cells } = record;
+    // A set whose base is its value only fills in a record that the create makes.
+    const isFill = ({ base, value }: SlotValue) => base && equal(applyDiff(base, value), value);
+    const sets = op.kind === CREATE && record.born ? op.sets.filter((s) => !isFill(s)) : op.sets;
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;
     if (op.kind === PURGE)
       Object.assign(record, {
@@ -223,7 +229,7 @@ export class Translator {
       Object.assign(record, { deleted: true, deletion: stampOf(from) });
       conflicts?.push(...this.deletions.deletion(record, op, from, this.era(from).latest));
     }
-    for (const set of op.sets) join(this, cells, set, op, index, from, conflicts);
+    for (const set of sets) join(this, cells, set, op, index, from, conflicts);
     prune(this.nodes, cells);
   }
 

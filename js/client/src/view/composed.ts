@@ -2,7 +2,6 @@
 // source, but each keeps its identity until its content changes.
 
 import { equal, freeze } from "../data.js";
-import { compareText } from "../expr/index.js";
 import { compose, rowsOf, type Row, type Shape } from "../lens/index.js";
 import type { SpaceView } from "./space-view.js";
 
@@ -19,8 +18,8 @@ export class Composed {
     if (!this.stale) return this.rows;
     const { view, made } = this;
     const rows = compose(shape, {
-      ids: ({ slot }) => [...view.ids(slot)].sort(compareText),
-      has: ({ slot }, id) => view.record(slot, id).born > 0,
+      ids: ({ slot }) => view.ids(slot),
+      born: ({ slot }, id) => view.record(slot, id).born,
       document: (source, id) => view.document(source, id),
       rows(source, id) {
         const document = view.document(source, id);
