@@ -48,7 +48,8 @@ func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
 	defer c.session.Wake()
 	err = c.update(func() error {
 		ops, err := c.translator.Resolve(c.version.Number, named)
-		if errors.Is(err, lens.ErrNeedsRecords) {
+		mayRepeat := func(n lens.NamedOp) bool { return c.translator.NamesItemsByContent(c.version.Number, &n) }
+		if errors.Is(err, lens.ErrNeedsRecords) || slices.ContainsFunc(named, mayRepeat) {
 			ops, err = c.translator.ResolveIn(c.version.Number, named, s.view(), false)
 		}
 		if err == nil {

@@ -79,6 +79,7 @@ type resolver struct {
 	*draft
 	shape *shape
 	op    Op
+	base  map[string]any // of the named op
 	items []NamedOp
 	paths []string // of each item, for errors
 }
@@ -97,7 +98,7 @@ func (d *draft) resolve(n *NamedOp) error {
 		}
 		return err
 	}
-	r := resolver{draft: d, shape: sh, op: Op{Kind: OpKind(kind), Table: sh.Slot, ID: n.ID}}
+	r := resolver{draft: d, shape: sh, base: n.Base, op: Op{Kind: OpKind(kind), Table: sh.Slot, ID: n.ID}}
 	if err := cmp.Or(r.object("", n.Set), r.place(n)); err != nil {
 		return err
 	}
@@ -269,32 +270,30 @@ func (r *resolver) list(list *shape, v any) error {
 		return fmt.Errorf("%s is a list, and replacing it could remove items that you have not seen: "+
 			"create, update or delete each item, with collection %q and parent %s", path, list.Name, quote(r.op.ID))
 	}
-	if form == schema.AsFirst && v != nil {
-		v = []any{v}
+	sets, err := list.asItems(v)
+	if err != nil {
+		return err
 	}
-	values, ok := v.([]any)
-	if !ok && v != nil {
-		return fmt.Errorf("%s must be a list, not %s", path, quote(v))
-	}
-	sets := make([]map[string]any, len(values))
-	for i, v := range values {
-		if list.List.Scalar {
-			sets[i] = map[string]any{list.fields[0].path: v}
-		} else if sets[i], ok = v.(map[string]any); !ok {
-			return fmt.Errorf("%s.%d must be an object, not %s", path, i, quote(v))
+	w := wholeList{shape: list, parent: r.op.ID, wanted: sets, creates: r.op.Kind == Create}
+	if !w.creates || slices.ContainsFunc(sets, isAnonymous) && r.look() == nil && r.Record(r.op.Table, r.op.ID).Status() == Live {
+		if seen, said := lookUp(r.base, path); said {
+			if w.base, err = list.asItems(seen); err != nil {
+				return fmt.Errorf("the base: %w", err)
+			}
 		}
-	}
-	if r.op.Kind != Create {
-		items, err := r.replace(list, r.op.ID, sets)
+		items, err := r.replace(&w)
 		r.items, r.paths = append(r.items, items...), append(r.paths, slices.Repeat([]string{path}, len(items))...)
 		return err
 	}
+	equals := map[string]int{}
 	for i, set := range sets {
 		id, named := set["id"].(string)
 		if !named && form == schema.AsFirst {
 			id = firstID(list, r.op.ID, func(string) bool { return false })
 		} else if !named {
-			id = mintID(list, r.op.ID, i)
+			first := contentID(list, r.op.ID, 0, set)
+			id = contentID(list, r.op.ID, equals[first], set)
+			equals[first]++
 		}
 		r.items = append(r.items, NamedOp{Op: Create.String(), Collection: list.Name, ID: id, Parent: r.op.ID, Set: set})
 		r.paths = append(r.paths, fmt.Sprint(path, ".", i))

@@ -47,15 +47,16 @@ func (s *Server) edits(c *call) error {
 	} else if err := s.forgetLostCursors(c, space, in.Edits); err != nil {
 		return err
 	}
-	t, verdicts := s.Shards.Translator(), make([]model.Verdict, 0, len(in.Edits))
+	verdicts := make([]model.Verdict, 0, len(in.Edits))
+	in.created = map[string]bool{}
 	for len(verdicts) < len(in.Edits) {
 		proposal := routing.Submission{
 			Subject: c.grant.Subject, Author: in.Writer, Caller: in.Version, Account: c.tab.Account,
 			Claims: c.grant.Claims, Admin: c.grant.Exempt(),
 		}
 		edits, weight := nextEdits(in.Edits[len(verdicts):])
-		if c.grant.CanWrite(space) && slices.ContainsFunc(edits, func(e unreadEdit) bool { return t.Lowers(e.Version) }) {
-			if edits, err = s.lowerFirst(c, space, in.Writer, edits, weight); err != nil {
+		if c.grant.CanWrite(space) {
+			if edits, err = s.lowerFirst(c, space, &in, edits, weight); err != nil {
 				if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Next != 0 {
 					problem.Verdicts = verdicts
 				}
@@ -189,6 +190,8 @@ func (s *Server) runsOf(space string, forbidden bool, edits []unreadEdit) (runs 
 		if e.refused != nil {
 			runs[last].Refused = append(runs[last].Refused,
 				wire.Rejection{Seq: edit.Seq, Count: 1, Code: e.refused.Code, Reason: e.refused.Reason})
+		}
+		if e.refused != nil || edit.private {
 			runs[last].Drafts = append(runs[last].Drafts, edit.draft())
 		}
 	}

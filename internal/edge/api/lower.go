@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -16,35 +17,134 @@ import (
 // they are. Such an edit starts a proposal, so that the writer's earlier edits have been applied, and
 // a replica resolves it first. What lands between that read and the proposal is merged with it.
 
-// lowerFirst returns edits up to the next that needs the records, having resolved the first if it does.
-func (s *Server) lowerFirst(c *call, name, writer string, edits []unreadEdit, weight int) ([]unreadEdit, error) {
-	t := s.Shards.Translator()
-	var first []lens.NamedOp
+// maxFetches bounds the reads that follow the records of one edit from space to space.
+const maxFetches = 256
+
+// mayLower reports, without decoding it, whether an edit may need the records of its space.
+func mayLower(t *lens.Translator, e *unreadEdit) bool {
+	holdsList := bytes.Contains(e.Ops, []byte(`"create"`)) && bytes.Count(e.Ops, []byte("[")) > 1
+	return holdsList || t.Lowers(e.Version)
+}
+
+// A createdRecord is one that an edit creates with whole lists, as the edit names it.
+type createdRecord struct {
+	version        uint32
+	collection, id string
+}
+
+// findNeeds notes which edits need the records. A create with whole lists does if its record exists already.
+func (s *Server) findNeeds(c *call, name string, in *submission, edits []unreadEdit, weight int) error {
+	t, creators := s.Shards.Translator(), map[createdRecord]*unreadEdit{}
 	err := c.compute(weight, func() error {
-		for i := 0; i < len(edits); i++ {
-			if !t.Lowers(edits[i].Version) {
+		for i := range edits {
+			e := &edits[i]
+			if e.examined || !mayLower(t, e) {
 				continue
 			}
-			named, _ := edits[i].readOps()
-			if _, err := t.Resolve(edits[i].Version, named); errors.Is(err, lens.ErrNeedsRecords) && i == 0 {
-				first = named
-			} else if errors.Is(err, lens.ErrNeedsRecords) {
-				edits = edits[:i]
+			named, _ := e.readOps()
+			if e.examined = true; t.Lowers(e.Version) {
+				_, err := t.Resolve(e.Version, named)
+				e.needsRecords = errors.Is(err, lens.ErrNeedsRecords)
+			}
+			for _, op := range named {
+				if record := (createdRecord{e.Version, op.Collection, op.ID}); t.NamesItemsByContent(e.Version, &op) {
+					e.needsRecords = e.needsRecords || in.created[op.ID]
+					creators[record], in.created[op.ID] = cmp.Or(creators[record], e), true
+				}
 			}
 		}
 		return nil
 	})
-	if err != nil || first == nil {
-		return edits, err
+	asked := map[createdRecord][]string{}
+	for record := range creators {
+		collection := createdRecord{record.version, record.collection, ""}
+		asked[collection] = append(asked[collection], record.id)
+	}
+	for record, ids := range asked {
+		if err != nil {
+			break
+		}
+		var answer reads.Answer[model.IDs]
+		answer, err = askPrivately(s, c, reads.Known, reads.Question{Space: name, Version: record.version, Collection: record.collection, IDs: ids})
+		if answer.Problem != nil && answer.Problem.Code == model.TooLarge.Code { // so many are there that each is worth a look
+			answer.Body.IDs, err = ids, nil
+		}
+		for _, record.id = range answer.Body.IDs {
+			creators[record].needsRecords = true
+		}
+	}
+	return err
+}
+
+// askPrivately runs a read on behalf of an edit. Its caller is shown nothing.
+func askPrivately[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], q reads.Question) (reads.Answer[T], error) {
+	q.EvenIfRetired, q.Epoch = true, s.Cluster.Identity().Epoch
+	defer c.w.Header().Del(model.CursorHeader)
+	return askSpace(s, c, read, q)
+}
+
+// lowerFirst returns edits up to the next that needs the records, having resolved the first if it does.
+func (s *Server) lowerFirst(c *call, name string, in *submission, edits []unreadEdit, weight int) ([]unreadEdit, error) {
+	t := s.Shards.Translator()
+	if !slices.ContainsFunc(edits, func(e unreadEdit) bool { return mayLower(t, &e) }) {
+		return edits, nil
+	} else if err := s.findNeeds(c, name, in, edits, weight); err != nil {
+		return nil, err
+	}
+	if next := slices.IndexFunc(edits[1:], func(e unreadEdit) bool { return e.needsRecords }); next >= 0 {
+		edits = edits[:next+1]
 	}
 	edit := &edits[0]
-	answer, err := askSpace(s, c, reads.Lower, reads.Question{
-		Space: name, Version: edit.Version, EvenIfRetired: true, Epoch: s.Cluster.Identity().Epoch,
-		Edit: &reads.NamedEdit{Writer: space.Writer{Subject: c.grant.Subject, Author: writer}, Seq: edit.Seq, Ops: first},
-	})
-	c.w.Header().Del(model.CursorHeader) // the caller has been shown nothing
+	if !edit.needsRecords {
+		return edits, nil
+	}
+	named := &reads.NamedEdit{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}, Seq: edit.Seq, Seen: edit.Seen.Position}
+	if err := c.compute(weight, func() error { named.Ops, _ = edit.readOps(); return nil }); err != nil {
+		return nil, err
+	}
+	question := reads.Question{Space: name, Version: edit.Version, Admin: c.grant.Exempt(), Edit: named}
+	answer, err := askPrivately(s, c, reads.Lower, question)
+	if err == nil && len(answer.Body.Sought)+len(answer.Body.Holders) > 0 {
+		if named.Fetched, err = s.fetch(c, edit, named.Ops, reads.Found{Sought: answer.Body.Sought, Holders: answer.Body.Holders}); named.Fetched != nil {
+			answer, err = askPrivately(s, c, reads.Lower, question)
+			edits = edits[:1]
+		}
+	}
 	edit.lowered = &answer.Body
 	return edits, err
+}
+
+// fetch follows the records that an edit needs to the spaces that have them now.
+func (s *Server) fetch(c *call, edit *unreadEdit, ops []lens.NamedOp, rest reads.Found) (all []reads.Fetched, _ error) {
+	for fetches := 0; len(rest.Sought)+len(rest.Holders) > 0 && fetches < maxFetches; fetches++ {
+		name := slices.Concat(rest.Sought, rest.Holders)[0].Space
+		there := &reads.NamedEdit{Ops: ops}
+		there.Sought, rest.Sought = takeSought(rest.Sought, name)
+		there.Holders, rest.Holders = takeSought(rest.Holders, name)
+		answer, err := askPrivately(s, c, reads.Fetch, reads.Question{Space: name, Version: edit.Version, Edit: there})
+		if err != nil {
+			return nil, err
+		}
+		found := answer.Body
+		all, edit.private = append(all, found.Records...), edit.private || len(found.Records) > 0 && !c.grant.CanRead(name)
+		rest.Sought, rest.Holders = append(rest.Sought, found.Sought...), append(rest.Holders, found.Holders...)
+	}
+	if len(rest.Sought) > 0 {
+		return nil, model.TooLarge.With("the records of edit %d have moved through too many spaces: send it to the one that has them now", edit.Seq)
+	}
+	return all, nil
+}
+
+// takeSought divides records into those that are to be sought in one space, and the others.
+func takeSought(all []space.Sought, name string) (there, others []space.Sought) {
+	for _, sought := range all {
+		if sought.Space == name {
+			there = append(there, sought)
+		} else {
+			others = append(others, sought)
+		}
+	}
+	return there, others
 }
 
 // inferCursors gives a cursor to each edit that has none, if one of those has a base that a lens could make it merge by.
@@ -70,10 +170,7 @@ func (s *Server) inferCursors(c *call, name, writer string, edits []unreadEdit, 
 	if err != nil || !needed {
 		return err
 	}
-	answer, err := askSpace(s, c, reads.Sighted, reads.Question{
-		Space: name, Version: slices.Max(all.Versions), EvenIfRetired: true, Epoch: s.Cluster.Identity().Epoch, Uncursored: all,
-	})
-	c.w.Header().Del(model.CursorHeader) // the caller has been shown nothing
+	answer, err := askPrivately(s, c, reads.Sighted, reads.Question{Space: name, Version: slices.Max(all.Versions), Uncursored: all})
 	for i, seen := range answer.Body {
 		if edits[i].Seen.Position == 0 {
 			edits[i].Seen.Position = seen

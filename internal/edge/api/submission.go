@@ -34,6 +34,8 @@ type submission struct {
 	Fingerprint string      `json:"fingerprint"`
 	Writer      string      `json:"writer"`
 	Edits       unreadEdits `json:"edits"`
+
+	created map[string]bool // the ids that the edits examined so far create with whole lists
 }
 
 type unreadEdit struct {
@@ -44,6 +46,10 @@ type unreadEdit struct {
 
 	weight  int            // of Ops, once it has been weighed
 	lowered *reads.Lowered // if a replica had to resolve it
+	// Once it has been examined, needsRecords says whether a replica has to.
+	examined, needsRecords bool
+	// private says that it was resolved against records in a space that its writer may not read.
+	private bool
 }
 
 func (e *unreadEdit) tooLarge() bool { return len(e.Ops) > maxOpsBytes || e.weight > maxOpsWeight }

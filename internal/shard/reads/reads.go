@@ -25,7 +25,7 @@ import (
 
 // All returns the reads that every node must be able to answer.
 func All() []space.Runner {
-	return []space.Runner{Record, Records, Movable, Erasable, History, Changes, Log, Conflicts, Rejections, Reapplication, Untranslated, Spaces, LostCursors, Lower, Sighted, Trial, Known, Stirred, Feed}
+	return []space.Runner{Record, Records, Movable, Erasable, History, Changes, Log, Conflicts, Rejections, Reapplication, Untranslated, Spaces, LostCursors, Lower, Fetch, Sighted, Trial, Known, Stirred, Feed}
 }
 
 // A Question is what any read is asked. Each uses the parts that it needs.
@@ -60,7 +60,7 @@ type Question struct {
 	AsJSON bool
 	// Following says that the asker has been level with the log before, and now only waits for more of it.
 	Following bool `json:",omitempty"`
-	// Edit is that which [Lower] is to resolve.
+	// Edit is that which [Lower] is to resolve, or for which [Fetch] is asked.
 	Edit *NamedEdit
 	// Uncursored is the edits that [Sighted] is to look at.
 	Uncursored *Uncursored

@@ -84,7 +84,7 @@ type Run struct {
 	wire.Run
 	Forbidden bool             // the subject may not write to the space
 	Refused   []wire.Rejection // in order: edits already found wanting, whatever their bodies
-	Drafts    []space.Draft    // what each of those held, if not its body
+	Drafts    []space.Draft    // what each of those held, if not its body; and see [space.Run]
 	Again     uint64           // see [space.Run]
 	Digests   []uint64         // for an HTTP writer, one for each edit
 }
@@ -295,6 +295,9 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 	for i, body := range bodies.All {
 		j := wire.Rejection{Seq: in.Seq + uint64(i), Count: 1}
 		draft := space.Draft{Body: body}
+		if len(in.Drafts) > len(in.Refused) {
+			draft = in.Drafts[0]
+		}
 		switch known := refused.Seek(j.Seq); {
 		case known != nil:
 			j.Code, j.Reason = known.Code, known.Reason
@@ -321,7 +324,7 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 	if len(out.Refused) > 0 {
 		out.Edits = withoutRefused(&out).Pack()
 	} else {
-		out.Bodies = bodies
+		out.Bodies, out.Drafts = bodies, in.Drafts
 	}
 	return out, nil
 }

@@ -76,7 +76,8 @@ type Run struct {
 	Bodies wire.Edits
 	// Refused has the verdict, in order, on each edit whose body is empty.
 	Refused []wire.Rejection
-	// Drafts has what each of those edits held, to be kept beside the log.
+	// Drafts has what each of those edits held, to be kept beside the log. A run of one edit that is not refused
+	// may have one too, to be kept in place of a body that holds values from another space.
 	Drafts []Draft
 	// Again is the position of the kept edit that this run, of one edit, applies again; or else 0.
 	Again uint64

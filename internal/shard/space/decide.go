@@ -224,7 +224,7 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 // has set the outcome to [wire.NeedsBases], or has parcels to forward first.
 func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 	version, refused := d.catalog().Version(d.run.Version), wire.Rejections(d.run.Refused)
-	gone := d.forgotten()
+	gone, private := d.forgotten(), len(d.run.Drafts) > len(d.run.Refused)
 	var patches []byte
 	replaced := 0 // bytes
 	end = next
@@ -242,6 +242,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		known := refused.Seek(seq)
 		if i := len(d.run.Refused) - len(refused); known != nil && i < len(d.run.Drafts) {
 			draft = d.run.Drafts[i]
+		} else if private {
+			draft = d.run.Drafts[0]
 		}
 		passes := d.space.aging.erased && known == nil && d.passesErased(body)
 		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
@@ -282,7 +284,9 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		if passes && code != "" { // it would be kept here, and its values may be those that were erased
 			code, reason = lens.RecordErased, d.dropErasedRecords(&draft)
 		}
-		if code == lens.RuleUndecided && refusal == NotRefused {
+		if code == lens.RuleUndecided && private { // to hold it would be to keep its body
+			code, reason = lens.Invalid, "send the ops on records that have moved in an edit of their own: "+reason
+		} else if code == lens.RuleUndecided && refusal == NotRefused {
 			refusal = d.mayHold(body)
 		}
 		if refusal != NotRefused || code == lens.RuleUndecided && d.needsBases(d.edit.Ops, true) {

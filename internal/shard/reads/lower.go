@@ -1,0 +1,250 @@
+package reads
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// maxSearched is how many records that have moved away are searched for an item whose id does not say which holds it.
+const maxSearched = 1 << 16
+
+// A NamedEdit is an HTTP writer's edit, before it has been put into slots.
+type NamedEdit struct {
+	Writer space.Writer
+	Seq    uint64
+	Seen   uint64
+	Ops    []lens.NamedOp
+	// Sought is what [Fetch] is to find, and Holders what it is to return only if it holds an item that an op names.
+	Sought, Holders []space.Sought
+	// Fetched is what [Lower] is to take as part of its space.
+	Fetched []Fetched
+}
+
+// Fetched is a record that has moved, or an item of its lists, as it is in the space that has it now.
+type Fetched struct {
+	Key    wire.Key
+	Record []byte
+	Seen   uint64 // see [space.Sought]
+}
+
+// Lowered is an edit in slots, with a position that its author can be said to have seen, or why it is refused.
+type Lowered struct {
+	Body    []byte // of a [wire.Edit]
+	Refused *lens.Error
+	// Sought are records that it needs, and that have moved. Holders are those that may hold an item which it names.
+	Sought, Holders []space.Sought
+}
+
+// Lower resolves an edit that needs the records of its space. A device does that against its own copy.
+var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
+	// The records must hold the writer's earlier edits, or this one could undo them.
+	next := s.Next(s.Edit.Writer)
+	if s.Edit.Seq > next {
+		problem := model.Gap.With("edit %d leaves a gap: this writer's next number is %d", s.Edit.Seq, next)
+		problem.Next = next
+		return lowered, problem
+	}
+	l := s.lowering()
+	ops, err := s.t.ResolveIn(s.Version, s.Edit.Ops, l, true)
+	if lowered.Refused, _ = errors.AsType[*lens.Error](err); err == nil {
+		edit := wire.Edit{Ops: ops, Seen: s.sightOf(s.Edit.Writer).next(s.Version, ops)}
+		lowered.Body = edit.Append(nil)
+	}
+	if s.Edit.Seq < next || s.Edit.Fetched != nil { // it has its verdict, or this is the second try
+		return lowered, nil
+	}
+	if lowered.Refused != nil && lowered.Refused.Code == lens.RecordMissing {
+		lowered.Holders = l.seekHolders()
+	}
+	lowered.Sought = slices.Collect(maps.Values(l.sought))
+	return lowered, nil
+})
+
+// A lowering is a space with the records that have been fetched for an edit. It notes any others that the edit needs.
+type lowering struct {
+	*scene
+	fetched *lens.State
+	seen    map[wire.Key]uint64 // of each of those
+	sought  map[wire.Key]space.Sought
+}
+
+func (s *scene) lowering() *lowering {
+	l := &lowering{s, lens.NewState(s.t), map[wire.Key]uint64{}, map[wire.Key]space.Sought{}}
+	for _, f := range s.Edit.Fetched {
+		if record := new(lens.Record); wire.DecodeRecord(string(f.Record), record) == nil && s.View.Record(f.Key.Table, f.Key.ID) == nil {
+			l.fetched.Put(f.Key.Table, f.Key.ID, record)
+			l.seen[f.Key] = f.Seen
+		}
+	}
+	return l
+}
+
+func (l *lowering) Record(table schema.Slot, id string) *lens.Record {
+	record, key := cmp.Or(l.scene.Record(table, id), l.fetched.Record(table, id)), wire.Key{Table: table, ID: id}
+	if record == nil {
+		if sought, left := l.seek(key); left {
+			l.sought[key] = sought
+		}
+	}
+	return record
+}
+
+func (l *lowering) seek(record wire.Key) (space.Sought, bool) {
+	if l.Admin {
+		return l.Seek(record, "", l.Edit.Seen)
+	}
+	return l.Seek(record, l.Edit.Writer.Subject, l.Edit.Seen)
+}
+
+func (l *lowering) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
+	return concat(l.scene.Children(table, link, parent), l.fetched.Children(table, link, parent))
+}
+
+// Scan is in order of id only within each of the two parts. Lowering needs no order.
+func (l *lowering) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
+	return concat(l.scene.Scan(table, after), l.fetched.Scan(table, after))
+}
+
+func concat(parts ...iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {
+	return func(yield func(string, *lens.Record) bool) {
+		for _, part := range parts {
+			for id, record := range part {
+				if !yield(id, record) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Sight makes l a [lens.SightedSpace]. Nobody here has seen an item that was made after its parent had left.
+func (l *lowering) Sight(table schema.Slot, id string, placed *lens.Stamp) lens.Sight {
+	key, writer := wire.Key{Table: table, ID: id}, l.Edit.Writer
+	seen, moved := l.seen[key]
+	if !moved {
+		seen = l.Edit.Seen
+	}
+	switch {
+	case moved && l.Departure(key).To == "":
+		return lens.Unseen
+	case placed.Position <= seen || placed.Launch == 0 && placed.Subject == writer.Subject && placed.Author == writer.Author:
+		return lens.Seen
+	case seen == 0:
+		return lens.Unsure
+	}
+	return lens.Unseen
+}
+
+// seekHolders tries each op alone, so that all which has moved is noted at once. It returns the records that have
+// left with an array, if an op names an item that is in none here.
+func (l *lowering) seekHolders() (holders []space.Sought) {
+	version, searched := l.t.Catalog().Version(l.Version), map[schema.Slot]bool{}
+	if !slices.ContainsFunc(version.Tables, func(table schema.Table) bool { return l.hasDeparted(table.Slot) }) {
+		return nil
+	}
+	for i, op := range l.Edit.Ops {
+		_, err := l.t.ResolveIn(l.Version, l.Edit.Ops[i:i+1], l, true)
+		refusal, _ := errors.AsType[*lens.Error](err)
+		sources := version.Sources(op.Collection)
+		if refusal == nil || refusal.Code != lens.RecordMissing || len(sources) == 0 || sources[0].Source.Kind != schema.Items || searched[sources[0].Slot] {
+			continue
+		}
+		table := sources[0].Slot
+		searched[table] = true
+		for id := range l.Departed(table) {
+			if len(holders) == maxSearched {
+				break
+			} else if sought, left := l.seek(wire.Key{Table: table, ID: id}); left && l.View.Record(table, id) == nil {
+				l.use(len(id) + len(sought.Space))
+				holders = append(holders, sought)
+			}
+		}
+	}
+	return holders
+}
+
+func (l *lowering) hasDeparted(table schema.Slot) bool {
+	for range l.Departed(table) {
+		return true
+	}
+	return false
+}
+
+// Found is what one space has of the records that an edit needs, and where the others have gone.
+type Found struct {
+	Records         []Fetched
+	Sought, Holders []space.Sought
+}
+
+// Fetch reads records that have moved to a space, for [Lower] to use in the one that they left.
+var Fetch = define("fetch", func(s *scene) (found Found, _ *model.Problem) {
+	for _, sought := range s.Edit.Sought {
+		if onward, left := s.Onward(sought); left {
+			found.Sought = append(found.Sought, onward)
+		} else {
+			found.Records = s.withItems(found.Records, sought.Record, sought.Seen)
+		}
+	}
+	for _, sought := range s.Edit.Holders {
+		if onward, left := s.Onward(sought); left {
+			found.Holders = append(found.Holders, onward)
+		} else if s.holdsNamedItem(sought.Record) {
+			found.Records = s.withItems(found.Records, sought.Record, sought.Seen)
+		}
+	}
+	return found, nil
+})
+
+// withItems appends a record, if it is here, and the items of its lists.
+func (s *scene) withItems(all []Fetched, key wire.Key, seen uint64) []Fetched {
+	record, version := s.Record(key.Table, key.ID), s.t.Catalog().Version(s.Version)
+	if record == nil || s.stopped != nil {
+		return all
+	}
+	all = append(all, Fetched{key, wire.AppendRecord(nil, record), seen})
+	lists := map[schema.Slot]schema.Slot{}
+	for _, table := range version.Tables {
+		if table.List != nil && table.Link.Table == key.Table {
+			lists[table.Slot] = table.Link.Slot
+		}
+	}
+	for table, link := range lists {
+		var ids []string
+		for id, item := range s.Children(table, link, key.ID) {
+			if item.Text(link) == key.ID {
+				ids = append(ids, id)
+			}
+		}
+		for _, id := range ids {
+			all = s.withItems(all, wire.Key{Table: table, ID: id}, seen)
+		}
+	}
+	return all
+}
+
+// holdsNamedItem reports whether an op of the edit names an item of one of a record's arrays.
+func (s *scene) holdsNamedItem(key wire.Key) bool {
+	alone, record := lens.NewState(s.t), s.View.Record(key.Table, key.ID)
+	if record == nil || s.stopped != nil {
+		return false
+	}
+	s.use(record.Weight())
+	alone.Put(key.Table, key.ID, record)
+	rows := map[string][]lens.Row{}
+	return slices.ContainsFunc(s.Edit.Ops, func(op lens.NamedOp) bool {
+		if _, read := rows[op.Collection]; !read {
+			rows[op.Collection] = s.t.Rows(s.Version, op.Collection, alone)
+		}
+		_, named := slices.BinarySearchFunc(rows[op.Collection], op.ID, func(row lens.Row, id string) int { return cmp.Compare(row.ID, id) })
+		return named
+	})
+}

@@ -1,0 +1,279 @@
+package lens
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// This file lowers a write of a whole list to ops on its items. It does so against the list as its author saw it,
+// so the write leaves alone any item that the author had not heard of, as a device's would.
+
+// A Sight says whether the author of an edit had seen an item in its list.
+type Sight uint8
+
+// The sights.
+const (
+	Unsure Sight = iota
+	Seen
+	Unseen
+)
+
+// A SightedSpace knows something of what the author of an edit had seen of it.
+type SightedSpace interface {
+	Space
+	// Sight is given an item, and the stamp of the write that put it into its list.
+	Sight(table schema.Slot, id string, placed *Stamp) Sight
+}
+
+func (d *draft) sightOf(list *shape, of item) Sight {
+	space, sighted := d.under.(SightedSpace)
+	var placed *Stamp
+	for i := range of.Cells {
+		if of.Cells[i].Slot == list.Link.Slot {
+			placed = &of.Cells[i].Stamp
+		}
+	}
+	switch {
+	case !d.blind || placed.Position == 0: // this edit has put it there
+		return Seen
+	case sighted:
+		return space.Sight(list.Slot, of.id, placed)
+	}
+	return Unsure
+}
+
+// A wholeList is a write of one parent's list. Each item is given as an op's set.
+type wholeList struct {
+	*shape
+	parent string
+	wanted []map[string]any
+	// base is the list as the author says that it saw it, or nil if it does not say.
+	base []map[string]any
+	// creates says that the write is in a create of a record which turns out to exist.
+	creates bool
+}
+
+// A seenItem is an item as an author saw it.
+type seenItem struct {
+	fields map[string]any
+	now    *item // is nil if it has left the list
+}
+
+// seenItems returns the items that the author of a write saw.
+func (d *draft) seenItems(w *wholeList) (seen []seenItem) {
+	present := d.items(w.shape, w.parent, d)
+	if w.base == nil || w.List.Form == schema.AsFirst {
+		present = slices.DeleteFunc(present, func(of item) bool { return d.sightOf(w.shape, of) == Unseen })
+	}
+	for i := range present {
+		fields, _ := d.document(w.shape, present[i].subject)
+		seen = append(seen, seenItem{fields, &present[i]})
+	}
+	if w.base == nil || w.List.Form == schema.AsFirst {
+		return seen
+	}
+	said := make([]seenItem, len(w.base))
+	for i, at := range pairItems(w.base, seen) {
+		if said[i].fields = w.base[i]; at >= 0 {
+			said[i].now = seen[at].now
+		}
+	}
+	return said
+}
+
+// pairItems returns the index of the seen item that each of some others is, or -1. An item is that whose id it names,
+// or else one that is like it.
+func pairItems(items []map[string]any, seen []seenItem) []int {
+	byID, taken := map[any]int{}, map[int]bool{}
+	for at, s := range seen {
+		if s.now != nil {
+			byID[s.now.id] = at
+		} else if id, named := s.fields["id"].(string); named {
+			byID[id] = at
+		}
+	}
+	found := slices.Repeat([]int{-1}, len(items))
+	var anonymous, free []int
+	var given, shown []any
+	for i, item := range items {
+		if id, named := item["id"].(string); !named {
+			anonymous, given = append(anonymous, i), append(given, item)
+		} else if at, known := byID[id]; known {
+			found[i], taken[at] = at, true
+		}
+	}
+	for at, s := range seen {
+		if fields := maps.Clone(s.fields); !taken[at] {
+			delete(fields, "id")
+			free, shown = append(free, at), append(shown, fields)
+		}
+	}
+	for i, at := range expr.Align(given, shown, "") {
+		if at >= 0 {
+			found[anonymous[i]] = free[at]
+		}
+	}
+	return found
+}
+
+// replace returns the ops for a write of a whole list.
+func (d *draft) replace(w *wholeList) (ops []NamedOp, _ error) {
+	if err := d.look(); err != nil {
+		return nil, err
+	}
+	var seen []seenItem
+	if d.Record(w.Link.Table, w.parent).Status() != Missing {
+		seen = d.seenItems(w)
+	}
+	if w.List.Form == schema.AsFirst {
+		return d.replaceFirst(w, seen), nil
+	}
+	found := pairItems(w.wanted, seen)
+	// Unplaced items stand at the end, so positions are needed only if the order is not already right.
+	kept := slices.DeleteFunc(slices.Clone(found), func(at int) bool { return at < 0 })
+	inOrder := slices.IsSorted(kept) && slices.Equal(kept, found[:len(kept)])
+	stays := make([]bool, len(seen))
+	for i, item := range w.wanted {
+		n, was := NamedOp{Op: Create.String(), Collection: w.Name, Parent: w.parent, Set: item}, seenItem{}
+		if found[i] >= 0 {
+			was, stays[found[i]] = seen[found[i]], true
+		}
+		switch n.ID, _ = item["id"].(string); {
+		case was.now != nil && w.creates:
+			n.ID = was.now.id
+		case was.now != nil:
+			n = w.change(was, item)
+		case was.fields != nil && len(changes(was.fields, item)) == 0:
+			continue // a colleague has removed it, and the author has not worked on it
+		case n.ID == "":
+			n.ID = d.freeID(w.shape, w.parent, i, item)
+		}
+		if !inOrder {
+			n.Position = "d" + BornKey(uint64(i))[6:] // in a fractional index, 'd' announces four digits
+		}
+		if len(n.Set) > 0 || n.Position != "" || was.now == nil {
+			ops = append(ops, n)
+		}
+	}
+	for at, was := range seen {
+		// A list that cannot be updated whole loses only items that the author surely knew.
+		if !stays[at] && was.now != nil && (w.List.Form != "" || w.base != nil || d.sightOf(w.shape, *was.now) == Seen) {
+			ops = append(ops, NamedOp{Op: Delete.String(), Collection: w.Name, ID: was.now.id})
+		}
+	}
+	return ops, nil
+}
+
+// replaceFirst writes or deletes the first item, and leaves the others. A new one has an id that any
+// writer would give it, so that two who both find the list empty make one item, and not two.
+func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
+	switch {
+	case w.base != nil && reflect.DeepEqual(w.base, w.wanted):
+		return nil
+	case len(seen) > 0 && len(w.wanted) > 0:
+		if len(w.base) > 0 {
+			seen[0].fields = w.base[0]
+		}
+		return []NamedOp{w.change(seen[0], w.wanted[0])}
+	case len(seen) > 0:
+		// An item whose one field is null shows as null, so to send that back is not to remove it.
+		if w.List.Scalar && seen[0].fields[w.fields[0].path] == nil {
+			return nil
+		}
+		return []NamedOp{{Op: Delete.String(), Collection: w.Name, ID: seen[0].now.id}}
+	case len(w.wanted) == 0:
+		return nil
+	}
+	n := NamedOp{Op: Create.String(), Collection: w.Name, Parent: w.parent, Set: w.wanted[0]}
+	if n.ID, _ = w.wanted[0]["id"].(string); n.ID == "" {
+		n.ID = firstID(w.shape, w.parent, func(id string) bool {
+			r := d.Record(w.Slot, id)
+			return r.Status() != Missing && (r.Deleted || r.Text(w.Link.Slot) != w.parent || !d.meets(w.shape, subject{id, r, d}))
+		})
+	}
+	return []NamedOp{n}
+}
+
+// firstID returns the id for a new first item of a list: "ada~4100", or else "ada~4100-1" and so on.
+func firstID(list *shape, parent string, taken func(id string) bool) string {
+	stem := fmt.Sprint(parent, derivedMark, list.Slot)
+	id := stem
+	for n := 1; taken(id); n++ {
+		id = fmt.Sprint(stem, "-", n)
+	}
+	return id
+}
+
+// change returns an update of those fields of an item that the author has changed.
+func (w *wholeList) change(was seenItem, wanted map[string]any) NamedOp {
+	n := NamedOp{Op: Update.String(), Collection: w.Name, ID: was.now.id, Set: changes(was.fields, wanted)}
+	if len(w.base) > 0 {
+		n.Base = was.fields
+	}
+	return n
+}
+
+func changes(was, wanted map[string]any) map[string]any {
+	set := maps.Clone(wanted)
+	maps.DeleteFunc(set, func(key string, v any) bool {
+		old, known := was[key]
+		return key == "id" || known && reflect.DeepEqual(v, old)
+	})
+	return set
+}
+
+// contentID returns an id that depends on an item's content, so two writes choose the same only for items that are alike.
+// nth tells apart the equal items of one write.
+func contentID(list *shape, parent string, nth int, item map[string]any) string {
+	return mintID(list, parent+expr.ToJSON(item), nth)
+}
+
+// freeID returns an id that no item of a list has had.
+func (d *draft) freeID(list *shape, parent string, index int, item map[string]any) string {
+	id := contentID(list, parent, index, item)
+	for d.Record(list.Slot, id).Status() != Missing {
+		id = mintID(list, id, index)
+	}
+	return id
+}
+
+// NamesItemsByContent reports whether an op is a create that holds a list with an item that has no id. If its record
+// exists, only [Translator.ResolveIn] can tell which of that record's items such an item is.
+func (t *Translator) NamesItemsByContent(version uint32, n *NamedOp) bool {
+	sh := t.shapeNamed(version, n.Collection)
+	return sh != nil && n.Op == Create.String() && slices.ContainsFunc(sh.lists, func(list *shape) bool {
+		v, _ := lookUp(n.Set, list.List.Path)
+		items, _ := list.asItems(v)
+		return slices.ContainsFunc(items, isAnonymous)
+	})
+}
+
+func isAnonymous(item map[string]any) bool {
+	_, named := item["id"].(string)
+	return !named
+}
+
+// asItems returns the items of a whole list, each as an op's set.
+func (sh *shape) asItems(v any) ([]map[string]any, error) {
+	if sh.List.Form == schema.AsFirst && v != nil {
+		v = []any{v}
+	}
+	values, ok := v.([]any)
+	if !ok && v != nil {
+		return nil, fmt.Errorf("%s must be a list, not %s", sh.List.Path, quote(v))
+	}
+	sets := make([]map[string]any, len(values))
+	for i, v := range values {
+		if sh.List.Scalar {
+			sets[i] = map[string]any{sh.fields[0].path: v}
+		} else if sets[i], ok = v.(map[string]any); !ok {
+			return nil, fmt.Errorf("%s.%d must be an object, not %s", sh.List.Path, i, quote(v))
+		}
+	}
+	return sets, nil
+}
