@@ -232,7 +232,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	body := wire.Edit{Seen: s.seenBy(ops), Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
 	e, err := c.newEdit(c.lastID+1, entry{
 		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,
-		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Fitted(),
+		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Fitted(c.translator),
 	})
 	if err != nil {
 		return nil, err

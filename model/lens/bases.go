@@ -36,7 +36,7 @@ func (t *Translator) MergeSlack(op *Op, index int) (bytes int) {
 		if set.Base == "" {
 			continue
 		}
-		if s := t.slot(set.Slot); s != nil && s.origin.ruled && !schema.MergeSum.Suits(&s.def.Type) {
+		if s := t.slot(set.Slot); s != nil && s.mayBeBulky() {
 			bytes += slackOf(index)
 		}
 	}
@@ -68,12 +68,33 @@ func (t *Translator) LacksBases(ops []Op, later bool) bool {
 	return false
 }
 
-// MayContest reports whether an op has a base for a slot that a lens joins to another.
+// MayContest reports whether an op has a base for a slot that a lens joins to another, or whose merges can be too large to make at once.
 func (t *Translator) MayContest(op *Op) bool {
 	return slices.ContainsFunc(op.Sets, func(set Set) bool {
 		s := t.slot(set.Slot)
-		return set.Base != "" && s != nil && len(s.route) > 0
+		return set.Base != "" && s != nil && (len(s.route) > 0 || s.mayBeBulky())
 	})
+}
+
+// mayBeBulky reports whether some version merges s as a text or as an array.
+func (s *slot) mayBeBulky() bool { return s.origin.ruled && !schema.MergeSum.Suits(&s.def.Type) }
+
+// Lighten drops the bases that an edit which is too large can spare: those that the catalog has no use for, and those of fields that it clears.
+func (t *Translator) Lighten(ops []Op) {
+	t.Trim(ops)
+	for _, op := range ops {
+		for i := range op.Sets {
+			if set := &op.Sets[i]; set.Clears() {
+				set.Base = ""
+			}
+		}
+	}
+}
+
+// Clears reports whether set writes null, an empty text or an empty array.
+func (set *Set) Clears() bool {
+	const emptyText = 2 // bytes, and likewise an empty array
+	return set.Value == value.Null || set.Value.Tag() >= value.TagString && len(set.Value) <= emptyText
 }
 
 // FirstUnseen returns the position of the earliest write in r that a set would overwrite, and that an HTTP writer

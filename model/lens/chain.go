@@ -2,6 +2,8 @@ package lens
 
 import (
 	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Suppose that forty tablets each add a photo to one array while they are offline. Each write is merged with all those
@@ -81,7 +83,7 @@ func (all Chains) Of(c *Conflict) *Chain {
 	return all[k]
 }
 
-// chained returns the one conflict that stands for all of the write's. It has the cells that a lens had reached by then.
+// chained returns the one conflict that stands for all of the write's. It has the cells that a contest could read.
 func (w *write) chained(cells []Cell, chains Chains) Conflict {
 	c := Conflict{Kind: Chained, Table: w.op.Table, ID: w.op.ID, Won: w.cell, Before: cells, Seen: w.from.Seen, Follows: w.op.Follows}
 	chain, horizon := new(Chain), max(w.era(&w.from).latest, w.from.Version)
@@ -92,9 +94,15 @@ func (w *write) chained(cells []Cell, chains Chains) Conflict {
 		horizon = max(horizon, w.cell.Merge.Horizon)
 	}
 	known := func(h *hop) bool { return h.version() <= horizon }
+	var waiting []schema.Slot // those with a contested cell, which need not have a lens
+	for i := range cells {
+		if cell := &cells[i]; cell.contested() && !slices.Contains(waiting, cell.Slot) {
+			waiting = append(waiting, cell.Slot)
+		}
+	}
 	return chain.write(c, func(cell *Cell) bool {
 		s := w.slotIn(w.slot.graph, cell.Slot)
-		return s != nil && (w.slot.sets(s) || slices.ContainsFunc(s.route, known))
+		return s != nil && (w.slot.sets(s) || slices.ContainsFunc(s.route, known) || slices.Contains(waiting, s.id))
 	})
 }
 
@@ -124,3 +132,24 @@ func (c *Conflict) Cells() []*Cell {
 
 // Blank erases a cell of a [Chained] conflict, and leaves one of no slot in its place.
 func (c *Cell) Blank() { *c = Cell{Stamp: c.Stamp} }
+
+// What a contested cell counts for besides its bytes: so much, and this share of the value that it is merged with at each read.
+const (
+	contestBytes = 1 << 10
+	mergedShare  = 16
+)
+
+// Bytes returns what the plain cells of r count for in its quota, and what its contested ones do.
+func (r *Record) Bytes() (plain, contested uint64) {
+	var count, largest, added int
+	for i := range r.Cells {
+		c := &r.Cells[i]
+		if largest = max(largest, len(c.Value)); !c.contested() {
+			plain += uint64(cellWeight + len(c.Value))
+			continue
+		}
+		count, added = count+1, added+max(len(c.Value)-len(c.Base.Apply(c.Value)), 0)
+		contested += uint64(contestBytes + len(c.Value) + len(c.Base))
+	}
+	return plain, contested + uint64(count)*uint64(largest+added)/mergedShare
+}

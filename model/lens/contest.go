@@ -185,7 +185,7 @@ func (t *trial) hidesAddition(o outcome) bool {
 // mergeOwn merges by the rule of the cell's own slot.
 func (t *trial) mergeOwn() (outcome, bool) {
 	base, theirs, ours := t.at(t.base, t.own).value, t.at(t.before, t.own), t.at(t.ours, t.own).value
-	merged, clashed, ok := t.ownRule.merge(t.own, base, theirs.value, ours, mergeSlackBytes)
+	merged, clashed, ok := t.ownRule.merge(t.own, base, theirs.value, ours)
 	if !ok || theirs.untranslated {
 		return outcome{}, false
 	} else if clashed {
@@ -204,7 +204,7 @@ func (t *trial) mergeOthers() outcome {
 		if base.untranslated || theirs.untranslated || ours.untranslated || same(theirs.value, base.value) {
 			continue
 		}
-		wanted, clashed, ok := r.rule.merge(r.slot, base.value, theirs.value, ours.value, mergeSlackBytes)
+		wanted, clashed, ok := r.rule.merge(r.slot, base.value, theirs.value, ours.value)
 		if r.rule == Last {
 			wanted, ok = theirs.value, same(ours.value, base.value) || same(ours.value, theirs.value)
 		}

@@ -3,6 +3,7 @@ package lens_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -105,5 +106,39 @@ func TestManySmallOpsStoreOneLargeValueOnce(t *testing.T) {
 	}
 	if len(stored) > 100*lens.MaxOps {
 		t.Errorf("the conflicts of %d ops take %d bytes", lens.MaxOps, len(stored))
+	}
+}
+
+// In each case Ana, who is away, changes one thing, and Bo's unseen change is too large for the two to be merged at once.
+func TestNoSizeMakesAWriteReplaceWhatItDidNotChange(t *testing.T) {
+	many := func(prefix string, count int) (items []any) {
+		for i := range count {
+			items = append(items, fmt.Sprint(prefix, i))
+		}
+		return items
+	}
+	words := func(word string, count int) string { return strings.Repeat(word+" ", count) }
+	const fields = "{create: c, fields: {s: string, text: {type: string, merge: text}, set: {type: array, of: string, merge: set}}}"
+	for name, c := range map[string]struct {
+		field               string
+		first, bo, ana, end any
+	}{
+		"a small write meets many members": {"set", []any{}, many("b", 2000), []any{"a"}, append(many("b", 2000), "a")},
+		"a small write meets a long text":  {"text", "one", words("b", 50_000) + "one", "one two", words("b", 50_000) + "one two"},
+		"the result is over a megabyte": {
+			"text", "one", words("bbbb", 120_000) + "one", "one " + words("aaaa", 120_000), words("bbbb", 120_000) + "one " + words("aaaa", 120_000),
+		},
+		"a write removes most of a value": {"s", words("a", 50_000) + ",b,c", words("a", 50_000) + ",b,z", "a,b,c", "a,b,z"},
+	} {
+		crew := newCrew(map[string]any{c.field: c.first}, fields, splits[1])
+		ana := crew.tablet("ana", 1)
+		crew.write(crew.tablet("bo", 1), "update", map[string]any{c.field: c.bo})
+		crew.write(ana, "update", map[string]any{c.field: c.ana})
+		if got := crew.tablet("", 1).read()[c.field]; !reflect.DeepEqual(got, c.end) || len(crew.shown) > 0 {
+			t.Errorf("%s: the record has %.40s, with %d conflicts", name, fmt.Sprint(got), len(crew.shown))
+		}
+		if crew.write(crew.tablet("cy", 1), "update", map[string]any{c.field: c.first}); len(crew.record().Cells) != 1 {
+			t.Errorf("%s: a write that has seen everything leaves %d cells", name, len(crew.record().Cells))
+		}
 	}
 }

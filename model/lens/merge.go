@@ -15,7 +15,7 @@ import (
 //   - If its field has a merge rule, and the last write there was to the same slot, the two are merged
 //     at once. That needs no lens, so no amendment can change it, and one cell is kept.
 //   - If it meets unseen writes through a lens, it keeps its base and names the contested slots, and
-//     the fold merges them whenever the record is read (contest.go).
+//     the fold merges them whenever the record is read (contest.go). So does one whose merge is too large to make at once.
 
 // A Merge says how a cell is combined with the writes that its author had not seen.
 type Merge struct {
@@ -134,11 +134,13 @@ type write struct {
 	from Origin
 	// clashed says that it was merged at once, and may have undone a part of the other side's change.
 	clashed bool
+	// deferred says that it would have been merged at once, but for the size of what it met.
+	deferred bool
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
 func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, chains Chains, conflicts []Conflict) ([]Cell, []Conflict) {
-	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false}
+	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	}
@@ -240,11 +242,15 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 		if overHTTP {
 			return true // an HTTP caller need not send a cursor to show that it saw this value
 		}
-	} else if merged, clashed, ok := rule.merge(w.slot, base, theirs, ours, slack); ok {
+	} else if w.deferred = rule != Last && tooBulky(base, theirs, ours, slack); w.deferred {
+		return false
+	} else if merged, clashed, ok := rule.merge(w.slot, base, theirs, ours); !ok {
+		return false
+	} else if w.deferred = size(merged) > maxMergedBytes; w.deferred {
+		return false
+	} else {
 		w.cell.Value, _ = value.Encode(merged) // it fits the slot
 		w.clashed = clashed
-	} else {
-		return false
 	}
 	// Even if unseen writes have brought the value back to the base, the device's next edit may rest on one of them.
 	if !w.saw(&last.Stamp) {
@@ -298,11 +304,10 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		merge.Horizon, hasParts = max(merge.Horizon, other.id.Version()), hasParts || rule != Last || other.origin != s.origin
 	}
 	last := &cells[w.lastOverwritten(cells, s)]
-	if ownRule != Last && (len(merge.Contested) > 0 || last.contested()) {
+	if ownRule != Last && (len(merge.Contested) > 0 || last.contested() || w.deferred) {
 		merge.Contested = append(merge.Contested, Contest{s.id, ownRule})
 	}
-	base, ok := w.baseOf(diff)
-	if ok && hasParts && len(merge.Contested) > 0 && affordable(base, w.cell.Value.Decode()) {
+	if _, ok := w.baseOf(diff); ok && hasParts && len(merge.Contested) > 0 {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
 	}
@@ -353,7 +358,7 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 		(c.ownRule() != Last && !s.def.Type.Keyed || !mayTakeBack(first.Decode(), base, ours))
 	ok := continued
 	if !continued && c.sums() && earlier.sums() {
-		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours, mergeSlackBytes)
+		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours)
 	}
 	if !ok || !affordable(first.Decode(), ours) {
 		return append(cells, c), false

@@ -324,13 +324,13 @@ func TestOneSmallEditCannotMakeManyLargeMerges(t *testing.T) {
 			return len(must.Get(c.Edit(ops, from))), len(c.record().Cells[0].Value)
 		}
 		for range 3 {
-			if conflicts, bytes := edit(ops); conflicts > 0 || bytes < 4000 {
-				t.Errorf("an edit of one op does not merge into the %s", field)
+			if conflicts, bytes := edit(ops); conflicts > 0 || bytes < 4000 || len(c.record().Cells) > 1 {
+				t.Errorf("an edit of one op does not merge at once into the %s", field)
 			}
 		}
-		long := slices.Repeat(ops, lens.MaxOps)
-		if conflicts, bytes := edit(long); conflicts != 1 || bytes > 10 {
-			t.Errorf("a long edit leaves %d bytes of the %s, and %d conflicts", bytes, field, conflicts)
+		// The later ops of a long edit wait to be merged when the record is read.
+		if _, bytes := edit(slices.Repeat(ops, 100)); bytes < 4000 || len(c.record().Cells) < 85 {
+			t.Errorf("a long edit leaves %d bytes of the %s, and %d cells", bytes, field, len(c.record().Cells))
 		}
 		if first, last := c.Translator().MergeSlack(&ops[0], 0), c.Translator().MergeSlack(&ops[0], 100); first != 64<<10 || last != 4<<10 {
 			t.Errorf("the ops are charged for %d and %d bytes", first, last)

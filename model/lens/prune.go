@@ -49,7 +49,7 @@ func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin,
 		plain = plain && r.Cells[len(r.Cells)-1].Merge == nil
 		if s := t.slot(sets[i].Slot); s != nil && len(s.route) > 0 {
 			lensed = s.graph
-		} else if s != nil {
+		} else if s != nil && !r.Cells[len(r.Cells)-1].contested() {
 			r.Cells = t.dropOverwritten(r.Cells, s)
 		}
 	}
@@ -61,8 +61,8 @@ func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin,
 	return conflicts
 }
 
-// dropOverwritten is a short cut through pruning, for a write to a slot that no lens touches. Its
-// previous cell dies, unless a cell from a later catalog may have read it.
+// dropOverwritten is a short cut through pruning, for a plain write to a slot that no lens touches. Its
+// previous cell dies, and any that this was merged with, unless a cell from a later catalog may have read them.
 func (t *Translator) dropOverwritten(cells []Cell, s *slot) []Cell {
 	last := len(cells) - 2
 	for last >= 0 && cells[last].Slot != s.id {
@@ -70,6 +70,10 @@ func (t *Translator) dropOverwritten(cells []Cell, s *slot) []Cell {
 	}
 	if last < 0 || slices.ContainsFunc(cells[last+1:], func(c Cell) bool { return t.slot(c.Slot) == nil }) {
 		return cells
+	}
+	if cells[last].contested() {
+		written := cells[len(cells)-1]
+		return append(slices.DeleteFunc(cells, func(c Cell) bool { return c.Slot == s.id }), written)
 	}
 	return slices.Delete(cells, last, last+1)
 }

@@ -144,9 +144,11 @@ func (r *Record) Clone() *Record {
 	return &clone
 }
 
+// cellWeight is about what a cell takes besides its value.
+const cellWeight = 32
+
 // Weight returns roughly how many bytes it takes to read r, which may be nil.
 func (r *Record) Weight() (bytes int) {
-	const cellWeight = 32
 	if r != nil {
 		for i := range r.Cells {
 			bytes += cellWeight + r.Cells[i].Value.Weight()

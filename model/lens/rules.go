@@ -44,14 +44,14 @@ func ruleNamed(name schema.MergeRule) Rule {
 }
 
 const (
-	// mergeSlackBytes is how much larger than a write the values that it merges with may be. A small edit that
-	// met a huge value would otherwise cost as much as a huge edit, again and again.
+	// mergeSlackBytes is how much larger than a write the values that it is merged with at once may be. A small edit
+	// that met a huge value would otherwise cost as much to apply as a huge edit, again and again. It is left to the fold.
 	mergeSlackBytes = 64 << 10
 	// leastSlackBytes is what the later ops of a long edit get: see [slackOf].
 	leastSlackBytes = 4 << 10
 	// itemBytes is how many bytes of text take as long to merge as one item of an array.
 	itemBytes = 64
-	// maxMergedBytes keeps a merged value small enough for an edit to write it back.
+	// maxMergedBytes keeps a cell that was merged at once as small as one that an edit wrote.
 	maxMergedBytes = 1000 << 10
 )
 
@@ -59,7 +59,7 @@ const (
 func slackOf(index int) int { return max(mergeSlackBytes/(index+1), leastSlackBytes) }
 
 // merge combines two changes to the value of a slot, each made from base without sight of the other.
-func (r Rule) merge(s *slot, base, theirs, ours any, slack int) (merged any, clashed, ok bool) {
+func (r Rule) merge(s *slot, base, theirs, ours any) (merged any, clashed, ok bool) {
 	switch {
 	case int(r) >= len(rules) || r == Last:
 		return nil, false, false
@@ -67,15 +67,18 @@ func (r Rule) merge(s *slot, base, theirs, ours any, slack int) (merged any, cla
 		return ours, false, true
 	case same(ours, base), same(ours, theirs) && r != Sum && r != List && !s.def.Type.Keyed:
 		return theirs, false, true
-	case bulk(theirs) > slack+bulk(base)+2*bulk(ours):
-		return nil, false, false
 	}
 	merge := rules[r].merge
 	if s.def.Type.Keyed {
 		merge = threeway.Items
 	}
 	merged, clashed, ok = merge(base, theirs, ours)
-	return merged, clashed, ok && (merged == nil || fits(&s.def.Type, merged) && size(merged) <= maxMergedBytes)
+	return merged, clashed, ok && (merged == nil || fits(&s.def.Type, merged))
+}
+
+// tooBulky reports whether a write has not paid for a merge with their value.
+func tooBulky(base, theirs, ours any, slack int) bool {
+	return bulk(theirs) > slack+bulk(base)+2*bulk(ours)
 }
 
 // bulk measures the work of merging a value.
@@ -96,7 +99,7 @@ func itemsIn(v any) (count int) {
 	return count
 }
 
-// affordable reports whether a cell that holds ours may keep a base.
+// affordable reports whether a cell that holds ours may take over the base of one that it absorbs.
 func affordable(base, ours any) bool { return size(base) <= mergeSlackBytes+2*size(ours) }
 
 // size returns how many bytes a value takes on the wire.

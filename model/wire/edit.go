@@ -25,15 +25,13 @@ func (e *Edit) Append(b []byte) []byte {
 	return AppendList(AppendUint(AppendUint(b, e.Seen), e.Time), ops, appendOp)
 }
 
-// Fitted returns the body of e. If that would be too large to send, it first drops the bases of e:
-// an edit that cannot merge is better than one that is rejected.
-func (e *Edit) Fitted() []byte {
+// Fitted returns the body of e. If that would be too large to send, it first drops the bases that e can spare.
+// It keeps the others, even if the edit must then be rejected: without them it would replace what its author did not change.
+func (e *Edit) Fitted(t *lens.Translator) []byte {
 	if body := e.Append(nil); len(body) <= MaxEditBytes {
 		return body
 	}
-	for i := range e.Ops {
-		e.Ops[i].DropBases()
-	}
+	t.Lighten(e.Ops)
 	return e.Append(nil)
 }
 

@@ -132,7 +132,7 @@ func (e *unreadEdit) encode(t *lens.Translator) encoded {
 		}
 		return out
 	}
-	if body := edit.Fitted(); len(body) <= wire.MaxEditBytes && len(edit.Ops) <= lens.MaxOps {
+	if body := edit.Fitted(t); len(body) <= wire.MaxEditBytes && len(edit.Ops) <= lens.MaxOps {
 		out.body = wire.Freeze(body)
 	} else {
 		out.refused = errTooLarge

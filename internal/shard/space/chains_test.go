@@ -129,3 +129,32 @@ func TestAFoldHoldsOnlySoManyConflicts(t *testing.T) {
 		}
 	})
 }
+
+func TestAChainThatFillsTheQuotaRejectsOnlyTheWritesThatWouldLengthenIt(t *testing.T) {
+	r := startRig(t, fernhollow())
+	writer := func(name string) *limitedWriter {
+		return &limitedWriter{rig: r, Writer: Writer{name, name, 1}, quotas: Quotas{Record: 200_000}}
+	}
+	address := func(from, to string) lens.NamedOp {
+		update := op("update", "inspections", "i", map[string]any{"address": to})
+		update.Base = map[string]any{"address": from}
+		return update
+	}
+	office := writer("office")
+	office.send(op("create", "inspections", "i", map[string]any{"title": "x", "address": "a, b, c"}))
+	var last *limitedWriter
+	applied := 0
+	for last = writer("w"); applied < 1000 && last.code(address("a, b, c", fmt.Sprint(applied, ", b, c"))) == "applied"; applied++ {
+		last = writer(fmt.Sprint("w", applied))
+	}
+	if applied < 150 || applied > 300 {
+		t.Fatalf("a quota of 200 kB took %d writes", applied)
+	}
+	r.crash()
+	last.gets("quota_exceeded", address("a, b, c", "a, b, z"))
+	last.gets("applied", note("i", "another field"))
+
+	office.seen = r.head()
+	office.gets("applied", address(fmt.Sprint(applied-1, ", b, c"), "a, b, c"))
+	last.gets("applied", address("a, b, c", "a, b, z"))
+}

@@ -57,6 +57,10 @@ const (
 	maxCredit = 8 << 10
 	// adoptionBytes is what an op counts for if it can bring an item, of any size, into a list.
 	adoptionBytes = 256 << 10
+	// contestBytes is what an op that may lengthen a chain of merged writes counts for towards the next measurement.
+	contestBytes = 1 << 10
+	// Only a space that has one part in chainedShare of a record's quota can hold a chain that counts for all of it.
+	chainedShare = 256
 	// A measurement looks at a record only if it has had one part in measuredShare of a step since the last.
 	measuredShare = 1024
 )
@@ -93,7 +97,16 @@ type Measurement struct {
 	RecordQuota   uint64 // that it was measured against
 	SpaceFull     bool
 	FullRecords   []FullRecord
+	LongChains    []LongChain
 }
+
+// A LongChain is a record that is over its quota only by what its merged writes count for: see [lens.Record.Bytes].
+type LongChain struct {
+	FullRecord
+	Last uint64 // the position of its last write
+}
+
+func (m *Measurement) hasRecords() bool { return len(m.FullRecords)+len(m.LongChains) > 0 }
 
 // A FullRecord is a record that is over its quota, with the items of its lists.
 type FullRecord struct {
@@ -103,14 +116,26 @@ type FullRecord struct {
 
 func (m *Measurement) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.Head), m.Written), m.RecordQuota)
-	return wire.AppendList(wire.AppendBool(b, m.SpaceFull), m.FullRecords, func(f *FullRecord, b []byte) []byte {
-		return wire.AppendString(wire.AppendUint(b, f.Table), f.ID)
-	})
+	b = wire.AppendUint(wire.AppendBool(b, m.SpaceFull), len(m.FullRecords)+len(m.LongChains))
+	for _, f := range m.FullRecords {
+		b = wire.AppendString(wire.AppendUint(b, f.Table), f.ID)
+	}
+	for _, c := range m.LongChains { // each begins with 0, which is no table
+		b = wire.AppendUint(wire.AppendString(wire.AppendUint(append(b, 0), c.Table), c.ID), c.Last)
+	}
+	return b
 }
 
 func (m *Measurement) read(r *wire.Reader) {
 	m.Head, m.Written, m.RecordQuota, m.SpaceFull = r.Uint(), r.Uint(), r.Uint(), r.Bool()
-	m.FullRecords = wire.ReadList(r, func(f *FullRecord, r *wire.Reader) { f.Table, f.ID = schema.Slot(r.Uint32()), r.Text() })
+	m.FullRecords, m.LongChains = nil, nil
+	for range r.Count() {
+		if table := schema.Slot(r.Uint32()); table != 0 {
+			m.FullRecords = append(m.FullRecords, FullRecord{table, r.Text()})
+		} else {
+			m.LongChains = append(m.LongChains, LongChain{FullRecord{schema.Slot(r.Uint32()), r.Text()}, r.Uint()})
+		}
+	}
 }
 
 // admit says why the new edits of a run cannot be decided yet, if they cannot.
@@ -119,13 +144,13 @@ func (d *decision) admit(isFirst bool) (Refusal, error) {
 	fresh := d.of.Measured != nil && d.run.Space == d.of.Runs[0].Space
 	// A full space is measured for every batch, since it also shrinks when deleted records expire.
 	stale := l.isDue(quotas) || l.measured.SpaceFull ||
-		len(l.measured.FullRecords) > 0 && (l.freed || l.measured.RecordQuota != quotas.Record)
+		l.measured.hasRecords() && (l.freed || l.measured.RecordQuota != quotas.Record)
 	switch {
 	case quotas.Subject != 0 && d.standing.written/2 >= quotas.Subject:
 		return Spent, nil // even a rejection takes room
 	case fresh && isFirst && d.of.Measured.Head >= l.measured.Head && d.of.Measured.Written <= l.written:
 		l.measured, l.freed = *d.of.Measured, false
-	case stale && !fresh:
+	case stale && !fresh, l.freed && len(l.measured.LongChains) > 0:
 		return Unmeasured, nil
 	}
 	d.subjectFull = quotas.Subject != 0 && d.standing.written >= quotas.Subject
@@ -141,12 +166,13 @@ func (d *decision) admit(isFirst bool) (Refusal, error) {
 // canKeepExcess reports whether there is room to keep all that the quotas would reject of the run. If there
 // is not, the run gets no verdict and waits on its device, so a quota never rejects an edit that is not kept.
 func (d *decision) canKeepExcess() bool {
-	if m := &d.ledger.measured; d.of.Quotas.Rejected == 0 || !d.subjectFull && !m.SpaceFull && len(m.FullRecords) == 0 {
+	if m := &d.ledger.measured; d.of.Quotas.Rejected == 0 || !d.subjectFull && !m.SpaceFull && !m.hasRecords() {
 		return true
 	}
 	excess, all := false, d.space.keptBytes(d.writer.Subject)
 	for _, body := range d.run.Edits.All {
-		excess = excess || d.edit.Decode(body) == nil && slices.ContainsFunc(d.edit.Ops, adds) && d.overQuota(d.edit.Ops) != ""
+		excess = excess || d.edit.Decode(body) == nil &&
+			(slices.ContainsFunc(d.edit.Ops, adds) && d.overQuota(d.edit.Ops) != "" || d.lengthensChain(d.edit.Ops) != "")
 		all += keptOverhead + uint64(len(body))
 	}
 	return !excess || all <= d.of.Quotas.Rejected
@@ -168,10 +194,15 @@ func (d *decision) count(bytes int) {
 func (d *decision) charge(ops []lens.Op, bytes int) (reason string) {
 	if reason = d.overQuota(ops); reason != "" && slices.ContainsFunc(ops, adds) {
 		return reason
+	} else if long := d.lengthensChain(ops); long != "" {
+		return long
 	}
 	d.count(bytes + len(ops)*opBytes)
-	l, links := &d.ledger, d.links.Load()
+	l, links, t := &d.ledger, d.links.Load(), d.translator.Load()
 	for i := range ops {
+		if l.freed = l.freed || l.measured.chainOf(&ops[i]) != nil; t.MayContest(&ops[i]) {
+			l.written += contestBytes
+		}
 		if adopts(&ops[i], links) && !l.isDue(&d.of.Quotas) {
 			l.written += adoptionBytes
 		}
@@ -199,12 +230,32 @@ func (d *decision) overQuota(ops []lens.Op) (reason string) {
 	return ""
 }
 
+// lengthensChain returns the reason to reject an edit that may add to a chain which is too long. One whose author has seen
+// the whole record adds nothing, and is how a chain ends.
+func (d *decision) lengthensChain(ops []lens.Op) (reason string) {
+	for i := range ops {
+		op := &ops[i]
+		if c := d.ledger.measured.chainOf(op); c != nil && (d.edit.Seen < c.Last || op.Repeats() != 0) && d.translator.Load().MayContest(op) {
+			return fmt.Sprintf("record %.60q holds its quota of %d bytes in writes that were made without sight of each other; "+
+				"sync, and change the field again", c.ID, d.of.Quotas.Record)
+		}
+	}
+	return ""
+}
+
+// chainOf returns the long chain of an op's record, or nil.
+func (m *Measurement) chainOf(op *lens.Op) *LongChain {
+	for i := range m.LongChains {
+		if c := &m.LongChains[i]; c.Table == op.Table && c.ID == op.ID {
+			return c
+		}
+	}
+	return nil
+}
+
 // adds reports whether an op can make a record larger.
 func adds(op lens.Op) bool {
-	const emptyText = 2 // bytes, and likewise an empty array
-	return op.Kind == lens.Create || op.Kind == lens.Restore || slices.ContainsFunc(op.Sets, func(set lens.Set) bool {
-		return set.Value != value.Null && (set.Value.Tag() < value.TagString || len(set.Value) > emptyText)
-	})
+	return op.Kind == lens.Create || op.Kind == lens.Restore || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return !set.Clears() })
 }
 
 // adopts reports whether an op can bring an item that already exists into a list.
@@ -259,20 +310,30 @@ func (v *View) measure(quotas *Quotas) Measurement {
 	l, bytes := v.ledger(), v.Bytes()
 	m := Measurement{Head: v.head, Written: l.written, RecordQuota: quotas.Record, SpaceFull: quotas.Space != 0 && bytes >= quotas.Space}
 	// Nearly every space is too small to hold a full record. Its conflicts, which can be far larger, are in none.
-	if quotas.Record == 0 || bytes-v.conflictBytes < quotas.Record {
+	if bytes -= v.conflictBytes; quotas.Record == 0 || bytes < quotas.Record/chainedShare {
 		return m
 	}
-	for _, root := range v.suspects(&l.measured, quotas.step()/measuredShare) {
-		if v.sizeOf(root, quotas.Record) >= quotas.Record {
-			m.FullRecords = append(m.FullRecords, root)
+	least := quotas.step() / measuredShare
+	roots, contested := v.suspects(&l.measured, least)
+	for i := 0; bytes >= quotas.Record && i < len(roots); i++ {
+		if v.sizeOf(roots[i], quotas.Record) >= quotas.Record {
+			m.FullRecords = append(m.FullRecords, roots[i])
+		}
+	}
+	for _, at := range contested {
+		if record := v.Record(at.Table, at.ID); record != nil {
+			if plain, chain := record.Bytes(); chain > 0 && plain+chain >= quotas.Record {
+				m.LongChains = append(m.LongChains, LongChain{at, record.Cells[len(record.Cells)-1].Position})
+			}
 		}
 	}
 	return m
 }
 
-// suspects returns the records that were full at the last measurement, or have had so many bytes since.
-func (v *View) suspects(last *Measurement, least uint64) []FullRecord {
-	written, parents := map[FullRecord]uint64{}, map[FullRecord]string{}
+// suspects returns the records that were full at the last measurement, or have had so many bytes since. It also
+// returns those that had a long chain, or may have had so many bytes added to one.
+func (v *View) suspects(last *Measurement, least uint64) (roots, contested []FullRecord) {
+	written, chained, parents := map[FullRecord]uint64{}, map[FullRecord]uint64{}, map[FullRecord]string{}
 	parentOf := func(table schema.Slot, id string, link schema.Slot) string {
 		item := FullRecord{table, id}
 		if _, ok := parents[item]; !ok {
@@ -283,17 +344,24 @@ func (v *View) suspects(last *Measurement, least uint64) []FullRecord {
 	for _, root := range last.FullRecords {
 		written[root] = least
 	}
+	for _, c := range last.LongChains {
+		chained[c.FullRecord] = least
+	}
 	catalog := v.reader.translator.Catalog()
 	for change := range v.Log(last.Head) {
 		if v.reader.fail(v.reader.Use(0)); v.reader.err != nil { // so that a long measurement counts as heavy
-			return nil
+			return nil, nil
 		}
 		for _, edit := range v.edits(change) {
 			for i := range edit.Ops {
 				op := &edit.Ops[i]
 				root := rootOf(catalog, op, parentOf)
+				var bytes uint64
 				for _, set := range op.Sets {
-					written[root] += uint64(len(set.Value))
+					bytes += uint64(len(set.Value) + len(set.Base))
+				}
+				if written[root] += bytes; v.reader.translator.MayContest(op) {
+					chained[FullRecord{op.Table, op.ID}] += bytes + contestBytes/4
 				}
 				if adopts(op, v.reader.links) {
 					written[root] += least
@@ -301,11 +369,13 @@ func (v *View) suspects(last *Measurement, least uint64) []FullRecord {
 			}
 		}
 	}
-	maps.DeleteFunc(written, func(_ FullRecord, bytes uint64) bool { return bytes < least })
-	return slices.Collect(maps.Keys(written))
+	isFew := func(_ FullRecord, bytes uint64) bool { return bytes < least }
+	maps.DeleteFunc(written, isFew)
+	maps.DeleteFunc(chained, isFew)
+	return slices.Collect(maps.Keys(written)), slices.Collect(maps.Keys(chained))
 }
 
-// sizeOf returns the bytes of a live record's values, and of its items'. It stops counting at enough.
+// sizeOf returns the bytes of a live record's plain cells, and of its items'. It stops counting at enough.
 func (v *View) sizeOf(root FullRecord, enough uint64) (bytes uint64) {
 	catalog := v.reader.translator.Catalog()
 	var add func(table schema.Slot, id string, record *lens.Record)
@@ -313,9 +383,8 @@ func (v *View) sizeOf(root FullRecord, enough uint64) (bytes uint64) {
 		if record.Status() != lens.Live {
 			return
 		}
-		for i := range record.Cells {
-			bytes += uint64(len(record.Cells[i].Value))
-		}
+		plain, _ := record.Bytes()
+		bytes += plain
 		for list := range v.reader.links.native {
 			if link := listLink(catalog, list); link != nil && link.Table == table {
 				for itemID, item := range v.Children(list, link.Slot, id) {

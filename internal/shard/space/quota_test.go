@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A limitedWriter sends batches with quotas and a time, and measures when the shard asks, as a proposer does.
@@ -16,12 +17,17 @@ type limitedWriter struct {
 	Writer
 	quotas       Quotas
 	day, seq     uint64
+	seen         uint64
 	measurements int
 }
 
 func (w *limitedWriter) send(ops ...lens.NamedOp) Result {
 	run := w.run(w.seq+1, 1, ops...)
 	run.Launch = w.Launch
+	if w.seen > 0 {
+		edit := wire.Edit{Seen: w.seen, Ops: must.Get(w.translator.Load().Resolve(1, ops))}
+		run.Edits = wire.MakeEdits(string(edit.Append(nil)))
+	}
 	b := Batch{Subject: w.Subject, Author: w.Author, Caller: 1, Time: w.day * dayMillis, Runs: []Run{run}, Quotas: w.quotas}
 	result := w.execute(b.Command())
 	if result.Refusal == Unmeasured {

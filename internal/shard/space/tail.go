@@ -255,6 +255,9 @@ func (v *View) wholeTail() (all touches) {
 	return all.sort()
 }
 
+// longChainCells is how many cells make a record slow to write to.
+const longChainCells = 1024
+
 // merge replaces record with a stored body, which may be empty, and applies those of its touches
 // that are after asOf. It gives found each conflict that they cause, which found must not keep.
 func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches, found func(*lens.Conflict)) {
@@ -269,6 +272,9 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 		if t.from.Position > asOf && v.reader.mayReplay(t) {
 			if v.found = v.reader.translator.ApplyInSequence(record, &t.op, t.index, t.from, chains, v.found[:0]); t.op.Kind == lens.Arrive {
 				v.found = append(v.found, t.op.Carried.Conflicts...)
+			}
+			if len(record.Cells) > longChainCells {
+				v.reader.core.Yield() // each write to such a record looks at all its cells
 			}
 			for i := range v.found {
 				found(&v.found[i])

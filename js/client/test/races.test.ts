@@ -444,6 +444,26 @@ test("many small edits over a large value put one copy of it on the loser's devi
   expect((await http("conflicts?version=2")).conflicts[0].lost.value).toHaveLength(1e6 + 10);
 });
 
+test("a write that is too small to merge at once still merges, and one that is too large is refused", async () => {
+  const { device, http } = await scene();
+  const [ana, bo] = [await device(6, "ana"), await device(6, "bo")];
+  const report = "Checked. ".repeat(70_000);
+  await bo.inspections.update("i", { notes: `${report}Seal worn.` });
+  await ana.inspections.update("i", { notes: "Seal worn. Replaced." });
+  await sync(bo, ana);
+  const notes = `${report}Seal worn. Replaced.`;
+  expect([ana, bo].map(({ inspections }) => inspections.get("i").notes === notes)).toEqual([
+    true,
+    true,
+  ]);
+  expect([ana.db.conflicts, (await http("conflicts?version=6")).conflicts]).toEqual([[], []]);
+
+  // With its base this would take over 1 MiB, and without that it could not merge.
+  await expect(ana.inspections.update("i", { notes: `A ${notes} Z` })).rejects.toMatchObject({
+    code: "too_large",
+  });
+});
+
 // This publishes a version, so it comes last.
 test("a device sends no base that is of no use, unless it has missed a migration that uses it", async () => {
   const { device, http, post } = await scene();

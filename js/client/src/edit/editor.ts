@@ -14,7 +14,7 @@ import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Edit, Verdict } from "../types.js";
 import type { Shown, Views } from "../view/views.js";
-import { encodeEdit } from "../wire/bodies.js";
+import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
 import { following, PendingWrites, type Followed } from "./follows.js";
 
@@ -83,7 +83,9 @@ export class Editor {
     const user = this.options.user();
     const fingerprint = views.lenses.fingerprintOf(version);
     const edit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
-    if (encodeEdit(edit).length > MAX_EDIT_BYTES) {
+    const fitted = fitsWhole(edit);
+    if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
+    if (!fitted && !fitsWhole(edit)) {
       views.discard(shown);
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }

@@ -135,8 +135,12 @@ const remembered = new WeakMap<Nodes, Remembered[]>();
 
 /** Returns fewer cells that have the same fold. */
 function shortened(nodes: Nodes, all: readonly Cell[]): readonly Cell[] {
-  const isLensed = ({ slot }: Cell) => Boolean(nodes.get(slot)?.route.length);
-  const cells = all.filter(isLensed);
+  const waiting = new Set(all.filter((cell) => cell.contested).map(({ slot }) => slot));
+  const isFolded = ({ slot }: { slot: Slot }) => {
+    const node = nodes.get(slot);
+    return !!node && (node.route.length > 0 || waiting.has(slot));
+  };
+  const cells = all.filter(isFolded);
   if (cells.length <= LONG_CHAIN || all.some((cell) => cell.states)) return all;
   const chains = entry(remembered, nodes, () => []);
   let [chain, shared]: [Remembered, number] = [{ cells, summaries: [] }, SUMMARY_CELLS - 1];
@@ -148,7 +152,7 @@ function shortened(nodes: Nodes, all: readonly Cell[]): readonly Cell[] {
   remembered.set(nodes, [...chains.filter((c) => c !== chain).slice(1 - REMEMBERED_CHAINS), chain]);
 
   const { summaries } = Object.assign(chain, { cells });
-  const slots = slotsOf(nodes, nodes.get(cells[0].slot)!.def.table).filter((s) => s.route.length);
+  const slots = slotsOf(nodes, nodes.get(cells[0].slot)!.def.table);
   summaries.length = Math.min(summaries.length, Math.floor(shared / SUMMARY_CELLS));
   const rest = (count?: number) => {
     const start = summaries.length * SUMMARY_CELLS;
@@ -156,7 +160,7 @@ function shortened(nodes: Nodes, all: readonly Cell[]): readonly Cell[] {
   };
   while ((summaries.length + 1) * SUMMARY_CELLS < cells.length)
     summaries.push(summarize(nodes, slots, rest(SUMMARY_CELLS)));
-  return [...rest(), ...all.filter((cell) => !isLensed(cell))];
+  return [...rest(), ...all.filter((cell) => !isFolded(cell))];
 }
 
 /** Drops, in place, each cell on which no slot of any version depends. It calls no lens. */

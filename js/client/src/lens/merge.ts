@@ -4,7 +4,8 @@
 // - If its field has a merge rule, and the last write there was to the same slot, the two are merged
 //   at once. That needs no lens, so no amendment can change it, and one cell is kept.
 // - If it meets unseen writes through a lens, it keeps its base and names the contested slots, and
-//   the fold merges them whenever the record is read (contest.ts).
+//   the fold merges them whenever the record is read (contest.ts). So does one whose merge is too large
+//   to make at once.
 
 import { entry, equal } from "../data.js";
 import { noteAgreed } from "./agreed.js";
@@ -17,6 +18,7 @@ import { dependencies, fold } from "./fold.js";
 import { NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
+import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import { mayTakeBack } from "./undo.js";
@@ -85,6 +87,8 @@ export function merging(rules: Rules, cells: readonly Cell[], set: SlotValue, fr
 class Write {
   /** It was merged at once, and may have undone a part of the other side's change. */
   private clashed = false;
+  /** It would have been merged at once, but for the size of what it met. */
+  private deferred = false;
 
   constructor(
     private readonly rules: Rules,
@@ -160,8 +164,10 @@ class Write {
     // An HTTP caller need not send a cursor to show that it saw this value.
     if (!from.launch && equal(last.value, base) && (rule === LAST || !equal(cell.value, base)))
       return true;
-    const merged = merge(rule, node.def.type, base, last.value, cell.value, index);
-    if (!merged) return false;
+    const changed = rule !== LAST && !equal(cell.value, base) && !equal(last.value, base);
+    if ((this.deferred = changed && tooBulky(base, last.value, cell.value, index))) return false;
+    const merged = merge(rule, node.def.type, base, last.value, cell.value);
+    if (!merged || (this.deferred = changed && sizeOf(merged[0]) > MAX_MERGED_BYTES)) return false;
     const ours = cell.value;
     [cell.value, this.clashed = false] = merged;
     if (!this.saw(last)) cell.with = stampOf(last);
@@ -194,9 +200,9 @@ class Write {
     const isWhole = (slot: Slot) => rules.nodes.get(slot)!.origin === node.origin && !ruleOf(slot);
     if (ownRule === LAST && contested.every(isWhole)) return;
     const last = cells[lastOverwritten(cells, node)];
-    if (ownRule !== LAST && (contested.length > 0 || last.contested)) contested.push(node.slot);
-    const base = contested.length > 0 ? this.baseOf(diff) : undefined;
-    if (base === undefined || !affordable(base, cell.value)) return;
+    if (ownRule !== LAST && (contested.length > 0 || last.contested || this.deferred))
+      contested.push(node.slot);
+    if (contested.length === 0 || this.baseOf(diff) === undefined) return;
     cell.base = diff;
     cell.contested = contested.sort((a, b) => a - b).map((slot) => [slot, ruleOf(slot)]);
     cell.horizon = Math.max(latest, from.version, Math.floor(contested.at(-1)! / MAX_SLOTS));
@@ -277,15 +283,17 @@ class Write {
       .map((conflict) => ({ ...conflict, lost: side(conflict.lost), won: side(conflict.won) }));
   }
 
-  /** Returns the one conflict that stands for all of the write's. It has the cells that a lens had reached by then. */
+  /** Returns the one conflict that stands for all of the write's. It has the cells that a contest could read. */
   private chained(sequence: Conflict[]): Conflict {
     const { rules, node, cell: won, from } = this;
     const { table, id, follows = [] } = this.op;
     const horizon = Math.max(rules.era(from).latest, from.version, won.horizon ?? 0);
     const known = (hop: Hop) =>
       Math.max(hop.from[0].slot, hop.to[0].slot) < (horizon + 1) * MAX_SLOTS;
+    const waiting = new Set(this.cells.filter((c) => c.contested).map(({ slot }) => slot));
     const cells = this.cells.filter(
-      ({ slot }) => node.marks.has(slot) || rules.nodes.get(slot)?.route.some(known),
+      ({ slot }) =>
+        waiting.has(slot) || node.marks.has(slot) || rules.nodes.get(slot)?.route.some(known),
     );
     const lost = { ...makeCell(NOBODY, 0, null), omitted: true };
     const conflict: Conflict = { kind: CHAINED, table, id, lost, won, seen: from.seen, follows };

@@ -34,18 +34,18 @@ export function ruleFor(name: MergeRule | undefined, { kind }: Type): Rule {
 }
 
 /**
- * How much larger than a write the values that it merges with may be. A small edit that met a
- * huge value would otherwise cost as much as a huge edit, again and again.
+ * How much larger than a write the values that it is merged with at once may be. A small edit that met a
+ * huge value would otherwise cost as much to apply as a huge edit, again and again. It is left to the fold.
  */
 const MERGE_SLACK_BYTES = 64 << 10;
 /** The slack falls to this for the later ops of a long edit. */
 const LEAST_SLACK_BYTES = 4 << 10;
 /** How many bytes of text take as long to merge as one item of an array. */
 const ITEM_BYTES = 64;
-/** Keeps a merged value small enough for an edit to write it back. */
-const MAX_MERGED_BYTES = 1000 << 10;
+/** Keeps a cell that was merged at once as small as one that an edit wrote. */
+export const MAX_MERGED_BYTES = 1000 << 10;
 
-/** Reports whether a cell that holds ours may keep a base. */
+/** Reports whether a cell that holds ours may take over the base of one that it absorbs. */
 export const affordable = (base: Value, ours: Value) =>
   sizeOf(base) <= MERGE_SLACK_BYTES + 2 * sizeOf(ours);
 
@@ -58,27 +58,28 @@ const itemsIn = (v: Value): number =>
 /** Measures the work of merging a value. */
 const bulk = (v: Value) => sizeOf(v) + ITEM_BYTES * itemsIn(v);
 
-/** Combines two changes to a value, each made from base without sight of the other. Ours is in the op at `index` of its edit. */
+/** Reports whether a write, in the op at `index` of its edit, has not paid for a merge with their value. */
+export function tooBulky(base: Value, theirs: Value, ours: Value, index: number): boolean {
+  const slack = Math.max(MERGE_SLACK_BYTES / (index + 1), LEAST_SLACK_BYTES);
+  return bulk(theirs) > slack + bulk(base) + 2 * bulk(ours);
+}
+
+/** Combines two changes to a value, each made from base without sight of the other. */
 export function merge(
   rule: Rule,
   type: Type,
   base: Value,
   theirs: Value,
   ours: Value,
-  index = 0,
 ): Merged | undefined {
   const combine = RULES[rule]?.[2];
   if (!combine) return undefined;
   if (equal(theirs, base)) return [ours];
   const counts = rule === SUM || rule === LIST || type.keyed; // the same change twice is two changes
   if (equal(ours, base) || (!counts && equal(ours, theirs))) return [theirs];
-  const slack = Math.max(MERGE_SLACK_BYTES / (index + 1), LEAST_SLACK_BYTES);
-  if (bulk(theirs) > slack + bulk(base) + 2 * bulk(ours)) return undefined;
   const merged = (type.keyed ? mergeItems : combine)(base, theirs, ours);
   const value = merged?.[0] ?? null;
-  return value === null || (holds(type, value) && sizeOf(value) <= MAX_MERGED_BYTES)
-    ? merged
-    : undefined;
+  return value === null || holds(type, value) ? merged : undefined;
 }
 
 /**

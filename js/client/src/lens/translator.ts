@@ -156,6 +156,15 @@ export class Translator {
     return ops.map((op) => withoutBases(op, isUseless));
   }
 
+  /**
+   * Returns the ops of an edit that is too large, without the bases that it can spare: those that are of no use,
+   * and those of fields that it clears. Without the others it would replace what its author did not change.
+   */
+  lighten(ops: readonly Op[]): Op[] {
+    const clears = ({ value }: SlotValue) => value === null || value === "" || equal(value, []);
+    return this.trim(ops).map((op) => withoutBases(op, clears));
+  }
+
   /** Returns the tables of a version, parents before their children. */
   shapes(version: number): Shape[] {
     return this.ordered.get(version) ?? [];

@@ -27,13 +27,24 @@ export interface EditBody {
   ops: readonly Op[];
 }
 
-/** An edit that would be too large says nothing of what it saw: a conflict is better than a rejection. */
-export function encodeEdit({ seen, time, ops }: EditBody): Uint8Array {
-  const encode = (ops: readonly Op[]) =>
-    new Writer().number(seen).number(Math.max(0, time)).list(ops, writeOp).finish();
-  const body = encode(ops[0]?.refused ? [ops[0], ...ops[0].refused] : ops);
+const encodeWhole = ({ seen, time, ops }: EditBody) =>
+  new Writer()
+    .number(seen)
+    .number(Math.max(0, time))
+    .list(ops[0]?.refused ? [ops[0], ...ops[0].refused] : ops, writeOp)
+    .finish();
+
+/** Reports whether an edit can be sent with all its bases. */
+export const fitsWhole = (edit: EditBody) => encodeWhole(edit).length <= MAX_EDIT_BYTES;
+
+/** An edit that an older SDK has queued may be too large with its bases. It was accepted, and so goes without them. */
+export function encodeEdit(edit: EditBody): Uint8Array {
+  const body = encodeWhole(edit);
   if (body.length <= MAX_EDIT_BYTES) return body;
-  return encode(ops.map((op) => ({ ...withoutBases(op), follows: [] })));
+  return encodeWhole({
+    ...edit,
+    ops: edit.ops.map((op) => ({ ...withoutBases(op), follows: [] })),
+  });
 }
 
 export function decodeEdit(body: Uint8Array): EditBody {
