@@ -164,6 +164,7 @@ faultnode:
 # The long run of the fault suite. docs/testing.md says how long it takes.
 faults: build faultnode
 	$(BIN) fleet faults --runs 200
+	$(BIN) fleet faults --runs 4 --faults 4 --kinds long-dead-node,long-paused-node,long-one-link,long-stuck-store
 	$(BIN) fleet faults --runs 20 --moves --nodes 3 --faults 33 --rate 600
 	go test ./internal/node -v -run ErasuresSurvive -erasure-faults 20
 

@@ -13,7 +13,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/faults/rig"
 )
 
-const longestClockJump = 10 * 365 * 24 * time.Hour
+const (
+	longestClockJump = 10 * 365 * 24 * time.Hour
+	// longFault is longer than a node waits for a disk that hangs.
+	longFault = 90 * time.Second
+)
 
 // A fault breaks something and lets it last. The nemesis then repairs whatever is still broken.
 type fault struct {
@@ -51,9 +55,29 @@ var faults = []fault{
 	{"old-disk-worst-case", (*nemesis).loseOnlyOtherCopy, true},
 }
 
+// longFaults last for longFault, and leave every shard a healthy quorum, so none may stall. A run has them only if they are named.
+var longFaults = []fault{
+	{"long-dead-node", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.leader(ctx)) }), true},
+	{"long-paused-node", lasting(func(n *nemesis, ctx context.Context) { pause(n, ctx, n.leader(ctx)) }), true},
+	{"long-one-link", lasting((*nemesis).cutOneLink), true},
+	{"long-stuck-store", lasting((*nemesis).hangTables), true},
+}
+
+// lasting lets a fault go on, and fails if a shard stalls meanwhile.
+func lasting(begin func(*nemesis, context.Context)) func(*nemesis, context.Context) {
+	return func(n *nemesis, ctx context.Context) {
+		begin(n, ctx)
+		for end := time.Now().Add(longFault); time.Now().Before(end) && n.err == nil && ctx.Err() == nil; sleep(ctx, awaitInterval) {
+			if err := n.ackedSince(time.Now().Add(-stallLimit)); err != nil {
+				n.must(fmt.Errorf("for %v with a healthy quorum, %w", stallLimit, err))
+			}
+		}
+	}
+}
+
 // Kinds returns the name of every kind of fault on nodes.
 func Kinds() (kinds []string) {
-	for _, f := range faults {
+	for _, f := range slices.Concat(faults, longFaults) {
 		kinds = append(kinds, f.kind)
 	}
 	return kinds

@@ -23,6 +23,13 @@ func (n *nemesis) failSync(ctx context.Context) {
 	n.awaitExit(ctx, victim)
 }
 
+// hangTables holds up every fsync of a leader's state store, and leaves its log alone. It may stop.
+func (n *nemesis) hangTables(ctx context.Context) {
+	victim := n.leader(ctx)
+	n.fragile = victim[0]
+	n.subject(victim, func() rig.Conditions { return rig.Conditions{HangTables: true} })
+}
+
 func (n *nemesis) fillDisk(ctx context.Context) {
 	victim := n.leader(ctx)
 	n.fragile = victim[0]

@@ -22,7 +22,7 @@ import (
 const (
 	// A fault lasts between these: from too short to notice to long enough for an election.
 	shortestFault, longestFault = 200 * time.Millisecond, 3 * time.Second
-	// stallLimit is how long a shard may go without an ack, once a fault has been repaired and so it has a healthy quorum.
+	// stallLimit is how long a shard may go without an ack, while it has a healthy quorum.
 	stallLimit    = 30 * time.Second
 	awaitInterval = 100 * time.Millisecond
 )
@@ -89,7 +89,7 @@ func (n *nemesis) deal() (deck []fault, err error) {
 	}
 	kinds := faults
 	if len(n.config.Kinds) > 0 {
-		kinds = nil
+		kinds, faults = nil, slices.Concat(faults, longFaults)
 	}
 	for _, kind := range n.config.Kinds {
 		i := slices.IndexFunc(faults, func(f fault) bool { return f.kind == kind })

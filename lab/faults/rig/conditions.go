@@ -22,10 +22,11 @@ type Conditions struct {
 	Links       map[string]Link // by the peer's address
 	ClockOffset time.Duration
 
-	SlowSync  time.Duration // added to each fsync
-	FailSync  bool
-	DiskFull  bool
-	PowerLost bool // the node drops its unsynced writes, and dies
+	SlowSync   time.Duration // added to each fsync
+	FailSync   bool
+	HangTables bool // no fsync of the state store's tables returns
+	DiskFull   bool
+	PowerLost  bool // the node drops its unsynced writes, and dies
 	// FatalWrite has the node die once it has written, and not synced, something that holds all these bytes.
 	FatalWrite [][]byte
 }

@@ -95,7 +95,7 @@ func (d *Disk) name(path, old string, operation func() error) error {
 func (d *Disk) open(path, old string, operation func() (vfs.File, error)) (vfs.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	f := &file{disk: d, extent: &extent{}}
+	f := &file{disk: d, extent: &extent{}, isTable: filepath.Ext(path) == ".sst"}
 	if err := d.name(path, old, func() (err error) { f.File, err = operation(); return err }); err != nil {
 		return nil, err
 	}
@@ -199,8 +199,9 @@ func (dir *directory) Sync() error { return dir.disk.sync(func() { delete(dir.di
 // A file can lose only its end: bytes that are written again in place count as synced.
 type file struct {
 	vfs.File
-	disk   *Disk
-	extent *extent
+	disk    *Disk
+	extent  *extent
+	isTable bool
 }
 
 func (f *file) Write(p []byte) (int, error) { return f.WriteAt(p, f.extent.written) }
@@ -221,6 +222,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
+	for f.isTable && f.disk.conditions().HangTables {
+		time.Sleep(pollInterval)
+	}
 	f.disk.mu.Lock()
 	written := f.extent.written
 	f.disk.mu.Unlock()
