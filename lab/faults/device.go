@@ -208,6 +208,7 @@ func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	for i, op := range edit.Ops() {
 		intent.Ops[i].Base = op.Base
 	}
+	intent.OnTop = history.OnTop(intent, edit.Follows())
 	if d.config.Moves {
 		intent.Over = history.Over(intent, edit.Follows(), d.spaces)
 	}

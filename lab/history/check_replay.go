@@ -105,6 +105,9 @@ func (r *replay) step(p *place) {
 		return s.Position == p.Position || !r.unseen(r.log[s.Position-1], p.Seen, p.Author, p.edit)
 	}
 	from := r.origin(p.stamp(), p.Seen, p.Revision, saw)
+	if p.edit != nil {
+		from.OnTop = p.edit.OnTop
+	}
 	for _, conflict := range r.state.Apply(t, logged, from) {
 		r.possible = append(r.possible, collision{Conflict: conflict})
 	}

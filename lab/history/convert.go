@@ -35,3 +35,15 @@ func Over(e *Edit, follows []lens.Follows, spaces []string) map[string][]EditID 
 	}
 	return over
 }
+
+// OnTop returns the ids of the records whose ops, in a device's edit, say that their bases show a pending edit.
+func OnTop(e *Edit, follows []lens.Follows) (ids []string) {
+	for i, op := range e.Ops {
+		for f := range follows[i].All {
+			if f.Shown {
+				ids = append(ids, op.ID)
+			}
+		}
+	}
+	return ids
+}

@@ -238,11 +238,24 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	if op.Kind == lens.Create && before.Born != 0 {
 		op.Sets = lens.WithoutFills(op.Sets)
 	}
-	with, without := before.Clone(), before.Clone()
+	onTop, with, without := before.Clone(), before.Clone(), before.Clone()
+	w.expect(aloneIsPlain, len(w.translator().Apply(onTop, &op, 0, step.Origin(), nil)), 0, step.Position)
+	op.Follows = ""
 	w.expect(aloneIsPlain, len(w.translator().Apply(with, &op, 0, step.Origin(), nil)), 0, step.Position)
 	op.DropBases()
 	w.translator().Apply(without, &op, 0, step.Origin(), nil)
 	w.expect(aloneIsPlain, with, without, step.Position)
+
+	// A write on top of a pending edit may keep its base, but must read the same.
+	var slots []schema.Slot
+	for _, v := range w.model.catalog.Versions() {
+		for _, table := range v.Tables {
+			for i := 0; table.Slot == op.Table && i < len(table.Fields); i++ {
+				slots = append(slots, table.Fields[i].Slot)
+			}
+		}
+	}
+	w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
 }
 
 // blames returns the positions of the writes that v offers for a field, if it is untranslated.

@@ -144,12 +144,12 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	}
-	merged := set.Base != "" && w.mergeAtOnce(cells, set.Base, slackOf(index))
+	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, slackOf(index)) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
 		return append(cells, w.cell), conflicts
 	}
 	meetsUnseen := w.meetsUnseen(cells)
-	if set.Base != "" && !merged && (meetsUnseen || w.finerSum(cells, set.Base) != nil) {
+	if set.Base != "" && !merged && (meetsUnseen || w.groundOf(cells, set.Base) != nil) {
 		w.contest(cells, set.Base)
 	}
 	if meetsUnseen {
@@ -266,12 +266,12 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 
 // contest keeps the base in the cell, and names the slots at which the fold should try to merge it.
 func (w *write) contest(cells []Cell, diff value.Diff) {
-	s, era, finer := w.slot, w.era(&w.from), w.finerSum(cells, diff)
+	s, era, ground := w.slot, w.era(&w.from), w.groundOf(cells, diff)
 	// A slot is true here if a rival shows that its rule is meant for this record.
 	contested := map[*slot]bool{}
 	for i := range cells {
 		c := &cells[i]
-		if !w.rivals(c) && c != finer {
+		if !w.rivals(c) && c != ground {
 			continue
 		}
 		contested[w.Translator.slot(c.Slot)] = true

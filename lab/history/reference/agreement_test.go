@@ -137,7 +137,14 @@ func (w *world) edit(step story.Step) {
 		}
 		return
 	}
+	var onTop []string
+	for _, op := range step.Ops {
+		if slices.ContainsFunc(slices.Collect(op.Follows.All), func(e lens.Followed) bool { return e.Shown || e.Seq == 0 }) {
+			onTop = append(onTop, op.ID)
+		}
+	}
 	possible := w.space.Apply(w.last, ops, &reference.Origin{
+		OnTop: onTop,
 		Stamp: reference.Stamp{Position: step.Position, Version: step.Version, Author: step.Author, Launch: step.Launch},
 		Seen:  step.Seen, Head: w.catalog().Head(), Latest: w.catalog().Latest(),
 		Saw: func(s reference.Stamp) bool {

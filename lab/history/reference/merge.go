@@ -23,6 +23,8 @@ type Origin struct {
 	Seen uint64
 	// Saw reports whether the author had seen the write with this stamp.
 	Saw func(Stamp) bool
+	// OnTop has the ids of the records whose bases show an edit that had no verdict yet, or whose ops repeat a rejected one.
+	OnTop []string
 	// Head and Latest are the catalog's, at the edit's place in the log.
 	Head, Latest uint32
 }
@@ -190,7 +192,7 @@ type meeting struct {
 }
 
 // join adds the cell for one set to r.
-func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (m meeting) {
+func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, from *Origin) (m meeting) {
 	c, marks := &cell{Stamp: from.Stamp, slot: set.Slot, value: set.Value}, t.marks(set.Slot)
 	var met []*cell // the surviving cells that it overwrites
 	for _, other := range r.alive {
@@ -210,12 +212,15 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, from *Origin) (
 	if set.Base != nil && *set.Base != nil && !holds(t.slot(set.Slot).Type, *set.Base) {
 		set.Base = nil
 	}
+	onTop = onTop && t.rule(c.slot, from) != "" && t.rule(c.slot, from) != schema.MergeText
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
 		undoes := t.agree(c, met[len(met)-1], *set.Base, set.Value, from)
 		if !undoes && !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
 		}
-	} else if set.Base != nil && len(met) > 0 && t.addsToFiner(c, *set.Base, met[len(met)-1], from) {
+	} else if set.Base != nil && onTop && t.mergeOntoNothing(c, table, *set.Base, met, from) {
+		m.rivals = nil
+	} else if set.Base != nil && len(met) > 0 && (onTop || t.addsToFiner(c, *set.Base, met[len(met)-1], from)) {
 		t.contest(c, *set.Base, met, append(slices.Clip(m.rivals), met[len(met)-1]), from)
 	} else if set.Base != nil && len(m.rivals) > 0 {
 		t.contest(c, *set.Base, met, m.rivals, from)
@@ -285,6 +290,28 @@ func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bo
 		c.with = last.with
 	}
 	return true
+}
+
+// mergeOntoNothing merges a write with a slot that no lens introduces and no cell sets, or that its author saw to be null.
+func (t *Translator) mergeOntoNothing(c *cell, table schema.Slot, base any, met []*cell, from *Origin) bool {
+	var theirs any
+	if len(met) == 0 {
+		if slices.ContainsFunc(t.lenses, func(l lens) bool { return slices.Contains(l.Introduces, c.slot) }) {
+			return false
+		}
+		theirs = t.blank(table)[c.slot].value
+	} else if last := met[len(met)-1]; last.slot != c.slot || last.value != nil || last.contested != nil || last.with != nil || !from.Saw(last.Stamp) {
+		return false
+	}
+	rule := t.rule(c.slot, from)
+	if rule == schema.MergeSum && theirs == nil && base != nil {
+		theirs = 0.0
+	}
+	merged, ok := t.merge(rule, c.slot, base, theirs, c.value)
+	if ok = ok && !t.clashes(rule, c.slot, base, theirs, c.value); ok {
+		c.value = merged
+	}
+	return ok
 }
 
 // addsToFiner reports whether a write adds whole numbers to a sum that the last cell may hold in finer units.

@@ -234,7 +234,7 @@ func (g *generator) edit() {
 	}
 	var follows lens.Follows
 	if g.oneIn(4) {
-		follows = lens.MakeFollows(lens.Followed{Launch: 1, Seq: g.edits - min(g.edits, 2)})
+		follows = lens.MakeFollows(lens.Followed{Launch: 1, Seq: g.edits - min(g.edits, 2), Shown: g.edits%2 == 0})
 	}
 	for range choose(g.Dice, 1, 1, 1, 1, 1, 2, 3) {
 		op := g.op(choose(g.Dice, v.Tables[0], choose(g.Dice, v.Tables...)))

@@ -100,10 +100,10 @@ class Write {
   ) {}
 
   meet({ base, value }: SlotValue, index: number, conflicts: Conflict[] | undefined): void {
-    const merged = base && this.mergeAtOnce(base, index);
+    const merged = base && (this.mergeAtOnce(base, index) || this.mergeOntoNothing(base));
     if (merged && !this.clashed) return;
     const rivals = this.cells.filter((cell) => this.rivals(cell));
-    const met = base && !merged ? [...rivals, ...this.finerSum(base)] : [];
+    const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
   }
@@ -142,6 +142,42 @@ class Write {
     };
     const holdsFiner = sums(last) && last.contested!.some(([slot]) => isFiner(slot));
     return holdsFiner || isFiner(last.slot) ? [last] : [];
+  }
+
+  /**
+   * Reports whether the write is a difference from a base that the record may never have held: one that an
+   * edit of its device had made while that had no verdict. A rejected edit that is made again no longer says
+   * so, and counts too. From 110 to 111 must add 1 to a sum, even if the edit that made 110 was rejected.
+   */
+  private isOnTop(): boolean {
+    if (!this.op.follows?.some(([, seq, shown]) => shown || !seq)) return false;
+    const rule = this.rules.rule(this.node.slot, this.from);
+    return rule !== LAST && rule !== TEXT;
+  }
+
+  /** Returns the last cell that the write overwrites, if it must merge with that even though its author had seen it. */
+  private ground(base: Diff): Cell[] {
+    if (!this.isOnTop()) return this.finerSum(base);
+    const last = this.cells[lastOverwritten(this.cells, this.node)];
+    return last ? [last] : [];
+  }
+
+  /** Merges a write that is on top with a slot that has no value, if that is known without a lens. */
+  private mergeOntoNothing(diff: Diff): boolean {
+    if (!this.isOnTop()) return false;
+    const { cells, cell, node } = this;
+    const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff)];
+    const isEmpty = last
+      ? last.slot === node.slot && last.value === null && !last.contested && !last.with
+      : !node.altered && !node.amendable;
+    if (!isEmpty || !this.saw(last) || base === undefined) return false;
+    const rule = this.rules.rule(node.slot, this.from);
+    const none = rule === SUM && base !== null ? 0 : null;
+    const theirs = (last ? null : node.def.default) ?? none;
+    const merged = merge(rule, node.def.type, base, theirs, cell.value);
+    if (!merged || merged[1]) return false;
+    cell.value = merged[0];
+    return true;
   }
 
   /** Returns the value that the author saw, if it is one that the slot could have held. */

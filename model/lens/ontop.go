@@ -1,0 +1,57 @@
+package lens
+
+import "github.com/shapeshift-sync/shapeshift/model/value"
+
+// Suppose that a sum is 10, and that Ana adds 100 and then 1. If her first edit is rejected, her second still goes from
+// 110 to 111, and must make 11. She has missed nobody's write, so nothing else would make it merge.
+//
+// The log does not say that the earlier edit was rejected, only that there was one. So every such write merges with
+// whatever the record holds. If that is its base, as it usually is, the result is its value.
+
+// isOnTop reports whether the write is a difference from a base that the record may never have held: one that an
+// edit of its device had made while that had no verdict. A rejected edit that is made again no longer says so, and counts too.
+func (w *write) isOnTop() bool {
+	for e := range w.op.Follows.All {
+		if e.Shown || e.Seq == 0 {
+			rule := w.rule(w.slot, &w.from)
+			return rule != Last && rule != Text
+		}
+	}
+	return false
+}
+
+// groundOf returns the last cell that the write overwrites, if the write must merge with it even though its author had seen it.
+func (w *write) groundOf(cells []Cell, base value.Diff) *Cell {
+	if !w.isOnTop() {
+		return w.finerSum(cells, base)
+	} else if i := w.lastOverwritten(cells, w.slot); i >= 0 {
+		return &cells[i]
+	}
+	return nil
+}
+
+// mergeOntoNothing merges a write that is on top with a slot that has no value, if that is known without a lens. It
+// reports whether it did.
+func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
+	if !w.isOnTop() {
+		return false
+	}
+	s, rule := w.slot, w.rule(w.slot, &w.from)
+	var theirs any
+	switch i := w.lastOverwritten(cells, s); {
+	case i < 0 && !s.altered && !s.amendable:
+		theirs = s.fallback.Decode()
+	case i < 0 || cells[i].Slot != s.id || cells[i].Value != value.Null || cells[i].Merge != nil || !w.saw(&cells[i].Stamp):
+		return false
+	}
+	base, ok := w.baseOf(diff)
+	if rule == Sum && theirs == nil && base != nil {
+		theirs = 0.0
+	}
+	merged, clashed, fits := rule.merge(s, base, theirs, w.cell.Value.Decode())
+	if !ok || !fits || clashed {
+		return false
+	}
+	w.cell.Value, _ = value.Encode(merged) // it fits the slot
+	return true
+}

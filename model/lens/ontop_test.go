@@ -1,0 +1,63 @@
+package lens_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A tablet that has seen everything makes an edit that is rejected, and then two on top of it. The first is then retried.
+func TestAnEditOnTopOfARejectedOneLeavesThatOut(t *testing.T) {
+	const (
+		sum     = "{create: c, fields: {title: string, n: {type: int, merge: sum}}}"
+		tenfold = "{convert: c, from: [n], to: {m: {type: number, merge: sum}}, up: {m: double(n) * 10.0}, down: {n: int(m / 10.0)}}"
+	)
+	for name, c := range map[string]struct {
+		versions []string
+		created  map[string]any
+		field    string
+		values   [3]any
+		want     [2]string // before the retry, and after
+	}{
+		"a sum":                  {[]string{sum}, map[string]any{"n": 10}, "n", [3]any{110, 111, 113}, [2]string{"13", "113"}},
+		"one that was never set": {[]string{sum}, nil, "n", [3]any{100, 101, 103}, [2]string{"3", "103"}},
+		"one that is null":       {[]string{sum}, map[string]any{"n": nil}, "n", [3]any{100, 101, 103}, [2]string{"3", "103"}},
+		"one that was added later, with a default": {
+			[]string{sum, "{add: c.k, type: int, default: 5, merge: sum}"}, nil, "k", [3]any{105, 106, 108}, [2]string{"8", "108"},
+		},
+		"one that an older version wrote": {[]string{sum, tenfold}, map[string]any{"n": 1}, "m", [3]any{110, 120, 140}, [2]string{"40", "140"}},
+		"a set that was never set": {
+			[]string{"{create: c, fields: {s: {type: array, of: string, merge: set}}}"}, nil, "s",
+			[3]any{[]any{"p"}, []any{"p", "q"}, []any{"p", "q", "r"}}, [2]string{"[q r]", "[q r p]"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := newCrew(c.created, c.versions...)
+			version := uint32(len(c.versions))
+			ana, translator := server.tablet("ana", version), server.Translator()
+			log := func(to *lens.State, ops []lens.Op) {
+				server.position++
+				stamp := lens.Stamp{Position: server.position, Version: version, Author: "ana", Launch: 1}
+				for _, conflict := range must.Get(to.Edit(ops, &lens.Origin{Stamp: stamp, Seen: ana.seen, Revision: translator.Catalog().Revision()})) {
+					server.shown = append(server.shown, translator.Unmerged(conflict)...)
+				}
+			}
+			var edits [][]lens.Op
+			for i, v := range c.values {
+				named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{c.field: v}, Base: ana.read()}
+				edits = append(edits, must.Get(translator.Resolve(version, []lens.NamedOp{named})))
+				if log(ana.State, edits[i]); i > 0 {
+					edits[i][0].Follows = lens.MakeFollows(lens.Followed{Seq: uint64(i), Shown: true})
+					log(server.State, edits[i])
+				}
+			}
+			got := [2]string{fmt.Sprint(server.tablet("", version).read()[c.field])}
+			log(server.State, translator.Again(edits[0], version, 7))
+			if got[1] = fmt.Sprint(server.tablet("", version).read()[c.field]); got != c.want || len(server.shown) > 0 {
+				t.Errorf("got %v with %d conflicts, want %v and none", got, len(server.shown), c.want)
+			}
+		})
+	}
+}
