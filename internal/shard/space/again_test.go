@@ -76,7 +76,11 @@ func (y *yard) edit(space string, ops ...lens.NamedOp) (edit wire.Edit) {
 func (y *yard) send(w Writer, space string, edit wire.Edit) wire.Rejection {
 	y.sent[yardWriter{w, space}]++
 	run := Run{Space: space, Seq: y.sent[yardWriter{w, space}], Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))}
-	return append(y.follow(batchOf(w, run)).Rejections, wire.Rejection{Seq: run.Seq})[0]
+	outcome := y.follow(batchOf(w, run))
+	if outcome.Status != wire.Decided {
+		y.t.Fatalf("got %+v", outcome)
+	}
+	return append(outcome.Rejections, wire.Rejection{Seq: run.Seq})[0]
 }
 
 func (y *yard) gets(want lens.Code, w Writer, space string, edit wire.Edit) wire.Rejection {

@@ -34,6 +34,8 @@ type rig struct {
 	*machine
 	log  []cluster.Entry
 	next map[Writer]uint64 // the last number that [rig.write] has used
+	// between, if it is set, is called after each call of Apply.
+	between func()
 }
 
 type deaf struct{}
@@ -109,7 +111,11 @@ func (r *rig) execute(commands ...[]byte) Result {
 		r.log = append(r.log, cluster.Entry{Index: uint64(len(r.log) + 1), Command: command})
 	}
 	r.check(r.Apply(r.log[first:]))
-	return must.Get(DecodeResult(r.log[len(r.log)-1].Result))
+	result := must.Get(DecodeResult(r.log[len(r.log)-1].Result))
+	if r.between != nil {
+		r.between()
+	}
+	return result
 }
 
 func (r *rig) submit(w Writer, runs ...Run) Result {
