@@ -99,7 +99,7 @@ func (t *Translator) rulesSetBy(id schema.Slot, version uint32) (found []Rule) {
 // whether or not the 110 was ever applied.
 func (t *Translator) VoidBases(op *Op, version uint32) (found bool) {
 	for i := range op.Sets {
-		if set := &op.Sets[i]; set.Base != "" {
+		if set := &op.Sets[i]; set.Base != "" && !(op.Kind == Create && set.IsFill()) {
 			rules := t.rulesSetBy(set.Slot, version)
 			if slices.Contains(rules, Text) && !slices.ContainsFunc(rules, func(r Rule) bool { return r != Text && r != Last }) {
 				set.Base, found = "", true

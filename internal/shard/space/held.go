@@ -200,7 +200,7 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 		}
 		count := d.space.countOf(asOf)
 		for j := 0; j < len(op.Sets) && count != 0; j++ {
-			if set := &op.Sets[j]; !d.translator.Load().Merges(set) {
+			if set := &op.Sets[j]; !d.translator.Load().Merges(set) && !(op.Kind == lens.Create && set.IsFill()) {
 				replaced := watchMark(recordOf(op), d.writer, how, set.Slot, 0)
 				replaced.count = count
 				d.space.addMark(replaced)
