@@ -209,6 +209,7 @@ const (
 	Forgotten     Code = "writer_forgotten"
 	Overtaken     Code = "overtaken"
 	QuotaExceeded Code = "quota_exceeded"
+	IDTaken       Code = "id_taken" // only for an HTTP writer that asks for it
 	RuleRefused   Code = "rule_refused"
 	// RuleUndecided rejects an edit only for now. The server holds it, and applies it once the rules can allow it.
 	RuleUndecided Code = "rule_undecided"

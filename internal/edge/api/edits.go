@@ -52,7 +52,7 @@ func (s *Server) edits(c *call) error {
 	for len(verdicts) < len(in.Edits) {
 		proposal := routing.Submission{
 			Subject: c.grant.Subject, Author: in.Writer, Caller: in.Version, Account: c.tab.Account,
-			Claims: c.grant.Claims, Admin: c.grant.Exempt(),
+			Claims: c.grant.Claims, Admin: c.grant.Exempt(), OnlyNew: in.OnlyNew,
 		}
 		edits, weight := nextEdits(in.Edits[len(verdicts):])
 		if c.grant.CanWrite(space) {

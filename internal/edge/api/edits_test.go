@@ -220,3 +220,13 @@ func TestAnEditWhoseOpsAreAllDroppedIsApplied(t *testing.T) {
 	s.write(1, "w", 1, strings.Replace(placing, "a0", "a1", 1)).fails(model.NumberUsed)
 	s.get(crew + "/log").has(`{"head": 2}`)
 }
+
+func TestAnEditThatMayOnlyCreateLeavesATakenIDAlone(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "tablet", 1, create("i1", `{"title": "mine"}`)).verdicts("applied")
+	body := fmt.Sprintf(`{"version": 1, "writer": "import", "onlyNew": true, "edits": [{"seq": 1, "ops": [%s]}, {"seq": 2, "ops": [%s]}]}`,
+		create("i1", `{"title": "imported"}`), create("i2", `{"title": "imported"}`))
+	s.do("POST", crew+"/edits", body).verdicts("id_taken", "applied")
+	s.get(crew + "/records/inspections/i1?version=1").has(`{"title": "mine"}`)
+}

@@ -1076,7 +1076,7 @@ components:
     Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
-    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, rule_refused, rule_undecided, partly_applied] }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, partly_applied] }
 
     Problem:
       type: object
@@ -1108,6 +1108,7 @@ components:
         version: *version
         fingerprint: { type: string, description: "That of the version, as the caller knows it. If the cluster's differs, the answer is 410." }
         writer: { type: string, minLength: 1, maxLength: 128 }
+        onlyNew: { type: boolean, description: "Reject an edit that creates an id which is taken, and hold none that the rules cannot judge." }
         edits:
           type: array
           maxItems: 100000

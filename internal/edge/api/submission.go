@@ -33,6 +33,7 @@ type submission struct {
 	Version     uint32      `json:"version"`
 	Fingerprint string      `json:"fingerprint"`
 	Writer      string      `json:"writer"`
+	OnlyNew     bool        `json:"onlyNew"`
 	Edits       unreadEdits `json:"edits"`
 
 	created map[string]bool // the ids that the edits examined so far create with whole lists
@@ -151,7 +152,7 @@ func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
 	switch {
 	case e.tooLarge():
 		return nil, errTooLarge
-	case !isText(e.Ops):
+	case !value.IsUnicodeJSON(e.Ops):
 		return nil, invalid("it holds text that is not well-formed Unicode, such as half of a surrogate pair")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(e.Ops))
@@ -176,7 +177,7 @@ func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
 // of keys. What it cannot decode without loss it leaves as it is.
 func canonical(data []byte) []byte {
 	var v any
-	if !isText(data) || json.Unmarshal(data, &v) != nil {
+	if !value.IsUnicodeJSON(data) || json.Unmarshal(data, &v) != nil {
 		return data
 	}
 	data, _ = json.Marshal(v)

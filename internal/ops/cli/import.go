@@ -68,7 +68,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&im.IDColumn, "id-column", "", "the `column` that holds each record's id (default id, or else one is made from the row)")
 	flags.StringToStringVar(&im.Rename, "map", map[string]string{}, "the field that a column fills, as `COLUMN=FIELD`")
 	flags.StringSliceVar(&ignored, "ignore", nil, "`columns` to leave out")
-	flags.StringVar(&in.format, "format", "", "csv, tsv or ndjson (default by the file's name)")
+	flags.StringVar(&in.format, "format", "", "csv, tsv, quoted-tsv or ndjson (default by the file's name)")
 	flags.StringVar(&in.from, "from", "", "the `URL` of a PostgreSQL database, instead of a file")
 	flags.StringVar(&in.query, "query", "", "the `SELECT` to run there")
 	flags.BoolVar(&im.DryRun, "dry-run", false, "check the rows and count them, but write nothing")
@@ -93,11 +93,13 @@ func (in *importFlags) open(cmd *cobra.Command, path string) (_ importer.Source,
 	case "csv":
 		return importer.CSV(file, ','), file.Close, nil
 	case "tsv":
+		return importer.TSV(file), file.Close, nil
+	case "quoted-tsv":
 		return importer.CSV(file, '\t'), file.Close, nil
 	case "ndjson", "jsonl", "json":
 		return importer.NDJSON(file), file.Close, nil
 	}
-	return nil, nil, errors.Join(errors.New("give --format csv, tsv or ndjson"), file.Close())
+	return nil, nil, errors.Join(errors.New("give --format csv, tsv, quoted-tsv or ndjson"), file.Close())
 }
 
 // runImport calls a place in the source a line or a row.

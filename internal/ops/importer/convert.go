@@ -66,21 +66,17 @@ func convert(v any, kind schema.Kind) (any, error) {
 	_, isCell := v.(cell)
 	switch trimmed := strings.TrimSpace(text); {
 	case slices.Contains([]schema.Kind{schema.JSON, schema.Array, schema.Map, schema.Object}, kind) || !isText:
-		data, _ := json.Marshal(v) // it has come from JSON, or is text
-		if isCell && (kind != schema.JSON || json.Valid([]byte(text))) {
-			data = []byte(text)
+		if isCell && kind == schema.JSON && !json.Valid([]byte(text)) {
+			return text, nil
+		} else if isCell {
+			var err error
+			if v, err = decodeJSON([]byte(text)); err != nil {
+				return nil, fmt.Errorf("%.60q: %w", text, err)
+			}
 		}
-		var plain any
-		if err := json.Unmarshal(data, &plain); err != nil {
-			return nil, fmt.Errorf("%.60q cannot be read as JSON", data)
-		}
-		return plain, nil
+		return parseNumbers(v)
 	case kind == schema.Int || kind == schema.Number:
-		n, err := strconv.ParseFloat(trimmed, 64)
-		if err != nil || math.IsInf(n, 0) || math.IsNaN(n) {
-			return nil, fmt.Errorf("%.60q is not a number", text)
-		}
-		return n, nil
+		return parseNumber(trimmed)
 	case kind == schema.Bool:
 		b, ok := booleans[strings.ToLower(trimmed)]
 		if !ok {
@@ -105,7 +101,7 @@ func suits(kind schema.Kind, v any) bool {
 	text, isText := textOf(v)
 	_, isString := v.(string)
 	_, isNumber := v.(json.Number)
-	n, err := strconv.ParseFloat(text, 64)
+	n, err := parseNumber(text)
 	exact := err == nil && !isString && expr.ValidDecimal(text) && strconv.FormatFloat(n, 'f', -1, 64) == text
 	switch kind {
 	case schema.Bool:

@@ -1,8 +1,9 @@
 // Package importer brings rows from a CSV file, an NDJSON file or a PostgreSQL query into a collection.
 //
 // Each row is one edit, which creates one record, so a bad row costs only itself. An import never changes a
-// record that the space has, or has had: it first asks which ids are taken. So it is safe to run again, even
-// after its rows have been corrected or reordered, and people have since edited, deleted or moved the records.
+// record that the space has, or has had: it first asks which ids are taken, by a row or by the items of its lists,
+// and the shard rejects a row whose id has been taken since. So it is safe to run again, even after its rows have been
+// corrected or reordered, and people have since edited, deleted or moved the records.
 package importer
 
 import (
@@ -81,7 +82,7 @@ type run struct {
 	fills   map[string]schema.Column // by column; its path is empty if it fills nothing
 	writer  string
 	numbers map[string]*uint64   // of the last edit to each space
-	seen    map[xxh3.Uint128]int // the line of each space and id, and how often each row without an id has come
+	seen    map[xxh3.Uint128]int // the line of each space, collection and id, and how often each row without an id has come
 	counts  Counts
 }
 
@@ -90,9 +91,12 @@ type item struct {
 	line   int
 	space  string
 	op     lens.NamedOp
+	listed []recordID // the records that its lists would make
 	exists bool
 	err    error
 }
+
+type recordID struct{ collection, id string }
 
 // Run imports a source. It returns an error only if it could not go on, and the counts so far even then.
 func (im *Import) Run(ctx context.Context, source Source) (Counts, error) {
@@ -232,13 +236,34 @@ func (r *run) prepare(it *item, row Row, encoded []byte) (err error) {
 	} else if size := len((&wire.Edit{Ops: ops}).Append(nil)); size > wire.MaxEditBytes || len(encoded) > windowBytes {
 		return fmt.Errorf("it is over the %d bytes that one edit may take", wire.MaxEditBytes)
 	}
-	key := xxh3.HashString128(it.space + " " + it.op.ID)
-	if first := r.seen[key]; first != 0 {
-		return fmt.Errorf("line %d has the same id, %.60q", first, it.op.ID)
+	if errors.Is(err, lens.ErrNeedsRecords) { // the items of a new record are the same in any space
+		ops, _ = r.t.ResolveIn(r.Version, []lens.NamedOp{it.op}, lens.NewState(r.t), true)
 	}
-	r.seen[key] = it.line
+	for _, op := range ops {
+		if table := r.version.TableBySlot(op.Table); table.List != nil && op.Kind == lens.Create {
+			it.listed = append(it.listed, recordID{table.Name, op.ID})
+		}
+	}
+	return r.claim(it)
+}
+
+// claim notes the ids of a row and of its items, unless the source has used one of them already.
+func (r *run) claim(it *item) error {
+	own := map[xxh3.Uint128]int{}
+	for i, record := range append([]recordID{{r.Collection, it.op.ID}}, it.listed...) {
+		key := xxh3.HashString128(it.space + " " + record.collection + " " + record.id)
+		if first := cmp.Or(r.seen[key], own[key]); first != 0 && i == 0 {
+			return fmt.Errorf("line %d has the same id, %.60q", first, record.id)
+		} else if first != 0 {
+			return fmt.Errorf("line %d has an item of %s with the same id, %.60q: %s", first, record.collection, record.id, itemAdvice)
+		}
+		own[key] = it.line
+	}
+	maps.Copy(r.seen, own)
 	return nil
 }
+
+const itemAdvice = "give each item an id that no other in the space has, or none"
 
 // send imports a window, keeping the order of the rows of each space, and reports on it.
 func (r *run) send(ctx context.Context, window []*item, part float64) error {
@@ -283,20 +308,43 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 	return nil
 }
 
-func (r *run) sendTo(ctx context.Context, space string, number *uint64, items []*item) error {
-	var ids []string
+// taken returns which of the ids of some rows, and of their items, a space has or has had.
+func (r *run) taken(ctx context.Context, space string, items []*item) (map[recordID]bool, error) {
+	asked, taken := map[string][]string{}, map[recordID]bool{}
 	for _, it := range items {
-		ids = append(ids, it.op.ID)
+		asked[r.Collection] = append(asked[r.Collection], it.op.ID)
+		for _, record := range it.listed {
+			asked[record.collection] = append(asked[record.collection], record.id)
+		}
 	}
-	known, err := r.Client.Known(ctx, space, r.Collection, r.Version, ids)
-	slices.Sort(known)
-	edits, sent := model.Edits{Version: r.Version, Fingerprint: r.version.Fingerprint, Writer: r.writer}, []*item(nil)
+	for collection, ids := range asked {
+		for some := range slices.Chunk(ids, model.MaxIDs) {
+			known, err := r.Client.Known(ctx, space, collection, r.Version, some)
+			if err != nil {
+				return nil, err
+			}
+			for _, id := range known {
+				taken[recordID{collection, id}] = true
+			}
+		}
+	}
+	return taken, nil
+}
+
+func (r *run) sendTo(ctx context.Context, space string, number *uint64, items []*item) error {
+	taken, err := r.taken(ctx, space, items)
+	edits, sent := model.Edits{Version: r.Version, Fingerprint: r.version.Fingerprint, Writer: r.writer, OnlyNew: true}, []*item(nil)
 	for _, it := range items {
-		if _, it.exists = slices.BinarySearch(known, it.op.ID); admin.Is(err, model.Forbidden) && space != r.Space {
+		clash := slices.IndexFunc(it.listed, func(record recordID) bool { return taken[record] })
+		switch it.exists = taken[recordID{r.Collection, it.op.ID}]; {
+		case admin.Is(err, model.Forbidden) && space != r.Space:
 			it.err = err
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if !it.exists && !r.DryRun {
+		case it.exists:
+		case clash >= 0:
+			it.err = fmt.Errorf("the space has an item of %s with the id %.60q already: %s", it.listed[clash].collection, it.listed[clash].id, itemAdvice)
+		case !r.DryRun:
 			*number++
 			edits.Edits, sent = append(edits.Edits, model.Edit{Seq: *number, Ops: []lens.NamedOp{it.op}}), append(sent, it)
 		}

@@ -3,16 +3,17 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -29,7 +30,7 @@ type Source iter.Seq2[Row, error]
 // A Row is one line of a file, or one row of a query.
 type Row struct {
 	Line int
-	// Values has what JSON can hold, with numbers as [json.Number], or else a cell.
+	// Values has what JSON can hold, with numbers as [encoding/json.Number], or else a cell.
 	Values map[string]any
 	Err    error
 	// Columns are those of the whole source, if it has a header. The same slice is in every row.
@@ -61,44 +62,114 @@ func progressIn(file *os.File) func(offset int64) float64 {
 	}
 }
 
-// NDJSON reads one object from each line.
-func NDJSON(file *os.File) Source {
-	return func(yield func(Row, error) bool) {
+// A fileLine is without its ending.
+type fileLine struct {
+	text     []byte
+	number   int
+	progress float64
+}
+
+// linesOf ranges over the lines of a file. An error ends it.
+func linesOf(file *os.File) iter.Seq2[fileLine, error] {
+	return func(yield func(fileLine, error) bool) {
 		in, progress, offset := bufio.NewReader(file), progressIn(file), int64(0)
 		for number := 1; ; number++ {
-			line, err := in.ReadBytes('\n')
+			text, err := in.ReadBytes('\n')
 			if err != nil && err != io.EOF {
-				yield(Row{}, err)
+				yield(fileLine{}, err)
 				return
 			}
-			offset += int64(len(line))
-			if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) > 0 {
-				row := Row{Line: number, Progress: progress(offset)}
-				if row.Values, row.Err = decodeObject(line); !yield(row, nil) {
-					return
-				}
-			}
-			if err == io.EOF {
+			offset += int64(len(text))
+			text = bytes.TrimRight(bytes.TrimPrefix(text, []byte(byteOrderMark)), "\r\n")
+			if !yield(fileLine{text, number, progress(offset)}, nil) || err == io.EOF {
 				return
 			}
 		}
 	}
 }
 
-func decodeObject(data []byte) (values map[string]any, _ error) {
+// NDJSON reads one object from each line.
+func NDJSON(file *os.File) Source {
+	return func(yield func(Row, error) bool) {
+		for line, err := range linesOf(file) {
+			if err != nil {
+				yield(Row{}, err)
+			} else if text := bytes.TrimSpace(line.text); len(text) > 0 {
+				row := Row{Line: line.number, Progress: line.progress}
+				if row.Values, row.Err = decodeObject(text); !yield(row, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func decodeObject(data []byte) (map[string]any, error) {
 	if !utf8.Valid(data) {
 		return nil, errNotText
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	if data[0] != '{' {
+	} else if data[0] != '{' {
 		return nil, errors.New("it is not a JSON object")
-	} else if err := decoder.Decode(&values); err != nil {
-		return nil, fmt.Errorf("it is not JSON: %w", err)
-	} else if decoder.InputOffset() < int64(len(data)) {
-		return nil, errors.New("something follows its JSON object")
 	}
-	return values, nil
+	v, err := decodeJSON(data)
+	values, _ := v.(map[string]any)
+	return values, err
+}
+
+// looksQuoted matches a cell that a spreadsheet may have put in quotes, or the first line of one.
+var looksQuoted = regexp.MustCompile(`^"([^"]|"")+"?$|^""$`)
+
+// TSV reads a file of one row to a line, with tabs between its cells, whose first line names its columns. A quote is an
+// ordinary character. Some programs quote such files as they do CSV, so a cell that could be read both ways is bad.
+func TSV(file *os.File) Source {
+	return func(yield func(Row, error) bool) {
+		var columns []Column
+		for line, err := range linesOf(file) {
+			cells := strings.Split(string(line.text), "\t")
+			var doubt error
+			if i := slices.IndexFunc(cells, looksQuoted.MatchString); i >= 0 {
+				doubt = fmt.Errorf("the quotes of %.60s may or may not be part of the cell: if they are not, give --format quoted-tsv", cells[i])
+			}
+			switch {
+			case err != nil || columns == nil && doubt != nil:
+				yield(Row{}, cmp.Or(err, doubt))
+				return
+			case len(line.text) == 0:
+			case columns == nil:
+				columns = columnsOf(cells)
+			default:
+				row := rowOf(columns, cells)
+				if row.Line, row.Progress, row.Err = line.number, line.progress, cmp.Or(doubt, row.Err); !yield(row, nil) {
+					return
+				}
+			}
+		}
+		if columns == nil {
+			yield(Row{}, errors.New("the first line must name the columns"))
+		}
+	}
+}
+
+func columnsOf(header []string) (columns []Column) {
+	for _, name := range header {
+		columns = append(columns, Column{Name: strings.TrimSpace(name)})
+	}
+	return columns
+}
+
+// rowOf leaves out the cells that are empty.
+func rowOf(columns []Column, cells []string) Row {
+	row := Row{Columns: columns, Values: map[string]any{}}
+	if len(cells) != len(columns) {
+		row.Err = fmt.Errorf("it has %d cells, and the header has %d", len(cells), len(columns))
+	} else if slices.ContainsFunc(cells, func(text string) bool { return !utf8.ValidString(text) }) {
+		row.Err = errNotText
+	}
+	for i := 0; i < len(cells) && row.Err == nil; i++ {
+		if cells[i] != "" {
+			row.Values[columns[i].Name] = cell(cells[i])
+		}
+	}
+	return row
 }
 
 // CSV reads a file whose first line names its columns. An empty cell is left out of its row.
@@ -111,10 +182,7 @@ func CSV(file *os.File, separator rune) Source {
 			yield(Row{}, fmt.Errorf("the first line must name the columns: %w", err))
 			return
 		}
-		var columns []Column
-		for _, name := range header {
-			columns = append(columns, Column{Name: strings.TrimSpace(name)})
-		}
+		columns := columnsOf(header)
 		for progress := progressIn(file); ; {
 			row, err := in.row(columns)
 			if row.Progress = progress(in.offset + in.InputOffset()); err == io.EOF || !yield(row, err) || err != nil {
@@ -156,16 +224,8 @@ func (r *csvReader) row(columns []Column) (Row, error) {
 		return row, err
 	}
 	line, _ := r.FieldPos(0)
-	if row.Line = r.lines + line; len(cells) != len(columns) {
-		row.Err = fmt.Errorf("it has %d cells, and the header has %d", len(cells), len(columns))
-	} else if slices.ContainsFunc(cells, func(text string) bool { return !utf8.ValidString(text) }) {
-		row.Err = errNotText
-	}
-	for i := 0; i < len(cells) && row.Err == nil; i++ {
-		if cells[i] != "" {
-			row.Values[columns[i].Name] = cell(cells[i])
-		}
-	}
+	row = rowOf(columns, cells)
+	row.Line = r.lines + line
 	return row, nil
 }
 

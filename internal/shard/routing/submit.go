@@ -48,6 +48,7 @@ type Submission struct {
 	Runs            []Run
 	Skip            bool // see [wire.Rewind]
 	Trimmed         bool // see [wire.Push]
+	OnlyNew         bool // see [space.Batch]
 	// Account is charged for the work. If it is nil or has no limits, the subject has no daily quota either.
 	Account *budget.Account
 	// Claims are those of the token, for the rules. An Admin is bound only by the rules about values.
@@ -155,7 +156,7 @@ func (c *Client) submit(ctx context.Context, s Submission) (outcomes []wire.Outc
 		}
 		batch := space.Batch{
 			Subject: s.Subject, Author: s.Author, Caller: s.Caller, Time: now(),
-			Skip: s.Skip && len(outcomes) == 0, Quotas: c.quotasOf(s.Account), Retry: s.retry, Trimmed: s.Trimmed,
+			Skip: s.Skip && len(outcomes) == 0, Quotas: c.quotasOf(s.Account), Retry: s.retry, Trimmed: s.Trimmed, OnlyNew: s.OnlyNew,
 		}
 		if c.hasRules() || s.Backlog {
 			batch.Writer = s.caller()

@@ -47,7 +47,10 @@ type Batch struct {
 	Skip            bool // the writer gives up the numbers that the shard lacks before the first run
 	Heavy           bool // it takes long to apply: see [IsHeavy]
 	Trimmed         bool // see [wire.Push]
-	Quotas          Quotas
+	// OnlyNew is for an import. It rejects an edit that creates an id which is taken, and holds none, since its id may be
+	// taken by the time that the rules can judge it.
+	OnlyNew bool
+	Quotas  Quotas
 	// Measured is of the first run's space, if the shard has asked for that.
 	Measured *Measurement
 	// Finish, unless it is empty, is the command that finishes the delivery of the first run's earlier edits. It is
@@ -98,12 +101,27 @@ func (b *Batch) Command() []byte {
 	out = wire.AppendUint(wire.AppendUint(out, b.Caller), b.Time)
 	out = b.Quotas.append(wire.AppendBool(wire.AppendList(out, b.Runs, (*Run).append), b.Skip))
 	out = wire.AppendList(b.Writer.append(out), b.Excerpts, (*Excerpt).append)
-	out = wire.AppendBool(wire.AppendUint(wire.AppendBool(out, b.Prepaid), b.Retry), b.Trimmed)
+	out = wire.AppendUint(wire.AppendUint(wire.AppendBool(out, b.Prepaid), b.Retry), b.flags())
 	out = b.Forwarded.append(wire.AppendString(out, b.Finish))
 	if b.Measured != nil {
 		out = b.Measured.append(out)
 	}
 	return out
+}
+
+const (
+	flagTrimmed = 1 << iota
+	flagOnlyNew
+)
+
+func (b *Batch) flags() (flags uint64) {
+	if b.Trimmed {
+		flags |= flagTrimmed
+	}
+	if b.OnlyNew {
+		flags |= flagOnlyNew
+	}
+	return flags
 }
 
 // BatchIn returns the batch that a command holds, if it is one.
@@ -129,7 +147,10 @@ func (b *Batch) read(r *wire.Reader) {
 	b.Quotas.read(r)
 	b.Writer.read(r)
 	b.Excerpts, b.Prepaid, b.Retry = wire.ReadList(r, (*Excerpt).read), r.Bool(), r.Uint()
-	b.Trimmed, b.Finish = r.Bool(), r.Text()
+	flags := r.Uint()
+	if b.Trimmed, b.OnlyNew, b.Finish = flags&flagTrimmed != 0, flags&flagOnlyNew != 0, r.Text(); flags != b.flags() {
+		r.Fail()
+	}
 	if b.Forwarded.read(r); b.Via != "" && len(b.Runs) != 1 {
 		r.Fail()
 	}

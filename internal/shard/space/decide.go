@@ -1,10 +1,12 @@
 package space
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -268,6 +270,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			repeated = d.dropRepeated()
 			if reason = d.trespass(); reason != "" {
 				code = lens.Forbidden
+			} else if reason = d.takenID(version); reason != "" {
+				code = lens.IDTaken
 			} else if refusal = d.divert(); refusal == NotRefused {
 				kept, code, reason = lens.Decide(version, d.edit.Ops, d.space)
 			}
@@ -286,6 +290,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if code == lens.RuleUndecided && private { // to hold it would be to keep its body
 			code, reason = lens.Invalid, "send the ops on records that have moved in an edit of their own: "+reason
+		} else if code == lens.RuleUndecided && d.of.OnlyNew {
+			code = lens.RuleRefused
 		} else if code == lens.RuleUndecided && refusal == NotRefused {
 			refusal = d.mayHold(body)
 		}
@@ -324,6 +330,17 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 	}
 	d.appendRun(next, end, wire.Patches(patches), replaced)
 	return end, refusal
+}
+
+// takenID says why the edit just decoded is rejected, if it may create only new records and does not.
+func (d *decision) takenID(version *schema.Version) (reason string) {
+	for i := 0; d.of.OnlyNew && i < len(d.edit.Ops); i++ {
+		op := &d.edit.Ops[i]
+		if table := version.TableBySlot(op.Table); table != nil && op.Kind == lens.Create && d.space.Status(op.Table, op.ID) != lens.Missing {
+			return fmt.Sprintf("the space has %s %.80q already", table.Name, op.ID)
+		}
+	}
+	return ""
 }
 
 func (d *decision) appendChange(seq uint64, edits wire.Edits) {

@@ -486,6 +486,7 @@ func (d *decision) dispatch() bool {
 		went := d.departureAt(p.position)
 		delivery.Batches = append(delivery.Batches, Batch{
 			Subject: d.of.Subject, Author: d.of.Author, Time: d.time, Heavy: d.of.Heavy, Quotas: d.of.Quotas, Writer: d.caller,
+			OnlyNew: d.of.OnlyNew,
 			Forwarded: Forwarded{
 				Via: cmp.Or(d.of.Via, d.run.Space), From: d.run.Space, Position: d.space.head, Path: d.pathOf(p.position),
 				Came: went.passage(d.run.Space, max(d.forwarding.known, d.came.base)),

@@ -12,7 +12,9 @@ type Edits struct {
 	Version     uint32 `json:"version"`               // the caller's
 	Fingerprint string `json:"fingerprint,omitempty"` // of that version, as the caller knows it
 	Writer      string `json:"writer"`
-	Edits       []Edit `json:"edits"`
+	// OnlyNew keeps a create from ever changing a record: an edit is rejected if it creates an id that is taken, and is never held.
+	OnlyNew bool   `json:"onlyNew,omitempty"`
+	Edits   []Edit `json:"edits"`
 }
 
 // An Edit is an atomic list of ops.
