@@ -78,17 +78,25 @@ type Tracer struct {
 	record     func(table *schema.Table, id string)
 	collection func(name string)
 
-	changed, hidden map[key]bool
-	tables          map[schema.Slot]bool
+	changed, spread, hidden map[key]bool
+	tables                  map[schema.Slot]bool
 }
 
 // Tracer returns a tracer that reports to these functions. A composite is always reported whole.
 func (d *Dependencies) Tracer(src Source, record func(*schema.Table, string), collection func(string)) *Tracer {
-	return &Tracer{d, src, record, collection, map[key]bool{}, map[key]bool{}, map[schema.Slot]bool{}}
+	return &Tracer{d, src, record, collection, map[key]bool{}, map[key]bool{}, map[key]bool{}, map[schema.Slot]bool{}}
 }
 
 // Trace follows the op with this index in the edit at a position.
 func (tr *Tracer) Trace(op *Op, index int, position uint64) {
+	if op.Kind != Forward && op.Kind != Erase {
+		tr.TraceBeyond(op, index, position)
+		tr.change(key{op.Table, op.ID})
+	}
+}
+
+// TraceBeyond is [Tracer.Trace], but reports the op's own record only if that depends on another which the op changes.
+func (tr *Tracer) TraceBeyond(op *Op, index int, position uint64) {
 	if op.Kind == Forward || op.Kind == Erase {
 		return
 	}
@@ -110,10 +118,10 @@ func (tr *Tracer) Trace(op *Op, index int, position uint64) {
 	if tied := tr.tied[op.Table]; !edits || slices.ContainsFunc(tied, sets) {
 		tr.hide(k)
 	}
-	tr.change(k)
+	tr.spreadFrom(k)
 }
 
-// hide notes that a record may have been hidden or shown, and with it all below it.
+// hide notes that all below a record may have been hidden or shown.
 func (tr *Tracer) hide(top key) {
 	for queue := []key{top}; len(queue) > 0; queue = queue[1:] {
 		k := queue[0]
@@ -121,10 +129,10 @@ func (tr *Tracer) hide(top key) {
 			continue
 		}
 		tr.hidden[k] = true
-		tr.change(k)
 		for _, link := range tr.children[k.table] {
 			for id, child := range tr.src.Children(link.Table, link.Slot, k.id) {
 				if child != nil && child.Text(link.Slot) == k.id {
+					tr.change(key{link.Table, id})
 					queue = append(queue, key{link.Table, id})
 				}
 			}
@@ -137,15 +145,24 @@ func (tr *Tracer) change(k key) {
 		return
 	}
 	tr.changed[k] = true
-	for _, table := range tr.referrers[k.table] {
-		tr.changeTable(table)
-	}
 	for _, sh := range tr.shown[k.table] {
 		if sh.Source != nil {
 			tr.collection(sh.Collection())
 		} else {
 			tr.record(sh.Table, k.id)
 		}
+	}
+	tr.spreadFrom(k)
+}
+
+// spreadFrom notes the records that list a record, or compute from it.
+func (tr *Tracer) spreadFrom(k key) {
+	if tr.spread[k] || tr.tables[k.table] {
+		return
+	}
+	tr.spread[k] = true
+	for _, table := range tr.referrers[k.table] {
+		tr.changeTable(table)
 	}
 	for _, link := range tr.parents[k.table] {
 		if r := tr.src.Record(k.table, k.id); r != nil && r.Text(link.Slot) != "" {

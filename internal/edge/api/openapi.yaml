@@ -1259,6 +1259,10 @@ components:
           properties:
             cursor: { $ref: "#/components/schemas/Cursor" }
             ops: { type: array, items: { $ref: "#/components/schemas/Translated" } }
+            stale:
+              description: What to read again, since the edit may have changed it in ways that the ops do not say. With no id, it is the whole collection.
+              type: array
+              items: { type: object, required: [collection], properties: { collection: { type: string }, id: { type: string } } }
             erased: { type: boolean, description: The ops delete records that have been erased. }
     Written:
       type: array

@@ -23,24 +23,36 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		return stretch, problem
 	}
 	edits, records := s.pastsFor(s.nextEdits())
-	room := s.budget()
+	room, dependencies := s.budget(), s.t.Dependencies(s.Version)
 	for _, edit := range edits {
 		if room.spent() {
 			break // a small edit can be a large change
 		}
 		stretch.Through = edit.position()
-		erased := s.erasedBy(&edit)
-		if wire.Rejected(edit.body) || edit.change.IsPurge() && erased == nil || edit.changesNothing() {
+		if wire.Rejected(edit.body) || edit.changesNothing() {
 			continue
 		}
 		cursor := model.Cursor{Position: edit.position(), Epoch: s.Epoch, Time: edit.change.Time}
-		change := model.Change{Cursor: cursor, Origin: edit.origin(), Ops: []model.Translated{}}
-		if erased != nil {
-			change.Ops, change.Erased, edit.ops = erased, true, nil
-		}
+		change, stale := model.Change{Cursor: cursor, Origin: edit.origin(), Ops: []model.Translated{}}, s.newStaleness(dependencies)
 		for i := range edit.ops {
 			op := &edit.ops[i]
-			change.Ops = append(change.Ops, s.translate(records[keyOf(op)], op, i, edit.place)...)
+			switch {
+			case op.Kind == lens.Erase && op.ID != "":
+				// The edits that made the record are gone from the log, so nothing says what it was, or where it showed.
+				gone := lens.Op{Kind: lens.Purge, Table: op.Table, ID: op.ID}
+				seen := translation{changes: s.omit(&gone), exact: true}
+				change.Ops, change.Erased = append(change.Ops, seen.ops()...), true
+				stale.note(&gone, i, edit.position(), seen)
+			case edit.change.IsPurge(): // its records were deleted long ago
+				stale.note(op, i, edit.position(), translation{exact: true})
+			default:
+				seen := s.translate(records[keyOf(op)], op, i, edit.place)
+				change.Ops = append(change.Ops, seen.ops()...)
+				stale.note(op, i, edit.position(), seen)
+			}
+		}
+		if change.Stale = stale.places(); edit.change.IsPurge() && len(change.Ops)+len(change.Stale) == 0 {
+			continue
 		}
 		room.take(s.write(&change))
 		stretch.Cursors = append(stretch.Cursors, cursor)
@@ -54,19 +66,6 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 type decoded struct {
 	place
 	ops []lens.Op
-}
-
-// erasedBy returns a delete for each record that an edit announces as erased, so that a follower drops its own copy.
-func (s *scene) erasedBy(edit *decoded) (deletes []model.Translated) {
-	for _, op := range edit.ops {
-		if op.Kind != lens.Erase || op.ID == "" {
-			continue
-		}
-		if named := s.omit(&lens.Op{Kind: lens.Delete, Table: op.Table, ID: op.ID}); named != nil {
-			deletes = append(deletes, model.Translated{Change: named.Change})
-		}
-	}
-	return deletes
 }
 
 // changesNothing reports whether the edit only holds a place for a move, or has been forwarded whole.
@@ -91,7 +90,7 @@ func (s *scene) nextEdits() (edits []decoded) {
 }
 
 // pastsFor returns the records that the edits touch, as they were before them. It replays only
-// those that need it, so a follower that keeps up seldom reads the log twice. It leaves the later
+// those that need it. It leaves the later
 // edits for another page once the records are large, and leaves out the last records of a very costly edit.
 func (s *scene) pastsFor(edits []decoded) ([]decoded, map[recordKey]*past) {
 	records, replayed := map[recordKey]*past{}, map[recordKey]*past{}
@@ -113,8 +112,11 @@ func (s *scene) pastsFor(edits []decoded) ([]decoded, map[recordKey]*past) {
 				p.rewind(s.After)
 				records[keyOf(op)] = p
 			}
+			if p.lastWrite == edit.position() {
+				p.lastOps++
+			}
 			overwritten := again || p.lastWrite > edit.position()
-			if overwritten && p.then.Born != 0 && (s.needsPast(op) || p.lostLink(s.t)) {
+			if p.then.Born != 0 && (s.t.Computes(s.Version, op.Table) || overwritten && (s.needsPast(op) || p.lostLink(s.t))) {
 				replayed[keyOf(op)] = p
 			}
 		}

@@ -105,7 +105,7 @@ func (s *scene) events(page *model.History, records map[recordKey]*past) (throug
 func (s *scene) event(p *past, op *lens.Op, index int, at place) model.Event {
 	before := p.then.Clone()
 	event := model.Event{Origin: at.origin(), Written: s.t.Describe(at.change.Version, op)}
-	for _, seen := range s.translate(p, op, index, at) {
+	for _, seen := range s.translate(p, op, index, at).ops() {
 		if seen.Omitted || strings.HasPrefix(seen.Collection+".", s.table.Collection()+".") {
 			event.Translated = &seen
 		}

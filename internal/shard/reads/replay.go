@@ -15,8 +15,9 @@ import (
 // only as they are now, so the past is rebuilt in one of two ways.
 //
 //   - Rewinding keeps the cells that were already there. It is cheap, but misses those that have
-//     been pruned since. That cannot matter to a record's last write, nor to an op whose slots the
-//     reader shows as they are, unless it was merged with what it met.
+//     been pruned since. That does matter to a condition, a composite or a formula, which compare
+//     the record before an op with that after. Otherwise it cannot matter to a record's last write, nor to
+//     an op whose slots the reader shows as they are, unless it was merged with what it met.
 //   - Replaying rewinds to the floor of the log, and applies the record's ops from there. It misses
 //     only cells that are both trimmed and pruned, and an op that may need one is marked inexact.
 
@@ -32,6 +33,8 @@ type past struct {
 	now, then *lens.Record
 	// lastWrite is the position of the record's newest cell.
 	lastWrite uint64
+	// lastOps is how many ops on the record the edit at lastWrite has, or 0 if they have not been counted.
+	lastOps int
 	// trimmed says that the log no longer holds the record's first edit.
 	trimmed bool
 	// left says that the record has moved away since, so that only the log can tell what it was.
@@ -94,38 +97,56 @@ func (p *past) correct(after uint64) {
 	}
 }
 
-// translate advances p by one op, and returns what the reader sees of that in each collection.
-func (s *scene) translate(p *past, op *lens.Op, index int, at place) (all []model.Translated) {
+// A translation is what the reader sees of one op, in each collection.
+type translation struct {
+	changes []lens.Change
+	makes   bool // the op made its record
+	exact   bool // the record's past was known, as far as the op needs it
+	omitted bool
+}
+
+func (t translation) ops() (ops []model.Translated) {
+	for _, change := range t.changes {
+		ops = append(ops, model.Translated{Change: change, Inexact: !t.exact && !t.omitted, Omitted: t.omitted})
+	}
+	return ops
+}
+
+// translate advances p by one op, and returns what the reader sees of that.
+func (s *scene) translate(p *past, op *lens.Op, index int, at place) translation {
 	if p == nil || s.omitting() {
 		s.advance(p, op, index, at)
-		if omitted := s.omit(op); omitted != nil {
-			all = append(all, *omitted)
-		}
-		return all
+		return translation{changes: s.omit(op), omitted: true}
 	}
 	s.work(p.then.Weight())
 	expiredSince := p.now.Born == 0 || bornAt(p.now) > at.position()
-	before, inexact := p.then.Clone(), expiredSince || p.trimmed && p.lastWrite > at.position() && s.needsPast(op)
+	overwritten := p.lastWrite > at.position() || p.lastOps > 1
+	lostPast := p.trimmed && (overwritten && s.needsPast(op) || op.Kind <= lens.Update && s.t.Computes(s.Version, op.Table))
+	before, inexact := p.then.Clone(), expiredSince || lostPast
 	if s.advance(p, op, index, at); p.left {
 		inexact = p.then.Born == 0 && op.Kind != lens.Purge
 	} else if op.Kind == lens.Arrive {
 		inexact = false
+	} else if p.lastWrite == at.position() && p.lastOps == 1 { // it may have been merged with cells that it then pruned
+		p.then.Cells = slices.Clone(p.now.Cells)
 	}
-	for _, change := range s.t.Translate(before, p.then, op, s.Version, s) {
+	changes := s.t.Translate(before, p.then, op, s.Version, s)
+	for _, change := range changes {
 		s.shown += weigh(change.Set)
-		all = append(all, model.Translated{Change: change, Inexact: inexact})
 	}
-	return all
+	return translation{changes: changes, makes: before.Born == 0, exact: !inexact}
 }
 
-// omit names an op without its values, if the reader's version has its collection.
-func (s *scene) omit(op *lens.Op) *model.Translated {
-	kind := cmp.Or(map[lens.OpKind]lens.OpKind{lens.Arrive: lens.Create, lens.Purge: lens.Delete}[op.Kind], op.Kind)
-	named := s.t.Describe(s.Version, &lens.Op{Kind: kind, Table: op.Table, ID: op.ID})
-	if named.Collection == "" || kind == lens.Forward {
+// omit names an op without its values, wherever the reader's version could show its record.
+func (s *scene) omit(op *lens.Op) (changes []lens.Change) {
+	if op.Kind == lens.Forward || op.Kind == lens.Erase {
 		return nil
 	}
-	return &model.Translated{Change: lens.Change{NamedOp: named}, Omitted: true}
+	kind := cmp.Or(map[lens.OpKind]lens.OpKind{lens.Arrive: lens.Create, lens.Purge: lens.Delete}[op.Kind], op.Kind)
+	for _, place := range s.t.Places(s.Version, op.Table, op.ID) {
+		changes = append(changes, lens.Change{NamedOp: lens.NamedOp{Op: kind.String(), Collection: place.Collection, ID: place.ID}})
+	}
+	return changes
 }
 
 // needsPast reports whether what the reader sees of op depends on the record's earlier cells: it may

@@ -108,6 +108,8 @@ type Change struct {
 	Cursor Cursor `json:"cursor"`
 	Origin
 	Ops []Translated `json:"ops"`
+	// Stale are the records and collections that the edit may have changed in ways which Ops do not say. A follower reads them again.
+	Stale []lens.Place `json:"stale,omitempty"`
 	// Erased says that the ops delete records which have been erased, so a follower should keep no history of them.
 	Erased bool `json:"erased,omitempty"`
 }
@@ -116,7 +118,7 @@ type Change struct {
 type Translated struct {
 	lens.Change
 	// Inexact says that a lens may have needed an earlier value that is both overwritten and trimmed
-	// from the log. A later op on the record puts that right.
+	// from the log. Its change names the record as stale.
 	Inexact bool `json:"inexact,omitempty"`
 	// Omitted says that the edit is too costly to translate whole, so this op comes without its values.
 	Omitted bool `json:"omitted,omitempty"`

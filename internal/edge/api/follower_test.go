@@ -1,0 +1,333 @@
+package api_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
+	"github.com/shapeshift-sync/shapeshift/model/lens/story"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+var followerSeed = flag.Uint64("follower-seed", 1, "the seed of the edits that followers of changes are tried on")
+
+// A follower keeps a copy of one space at one version, as docs/http.md says to.
+type follower struct {
+	*server
+	space   string
+	version uint32
+	cursor  string
+	copy    map[lens.Place]flatRecord
+	// trusting says that it goes by the ops alone.
+	trusting bool
+	last     []byte // the changes that it has last applied
+}
+
+// A flatRecord has a record's values by their paths. It leaves out nulls and empty lists, as a create may.
+type flatRecord map[string]any
+
+func (s *server) follower(space string, version uint32) *follower {
+	return &follower{server: s, space: space, version: version, cursor: "0", copy: map[lens.Place]flatRecord{}}
+}
+
+func (f *follower) collections() []string {
+	return f.node.Shards.Translator().Catalog().Version(f.version).Collections()
+}
+
+func (f *follower) put(record flatRecord, collection string, set model.Document) flatRecord {
+	catalog := f.node.Shards.Translator().Catalog()
+	for _, column := range catalog.Columns(catalog.Version(f.version), collection) {
+		v, found := any(set), true
+		for key := range strings.SplitSeq(column.Path, ".") {
+			object, _ := v.(model.Document)
+			v, found = object[key]
+		}
+		if items, isList := v.([]any); found && (v == nil || isList && len(items) == 0) {
+			delete(record, column.Path)
+		} else if found {
+			record[column.Path] = v
+		}
+	}
+	return record
+}
+
+// read puts one record in a copy, or a whole collection, as it is now.
+func (f *follower) read(into map[lens.Place]flatRecord, place lens.Place) {
+	maps.DeleteFunc(into, func(p lens.Place, _ flatRecord) bool { return p == place || place == lens.Place{Collection: p.Collection} })
+	var records []model.Document
+	if place.ID == "" {
+		records = must.Get(f.client().AllRecords(f.t.Context(), f.space, place.Collection, f.version))
+	} else if record, _, err := f.client().Record(f.t.Context(), f.space, place.Collection, place.ID, f.version); record != nil || err != nil {
+		records = append(records, must.Get(record, err))
+	}
+	for _, record := range records {
+		into[lens.Place{Collection: place.Collection, ID: record["id"].(string)}] = f.put(flatRecord{}, place.Collection, record)
+	}
+}
+
+func (f *follower) view() map[lens.Place]flatRecord {
+	view := map[lens.Place]flatRecord{}
+	for _, collection := range f.collections() {
+		f.read(view, lens.Place{Collection: collection})
+	}
+	return view
+}
+
+// begin reads the records, to follow from there.
+func (f *follower) begin() *follower {
+	response := f.open("GET", fmt.Sprintf("/v1/spaces/%s/records/%s?version=%d", f.space, f.collections()[0], f.version), "")
+	must.Get(io.ReadAll(response.Body))
+	f.cursor, f.copy = response.Header.Get(model.CursorHeader), f.view()
+	return f
+}
+
+// agrees applies the changes so far, and checks the copy against a view of the records.
+func (f *follower) agrees(view map[lens.Place]flatRecord, who string) {
+	f.t.Helper()
+	path := fmt.Sprintf("/v1/spaces/%s/changes?version=%d&follow=false&after=%s", f.space, f.version, f.cursor)
+	f.last = must.Get(io.ReadAll(must.Get(f.client().Do(f.t.Context(), "GET", path, nil)).Body))
+	for line := range bytes.Lines(f.last) {
+		change := decode[model.Change](line)
+		for _, op := range change.Ops {
+			place := lens.Place{Collection: op.Collection, ID: op.ID}
+			if op.Op == "create" && f.copy[place] == nil && slices.Contains(f.collections(), op.Collection) {
+				f.copy[place] = flatRecord{}
+			}
+			if op.Op == "delete" {
+				delete(f.copy, place)
+			} else if f.copy[place] != nil {
+				f.put(f.copy[place], op.Collection, op.Set)
+			}
+		}
+		for i := 0; i < len(change.Stale) && !f.trusting; i++ {
+			f.read(f.copy, change.Stale[i])
+		}
+		f.cursor = change.Cursor.String()
+	}
+	for _, place := range slices.Concat(slices.Collect(maps.Keys(view)), slices.Collect(maps.Keys(f.copy))) {
+		if !reflect.DeepEqual(f.copy[place], view[place]) {
+			f.t.Fatalf("%s, at version %d of %s, has %v as\n%#v, and it reads\n%#v, after\n%s",
+				who, f.version, f.space, place, f.copy[place], view[place], f.last[max(len(f.last)-3000, 0):])
+		}
+	}
+}
+
+// A trial plays edits on one space. At each version one follower keeps up, and another lags.
+type trial struct {
+	*server
+	dice          lenstest.Dice
+	space         string
+	edits         uint64
+	keen, lagging []*follower
+}
+
+// restart is for a change to the catalog, after which followers read the records again.
+func (tr *trial) restart() {
+	tr.keen, tr.lagging = nil, nil
+	catalog := tr.node.Shards.Translator().Catalog()
+	for _, version := range catalog.Versions() {
+		if !catalog.Retired(version.Number) && len(version.Tables) > 0 {
+			tr.keen = append(tr.keen, tr.follower(tr.space, version.Number).begin())
+			tr.lagging = append(tr.lagging, tr.follower(tr.space, version.Number).begin())
+		}
+	}
+}
+
+func (tr *trial) check(last bool) {
+	tr.t.Helper()
+	for i, f := range tr.keen {
+		view := f.view()
+		if f.agrees(view, "a follower that keeps up"); last || tr.dice(8) == 0 {
+			tr.lagging[i].agrees(view, "a follower that lags")
+		}
+		if last {
+			tr.follower(tr.space, f.version).agrees(view, "a follower that starts from the beginning")
+		}
+	}
+}
+
+func (tr *trial) play(steps []story.Step) {
+	for _, step := range steps {
+		if step.Do == story.Migrate {
+			must.Do(tr.t, tr.node.Shards.Evolve(tr.t.Context(), func(*schema.Catalog) (schema.Entry, bool, error) { return *step.Entry, true, nil }))
+			tr.restart()
+		} else if step.Do == story.Edit {
+			tr.edits++
+			body := (&wire.Edit{Ops: step.Ops, Seen: min(step.Seen, tr.edits-1)}).Append(nil)
+			run := wire.Run{Space: tr.space, Seq: tr.edits, Version: step.Version, Edits: wire.MakeEdits(string(body))}
+			must.Get(tr.node.Shards.Submit(tr.t.Context(), routing.Submission{Author: "story", Caller: step.Version, Runs: []routing.Run{{Run: run}}}))
+			tr.check(false)
+		}
+	}
+}
+
+// stir makes a random edit, move or erasure. values has, by slot, some that mean something to the migrations.
+func (tr *trial) stir(values map[schema.Slot][]any) {
+	catalog := tr.node.Shards.Translator().Catalog()
+	version := catalog.Version(tr.keen[tr.dice(len(tr.keen))].version)
+	id := func() string { return []string{"r", "s", "t"}[tr.dice(3)] }
+	table, ctx := &version.Tables[tr.dice(len(version.Tables))], tr.t.Context()
+	var err error
+	switch n := tr.dice(40); {
+	case n == 0:
+		_, err = tr.client().EraseRecord(ctx, tr.space, table.Collection(), "t", version.Number, model.Erase{})
+	case n <= 2:
+		way := []string{tr.space, "south:away", tr.space}[n-1:]
+		_, err = tr.client().Move(ctx, way[0], table.Collection(), id(), version.Number, way[1])
+	default:
+		op := lens.NamedOp{Op: []string{"create", "create", "create", "update", "update", "update", "delete", "restore"}[n%8], Collection: table.Name, ID: id()}
+		if op.Set = (model.Document{}); table.List != nil && (op.Op == "create" || op.Op == "update" && tr.dice(3) == 0) {
+			op.Parent = id()
+		}
+		for _, f := range table.Fields {
+			def, known := catalog.Slot(f.Slot), values[f.Slot]
+			switch {
+			case n%8 >= 6 || tr.dice(2) == 0 && !(op.Op == "create" && def.Required):
+			case !def.Required && tr.dice(6) == 0:
+				op.Set[f.Path] = nil
+			case table.Link != nil && table.Link.Slot == f.Slot, slices.ContainsFunc(table.Refs, func(r schema.Ref) bool { return r.Slot == f.Slot }):
+				op.Set[f.Path] = id()
+			case len(known) > 0 && tr.dice(4) > 0:
+				op.Set[f.Path] = known[tr.dice(len(known))]
+			default:
+				op.Set[f.Path] = tr.dice.Value(def.Type)
+			}
+		}
+		edits := model.Edits{Version: version.Number, Writer: fmt.Sprint("w", tr.dice(1<<30)), Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}
+		_, err = tr.client().Submit(ctx, tr.space, edits)
+	}
+	if err != nil && !admin.IsFinal(err) { // there may be nothing to move or to erase
+		tr.t.Fatal(err)
+	}
+	tr.check(false)
+}
+
+// For each recipe of the cookbook, and for random migrations, a copy that is kept from a space's changes equals its records.
+func TestACopyThatFollowsChangesEqualsTheRecords(t *testing.T) {
+	t.Parallel()
+	recipes := map[string][]story.Script{}
+	for _, script := range must.Get(lenstest.Vectors("../../..")) {
+		if words := strings.SplitN(script.Name, ": ", 3); words[0] == "cookbook" {
+			recipes[words[1]] = append(recipes[words[1]], script)
+		}
+	}
+	if len(recipes) < 20 {
+		t.Fatalf("found only %d recipes", len(recipes))
+	}
+	for i, most := range lenstest.WideStepKinds {
+		steps := lenstest.WideHistory(rand.New(rand.NewPCG(*followerSeed, uint64(i))).IntN, 25, most)
+		recipes["random "+most] = []story.Script{{Steps: steps}}
+	}
+	for name, scripts := range recipes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			values := map[schema.Slot][]any{}
+			for _, script := range scripts {
+				for _, step := range script.Steps {
+					for _, op := range step.Ops {
+						for _, set := range op.Sets {
+							values[set.Slot] = append(values[set.Slot], set.Value.Decode())
+						}
+					}
+				}
+			}
+			s := start(t, func(c *node.Config) { c.Migrations, c.Cluster.Shards = nil, 1 })
+			tr := &trial{server: s, dice: rand.New(rand.NewPCG(*followerSeed, uint64(len(name)))).IntN, space: "north:crew"}
+			tr.play(scripts[0].Steps)
+			for range 50 {
+				tr.stir(values)
+			}
+			tr.check(true)
+		})
+	}
+}
+
+// startTwoVersions returns a server with two versions, each given by its steps.
+func startTwoVersions(t *testing.T, first, second string, adjust ...func(*node.Config)) *server {
+	s := start(t, append(adjust, func(c *node.Config) { c.Migrations = nil })...)
+	operator := s.client()
+	operator.AllowLoss = true
+	for i, steps := range []string{first, second} {
+		must.Get(operator.Publish(t.Context(), model.File{Name: "m.yaml", Source: fmt.Sprintf("version: %d\nsteps: [%s]", i+1, steps)}))
+	}
+	return s
+}
+
+const jobs = `{create: jobs, fields: {title: string, kind: string, photos: {type: array, of: {url: string}}}}`
+
+var comparingSteps = []struct{ step, first, second string }{
+	{`{filter: jobs, where: 'kind == "open"'}`, `{"kind": "open"}`, `{"kind": "done"}`},
+	{`{filter: jobs, where: 'kind != "draft"'}`, `{"title": "Valve", "kind": "draft"}`, `{"kind": "open"}`},
+	{`{partition: jobs, into: repairs, where: 'kind == "repair"'}`, `{"title": "Valve", "kind": "repair"}`, `{"kind": "survey"}`},
+	{`{extract: jobs.photos, into: photos, parent: job, key: url}`, `{"photos": [{"url": "a"}, {"url": "b"}]}`, `{"photos": [{"url": "b"}]}`},
+	{`{add: jobs.label, type: string, from: 'kind == null ? "none" : kind'}`, `{"kind": "open"}`, `{"kind": null}`},
+}
+
+func TestTheOpsOfTheLatestEditSayWhatLeavesAndEnters(t *testing.T) {
+	t.Parallel()
+	for _, c := range comparingSteps {
+		s := startTwoVersions(t, jobs, c.step)
+		s.write(1, "w", 1, op("create", "jobs", "j", c.first)).verdicts("applied")
+		f := s.follower("north:crew", 2).begin()
+		s.write(1, "w", 2, op("update", "jobs", "j", c.second)).verdicts("applied")
+		f.trusting = true
+		if f.agrees(f.view(), c.step); bytes.Contains(f.last, []byte("stale")) {
+			t.Errorf("the ops are enough, but got %s", f.last)
+		}
+	}
+}
+
+func TestARecordIsStaleIfWhatAnEditOverwroteHasBeenTrimmed(t *testing.T) {
+	t.Parallel()
+	for i, c := range comparingSteps {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			s := startTwoVersions(t, jobs, c.step, func(c *node.Config) { c.LogBytes = 1 })
+			s.write(1, "w", 1, op("create", "jobs", "j", c.first)).verdicts("applied")
+			s.write(1, "w", 2, op("create", "jobs", "other", "")).verdicts("applied")
+			eventually(t, "the log to be trimmed", func() bool { return decode[model.Log](s.get(crew+"/log").body).Floor > 0 })
+			f := s.follower("north:crew", 2).begin()
+			s.write(1, "w", 3, op("update", "jobs", "j", c.second)).verdicts("applied")
+			f.cursor = "2" // a bare position is good even at the floor
+			f.agrees(f.view(), c.step)
+		})
+	}
+}
+
+func TestAnErasureIsADeleteInEveryCollectionThatShowedTheRecord(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{
+		`{partition: people, into: patients, where: 'kind == "patient"'}`,
+		`{extract: people, fields: [card], into: bills, parent: person}`,
+		`{union: [staff, people], into: everyone, by: source}`,
+	} {
+		s := startTwoVersions(t, `{create: people, fields: {kind: string, card: string}}, {create: staff, fields: {kind: string, card: string}}`, step)
+		s.write(1, "w", 1, op("create", "people", "p", `{"kind": "patient", "card": "4929"}`)).verdicts("applied")
+		f := s.follower("north:crew", 2).begin()
+		must.Get(s.client().EraseRecord(t.Context(), "north:crew", "people", "p", 1, model.Erase{}))
+		f.trusting = true
+		f.agrees(nil, step)
+	}
+}
+
+func TestAChangeNamesTheRecordsThatComputeFromItsOwn(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: sites, fields: {town: string}}, {create: jobs, fields: {site: {type: ref, to: sites}}}`, `{add: jobs.town, type: string, from: site.town}`)
+	s.write(1, "w", 1, op("create", "sites", "s", `{"town": "Leeds"}`), op("create", "jobs", "j", `{"site": "s"}`), op("update", "sites", "s", `{"town": "York"}`))
+	s.get(crew + "/changes?version=2&follow=false&after=2").has(`{"ops": [{"id": "s"}], "stale": [{"collection": "jobs"}]}`)
+}
