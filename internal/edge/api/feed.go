@@ -83,7 +83,7 @@ func (f *bigFeed) run() error {
 	ranges, epoch := f.Cluster.Ranges(), f.Cluster.Identity().Epoch
 	workers := map[uint32]*feedWorker{}
 	for _, r := range ranges {
-		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, question: reads.FeedQuestion{
+		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, behind: map[string]time.Time{}, question: reads.FeedQuestion{
 			Question: reads.Question{Version: f.in.Version, Fingerprint: f.in.Fingerprint, Epoch: epoch, End: r.End, Limit: reads.MaxPageItems},
 		}}
 	}
@@ -134,7 +134,7 @@ func (f *bigFeed) report(workers []*feedWorker) (done bool, _ error) {
 		}
 		return false, nil // a shard may yet find a problem with the request
 	}
-	done = f.in.Once && !progress.AsOf.IsZero()
+	done = f.in.Once && !slices.ContainsFunc(workers, func(w *feedWorker) bool { return !w.wentRound })
 	progress.AsOf = progress.AsOf.UTC()
 	line, _ := appendJSON(nil, model.FeedLine{Progress: &progress})
 	return done, f.call.stream(ndjson, line)
@@ -151,9 +151,12 @@ type feedWorker struct {
 	progress model.FeedProgress
 	troubled map[string]model.Space // the spaces that had a problem
 	retried  time.Time              // when those were last queued
+	// behind has the time up to which each of those, unless it is quarantined, has had all its edits sent.
+	behind map[string]time.Time
 
 	published model.FeedProgress
 	answered  bool
+	wentRound bool // every space has been sent, as far as it can be
 }
 
 // waiting is a space that has more to send. It has had all its edits sent that were acknowledged before
@@ -185,8 +188,14 @@ func (w *feedWorker) run(ctx context.Context) error {
 				w.progress.AsOf = space.since
 			}
 		}
+		wentRound := !w.progress.AsOf.IsZero()
+		for _, since := range w.behind {
+			if since.Before(w.progress.AsOf) {
+				w.progress.AsOf = since
+			}
+		}
 		w.mu.Lock()
-		w.published, w.answered = w.progress, !w.listed.IsZero()
+		w.published, w.answered, w.wentRound = w.progress, !w.listed.IsZero(), wentRound
 		w.mu.Unlock()
 		pause.For(ctx, time.Until(began.Add(feedRound)))
 	}
@@ -221,9 +230,14 @@ func (w *feedWorker) list(ctx context.Context) error {
 		after = page.Next
 	}
 	if time.Since(w.retried) > idleBeat {
+		w.mu.Lock()
 		for _, listed := range w.troubled {
+			place := w.places[listed.Name]
+			place.Retry = true
+			w.places[listed.Name] = place
 			w.stir(listed)
 		}
+		w.mu.Unlock()
 		w.troubled, w.retried = map[string]model.Space{}, began
 	}
 	w.listed, w.question.Applied, w.question.Outlook = began, first.Applied, first.Outlook
@@ -310,6 +324,12 @@ func (w *feedWorker) settle(places []reads.Place) {
 		}
 		space.uncopied, w.progress.Copied = space.uncopied-copied, w.progress.Copied+copied
 		done = done && (place.Problem != nil || place.Position >= space.head)
+		troubled := place.Problem != nil || len(place.Gaps) > 0
+		if _, known := w.behind[place.Space]; done && !troubled || place.Problem != nil && place.Problem.Code == model.Quarantined.Code {
+			delete(w.behind, place.Space)
+		} else if troubled && !known {
+			w.behind[place.Space] = space.since
+		}
 		if read[space] = true; !done {
 			again = append(again, space)
 		} else if space.next != nil {
@@ -318,7 +338,7 @@ func (w *feedWorker) settle(places []reads.Place) {
 		} else {
 			delete(w.waiting, space.name)
 		}
-		if place.Problem != nil {
+		if troubled {
 			w.troubled[place.Space] = model.Space{Name: place.Space, Head: space.head}
 		}
 		place.Sent, place.Problem = 0, nil

@@ -68,7 +68,9 @@ func (f *follower) put(record flatRecord, collection string, set model.Document)
 
 // read puts one record in a copy, or a whole collection, as it is now.
 func (f *follower) read(into map[lens.Place]flatRecord, place lens.Place) {
-	maps.DeleteFunc(into, func(p lens.Place, _ flatRecord) bool { return p == place || place == lens.Place{Collection: p.Collection} })
+	maps.DeleteFunc(into, func(p lens.Place, _ flatRecord) bool {
+		return p == place || place == lens.Place{Collection: p.Collection}
+	})
 	var records []model.Document
 	if place.ID == "" {
 		records = must.Get(f.client().AllRecords(f.t.Context(), f.space, place.Collection, f.version))

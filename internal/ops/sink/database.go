@@ -39,6 +39,7 @@ type database struct {
 	tables map[string]*table // by collection
 
 	incomplete bool // the feed has had to pass over a space
+	refused    [writers]refusedRows
 }
 
 func (db *database) name(table string) string { return pgx.Identifier{db.schema, table}.Sanitize() }
@@ -207,7 +208,7 @@ func (db *database) write(ctx context.Context, lines []model.FeedLine) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i, share := range shares {
 		if len(share) > 0 {
-			group.Go(func() error { return db.transact(ctx, db.conns[i], share) })
+			group.Go(func() error { return db.writeShare(ctx, db.conns[i], &db.refused[i], share) })
 		}
 	}
 	return group.Wait()

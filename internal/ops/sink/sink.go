@@ -91,7 +91,7 @@ func (s *Sink) trouble(err error) {
 func isFinal(err error) bool {
 	_, refused := errors.AsType[refusal](err)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		// The classes for bad data, a broken constraint, a wrong password, database or table, and a limit.
+		// The classes for bad data, a broken constraint, a wrong password, database or table, and a limit. No record is to blame: see refused.go.
 		return slices.Contains([]string{"22", "23", "28", "3D", "3F", "42", "54"}, failure.Code[:2])
 	}
 	return refused || admin.Is(err, model.NeedsAuth) || admin.Is(err, model.Forbidden) || admin.Is(err, model.BadRequest)
@@ -176,10 +176,14 @@ func (s *Sink) follow(ctx context.Context, db *database, request model.Feed) err
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil || !db.incomplete {
+	if err := group.Wait(); err != nil {
 		return err
+	} else if lacking := db.lacking(); lacking != nil {
+		return refusal{errors.Join(lacking...)}
+	} else if db.incomplete {
+		return refuse("some spaces could not be read")
 	}
-	return refuse("some spaces could not be read")
+	return nil
 }
 
 // commit returns the last progress in the batch, if it has any.
@@ -197,6 +201,10 @@ func (s *Sink) commit(ctx context.Context, db *database, batch []model.FeedLine)
 	}
 	if progress == nil {
 		return nil, nil
+	}
+	for _, err := range db.lacking() {
+		s.trouble(err)
+		progress.AsOf = time.Time{}
 	}
 	return progress, db.reach(ctx, progress.AsOf)
 }

@@ -96,7 +96,9 @@ func (o *office) sink(version uint32) *sink.Sink {
 // follow runs a sink until the test ends, or it is stopped.
 func (o *office) follow(s *sink.Sink) (stop func()) {
 	ctx, cancel := context.WithCancel(o.Context())
-	s.Trouble = func(err error) { o.Log(err) }
+	if s.Trouble == nil {
+		s.Trouble = func(err error) { o.Log(err) }
+	}
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := s.Run(ctx); err != nil {

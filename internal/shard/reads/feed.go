@@ -26,28 +26,35 @@ import (
 // Where the log cannot say that, the feed scans: it sends a collection again, one range of ids at a
 // time. A first copy is a scan of every collection, and so is every repair. A scan may take many reads,
 // during which the space goes on changing. That is harmless, since the mark stays where the scan began.
+//
+// A scan passes over a record that is too large to read, or over the whole of such a composite. The rest of the space
+// goes on. The mark then says that the collection has gaps, and it is scanned again from time to time.
 
 // A Mark is a reader's place in one space. Its copy will equal the space once it has been sent
-// the collections in Scans, and the records that were changed after Position.
+// the collections in Scans and in Gaps, and the records that were changed after Position.
 type Mark struct {
 	Position, Time uint64
 	Outlook        uint64   // under which the copy was made
 	Scans          []string // the first has been sent through the id After
 	After          string
+	Gaps           []string
 }
 
 // String returns the mark as a cursor.
 func (m Mark) String() string {
 	text := strconv.FormatUint(m.Position, 10) + "." + strconv.FormatUint(m.Time, 36) + "." + strconv.FormatUint(m.Outlook, 36)
-	if len(m.Scans) > 0 {
+	if len(m.Scans)+len(m.Gaps) > 0 {
 		text += fmt.Sprintf(".%s.%x", strings.Join(m.Scans, ","), m.After)
+	}
+	if len(m.Gaps) > 0 {
+		text += "." + strings.Join(m.Gaps, ",")
 	}
 	return text
 }
 
 // ParseMark reads what [Mark.String] wrote.
 func ParseMark(text string) (m Mark, ok bool) {
-	parts := append(strings.Split(text, "."), "", "", "", "")
+	parts := append(strings.Split(text, "."), "", "", "", "", "")
 	m.Position, _ = strconv.ParseUint(parts[0], 10, 64)
 	m.Time, _ = strconv.ParseUint(parts[1], 36, 64)
 	m.Outlook, _ = strconv.ParseUint(parts[2], 36, 64)
@@ -55,7 +62,18 @@ func ParseMark(text string) (m Mark, ok bool) {
 		m.Scans = strings.Split(parts[3], ",")
 		_, _ = fmt.Sscanf(parts[4], "%x", &m.After)
 	}
+	if parts[5] != "" {
+		m.Gaps = strings.Split(parts[5], ",")
+	}
 	return m, m.String() == text
+}
+
+// problem names the collections that have gaps, if any have.
+func (m Mark) problem() *model.Problem {
+	if len(m.Gaps) == 0 {
+		return nil
+	}
+	return model.TooLarge.With("some or all of %s is too large to read; the rest of the space goes on", strings.Join(m.Gaps, " and "))
 }
 
 // outlook hashes all but the log on which a version's views depend. When it changes, every space is copied again.
@@ -84,6 +102,8 @@ type Place struct {
 	Mark
 	// Checked says that the mark is known to be from the log's present history.
 	Checked bool
+	// Retry asks for the collections with gaps to be scanned again.
+	Retry bool
 	// Sent and Problem are set in an answer: how many records were sent, or why none could be.
 	Sent    int
 	Problem *model.Problem
@@ -140,19 +160,19 @@ var Feed = space.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader
 			break
 		}
 		s.Space, s.View = place.Space, r.Space(place.Space)
-		f := feeding{scene: s, room: &room, mark: place.Mark}
+		f := feeding{scene: s, room: &room, mark: place.Mark, first: len(a.Places) == 0, retry: place.Retry || !place.Checked}
 		if s.Quarantined() {
 			s.stopped = model.Quarantined.With("%v", space.ErrQuarantined)
 		} else {
 			f.advance(present, place.Checked, dependencies)
 		}
-		if cursor := f.mark.String(); s.stopped != nil && s.stopped.Code == model.TooLarge.Code && len(a.Places) > 0 {
+		if cursor := f.mark.String(); s.tooLarge() {
 			break // it may fit in a page of its own
 		} else if place.Problem, s.stopped = s.stopped, nil; place.Problem != nil {
 			s.write(&model.FeedLine{Space: place.Space, Problem: place.Problem})
-		} else if place.Checked = true; cursor != place.Mark.String() || len(f.changes) > 0 {
+		} else if place.Checked, place.Retry = true, f.retry; cursor != place.Mark.String() || len(f.changes) > 0 || f.passedOver {
 			place.Mark, place.Sent = f.mark, f.sent
-			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: cursor, Changes: f.changes})
+			s.writeFeedLine(&model.FeedLine{Space: place.Space, Cursor: cursor, Changes: f.changes, Problem: f.mark.problem()})
 		}
 		a.Places = append(a.Places, place)
 		room.take(len(place.Space))
@@ -174,6 +194,10 @@ type feeding struct {
 	mark    Mark
 	changes []model.FeedChange
 	sent    int
+
+	first      bool // it is the first line of its page, so what is too large for it is too large for any
+	retry      bool // the collections with gaps have yet to be scanned again
+	passedOver bool
 }
 
 func (f *feeding) advance(outlook uint64, checked bool, dependencies *lens.Dependencies) {
@@ -181,13 +205,26 @@ func (f *feeding) advance(outlook uint64, checked bool, dependencies *lens.Depen
 	lost := m.Position > f.Head() || m.Position < f.Floor() && len(m.Scans) == 0 ||
 		!checked && (replaced(f.View, m.Position, m.Time) || m.Position == f.Floor() && m.Time != 0)
 	unknown := func(name string) bool { return !slices.Contains(collections, name) }
-	if lost || m.Outlook != outlook || slices.ContainsFunc(m.Scans, unknown) {
-		*m = Mark{Position: f.Head(), Time: f.TimeAt(f.Head()), Outlook: outlook, Scans: collections}
+	afresh := func() Mark {
+		return Mark{Position: f.Head(), Time: f.TimeAt(f.Head()), Outlook: outlook, Scans: collections}
+	}
+	if lost || m.Outlook != outlook || slices.ContainsFunc(slices.Concat(m.Scans, m.Gaps), unknown) {
+		*m = afresh()
 	} else if len(m.Scans) == 0 {
 		f.follow(dependencies)
 	}
-	for first := len(f.changes) == 0; len(m.Scans) > 0 && (first || !f.room.spent()); first = false {
-		f.scan()
+	if f.tooLarge() && f.first { // a scan will find the record
+		*m, f.changes, f.stopped, f.retry = afresh(), nil, nil, false
+		return
+	}
+	if f.retry && len(m.Scans) == 0 && m.Position == f.Head() {
+		m.Scans, m.Gaps = m.Gaps, nil
+	}
+	f.retry = f.retry && len(m.Gaps) > 0
+	for first := len(f.changes) == 0; len(m.Scans) > 0 && f.stopped == nil && (first || !f.room.spent()); first = false {
+		if !f.scan() {
+			return
+		}
 	}
 }
 
@@ -201,7 +238,7 @@ func (f *feeding) follow(dependencies *lens.Dependencies) {
 		}
 		f.mark.Position, f.mark.Time = at.position(), at.change.Time
 		if f.omitting() { // one edit has reached too many records to send, or even to find
-			f.mark.Scans = f.t.Catalog().Version(f.Version).Collections()
+			f.mark.Scans, f.mark.Gaps = f.t.Catalog().Version(f.Version).Collections(), nil
 		}
 		if f.work(len(at.body)); f.room.spent() || f.worked > pageWork || f.omitting() {
 			return
@@ -230,7 +267,7 @@ func (b bounded) Children(table, link schema.Slot, parent string) iter.Seq2[stri
 }
 
 func (f *feeding) rescan(collection string) {
-	if !slices.Contains(f.mark.Scans, collection) {
+	if !slices.Contains(f.mark.Scans, collection) && !slices.Contains(f.mark.Gaps, collection) {
 		f.mark.Scans = append(f.mark.Scans, collection)
 	}
 }
@@ -253,14 +290,24 @@ func (f *feeding) sendRecord(table *schema.Table, id string) {
 		change.Records, size, f.err = append(change.Records, encoded), len(encoded), cmp.Or(f.err, err)
 	}
 	f.shown += size
+	f.fit(f.shown)
 	f.room.take(size)
 }
 
-// scan sends the next page of the first collection in Scans.
-func (f *feeding) scan() {
-	m, written := &f.mark, len(f.lines)
+// scan sends the next page of the first collection in Scans, and reports whether the line may go on.
+func (f *feeding) scan() bool {
+	m, written, alone := &f.mark, len(f.lines), f.worked == 0
 	f.Collection, f.AfterKey, f.table = m.Scans[0], m.After, f.t.Catalog().Version(f.Version).Table(m.Scans[0])
+	f.oversized = ""
 	page := f.records(f.room)
+	if f.stopped != nil {
+		if f.lines = f.lines[:written]; f.tooLarge() && f.first {
+			if f.stopped = nil; alone {
+				f.passOver()
+			}
+		}
+		return false
+	}
 	change := model.FeedChange{Collection: f.Collection, Range: &model.IDRange{After: m.After, Through: page.Next}}
 	for record := range bytes.Lines(bytes.Clone(f.lines[written:])) {
 		change.Records = append(change.Records, standard.RawMessage(record[:len(record)-1]))
@@ -269,6 +316,18 @@ func (f *feeding) scan() {
 	if m.After = ""; page.Next != nil {
 		m.After, f.room.items = *page.Next, 0
 	} else {
+		m.Scans = m.Scans[1:]
+	}
+	return true
+}
+
+// passOver moves a scan past what it could not read.
+func (f *feeding) passOver() {
+	m := &f.mark
+	if f.passedOver = true; !slices.Contains(m.Gaps, f.Collection) {
+		m.Gaps = append(slices.Clip(m.Gaps), f.Collection)
+	}
+	if m.After = f.oversized; m.After == "" {
 		m.Scans = m.Scans[1:]
 	}
 }

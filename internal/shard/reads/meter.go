@@ -20,15 +20,30 @@ const (
 	editShown = 3 * pageBytes
 	// maxWork is the count at which a read fails. Only a record far over its quota gets there.
 	maxWork = 4 * pageWork
+	// maxAnswerBytes keeps an answer within what one node may send another. JSON can take six bytes for one that is stored.
+	maxAnswerBytes = 7 * pageWork
 )
 
 // work counts bytes of records that the read has loaded or is about to fold.
 func (s *scene) work(bytes int) {
 	if s.worked += bytes; s.worked > maxWork && s.stopped == nil {
 		s.stopped = model.TooLarge.With("a record takes more than %d MiB with its lists: delete some of its items", maxWork>>20)
+		if s.table == nil && s.Collection != "" {
+			s.stopped = model.TooLarge.With("%s is made from more than %d MiB of records in this space", s.Collection, maxWork>>20)
+		}
 	}
 	s.use(bytes)
 }
+
+// fit stops the read if an answer of this size is too large to send.
+func (s *scene) fit(bytes int) {
+	if bytes > maxAnswerBytes && s.stopped == nil {
+		s.stopped = model.TooLarge.With("a record takes more than %d MiB as JSON: delete some of its items", maxAnswerBytes>>20)
+	}
+}
+
+// tooLarge reports whether the read has stopped because of the size of what it met.
+func (s *scene) tooLarge() bool { return s.stopped != nil && s.stopped.Code == model.TooLarge.Code }
 
 // use charges memory to the asker, and stops the read if there is none to spare.
 func (s *scene) use(bytes int) {

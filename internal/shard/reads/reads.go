@@ -102,6 +102,8 @@ type scene struct {
 	worked  int            // bytes of records: see meter.go
 	shown   int            // bytes of translated values
 	stopped *model.Problem // why the read must give up
+	// oversized is the id of the record that a page could not begin with, if that is why.
+	oversized string
 }
 
 // noteMove is for the reads that show records as they are now.
@@ -128,6 +130,7 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read
 			encoder.SetEscapeHTML(false)
 			s.err = encoder.Encode(a.Body)
 			s.lines, a.Body = body.Bytes(), *new(T)
+			s.fit(len(s.lines))
 		}
 		if s.stopped != nil {
 			return Answer[T]{Head: a.Head, Revision: a.Revision, Problem: s.stopped}, nil
@@ -143,6 +146,7 @@ func (s *scene) write(item any) int {
 	before := len(s.lines)
 	lines, err := json.Append(s.lines, item, json.SortMapKeys)
 	s.lines, s.err = append(lines, '\n'), cmp.Or(s.err, err)
+	s.fit(len(s.lines))
 	return len(s.lines) - before
 }
 

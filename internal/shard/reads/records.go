@@ -152,11 +152,18 @@ func (s *scene) records(room *pageRoom) model.Records {
 			page.Next = &last
 			break
 		}
-		if last = id; document == nil || s.stopped != nil || !s.matches(document) {
-			continue
+		written, shown := len(s.lines), document != nil && s.stopped == nil && s.matches(document)
+		if shown {
+			room.take(s.write(document))
 		}
-		room.take(s.write(document))
-		if len(untranslated) > 0 {
+		if s.tooLarge() && last == "" {
+			s.oversized = id
+			break
+		} else if s.tooLarge() { // it may fit in a page of its own
+			s.lines, s.stopped, page.Next = s.lines[:written], nil, &last
+			break
+		}
+		if last = id; shown && len(untranslated) > 0 {
 			page.Untranslated[id] = untranslated
 		}
 	}

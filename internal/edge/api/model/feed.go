@@ -17,12 +17,15 @@ type Feed struct {
 	Once bool `json:"once,omitempty"`
 }
 
-// A FeedLine has changes to a space, or a problem with one, or else progress.
+// CopyAgain is a cursor from which a feed sends the whole of a space.
+const CopyAgain = "0.0.0"
+
+// A FeedLine has changes to a space, or a problem with one, or both; or else progress.
 type FeedLine struct {
 	Space    string        `json:"space,omitempty"`
 	Cursor   string        `json:"cursor,omitempty"`
 	Changes  []FeedChange  `json:"changes,omitempty"`
-	Problem  *Problem      `json:"problem,omitempty"` // why the space is left as it is for now
+	Problem  *Problem      `json:"problem,omitempty"` // why some or all of the space is left as it is for now
 	Progress *FeedProgress `json:"progress,omitempty"`
 }
 

@@ -1,0 +1,137 @@
+package sink_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// newOfficeWith returns an office with a version for each list of steps.
+func newOfficeWith(t *testing.T, versions ...string) *office {
+	o := newOffice(t, "")
+	for i, steps := range versions {
+		must.Get(o.client.Publish(t.Context(), model.File{Name: "m.yaml", Source: fmt.Sprintf("version: %d\nsteps: [%s]", i+1, steps)}))
+	}
+	return o
+}
+
+func create(collection, id string, set fields) lens.NamedOp {
+	return lens.NamedOp{Op: "create", Collection: collection, ID: id, Set: set}
+}
+
+// selects returns the one value of a query, as text.
+func (o *office) selects(query string) (text string) {
+	conn := must.Get(pgx.Connect(o.Context(), o.url))
+	defer conn.Close(context.Background())
+	o.check(conn.QueryRow(o.Context(), "SELECT coalesce(("+query+")::text, '')").Scan(&text))
+	return text
+}
+
+// fallsShort runs the sink at version 2 once. That must fail, name north:a, and leave as_of where it was.
+func (o *office) fallsShort() {
+	o.Helper()
+	s, said, before := o.sink(2), "", o.selects("SELECT as_of FROM v2._shapeshift")
+	s.Once, s.Trouble = true, func(err error) { said += err.Error() }
+	if err := s.Run(o.Context()); err == nil || !strings.Contains(said, "north:a") {
+		o.Errorf("got %v, and it said %q", err, said)
+	}
+	if after := o.selects("SELECT as_of FROM v2._shapeshift"); after != before {
+		o.Errorf("as_of went from %s to %s", before, after)
+	}
+}
+
+func (o *office) copyOnce() {
+	s := o.sink(2)
+	s.Once = true
+	o.check(s.Run(o.Context()))
+}
+
+const (
+	orders    = "{create: orders, fields: {item: string, customer: string%s}}"
+	customers = "{extract: orders, key: customer, into: customers, reference: customer_id}"
+	orderIDs  = "SELECT string_agg(space || '/' || id, ' ' ORDER BY space, id) FROM v2.orders WHERE id NOT LIKE 'bulk%'"
+)
+
+func TestARecordThatPostgreSQLRefusesStopsNoOther(t *testing.T) {
+	t.Parallel()
+	long, wide, questions := "", fields{}, ""
+	for i := range 400 {
+		long, questions = long+rand.Text(), questions+fmt.Sprintf(", q%d: string", i)
+		wide[fmt.Sprint("q", i)] = "no defects were found."
+	}
+	for want, set := range map[string]fields{"north:a/a north:a/b north:a/c south:a/a": {"customer": long}, "north:a/a north:a/c south:a/a": wide} {
+		o := newOfficeWith(t, fmt.Sprintf(orders, questions), customers)
+		o.write("north:a", 1, create("orders", "b", nil))
+		o.copyOnce()
+		o.write("north:a", 1, create("orders", "a", nil), create("orders", "b", set), create("orders", "c", nil))
+		o.write("south:a", 1, create("orders", "a", nil))
+		o.fallsShort()
+		o.fallsShort() // the next run finds it again
+		if got := o.selects(orderIDs); got != want {
+			t.Errorf("the rows are %s, want %s", got, want)
+		}
+
+		named := make(chan error, 1)
+		s := o.sink(2)
+		s.Trouble = func(err error) {
+			select {
+			case named <- err:
+			default:
+			}
+		}
+		o.follow(s)
+		<-named
+		o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "b"})
+		o.agree("", 2)
+	}
+}
+
+func TestACollectionThatIsTooLargeToReadStopsNoOther(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
+	o.write("north:a", 1, create("orders", "erased", fields{"customer": "Wile"}))
+	o.copyOnce()
+	var deletes []lens.NamedOp
+	for i := range 75 {
+		id := fmt.Sprint("bulk", i)
+		o.write("north:a", 1, create("orders", id, fields{"item": strings.Repeat("x", 950_000)}))
+		deletes = append(deletes, lens.NamedOp{Op: "delete", Collection: "orders", ID: id})
+	}
+	o.fallsShort()
+	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "erased", 1, model.Erase{}))
+	o.write("north:a", 1, create("orders", "later", nil))
+	if o.fallsShort(); o.selects(orderIDs) != "north:a/later" {
+		t.Errorf("the rows are %s", o.selects(orderIDs))
+	}
+	o.write("north:a", 1, deletes...)
+	o.follow(o.sink(2))
+	o.agree("", 2)
+}
+
+func TestARecordThatIsTooLargeToSendStopsNoOther(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, "{create: orders, fields: {steps: {type: list, of: {label: string}}}}", "{add: orders.steps.summary, type: string, from: label}")
+	o.write("north:a", 1, create("orders", "large", nil))
+	o.copyOnce()
+	for i := range 12 { // JSON takes six bytes for each of these, and version 2 shows them twice
+		step := create("orders.steps", fmt.Sprint(i), fields{"label": strings.Repeat("\x01", 950_000)})
+		step.Parent = "large"
+		o.write("north:a", 1, step)
+	}
+	o.write("north:a", 1, create("orders", "a", nil), create("orders", "z", nil))
+	if _, _, err := o.client.Record(t.Context(), "north:a", "orders", "large", 2); !admin.Is(err, model.TooLarge) {
+		t.Fatalf("a read of more than one node may send another got %v", err)
+	}
+	if o.fallsShort(); o.selects(orderIDs) != "north:a/a north:a/large north:a/z" {
+		t.Errorf("the rows are %s", o.selects(orderIDs))
+	}
+}

@@ -1,0 +1,13 @@
+# One writer's value stopped the PostgreSQL sink for every space
+
+**How it showed.** An entity's key of 4,000 characters did not fit in PostgreSQL's index, and a form of 400 short answers did not fit in a page. The
+sink exited, and did so again at each start.
+
+**Cause.** Any error about data or a limit was final for the whole sink.
+
+**Fix.** The sink finds the records that PostgreSQL refuses by trial, removes their rows, and writes all the rest. It names their space and holds
+`as_of` back until they are changed to fit or deleted. The space's stored cursor makes the next run find them again.
+
+**Test.** `TestARecordThatPostgreSQLRefusesStopsNoOther` in `internal/ops/sink/limits_test.go`.
+
+**Cost.** Such a record has no row. Finding one takes a few transactions that are rolled back, and each start copies its space again.
