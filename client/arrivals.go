@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"hash/fnv"
 	"maps"
 	"slices"
 	"strings"
@@ -25,7 +26,8 @@ import (
 //   - an edit that the log of its own space does not have yet is not in the new copy, and is shown on top of it.
 //
 // Any other edit is on its way between two spaces. The copy is then withheld until its verdict, and another barrier.
-// A record of which the device has no other copy, and to which it has no edits, shows at once.
+// A record of which the device has no other copy, and to which it has no edits, shows at once. So does one that has
+// arrived just as its old copy left, since a barrier may be long in coming.
 //
 // The TypeScript SDK has the same rules, in sync/arrivals.ts. journal/one-copy.md has the alternatives.
 
@@ -36,6 +38,8 @@ type arrival struct {
 	Keys     []replica.Key `json:"keys"`
 	// Left says that they have left the space instead. It hides nothing, but a slower feed may yet bring an older copy.
 	Left bool `json:"left,omitempty"`
+	// Digest stands for what the records held as they arrived, or as they left. It is 0 if that is not known.
+	Digest uint64 `json:"digest,omitempty"`
 }
 
 func (a *arrival) key() string { return fmt.Sprintf("%s/%s/%016x", kindArrival, a.Space, a.Position) }
@@ -96,8 +100,65 @@ func (s *Space) seenBy(ops []lens.Op) uint64 {
 	return seen
 }
 
-// noteDeparture comes before a move's change is applied.
-func (c *Client) noteDeparture(s *Space, change *wire.Change) {
+// digest stands for what some records hold. It leaves out the positions and numbers that a move changes.
+func (s *Space) digest(keys []replica.Key) (sum uint64) {
+	for _, key := range keys {
+		hash, record := fnv.New64a(), s.stored(key)
+		fmt.Fprintf(hash, "%q %v", key.ID, record.Status())
+		for _, cell := range record.Cells {
+			fmt.Fprintf(hash, " %d %q %d %d %q", cell.Slot, cell.Author, cell.Launch, cell.Time, cell.Value)
+		}
+		sum += hash.Sum64()
+	}
+	return sum
+}
+
+// showUnchanged follows a move's change, which has taken away the records in gone if any. It shows the records that
+// have arrived just as they were when they left, if the device has no other copy and no edits to them. Nothing that
+// the device has shown can then be newer.
+func (c *Client) showUnchanged(gone *arrival) {
+	for key, a := range c.arrivals {
+		if a.Left || a.Digest == 0 {
+			continue
+		}
+		departures := slices.DeleteFunc(append(slices.Collect(maps.Values(c.arrivals)), gone), func(other *arrival) bool {
+			return !other.Left || other.Space == a.Space || !slices.ContainsFunc(other.Keys, func(k replica.Key) bool { return slices.Contains(a.Keys, k) })
+		})
+		differs := func(other *arrival) bool { return other.Digest != a.Digest }
+		if len(departures) == 0 || slices.ContainsFunc(departures, differs) || c.holdsElsewhere(a) || len(c.editsTo(new(*a), nil)) > 0 {
+			continue
+		}
+		for _, other := range departures {
+			c.setArrival(other.key(), nil)
+		}
+		c.setArrival(key, nil)
+	}
+}
+
+// noteRemoved notes which of the records that had moved into a space its download has removed. They may have
+// moved on, and a slower feed may yet bring an older copy.
+func (c *Client) noteRemoved(s *Space, had []replica.Key) {
+	had = slices.DeleteFunc(had, func(key replica.Key) bool { return s.stored(key) != nil })
+	if left := (&arrival{Space: s.name, Keys: had, Left: true}); len(had) > 0 && len(c.spaces) > 1 {
+		if earlier := c.arrivals[left.key()]; earlier != nil {
+			left.Keys = append(left.Keys, earlier.Keys...)
+		}
+		c.setArrival(left.key(), left)
+	}
+}
+
+// arrived returns the records that have moved into a space.
+func (s *Space) arrived() (keys []replica.Key) {
+	for key, record := range s.replica.All {
+		if record.Arrived != 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// noteDeparture comes before a move's change is applied, and returns the records that it takes away.
+func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 	left := &arrival{Space: s.name, Position: change.Position, Left: true}
 	var edit wire.Edit
 	var all []replica.Key
@@ -117,9 +178,10 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) {
 		on.entry.Left = true
 		c.saveEdit(on.Edit)
 	}
-	if len(left.Keys) > 0 && len(c.spaces) > 1 {
+	if left.Digest = s.digest(all); len(left.Keys) > 0 && len(c.spaces) > 1 {
 		c.setArrival(left.key(), left)
 	}
+	return &arrival{Space: s.name, Position: change.Position, Keys: all, Left: true, Digest: left.Digest}
 }
 
 // noteArrivals withholds those of some records that the device may know from elsewhere. The ones that arrived at or
@@ -133,7 +195,7 @@ func (c *Client) noteArrivals(s *Space, keys []replica.Key, known uint64) {
 		}
 	}
 	for position, keys := range moves {
-		a := &arrival{Space: s.name, Position: position, Keys: keys}
+		a := &arrival{Space: s.name, Position: position, Keys: keys, Digest: s.digest(keys)}
 		edits := c.editsTo(a, nil)
 		isUnsure := func(on editOn) bool { return position > known || on.entry.Over[s.name] != nil }
 		if c.arrivals[a.key()] != nil || !slices.ContainsFunc(edits, isUnsure) && (position <= known || !c.knowsElsewhere(a)) {
@@ -147,20 +209,24 @@ func (c *Client) noteArrivals(s *Space, keys []replica.Key, known uint64) {
 	}
 }
 
+func (c *Client) holdsElsewhere(a *arrival) bool {
+	for name, s := range c.spaces {
+		if name != a.Space && slices.ContainsFunc(a.Keys, func(key replica.Key) bool { return s.stored(key) != nil }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Client) knowsElsewhere(a *arrival) bool {
 	for _, key := range a.Keys {
-		for name, s := range c.spaces {
-			if name != a.Space && s.stored(key) != nil {
-				return true
-			}
-		}
 		for _, other := range c.arrivals {
 			if other.Left && other.Space != a.Space && slices.Contains(other.Keys, key) {
 				return true
 			}
 		}
 	}
-	return false
+	return c.holdsElsewhere(a)
 }
 
 // An editOn is an edit, and the indexes of its ops on the records of an arrival.
@@ -268,6 +334,7 @@ func (s *Space) mayHaveGone(e *Edit) bool {
 func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
+	part.entry.Erased = e.entry.Erased
 	for _, i := range e.entry.Over[space] {
 		part.ops = append(part.ops, e.ops[i])
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -124,8 +123,9 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 
 func (d *device) Change(change *wire.Change) error {
 	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+		var gone *arrival
 		if change.IsMove() {
-			c.noteDeparture(s, change)
+			gone = c.noteDeparture(s, change)
 		}
 		touched, conflicts, err := s.replica.Advance(change)
 		if err != nil {
@@ -142,6 +142,7 @@ func (d *device) Change(change *wire.Change) error {
 		switch {
 		case change.IsMove():
 			c.noteArrivals(s, touched, change.Position-1)
+			c.showUnchanged(gone)
 		case change.Author != c.identity.Author:
 		case change.Via != "":
 			c.noteForwarded(s, change)
@@ -194,17 +195,12 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 			}
 			return nil
 		}
-		known := s.replica.Cursor
+		known, had := s.replica.Cursor, s.arrived()
 		if err := c.installSnapshot(s, step); err != nil {
 			return err
 		}
-		var moved []replica.Key
-		for key, record := range s.replica.All {
-			if record.Arrived != 0 {
-				moved = append(moved, key)
-			}
-		}
-		c.noteArrivals(s, moved, known)
+		c.noteRemoved(s, had)
+		c.noteArrivals(s, s.arrived(), known)
 		for _, mark := range step.Marks {
 			c.absorb(s, c.identity.Subjects[c.config.User], mark)
 		}

@@ -62,8 +62,16 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		c.putConflict(key, found)
 	}
 	for _, e := range slices.Concat(c.queue, c.rejected) {
-		if e.Space == s.name {
-			c.redact(e, drops)
+		if e.Space != s.name {
+			continue
+		}
+		c.redact(e, drops)
+		for i := range e.ops {
+			if key := keyOf(&e.ops[i]); erased[key] && !slices.Contains(e.entry.Erased, key) {
+				e.entry.Erased = append(e.entry.Erased, key)
+				c.expireOver(e)
+				c.saveEdit(e)
+			}
 		}
 	}
 	return nil

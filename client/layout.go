@@ -125,6 +125,7 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 
 func (c *Client) dropSpace(s *Space) {
 	c.dropStaged(s)
+	c.erasing = c.erasing || s.followed          // it will hear of no erasure there, so no old copy may stay in the file
 	_ = c.installSnapshot(s, new(wire.Snapshot)) // with no steps there is nothing to fail
 	s.followed = false
 	c.forgetArrivals(s)

@@ -117,3 +117,25 @@ func TestAPendingChildLeavesWithItsParent(t *testing.T) {
 		t.Errorf("the old space still shows %v", photos)
 	}
 }
+
+func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {
+	t.Parallel()
+	const from, to, blocked = "west:crew", "south:crew", "north:blocked"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	config := w.config(1, client.NewMemory())
+	config.Spaces = append(config.Spaces, to, blocked)
+	ana, here := w.open(config)
+	office, dispatcher := w.open(w.config(1, client.NewMemory()))
+	must.Get(office.Space(from).Create(inspections, "x", fields{"title": "Pump"}))
+	must.Get(office.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	office.Connect()
+	must.Do(t, office.Space(from).Move(w.ctx, inspections, "x", w.space))
+	w.sync(ana)
+	must.Get(admin.New(w.url, "").Quarantine(w.ctx, blocked, true))
+	must.Do(t, dispatcher.Move(w.ctx, inspections, "x", to))
+	ana.Connect()
+	for changed := ana.Changed(); len(ana.Space(to).List(inspections)) == 0; changed = ana.Changed() {
+		<-changed
+	}
+	w.shows(here, "x", "title", nil)
+}

@@ -10,7 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -73,6 +75,10 @@ type entry struct {
 	Logged bool `json:"logged,omitempty"`
 	// Aside is set while the edit is neither shown nor sent.
 	Aside bool `json:"aside,omitempty"`
+	// Resent is set once it has been set aside and sent again, so that the server may have skipped its number.
+	Resent bool `json:"resent,omitempty"`
+	// Erased has the records of its ops that have been erased. Those ops are still sent, but shown nowhere.
+	Erased []replica.Key `json:"erased,omitempty"`
 	journey
 }
 
@@ -197,6 +203,7 @@ func (c *Client) moveAside(e *Edit, aside bool) error {
 		if v := c.catalog.Version(e.Version); aside && v != nil && v.Fingerprint == e.entry.Fingerprint {
 			return fmt.Errorf("version %d is published, so the edit will get a verdict", e.Version)
 		}
+		e.entry.Resent = e.entry.Resent || e.entry.Aside
 		e.entry.Aside, c.space(e.Space).overlay = aside, nil
 		c.expireOver(e)
 		c.saveEdit(e)
@@ -268,6 +275,12 @@ func (c *Client) writtenBy(space string, launch, end uint64) iter.Seq[*Edit] {
 // decide gives an edit its verdict. The rejection is nil if it was applied.
 func (c *Client) decide(e *Edit, rejection *wire.Rejection, through uint64) {
 	if e.entry.Verdict != nil {
+		return
+	}
+	if e.entry.Resent && rejection != nil && rejection.Code == lens.Overtaken {
+		// Its number was skipped while it was aside. Every copy of the device gives it the same new one.
+		e.entry.Launch, e.entry.Resent, e.entry.Logged = e.entry.Launch%(value.MaxSafeInt-1)+1, false, false
+		c.saveEdit(e)
 		return
 	}
 	e.entry.Verdict, e.entry.Through = &Verdict{}, through

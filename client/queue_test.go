@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -110,5 +111,41 @@ func TestAnotherUsersDownloadTakesAnEditOutOfTheOverlay(t *testing.T) {
 		if got := edits[0].entry.Logged; got != want {
 			t.Errorf("after a mark for %s, whether the copy holds the edit is %v", subject, got)
 		}
+	}
+}
+
+func TestAResentEditWhoseNumberWasSkippedGetsAnother(t *testing.T) {
+	c, edits := queued(t, 1)
+	first, _ := edits[0].Number()
+	if c.SetAside(edits[0]) != nil || c.Resend(edits[0]) != nil {
+		t.Fatal("it could not be set aside and sent again")
+	}
+	answer(t, c, edits[0], wire.Outcome{Rejections: []wire.Rejection{{Seq: 1, Count: 1, Code: lens.Overtaken}}})
+	if launch, _ := edits[0].Number(); len(c.Pending()) != 1 || launch == first {
+		t.Errorf("%d edits are pending, and its launch has gone from %d to %d", len(c.Pending()), first, launch)
+	}
+}
+
+func TestAPendingCreateOfAnErasedRecordIsNotShown(t *testing.T) {
+	c, edits := queued(t, 1)
+	erasure := wire.Edit{Ops: []lens.Op{{Kind: lens.Erase, Table: edits[0].ops[0].Table, ID: "i1"}}}
+	if err := (*device)(c).Change(&wire.Change{Space: "a:b", Position: 1, Edits: wire.MakeEdits(string(erasure.Append(nil)))}); err != nil {
+		t.Fatal(err)
+	}
+	if shown := c.Space("a:b").List("inspections"); len(shown) > 0 || len(c.Pending()) != 1 {
+		t.Errorf("it shows %v, with %d edits pending", shown, len(c.Pending()))
+	}
+}
+
+// Its next place may have a slower feed, which would bring an older copy.
+func TestADownloadNotesTheMovedRecordsThatItRemoves(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 1), "a:b", "a:c")
+	key := wire.Key{Table: c.version.Tables[0].Slot, ID: "i1"}
+	c.Space("a:b").replica.Put(key.Table, key.ID, &lens.Record{Born: lens.MaxOps, Arrived: 1})
+	if err := (*device)(c).Snapshot(&wire.Snapshot{Space: "a:b", First: true, Cursor: 9}); err != nil {
+		t.Fatal(err)
+	}
+	if !c.knowsElsewhere(&arrival{Space: "a:c", Keys: []wire.Key{key}}) {
+		t.Error("an older copy would be shown at once")
 	}
 }

@@ -119,13 +119,23 @@ func (s *Space) view() *overlay {
 			switch {
 			case !c.own(e) || e.entry.Aside || !c.canRead(e):
 			case e.Space == s.name && !e.entry.Logged:
-				s.overlay.apply(e, false)
+				s.overlay.apply(e.unerased(), false)
 			case e.entry.Over[s.name] != nil:
-				s.overlay.apply(e.over(s.name), true)
+				s.overlay.apply(e.over(s.name).unerased(), true)
 			}
 		}
 	}
 	return s.overlay
+}
+
+// unerased returns an edit without its ops on records that have been erased.
+func (e *Edit) unerased() *Edit {
+	if e.entry.Erased == nil {
+		return e
+	}
+	rest := *e
+	rest.ops = slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool { return slices.Contains(e.entry.Erased, keyOf(&op)) })
+	return &rest
 }
 
 // An overlay is the server's cells followed by the queue's.

@@ -16,5 +16,5 @@ all" in `js/client/test/storage/damage.test.ts`, and "photos that fill the stora
 `js/client/test/files.test.ts`.
 
 **Cost.** Each store takes 1 MiB more, and edits are refused that much sooner. A device that syncs with a full storage may lose
-its copies of acknowledged edits, which matter only after a restore. The limit on the size of the SDK rose from 84,500 to 96,000
+its copies of acknowledged edits, which matter only after a restore. The limit on the size of the SDK rose from 84,500 to 105,000
 bytes, for this and the other fixes to devices.

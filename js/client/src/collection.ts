@@ -73,7 +73,7 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
         if (typeof change === "function") throw invalid("with a record, pass the form's values");
         const form = new Form(view);
         const patch = form.patch(shape, id, target, change);
-        return write(builder("keep", form.bases).update(shape, id, patch).finish(), form.seen);
+        return write(builder("keep", form.bases).update(shape, id, patch).finish(), form);
       }
       if (typeof change !== "function") {
         return write(builder("keep").update(shape, id, change).finish());

@@ -220,7 +220,7 @@ export class Conflicts {
   private write(space: string, version: number, ops: Op[], seen?: number, ticket?: number) {
     // The other side of the conflict may make the same write.
     const again = this.views.lenses.reader.again(ops, version, ticket);
-    return this.editor.edit(space, (write) => write(again, seen), version);
+    return this.editor.edit(space, (write) => write(again, { seen }), version);
   }
 }
 

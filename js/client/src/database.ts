@@ -105,6 +105,11 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     store.rows.onDamage = (space) => this.downloadAgain(space);
     for (const space of store.rows.damaged) this.downloadAgain(space);
     store.onFailure = () => this.notify();
+    void store.lost?.then(() => {
+      this.link.stop(); // or it would speak for the tabs that open the next storage of that name
+      this.link.peers.close();
+      this.notify();
+    });
     store.onWrites = (writes) => this.update(writes);
     credentials.onChange = () => this.update([]);
     this.link.follow(this.followed);
@@ -233,6 +238,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   /** Connects, or tries again now rather than after the wait. */
   connect(): void {
     if (this.closing) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.store.loss) throw this.store.loss;
     if (this.urls.length === 0) throw invalid("the database was opened without a url");
     this.link.start();
   }
@@ -263,7 +269,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   /** Connects again with another token. From this call on, edits are those of its subject. */
   setToken(token: TokenSource): void {
     this.credentials.use(token);
-    this.link.restart();
+    this.link.restartAsLeader();
   }
 
   /**
@@ -364,7 +370,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   private get situation(): Situation {
     const { store, views, link, editor, indexer, user, spaces, repaired } = this;
-    const [{ rows, failure }, { lenses }, { report }] = [store, views, link];
+    const [{ rows }, { lenses }, { report }] = [store, views, link];
+    const failure = store.loss ?? store.failure;
     const [saving, indexing] = [editor.busy, indexer.behind];
     return { rows, lenses, report, user, spaces, saving, indexing, failure, repaired };
   }

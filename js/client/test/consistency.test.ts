@@ -2,15 +2,24 @@
 // history has brought its records.
 
 import { expect, test } from "vitest";
-import type { Storage } from "../src/index.js";
+import { positionBetween, type Storage } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
-import { encodeEdit } from "../src/wire/bodies.js";
+import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import { Writer } from "../src/wire/codec.js";
 import type { Snapshot } from "../src/wire/frames.js";
 import { intercept, launch, tokenFor } from "./support/device.js";
 import { inline } from "./support/schemas.js";
 import { change, close, page, pass, scripted, verdicts } from "./support/script.js";
 import { encodeServerFrames } from "./support/wire.js";
-import { CREATE, UPDATE, type Bundle, type Op, type OpKind } from "../src/lens/index.js";
+import {
+  ARRIVE,
+  CREATE,
+  ERASE,
+  UPDATE,
+  type Bundle,
+  type Op,
+  type OpKind,
+} from "../src/lens/index.js";
 
 const JOBS = "{create: jobs, fields: {status: string, hours: {type: int, merge: sum}}}";
 
@@ -167,4 +176,67 @@ test("a deleted record follows the records that its fields read", async () => {
   expect(readings.list({ deleted: true })[0].whose).toBe("Old");
   await patients.update("p", { name: "New" });
   expect(readings.list({ deleted: true })[0].whose).toBe("New");
+});
+
+test("a pending create of a record that has been erased is not shown", async () => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { db, jobs, line } = await connected(server, schema, memory());
+  await jobs.create({ id: "a", status: "secret" });
+  const erasure = { ...job(schema, ERASE, "a", "status", ""), sets: [] };
+  await line.say({ ...logged(schema, 1, [erasure]), author: "" });
+  expect([jobs.list(), db.pending.length]).toEqual([[], 1]);
+});
+
+test("a write follows the edit that shows again once a later one has been rejected", async () => {
+  const [server, schema, storage] = [scripted(), inline(JOBS), memory()];
+  const before = await launch(1, { schema, storage });
+  await before.jobs.create({ id: "a" });
+  for (const status of ["stays", "refused"]) await before.jobs.update("a", { status });
+  await before.db.close();
+  const { jobs, line } = await connected(server, schema, storage);
+  await jobs.update("a", { hours: 1 });
+  const [{ launch: earlier }] = line.runs;
+  await line.say(
+    verdicts([{ through: 3, rejections: [{ seq: 3, count: 1, code: "invalid", reason: "" }] }]),
+  );
+  await jobs.update("a", { status: "next" });
+  await line.say(verdicts([{ through: 4 }]));
+  const { edits } = line.runs.at(-1)!;
+  expect(decodeEdit(edits.at(-1)!).ops[0].follows).toMatchObject([[earlier, 2, expect.anything()]]);
+});
+
+test("a record stays between two others that were pending when it was put there", async () => {
+  const schema = inline(
+    "{create: jobs, fields: {photos: {type: list, of: {url: string}}}}",
+    "{extract: jobs.photos, into: photos, parent: job, position: rank}",
+  );
+  const { jobs, photos, line } = await connected(scripted(), schema, memory());
+  await jobs.create({ id: "a" });
+  for (const id of ["first", "last"]) await photos.create({ id, job: "a" });
+  const rank = positionBetween(photos.get("first").rank, photos.get("last").rank);
+  await photos.create({ id: "middle", job: "a", rank });
+  for (const position of [1, 2]) {
+    const echo = { ...line.echo(line.runs[0], position), revision: 2 };
+    await line.say(echo, verdicts([{ through: position + echo.edits.length - 1 }]));
+  }
+  const order = photos.list({ orderBy: "rank" }).map(({ id }) => id);
+  expect(order).toEqual(["first", "middle", "last"]);
+});
+
+test("after a download has removed a record that had moved, an older copy is withheld", async () => {
+  const [server, schema, other] = [scripted(), inline(JOBS), "south:depot"];
+  const { db, jobs, line } = await connected(server, schema, memory());
+  await db.follow(other);
+  // Only a server writes this op, which ends with the record and its conflicts.
+  const ops = [{ ...job(schema, ARRIVE, "a", "status", ""), sets: [] }];
+  const record = encodeRecord({ ...decodeRecord(undefined), born: 4096 });
+  const body = new Writer()
+    .raw(encodeEdit({ seen: 0, time: 0, ops }))
+    .bytes(record)
+    .number(0);
+  const arrival = { ...logged(schema, 1, []), edits: [body.finish()], author: "", via: "east:a" };
+  await line.say(arrival);
+  expect(jobs.count()).toBe(1);
+  await line.say(step({ cursor: 9 }), { ...arrival, space: other });
+  expect([jobs.count(), db.space(other).jobs.count()]).toEqual([0, 0]);
 });

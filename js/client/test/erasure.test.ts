@@ -108,3 +108,33 @@ test("the photos of an erased record leave the devices that took them and cached
     await vi.waitFor(() => expect(marks()).toEqual(["kept-file"]), { timeout: 60_000 });
   }
 });
+
+test("no erased value stays in the gaps of SQLite's pages", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const [ana, office] = [await device(1), await device(1)];
+  for (const id of ["gone", "kept"]) await ana.inspections.create({ id, title: "" });
+  for (const { db } of [ana, office]) await db.synced();
+  ana.db.disconnect();
+  // Rows of many sizes, which change size again, make SQLite rearrange its pages.
+  let seed = 1;
+  const random = (n: number) => (seed = (seed * 48271) % 2147483647) % n;
+  const edit = (id: string) =>
+    ana.inspections.update(id, { notes: `${id}-note ${seed} ${"x".repeat(random(400))}` });
+  await Promise.all(Array.from({ length: 9000 }, () => edit(random(3) ? "gone" : "kept")));
+  for (const id of ["gone", "kept"]) await office.inspections.delete(id);
+  await office.db.synced();
+  ana.db.connect();
+  await ana.db.synced();
+  await erase("record", SPACE, "inspections", "gone", "--version", "1");
+  await ana.db.synced();
+  expect(ana.marks()).toEqual(["kept-note"]);
+});
+
+test("a space that is removed leaves the journal too", async () => {
+  const { device } = await start(MIGRATIONS);
+  const { db, inspections, marks } = await device(1);
+  await inspections.create({ title: "gone-name" });
+  await db.synced();
+  await db.signOut({ remove: true });
+  expect(marks()).toEqual([]);
+});

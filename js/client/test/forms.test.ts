@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import fc from "fast-check";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { launch } from "./support/device.js";
 import { jobs, MIGRATIONS } from "./support/schemas.js";
@@ -101,4 +102,27 @@ test("a list keeps both sides' additions and removals, and the form's order", as
     expect(tags.filter((x: string) => winner.includes(x))).toEqual(winner.filter(survives));
   };
   await fc.assert(fc.asyncProperty(edited("their"), edited("our"), merges));
+});
+
+test("a form does not conflict with the edit of an earlier launch that it showed", async () => {
+  const [options, office] = [
+    { url: cluster.url, spaces: ["north:form"], storage: memory() },
+    await launch(1, { url: cluster.url, spaces: ["north:form"] }),
+  ];
+  const before = await launch(1, options);
+  await before.inspections.create({ id: "x", title: "Pump" });
+  await before.db.synced();
+  before.db.disconnect();
+  await before.inspections.update("x", { notes: "First" });
+  await before.db.close();
+  const { db, inspections } = await launch(1, { ...options, connect: false });
+  const shown = inspections.get("x");
+  await office.db.synced();
+  await office.inspections.update("x", { title: "Theirs" });
+  await office.db.synced();
+  db.connect();
+  await db.synced();
+  await inspections.update(shown, { ...shown, title: "Mine", notes: "Second" });
+  await db.synced();
+  expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(["Theirs"]);
 });

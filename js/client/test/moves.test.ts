@@ -217,3 +217,42 @@ test("a photo that was added offline leaves with its job, and shows in one space
   expect([devices[1].photos.count(), there.photos.count()]).toEqual([0, 1]);
   await quarantine(blocked, false);
 });
+
+test.each(["once", "twice"])(
+  "a job that has moved %s shows in its new space though no barrier can be passed",
+  async (times) => {
+    const [north, south, east] = ["north", "south", "east"].map((group) => `${group}:${times}`);
+    const first = times === "once" ? north : `west:${times}`;
+    const [ana, office] = [await device(1, north, south, east), await device(1, first, east)];
+    await office.inspections.create({ id: "x", title: "Pump" });
+    await office.db.space(east).inspections.create({ title: "Unrelated" });
+    if (first !== north) await office.inspections.move("x", north);
+    for (const { db } of [office, ana]) await db.synced();
+    await ana.inspections.update("x", { notes: "Leaks" });
+    await ana.db.synced();
+    await office.db.leave(east);
+    await quarantine(east, true);
+    await office.db.space(north).inspections.move("x", south);
+    const there = ana.db.space(south).inspections;
+    await new Promise<void>((resolve) => there.watchOne("x", (job) => job && resolve()));
+    expect([there.get("x").notes, ana.inspections.get("x")]).toEqual(["Leaks", undefined]);
+  },
+);
+
+test("a delete does not conflict with the device's own photo, which is following the job", async () => {
+  const { north, south, ana, office, there, shows } = await twoCrews("own-child");
+  const blocked = `${north}-blocked`;
+  await office.db.space(blocked).inspections.create({ title: "Other" });
+  await office.db.synced();
+  await quarantine(blocked, true); // so that the edits behind this one stay pending
+  await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
+  await ana.inspections.update("x", { photos: [{ url: "1" }] });
+  await office.inspections.move("x", south);
+  ana.db.connect();
+  await shows(there, "x");
+  await there.delete("x");
+  await quarantine(blocked, false);
+  ana.db.reconnect();
+  await ana.db.synced();
+  expect([ana.db.rejected, ana.db.conflicts]).toEqual([[], []]);
+});

@@ -93,6 +93,24 @@ test("an edit of a version that is not published can be set aside, and sent late
   expect([db.setAside, unwantedVerdict]).toEqual([[], undefined]);
 });
 
+test("an edit that was set aside is applied although a later one of its launch has gone", async () => {
+  const { url, migrate, log } = await start();
+  const { db, inspections } = await launch(6, { url });
+  for (const id of ["a", "b"]) await inspections.create({ id, title: "Valve" });
+  for (const edit of db.pending) await edit.setAside();
+  await migrate("publish", join(INCIDENT, "006-bad.yaml"));
+  db.reconnect();
+  await (
+    await inspections.create({ id: "c", title: "Pump" })
+  ).verdict;
+  await db.resend();
+  await db.synced();
+  expect([db.rejected, (await log(SPACE)).map(({ ops }) => ops[0].id)]).toEqual([
+    [],
+    ["c", "a", "b"],
+  ]);
+});
+
 test("offline edits that new rules forbid are kept, and go through when allowed", async () => {
   const key = join(scratchDir(), "signing.key");
   await shapeshift("token", "keygen", key);

@@ -5,7 +5,7 @@ import { CREATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import type { OpenStorage, Storage, Tabs } from "../src/storage/storage.js";
 import { MAX_DISMISSED } from "../src/store/queue.js";
-import { intercept, launch, SPACE } from "./support/device.js";
+import { intercept, launch, SPACE, tokenFor } from "./support/device.js";
 import { change, close, op, pass, scripted, verdicts } from "./support/script.js";
 
 async function twoTabs(first: number, second: number) {
@@ -189,4 +189,35 @@ test.each(["dismiss", "retry"] as const)(
 test("a tab that misses more dismissals than are remembered does not guess", async () => {
   const told = await missRejections(MAX_DISMISSED + 1, "dismiss");
   expect([told[0], told[1]]).toEqual([undefined, expect.objectContaining({ status: "rejected" })]);
+});
+
+test("a leader that answers messages but whose timers have stopped is replaced", async () => {
+  const [server, storage] = [scripted(), memory()];
+  const throttled = vi.spyOn(globalThis, "setInterval").mockReturnValue(0 as never);
+  await launch(1, { storage, ...server.options });
+  const line = await server.accept();
+  throttled.mockRestore();
+  await line.welcome();
+  await line.level(0);
+  await launch(5, { storage, ...server.options });
+  const [began, next] = [Date.now(), await server.accept()];
+  expect([line.closed, next.hello.version]).toEqual([true, 5]);
+  expect(next.openedAt - began).toBeLessThanOrEqual(8000);
+});
+
+test.each([
+  ["another tab", "follower"],
+  ["the leader", "leader"],
+] as const)("a new token in %s is the one that its next edit goes with", async (_, which) => {
+  const [server, storage, token] = [scripted(), memory(), tokenFor("ana")];
+  const leader = await launch(1, { storage, token, ...server.options });
+  const tab = { leader, follower: await launch(1, { storage, token, ...server.options }) }[which];
+  await (await server.accept()).welcome({ subject: "ana" });
+  tab.db.setToken(`${token}2`);
+  await tab.inspections.create({ title: "In a new space" });
+  await pass(1000);
+  const open = server.lines.filter(({ closed }) => !closed);
+  await open[0].emit("open");
+  expect([open.length, open[0].hello.token, open[0].runs.length]).toEqual([1, `${token}2`, 1]);
+  expect(server.lines[0].runs).toEqual([]);
 });

@@ -16,10 +16,11 @@ import type { Edit, Verdict } from "../types.js";
 import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
-import { following, PendingWrites, type Followed } from "./follows.js";
+import { following, PendingWrites, shownSince, type Followed } from "./follows.js";
+import type { Form } from "./form.js";
 
-/** Adds ops to the edit that is being made. `seen` is given if they rest on an older view. */
-export type Write = (ops: readonly Op[], seen?: number) => void;
+/** Adds ops to the edit that is being made. `form` is given if they rest on an older view. */
+export type Write = (ops: readonly Op[], form?: Partial<Pick<Form, "seen" | "missed">>) => void;
 
 /** An edit that is about to be queued, and the queued edits that it followed when it was made. */
 interface Made {
@@ -76,7 +77,8 @@ export class Editor {
   ): Promise<Edit> {
     const { store, views, onChange } = this.options;
     if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
-    const shown = this.build(space, build, version);
+    const missed = new Set<number>();
+    const shown = this.build(space, build, version, missed);
     const { ops, seen } = shown.layer;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
@@ -91,7 +93,9 @@ export class Editor {
     }
     const { restores } = device(store.rows);
     if (store.rows.all(QUEUE).size === 0 && !this.saving) this.pendingWrites = undefined; // frees it
-    const followed = this.followed(store.rows, { edit });
+    const isStale = missed.size > 0 && views.seenBy(space, ops) === Infinity;
+    const logged = isStale ? shownSince(shown.view, edit, missed) : undefined;
+    const followed = this.followed(store.rows, { edit, followed: logged });
     const saved = new Promise<Edit>((resolve, reject) => {
       this.unsaved.push({ edit, followed, shown, restores, resolve, reject });
     });
@@ -135,7 +139,7 @@ export class Editor {
       return keys.flatMap((key) => {
         const { aside, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
         if (!aside) throw new ShapeshiftError("invalid", "it has been dismissed or sent again");
-        tx.put(QUEUE, key, aside === "restored" ? undefined : edit);
+        tx.put(QUEUE, key, aside === "restored" ? undefined : { ...edit, resent: true });
         if (aside !== "restored") return [];
         lost.push(key);
         // The edits that it followed are gone, or have new numbers.
@@ -160,16 +164,27 @@ export class Editor {
     return this.saved();
   }
 
-  private build(space: string, build: (write: Write) => void, version: number): Shown {
+  /** It adds to `missed` the positions of the writes that its forms had not shown. */
+  private build(
+    space: string,
+    build: (write: Write) => void,
+    version: number,
+    missed?: Set<number>,
+  ): Shown {
     if (this.building) throw new ShapeshiftError("invalid", "an edit cannot start inside another");
     const { views } = this.options;
     const shown = views.begin(space, version);
     let open = (this.building = true);
     try {
-      build((ops, seen = Infinity) => {
+      build((ops, form) => {
         if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
         if (ops.length > 0) check(shown, ops);
-        shown.layer.seen = Math.min(shown.layer.seen, seen, views.seenBy(space, ops));
+        for (const position of form?.missed ?? []) missed?.add(position);
+        shown.layer.seen = Math.min(
+          shown.layer.seen,
+          form?.seen ?? Infinity,
+          views.seenBy(space, ops),
+        );
         shown.view.extend(shown.layer, ops);
         shown.view.refresh();
       });
@@ -216,7 +231,7 @@ export class Editor {
   }
 
   private followed(rows: Readable, { edit, followed }: Made): Followed {
-    this.pendingWrites ??= new PendingWrites(rows);
+    this.pendingWrites ??= new PendingWrites(rows, this.options.views.late);
     return this.pendingWrites.find(rows, this.options.views.lenses.reader, edit, followed);
   }
 

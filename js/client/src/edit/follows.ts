@@ -20,21 +20,32 @@ import {
 import { encodeUtf8 } from "../platform.js";
 import { device, numbered, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import type { Readable } from "../store/rows.js";
+import type { SpaceView } from "../view/space-view.js";
 import { checksum } from "../wire/pages.js";
 
-/** For each op of an edit, the queued edits that it follows, and whether their writes were on show. */
-export type Followed = Map<QueuedEdit, boolean>[];
+/** Names an edit of this device. */
+export type Numbered = Pick<QueuedEdit, "space" | "launch" | "seq">;
+
+/** For each op of an edit, the edits that it follows, and whether their writes were on show while pending. */
+export type Followed = Map<Numbered, boolean>[];
+
+/** By launch, the keys of some edits, in order. Any of them may have left the queue. */
+type ByLaunch = Map<number, string[]>;
 
 /** An index of the queue. It catches up when it is asked, so nobody has to keep it informed. */
 export class PendingWrites {
-  /** By record, slot and launch, the key of the last edit to write there. The latest comes last. */
-  private readonly writers = new Map<string, Map<Slot, Map<number, string>>>();
-  /** By space and launch, the key of its last edit. */
-  private readonly launches = new Map<string, Map<number, string>>();
+  /** By record and slot, the edits that write there. */
+  private readonly writers = new Map<string, Map<Slot, ByLaunch>>();
+  /** By space, all its edits. */
+  private readonly launches = new Map<string, ByLaunch>();
   /** How many edits the device had ever queued when the index last caught up. */
   private indexed: number;
 
-  constructor(rows: Readable) {
+  /** `late` has the keys of the edits that are shown in a space to which their records have moved. */
+  constructor(
+    rows: Readable,
+    private readonly late: ReadonlySet<string>,
+  ) {
     for (const [key, edit] of rows.all(QUEUE)) this.index(key, edit);
     this.indexed = device(rows).edits;
   }
@@ -47,41 +58,78 @@ export class PendingWrites {
     }
     return edit.ops.map((op, i) => {
       const followed = new Map(found[i]);
+      const follow = (e: Numbered, shown: boolean) => followed.set(e, followed.get(e) || shown);
       for (const [space, launches] of this.launches) {
         // An edit to another space counts only if it is shown here, and that space alone can tell if it is rejected.
         const isHome = space === edit.space;
-        const follow = (keys: Iterable<string>, lastIsShown: boolean) => {
-          const edits = [...keys].flatMap((key) => rows.get(QUEUE, key) ?? []);
-          for (const e of edits.filter((e) => isHome || e.over?.[edit.space]))
-            followed.set(e, followed.get(e) || (isHome && lastIsShown && e === edits.at(-1)));
-        };
         // A delete hides the records below its own as well, so it follows all that is pending.
-        if (op.kind === DELETE && isHome) follow(launches.values(), false);
-        for (const [slot, keys] of this.writers.get(`${space} ${op.table} ${op.id}`) ?? []) {
+        if (op.kind === DELETE && isHome) for (const e of latest(rows, launches)) follow(e, false);
+        for (const [slot, writers] of this.writers.get(`${space} ${op.table} ${op.id}`) ?? []) {
           const replacing = op.sets.filter((set) => reader.marks(set.slot, slot));
-          if (replacing.length > 0 || (op.kind === DELETE && !isHome))
-            follow(
-              keys.values(),
-              replacing.some((set) => set.base),
-            );
+          const edits = replacing.length > 0 ? latest(rows, writers) : [];
+          const lastIsShown = isHome && replacing.some((set) => set.base);
+          for (const e of edits.filter((e) => isHome || e.over?.[edit.space]))
+            follow(e, lastIsShown && e === edits.at(-1));
         }
       }
+      if (op.kind === DELETE) for (const e of this.arrivedIn(rows, edit.space)) follow(e, false);
       return followed;
     });
   }
 
+  /** Returns the last edit of each launch and other space that is shown in this one. */
+  private arrivedIn(rows: Readable, space: string): Iterable<QueuedEdit> {
+    const last = new Map<string, QueuedEdit>();
+    for (const key of this.late) {
+      const e = rows.get(QUEUE, key);
+      if (e?.over?.[space] && e.space !== space) last.set(`${e.launch} ${e.space}`, e);
+    }
+    return last.values();
+  }
+
   private index(key: string, edit: QueuedEdit | undefined): void {
     if (!edit) return;
-    entry(this.launches, edit.space, () => new Map()).set(edit.launch, key);
+    const add = (to: ByLaunch) => entry(to, edit.launch, () => []).push(key);
+    add(entry(this.launches, edit.space, () => new Map()));
     for (const { table, id, sets } of edit.ops) {
       const writers = entry(this.writers, `${edit.space} ${table} ${id}`, () => new Map());
-      for (const { slot } of sets) {
-        const keys = entry(writers, slot, () => new Map());
-        keys.delete(edit.launch);
-        keys.set(edit.launch, key);
-      }
+      for (const { slot } of sets) add(entry(writers, slot, () => new Map()));
     }
   }
+}
+
+/** Returns each launch's last edit that is still in the queue and not set aside, oldest first. */
+function latest(rows: Readable, launches: ByLaunch): QueuedEdit[] {
+  const found: [string, QueuedEdit][] = [];
+  for (const keys of launches.values()) {
+    for (let i = keys.length - 1; i >= 0; i--) {
+      const [key, edit] = [keys[i], rows.get(QUEUE, keys[i])];
+      if (!edit) keys.splice(i, 1);
+      if (!edit || edit.aside) continue;
+      found.push([key, edit]);
+      break;
+    }
+  }
+  return found.sort(([a], [b]) => (a < b ? -1 : 1)).map(([, edit]) => edit);
+}
+
+/**
+ * A form says that its author had seen the log only as far as `edit.seen`. But it did show the device's own
+ * writes that were pending then, and have been logged since. Returns those, leaving out the positions that it `missed`.
+ */
+export function shownSince(view: SpaceView, edit: WrittenEdit, missed: Set<number>): Followed {
+  const [{ rows, lenses }, { space, seen }] = [view, edit];
+  const { author } = device(rows);
+  return edit.ops.map(({ kind, table, id, sets }) => {
+    const { cells } = lenses.decode(rows.copy(space).table(table).get(id));
+    const replaces = (slot: Slot) =>
+      kind === DELETE || sets.some((set) => lenses.reader.marks(set.slot, slot));
+    const own = cells.filter(
+      (c) =>
+        c.author === author && c.position > seen && !missed.has(c.position) && replaces(c.slot),
+    );
+    return new Map(own.map(({ launch, seq }) => [{ space, launch, seq }, false]));
+  });
 }
 
 /** Outside the space that it was sent to, an edit's number has this many times SEQ_SPAN added. */
@@ -93,7 +141,7 @@ export function following(edit: WrittenEdit, launch: number, followed: Followed)
     const follows = [...followed[i]]
       .flatMap(([e, shown]): Follows => {
         if (e.space !== edit.space) return [[e.launch, e.seq + tagOf(e.space) * SEQ_SPAN, false]];
-        if (e.launch !== launch) return [[e.launch, e.seq, shown]];
+        if (e.launch !== launch || e.seq >= SEQ_SPAN) return [[e.launch, e.seq, shown]];
         return shown ? [[0, e.seq, shown]] : [];
       })
       .concat(repeated(op))

@@ -27,6 +27,8 @@ type Listed = Fields & { id: string };
 export class Form {
   /** The last position of the log that the user can have seen, as far as the changes show. */
   seen = Infinity;
+  /** The positions of the writes that the user has not seen. */
+  readonly missed = new Set<number>();
 
   /** What the user was shown in each field that they changed. */
   readonly bases: Bases = new Map();
@@ -70,7 +72,12 @@ export class Form {
   }
 
   private noteUnseen(born: number): void {
-    this.seen = Math.min(this.seen, Math.floor(born / MAX_OPS) - 1);
+    this.miss(Math.floor(born / MAX_OPS));
+  }
+
+  private miss(position: number): void {
+    this.missed.add(position);
+    this.seen = Math.min(this.seen, position - 1);
   }
 
   /** Returns the present list with the user's additions, removals, changes and order. */
@@ -150,7 +157,7 @@ export class Form {
         return;
       // A pending write may have been merged with somebody else's, whose cell has then gone.
       const logged = position < FIRST_PENDING_POSITION ? position : (merged?.position ?? Infinity);
-      if (logged < FIRST_PENDING_POSITION) this.seen = Math.min(this.seen, logged - 1);
+      if (logged < FIRST_PENDING_POSITION) this.miss(logged);
     }
   }
 }

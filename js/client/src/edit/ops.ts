@@ -10,10 +10,11 @@ import { checkOp, holds, items, keyed, makeDiff, position, SUM } from "../lens/i
 import { text, visible, zero } from "../lens/index.js";
 import type { Item, Op, OpKind, Shape, ShapeField, SlotValue, Value } from "../lens/index.js";
 import { newId } from "../random.js";
+import { device } from "../store/layout.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
 import { detach, isSingledOut, wasAssigned } from "./draft.js";
 import { match } from "./match.js";
-import { place, type Standing } from "./positions.js";
+import { place, positionAtEnd, type Standing } from "./positions.js";
 
 /** What a field that is missing from the wanted record means. */
 export type Absent = "clear" | "keep";
@@ -53,6 +54,12 @@ export class OpBuilder {
       const hides = standIns.includes(slot) && cells.some((c) => reader.marks(c.slot, slot));
       const isFill = hides && equal(value, zero(def.type));
       sets.set(slot, isFill ? { slot, value, base: makeDiff(value, value) } : { slot, value });
+    }
+    // An unplaced record would show a position that changes when it is applied, and so misplace its neighbours.
+    const slot = !shape.list && shape.position;
+    if (slot && !sets.get(slot)?.value) {
+      const value = positionAtEnd(this.cursor, device(this.view.rows));
+      sets.set(slot, { slot, value, base: makeDiff(value, value) });
     }
     this.push(shape.part ? UPDATE : CREATE, shape, id, [...sets.values(), ...links]);
     return this.lists(shape, id, wanted);

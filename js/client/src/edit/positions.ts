@@ -10,6 +10,7 @@
 import { generateKeyBetween, generateNKeysBetween } from "fractional-indexing";
 import { bornKey, MAX_OPS } from "../lens/index.js";
 import { randomNumber } from "../random.js";
+import { hashText } from "../store/chunk.js";
 
 /** How many times a gap is halved at random before it is used. */
 const SCATTER_BITS = 24;
@@ -68,13 +69,29 @@ export function place(entries: Entry[], cursor: number): (string | undefined)[] 
  */
 function append(low: string | undefined, cursor: number, horizon: string): string {
   const base = bornKey((cursor + 1) * MAX_OPS - 1);
-  const digits = (n: number) => (n % 36 ** DIGITS).toString(36).padStart(DIGITS, "0");
   const earlier = low?.startsWith(base) && APPENDED.exec(low.slice(base.length));
   const numbers = earlier
     ? earlier[1] + digits(parseInt(earlier[2], 36) + 1)
     : digits(randomNumber()) + digits(0);
   const key = `${base}${numbers}${digits(randomNumber())}V`; // a fractional index may not end in 0
   return low === undefined || low < key ? key : scatter(low, horizon, 1)[0];
+}
+
+const digits = (n: number) => (n % 36 ** DIGITS).toString(36).padStart(DIGITS, "0");
+
+/** How many records this launch has put at the end of a collection. */
+let appended = 0;
+
+/**
+ * Returns the position of a collection's new record, just short of the horizon like that of an append. There is
+ * no last item to count up from, so it counts the device's edits, and then the records of this launch.
+ */
+export function positionAtEnd(
+  cursor: number,
+  { author, edits }: { author: string; edits: number },
+) {
+  const numbers = [hashText(author) >>> 0, edits, appended++, randomNumber()];
+  return `${bornKey((cursor + 1) * MAX_OPS - 1)}${numbers.map(digits).join("")}V`;
 }
 
 /**

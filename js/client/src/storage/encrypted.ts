@@ -4,7 +4,7 @@
 // a keyed hash of those. So the storage shows the number and sizes of its rows, and no name or value.
 
 import { cmac, gcm } from "@noble/ciphers/aes.js";
-import { bytesToHex, concatBytes } from "@noble/ciphers/utils.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/ciphers/utils.js";
 import { invalid } from "../errors.js";
 import { Pace } from "../pace.js";
 import { decodeUtf8, encodeUtf8, randomBytes } from "../platform.js";
@@ -15,6 +15,8 @@ const KEY_BYTES = 32;
 const NONCE_BYTES = 12;
 
 const SEALED = "sealed";
+/** These cannot be had again. They are stored as objects, which `sqlite()` can find in a file that it cannot open. */
+const PRECIOUS = ["device", "queue", "rejected"];
 const FILES = "file parts";
 /** An SDK that is not given the key takes this for a format that it cannot read, and writes nothing. */
 const NOTICE: Row = ["device", "", { format: "encrypted" }];
@@ -43,15 +45,13 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         const body = isBytes ? (value as Uint8Array) : encodeUtf8(JSON.stringify(value));
         const plain = new Writer().text(bucket).text(key).flag(isBytes).bytes(body).finish();
         const nonce = randomBytes(NONCE_BYTES);
-        return [
-          SEALED,
-          nameOf(bucket, key),
-          concatBytes(nonce, await cipher.encrypt(nonce, plain as Bytes)),
-        ];
+        const sealed = concatBytes(nonce, await cipher.encrypt(nonce, plain as Bytes));
+        const stored = PRECIOUS.includes(bucket) ? { hex: bytesToHex(sealed) } : sealed;
+        return [SEALED, nameOf(bucket, key), stored];
       };
       const unseal = async ([, name, value]: Row): Promise<Row> => {
         try {
-          const sealed = value as Bytes;
+          const sealed = ("hex" in value ? hexToBytes(value.hex as string) : value) as Bytes;
           const plain = await cipher.decrypt(
             sealed.subarray(0, NONCE_BYTES),
             sealed.subarray(NONCE_BYTES),
@@ -100,6 +100,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
           return inner.commit(expected, needsNotice ? [NOTICE, ...sealed] : sealed, erases);
         },
         close: () => inner.close(),
+        lost: inner.lost,
         tabs: inner.tabs,
         files: files && {
           async get(key) {

@@ -16,16 +16,21 @@ const READS_IN_FLIGHT = 4;
 export function indexeddb(name = "shapeshift"): Storage {
   return {
     async open(): Promise<OpenStorage> {
+      let lose!: () => void;
+      const lost = new Promise<void>((resolve) => (lose = resolve));
       // The version never changes, so a new tab never has to wait for old ones to close.
       const db = await openDB(name, 1, {
         upgrade: (created) =>
           [...STORES, FILES].forEach((store) => created.createObjectStore(store)),
-        blocking: () => db.close(),
+        blocking: () => (db.close(), lose()),
+        terminated: lose,
       });
       // Unless asked, a browser that is short of space may evict a site, pending edits and all.
       globalThis.navigator?.storage?.persist?.().catch(() => {});
       const channel = globalThis.navigator?.locks && new BroadcastChannel(`shapeshift ${name}`);
+      void lost.then(() => channel?.close());
       return {
+        lost,
         load: () => load(db),
         commit: (expected, writes) => commit(db, expected, writes),
         async close() {
@@ -115,7 +120,13 @@ function browserTabs(channel: BroadcastChannel): Tabs {
   return {
     withLock: async (name, work, signal) =>
       navigator.locks.request(`${channel.name} ${name}`, { signal }, work),
-    post: (message) => channel.postMessage(message),
+    post(message) {
+      try {
+        channel.postMessage(message);
+      } catch (error) {
+        if ((error as Error).name !== "InvalidStateError") throw error; // or else it has been closed
+      }
+    },
     listen: (listener) => channel.addEventListener("message", (event) => listener(event.data)),
   };
 }

@@ -39,6 +39,13 @@ const SETUP = [
 /** The journal keeps old copies of pages, which `secure_delete` does not reach. */
 const EMPTY_JOURNAL = "PRAGMA wal_checkpoint(TRUNCATE)";
 
+/**
+ * When SQLite rearranges a page it leaves old bytes in the gap, which `secure_delete` does not reach either.
+ * Only VACUUM does. A second row beside the revision says that one is owed, in case it fails or is killed.
+ */
+const OWE_VACUUM = "REPLACE INTO shapeshift_revision VALUES (1, 0)";
+const OWED_VACUUM = "FROM shapeshift_revision WHERE id = 1";
+
 const NEXT_ROWS = `SELECT bucket, key, value FROM shapeshift_rows
   WHERE (bucket, key) > (?, ?) ORDER BY bucket, key LIMIT ${ROWS_PER_READ}`;
 
@@ -76,6 +83,12 @@ export function sealedSql(
 // transactions of one process take turns.
 let lastTransaction: Promise<unknown> = Promise.resolve();
 
+function inTurn<T>(work: () => Promise<T>): Promise<T> {
+  const result = lastTransaction.then(work);
+  lastTransaction = result.catch(() => {});
+  return result;
+}
+
 class SqlStorage implements OpenStorage {
   readonly files: FileParts = {
     get: (key) =>
@@ -99,7 +112,8 @@ class SqlStorage implements OpenStorage {
     private readonly seal: () => string,
   ) {}
 
-  load() {
+  async load() {
+    await this.vacuum();
     return this.transaction("BEGIN", async () => {
       const revision = await this.revision();
       const rows: Row[] = [];
@@ -116,33 +130,43 @@ class SqlStorage implements OpenStorage {
     });
   }
 
-  commit(expected: number, writes: readonly RowWrite[], erases?: boolean) {
-    return this.transaction(
-      "BEGIN IMMEDIATE",
-      async () => {
-        const found = await this.revision();
-        if (found !== expected) return found;
-        const puts: SqlValue[][] = [];
-        for (const [bucket, key, value] of writes) {
-          if (value)
-            puts.push([
-              bucket,
-              key,
-              isBytes(value) ? value : this.seal() + encodeRow([bucket, key, value]),
-            ]);
-          else
-            await this.query("DELETE FROM shapeshift_rows WHERE bucket=? AND key=?", [bucket, key]);
-        }
-        for (let i = 0; i < puts.length; i += ROWS_PER_INSERT) {
-          const rows = puts.slice(i, i + ROWS_PER_INSERT);
-          const values = rows.map(() => "(?, ?, ?)").join();
-          await this.query(`REPLACE INTO shapeshift_rows VALUES ${values}`, rows.flat());
-        }
-        await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [found + 1]);
-        return found;
-      },
-      erases,
-    );
+  async commit(expected: number, writes: readonly RowWrite[], erases?: boolean) {
+    const found = await this.transaction("BEGIN IMMEDIATE", async () => {
+      const found = await this.revision();
+      if (found !== expected) return found;
+      const puts: SqlValue[][] = [];
+      for (const [bucket, key, value] of writes) {
+        if (value)
+          puts.push([
+            bucket,
+            key,
+            isBytes(value) ? value : this.seal() + encodeRow([bucket, key, value]),
+          ]);
+        else
+          await this.query("DELETE FROM shapeshift_rows WHERE bucket=? AND key=?", [bucket, key]);
+      }
+      for (let i = 0; i < puts.length; i += ROWS_PER_INSERT) {
+        const rows = puts.slice(i, i + ROWS_PER_INSERT);
+        const values = rows.map(() => "(?, ?, ?)").join();
+        await this.query(`REPLACE INTO shapeshift_rows VALUES ${values}`, rows.flat());
+      }
+      await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [found + 1]);
+      if (erases) await this.query(OWE_VACUUM);
+      return found;
+    });
+    if (erases) await this.vacuum();
+    return found;
+  }
+
+  /** Overwrites old copies of rows, if that is owed. If it fails, as on a full disk, the next launch tries again. */
+  private vacuum(): Promise<void> {
+    return inTurn(async () => {
+      if ((await this.query(`SELECT id ${OWED_VACUUM}`)).length === 0) return;
+      await this.query(EMPTY_JOURNAL);
+      await this.query("VACUUM");
+      const [{ busy }] = await this.query<{ busy: number }>(EMPTY_JOURNAL);
+      if (!busy) await this.query(`DELETE ${OWED_VACUUM}`);
+    }).catch(() => {});
   }
 
   async close() {
@@ -150,7 +174,9 @@ class SqlStorage implements OpenStorage {
   }
 
   private async revision(): Promise<number> {
-    const rows = await this.query<{ revision: number }>("SELECT revision FROM shapeshift_revision");
+    const rows = await this.query<{ revision: number }>(
+      "SELECT revision FROM shapeshift_revision WHERE id = 0",
+    );
     return rows[0]?.revision ?? 0;
   }
 
@@ -159,7 +185,7 @@ class SqlStorage implements OpenStorage {
   }
 
   private transaction<T>(begin: string, work: () => Promise<T>, erases = false): Promise<T> {
-    const result = lastTransaction.then(async () => {
+    return inTurn(async () => {
       await this.query(begin);
       try {
         const value = await work();
@@ -173,8 +199,6 @@ class SqlStorage implements OpenStorage {
         throw error;
       }
     });
-    lastTransaction = result.catch(() => {});
-    return result;
   }
 }
 

@@ -34,6 +34,8 @@ export interface OpenStorage {
    */
   commit(expected: number, writes: readonly RowWrite[], erases?: boolean): Promise<number>;
   close(): Promise<void>;
+  /** Resolves if something else deletes the storage while it is open. It then tells other tabs nothing. */
+  readonly lost?: Promise<void>;
   /** Lets all who have this storage open share a connection, and see each other's edits at once. */
   readonly tabs?: Tabs;
   /** Without it the bytes of files are rows, and so are all in memory while the storage is open. */

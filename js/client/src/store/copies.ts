@@ -13,7 +13,7 @@ import {
   REJECTED,
   SPACES,
 } from "./layout.js";
-import { applied, device, UNCHECKED, updateDevice } from "./layout.js";
+import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
 import { asWritten, dropApplied } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
@@ -23,6 +23,7 @@ export function keep(tx: Transaction, space: string): void {
 
 /** Frees the server's records. Pending and rejected edits stay. */
 export function forget(tx: Transaction, space: string): void {
+  if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
   tx.records.clear(space);
   tx.clear(applied(space));
   for (const bucket of [SPACES, DAMAGED, FORMER, READERS, UNCHECKED]) tx.delete(bucket, space);

@@ -24,7 +24,10 @@ export function erase(tx: Transaction): void {
         if (row.space === space) tx.put(bucket, key, to(row)!);
     };
 
-    change(QUEUE, redactEdit);
+    change(QUEUE, (edit) => {
+      const erased = edit.ops.flatMap((op, i) => (isGone(op) || edit.erased?.includes(i) ? i : []));
+      return { ...redactEdit(edit), ...(erased.length > 0 && { erased }) };
+    });
     change(REJECTED, (edit) =>
       edit.code === "invalid" && edit.ops.some((op) => redact(op).sets.length < op.sets.length)
         ? { ...redactEdit(edit), reason: "erased" } // it may have quoted a value

@@ -61,6 +61,10 @@ export interface QueuedEdit extends WrittenEdit {
   left?: boolean;
   /** Some log has had it as an edit that was forwarded there. */
   passed?: boolean;
+  /** The indexes of the ops whose records have been erased. They are still sent, but shown nowhere. */
+  erased?: number[];
+  /** It was set aside and has been sent again, so the server may have skipped its number. */
+  resent?: boolean;
   /** By space, the indexes of the ops that are shown on records which have arrived there. */
   over?: Record<string, number[]>;
 }
@@ -72,6 +76,8 @@ export interface Arrival {
   keys: readonly Key[];
   /** They have left the space instead. It hides nothing, but a slower feed may yet bring an older copy. */
   left?: boolean;
+  /** Stands for what the records held as they arrived, or as they left. */
+  digest?: number;
 }
 
 export interface Grounds {
@@ -224,7 +230,7 @@ export function updateDevice(tx: Transaction, change: Partial<Device>): void {
   tx.put(DEVICE, "", { ...device(tx), ...change });
 }
 
-/** This write has the storage overwrite its journal, and the cache of files tidy itself. */
+/** This write has the storage overwrite old copies of its rows, and the cache of files tidy itself. */
 export function noteErasure(tx: Transaction): void {
   tx.put(COUNTERS, "erasures", { last: (tx.get(COUNTERS, "erasures")?.last ?? 0) + 1 });
 }

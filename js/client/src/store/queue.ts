@@ -151,6 +151,17 @@ export function setEditAside(tx: Transaction, key: string): void {
   if (edit && isPending(edit)) tx.put(QUEUE, key, { ...edit, aside: "unpublished" });
 }
 
+/**
+ * Gives an edit another launch, once the server has said that it skipped the edit's number while it was set
+ * aside. Every copy of the device gives it the same one, so it still cannot be applied twice.
+ */
+export function renumber(tx: Transaction, key: string): void {
+  const { resent: _, absorbed: __, ...edit } = tx.get(QUEUE, key)!;
+  const renumbered = { ...edit, launch: (edit.launch % (Number.MAX_SAFE_INTEGER - 1)) + 1 };
+  tx.put(QUEUE, key, renumbered);
+  noteLaunch(tx, renumbered, device(tx).edits);
+}
+
 /** Takes an edit that is set aside out of the queue, if it is still there. */
 export function dropSetAside(tx: Transaction, key: string): void {
   if (!tx.get(QUEUE, key)?.aside) return;

@@ -50,7 +50,7 @@ export class RecordWrites {
     return body?.length ? decodeArrived(body) : undefined;
   }
 
-  /** Lists the records that have moved into a space, each with where. Its download must just have been installed. */
+  /** Lists the records that have moved into a space, each with where. Those of a staged download are among them. */
   *arrivals(space: string): Iterable<[Key, number]> {
     const copy = this.copy(space);
     for (const chunk of copy.chunks) {

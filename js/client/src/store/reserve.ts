@@ -8,11 +8,13 @@ import type { FileParts, Tabs } from "../storage/storage.js";
 
 const [PART, MARK] = ["reserve", "reserve is held"];
 const RESERVE_BYTES = 1 << 20;
+const LEAST_RESERVE_BYTES = 128 << 10;
 const RELEASED = "reserve released";
 
 export class Reserve {
   /** As far as this tab has heard. */
   private held = false;
+  private refused = false;
 
   constructor(
     private readonly parts: FileParts | undefined,
@@ -28,15 +30,26 @@ export class Reserve {
     return !!this.parts && !this.held;
   }
 
-  /** Fails if there is no room for it. The mark is there because the part itself is slow to read. */
-  async hold(): Promise<void> {
+  /**
+   * Fails if there is no room for it. A browser may be slow to free what has been deleted. So a device that is
+   * `idle`, with nothing waiting to be sent, makes do with less on the second try, until its next launch.
+   */
+  async hold(idle: boolean): Promise<void> {
     const { parts } = this;
     if (!parts || this.held) return;
-    if (!(await parts.get(MARK))) {
-      await parts.put(PART, noise());
-      await parts.put(MARK, Uint8Array.of(1));
+    try {
+      // The mark is there because the part itself is slow to read.
+      if (!(await parts.get(MARK))) {
+        await parts.put(PART, noise(RESERVE_BYTES));
+        await parts.put(MARK, Uint8Array.of(1));
+      }
+    } catch (error) {
+      const isSecondTry = this.refused;
+      this.refused = true;
+      if (!idle || !isSecondTry) throw error;
+      await parts.put(PART, noise(LEAST_RESERVE_BYTES));
     }
-    this.held = true;
+    [this.held, this.refused] = [true, false];
   }
 
   async release(): Promise<void> {
@@ -48,8 +61,8 @@ export class Reserve {
 }
 
 /** A browser compresses what it stores. This is xorshift, since some engines give few random bytes at a time. */
-function noise(): Uint8Array {
-  const words = new Int32Array(RESERVE_BYTES / 4);
+function noise(bytes: number): Uint8Array {
+  const words = new Int32Array(bytes / 4);
   for (let i = 0, x = new Int32Array(randomBytes(4).buffer)[0] | 1; i < words.length; i++) {
     x ^= x << 13;
     x ^= x >>> 17;

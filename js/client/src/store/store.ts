@@ -13,7 +13,7 @@ import { isFull, messageOf, ShapeshiftError } from "../errors.js";
 import { Pace } from "../pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
-import { spaceOfChunks } from "./layout.js";
+import { QUEUE, spaceOfChunks } from "./layout.js";
 import { Reserve } from "./reserve.js";
 import { Rows, Transaction } from "./rows.js";
 
@@ -42,6 +42,9 @@ export class Store {
   /** Why the last commit failed, if it did. */
   failure?: ShapeshiftError;
   onFailure = () => {};
+  /** Set for good if the storage has been deleted while it was open, and `lost` then resolves. */
+  loss?: ShapeshiftError;
+  readonly lost?: Promise<void>;
   /** Deletes the files that the server has. */
   emptyCache = async () => {};
 
@@ -59,6 +62,9 @@ export class Store {
 
   private constructor(private readonly storage: OpenStorage) {
     this.tabs = storage.tabs ?? ALONE;
+    this.lost = storage.lost?.then(() => {
+      this.loss = new ShapeshiftError("storage", "the storage has been deleted: open it again");
+    });
     this.reserve = new Reserve(storage.files, this.tabs);
     this.tabs.listen((message) => {
       this.alone = false;
@@ -104,7 +110,8 @@ export class Store {
   }
 
   private besideReserve<T>(write: () => Promise<T>): Promise<T> {
-    return this.reserve.missing ? this.reserve.hold().then(write) : write();
+    const { reserve, rows } = this;
+    return reserve.missing ? reserve.hold(rows.all(QUEUE).size === 0).then(write) : write();
   }
 
   private run<T>(

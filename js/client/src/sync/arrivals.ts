@@ -11,35 +11,90 @@
 // - an edit that the log of its own space does not have yet is not in the new copy, and is shown on top of it.
 //
 // Any other edit is on its way between two spaces. The copy is then withheld until its verdict, and another
-// barrier. A record of which the device has no other copy, and to which it has no edits, shows at once.
+// barrier. A record of which the device has no other copy, and to which it has no edits, shows at once. So
+// does one that has arrived just as its old copy left, since a barrier may be long in coming.
 //
 // The Go client has the same rules, in arrivals.go. journal/one-copy.md has the alternatives.
 
 import { entry } from "../data.js";
 import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, text } from "../lens/index.js";
-import type { Translator } from "../lens/index.js";
+import type { StoredRecord, Translator } from "../lens/index.js";
+import { hashText } from "../store/chunk.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
 import type { Arrival, QueuedEdit } from "../store/layout.js";
 import { isOwn } from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
-import { decodeEdit, firstKind } from "../wire/bodies.js";
+import { decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
 import type { Change } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 
 const nameOf = ({ table, id }: Key) => `${table} ${id}`;
 
-/** Takes in a step of a move, before it is applied. */
-export function noteMove(tx: Transaction, change: Change, reader: Translator): void {
+/** Takes in a step of a move, before it is applied. Returns the records that it brings or takes away, if any. */
+export function noteMove(tx: Transaction, change: Change, reader: Translator): Arrival | undefined {
   const { space, edits } = change;
   const { ops } = decodeEdit(edits.at(-1)!);
   const keys = ops.map(({ table, id }) => ({ table, id }));
-  const arrival = { space, position: change.position + edits.length - 1, keys };
-  if (ops[0]?.kind === ARRIVE) return withhold(tx, arrival, 0, reader);
-  if (ops[0]?.kind !== PURGE) return;
+  if (ops[0]?.kind !== ARRIVE && ops[0]?.kind !== PURGE) return undefined;
+  const digest = ops.reduce((sum, { table, id, carried }) => {
+    return (sum + digestOf(id, carried ?? decodeRecord(tx.records.get(space, table, id)))) | 0;
+  }, 0);
+  const arrival = { space, position: change.position + edits.length - 1, keys, digest };
+  if (ops[0].kind === ARRIVE) {
+    withhold(tx, arrival, 0, reader);
+    return arrival;
+  }
   for (const [key, edit] of editsTo(tx, { ...arrival }, reader, []))
     tx.put(QUEUE, key, { ...edit, left: true });
   if (tx.records.arrived(space, ops[0]) && tx.before.all(SPACES).size > 1)
     tx.put(ARRIVALS, `${space} ${arrival.position}`, { ...arrival, left: true });
+  return { ...arrival, left: true };
+}
+
+/** It leaves out the positions and numbers that a move changes. */
+function digestOf(id: string, { deleted, cells }: StoredRecord): number {
+  const writes = cells.map(({ slot, author, launch, time }) => [slot, author, launch, time]);
+  return hashText(JSON.stringify([id, deleted, writes, cells.map(({ value }) => value)]));
+}
+
+/**
+ * Follows a step of a move. It shows the records that have arrived just as they were when they left, if the device
+ * has no other copy and no edits to them. Nothing that the device has shown can then be newer.
+ */
+export function showUnchanged(tx: Transaction, step: Arrival, reader: Translator): void {
+  const names = new Set(step.keys.map(nameOf));
+  const related = [...tx.all(ARRIVALS)].filter(([, { keys }]) =>
+    keys.some((k) => names.has(nameOf(k))),
+  );
+  for (const [key, arrival] of related.filter(([, { left }]) => !left)) {
+    const departures = related.filter(([, { left, space }]) => left && space !== arrival.space);
+    const digests = [...departures.map(([, each]) => each), ...(step.left ? [step] : [])]
+      .filter(({ space }) => space !== arrival.space)
+      .map(({ digest }) => digest);
+    const isUnchanged = digests.length > 0 && digests.every((each) => each === arrival.digest);
+    if (!isUnchanged || arrival.digest === undefined || isElsewhere(tx, arrival)) continue;
+    if (editsTo(tx, { ...arrival }, reader, []).length > 0) continue;
+    for (const done of [key, ...departures.map(([key]) => key)]) tx.delete(ARRIVALS, done);
+  }
+}
+
+/** Reports whether another space holds one of an arrival's records. */
+function isElsewhere(tx: Transaction, { space, keys }: Arrival): boolean {
+  return [...tx.all(SPACES)].some(
+    ([other]) => other !== space && keys.some((k) => tx.records.arrived(other, k) !== undefined),
+  );
+}
+
+/**
+ * Notes which of the records that had moved into a space its download has removed. They may have moved on, and
+ * a slower feed may yet bring an older copy.
+ */
+export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]): void {
+  const moves = new Map<number, Key[]>();
+  for (const [key, position] of had)
+    if (tx.records.arrived(space, key) === undefined) entry(moves, position, () => []).push(key);
+  for (const [position, keys] of moves)
+    tx.put(ARRIVALS, `${space} ${position} left`, { space, position, keys, left: true });
 }
 
 /** Takes in a download that has been installed, in place of a copy that was as of `known`. */
@@ -58,16 +113,14 @@ function withhold(tx: Transaction, arrival: Arrival, known: number, reader: Tran
   const { space, position, keys } = arrival;
   const [key, isNew] = [`${space} ${position}`, position > known];
   const edits = editsTo(tx, arrival, reader, []);
-  const isElsewhere = () =>
-    [...tx.all(SPACES)].some(
-      ([other]) => other !== space && keys.some((k) => tx.records.arrived(other, k) !== undefined),
-    ) ||
+  const isKnown = () =>
+    isElsewhere(tx, { space, position, keys }) ||
     [...tx.all(ARRIVALS)].some(
       ([, { left, ...other }]) =>
         left && other.space !== space && keys.some((k) => nameOf(k) === nameOf(other.keys[0])),
     );
   if (tx.get(ARRIVALS, key)) return;
-  if (!edits.some(([, edit]) => isNew || edit.over?.[space]) && !(isNew && isElsewhere())) return;
+  if (!edits.some(([, edit]) => isNew || edit.over?.[space]) && !(isNew && isKnown())) return;
   for (const [key, edit] of edits) tx.put(QUEUE, key, { ...edit, away: true });
   tx.put(ARRIVALS, key, arrival);
 }

@@ -16,7 +16,14 @@ import type { Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
 import { ProtocolError } from "../wire/codec.js";
 import { changesIn, type Change, type Snapshot } from "../wire/frames.js";
-import { forwarded, mayHaveGone, noteDownload, noteMove } from "./arrivals.js";
+import {
+  forwarded,
+  mayHaveGone,
+  noteDownload,
+  noteMove,
+  noteRemoved,
+  showUnchanged,
+} from "./arrivals.js";
 
 /** Who a connection speaks for. */
 export interface Speaker {
@@ -37,13 +44,14 @@ export function applyChange(tx: Transaction, change: Change, translator: Transla
   if (last <= cursor) return;
 
   discardPages(tx, space);
-  if (change.via && !author) noteMove(tx, change, translator);
+  const moved = change.via && !author && noteMove(tx, change, translator);
   applyOps(tx, space, [change], translator, {
     asOf: () => cursor,
     get: (table, id) => tx.records.get(space, table, id),
     put: (table, id, body) => tx.records.put(space, table, id, body),
   });
   tx.put(SPACES, space, { cursor: last, time: change.time });
+  if (moved) showUnchanged(tx, moved, translator);
   if (author === device(tx).author) absorbChange(tx, change, by);
 }
 
@@ -156,7 +164,10 @@ export function applyStep(
   if (step.resume) return updateDownload(tx, space, { resume: step.resume });
   // A view never goes back, even if another process has got further meanwhile.
   if (step.cursor < known) return discardPages(tx, space);
+  const arrived =
+    known > 0 && tx.before.all(SPACES).size > 1 ? [...tx.records.arrivals(space)] : [];
   if (!install(tx, step)) return;
+  noteRemoved(tx, space, arrived);
   // With one space and no edits, a device can know a record from nowhere else.
   if (tx.before.all(SPACES).size > 1 || tx.before.all(QUEUE).size > 0)
     noteDownload(tx, space, known, translator);

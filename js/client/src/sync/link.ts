@@ -4,9 +4,11 @@
 // since neither the queue nor the feed depends on a version. Only the handshake does. So a tab that
 // is refused for its version, or its token, gives up the lock while it waits, and another carries on.
 //
-// A tab that the browser suspends keeps its locks. The others notice that it no longer answers, and
-// increment a counter in the store. The counter is part of the lock's name, so every tab moves to a
-// new lock, as the suspended tab does when it wakes. Two connections at once do no harm meanwhile.
+// A tab that the browser suspends keeps its locks, and may even answer messages. But its timers stop, or
+// slow to one a minute, and a connection needs them. So the leader's answers carry a count of its timer's
+// beats. Another tab notices that the count stands still, and increments a counter in the store. The counter
+// is part of the lock's name, so every tab moves to a new lock, and the one that noticed goes first. Two
+// connections at once do no harm meanwhile.
 
 import { equal } from "../data.js";
 import { messageOf } from "../errors.js";
@@ -27,7 +29,11 @@ const TOKEN_TIMEOUT_MS = 30_000;
 /** How often a tab that waits for the lock asks its holder for a report. */
 const PROBE_MS = 2000;
 /** How many times in a row it asks in vain before it takes over. */
-const MAX_PROBES = 3;
+const MAX_PROBES = 2;
+/** How often the leader shows that its timers run. */
+const BEAT_MS = 1000;
+/** How long the other tabs leave a new lock to the one that asked for it. */
+const HEAD_START_MS = 500;
 
 /** The causes that concern this tab alone. */
 const REFUSALS: Record<string, Report["state"] | undefined> = {
@@ -54,7 +60,13 @@ export class Link {
 
   private user = "";
   private takeovers = 0;
+  /** The last takeover that was this tab's. */
+  private claimed = 0;
+  /** It has a new token, and will take over once that has named its user. */
+  private claimsLater = false;
   private unansweredProbes = 0;
+  private beats = 0;
+  private lastBeat?: string;
   private spaces: readonly string[] = [];
   private barrier = 0;
   /** Set between `start` and `stop`. */
@@ -70,9 +82,10 @@ export class Link {
         this.connection?.flush();
         if (this.leading) this.share();
       },
-      onReport: (user, report) => {
+      onReport: (user, report, beat) => {
         if (!this.running || this.leading || user !== this.user) return;
-        this.unansweredProbes = 0;
+        if (!beat || beat !== this.lastBeat) this.unansweredProbes = 0;
+        this.lastBeat = beat;
         const lifted = report.state === "online" && this.report.state !== "upgrade-required";
         if (lifted || !isRefusal(this.report)) this.setReport(report);
       },
@@ -92,10 +105,12 @@ export class Link {
   start(): void {
     if (this.report.state === "upgrade-required") this.stop();
     if (this.running) return this.wake();
+    const { takeovers } = device(this.options.store.rows);
+    const givesWay = takeovers !== this.takeovers && takeovers !== this.claimed;
     const { signal } = (this.running = new AbortController());
     this.setReport({ state: "connecting" });
     this.announce();
-    this.run(signal).catch((error) => {
+    this.run(signal, givesWay).catch((error) => {
       if (!signal.aborted) this.setReport({ state: "offline", reason: messageOf(error) });
     });
   }
@@ -115,6 +130,13 @@ export class Link {
     this.start();
   }
 
+  /** Starts again with a new token. Other tabs still have the old one, so this one takes the connection. */
+  restartAsLeader(): void {
+    this.restart();
+    this.claimsLater = this.user === "";
+    if (this.running && !this.peers.alone) this.takeOver(device(this.options.store.rows).takeovers);
+  }
+
   /** Cuts short the wait for the next attempt, and tests the present one, as when the network has changed. */
   readonly hurry = () => {
     this.connection?.probe();
@@ -126,6 +148,7 @@ export class Link {
     const { store, credentials } = this.options;
     const same = this.user === credentials.user && this.takeovers === device(store.rows).takeovers;
     if (same) this.connection?.flush();
+    else if (this.claimsLater && credentials.user !== "") this.restartAsLeader();
     else this.restart();
   }
 
@@ -148,24 +171,31 @@ export class Link {
     this.connection?.flush();
   }
 
-  private async run(signal: AbortSignal): Promise<void> {
+  private async run(signal: AbortSignal, givesWay: boolean): Promise<void> {
     const { store } = this.options;
+    if (givesWay) await this.sleep(HEAD_START_MS, signal, signal);
     while (!signal.aborted && this.report.state !== "upgrade-required") {
       const { user, takeovers } = this;
       this.unansweredProbes = 0;
       const probing = setInterval(() => this.probe(takeovers), PROBE_MS);
       const lead = () => {
         clearInterval(probing);
-        return this.lead(user, signal);
+        const beating = setInterval(() => this.beats++, BEAT_MS);
+        return this.lead(user, signal).finally(() => clearInterval(beating));
       };
       const led = store.tabs.withLock(`connection ${takeovers} ${user}`, lead, signal);
       await this.sleep(await led.finally(() => clearInterval(probing)), signal);
     }
   }
 
-  /** The leader answers every want with a report, and needs no timer to do so. */
+  /** The leader answers every want with a report. */
   private probe(takeovers: number): void {
     if (this.unansweredProbes++ < MAX_PROBES) return this.peers.announce();
+    this.takeOver(takeovers);
+  }
+
+  private takeOver(takeovers: number): void {
+    this.claimed = takeovers + 1;
     this.options.store
       .transact((tx) =>
         updateDevice(tx, { takeovers: Math.max(takeovers + 1, device(tx).takeovers) }),
@@ -264,7 +294,7 @@ export class Link {
 
   private share(): void {
     const report: Report = isRefusal(this.report) ? { state: "offline" } : this.report;
-    this.peers.report(this.user, { ...report, noFiles: !this.options.hasFiles });
+    this.peers.report(this.user, { ...report, noFiles: !this.options.hasFiles }, this.beats);
   }
 
   /** Ends early when the link stops, and on `cancel` if there is one, or else on `wake`. */

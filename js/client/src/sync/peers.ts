@@ -26,12 +26,12 @@ export interface Report extends Partial<Progress> {
 
 type Message =
   | { type: "want"; tab: string; user: string; want: Want }
-  | { type: "report"; user: string; report: Report; revision: number };
+  | { type: "report"; user: string; report: Report; revision: number; beat?: string };
 
 export interface PeerEvents {
   onWants(): void;
-  /** The store has reached the state that the report describes. */
-  onReport(user: string, report: Report): void;
+  /** The store has reached the state that the report describes. `beat` changes while its sender's timers run. */
+  onReport(user: string, report: Report, beat?: string): void;
 }
 
 export class Peers {
@@ -66,6 +66,10 @@ export class Peers {
     return wants;
   }
 
+  get alone(): boolean {
+    return this.others.size === 0;
+  }
+
   wantedElsewhere(space: string): boolean {
     return [...this.others.values()].some(({ want }) => want.spaces.includes(space));
   }
@@ -80,8 +84,9 @@ export class Peers {
     if (this.joined) this.post({ type: "want", tab: this.tab, ...this.own });
   }
 
-  report(user: string, report: Report): void {
-    this.post({ type: "report", user, report, revision: this.store.revision });
+  report(user: string, report: Report, beats: number): void {
+    const beat = `${this.tab} ${beats}`;
+    this.post({ type: "report", user, report, revision: this.store.revision, beat });
   }
 
   close(): void {
@@ -91,7 +96,7 @@ export class Peers {
   private hear(message: Message): void {
     if (this.closing.signal.aborted) return;
     if (message.type === "report") {
-      const adopt = () => this.events.onReport(message.user, message.report);
+      const adopt = () => this.events.onReport(message.user, message.report, message.beat);
       this.store.reach(message.revision).then(adopt, () => {});
     } else if (message.type === "want") {
       const known = this.others.has(message.tab);

@@ -3,7 +3,14 @@
 import type { Translator } from "../lens/index.js";
 import { checkGap } from "../store/applied.js";
 import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
-import { acknowledge, isPending, reject, rejectParts, undecided } from "../store/queue.js";
+import {
+  acknowledge,
+  isPending,
+  reject,
+  rejectParts,
+  renumber,
+  undecided,
+} from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Transfer } from "../types.js";
 import { encodeEdit } from "../wire/bodies.js";
@@ -321,7 +328,8 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     if (!edit || edit.through !== undefined) continue;
     const seq = run.seq + i;
     const rejection = outcome.rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);
-    if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
+    if (edit.resent && rejection?.code === "overtaken") renumber(tx, key);
+    else if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
     else if (rejection) reject(tx, key, rejection);
     else acknowledge(tx, key, outcome.through);
   }

@@ -34,7 +34,7 @@ export class Views {
   /** Edits that are not yet in the store. They lie above all the queued ones. */
   private readonly unsaved = new Set<Shown>();
   /** The keys of the edits that are on show in a space to which their records have moved. */
-  private readonly late = new Set<string>();
+  readonly late = new Set<string>();
   private lastKey = "";
 
   constructor(
@@ -93,7 +93,7 @@ export class Views {
     if (restack || writes.some(([bucket]) => bucket === READERS)) {
       for (const [name, view] of this.spaces) view.invalidate(!mayRead(this.rows, name, user));
     }
-    restack ||= writes.some(([bucket]) => bucket === ARRIVALS);
+    restack ||= writes.some(([bucket, key]) => bucket === ARRIVALS || key === "erasures");
     if (writes.some(([bucket]) => [CATALOG, BUNDLES, FORMER].some((each) => each === bucket))) {
       this.lenses = new Lenses(this.rows, this.bundle);
       for (const view of this.spaces.values()) view.setLenses(this.lenses.of(view.name));
@@ -142,8 +142,7 @@ export class Views {
       if (this.belongs(edit)) this.saved(this.show(edit), key);
       for (const [space, indexes] of Object.entries(edit.over ?? {})) {
         if (!this.belongs({ ...edit, absorbed: space === edit.space && !edit.absorbed })) continue;
-        const ops = indexes.map((i) => edit.ops[i]);
-        this.queued.set(`${key} ${space}`, this.show({ ...edit, space, ops, seen: 0 }));
+        this.queued.set(`${key} ${space}`, this.show({ ...edit, space, seen: 0 }, indexes));
         this.late.add((this.lastKey = key));
       }
     }
@@ -153,11 +152,15 @@ export class Views {
     }
   }
 
+  /** Given indexes, it shows only those ops. */
   private show(
-    edit: Pick<QueuedEdit, "space" | "version" | "ops" | "seen" | "away" | "left">,
+    edit: Pick<QueuedEdit, "space" | "version" | "ops" | "seen" | "away" | "left" | "erased">,
+    indexes?: readonly number[],
   ): Shown {
     const view = this.space(edit.space);
-    const layer = view.addLayer(edit.version, edit.ops, edit.seen);
+    const { ops, erased } = edit;
+    const shown = (indexes ?? (erased && [...ops.keys()]))?.filter((i) => !erased?.includes(i));
+    const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen);
     layer.moving = edit.away || edit.left;
     return { view, layer };
   }

@@ -1,6 +1,6 @@
-// Runs the conformance program on the engines that ENGINES names.
+// Runs the conformance program on the engines that ENGINES names, and checks in Chromium what no stand-in shows.
 
-import { launchBrowser } from "@shapeshift-sync/browser";
+import { launchBrowser, launchProfile } from "@shapeshift-sync/browser";
 import { build, type Plugin } from "esbuild";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
@@ -9,11 +9,12 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
-import { expect, onTestFinished, test } from "vitest";
+import { describe, expect, onTestFinished, test } from "vitest";
+import type { Database } from "../../src/index.js";
 import { vectors } from "../lens-scripts.js";
 import { startCluster } from "../support/cluster.js";
 import { scratchDir, SPACE } from "../support/device.js";
-import { fernhollow, MIGRATIONS } from "../support/schemas.js";
+import { fernhollow, generate, MIGRATIONS } from "../support/schemas.js";
 import { runOnHermes } from "./hermes.js";
 import type { Input, Report } from "./program.js";
 
@@ -120,3 +121,72 @@ test.each((process.env.ENGINES ?? "chromium").split(","))(
     expect(report.checks).toBeGreaterThan(2 * expressions.length);
   },
 );
+
+describe.runIf(!process.env.ENGINES)("in Chromium", () => {
+  const MEDIA = join(import.meta.dirname, "../media");
+  /** What `tab` leaves in the page. */
+  type Globals = { db: Database };
+
+  /** Starts a browser that keeps its storage on disk, and returns a way to open the app in a new tab. */
+  async function browser(quotaSize?: number) {
+    const { url, stop } = await startCluster("--migrations", MEDIA);
+    onTestFinished(stop);
+    const options = JSON.stringify({ url, schema: generate(1, MEDIA), spaces: [SPACE] });
+    const script = await bundle(`
+      import { open } from "../../src/browser.js";
+      import { indexeddb } from "../../src/storage/indexeddb.js";
+      globalThis.opened = open({ ...${options}, storage: indexeddb() }).then((db) => void (globalThis.db = db));`);
+    const site = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+    onTestFinished(() => void site.close());
+    await once(site, "listening");
+    const origin = `http://127.0.0.1:${(site.address() as AddressInfo).port}`;
+    const context = await launchProfile(scratchDir());
+    onTestFinished(() => context.close());
+    return async function tab() {
+      const page = await context.newPage();
+      await page.goto(origin);
+      const devtools = await context.newCDPSession(page);
+      if (quotaSize) await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize });
+      await page.evaluate(`${script}; opened`);
+      return page;
+    };
+  }
+
+  test("photos that fill the quota are all sent, and edits can then be saved again", async () => {
+    const page = await (await browser(4e6))();
+    const seen = await page.evaluate(async (space) => {
+      const { db } = globalThis as unknown as Globals;
+      const { jobs } = db.space(space);
+      await db.synced();
+      db.disconnect();
+      const take = async () =>
+        jobs.create({ photo: await db.files.add(crypto.getRandomValues(new Uint8Array(60_000))) });
+      let problem: string | undefined;
+      while (!problem) await take().catch((error) => (problem = error.cause.name));
+      db.connect();
+      await Promise.all([db.synced(), db.files.uploaded()]);
+      return [problem, await (await jobs.create({ title: "Afterwards" })).verdict];
+    }, SPACE);
+    expect(seen).toEqual(["QuotaExceededError", { status: "applied" }]);
+  });
+
+  test("a tab whose database has been deleted lets a new tab sync", async () => {
+    const tab = await browser();
+    const old = await tab();
+    await old.evaluate(async (space) => {
+      const { db } = globalThis as unknown as Globals;
+      await (
+        await db.space(space).jobs.create({ title: "Valve" })
+      ).verdict;
+      await new Promise((resolve) => (indexedDB.deleteDatabase("shapeshift").onsuccess = resolve));
+    }, SPACE);
+    const count = await (
+      await tab()
+    ).evaluate(async (space) => {
+      const { db } = globalThis as unknown as Globals;
+      await db.synced();
+      return db.space(space).jobs.count();
+    }, SPACE);
+    expect([count, await old.evaluate("db.details.storage.kind")]).toEqual([1, "failed"]);
+  });
+});

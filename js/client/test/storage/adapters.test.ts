@@ -77,3 +77,21 @@ test("two processes on one file lose none of each other's edits", async () => {
   const { db } = await launch(3, { storage: sqlite(file) });
   expect(db.pending).toHaveLength(10);
 });
+
+test("a VACUUM that has failed is made up for at the next launch", async () => {
+  const [file, vacuums] = [newFile(), [] as string[]];
+  const storage = expoSqlite(async () => {
+    const db = likeExpo(new Database(file));
+    const getAllAsync: typeof db.getAllAsync = async (source, parameters) => {
+      if (source === "VACUUM" && vacuums.push(source) === 1) throw new Error("the disk is full");
+      return db.getAllAsync(source, parameters);
+    };
+    return { ...db, getAllAsync };
+  });
+  for (const erases of [true, false, false]) {
+    const opened = await storage.open();
+    await opened.commit((await opened.load()).revision, [["a", "k", {}]], erases);
+    await opened.close();
+  }
+  expect(vacuums).toHaveLength(2);
+});

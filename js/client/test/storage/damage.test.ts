@@ -9,6 +9,7 @@ import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import type { Storage } from "../../src/index.js";
+import { encrypted } from "../../src/storage/encrypted.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
@@ -74,6 +75,13 @@ test.each<[string, (file: Buffer) => Buffer, number]>([
   const device = await fill(sqlite(file));
   writeFileSync(file, harm(readFileSync(file)));
   expect(await recover(device)).toBe(recovered);
+});
+
+test("an encrypted SQLite file with no header", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  const device = await fill(encrypted(sqlite(file), new Uint8Array(32)));
+  writeFileSync(file, readFileSync(file).fill(0, 0, 16));
+  expect(await recover(device)).toBe(PENDING);
 });
 
 test("a SQLite file that is cut short gives up the edits that are still in it", async () => {

@@ -51,6 +51,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       w.text(f.space).number(f.position).number(f.revision).number(f.time).text(f.subject);
       w.text(f.author).number(f.launch).number(f.seq).number(f.version);
       writeEdits(w, f.edits);
+      if (f.via) w.text(f.via);
       return 67;
     case "snapshot": {
       w.text(f.space).flag(f.first).flag(f.keep).number(f.total);

@@ -1,0 +1,14 @@
+# A moved record showed in neither space
+
+**How it showed.** A job moved while an unrelated space was quarantined. The tablet showed no copy, online or after a relaunch.
+
+**Cause.** The old copy went at once, and the new one waited for a barrier over all spaces.
+
+**Fix.** The device notes a digest of the records as they leave, and as they arrive. If the two agree, and it has no other copy
+and no queued edit to them, it shows them at once. With such an edit it still needs [the barrier](../one-copy.md), to learn
+whether the new copy holds that edit.
+
+**Test.** "a job that has moved … shows in its new space though no barrier can be passed" in `js/client/test/moves.test.ts`, and
+`TestARecordThatMovesUnchangedShowsWithoutABarrier` in `client/move_test.go`.
+
+**Cost.** None.
