@@ -204,6 +204,7 @@ fuzz:
 		go test ./$$1 -run '^$$' -fuzz "^$$2$$" -fuzztime $$3x -fuzzminimizetime 0 \
 			-gcflags=all=-d=libfuzzer=0 -gcflags=./...=-d=libfuzzer=1 $(FUZZFLAGS); \
 	done
+	go test ./internal/shard/space -run RandomSequences -sequences 200 -timeout 1h
 
 # Every target that needs no cluster, in about five minutes. lab/bench/README.md explains each figure.
 bench: export SHAPESHIFT_BIN := $(abspath $(BIN))

@@ -165,7 +165,7 @@ These are the runs with the bystanders in their own process, on a quiet machine,
 
 † The first run on a newly started virtual machine, whose host was also short of CPU: its cores waited 46 s in all during those 17 s.
 
-**`bytes` is not fixed.** It missed in the first run on each of three new virtual machines (663, 575 and 1,321 ms), and passed in all ten later runs. Its peak memory has gone from 0.9 GB to 2.5 GB, because the
+**`bytes` was not fixed then** ([it has been since](bugs/large-edits-slow-other-groups.md)). It missed in the first run on each of three new virtual machines (663, 575 and 1,321 ms), and passed in all ten later runs. Its peak memory has gone from 0.9 GB to 2.5 GB, because the
 garbage collector now lets a heap grow fivefold when the machine has memory to spare, and this one had 125 GB. The same attack with `GOGC=100`, side by side with the run of 1,321 ms, gave 228 ms and 1,025 MB.
 Our guess is that memory which a virtual machine has never touched is slow to get. We did not confirm that. The next thing to try is to size the collector's extra room by the part of the heap that has pointers, since
 large buffers cost it almost nothing. That needs the cost of a live edit to be measured again.

@@ -78,7 +78,7 @@ On a large node, an idle connection still takes that sixth more. We have not tim
 |---|---|
 | Ask the operator to enable them for the whole machine | It works for those who read the page |
 | Find the heap in `/proc/self/maps` every few seconds, and have the kernel convert it | Measured below. Converting blocks the process, which may explain one run's ack p99 of 144 ms |
-| **[Allocate the heap's addresses at the start](../internal/ops/cli/hugepages_linux.go), advise the kernel, and free them** | Kept. Nine tenths of a busy node's memory is then in huge pages |
+| **Allocate the heap's addresses at the start, advise the kernel, and free them** | Kept, and [later removed](bugs/large-edits-slow-other-groups.md). Nine tenths of a busy node's memory is then in huge pages |
 
 A node that goes quiet withdraws the advice, so an idle connection takes no more memory than before. An empty node takes 55 MB, where it took 43. On a machine whose memory is fragmented, a fault may have to wait while the kernel makes a huge page. We have not measured that.
 

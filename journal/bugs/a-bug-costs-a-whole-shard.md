@@ -16,3 +16,6 @@ majority answers in 20 s. The scrub rebuilds a replica that alone cannot read a 
 
 **Cost.** One new query between replicas. A shard waits for their answers each time that such a command is sent. A value that is wrong on one replica,
 under a good checksum, fails that replica's reads until the scrub reaches its space.
+
+`TestRandomSequencesOfHostileCommands` searches for such bugs. On commit `343d60c` it finds `late-edits-swell-an-erasure` and `rejected-edit-fills-memory`. With fewer
+files in each edit, so that those two do not come first, it also finds `held-edit-with-no-body`, `marks-freeze-a-move` and `erasure-never-ends`.

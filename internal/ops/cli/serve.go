@@ -89,7 +89,6 @@ func serve(ctx context.Context, s *settings, logs io.Writer, adjust []func(*node
 		change(&config)
 	}
 	relaxTimers()
-	useHugePages(true)
 	n, err := node.Start(config)
 	if err != nil {
 		return err
@@ -125,7 +124,6 @@ func runNode(ctx context.Context, n *node.Node, server *http.Server, listener ne
 		}
 	}()
 	go reportReadiness(ctx, n, logger)
-	go paceCollector(ctx)
 	go returnSpareMemory(ctx)
 	select {
 	case err := <-failed:

@@ -2,6 +2,7 @@ package space
 
 import (
 	"bytes"
+	"cmp"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,7 +47,7 @@ func (deaf) Evolved(*lens.Translator)        {}
 func (deaf) Corrupt(uint32)                  {}
 
 func newRig(t failer, catalog *schema.Catalog, config Config) *rig {
-	config.Dir, config.FS, config.Observer, config.CacheBytes = "state", vfs.NewCrashableMem(), deaf{}, 1<<20
+	config.Dir, config.FS, config.Observer, config.CacheBytes = "state", vfs.NewCrashableMem(), deaf{}, cmp.Or(config.CacheBytes, 1<<20)
 	config.Reads, config.Stepped = append(config.Reads, Measure, Expiry, ReadExcerpts, Prepare, ReadHeld, ReadDelivery, ReadStays), true
 	r := &rig{t: t, config: config, next: map[Writer]uint64{}}
 	r.open()

@@ -1,0 +1,14 @@
+# Edits of 1 MB without pause took another group's ack p99 past 250 ms
+
+**How it showed.** In the attack `bytes` of `make bench-contain`, another group's ack p99 was 967 and 1,142 ms, and a node grew to 2.4 GB.
+
+**Cause.** The collector let a large heap grow fivefold, so the attack's garbage went into memory that had never been touched. The heap also asked for
+huge pages, so each fault cleared 2 MiB. Without huge pages alone the p99 was 290 and 336 ms. Without both it was 92 and 125 ms, at 0.9 GB. These runs
+took turns on a busy machine.
+
+**Fix.** A node leaves the collector at Go's own pace, and no longer asks for huge pages.
+
+**Test.** `make bench-contain FLAGS='-attacks bytes'`. It is a measurement, so no test asserts it.
+
+**Cost.** More CPU for each live edit. [The earlier measurements](../live-edits.md#the-results) put huge pages at 7%, and the collector's pace was one
+of five changes that together saved 12%. Published figures of throughput were measured with both.
