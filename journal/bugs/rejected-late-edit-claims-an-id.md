@@ -2,10 +2,12 @@
 
 **How it showed.** Mallory's rejected create named an id. The other crew later used that id, and she could then overwrite their record.
 
-**Cause.** The space noted the id as a guest before it had judged the edit.
+**Cause.** The space noted the id as a guest before it had judged the edit. So did the spaces that the edit only passed through.
 
-**Fix.** Guests are stored only for the creates that are applied or passed on. Later ops of the same edit still see them.
+**Fix.** Guests are stored only for the creates that are applied or passed on. A space also notes when it makes a record of its own with the id of one
+that has left or passed through, and a guest's row gives no claim on that record.
 
-**Test.** `TestALateEditClaimsNoIDUnlessItIsApplied` in `internal/shard/space/hostile_test.go`.
+**Test.** `TestALateEditClaimsNoIDUnlessItIsApplied` and `TestALateEditThatIsRejectedFurtherOnClaimsNoIDOnItsWay` in
+`internal/shard/space/hostile_test.go`.
 
-**Cost.** None.
+**Cost.** One new kind of row.

@@ -60,7 +60,7 @@ func create(number uint64) []lens.Op {
 }
 
 func openShards(w *world, disk vfs.FS) machines {
-	store, err := space.Open(space.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues,
+	store, err := space.Open(space.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues, Uncontained: true,
 		Reads: []space.Runner{tally, holdings, space.Where, space.ReadDelivery, space.ReadStays}})
 	w.check(err)
 	return shards{store, w}

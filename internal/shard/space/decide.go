@@ -316,6 +316,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.reject(seq, code, reason, draft)
 			logged, d.progress.rejected = d.refusal(version, code), d.progress.rejected.with(seq, seq)
 		} else {
+			d.noteNamesakes(kept)
 			d.space.note(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
 			d.admitGuests(kept)

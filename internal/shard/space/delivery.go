@@ -320,6 +320,8 @@ func checkMoves(rest string, r *wire.Reader) bool {
 	case movesOrigin:
 		r.Text()
 		return len(rest) >= slot
+	case movesNamesake:
+		r.Bool()
 	case movesReply:
 		new(Reply).read(r)
 	case movesSummary:

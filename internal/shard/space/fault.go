@@ -51,6 +51,9 @@ func (f fatal) Error() string { return string(f) }
 
 // contain, when it is deferred, turns a panic into a fault.
 func (m *machine) contain(err *error) {
+	if m.store.config.Uncontained {
+		return
+	}
 	switch cause := recover().(type) {
 	case nil:
 	case fatal:
@@ -91,7 +94,7 @@ func (m *machine) attempt(command []byte) (result Result, err error) {
 // carryOut executes a command, and deals with any fault.
 func (m *machine) carryOut(command []byte) (result Result, err error) {
 	for range 2 {
-		if result, err = m.attempt(command); !errors.Is(err, ErrFault) {
+		if result, err = m.attempt(command); !errors.Is(err, ErrFault) || m.store.config.Uncontained {
 			return result, err
 		} else if slices.Contains([]byte{commandCatalog, commandImport, commandHandOver}, command[0]) {
 			return result, corrupt(err) // they change more than can be undone, and no writer has a say in them

@@ -12,6 +12,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+// containing restarts the rig as a node runs, with its faults contained.
+func (r *rig) containing() *rig {
+	r.check(r.Sync())
+	r.config.Uncontained = false
+	r.crash()
+	return r
+}
+
 // poison returns a batch whose second run creates a record, and then meets a row that does not decode.
 func (r *rig) poison() []byte {
 	r.check(r.store.db.Set(spaceKeys{r.shard, crew}.key(kindKeptBytes).rest(mallory.Subject), []byte{0xff}, pebble.NoSync))
@@ -23,7 +31,7 @@ func (r *rig) poison() []byte {
 }
 
 func TestACommandThatCannotBeAppliedIsUndoneAndRefused(t *testing.T) {
-	r := startRig(t, fernhollow())
+	r := startRig(t, fernhollow()).containing()
 	first, last := r.nextBatch(office, bodyOf(0, r.resolve(create("first"))...)), r.nextBatch(office, bodyOf(0, r.resolve(note("undone", "n"))...))
 	result := r.execute(first.Command(), r.poison(), last.Command())
 	if refusal := must.Get(DecodeResult(r.log[len(r.log)-2].Result)).Refusal; refusal != Faulted || len(rejectionsIn(result)) != 1 {
@@ -41,7 +49,7 @@ func TestACommandThatCannotBeAppliedIsUndoneAndRefused(t *testing.T) {
 
 func TestAReplicaGivesItselfUpOnlyIfAnotherHasAppliedWhatItCannot(t *testing.T) {
 	for want, answers := range map[error][][]byte{nil: {{entryAhead}, {entryFailed}}, cluster.ErrCorrupt: {{entryAhead}, {entryApplied}}} {
-		r := newRig(t, fernhollow(), Config{Siblings: func(context.Context, uint32, []byte) ([][]byte, int, bool) { return answers, 3, true }})
+		r := newRig(t, fernhollow(), Config{Siblings: func(context.Context, uint32, []byte) ([][]byte, int, bool) { return answers, 3, true }}).containing()
 		t.Cleanup(r.close)
 		entry := r.applied + 1
 		if err := r.Apply([]cluster.Entry{{Index: entry, Command: r.poison()}}); !errors.Is(err, want) {
@@ -56,7 +64,7 @@ func TestAReplicaGivesItselfUpOnlyIfAnotherHasAppliedWhatItCannot(t *testing.T) 
 }
 
 func TestAValueThatDoesNotDecodeCostsOnlyItsSpace(t *testing.T) {
-	r := furnished(t)
+	r := furnished(t).containing()
 	t.Cleanup(r.close)
 	r.check(r.Sync())
 	r.check(r.store.db.Set(spaceKeys{r.shard, crew}.key(kindHeader), []byte{0xff}, pebble.NoSync))
@@ -83,7 +91,7 @@ func TestAPanicInAReadFailsOnlyThatRead(t *testing.T) {
 		}
 		return 0, nil
 	}}
-	r := newRig(t, fernhollow(), Config{Reads: []Runner{broken}})
+	r := newRig(t, fernhollow(), Config{Reads: []Runner{broken}}).containing()
 	t.Cleanup(r.close)
 	r.write(office, create("x"))
 	if _, err := r.Query(must.Get(broken.Query(0))); !errors.Is(err, ErrFault) {

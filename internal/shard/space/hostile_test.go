@@ -205,3 +205,24 @@ func TestALateEditThatGrowsOnItsWayGetsAVerdict(t *testing.T) {
 		})
 	}
 }
+
+// The spaces on an edit's way note its new records before the last space has judged it.
+func TestALateEditThatIsRejectedFurtherOnClaimsNoIDOnItsWay(t *testing.T) {
+	r := startRig(t, fernhollow())
+	r.write(mallory, create("x"), photoOf("deleted", "x"), op("delete", "inspections.photos", "deleted", nil))
+	r.tour("x", crew, otherCrew, thirdCrew)
+	spoiler := op("update", "inspections.photos", "deleted", map[string]any{"url": "hers"})
+	if got := codesOf(r.follow(r.nextBatch(mallory, bodyOf(3, r.resolve(photoOf("p", "x"), spoiler)...)))); len(got) != 1 {
+		t.Fatalf("the claim got %v", got)
+	}
+	theirs := r.run(1, 1, create("y"), photoOf("p", "y"))
+	theirs.Space = otherCrew
+	r.submit(office, theirs)
+	r.tour("x", thirdCrew, crew)
+	seen := r.head()
+	r.tour("x", crew, otherCrew)
+	if got := codesOf(r.follow(r.nextBatch(mallory, bodyOf(seen, r.resolve(photoOf("p", "x"))...)))); !slices.Equal(got, []lens.Code{lens.Forbidden}) {
+		t.Errorf("her attempt to take the other crew's photo got %v", got)
+	}
+	r.check(ReadBackup(r.transferred(), func(Item) error { return nil }))
+}

@@ -95,6 +95,8 @@ type Config struct {
 	// Siblings is nil if there are no other replicas to ask about a fault.
 	Siblings Siblings
 
+	// Uncontained lets a panic through, and makes any other fault in Apply an error. It is for tests, which must not miss a bug.
+	Uncontained bool
 	// Stepped leaves sealing, folding and trimming to the caller of [Store.Step].
 	Stepped bool
 

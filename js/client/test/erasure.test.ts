@@ -63,6 +63,24 @@ test("an erased record leaves devices that are online, a little behind or far be
   expect(cleo.inspections.list()).toEqual(await cluster.records(SPACE, 1));
 });
 
+test("a device that is sent pages hears of erasures that take several steps to tell", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, cleo] = [await device(1), await device(1)];
+  const hashes = Array.from({ length: 10_000 }, (_, i) => `sha256:${`${i}`.padStart(64, "0")}:`);
+  await ana.inspections.create({ id: "x", title: "gone-name", notes: hashes.join("") });
+  await ana.inspections.create({ id: "y", title: "kept-name" });
+  for (const { db } of [ana, cleo]) await db.synced();
+  cleo.db.disconnect();
+  await cleo.inspections.update("x", { title: "gone-late" });
+  await erase("record", SPACE, "inspections", "x", "--version", "5");
+  const fresh = await device(1);
+  cleo.db.connect();
+  for (const { db, inspections, marks } of [fresh, cleo]) {
+    await db.synced();
+    expect([marks(), inspections.list()]).toEqual([["kept-name"], await cluster.records(SPACE, 1)]);
+  }
+});
+
 test("an erased field leaves a device, and the rest of its old edits is applied", async () => {
   const { cluster, erase, device } = await start(MIGRATIONS);
   const [old, bo] = [await device(1), await device(5)];
