@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/lab/faults/rig"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
@@ -181,6 +183,7 @@ func (n *nemesis) repair() {
 		if node.Failed() && node != n.fragile { // starting it again would hide that
 			n.must(exited(node))
 		}
+		n.must(containedBug(node))
 		if slices.Contains(n.victims, node.Name) {
 			n.must(errors.Join(node.Resume(), node.Start()))
 		}
@@ -240,6 +243,15 @@ func (n *nemesis) checkAlive() error {
 		} else if node.Pid() == 0 {
 			return exited(node)
 		}
+	}
+	return nil
+}
+
+// containedBug finds a bug that a node has lived through, and that would otherwise go unnoticed.
+func containedBug(node *local.Node) error {
+	log, _ := os.ReadFile(node.LogFile()) // a node that has never run has none
+	if bytes.Contains(log, []byte("a panic was contained")) || bytes.Contains(log, []byte(space.ErrFault.Error())) {
+		return fmt.Errorf("%s has met an internal error; see %s", node.Name, node.LogFile())
 	}
 	return nil
 }

@@ -217,7 +217,9 @@ func TestALateEditThatIsRejectedFurtherOnClaimsNoIDOnItsWay(t *testing.T) {
 	}
 	theirs := r.run(1, 1, create("y"), photoOf("p", "y"))
 	theirs.Space = otherCrew
-	r.submit(office, theirs)
+	if outcome := r.follow(batchOf(office, theirs)); outcome.Next != 3 || outcome.Rejections != nil {
+		t.Fatalf("the other crew's edits got %+v", outcome)
+	}
 	r.tour("x", thirdCrew, crew)
 	seen := r.head()
 	r.tour("x", crew, otherCrew)
