@@ -5,8 +5,8 @@ in the new space, and after the retention in the old one too.
 
 **Cause.** A move took only the files whose whole reference was stored as text, while the collector goes by the hash.
 
-**Fix.** A move, and an edit that follows one, also takes each file of the old space whose bare hash it holds.
+**Fix.** A move, and an edit that follows one, also takes each file of the old space whose bare hash it holds. An erasure, which missed the same files, does likewise.
 
-**Test.** `TestAMoveTakesAFileThatOnlyItsHashNames` in `internal/edge/files/files_test.go`.
+**Test.** `TestAMoveTakesAFileThatOnlyItsHashNames` and `TestAnErasureTakesAFileThatOnlyItsHashNames` in `internal/edge/files/files_test.go`.
 
 **Cost.** A move of a record with other text that looks like a hash reads some of the space's rows of files twice.

@@ -150,7 +150,8 @@ rules:
 			t.Errorf("%s answers %.2000s", path, got.body)
 		}
 	}
-	s.get("/v1/admin/erasures").has(fmt.Sprintf(`{"erasures": [{"space": %q, "collection": "inspections", "id": "x", "subject": "ops"}]}`, north))
+	s.get("/v1/admin/erasures").has(fmt.Sprintf(`{"erasures": [{"space": %q, "collection": "inspections", "id": "x", "subject": "ops"},
+		{"collection": "inspections.photos", "id": "p1"}, {"id": "p2"}, {"id": "p3"}, {"id": "p5"}]}`, north))
 }
 
 func TestAnErasedFieldLeavesNoValueInAnyFileOfAnyNode(t *testing.T) {

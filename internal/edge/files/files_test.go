@@ -409,6 +409,14 @@ func TestAMoveTakesAFileThatOnlyItsHashNames(t *testing.T) {
 	}
 }
 
+func TestAnErasureTakesAFileThatOnlyItsHashNames(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f := s.put(crew, newFile(100))
+	s.write(1, 0, "create", "a", fields{"title": f.Hash})
+	must.Get(admin.New(s.nodes[0].URL, s.as(auth.Grant{Subject: "operator", Admin: true}).token).EraseRecord(s.ctx, crew, "jobs", "a", 2, model.Erase{}))
+	s.reads(crew, f, "erased")
+}
+
 func TestARemovalLosesToAnEditThatItHasNotSeen(t *testing.T) {
 	s := start(t, 1, files.Options{})
 	f := s.put(crew, newFile(100))

@@ -56,6 +56,15 @@ func (d *decision) eraseFiles(x *redaction) {
 	d.count(len(x.files) * lateFileBytes)
 }
 
+// offeredFiles returns the hashes for which the space has a row.
+func (v *View) offeredFiles() map[string]bool {
+	hashes, prefix := map[string]bool{}, v.fileKey(fileRowKey)
+	for k := range v.reader.scan(prefix, nil) {
+		hashes[string(k[len(prefix):])] = true
+	}
+	return hashes
+}
+
 // unheardOf returns some of the files that a redaction has found, and that an open erasure has yet to be given.
 func (v *View) unheardOf(x *redaction, open *Erasure) (hashes []string) {
 	for _, hash := range without(slices.Sorted(maps.Keys(x.files)), open.Files) {

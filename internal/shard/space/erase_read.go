@@ -2,6 +2,7 @@ package space
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -88,6 +89,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		all.Records = v.withDescendants(all.Records)
 	}
 	x := newRedaction(r.translator.Catalog(), all)
+	x.offered = sync.OnceValue(v.offeredFiles)
 	p.Known = v.search(x, all.Records) || p.Known
 	v.eachDelivered(func(body string) {
 		_, held := x.edit(body, 1)
@@ -325,7 +327,7 @@ func (s *Store) OpenErasures(shard uint32) (open []OpenErasure, err error) {
 	return open, err
 }
 
-// A ListedErasure is a record that somebody has had erased in a space.
+// A ListedErasure is a record that has been erased in a space, at somebody's request or with its parent.
 type ListedErasure struct {
 	OpenErasure
 	Subject string
@@ -338,11 +340,12 @@ type ErasureList struct {
 	Next     []byte // nil at the end
 }
 
-// ListErasures reads the erased records of a shard, from the Next of the last answer on. It leaves out their children.
+// ListErasures reads the erased records of a shard, from the Next of the last answer on. It lists their children
+// too, since a backup may be from before one was given to its parent.
 var ListErasures = Read[[]byte, ErasureList]{Name: "erasures", Run: func(r *Reader, from []byte) (list ErasureList, _ error) {
-	prefix := shardKey(r.shard, kindErasure)
+	prefix, listed := shardKey(r.shard, kindErasure), map[OpenErasure]bool{}
 	for k, stored := range r.scan(prefix, append(prefix.clone(), from...)) {
-		if len(list.Erasures) == erasuresListed {
+		if len(list.Erasures) >= erasuresListed {
 			list.Next = slices.Clone(k[len(prefix):])
 			break
 		}
@@ -353,9 +356,10 @@ var ListErasures = Read[[]byte, ErasureList]{Name: "erasures", Run: func(r *Read
 		var e Erasure
 		r.fail(decode(string(stored), e.read))
 		// An erasure is announced again if more is added to it, as it is when two nodes carry it out at once.
-		listed := ListedErasure{OpenErasure{name, e.Root}, e.Subject, e.Time}
-		if slices.Contains(e.Records, ErasedRecord{e.Root, forEver}) && !slices.Contains(list.Erasures, listed) {
-			list.Erasures = append(list.Erasures, listed)
+		for _, record := range e.Records {
+			if one := (OpenErasure{name, record.Key}); record.Through == forEver && !listed[one] {
+				list.Erasures, listed[one] = append(list.Erasures, ListedErasure{one, e.Subject, e.Time}), true
+			}
 		}
 	}
 	return list, nil

@@ -19,6 +19,8 @@ type redaction struct {
 	covers  func(record wire.Key, position uint64) bool
 	slots   []schema.Slot
 	files   map[string]bool // the hashes of the files that the values which it has taken out named
+	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
+	offered func() map[string]bool
 }
 
 func newRedaction(catalog *schema.Catalog, erasures ...Erasure) *redaction {
@@ -37,6 +39,13 @@ func newRedaction(catalog *schema.Catalog, erasures ...Erasure) *redaction {
 func (x *redaction) noteFiles(encoded string) {
 	for _, hash := range schema.HashesOfRefs(encoded) {
 		x.files[strings.Clone(hash)] = true
+	}
+	if x.offered != nil {
+		schema.EachHash(encoded, func(hash string) {
+			if !x.files[hash] && x.offered()[hash] {
+				x.files[strings.Clone(hash)] = true
+			}
+		})
 	}
 }
 

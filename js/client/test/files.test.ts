@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { Copies } from "../src/files/copies.js";
+import { Pipe } from "../src/files/pipe.js";
 import { open as openCore } from "../src/core.js";
 import type { Database, FileStatus, Options, Storage, Untyped } from "../src/index.js";
 import { NodeSocket } from "../src/node-socket.js";
@@ -393,6 +394,31 @@ async function withPhotos(count: number) {
   await db.files.uploaded();
   return { spaces, refs };
 }
+
+test("a download that the node holds up obeys its timeout and its signal", async () => {
+  const [spaces, taken] = [[newSpace()], photo(1000)];
+  const ana = await device("ana", 1, { spaces });
+  const ref = await ana.db.files.add(taken);
+  await ana.jobs.create({ photo: ref });
+  await ana.db.files.uploaded();
+  const bo = await device("bo", 1, { spaces });
+  await bo.db.synced();
+  // The connection stays alive, and the bytes do not come.
+  let resume!: () => void;
+  const held = new Promise<void>((resolve) => (resume = resolve));
+  const pump = vi.spyOn(Pipe.prototype, "pump").mockReturnValueOnce(held);
+  onTestFinished(() => pump.mockRestore());
+  const leaving = new AbortController();
+  const first = bo.db.files.get(ref, { timeoutMs: Infinity, signal: leaving.signal });
+  await expect.poll(() => pump.mock.calls.length, PATIENTLY).toBe(1);
+  await expect(bo.db.files.get(ref, { timeoutMs: 1 })).rejects.toMatchObject({
+    code: "file_unavailable",
+  });
+  leaving.abort(new Error("no longer wanted"));
+  await expect(first).rejects.toThrow("no longer wanted");
+  resume();
+  await expectSame(bo.db.files.get(ref), taken);
+});
 
 test("a cache that fills the storage gives way to the next download", async () => {
   const { spaces, refs } = await withPhotos(6);

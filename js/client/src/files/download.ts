@@ -12,6 +12,8 @@ export class Downloads {
   readonly pipe: Pipe;
   /** By hash, how many bytes have come in the turn that is under way. */
   readonly progress = new Map<string, number>();
+  /** How many pieces of any file have come. */
+  pieces = 0;
 
   /** How many have a turn, or wait for one. */
   private turns = 0;
@@ -50,12 +52,12 @@ export class Downloads {
     });
   }
 
-  /** Downloads some more of a file. What has come is saved even if it fails. */
-  step(file: File, space: string, id: string, signal?: AbortSignal): Promise<void> {
+  /** Downloads some more of a file. What has come is saved even if it fails, or is no longer wanted. */
+  step(file: File, space: string, id: string, wanted: () => boolean): Promise<void> {
     return this.inTurn(async () => {
       const { pipe, copies } = this;
       const have = this.host.store.rows.get(FILES, id)?.have ?? file.size;
-      if (have >= file.size) return;
+      if (have >= file.size || !wanted()) return;
       let [at, start] = [have, have - (have % PART_BYTES)];
       const newPart = () => new Uint8Array(Math.min(PART_BYTES, file.size - start));
       let part = newPart();
@@ -73,11 +75,11 @@ export class Downloads {
               await copies.change(id, { have: start });
             }
             this.progress.set(file.hash, (at += data.length));
+            this.pieces++;
             this.onProgress();
           },
           (asked) =>
-            !!signal?.aborted ||
-            (this.turns > 1 && asked - have >= WINDOWS_PER_TURN * pipe.window.size),
+            !wanted() || (this.turns > 1 && asked - have >= WINDOWS_PER_TURN * pipe.window.size),
         );
       } finally {
         this.progress.delete(file.hash);

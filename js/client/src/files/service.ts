@@ -11,6 +11,7 @@ import type { FetchOptions, Files, FileStatus, FileUpload, Host } from "./types.
 import { Uploads } from "./upload.js";
 
 const DEFAULT_CACHE_BYTES = 256 << 20;
+const QUIET_TICK_MS = 1000;
 const DEFAULT_TIMEOUT_MS = 30_000;
 /** A file that has not arrived is asked for again after a quarter of the wait so far, within these limits. */
 const MIN_POLL_MS = 200;
@@ -218,6 +219,7 @@ export class FileService implements Files {
     const found = { hash: file.hash, state: "downloading" as FileStatus["state"] };
     let [quietSince, release] = [performance.now(), () => {}];
     let source: { space: string; id: string; user: string } | undefined;
+    const wait = <T>(work: Promise<T>) => this.patiently(work, timeoutMs, signal);
     this.fetches.add(found);
     try {
       for (;;) {
@@ -230,16 +232,17 @@ export class FileService implements Files {
           if (!host.link.isRunning) throw new Failure("lost", "the device is offline");
           const { user } = host.credentials;
           if (source?.user !== user || !host.store.rows.get(FILES, source.id)) {
-            const space = await fetching.locate(
-              file,
-              options.space ? [options.space] : host.spaces(),
+            const space = await wait(
+              fetching.locate(file, options.space ? [options.space] : host.spaces()),
             );
-            source = { space, user, id: await fetching.begin(file, space) };
+            source = { space, user, id: await wait(fetching.begin(file, space)) };
             release();
             release = copies.hold(source.id);
           }
           found.state = "downloading";
-          await fetching.step(file, source.space, source.id, signal);
+          // The step may outlive this call, so it holds the copy too.
+          const step = fetching.step(file, source.space, source.id, () => this.fetches.has(found));
+          await wait(step.finally(copies.hold(source.id)));
           quietSince = performance.now();
         } catch (cause) {
           if (!(cause instanceof Failure)) throw cause;
@@ -258,6 +261,30 @@ export class FileService implements Files {
       this.fetches.delete(found);
       this.listeners.notify();
     }
+  }
+
+  /**
+   * Waits for a step of a download, unless the signal aborts or no download gets anything for the timeout. A node that is
+   * waiting for its store keeps the connection alive. This counts ticks, so a time in which the device slept is no silence.
+   */
+  private patiently<T>(work: Promise<T>, timeoutMs: number, signal?: AbortSignal): Promise<T> {
+    let [timer, abort]: [ReturnType<typeof setInterval>?, (() => void)?] = [];
+    let [pieces, quietMs] = [this.fetching.pieces, 0];
+    return new Promise<T>((resolve, reject) => {
+      abort = () => reject(signal!.reason ?? new Error("aborted"));
+      signal?.addEventListener("abort", abort);
+      timer = setInterval(() => {
+        quietMs = pieces === this.fetching.pieces ? quietMs + QUIET_TICK_MS : 0;
+        pieces = this.fetching.pieces;
+        if (timeoutMs === 0 || quietMs < timeoutMs) return; // 0 asks for one try
+        const cause = new Failure("lost", "nothing has come from the server");
+        reject(new ShapeshiftError("file_unavailable", cause.message, { cause }));
+      }, QUIET_TICK_MS);
+      work.then(resolve, reject);
+    }).finally(() => {
+      clearInterval(timer);
+      signal?.removeEventListener("abort", abort!);
+    });
   }
 
   private async borrow(file: File, lacking: string): Promise<string | undefined> {
