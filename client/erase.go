@@ -15,6 +15,8 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		return nil
 	}
 	erased := map[replica.Key]bool{} // a field has its slot for a table, and no id
+	// An erased record may have got its id from one that moved away. An edit from before that move is for that one.
+	since := map[replica.Key]uint64{}
 	for _, body := range change.Edits.All {
 		var edit wire.Edit
 		if err := edit.Decode(body); err != nil {
@@ -22,7 +24,10 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		}
 		for _, op := range edit.Ops {
 			if op.Kind == lens.Erase {
-				erased[replica.Key{Table: op.Table, ID: op.ID}] = true
+				erased[keyOf(&op)] = true
+				for departure := range op.Follows.All {
+					since[keyOf(&op)] = departure.Seq
+				}
 			}
 		}
 	}
@@ -65,9 +70,10 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		if e.Space != s.name {
 			continue
 		}
-		c.redact(e, drops)
+		isGone := func(key replica.Key) bool { return erased[key] && (e.seen == 0 || e.seen >= since[key]) }
+		c.redact(e, func(op *lens.Op, set lens.Set) bool { return isGone(keyOf(op)) || erased[replica.Key{Table: set.Slot}] })
 		for i := range e.ops {
-			if key := keyOf(&e.ops[i]); erased[key] && !slices.Contains(e.entry.Erased, key) {
+			if key := keyOf(&e.ops[i]); isGone(key) && !slices.Contains(e.entry.Erased, key) {
 				e.entry.Erased = append(e.entry.Erased, key)
 				c.expireOver(e)
 				c.saveEdit(e)

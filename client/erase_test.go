@@ -44,3 +44,30 @@ func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
 	must.Get(hers.Update(inspections, "y", fields{"notes": "kept-notes."}))
 	holds("kept-notes.", "kept-title.")
 }
+
+func TestAPendingEditOutlivesTheErasureOfItsRecordsNamesake(t *testing.T) {
+	t.Parallel()
+	const other, blocked = "south:crew", "north:blocked"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	operator := admin.New(w.url, "")
+	must.Get(hers.Create(inspections, "x", fields{"title": "Moves"}))
+	w.sync(ana)
+	must.Get(operator.Quarantine(w.ctx, blocked, true)) // so that she hears of the erasure while her edit is pending
+	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	late := must.Get(hers.Update(inspections, "x", fields{"notes": "Leaks"}))
+	must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, other))
+	w.sync(bo)
+	must.Get(his.Create(inspections, "x", fields{"title": "Namesake"}))
+	w.sync(bo)
+	must.Get(operator.EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
+	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
+	ana.Connect()
+	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
+		<-changed
+	}
+	if ops := late.Ops(); ops[0].Set["notes"] != "Leaks" {
+		t.Errorf("the pending edit has %v", ops)
+	}
+}

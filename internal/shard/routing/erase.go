@@ -137,11 +137,8 @@ func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.Er
 	e.waiting = append(e.waiting, name)
 	defer func() { e.waiting = e.waiting[:len(e.waiting)-1] }()
 	err := e.Files.Erase(ctx, name, plan.Open.Files)
-	q := space.ErasureQuestion{Root: plan.Open.Root, Next: name}
-	for _, record := range plan.Open.Records {
-		q.Records = append(q.Records, record.Key)
-	}
-	for i := 0; i < len(plan.Sources) && q.Root != (wire.Key{}) && q.Records != nil; i++ {
+	q := space.ErasureQuestion{Root: plan.Open.Root, Next: name, Records: plan.Incomers}
+	for i := 0; i < len(plan.Sources) && q.Records != nil; i++ {
 		q.Space = plan.Sources[i]
 		err = errors.Join(err, e.erase(ctx, q))
 	}

@@ -143,7 +143,7 @@ func TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit(t *testing.T) {
 func TestAnErasureTellsARecordFromItsNamesake(t *testing.T) {
 	d := start(t, 1)[0]
 	x := wire.Key{Table: d.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}
-	for asked, left := range map[string]string{"a": "b", "b": "c", "bb": "c", "ba": ""} {
+	for asked, left := range map[string]string{"a": "b", "b": "c", "bb": "c", "ba": "", "bc": "", "ab": ""} {
 		j := d.beginJourney(asked)
 		j.move("bc")
 		edit := wire.Edit{Seen: j.head(j.space('b')), Ops: must.Get(j.Translator().Resolve(1, []lens.NamedOp{
@@ -159,6 +159,10 @@ func TestAnErasureTellsARecordFromItsNamesake(t *testing.T) {
 			if must.Get(routing.AskAbout(t.Context(), j.Client, q.Space, space.Where, q)).Status == lens.Live {
 				holders += string(letter)
 			}
+		}
+		q := space.ErasureQuestion{Space: j.space('a'), Root: x, After: j.head(j.space('a'))}
+		if erased := len(must.Get(routing.AskAbout(t.Context(), j.Client, q.Space, space.PlanErasure, q)).More.Records) == 0; erased == strings.Contains(left, "c") {
+			t.Errorf("after erasures that named %q, whether the first space has erased its traces is %v", asked, erased)
 		}
 		if holders != left {
 			t.Errorf("after erasures that named %q, the spaces %q have an inspection, want %q", asked, holders, left)

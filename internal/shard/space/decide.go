@@ -252,7 +252,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes
 		d.forwarding.nextEdit()
 		if d.space.aging.erased && !passes {
-			reason = d.dropErasedRecords(&draft)
+			reason = d.dropErasedRecords(&draft, d.space.namesakeSince)
 		}
 		switch {
 		case reason != "":
@@ -286,7 +286,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.RuleUndecided, awaitedReason
 		}
 		if passes && code != "" { // it would be kept here, and its values may be those that were erased
-			code, reason = lens.RecordErased, d.dropErasedRecords(&draft)
+			code, reason = lens.RecordErased, d.dropErasedRecords(&draft, d.space.namesakeSince)
 		}
 		if code == lens.RuleUndecided && private { // to hold it would be to keep its body
 			code, reason = lens.Invalid, "send the ops on records that have moved in an edit of their own: "+reason
@@ -300,7 +300,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if code == "" {
 			if reason = d.charge(kept, len(body)); reason != "" && passes {
-				code, reason = lens.RecordErased, d.dropErasedRecords(&draft)
+				code, reason = lens.RecordErased, d.dropErasedRecords(&draft, d.space.namesakeSince)
 			} else if reason != "" {
 				code = lens.QuotaExceeded
 			}

@@ -315,13 +315,11 @@ func checkMoves(rest string, r *wire.Reader) bool {
 			new(departure).read(r)
 		}
 		return len(rest) == number || len(rest) >= number+slot
-	case movesGone, movesGuest, movesHeard, movesKnown, movesPart, movesSteps:
+	case movesGone, movesGuest, movesHeard, movesKnown, movesNamesake, movesPart, movesSteps:
 		r.Uint()
 	case movesOrigin:
 		r.Text()
 		return len(rest) >= slot
-	case movesNamesake:
-		r.Bool()
 	case movesReply:
 		new(Reply).read(r)
 	case movesSummary:

@@ -97,11 +97,15 @@ func (e *Erasure) read(r *wire.Reader) {
 // announcedOps is the most ops that announce an erasure in one edit, or in one step of a download.
 const announcedOps = 2 * lens.MaxOps
 
-// ops returns the ops that announce it.
-func (e *Erasure) ops() (ops []lens.Op) {
+// ops returns the ops that announce it. That of a namesake follows the departure which since gives, so that a device spares its earlier edits.
+func (e *Erasure) ops(since func(wire.Key) uint64) (ops []lens.Op) {
 	for _, record := range e.Records {
-		if record.Through == forEver {
-			ops = append(ops, lens.Op{Kind: lens.Erase, Table: record.Table, ID: record.ID})
+		if record.Through != forEver {
+			continue
+		}
+		ops = append(ops, lens.Op{Kind: lens.Erase, Table: record.Table, ID: record.ID})
+		if departure := since(record.Key); departure != 0 {
+			ops[len(ops)-1].Follows = lens.MakeFollows(lens.Followed{Seq: departure})
 		}
 	}
 	for _, slot := range e.Slots {
@@ -239,6 +243,11 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 			purges = append(purges, op)
 		}
 	}
+	for _, record := range more.Records {
+		if record.Through == forEver && s.isEarliersTurn(record.Key, absent) {
+			s.forgetNamesake(record.Key)
+		}
+	}
 	records, hows := make([]wire.Key, len(purges)), make([]uint64, len(purges))
 	for i := range purges {
 		if records[i], hows[i] = recordOf(&purges[i]), erasedHere; !s.has(records[i]) && len(s.address(records[i])) > 0 {
@@ -293,7 +302,7 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 
 func (s *state) announce(e *Erasure, now uint64) error {
 	m := s.machine
-	ops := e.ops()
+	ops := e.ops(s.namesakeSince)
 	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
 		s.logOwn(now, ops[:announcedOps])
 	}
@@ -317,7 +326,14 @@ func (s *state) announce(e *Erasure, now uint64) error {
 		return err
 	}
 	return m.read(func(r *Reader) error {
-		s.redactRows(r.Space(s.name), newRedaction(m.catalog(), fresh))
+		x, since := newRedaction(m.catalog(), fresh), map[wire.Key]uint64{}
+		for _, record := range fresh.Records {
+			if record.Through == forEver {
+				since[record.Key] = s.namesakeSince(record.Key)
+			}
+		}
+		x.since = func(record wire.Key) uint64 { return since[record] }
+		s.redactRows(r.Space(s.name), x)
 		return nil
 	})
 }
@@ -413,13 +429,14 @@ const maxDraftLookups = 8 * lens.MaxOps
 
 // dropErasedRecords takes the ops on erased records out of an edit, and returns the reason to reject it if there were
 // any. A new record under an erased one is erased too, so that the edits which follow it leave nothing either.
-func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
+// If since is given, it spares the ops on records whose namesakes were erased: see [state.namesakeSince].
+func (d *decision) dropErasedRecords(draft *Draft, since func(wire.Key) uint64) (reason string) {
 	if draft.isUnwieldy() {
 		*draft = Draft{}
 		return ""
 	}
 	s, x := d.space, newRedaction(d.catalog())
-	x.links = d.links.Load()
+	x.links, x.since = d.links.Load(), since
 	lookups := 0
 	x.covers = func(record wire.Key, _ uint64) bool {
 		if lookups++; lookups > maxDraftLookups {
@@ -435,9 +452,10 @@ func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
 	if edit.Decode(draft.Body) != nil {
 		edit.Ops = nil
 	}
+	isErased := func(record wire.Key) bool { return s.isErased(record) && !x.spares(&edit, record) }
 	for i := range edit.Ops {
 		op := &edit.Ops[i]
-		if op.Kind != lens.Create || !lens.IsID(op.ID) || !slices.ContainsFunc(d.links.Load().parentsIn(op), s.isErased) {
+		if op.Kind != lens.Create || !lens.IsID(op.ID) || !slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
 			continue
 		}
 		if !s.has(recordOf(op)) {
@@ -455,8 +473,8 @@ func (d *decision) dropErasedRecords(draft *Draft) (reason string) {
 	return reason
 }
 
-// passesErased reports whether an edit names erased ids, but only in ops that follow their records to other spaces. This
-// space cannot tell whether it is those records that were erased, or others that have had their ids here. So it forwards
+// passesErased reports whether an edit names erased ids, but only in ops that follow their records to other spaces. Unless
+// it has created a namesake, this space cannot tell whether it is those records that were erased, or others that have had their ids here. So it forwards
 // the ops. If their records are erased, the space at the end of the way knows it, and reserves the ids of new children there.
 func (d *decision) passesErased(body string) (passes bool) {
 	s := d.space
@@ -465,6 +483,9 @@ func (d *decision) passesErased(body string) (passes bool) {
 	}
 	s.seen = d.edit.Seen
 	d.beginForwarding()
+	isErased := func(record wire.Key) bool {
+		return s.isErased(record) && !isForEarlier(&d.edit, s.namesakeSince(record))
+	}
 	created := map[wire.Key]uint64{}
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -475,8 +496,10 @@ func (d *decision) passesErased(body string) (passes bool) {
 		if op.Kind == lens.Create {
 			created[recordOf(op)] = route
 		}
-		if s.isErased(recordOf(op)) || op.Kind == lens.Create && slices.ContainsFunc(d.links.Load().parentsIn(op), s.isErased) {
-			if passes = route != 0 && d.departureAt(route).to != ""; !passes {
+		if isErased(recordOf(op)) || op.Kind == lens.Create && slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
+			// A device that has heard of the erasure has emptied the op, which must then not be acknowledged.
+			emptied := op.Kind <= lens.Update && len(op.Sets) == 0
+			if passes = route != 0 && d.departureAt(route).to != "" && !emptied; !passes {
 				return false
 			}
 		}
@@ -489,7 +512,7 @@ func (d *decision) passesErased(body string) (passes bool) {
 func (d *decision) finishErased(body string, path uint64, verdict *wire.Rejection) {
 	s, draft := d.space, Draft{Body: body}
 	isErased := func(part wire.RejectedPart) bool { return part.Code == lens.RecordErased }
-	if verdict != nil && (verdict.Code == lens.RecordErased || slices.ContainsFunc(verdict.Parts, isErased)) && d.dropErasedRecords(&draft) != "" {
+	if verdict != nil && (verdict.Code == lens.RecordErased || slices.ContainsFunc(verdict.Parts, isErased)) && d.dropErasedRecords(&draft, nil) != "" {
 		d.compactAgain(body)
 	}
 	var rest wire.Edit

@@ -39,8 +39,9 @@ type ErasurePlan struct {
 	Absent  bool         // the space does not have the root
 	Known   bool         // it has it, has erased it, or has some trace of it
 	// Busy says that some of the values are on their way to another space, or that this replica has yet to redact its log.
-	Busy    bool
-	Sources []string // the spaces from which any record has come here
+	Busy     bool
+	Sources  []string   // the spaces from which any record has come here
+	Incomers []wire.Key // those of the records that may have come from them
 }
 
 // PlanErasure reads that. It goes through all of the space's history.
@@ -79,6 +80,11 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	}
 	if p.Open.Position != 0 && len(all.Records) == len(p.Open.Records) && len(all.Slots) == len(p.Open.Slots) {
 		p.Busy, p.Sources = p.Busy || v.redacted < p.Open.Position, v.sources()
+		for _, record := range p.Open.Records {
+			if q.Root != (wire.Key{}) && (record.Through != forEver || v.namesakeSince(record.Key) == 0) {
+				p.Incomers = append(p.Incomers, record.Key)
+			}
+		}
 		return p, nil
 	} else if all.IsEmpty() {
 		return p, nil
@@ -160,10 +166,11 @@ func (v *View) leftFor(space string, records []wire.Key) (left []ErasedRecord) {
 	for _, record := range records {
 		var through uint64
 		v.reader.decode(v.goneKey(space, record), func(r *wire.Reader) { through = r.Uint() })
-		if through > 0 && v.Record(record.Table, record.ID) == nil && v.Departure(record).Left <= through {
+		spared := through > 0 && through <= v.namesakeSince(record) // by any erasure of its namesake
+		if through > 0 && v.Record(record.Table, record.ID) == nil && (v.Departure(record).Left <= through || v.IsErased(record)) {
 			through = forEver
 		}
-		if through > 0 && !v.IsErased(record) {
+		if through > 0 && (spared || !v.IsErased(record)) {
 			left = append(left, ErasedRecord{record, through})
 		}
 	}

@@ -3,6 +3,7 @@ package space
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -188,6 +189,33 @@ func TestALateEditFollowsItsRecordPastAnErasedNamesake(t *testing.T) {
 	y.gets("", van, crew, late)
 	y.gets(lens.RecordErased, van, crew, toNamesake)
 	y.holds(otherCrew, "j", "notes", "gas smell")
+}
+
+func TestToEraseANamesakeSparesTheRejectedEditsOfTheEarlierRecord(t *testing.T) {
+	y := startYard(t, "j")
+	y.gets(lens.RecordMissing, van, crew, y.edit(crew, note("j", "EARLY"), note("nobody", "")))
+	late := y.edit(crew, note("j", "LATE"), note("nobody", ""))
+	y.tour("j", crew, otherCrew)
+	y.gets("", office, crew, y.edit(crew, create("j")))
+	y.gets(lens.RecordMissing, van, crew, y.edit(crew, note("j", "SECRET"), note("nobody", "")))
+	y.erase(y.inspection("j"))
+	y.gets(lens.RecordMissing, van, crew, late)
+	kept := func() (values string) {
+		for _, edit := range y.keptIn(crew) {
+			values += regexp.MustCompile("EARLY|LATE|SECRET").FindString(edit.Body)
+		}
+		return values
+	}
+	if kept() != "EARLYLATE" {
+		t.Errorf("the space keeps %q", kept())
+	}
+
+	back := ErasureQuestion{Space: crew, Root: y.inspection("j"), Next: otherCrew, Records: []wire.Key{y.inspection("j")}}
+	y.execute(new(must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(back)))))).Open).Close(crew))
+	y.eraseIn(ErasureQuestion{Space: otherCrew, Root: y.inspection("j")})
+	if y.eraseIn(back); kept() != "" {
+		t.Errorf("once the earlier record is erased too, the space keeps %q", kept())
+	}
 }
 
 // Tom adds a photo in the old space, and gives it a value in the new one, where his device shows it too.

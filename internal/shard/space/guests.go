@@ -26,28 +26,10 @@ func (s *state) addGuest(from string, record wire.Key, move uint64) {
 	s.raise(s.guestKey(record).rest(from), move)
 }
 
-// noteNamesake says of a record that is new here whether it is the space's own. A guest's row stays when the guest has left
-// or passed through, and must give no claim on a record that the space later makes with that id.
-func (s *state) noteNamesake(record wire.Key, isOwn bool) {
-	if s.moves.departed != 0 && len(s.address(record)) > 0 {
-		s.machine.remember(s.movesKey(movesNamesake).record(record), wire.AppendBool(nil, isOwn))
-	}
-}
-
-// noteNamesakes does that for the records that some ops are about to create.
-func (d *decision) noteNamesakes(ops []lens.Op) {
-	for i := 0; i < len(ops) && d.space.moves.departed != 0; i++ {
-		if record := recordOf(&ops[i]); ops[i].Kind == lens.Create && !d.space.has(record) {
-			d.space.noteNamesake(record, !d.isLate())
-		}
-	}
-}
-
-// meetsNamesake reports whether the edit just decoded would reach such a record, rather than follow the guest.
-func (d *decision) meetsNamesake(record wire.Key) (isOwn bool) {
-	s := d.space
-	s.err = cmp.Or(s.err, d.recall(s.movesKey(movesNamesake).record(record), func(r *wire.Reader) { isOwn = r.Bool() }))
-	return isOwn && s.has(record) && d.onwardRoute(record) == 0
+// meetsNamesake reports whether the edit just decoded would reach a record that the space has made with a guest's id,
+// rather than follow the guest. A guest's row stays when the guest has left or passed through, and gives no claim on that.
+func (d *decision) meetsNamesake(record wire.Key) bool {
+	return d.space.namesakeSince(record) != 0 && d.space.has(record) && d.onwardRoute(record) == 0
 }
 
 // trespass returns why the edit just decoded may not be applied, if it is forwarded and reaches beyond what has moved.

@@ -51,7 +51,7 @@ const (
 	movesGuest     = 'g' // table, id, another space -> the position there of the move that brought the record
 	movesHeard     = 'h' // another space -> the last of its positions that this one has acted on
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
-	movesNamesake  = 'n' // table, id -> whether the record with that id was made here, after another had left
+	movesNamesake  = 'n' // table, id -> see namesake.go
 	movesOrigin    = 'w' // table, id -> the space that forwarded the edit which created the record, if that skipped this one
 	movesPart      = 'p' // a writer on a path, number -> true, if only that part of the edit was rejected
 	movesReply     = 'r' // another space -> the Reply to its last move here
@@ -383,7 +383,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, 
 		record := recordOf(&edit.Ops[i])
 		s.index(record, &edit.Ops[i].Carried.Record)
 		s.addGuest(mv.From, record, reply.number)
-		s.noteNamesake(record, false)
+		s.forgetNamesake(record)
 		s.forgetExcerpt(rulesKey(record), arrivedAt(&reply.Renumbering))
 		reply.records = append(reply.records, record)
 	}

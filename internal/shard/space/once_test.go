@@ -238,9 +238,12 @@ func (g *game) flush() {
 	if repeat := g.send(h.Writer, e.space, e.edit); fmt.Sprint(repeat) != fmt.Sprint(e.verdict) {
 		g.fail("a repeat got %+v", repeat)
 	}
-	// One case is a known failure: a space that rejects its own part of an edit takes an erased namesake for the other part's job.
+	// One case is a known failure: a space takes an erased namesake that had moved in for the job itself, and so rejects
+	// all of an edit as erased if it has some other reason to reject it.
 	isErased := func(j *job) bool {
-		return j.erased || len(e.jobs) > 1 && slices.ContainsFunc(g.jobs, func(other *job) bool { return other.id == j.id && other.erased })
+		return j.erased || len(e.jobs) > 1 && slices.ContainsFunc(g.jobs, func(other *job) bool {
+			return other.id == j.id && other.erased && len(other.been) > 1
+		})
 	}
 	if e.verdict.Code == lens.RecordErased && !slices.ContainsFunc(e.jobs, isErased) {
 		g.fail("the edit's jobs have not been erased")
@@ -311,8 +314,8 @@ func (g *game) eraseBack(q ErasureQuestion) {
 	}
 	g.eraseIn(q)
 	done := plan()
-	for _, source := range done.Sources {
-		g.eraseBack(ErasureQuestion{Space: source, Root: q.Root, Next: q.Space, Records: []wire.Key{q.Root}})
+	for i := 0; i < len(done.Sources) && done.Incomers != nil; i++ {
+		g.eraseBack(ErasureQuestion{Space: done.Sources[i], Root: q.Root, Next: q.Space, Records: done.Incomers})
 	}
 	done = plan()
 	g.execute(done.Open.Close(q.Space))

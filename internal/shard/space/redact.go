@@ -19,6 +19,8 @@ type redaction struct {
 	covers  func(record wire.Key, position uint64) bool
 	slots   []schema.Slot
 	files   map[string]bool // the hashes of the files that the values which it has taken out named
+	// since, if it is set, spares the drafts of earlier records with the same ids: see [state.namesakeSince].
+	since func(wire.Key) uint64
 	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
 	offered func() map[string]bool
 }
@@ -196,13 +198,23 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 		return x.named(d, x.catalog.Version(version), position)
 	} else if edit.Decode(d.Body) != nil {
 		return false
-	} else if orphaned := x.orphans(&edit.Ops, position); !x.work(&edit.Ops, position) && !orphaned {
+	}
+	covers := x.covers
+	defer func() { x.covers = covers }()
+	x.covers = func(record wire.Key, position uint64) bool {
+		return !x.spares(&edit, record) && covers(record, position)
+	}
+	if orphaned := x.orphans(&edit.Ops, position); !x.work(&edit.Ops, position) && !orphaned {
 		return false
 	}
 	if d.Body = ""; len(edit.Ops) > 0 {
 		d.Body = wire.Freeze(edit.Append(nil))
 	}
 	return true
+}
+
+func (x *redaction) spares(edit *wire.Edit, record wire.Key) bool {
+	return x.since != nil && isForEarlier(edit, x.since(record))
 }
 
 // orphans drops the ops of a rejected edit on the children of erased records whose ids no record can have. Such an id

@@ -81,6 +81,24 @@ test("a device that is sent pages hears of erasures that take several steps to t
   }
 });
 
+test("a pending edit outlives the erasure of another record with its record's id", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, bo] = [await device(1), await device(1)];
+  await ana.inspections.create({ id: "x", title: "Moves" });
+  for (const { db } of [ana, bo]) await db.synced();
+  // An edit to a quarantined space holds up the one behind it, so she hears of the erasure first.
+  await shapeshift("space", "quarantine", "north:blocked", "--url", cluster.url);
+  await ana.db.space("north:blocked").inspections.create({ title: "Other" });
+  await ana.inspections.update("x", { notes: "Leaks" });
+  await bo.inspections.move("x", "south:crew");
+  await bo.inspections.create({ id: "x", title: "Namesake" });
+  await bo.db.synced();
+  await erase("record", SPACE, "inspections", "x", "--version", "1");
+  await bo.inspections.create({ id: "later", title: "After the erasure" });
+  await vi.waitUntil(() => ana.inspections.get("later"), { timeout: 60_000 });
+  expect(ana.db.pending[1].ops).toMatchObject([{ id: "x", set: { notes: "Leaks" } }]);
+});
+
 test("an erased field leaves a device, and the rest of its old edits is applied", async () => {
   const { cluster, erase, device } = await start(MIGRATIONS);
   const [old, bo] = [await device(1), await device(5)];

@@ -15,9 +15,17 @@ export function erase(tx: Transaction): void {
     const stays = ({ slot }: SlotValue) => !erased.has(`${slot} `);
     const isGone = ({ table, id }: { table: number; id: string }) => erased.has(`${table} ${id}`);
     const redact = (op: Op): Op => ({ ...op, sets: isGone(op) ? [] : op.sets.filter(stays) });
-    const redactEdit = <T extends { ops: readonly Op[] }>(edit: T) => ({
+    // An erased record may have got its id from one that moved away. An edit from before that move is for that one.
+    const since = new Map(
+      ops.map(({ table, id, follows }) => [`${table} ${id}`, follows?.[0]?.[1]]),
+    );
+    const isForEarlier = (seen: number, { table, id }: Op) =>
+      seen > 0 && seen < (since.get(`${table} ${id}`) ?? 0);
+    const redactEdit = <T extends { seen: number; ops: readonly Op[] }>(edit: T) => ({
       ...edit,
-      ops: edit.ops.map(redact),
+      ops: edit.ops.map((op) =>
+        isForEarlier(edit.seen, op) ? { ...op, sets: op.sets.filter(stays) } : redact(op),
+      ),
     });
     const change = <T extends { space: string }>(bucket: Bucket<T>, to: (row: T) => T | void) => {
       for (const [key, row] of tx.all(bucket))
@@ -25,7 +33,8 @@ export function erase(tx: Transaction): void {
     };
 
     change(QUEUE, (edit) => {
-      const erased = edit.ops.flatMap((op, i) => (isGone(op) || edit.erased?.includes(i) ? i : []));
+      const goes = (op: Op) => isGone(op) && !isForEarlier(edit.seen, op);
+      const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
       return { ...redactEdit(edit), ...(erased.length > 0 && { erased }) };
     });
     change(REJECTED, (edit) =>
