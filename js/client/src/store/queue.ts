@@ -124,11 +124,17 @@ const nameOf = ({ table, id }: { table: number; id: string }) => `${table} ${id}
 export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
   const names = new Set(others.map(nameOf));
   const indexes = edit.ops.flatMap((op, i) => (names.has(nameOf(op)) ? [] : i));
+  const renumber = (old: readonly number[]) =>
+    indexes.flatMap((i, j) => (old.includes(i) ? j : []));
   const over = Object.entries(edit.over ?? {})
-    .map(([space, shown]) => [space, indexes.flatMap((i, j) => (shown.includes(i) ? j : []))])
+    .map(([space, shown]) => [space, renumber(shown)] as const)
     .filter(([, shown]) => shown.length > 0);
-  const ops = indexes.map((i) => edit.ops[i]);
-  return { ...edit, ops, ...(edit.over && { over: Object.fromEntries(over) }) };
+  return {
+    ...edit,
+    ops: indexes.map((i) => edit.ops[i]),
+    ...(edit.over && { over: Object.fromEntries(over) }),
+    ...(edit.erased && { erased: renumber(edit.erased) }),
+  };
 }
 
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */
