@@ -8,6 +8,10 @@ took turns on a busy machine.
 
 **Fix.** A node leaves the collector at Go's own pace, and no longer asks for huge pages.
 
+With the fix, all twenty cases ran once on 32 cores at a load average of about 70. `bytes` (489 ms) and `churn` (391 ms) missed, and the worst of the
+others was 186 ms. At a load of about 30, three runs of those two gave 98 to 115 ms and 68 to 112 ms. It has not been tried on a newly started
+virtual machine, where it first showed.
+
 **Test.** `make bench-contain FLAGS='-attacks bytes'`. It is a measurement, so no test asserts it.
 
 **Cost.** More CPU for each live edit. [The earlier measurements](../live-edits.md#the-results) put huge pages at 7%, and the collector's pace was one
