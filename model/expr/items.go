@@ -30,6 +30,13 @@ func IsGuessed(id string) bool { return strings.HasPrefix(id, guessedMark) }
 
 // Align is the function align, with no limit on its steps. key may be "", and otherwise each item must be a map.
 func Align(items, former []any, key string) []int {
+	if equal(items, former) {
+		same := make([]int, len(items))
+		for i := range same {
+			same[i] = i
+		}
+		return same
+	}
 	return pair(&run{left: math.MaxInt}, items, former, keyArgument(key))
 }
 

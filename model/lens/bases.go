@@ -110,7 +110,7 @@ func (t *Translator) FirstUnseen(r *Record, set *Set, writer *Stamp) (position u
 	for i := range r.Cells {
 		c := &r.Cells[i]
 		own := c.Launch == 0 && c.Subject == writer.Subject && c.Author == writer.Author
-		if !s.sets(t.slot(c.Slot)) || own && c.Merge == nil && (c.Slot == s.id || set.Base == "") {
+		if !s.sets(t.slot(c.Slot)) || own && (c.Merge == nil || c.tracked()) && (c.Slot == s.id || set.Base == "") {
 			continue
 		}
 		if position == 0 {

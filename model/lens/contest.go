@@ -21,6 +21,7 @@ type contest struct {
 	own       *slot
 	ownRule   Rule
 	others    []rival
+	items     []*slot // see [contest.family]
 	// later are the hops that follow the contest: those of lenses that were published after the write,
 	// and so have no say in how it merged.
 	later []*hop
@@ -55,7 +56,7 @@ func (t *Translator) contest(s *slot, m *Merge) *contest {
 
 func (t *Translator) compileContest(s *slot, m *Merge) *contest {
 	k := &contest{horizon: m.Horizon, contested: slices.Clone(m.Contested), own: s}
-	k.hop.contest = k
+	k.hop.contest, k.items = k, k.family()
 	var later []*hop
 	reads, writes := s.graph.newSet(), s.graph.newSet()
 	walk := func(from *slot, changes func(*slot) bool) {
@@ -139,23 +140,44 @@ type outcome struct {
 func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced func(s *slot, v any) bool) {
 	t := trial{contest: k, f: f}
 	t.before = t.save()
-	t.base = t.write(t.before, k.own, cell.Base.Apply(cell.Value).Decode())
-	t.ours = t.write(t.before, k.own, cell.Value.Decode())
+	base, ours := cell.Base.Apply(cell.Value).Decode(), cell.Value.Decode()
+	if k.ownRule == tracking {
+		t.leave(t.follow(base, ours))
+		return func(*slot) bool { return false }, func(*slot, any) bool { return false }
+	}
+	t.base = t.write(t.before, k.own, base)
+	t.ours = t.write(t.base, k.own, ours)
 
-	// A sum is best added in the author's own units, unless those are too coarse for the other side's.
+	after, clashed, byItems := t.mergeItems()
+	kept := func(*slot) bool { return !clashed }
+	if !byItems {
+		best := t.choose()
+		after, kept = best.after, func(s *slot) bool { return t.keeps(best, s) }
+	}
+	t.leave(after)
+	destroys := t.destroys()
+	keeps = func(s *slot) bool { return slices.Contains(k.from, s) && kept(s) && !destroys(s) }
+	return keeps, func(s *slot, v any) bool {
+		return destroys(s) || k.setsWhole(s) && same(t.at(t.before, s).value, v) && same(t.at(t.base, s).value, v) && !same(t.at(after, s).value, v)
+	}
+}
+
+// choose returns the better outcome. A sum is best added in the author's own units, unless those are too coarse for the other side's.
+func (t *trial) choose() outcome {
 	best, ok := t.mergeOwn()
 	if !ok || !t.keepsAll(best) {
 		if other := t.mergeOthers(); !ok || t.keepsAll(other) && !t.hidesAddition(other) {
-			best = other
+			return other
 		}
 	}
+	return best
+}
+
+// leave puts into the fold the slots that the cell changes, as they are in some world.
+func (t *trial) leave(after world) {
 	t.load(t.before)
-	for _, s := range k.to {
-		f.states[s.index] = t.at(best.after, s)
-	}
-	keeps = func(s *slot) bool { return slices.Contains(k.from, s) && t.keeps(best, s) }
-	return keeps, func(s *slot, v any) bool {
-		return k.setsWhole(s) && same(t.at(t.before, s).value, v) && same(t.at(t.base, s).value, v) && !same(t.at(best.after, s).value, v)
+	for _, s := range t.to {
+		t.f.states[s.index] = t.at(after, s)
 	}
 }
 
@@ -274,7 +296,7 @@ func (t *trial) write(w world, s *slot, v any) world {
 	t.f.states[s.index] = state{value: v}
 	for _, h := range s.route {
 		if t.within(h) {
-			t.f.run(h)
+			t.run(h)
 		}
 	}
 	return t.save()

@@ -91,3 +91,6 @@ func (t *Translator) Join(cells []Cell, op *Op, from *Origin) []Cell {
 	}
 	return cells
 }
+
+// Tracked reports whether c is a tracked cell.
+func Tracked(c *Cell) bool { return c.tracked() }

@@ -32,11 +32,10 @@ func (g *graph) approaches(s *slot, leaving *hop) (all []approach) {
 }
 
 // gaps returns the fields, inside the items of f, on which a lens fails. Each offers what the other side holds there.
-func (t *Translator) gaps(f *field, cells []Cell) (untranslated []Untranslated) {
+func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []Untranslated) {
 	for _, a := range f.approaches {
 		sides := []*slot{a[0].from[0], a[0].to[0]}
-		states := t.statesOf(sides, cells)
-		gaps := a[0].items.Gaps(states[0].value, states[1].value)
+		gaps := a[0].items.Gaps(folded.states[sides[0].index].value, folded.states[sides[1].index].value)
 		if len(gaps) == 0 {
 			continue
 		}

@@ -3,6 +3,9 @@ package lens_test
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -35,6 +38,61 @@ func TestALongArrayKeepsItsItemsWhenAllOfThemChange(t *testing.T) {
 	for i, check := range after {
 		if check["id"] != before[i]["id"] || check["question"] != before[i]["question"] || check["answer"] != "ok" {
 			t.Fatalf("%v has become %v", before[i], check)
+		}
+	}
+}
+
+// Each tablet adds, changes and removes items of its own, in whichever fields its version has. This is P4 and P15.
+func TestChangesToDifferentItemsAllStay(t *testing.T) {
+	for seed := range uint64(24) {
+		key := []string{"", ", key: name"}[seed%2]
+		c := newCrew(map[string]any{"parts": []any{}},
+			"{create: c, fields: {parts: {type: array, of: {name: string, qty: string, note: string}}}}",
+			"{alter: c.parts, type: list"+key+"}, {add: c.parts.finding, type: string}",
+			"{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}",
+			"{remove: c.parts.note}")
+		random, want, mayConflict := rand.New(rand.NewPCG(seed, 0)), map[string]map[string]any{}, seed%4 >= 2
+		c.play(random, 3, 16, func(who int, tab *tablet, n int) map[string]any {
+			items := tab.read()["parts"].([]any)
+			own := func(item any) bool { return item.(map[string]any)["name"].(string)[0] == byte('a'+who) }
+			from := random.IntN(len(items) + 1)
+			at := from + slices.IndexFunc(items[from:], own)
+			if at < from {
+				name := fmt.Sprintf("%c%d", 'a'+who, n)
+				want[name] = map[string]any{"name": name}
+				return map[string]any{"parts": append(items, map[string]any{"name": name})}
+			}
+			item, text := items[at].(map[string]any), fmt.Sprint(n)
+			meant := want[item["name"].(string)]
+			switch roll := random.IntN(4); {
+			case roll == 0 && mayConflict:
+				delete(want, item["name"].(string))
+				items = slices.Delete(items, at, at+1)
+			case roll == 1 && tab.version > 1:
+				item["finding"], meant["finding"] = text, text
+			case roll == 2 && tab.version < 4:
+				item["note"], meant["note"] = text, text
+			case tab.version > 2:
+				item["qty"], meant["qty"] = float64(n), text
+			default:
+				if mayConflict {
+					text = "about " + text
+				}
+				item["qty"], meant["qty"] = text, text
+			}
+			return map[string]any{"parts": items}
+		})
+		got := map[string]map[string]any{}
+		for _, item := range c.tablet("reader", 2).read()["parts"].([]any) {
+			fields := item.(map[string]any)
+			name := fields["name"].(string)
+			if delete(fields, "id"); got[name] != nil {
+				t.Fatalf("seed %d: there are two of %s", seed, name)
+			}
+			got[name] = fields
+		}
+		if !reflect.DeepEqual(got, want) || len(c.shown) > 0 && !mayConflict {
+			t.Fatalf("seed %d: with %d conflicts,\n got %v\nwant %v", seed, len(c.shown), got, want)
 		}
 	}
 }

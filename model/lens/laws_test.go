@@ -60,6 +60,15 @@ func TestLawsOnLargeTrees(t *testing.T) {
 	}
 }
 
+func TestLawsOnArrays(t *testing.T) {
+	for seed := range uint64(30) {
+		var w world
+		for law, evidence := range w.play(lenstest.ItemsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 16)) {
+			t.Errorf("seed %d: broken: %s: %s", seed, law, evidence)
+		}
+	}
+}
+
 func history(seed uint64) []story.Step {
 	return lenstest.History(rand.New(rand.NewPCG(seed, 0)).IntN, editsPerHistory)
 }
@@ -244,6 +253,14 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	w.expect(aloneIsPlain, len(w.translator().Apply(with, &op, 0, step.Origin(), nil)), 0, step.Position)
 	op.DropBases()
 	w.translator().Apply(without, &op, 0, step.Origin(), nil)
+	// A tracked cell keeps its base, but must still give its slot the value that was written.
+	for _, set := range op.Sets {
+		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && lens.Tracked(&c) }) {
+			values := func(r *lens.Record) []any { return w.translator().Values(op.ID, r, nil, []schema.Slot{set.Slot}) }
+			w.expect(aloneIsPlain, values(with), []any{set.Value.Decode()}, step.Position)
+			return
+		}
+	}
 	w.expect(aloneIsPlain, with, without, step.Position)
 
 	// A write on top of a pending edit may keep its base, but must read the same.

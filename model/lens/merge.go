@@ -16,6 +16,8 @@ import (
 //     at once. That needs no lens, so no amendment can change it, and one cell is kept.
 //   - If it meets unseen writes through a lens, it keeps its base and names the contested slots, and
 //     the fold merges them whenever the record is read (contest.go). So does one whose merge is too large to make at once.
+//
+// A write to an array behind a lens over its items may keep its base even if it meets nothing (track.go).
 
 // A Merge says how a cell is combined with the writes that its author had not seen.
 type Merge struct {
@@ -146,7 +148,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	}
 	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, slackOf(index)) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
-		return append(cells, w.cell), conflicts
+		w.track(cells, "")
+		cells, _ = t.push(cells, w.cell)
+		return cells, conflicts
 	}
 	meetsUnseen := w.meetsUnseen(cells)
 	if set.Base != "" && !merged && (meetsUnseen || w.groundOf(cells, set.Base) != nil) {
@@ -154,6 +158,11 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	}
 	if meetsUnseen {
 		conflicts = w.findConflicts(cells, len(set.Value), index, chains, conflicts)
+	}
+	if meetsUnseen || merged {
+		w.track(cells, "")
+	} else {
+		w.track(cells, set.Base)
 	}
 	cells, _ = t.push(cells, w.cell)
 	return cells, conflicts
@@ -170,7 +179,7 @@ func (w *write) saw(s *Stamp) bool { return w.from.saw(s, w.op.Follows) }
 // An HTTP writer may serve several versions, so only its base can tell whether it knew of its own write to another slot.
 func (w *write) rivals(c *Cell) bool {
 	return c.Position > w.from.Seen && w.overwrites(c) &&
-		(c.Merge != nil || !w.saw(&c.Stamp) || w.op.Repeats() != 0 || w.from.Launch == 0 && c.Slot != w.slot.id)
+		(c.Merge != nil && !c.tracked() || !w.saw(&c.Stamp) || w.op.Repeats() != 0 || w.from.Launch == 0 && c.Slot != w.slot.id)
 }
 
 // finerSum returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that cell may hold
@@ -340,6 +349,8 @@ func (w *write) sharedRule(s *slot) Rule {
 func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	if !c.contested() {
 		return append(cells, c), false
+	} else if c.tracked() {
+		return t.pushTracked(cells, c), false
 	}
 	s := t.slot(c.Slot)
 	base, ours := c.Base.Apply(c.Value).Decode(), c.Value.Decode()
@@ -348,7 +359,7 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	for i >= 0 && c.sums() && cells[i].sums() && cells[i].Slot != c.Slot {
 		i, passed = t.lastOverwritten(cells[:i], s), true
 	}
-	if i < 0 || cells[i].Slot != c.Slot || !cells[i].contested() {
+	if i < 0 || cells[i].Slot != c.Slot || !cells[i].contested() || cells[i].tracked() {
 		return append(cells, c), false
 	}
 	earlier := cells[i]

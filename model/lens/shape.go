@@ -16,7 +16,7 @@ type shape struct {
 	// bySlot is all that the version may write: the fields, a list's link and order, and whatever a
 	// create may need in order to meet a condition.
 	bySlot   map[schema.Slot]*field
-	shown    slotSet    // the slots of fields
+	shown    slotSet    // the slots of fields, and those that a read needs beside them
 	formulas []*formula // those on which the fields may depend
 	needed   []*field   // what a create must set
 	fills    []Set      // what a create writes to the slots that it leaves out
@@ -97,6 +97,11 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 	}
 	if len(table.Where) > 0 {
 		sh.allowHidden(v, t.catalog.Slot(table.Slot).Name)
+	}
+	for _, f := range sh.fields {
+		for _, a := range f.approaches { // a read looks for gaps there
+			shown = append(shown, a[0].from[0], a[0].to[0])
+		}
 	}
 	all := g.newReading(shown...)
 	sh.shown, sh.formulas, sh.tests = all.shape.shown, all.formulas, g.newReading(tested...)

@@ -73,7 +73,7 @@ func (t *Translator) read(sh *shape, of subject, fields []*field, into map[strin
 		}
 		put(into, field.keys, got.value)
 		if !got.untranslated {
-			untranslated = append(untranslated, t.gaps(field, cells)...)
+			untranslated = append(untranslated, t.gaps(field, f, cells)...)
 			continue
 		}
 		if written := t.blame(field.slot, of.Cells); written != nil { // else nobody wrote what failed

@@ -17,6 +17,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
+func TestTheReferenceAgreesOnArrays(t *testing.T) {
+	for seed := range uint64(30) {
+		if newWorld(t).play(lenstest.ItemsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 14)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 // The reference never prunes, so agreeing with it also shows that pruning changes no view.
 func TestTheReferenceAgreesOnEveryRecipeAndRandomHistory(t *testing.T) {
 	for _, script := range must.Get(lenstest.Vectors("../../..")) {

@@ -141,7 +141,7 @@ func (t *Translator) MayLoseBase(slot schema.Slot, from *Origin) bool {
 
 func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs, ours any) (merged any, ok bool) {
 	switch {
-	case rule == "":
+	case rule == "", rule == tracking:
 		return nil, false
 	case reflect.DeepEqual(theirs, base):
 		return ours, true
@@ -198,7 +198,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	for _, other := range r.alive {
 		if slices.Contains(marks, other.slot) {
 			met = append(met, other)
-			if other.Position > from.Seen && (other.contested != nil || other.with != nil || !from.Saw(other.Stamp) || from.Launch == 0 && other.slot != set.Slot) {
+			if other.Position > from.Seen && (other.contested != nil && !other.tracked() || other.with != nil || !from.Saw(other.Stamp) || from.Launch == 0 && other.slot != set.Slot) {
 				m.rivals = append(m.rivals, other)
 			}
 		}
@@ -213,7 +213,12 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		set.Base = nil
 	}
 	onTop = onTop && t.rule(c.slot, from) != "" && t.rule(c.slot, from) != schema.MergeText
+	alone := set.Base // if the array stands as its author saw it
+	if len(m.rivals) > 0 {
+		alone = nil
+	}
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
+		alone = nil
 		undoes := t.agree(c, met[len(met)-1], *set.Base, set.Value, from)
 		if !undoes && !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
@@ -240,9 +245,13 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		before = maps.Clone(before) // the record's own goes on to hold c
 		m.mistaken = func(lost *cell) bool {
 			has := func(s slots) bool { return reflect.DeepEqual(s[lost.slot].value, lost.value) }
-			return t.setsWhole(c, lost.slot) && has(before) && has(saw) && !has(after)
+			return t.destroys(c, before, lost.slot) || t.setsWhole(c, lost.slot) && has(before) && has(saw) && !has(after)
 		}
 		c.kept = m.kept(c.slot)
+	}
+	if earlier := t.track(c, alone, met, from); earlier != nil {
+		isEarlier := func(other *cell) bool { return other == earlier }
+		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
 	return m
@@ -398,7 +407,7 @@ func (t *Translator) absorb(c *cell, met []*cell) *cell {
 		i--
 	}
 	earlier := met[i]
-	if earlier.slot != c.slot || earlier.contested == nil {
+	if earlier.slot != c.slot || earlier.contested == nil || earlier.tracked() {
 		return nil
 	}
 	takesBack := (c.contested[c.slot] == "" || t.slot(c.slot).Type.Keyed) && mayTakeBack(earlier.base, c.base, c.value)
@@ -466,7 +475,7 @@ func (t *Translator) writeWithin(s slots, slot schema.Slot, v any, horizon uint3
 	s[slot] = held{value: v}
 	t.carry(slot, func(l lens, up bool) {
 		if l.version <= horizon {
-			t.run(l, up, s)
+			t.runAfresh(l, up, s)
 		}
 	})
 	return s
@@ -503,7 +512,8 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	write := func(s slots, slot schema.Slot, v any) slots { return t.writeWithin(s, slot, v, c.horizon) }
 	same, own, before := reflect.DeepEqual, c.slot, maps.Clone(s)
 	reads, changes := t.reach(c)
-	base, ours := write(before, own, c.base), write(before, own, c.value)
+	base := write(before, own, c.base)
+	ours := write(base, own, c.value)
 	keeps := func(theirs slots, slot schema.Slot) bool {
 		was, is := before[slot], theirs[slot]
 		a, aNumber := was.value.(float64)
@@ -553,11 +563,19 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			after, theirs = write(before, own, merged), ownTheirs
 		}
 	}
+	spared := func(slot schema.Slot) bool { return keeps(theirs, slot) }
+	if c.tracked() && t.memories(own, c.horizon) > 1 && !before[own].untranslated {
+		after = write(before, own, threeway.Rebase(c.base, before[own].value, c.value))
+	} else if c.tracked() {
+		after = write(before, own, c.value)
+	} else if merged, clashed := t.mergeItems(c, base, before, ours); merged != nil {
+		after, spared = merged, func(slot schema.Slot) bool { return slices.Contains(reads, slot) && !clashed }
+	}
 	for _, slot := range changes {
 		s[slot] = after[slot]
 	}
 	t.afterContest(c, func(l lens, up bool) { t.run(l, up, s) })
-	return func(slot schema.Slot) bool { return keeps(theirs, slot) }
+	return func(slot schema.Slot) bool { return spared(slot) && !t.destroys(c, before, slot) }
 }
 
 // survivors returns the cells on which some slot depends, by running the fold over sets of cells.

@@ -32,6 +32,7 @@ type generator struct {
 	bases      bool     // most updates say what their authors saw
 	kinds      []string // of step
 	crowded    bool     // see [CrowdedHistory]
+	itemized   bool     // see [ItemsHistory]
 }
 
 // History returns about this many random edits, from every version of a random tree of migrations
@@ -145,7 +146,11 @@ func (g *generator) grow() {
 	}
 	number, shape := g.catalog.Latest()+1, parent
 	var steps []object
-	for range triesPerVersion {
+	tries := triesPerVersion
+	if g.itemized {
+		tries = 2 // every step is a lens on the same field
+	}
+	for range tries {
 		table := choose(g.Dice, shape.Tables[0], shape.Tables[0], choose(g.Dice, shape.Tables...))
 		d := drafter{g, shape, &table}.draft(choose(g.Dice, g.kinds...))
 		more := append(slices.Clip(steps), d())
@@ -272,7 +277,9 @@ func (g *generator) change(old, fresh any) any {
 			return string(splice(g.Dice, []rune(old), []rune(choose(g.Dice, "", " ", " ")+text)))
 		}
 	case []any:
-		if items, ok := fresh.([]any); ok && !g.oneIn(4) {
+		if items, _ := fresh.([]any); g.itemized {
+			return g.changeItem(old, items)
+		} else if _, ok := fresh.([]any); ok && !g.oneIn(4) {
 			return splice(g.Dice, old, items)
 		}
 	case float64:
@@ -291,9 +298,9 @@ func splice[T any](d Dice, old, fresh []T) []T {
 func (g *generator) op(table schema.Table) lens.Op {
 	op := lens.Op{Kind: lens.Update, Table: table.Slot, ID: choose(g.Dice, ids...)}
 	switch roll := g.Dice(40); {
-	case g.crowded && g.edits >= 3:
+	case (g.crowded || g.itemized) && g.edits >= 3:
 		op.ID = ids[0]
-	case g.crowded:
+	case g.crowded || g.itemized:
 		op.ID, op.Kind = ids[0], lens.Create
 	case roll == 39:
 		op.Kind = lens.Delete
@@ -312,7 +319,7 @@ func (g *generator) op(table schema.Table) lens.Op {
 		slots = append(slots, table.Link.Slot, table.List.Order)
 	}
 	for _, slot := range slots {
-		if op.Kind == lens.Create && g.catalog.Slot(slot).Required || g.oneIn(1+len(slots)/2) {
+		if op.Kind == lens.Create && g.catalog.Slot(slot).Required || g.itemized || g.oneIn(1+len(slots)/2) {
 			op.Sets = append(op.Sets, lens.Set{Slot: slot, Value: g.value(table, slot)})
 		}
 	}

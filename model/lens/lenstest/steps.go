@@ -38,7 +38,9 @@ var StepKinds = []string{
 
 func (d drafter) draft(kind string) draft {
 	table, name := d.table.Name, d.name()
-	if step := d.inItems(kind, name); step != nil {
+	if kind == "identify" {
+		return fixed(d.identify())
+	} else if step := d.inItems(kind, name); step != nil || d.itemized {
 		return fixed(step)
 	} else if slices.Contains(WideStepKinds, kind) {
 		return d.wide(kind, name)
@@ -148,8 +150,11 @@ func (d drafter) restore() object {
 // inItems now and then aims a step at the items of an array or a map of objects, if there is one.
 func (d drafter) inItems(kind, name string) object {
 	for _, f := range d.table.Fields {
-		if of := d.def(f.Slot).Type.Of; of != nil && of.Kind == schema.Object && d.oneIn(2) {
+		if of := d.def(f.Slot).Type.Of; of != nil && of.Kind == schema.Object && (d.itemized || d.oneIn(2)) {
 			path := d.table.Name + "." + f.Path + "."
+			if d.table.Source != nil && d.table.Source.Kind == schema.Items && d.itemized {
+				path = d.table.Collection() + "."
+			}
 			old := choose(d.Dice, sortedKeys(of.Fields)...)
 			from, to := []column{{old, of.Fields[old].Kind}}, []column{{name, choose(d.Dice, schema.Int, schema.String)}}
 			return map[string]object{

@@ -21,10 +21,12 @@ vectors:
     - v1 updates: {photos: null}
     - v2 reads: {photos: null}
     - v2 flags: {}
-  two cells are enough:
+  three cells are enough, even with no bases:
     - v1 updates: {photos: []}
     - v1 updates: {photos: [{url: a}]}
-    - v1 keeps: [v2 photos, v1 photos]
+    - v1 updates: {photos: [{url: a}, {url: b}]}
+    - v1 updates: {photos: [{url: b}]}
+    - v1 keeps: [v2 photos, v1 photos, v1 photos]
 ---
 about: a key, a default and an expression
 migrations:
@@ -245,3 +247,127 @@ vectors:
     - v2 lists contacts: [7@calls]
     - v2 restores contacts/7
     - v2 lists contacts: ["7", 7@calls]
+---
+about: an old app writes an array several times
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, note: string}}}}]}
+  - {version: 2, steps: [{add: c.parts.tested, type: bool, default: false}]}
+given:
+  - v2 creates: {parts: [{kind: elbow, note: worn, tested: true}]}
+vectors:
+  an item is followed through changes to all of its fields:
+    - v1 updates: {parts: [{kind: elbow, note: bent}]}
+    - bo v1 updates: {parts: [{kind: tee, note: bent}]}
+    - v2 reads: {parts: [{kind: tee, note: bent, tested: true}]}
+  a new item is not one that was removed earlier:
+    - v1 updates: {parts: []}
+    - v1 updates: {parts: [{kind: elbow, note: spare}]}
+    - v2 reads: {parts: [{kind: elbow, note: spare, tested: false}]}
+  writes that leave no doubt keep one cell between them:
+    - v1 updates: {parts: [{kind: elbow, note: bent}]}
+    - bo v1 updates: {parts: [{kind: elbow, note: split}, {kind: tee}]}
+    - v1 updates: {parts: [{kind: tee, note: new}, {kind: elbow, note: split}]}
+    - v1 keeps: [v2 parts, v1 parts]
+    - v2 reads: {parts: [{kind: tee, note: new, tested: false}, {kind: elbow, note: split, tested: true}]}
+  to remove an item is a conflict with an unseen write to a field that its author cannot see:
+    - v2 updates: {parts: [{kind: elbow, note: worn, tested: false}, {kind: tee, tested: true}]}
+    - bo goes offline
+    - v2 updates: {parts: [{kind: elbow, note: worn, tested: true}, {kind: tee, tested: true}]}
+    - bo v1 updates: {parts: [{kind: tee}]}
+    - conflicts: [v1 parts over v2 parts]
+---
+about: a writer that gives no bases writes an array several times
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, note: string}}}}]}
+  - {version: 2, steps: [{add: c.parts.tested, type: bool}]}
+vectors:
+  an item is followed all the same:
+    - v2 creates: {parts: [{kind: elbow, note: worn, tested: true}]}
+    - v1 updates: {parts: [{kind: elbow, note: bent}]}
+    - v1 updates: {parts: [{kind: tee, note: bent}]}
+    - v1 updates: {parts: [{kind: tee, note: new}]}
+    - v2 reads: {parts: [{kind: tee, note: new, tested: true}]}
+---
+about: an item is removed while it is changed
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: {url: string, size: string}}}}]}
+  - version: 2
+    steps:
+      - {extract: c.photos, into: photos, parent: job}
+      - {add: photos.finding, type: string}
+      - {convert: photos, from: [size], to: {size: int}, up: int(size), down: string(size)}
+given:
+  - v2 creates: {}
+  - v2 creates photos/a: {job: r, url: a.jpg}
+  - v2 creates photos/b: {job: r, url: b.jpg}
+  - ana goes offline
+vectors:
+  the removal comes second:
+    - v2 updates photos/a: {finding: Cracked weld}
+    - ana v1 updates: {photos: [{url: b.jpg}]}
+    - conflicts: [v1 photos over v2 items]
+    - v2 lists photos: [b]
+  the removal comes first:
+    - v1 updates: {photos: [{url: b.jpg}]}
+    - ana v2 updates photos/a: {finding: Cracked weld}
+    - conflicts: [v2 items over v1 photos]
+    - v2 reads photos/a: {finding: Cracked weld}
+  to remove another item is no conflict:
+    - v2 updates photos/b: {finding: Cracked weld}
+    - ana v1 updates: {photos: [{url: b.jpg}]}
+    - conflicts: []
+    - v2 reads photos/b: {finding: Cracked weld}
+  a merge keeps what only the old version can show:
+    - v1 updates: {photos: [{url: a.jpg, size: large}, {url: b.jpg}]}
+    - ana v1 updates: {photos: [{url: a.jpg}, {url: b.jpg, size: "07"}]}
+    - conflicts: []
+    - v1 reads: {photos: [{url: a.jpg, size: large}, {url: b.jpg, size: "07"}]}
+  a new item is not mistaken for a colleague's that is like it:
+    - v2 creates photos/c: {job: r, url: c.jpg, size: 7}
+    - ana v1 updates: {photos: [{url: a.jpg}, {url: b.jpg}, {url: d.jpg, size: "7"}]}
+    - conflicts: []
+    - v1 reads: {photos: [{url: a.jpg}, {url: b.jpg}, {url: c.jpg, size: "7"}, {url: d.jpg, size: "7"}]}
+---
+about: an old app changes an item that has no key, and to which no new app has written
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}]}
+  - {version: 2, steps: [{alter: c.photos, type: list}]}
+given:
+  - v1 creates: {photos: [{url: a.jpg}]}
+  - ana goes offline
+  - v1 updates: {photos: [{url: a.jpg, caption: Valve}]}
+vectors:
+  a new app's removal of it is a conflict:
+    - ana v2 updates: {photos: []}
+    - conflicts: [v2 photos over v1 photos]
+    - v1 reads: {photos: []}
+  another old app's change to it is a change to the same item:
+    - ana v1 updates: {photos: [{url: a.jpg, caption: Pipe}]}
+    - conflicts: [v1 photos over v1 photos]
+    - v1 reads: {photos: [{url: a.jpg, caption: Pipe}]}
+---
+about: a conversion of items is amended
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {extract: c.probes, into: probes, parent: job, key: name}
+      - {convert: probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+given:
+  - v1 creates: {probes: [{name: north, cm: 120}]}
+  - v2 creates probes/e: {job: r, name: east}
+  - bo v2 updates probes/e: {m: 2}
+  - v1 updates: {probes: [{name: north, cm: 120}, {name: east, cm: 20}, {name: south, cm: 80}]}
+  - amend:
+      version: 2
+      steps:
+        - {extract: c.probes, into: probes, parent: job, key: name}
+        - {convert: probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+vectors:
+  each value is as its own author wrote it:
+    - v1 reads: {probes: [{name: north, cm: 120}, {name: east, cm: 200}, {name: south, cm: 80}]}
+    - v2 reads probes/e: {m: 2}

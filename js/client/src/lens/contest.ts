@@ -12,7 +12,8 @@ import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
-import { LAST, merge, SUM, type Rule } from "./rules.js";
+import { LAST, merge, mergeItems, SET, SUM, type Rule } from "./rules.js";
+import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
 
 /** What the fold holds for one slot. */
 interface State {
@@ -36,6 +37,11 @@ interface Outcome {
 /** The share by which a number may change on its way through a unit conversion and back. */
 const ROUNDING_ERROR = 1e-12;
 
+const sameButForRounding = (was: unknown, is: unknown) =>
+  typeof was === "number" && typeof is === "number"
+    ? Math.abs(was - is) <= ROUNDING_ERROR * Math.abs(was)
+    : equal(was, is);
+
 export class Contest {
   /** Every slot that the contest reads. */
   readonly from: SlotNode[];
@@ -53,6 +59,8 @@ export class Contest {
   private ours!: World;
   /** The record after the cell. */
   private after!: World;
+  /** The record after the cell's value and then its base have been written, once that has been needed. */
+  private undone?: World;
 
   constructor(
     nodes: ReadonlyMap<Slot, SlotNode>,
@@ -88,19 +96,102 @@ export class Contest {
   resolve(): (node: SlotNode) => boolean {
     const { own, cell } = this;
     this.before = this.save();
-    this.base = this.write(this.before, own, applyDiff(cell.base!, cell.value));
-    this.ours = this.write(this.before, own, cell.value);
-
-    // A sum is best added in the author's own units, unless those are too coarse for the other side's.
-    let best = this.mergeOwn();
-    if (!best || !this.keepsAll(best)) {
-      const other = this.mergeOthers();
-      if (!best || (this.keepsAll(other) && !this.hidesAddition(other))) best = other;
+    const base = applyDiff(cell.base!, cell.value);
+    if (this.ownRule === TRACKING) {
+      const present = this.before.get(own)!;
+      const rebases = !present.untranslated && converts(own, cell.horizon!);
+      const value = rebases ? rebase(base, present.value, cell.value) : cell.value;
+      this.leave(this.write(this.before, own, value));
+      return () => false;
     }
-    this.after = best.after;
+    this.base = this.write(this.before, own, base);
+    this.ours = this.write(this.base, own, cell.value);
+
+    const [merged, clashed] = this.mergeItems() ?? [];
+    const best = merged ? undefined : this.choose();
+    this.leave(merged ?? best!.after);
+    return (node) =>
+      this.before.has(node) && (best ? this.keeps(best, node) : !clashed) && !this.destroys(node);
+  }
+
+  /** A sum is best added in the author's own units, unless those are too coarse for the other side's. */
+  private choose(): Outcome {
+    const best = this.mergeOwn();
+    if (best && this.keepsAll(best)) return best;
+    const other = this.mergeOthers();
+    return !best || (this.keepsAll(other) && !this.hidesAddition(other)) ? other : best;
+  }
+
+  /** Puts into the nodes the slots that the cell changes, as they are in some world. */
+  private leave(after: World): void {
+    this.after = after;
     this.load(this.before);
-    for (const node of this.to) Object.assign(node, best.after.get(node));
-    return (node) => this.before.has(node) && this.keeps(best, node);
+    for (const node of this.to) Object.assign(node, after.get(node));
+  }
+
+  /** Returns the hops that lead to the other slots that hold the same items: lenses over items, and alters. */
+  private family(): Hop[] {
+    const reached = new Set([this.own]);
+    const alters = (a: SlotNode, b: SlotNode) => a.altered && a.source === b && a.def.type.of;
+    return this.own.route.filter((hop) => {
+      const [[from], [to]] = [hop.from, hop.to];
+      const copies = hop.items || alters(from, to) || alters(to, from);
+      return copies && this.within(hop) && reached.has(from) && reached.add(to);
+    });
+  }
+
+  /**
+   * Merges an array whose items have ids, in every slot that holds them, so that each side keeps what only
+   * its own version can show. It gives nothing unless those slots are all that is contested.
+   */
+  private mergeItems(): [after: World, clashed: boolean] | undefined {
+    const { own, cell, before, base, ours } = this;
+    const hops = own.def.type.of ? this.family() : [];
+    const family = [own, ...hops.map(({ to }) => to[0])];
+    const starts = cell.contested!.map(([slot]) => family.find((node) => node.slot === slot));
+    const keyed = starts.find((node, i) => node?.def.type.keyed && cell.contested![i][1] === SET);
+    if (!keyed || hops.length === 0 || starts.includes(undefined)) return undefined;
+    let theirs = before;
+    for (const { items, to } of hops) {
+      // Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
+      const [older, memory] = to.map((node) => before.get(node)!);
+      if (items?.dropsIds && memory.value === null && !older.untranslated)
+        theirs = this.write(base, to[0], older.value);
+    }
+    const sides = (node: SlotNode) => [base, theirs, ours].map((world) => world.get(node)!);
+    const values = (node: SlotNode) => sides(node).map(({ value }) => value);
+    const objects = family.filter(({ def }) => def.type.of!.kind === "object");
+    let [after, clashed] = [new Map(ours), false];
+    for (const node of objects) {
+      const merged = node.def.type.keyed
+        ? mergeItems(...values(node))
+        : mergeItemsLike(values(node), values(keyed));
+      if (merged && !sides(node).some((side) => side.untranslated)) {
+        after.set(node, { value: merged[0], untranslated: false });
+        clashed ||= !!merged[1];
+      } else if (node === objects[0] || node === keyed) {
+        return undefined;
+      }
+    }
+    // This write settles any item on which the slots disagree.
+    after = this.write(after, objects[0], after.get(objects[0])!.value);
+    for (const { from, to } of hops) if (from[1]) after.set(from[1], after.get(to[0])!);
+    return [after, clashed];
+  }
+
+  /**
+   * Reports whether the write removes or replaces something, in the items of a slot, that its author cannot see. To
+   * undo the write would then not bring that back. Nothing says whether an unseen write put it there, so it may have.
+   */
+  private destroys(node: SlotNode): boolean {
+    if (!node.def.type.of || !this.family().some(({ to }) => to[0] === node)) return false;
+    if (!this.undone) {
+      const now = this.save();
+      this.undone = this.write(this.ours, this.own, this.base.get(this.own)!.value);
+      this.load(now);
+    }
+    const [is, was] = [this.undone, this.base].map((world) => world.get(node)!.value);
+    return lacks(is, was, !!node.def.type.keyed, sameButForRounding);
   }
 
   /**
@@ -110,6 +201,7 @@ export class Contest {
    * done. Bo seems to have changed nothing, since the old app's base translates to just what he wrote.
    */
   replaced(node: SlotNode, value: Value): boolean {
+    if (this.destroys(node)) return true;
     const has = (world: World) => equal(world.get(node)!.value, value);
     return this.setsWhole(node) && has(this.before) && has(this.base) && !has(this.after);
   }
@@ -223,8 +315,7 @@ export class Contest {
   private keeps(outcome: Outcome, node: SlotNode): boolean {
     const [was, is] = [this.before.get(node)!, outcome.theirs.get(node)!];
     if (was.untranslated || is.untranslated) return false;
-    if (typeof was.value !== "number" || typeof is.value !== "number") return equal(was, is);
-    return Math.abs(was.value - is.value) <= ROUNDING_ERROR * Math.abs(was.value);
+    return sameButForRounding(was.value, is.value);
   }
 
   private keepsAll(outcome: Outcome): boolean {
@@ -235,8 +326,18 @@ export class Contest {
   private write(world: World, node: SlotNode, value: Value): World {
     this.load(world);
     [node.value, node.untranslated] = [value, false];
-    for (const hop of node.route) if (this.within(hop)) cross(hop);
+    for (const hop of node.route) if (this.within(hop)) this.cross(hop);
     return this.save();
+  }
+
+  /** Runs a hop. The memory of a lens over items is then its other side as that stands. */
+  private cross(hop: Hop): void {
+    const [memory, output] = [hop.from[1], hop.to[0]];
+    if (!remembers(hop, Infinity) || output.untranslated) return cross(hop);
+    const { value, untranslated } = memory;
+    [memory.value, memory.untranslated] = [output.value, false];
+    cross(hop);
+    Object.assign(memory, { value, untranslated });
   }
 
   private load(world: World): void {

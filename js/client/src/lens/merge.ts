@@ -21,6 +21,7 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
+import { isTracked, pushTracked, track } from "./track.js";
 import { mayTakeBack } from "./undo.js";
 import { holds } from "./values.js";
 
@@ -71,8 +72,10 @@ export function join(
   const node = rules.nodes.get(set.slot);
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
   const mayMeetAny = set.base || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
-  if (node && mayMeetAny) new Write(rules, cells, node, cell, op, from).meet(set, index, conflicts);
-  push(rules.nodes, cells, cell);
+  const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
+  const base = write && write.meet(set, index, conflicts) ? set.base : undefined;
+  const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
+  push(rules.nodes, cells, horizon ? track(cells, cell, node!, horizon, base) : cell);
 }
 
 /** Returns the cell that a write would add to some others, which it leaves as they are. */
@@ -99,13 +102,15 @@ class Write {
     private readonly from: Origin,
   ) {}
 
-  meet({ base, value }: SlotValue, index: number, conflicts: Conflict[] | undefined): void {
+  /** Reports whether the write neither merged at once nor had a rival. */
+  meet({ base, value }: SlotValue, index: number, conflicts: Conflict[] | undefined): boolean {
     const merged = base && (this.mergeAtOnce(base, index) || this.mergeOntoNothing(base));
-    if (merged && !this.clashed) return;
+    if (merged && !this.clashed) return false;
     const rivals = this.cells.filter((cell) => this.rivals(cell));
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
+    return !merged && rivals.length === 0;
   }
 
   private saw(stamp: Stamp | undefined): boolean {
@@ -121,7 +126,8 @@ class Write {
   private rivals(cell: Cell): boolean {
     if (cell.position <= this.from.seen || !this.node.marks.has(cell.slot)) return false;
     if (this.from.launch === 0 && cell.slot !== this.node.slot) return true;
-    return !!(cell.contested ?? cell.with) || !this.saw(cell) || repeated(this.op).length > 0;
+    const merged = !!(cell.contested ?? cell.with) && !isTracked(cell);
+    return merged || !this.saw(cell) || repeated(this.op).length > 0;
   }
 
   /**
@@ -390,6 +396,10 @@ const sums = (cell: Cell) => ownRuleOf(cell) === SUM;
  * whether the cell continued its own author's last write.
  */
 export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
+  if (isTracked(cell)) {
+    pushTracked(nodes.get(cell.slot)!, cells, cell);
+    return false;
+  }
   cells.push(cell);
   if (!cell.contested) return false;
   const node = nodes.get(cell.slot)!;
@@ -400,7 +410,7 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
     i = lastOverwritten(cells, node, i);
   }
   const earlier = cells[i];
-  if (earlier?.slot !== cell.slot || !earlier.contested) return false;
+  if (earlier?.slot !== cell.slot || !earlier.contested || isTracked(earlier)) return false;
   const [base, first] = [cell, earlier].map((c) => applyDiff(c.base!, c.value));
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   const isWhole = ownRuleOf(cell) !== LAST && !node.def.type.keyed;

@@ -86,7 +86,7 @@ export function merge(
  * Merges objects that have ids, field by field. Where both sides changed one field, or one removed
  * an item that the other changed, ours wins there and nowhere else.
  */
-function mergeItems(...sides: Value[]): Merged | undefined {
+export function mergeItems(...sides: Value[]): Merged | undefined {
   type Item = Record<string, Value>;
   const arrays = sides.map((side) => (side ?? []) as Item[]);
   const [b, t, written] = arrays.map((items) => new Map(items.map((item) => [item.id, item])));

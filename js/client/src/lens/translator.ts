@@ -333,10 +333,12 @@ export class Translator {
 
   private read(shown: readonly ShapeField[], cells: readonly Cell[], fields: Fields): View {
     const view: View = { fields, untranslated: [], standIns: [] };
-    fold(this.nodes, shown, cells);
-    let holders: ShapeField[] | undefined;
-    for (const each of shown) {
-      const { path, keys, slot, def, node } = each;
+    // Gaps are found by comparing the two sides of a lens, so those are folded too.
+    const sides = ({ node }: ShapeField) =>
+      (node.approaches ?? []).flatMap(([{ from, to }]) => [{ node: from[0] }, { node: to[0] }]);
+    const hasSides = shown.some(({ node }) => node.approaches?.length);
+    fold(this.nodes, hasSides ? [...shown, ...shown.flatMap(sides)] : shown, cells);
+    for (const { path, keys, slot, def, node } of shown) {
       const standIn = node.value === null && def.required;
       if (standIn) view.standIns.push(slot);
       put(fields, keys, standIn ? zero(def.type) : node.value);
@@ -344,13 +346,9 @@ export class Translator {
         const real = dependencies(this.nodes, [node], cells).filter((cell) => cell.version > 0);
         const written = real.map((cell) => this.write(cell));
         if (written.length > 0) view.untranslated.push({ field: path, written });
-      } else if (node.approaches?.length) {
-        (holders ??= []).push(each);
+      } else if (hasSides) {
+        for (const hops of node.approaches ?? []) this.markGaps(view, path, hops, cells);
       }
-    }
-    // Finding gaps folds the record again, so it waits until every field has been read.
-    for (const { path, node } of holders ?? []) {
-      for (const hops of node.approaches!) this.markGaps(view, path, hops, cells);
     }
     return view;
   }
@@ -358,7 +356,6 @@ export class Translator {
   /** Marks the fields of items on which the first of some hops fails. Each offers what the other side holds there. */
   private markGaps(view: View, field: string, [first, ...rest]: Hop[], cells: readonly Cell[]) {
     const [[source], [target]] = [first.from, first.to];
-    fold(this.nodes, [{ node: source }, { node: target }], cells);
     const gaps = first.items!.gaps(source.value, target.value);
     const isBeyond = (c: Cell) => c.version > 0 && this.nodes.get(c.slot)!.route.includes(first);
     const last = gaps[0] && dependencies(this.nodes, [source], cells).filter(isBeyond).pop();

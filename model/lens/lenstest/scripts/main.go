@@ -44,6 +44,9 @@ func main() {
 			check(err)
 			check(encoder.Encode(script))
 		}
+		script, err = lenstest.Answered(fmt.Sprintf("seed %d, items %d", *seed, i), lenstest.ItemsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/16))
+		check(err)
+		check(encoder.Encode(script))
 		script, err = lenstest.Texts(dice, editsPerScript)
 		check(err)
 		check(encoder.Encode(script))

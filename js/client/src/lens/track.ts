@@ -1,0 +1,150 @@
+// An app writes an array whole, but means only what it changed. A plain cell cannot say that: a lens
+// over items would compare it with the array as the other side last wrote it, however many writes have
+// come between, and an amendment could not tell the values that the author entered from those that a
+// wrong lens had shown it.
+//
+// So once another version has written an array, a write to it is tracked. Its cell keeps its base, and
+// the fold makes just that change to the array as it stands. To pruning it is a contested cell with no rival.
+
+import { equal, isPlain } from "../data.js";
+import { align } from "../expr/index.js";
+import { MAX_SLOTS, type Value } from "./catalog.js";
+import { applyDiff, makeDiff, type Diff } from "./diff.js";
+import { at } from "./itemwise.js";
+import type { Cell, Fields } from "./record.js";
+import type { Hop, SlotNode } from "./route.js";
+import { affordable, mergeItems, type Merged } from "./rules.js";
+import { holds } from "./values.js";
+
+/** Stands in a tracked cell where a contested one has the rule of its own slot. */
+export const TRACKING = 5;
+
+/**
+ * How many tracked cells in a row are kept only to tell items apart. Past that, a write takes the
+ * place of the one before it, and its items are compared with those from before both.
+ */
+const MAX_TRACKED = 32;
+
+export const isTracked = (cell: Cell | undefined) => cell?.contested?.[0][1] === TRACKING;
+
+/** Reports whether a hop is of a lens over items that reads a memory, and was published by some version. */
+export const remembers = ({ items, from, to }: Hop, horizon: number) =>
+  !!items && from.length > 1 && Math.max(from[0].slot, to[0].slot) < (horizon + 1) * MAX_SLOTS;
+
+/** Reports whether a lens that was published by some version converts the items of a slot. Only such a lens has two memories. */
+export const converts = ({ route }: SlotNode, horizon: number) =>
+  route.some((hop) => remembers(hop, horizon) && hop.to.length > 1);
+
+/** Returns a plain cell as a tracked one, if its slot needs that. `base` is given if its author saw the array as it stands. */
+export function track(cells: Cell[], cell: Cell, node: SlotNode, horizon: number, base?: Diff) {
+  if (cell.contested || cell.with || !node.route.some((hop) => remembers(hop, horizon)))
+    return cell;
+  const met = cells.filter(({ slot }) => node.marks.has(slot));
+  if (met.every(({ slot }) => slot === node.slot)) return cell;
+  const [last, seen] = [met.at(-1)!, base && applyDiff(base, cell.value)];
+  if (!base || (seen !== null && !holds(node.def.type, seen))) {
+    if (last.slot !== node.slot || (last.contested && !isTracked(last))) return cell;
+    base = makeDiff(last.value, cell.value);
+  }
+  return { ...cell, base, contested: [[node.slot, TRACKING] as const], horizon };
+}
+
+/**
+ * Appends a tracked cell. It takes the place of the one that it follows, whoever wrote that, if one
+ * change from that cell's base says as much as the two.
+ */
+export function pushTracked(node: SlotNode, cells: Cell[], cell: Cell): void {
+  const met = cells.filter(({ slot }) => node.marks.has(slot)).slice(-MAX_TRACKED);
+  const follows = (c: Cell | undefined) => c?.slot === cell.slot && isTracked(c);
+  const earlier = met.at(-1)!;
+  cells.push(cell);
+  if (!follows(earlier)) return;
+  const [first, middle] = [earlier, cell].map((c) => applyDiff(c.base!, c.value));
+  if (!affordable(first, cell.value) || !equal(earlier.value, middle)) return;
+  const isFull = met.length === MAX_TRACKED && met.every(follows);
+  if (!isFull && !composes([first, middle, cell.value].map(itemsOf), converts(node, cell.horizon!)))
+    return;
+  cells[cells.length - 1] = { ...cell, base: makeDiff(first, cell.value) };
+  cells.splice(cells.indexOf(earlier), 1);
+}
+
+const itemsOf = (v: Value) => (Array.isArray(v) ? v : []);
+const fieldsOf = (v: Value) => (isPlain(v) ? (v as Fields) : {});
+
+/**
+ * Reports whether each item of the last array is the same item of the first, whether or not it is followed
+ * through the middle. If a lens converts the items, no field may have gone back to its first value either.
+ */
+function composes([first, middle, last]: Value[][], converts: boolean): boolean {
+  const [earlier, direct] = [pair(middle, first), pair(last, first)];
+  return pair(last, middle).every((via, i) => {
+    if (direct[i] !== (earlier[via] ?? -1)) return false;
+    if (direct[i] < 0 || !converts) return true;
+    const [was, between, is] = [first[direct[i]], middle[via], last[i]].map(fieldsOf);
+    const wentBack = (name: string) =>
+      equal(at(was, name), at(is, name)) && !equal(at(was, name), at(between, name));
+    return !Object.keys({ ...was, ...between }).some(wentBack);
+  });
+}
+
+/** Returns the index of the former item that each item is, or -1. It goes by id if all of them have one. */
+function pair(items: Value[], former: Value[]): number[] {
+  const byId = [...items, ...former].every((item) => at(fieldsOf(item), "id") !== null);
+  return align([items, former, byId ? "id" : undefined]);
+}
+
+/**
+ * Makes a change to an array or a map again, on the same items as an amended lens now shows them. Whatever
+ * the author left as it was in base takes its present value, and all else is as the author wrote it.
+ */
+export function rebase(base: Value, present: Value, ours: Value): Value {
+  if (equal(base, present) || base === null) return ours;
+  const part = (base: Value, present: Value, ours: Value) =>
+    base !== null && equal(base, ours) ? present : rebase(base, present, ours);
+  if (Array.isArray(ours)) {
+    const [was, is] = [base, present].map(itemsOf);
+    const isInStep = (j: number, i: number) =>
+      j === i || (j < 0 && at(fieldsOf(was[i]), "id") === null);
+    if (was.length !== is.length || !pair(was, is).every(isInStep)) return ours;
+    return pair(ours, was).map((j, i) => (j < 0 ? ours[i] : part(was[j], is[j], ours[i])));
+  }
+  if (!isPlain(ours) || !isPlain(present)) return ours;
+  const was = fieldsOf(base);
+  const members = Object.entries({ ...present, ...ours }).flatMap(([name, v]) => {
+    if (!Object.hasOwn(ours, name)) return Object.hasOwn(was, name) ? [] : [[name, v]];
+    const member = part(at(was, name), at(present, name), v as Value);
+    return member === null && v !== null ? [] : [[name, member]];
+  });
+  return Object.fromEntries(members);
+}
+
+/** Merges arrays whose objects have no ids. Each has those of the items in the same places of another array. */
+export function mergeItemsLike(sides: Value[], keyed: Value[]): Merged | undefined {
+  if (sides.some((side, i) => itemsOf(side).length !== itemsOf(keyed[i]).length)) return undefined;
+  const renamed = (item: Value, rename: (name: string) => string): Fields =>
+    Object.fromEntries(Object.entries(item as Fields).map(([name, v]) => [rename(name), v]));
+  // With a dot in front, no field is called id.
+  const withIds = (side: Value, i: number) =>
+    side &&
+    itemsOf(side).map((item, j) => {
+      return { ...renamed(item, (name) => `.${name}`), id: at(at(keyed[i], j), "id") };
+    });
+  const merged = mergeItems(...sides.map(withIds));
+  const items = merged?.[0] as Fields[] | null | undefined;
+  for (const item of items ?? []) delete item.id; // each is a copy that was made above
+  const plain = items?.map((item) => renamed(item, (name) => name.slice(1)));
+  return merged && [plain ?? null, merged[1]];
+}
+
+/** Reports whether some part of `was`, other than null or the id of a keyed item, is not in the same place in `is`. */
+export function lacks(is: Value, was: Value, keyed: boolean, same: typeof equal): boolean {
+  if (was === null) return false;
+  if (Array.isArray(was)) {
+    const items = itemsOf(is);
+    return items.length !== was.length || was.some((v, i) => lacks(items[i], v, keyed, same));
+  }
+  if (!isPlain(was)) return !same(was, is);
+  const isLost = ([name, v]: [string, unknown]) =>
+    !(keyed && name === "id") && lacks(at(fieldsOf(is), name), v as Value, false, same);
+  return Object.entries(was).some(isLost);
+}

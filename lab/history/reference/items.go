@@ -1,0 +1,172 @@
+package reference
+
+import (
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+)
+
+// This file has the spec's section 8.8, on writes to arrays that lenses over items join.
+
+const (
+	// tracking is what a tracked cell has in place of the rule of its own slot.
+	tracking   schema.MergeRule = "tracking"
+	maxTracked                  = 32
+)
+
+func (c *cell) tracked() bool { return c.contested[c.slot] == tracking }
+
+// memories returns how many memories the lenses over items on a slot's route have: the most of any that reads one.
+func (t *Translator) memories(slot schema.Slot, horizon uint32) (most int) {
+	t.carry(slot, func(l lens, up bool) {
+		if from, to := l.sides(up); l.Kind == schema.Itemwise && l.version <= horizon && len(from) > 1 {
+			most = max(most, len(to))
+		}
+	})
+	return most
+}
+
+// track makes a plain cell a tracked one if it should be, and returns the earlier cell whose place it then takes, or nil.
+func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin) *cell {
+	horizon := max(from.Latest, from.Version)
+	memories := t.memories(c.slot, horizon)
+	if c.contested != nil || c.with != nil || memories == 0 || !slices.ContainsFunc(met, func(other *cell) bool { return other.slot != c.slot }) {
+		return nil
+	}
+	last := met[len(met)-1]
+	if base == nil && (last.slot != c.slot || last.contested != nil && !last.tracked()) {
+		return nil
+	} else if base == nil {
+		base = &last.value
+	}
+	c.base, c.contested, c.horizon = *base, map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
+	run := 0
+	for run < len(met) && met[len(met)-1-run].slot == c.slot && met[len(met)-1-run].tracked() {
+		run++
+	}
+	if run == 0 || !reflect.DeepEqual(last.value, c.base) || run < maxTracked && !composes(last.base, c.base, c.value, memories > 1) {
+		return nil
+	}
+	c.base = last.base
+	return last
+}
+
+func composes(first, middle, last any, converts bool) bool {
+	a, _ := first.([]any)
+	b, _ := middle.([]any)
+	c, _ := last.([]any)
+	for i, direct := range threeway.Pair(c, a) {
+		via, followed := threeway.Pair(c, b)[i], -1
+		if via >= 0 {
+			followed = threeway.Pair(b, a)[via]
+		}
+		if direct != followed {
+			return false
+		} else if direct < 0 || !converts {
+			continue
+		}
+		was, _ := a[direct].(map[string]any)
+		between, _ := b[via].(map[string]any)
+		is, _ := c[i].(map[string]any)
+		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(between)) {
+			if reflect.DeepEqual(was[name], is[name]) && !reflect.DeepEqual(was[name], between[name]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// runAfresh runs a lens for a contested cell. The memory of one over items is its other side as that stands.
+func (t *Translator) runAfresh(l lens, up bool, s slots) {
+	if from, to := l.sides(up); l.Kind == schema.Itemwise && len(from) > 1 && !s[to[0]].untranslated {
+		defer func(memory held) { s[from[1]] = memory }(s[from[1]])
+		s[from[1]] = s[to[0]]
+	}
+	t.run(l, up, s)
+}
+
+// family returns a cell's slot and the others that hold the same items, and calls hop for each lens that joins two of them.
+func (t *Translator) family(c *cell, hop func(l lens, up bool)) []schema.Slot {
+	family := []schema.Slot{c.slot}
+	t.carry(c.slot, func(l lens, up bool) {
+		from, to := l.sides(up)
+		joins := l.Kind == schema.Itemwise || l.Kind == schema.Alter && t.slot(from[0]).Type.Of != nil
+		if joins && l.version <= c.horizon && slices.Contains(family, from[0]) {
+			family = append(family, to[0])
+			hop(l, up)
+		}
+	})
+	return family
+}
+
+// mergeItems returns the outcome by items, or nil if there is none.
+func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots, clashed bool) {
+	theirs, remembered := before, map[schema.Slot]schema.Slot{}
+	family := t.family(c, func(l lens, up bool) {
+		from, to := l.sides(up)
+		if len(from) > 1 {
+			remembered[from[1]] = to[0]
+		}
+		if l.Kind == schema.Itemwise && !up && l.itemsDown.DropsIDs() && before[to[1]].value == nil && !before[to[0]].untranslated {
+			theirs = t.writeWithin(base, to[0], before[to[0]].value, c.horizon)
+		}
+	})
+	starts := slices.Sorted(maps.Keys(c.contested))
+	i := slices.IndexFunc(starts, func(slot schema.Slot) bool { return c.contested[slot] == schema.MergeSet && t.slot(slot).Type.Keyed })
+	if i < 0 || len(family) == 1 || slices.ContainsFunc(starts, func(slot schema.Slot) bool { return !slices.Contains(family, slot) }) {
+		return nil, false
+	}
+	family = slices.DeleteFunc(family, func(slot schema.Slot) bool { return t.slot(slot).Type.Of.Kind != schema.Object })
+	sides := func(slot schema.Slot) [3]any { return [3]any{base[slot].value, theirs[slot].value, ours[slot].value} }
+	after = maps.Clone(ours)
+	for _, slot := range family {
+		merged, clashes, ok := threeway.Items(base[slot].value, theirs[slot].value, ours[slot].value)
+		if !t.slot(slot).Type.Keyed {
+			merged, clashes, ok = threeway.ItemsLike(sides(slot), sides(starts[i]))
+		}
+		if ok && !base[slot].untranslated && !theirs[slot].untranslated && !ours[slot].untranslated {
+			after[slot], clashed = held{value: merged}, clashed || clashes
+		} else if slot == family[0] || slot == starts[i] {
+			return nil, false
+		}
+	}
+	after = t.writeWithin(after, family[0], after[family[0]].value, c.horizon)
+	for memory, slot := range remembered {
+		after[memory] = after[slot]
+	}
+	return after, clashed
+}
+
+// destroys reports whether a contested cell removes or replaces something in another slot's items that its author cannot see.
+func (t *Translator) destroys(c *cell, before slots, slot schema.Slot) bool {
+	if !slices.Contains(t.family(c, func(lens, bool) {})[1:], slot) {
+		return false
+	}
+	base := t.writeWithin(before, c.slot, c.base, c.horizon)
+	undone := t.writeWithin(t.writeWithin(base, c.slot, c.value, c.horizon), c.slot, c.base, c.horizon)
+	return lacks(undone[slot].value, base[slot].value, t.slot(slot).Type.Keyed)
+}
+
+func lacks(is, was any, keyed bool) bool {
+	switch was := was.(type) {
+	case nil:
+		return false
+	case float64:
+		is, ok := is.(float64)
+		return !ok || math.Abs(was-is) > 1e-12*math.Abs(was)
+	case []any:
+		is, _ := is.([]any)
+		return !slices.EqualFunc(is, was, func(is, was any) bool { return !lacks(is, was, keyed) })
+	case map[string]any:
+		is, _ := is.(map[string]any)
+		return slices.ContainsFunc(slices.Collect(maps.Keys(was)), func(name string) bool {
+			return !(keyed && name == "id") && lacks(is[name], was[name], false)
+		})
+	}
+	return is != was
+}

@@ -1,0 +1,243 @@
+package lens
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// An app writes an array whole, but means only what it changed. A plain cell cannot say that: a lens over items would
+// compare it with the array as the other side last wrote it, however many writes have come between, and an amendment
+// could not tell the values that the author entered from those that a wrong lens had shown it.
+//
+// So once another version has written an array, a write to it is tracked. Its cell keeps its base, and the fold makes
+// just that change to the array as it stands. To pruning it is a contested cell with no rival.
+
+// tracking stands in a tracked cell where a contested one has the rule of its own slot.
+const tracking Rule = 5
+
+// maxTracked is how many tracked cells in a row are kept only to tell items apart. Past that, a write takes
+// the place of the one before it, and its items are compared with those from before both.
+const maxTracked = 32
+
+func (c *Cell) tracked() bool { return c.ownRule() == tracking }
+
+// remembers reports whether h is of a lens over items, and reads a memory.
+func (h *hop) remembers() bool { return h.items != nil && len(h.from) > 1 }
+
+// converts reports whether a lens that was published by some version converts the items of s. Only such a lens has two memories.
+func (s *slot) converts(horizon uint32) bool {
+	return slices.ContainsFunc(s.route, func(h *hop) bool { return h.remembers() && len(h.to) > 1 && h.version() <= horizon })
+}
+
+// track makes a cell that would be plain a tracked one, if its slot needs that. base is what its author saw,
+// or is empty if that is not the array as it stands.
+func (w *write) track(cells []Cell, base value.Diff) {
+	s := w.slot
+	if s.def.Type.Of == nil || w.cell.Merge != nil {
+		return
+	}
+	horizon := max(w.era(&w.from).latest, w.from.Version)
+	if !slices.ContainsFunc(s.route, func(h *hop) bool { return h.remembers() && h.version() <= horizon }) ||
+		!slices.ContainsFunc(cells, func(c Cell) bool { return c.Slot != s.id && w.overwrites(&c) }) {
+		return
+	}
+	if base != "" {
+		if _, ok := w.baseOf(base); !ok {
+			base = ""
+		}
+	}
+	if last := &cells[w.lastOverwritten(cells, s)]; base == "" && last.Slot == s.id && (last.tracked() || !last.contested()) {
+		base = value.MakeDiff(last.Value, w.cell.Value)
+	}
+	if base != "" {
+		w.cell.Base, w.cell.Merge = base, &Merge{Contested: []Contest{{s.id, tracking}}, Horizon: horizon}
+	}
+}
+
+// pushTracked appends a tracked cell. It takes the place of the one that it follows, whoever wrote that, if one
+// change from that cell's base says as much as the two.
+func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {
+	s := t.slot(c.Slot)
+	i, count := t.lastOverwritten(cells, s), 0
+	for j := i; j >= 0 && cells[j].Slot == c.Slot && cells[j].tracked() && count < maxTracked; j = t.lastOverwritten(cells[:j], s) {
+		count++
+	}
+	if count == 0 {
+		return append(cells, c)
+	}
+	rawFirst := cells[i].Base.Apply(cells[i].Value)
+	if len(rawFirst) > mergeSlackBytes+2*len(c.Value) {
+		return append(cells, c)
+	}
+	middle := c.Base.Apply(c.Value).Decode()
+	if !same(cells[i].Value.Decode(), middle) || count < maxTracked && !composes(rawFirst.Decode(), middle, c.Value.Decode(), s.converts(c.Merge.Horizon)) {
+		return append(cells, c)
+	}
+	c.Base = value.MakeDiff(rawFirst, c.Value)
+	return append(slices.Delete(cells, i, i+1), c)
+}
+
+// composes reports whether each item of last is the same item of first, whether or not it is followed through middle.
+// If a lens converts the items, no field may have gone back to its first value either, since that is a change.
+func composes(first, middle, last any, converts bool) bool {
+	a, _ := first.([]any)
+	b, _ := middle.([]any)
+	c, _ := last.([]any)
+	earlier, direct := threeway.Pair(b, a), threeway.Pair(c, a)
+	for i, at := range threeway.Pair(c, b) {
+		if at < 0 && direct[i] >= 0 || at >= 0 && direct[i] != earlier[at] {
+			return false
+		} else if direct[i] < 0 || !converts {
+			continue
+		}
+		was, _ := a[direct[i]].(map[string]any)
+		between, _ := b[at].(map[string]any)
+		is, _ := c[i].(map[string]any)
+		for _, fields := range [...]map[string]any{was, between} {
+			for name := range fields {
+				if same(was[name], is[name]) && !same(was[name], between[name]) {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+// family returns the contest's own slot, and those that hold the same items: lenses over items, and alters, join them.
+func (k *contest) family() []*slot {
+	slots := []*slot{k.own}
+	for _, h := range k.own.route {
+		copies := h.items != nil || h.from[0].def.Type.Of != nil && (h.from[0].altered && h.from[0].source == h.to[0] || h.to[0].altered && h.to[0].source == h.from[0])
+		if copies && k.within(h) && slices.Contains(slots, h.from[0]) {
+			slots = append(slots, h.to[0])
+		}
+	}
+	return slots
+}
+
+// run runs a hop for a contest. The memory of a lens over items is then its other side as that stands.
+func (t *trial) run(h *hop) {
+	if !h.remembers() || t.f.states[h.to[0].index].untranslated {
+		t.f.run(h)
+		return
+	}
+	memory := &t.f.states[h.from[1].index]
+	kept := *memory
+	*memory = t.f.states[h.to[0].index]
+	t.f.run(h)
+	*memory = kept
+}
+
+// follow returns the world after a tracked cell.
+func (t *trial) follow(base, ours any) world {
+	if present := t.at(t.before, t.own); !present.untranslated && t.own.converts(t.horizon) {
+		ours = threeway.Rebase(base, present.value, ours)
+	}
+	return t.write(t.before, t.own, ours)
+}
+
+// mergeItems merges an array whose items have ids, in every slot that holds them, so that each side keeps what only
+// its own version can show. It gives nothing unless those slots are all that is contested.
+func (t *trial) mergeItems() (after world, clashed, ok bool) {
+	if len(t.items) == 1 {
+		return nil, false, false
+	}
+	var keyed *slot
+	for _, c := range t.contested {
+		i := slices.IndexFunc(t.items, func(s *slot) bool { return s.id == c.Slot })
+		if i < 0 {
+			return nil, false, false
+		} else if keyed == nil && c.Rule == Members && t.items[i].def.Type.Keyed {
+			keyed = t.items[i]
+		}
+	}
+	if keyed == nil {
+		return nil, false, false
+	}
+	theirs := t.before
+	for _, h := range t.own.route {
+		// Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
+		if h.items != nil && h.items.DropsIDs() && t.within(h) && slices.Contains(t.items, h.from[0]) && t.at(t.before, h.to[1]).value == nil {
+			if older := t.at(t.before, h.to[0]); !older.untranslated {
+				theirs = t.write(t.base, h.to[0], older.value)
+			}
+		}
+	}
+	sides := func(s *slot) (values [3]any, ok bool) {
+		for i, w := range [...]world{t.base, theirs, t.ours} {
+			if values[i] = t.at(w, s).value; t.at(w, s).untranslated {
+				return values, false
+			}
+		}
+		return values, true
+	}
+	ids, _ := sides(keyed)
+	anchor := t.own
+	if anchor.def.Type.Of.Kind != schema.Object {
+		anchor = t.items[slices.IndexFunc(t.items, func(s *slot) bool { return s.def.Type.Of.Kind == schema.Object })]
+	}
+	after = slices.Clone(t.ours)
+	for _, s := range t.items {
+		values, ok := sides(s)
+		var merged any
+		var clashes bool
+		if ok = ok && s.def.Type.Of.Kind == schema.Object; ok && s.def.Type.Keyed {
+			merged, clashes, ok = threeway.Items(values[0], values[1], values[2])
+		} else if ok {
+			merged, clashes, ok = threeway.ItemsLike(values, ids)
+		}
+		if ok {
+			after[slices.Index(t.from, s)], clashed = state{value: merged}, clashed || clashes
+		} else if s == anchor || s == keyed {
+			return nil, false, false
+		}
+	}
+	// This write settles any item on which the slots disagree.
+	after = t.write(after, anchor, t.at(after, anchor).value)
+	for _, h := range t.own.route {
+		if h.remembers() && t.within(h) && slices.Contains(t.items, h.to[0]) {
+			after[slices.Index(t.from, h.from[1])] = t.at(after, h.to[0])
+		}
+	}
+	return after, clashed, true
+}
+
+// destroys returns whether the write removes or replaces something, in the items of a slot, that its author cannot see.
+// To undo the write would then not bring that back. Nothing says whether an unseen write put it there, so it may have.
+func (t *trial) destroys() func(*slot) bool {
+	var undone world
+	return func(s *slot) bool {
+		if !slices.Contains(t.items[1:], s) {
+			return false
+		} else if undone == nil {
+			now := t.save()
+			undone = t.write(t.ours, t.own, t.at(t.base, t.own).value)
+			t.load(now)
+		}
+		return lacks(t.at(undone, s).value, t.at(t.base, s).value, s.def.Type.Keyed)
+	}
+}
+
+// lacks reports whether some part of was, other than null or the id of a keyed item, is not in the same place in is.
+func lacks(is, was any, keyed bool) bool {
+	switch was := was.(type) {
+	case nil:
+		return false
+	case []any:
+		is, _ := is.([]any)
+		return !slices.EqualFunc(is, was, func(is, was any) bool { return !lacks(is, was, keyed) })
+	case map[string]any:
+		is, _ := is.(map[string]any)
+		for name, member := range was {
+			if !(keyed && name == "id") && lacks(is[name], member, false) {
+				return true
+			}
+		}
+		return false
+	}
+	return !sameButForRounding(was, is)
+}

@@ -1,0 +1,116 @@
+package threeway
+
+import (
+	"reflect"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+)
+
+// Rebase makes a change to an array or a map again, on the same items as an amended lens now shows them. Whatever
+// the author left as it was in base takes its present value, and all else is as the author wrote it.
+func Rebase(base, present, ours any) any {
+	if reflect.DeepEqual(base, present) || base == nil {
+		return ours
+	}
+	part := func(base, present, ours any) any {
+		if base != nil && reflect.DeepEqual(base, ours) {
+			return present
+		}
+		return Rebase(base, present, ours)
+	}
+	switch ours := ours.(type) {
+	case []any:
+		was, _ := base.([]any)
+		is, _ := present.([]any)
+		if !inStep(was, is) {
+			return ours
+		}
+		items := make([]any, len(ours))
+		for i, at := range Pair(ours, was) {
+			if items[i] = ours[i]; at >= 0 {
+				items[i] = part(was[at], is[at], ours[i])
+			}
+		}
+		return items
+	case map[string]any:
+		was, _ := base.(map[string]any)
+		is, ok := present.(map[string]any)
+		if !ok {
+			return ours
+		}
+		members := map[string]any{}
+		for name := range either(is, ours) {
+			_, inBase := was[name]
+			if v, written := ours[name]; written {
+				members[name] = part(was[name], is[name], v)
+			} else if !inBase {
+				members[name] = is[name]
+			}
+			if members[name] == nil && ours[name] != nil {
+				delete(members, name)
+			}
+		}
+		return members
+	}
+	return ours
+}
+
+// inStep reports whether two arrays may hold the same items in the same places.
+func inStep(a, b []any) bool {
+	if len(a) != len(b) {
+		return false
+	}
+	for i, at := range Pair(a, b) {
+		if object, _ := a[i].(map[string]any); at != i && (at >= 0 || object["id"] != nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// Pair returns the index of the former item that each item is, or -1. It goes by id if all of them have one.
+func Pair(items, former []any) []int {
+	for _, all := range [...][]any{items, former} {
+		for _, item := range all {
+			if object, _ := item.(map[string]any); object["id"] == nil {
+				return expr.Align(items, former, "")
+			}
+		}
+	}
+	return expr.Align(items, former, "id")
+}
+
+// ItemsLike is [Items] for arrays whose objects have no ids. Each has those of the items in the same places of another array.
+func ItemsLike(sides, keyed [3]any) (merged any, clashed, ok bool) {
+	const prefix = "." // so that no field is called id
+	for side := range sides {
+		items, _ := sides[side].([]any)
+		ids, _ := keyed[side].([]any)
+		if len(items) != len(ids) {
+			return nil, false, false
+		} else if sides[side] == nil {
+			continue
+		}
+		named := make([]any, len(items))
+		for i, item := range items {
+			fields := map[string]any{"id": ids[i].(map[string]any)["id"]}
+			for name, v := range item.(map[string]any) {
+				fields[prefix+name] = v
+			}
+			named[i] = fields
+		}
+		sides[side] = named
+	}
+	merged, clashed, ok = Items(sides[0], sides[1], sides[2])
+	items, _ := merged.([]any)
+	for i, item := range items {
+		fields := map[string]any{}
+		for name, v := range item.(map[string]any) {
+			if name != "id" {
+				fields[name[len(prefix):]] = v
+			}
+		}
+		items[i] = fields
+	}
+	return merged, clashed, ok
+}
