@@ -236,6 +236,9 @@ func (t *trial) mergeOthers() outcome {
 			if ok {
 				o.after = next
 			}
+		} else if ok && r.rule == Last && !same(ours, base) {
+			// Both made one change here, but they may have differed in a detail that this slot lacks.
+			ok = same(t.at(t.write(o.after, r.slot, wanted), t.own), t.at(o.after, t.own))
 		}
 		if clashed {
 			theirs = base

@@ -297,6 +297,10 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 			if !contested[f.slot] && s.sets(f.slot) && (f.origin != s.origin || ownRule == Last && w.sharedRule(f.slot) != Last) {
 				contested[f.slot] = false
 			}
+			// A part also merges as it was cut, since a later lens may fail on it or round it off.
+			if part := f.origin; part != s.origin && s.sets(f.slot) && !contested[part] && w.rule(f.slot, &w.from) == Last {
+				contested[part] = false
+			}
 		}
 	}
 	merge := &Merge{Horizon: max(era.latest, w.from.Version)}

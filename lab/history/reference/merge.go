@@ -378,6 +378,9 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 		if t.origin(f.Slot) != t.origin(c.slot) || own == "" && t.sharedRule(f.Slot, from) != "" {
 			candidates = append(candidates, f.Slot)
 		}
+		if t.origin(f.Slot) != t.origin(c.slot) && slices.Contains(t.marks(c.slot), f.Slot) && t.rule(f.Slot, from) == "" {
+			candidates = append(candidates, t.origin(f.Slot))
+		}
 	}
 	contested, horizon := map[schema.Slot]schema.MergeRule{}, max(from.Latest, from.Version)
 	hasParts := own != ""
@@ -545,6 +548,8 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 					return fixed && !same(after[other].value, next[other].value) ||
 						showed && same(next[other].value, write(theirs, slot, wanted)[other].value)
 				})
+		} else if ok && c.contested[slot] == "" && !same(o, b) {
+			ok = same(write(after, slot, wanted)[own], after[own])
 		}
 		if ok && t.clashes(c.contested[slot], slot, b.value, th.value, o.value) {
 			th = b

@@ -359,3 +359,32 @@ vectors:
     - v4 reads: {names: Ana+Bo+Cy}
     - v4 updates: {names: Fay+Gil}
     - v1 reads: {lead: Fay}
+---
+about: a part that the newest version cannot tell apart, or cannot read
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string}}]}
+  - version: 2
+    steps:
+      - {split: c.s, into: [name, state, floor], separator: ","}
+      - {enum: c.state, values: {open: [open], closed: [done, cancelled]}}
+      - {convert: c.floor, to: {floor: int}, up: int(floor), down: string(floor)}
+bases: true
+given:
+  - v1 creates: {s: "pump,open,1"}
+  - ana goes offline
+vectors:
+  two changes that only look the same are a conflict:
+    - bo v1 writes: {s: "pump,done,1"}
+    - ana v1 writes: {s: "pump,cancelled,1"}
+    - conflicts: [v1 s over v1 s]
+    - v1 reads: {s: "pump,cancelled,1"}
+  a value that does not convert still merges:
+    - bo v1 writes: {s: "pump,open,roof"}
+    - ana v1 writes: {s: "valve,open,1"}
+    - conflicts: []
+    - v1 reads: {s: "valve,open,roof"}
+  so does one that the newest version rounds off:
+    - bo v1 writes: {s: "pump,cancelled,1"}
+    - ana v1 writes: {s: "valve,open,1"}
+    - conflicts: []
+    - v1 reads: {s: "valve,cancelled,1"}

@@ -281,6 +281,10 @@ export class Contest {
         const nextTheirs = equal(ours, base) && this.write(outcome.theirs, node, value);
         if (nextTheirs && this.erases(outcome, { after: next, theirs: nextTheirs })) continue;
         outcome.after = next;
+      } else if (rule === LAST && !equal(ours, base)) {
+        // Both made one change here, but they may have differed in a detail that this slot lacks.
+        const rewritten = this.write(outcome.after, node, value);
+        if (!equal(rewritten.get(this.own), outcome.after.get(this.own))) continue;
       }
       outcome.theirs = this.write(outcome.theirs, node, clashed ? base : theirs);
       settled.add(node);

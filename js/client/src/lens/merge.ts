@@ -236,6 +236,9 @@ class Write {
     for (const { node: field } of tables.flatMap((table) => table.fields)) {
       const gainsRule = ownRule === LAST && ruleOf(field.slot) !== LAST;
       if (field.origin !== node.origin || gainsRule) slots.add(field.slot);
+      // A part also merges as it was cut, since a later lens may fail on it or round it off.
+      const isPart = field.origin !== node.origin && node.marks.has(field.slot);
+      if (isPart && rules.rule(field.slot, from) === LAST) slots.add(field.origin);
     }
     const contested = [...slots].filter((slot) => slot !== node.slot && node.marks.has(slot));
     // One field under two names has no parts to merge by, unless it has a rule.
