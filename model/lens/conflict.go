@@ -278,8 +278,8 @@ func (t *Translator) Unmerged(conflicts ...Conflict) (shown []Conflict) {
 // Merged reports whether an overwrite turned out to lose nothing, under the lenses of t. Every one is
 // stored, and the merged ones are hidden when they are read, because an amendment can undo a merge.
 //
-// One that continues a write of its author that had already failed to merge adds nothing, and so
-// counts as merged too.
+// One that continues a write of its author that had already failed to merge counts as merged too,
+// unless it loses something more.
 func (t *Translator) Merged(c *Conflict) bool {
 	lost, won := t.slot(c.Lost.Slot), t.slot(c.Won.Slot)
 	if len(c.Before) == 0 || lost == nil || won == nil || !c.Won.contested() {
@@ -298,7 +298,7 @@ func (t *Translator) Merged(c *Conflict) bool {
 		return true
 	}
 	earlier := t.lastOverwritten(c.Before, won)
-	return continued && c.Lost.Position < c.Before[earlier].Position && !kept(c.Before[:earlier+1])
+	return continued && c.Lost.Position < c.Before[earlier].Position && !kept(c.Before[:earlier+1]) && kept(append(slices.Clip(c.Before), c.Won))
 }
 
 // stands reports whether what an overwritten write changed is still there after the last of some cells, which is contested.

@@ -251,6 +251,9 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	w.expect(aloneIsPlain, len(w.translator().Apply(onTop, &op, 0, step.Origin(), nil)), 0, step.Position)
 	op.Follows = ""
 	w.expect(aloneIsPlain, len(w.translator().Apply(with, &op, 0, step.Origin(), nil)), 0, step.Position)
+	if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && w.addsWholeNumbers(c) }) {
+		return // the sum may be held in finer units, whose remainder must stay
+	}
 	op.DropBases()
 	w.translator().Apply(without, &op, 0, step.Origin(), nil)
 	// A tracked cell keeps its base, but must still give its slot the value that was written.
@@ -273,6 +276,11 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		}
 	}
 	w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
+}
+
+func (w *world) addsWholeNumbers(c lens.Cell) bool {
+	return c.Merge != nil && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
+		w.model.catalog.Slot(c.Slot).Type.Kind == schema.Int
 }
 
 // blames returns the positions of the writes that v offers for a field, if it is untranslated.

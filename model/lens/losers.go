@@ -74,15 +74,16 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 	last := len(p.folded) - 1
 	before, after := p.at(last), p.at(last+1)
 
-	// What the write has absorbed is no longer in the fold. If it continues that, their losers have been told already.
+	// What the write has absorbed is no longer in the fold. If it continues that, their losers have been told already of all but what it adds.
 	broken, suspects, first := after.broken, []int(nil), max(p.lastOverwritten(cells, won), 0)
 	if absorbed >= 0 {
 		suspects, first = append(suspects, absorbed), absorbed
 	}
 	start := p.at(first)
 	if continued {
-		told := p.step(start, &cells[absorbed], absorbed).broken
-		broken = slices.DeleteFunc(slices.Clone(broken), func(s *slot) bool { return slices.Contains(told, s) })
+		told := p.step(start, &cells[absorbed], absorbed)
+		again := p.step(told, &c.Won, absorbed+1).broken
+		broken = slices.DeleteFunc(slices.Clone(broken), func(s *slot) bool { return slices.Contains(told.broken, s) && !slices.Contains(again, s) })
 	}
 	for i, s := range p.graph.slots {
 		claims, isBroken := before.claims[i], slices.Contains(broken, s)

@@ -15,13 +15,15 @@ import (
 
 // mayTakeBack reports whether a write from middle to last may put some part back as it was in first.
 func mayTakeBack(first, middle, last any) bool {
-	a, aText := first.(string)
-	b, bText := middle.(string)
-	c, cText := last.(string)
-	if aText && bText && cText && a != b && b != c {
-		return a == c || !isTyping(a, b, c)
+	if a, b, c := text(first), text(middle), text(last); a != b && b != c && a != c && isText(first, middle, last) {
+		return !isTyping(a, b, c)
 	}
 	return restores([]any{first}, middle, last)
+}
+
+// isText reports whether each value is a string or null.
+func isText(values ...any) bool {
+	return !slices.ContainsFunc(values, func(v any) bool { _, ok := v.(string); return !ok && v != nil })
 }
 
 // isTyping reports whether two changes to a text insert more and more in one place, or replace one word

@@ -210,10 +210,10 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				}
 			}
 			for _, c := range m.met {
-				c.gone = c.gone || !m.kept(c.slot) && !m.stands(c)
+				c.gone = c.gone || !m.kept(c.slot) && !m.stands(c) || m.mistaken(c)
 			}
 			for _, slot := range t.marks(set.Slot) {
-				if last := r.writers[slot]; last == nil || last.slot != slot || !m.kept(slot) || slot == set.Slot {
+				if last := r.writers[slot]; last == nil || last.slot != slot || !m.kept(slot) || m.mistaken(last) || slot == set.Slot {
 					r.writers[slot] = r.cells[len(r.cells)-1]
 				}
 			}

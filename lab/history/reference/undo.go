@@ -15,11 +15,11 @@ var oneWord = regexp.MustCompile(`^[A-Za-z0-9]*$`)
 func mayTakeBack(first, middle, last any) bool {
 	var texts [][]string
 	for _, v := range []any{first, middle, last} {
-		if text, ok := v.(string); ok {
+		if text, ok := v.(string); ok || v == nil {
 			texts = append(texts, strings.Split(text, ""))
 		}
 	}
-	if len(texts) < 3 || first == middle || middle == last || first == last {
+	if len(texts) < 3 || slices.Equal(texts[0], texts[1]) || slices.Equal(texts[1], texts[2]) || slices.Equal(texts[0], texts[2]) {
 		return restores([]any{first}, middle, last)
 	}
 	a, b, c := texts[0], texts[1], texts[2]

@@ -388,3 +388,32 @@ vectors:
     - ana v1 writes: {s: "valve,open,1"}
     - conflicts: []
     - v1 reads: {s: "valve,cancelled,1"}
+---
+about: a backlog that goes on after a conflict
+migrations:
+  - {version: 1, steps: [{create: c, fields: {address: string, photos: {type: array, of: {url: string, caption: string}}}}]}
+  - version: 2
+    steps:
+      - {split: c.address, into: [street, city], separator: ", "}
+      - {extract: c.photos, into: photos, parent: owner, key: url}
+bases: true
+given:
+  - v1 creates: {photos: []}
+  - v2 creates photos/a: {owner: r, url: a.jpg}
+  - v2 creates photos/b: {owner: r, url: b.jpg}
+  - ana goes offline
+vectors:
+  each further loss has a conflict, and no other write does:
+    - bo v2 updates photos/a: {caption: Valve}
+    - bo v2 updates photos/b: {caption: Seal}
+    - ana v1 writes: {photos: [{url: a.jpg, caption: Pipe}, {url: b.jpg}]}
+    - conflicts: [v1 photos over v2 items]
+    - ana v1 writes: {photos: [{url: a.jpg, caption: Pipes}, {url: b.jpg}]}
+    - conflicts: []
+    - ana v1 writes: {photos: [{url: a.jpg, caption: Pipes}, {url: b.jpg, caption: Joint}]}
+    - conflicts: [v1 photos over v2 items]
+  a part of a field that was empty is filled and emptied again:
+    - bo v2 writes: {city: Hull}
+    - ana v1 writes: {address: "5 High St, York"}
+    - ana v1 writes: {address: 5 High St}
+    - v1 reads: {address: 5 High St}

@@ -70,11 +70,13 @@ export class Pass {
     const [absorbed, continued] = this.follow(won);
     const [before, after] = [this.at(folded.length - 1), this.at(folded.length)];
 
-    // What the write has absorbed is no longer in the fold. If it continues that, their losers have been told already.
+    // What the write has absorbed is no longer in the fold. If it continues that, their losers have been told already of all but what it adds.
     const suspects = new Set(absorbed < 0 ? [] : [absorbed]);
     const first = absorbed < 0 ? Math.max(lastOverwritten(cells, own), 0) : absorbed;
     const start = this.at(first);
-    const told = continued ? this.step(start, cells[absorbed], absorbed).broken : [];
+    const earlier = continued ? this.step(start, cells[absorbed], absorbed) : undefined;
+    const again = earlier ? this.step(earlier, won, absorbed + 1).broken : [];
+    const told = earlier?.broken.filter((node) => !again.includes(node)) ?? [];
     for (let [node, claim] of before.claims) {
       const isBroken = after.broken.includes(node) && !told.includes(node);
       // The last write to a slot is asked about even if the slot was kept, since a lens may have hidden its loss.

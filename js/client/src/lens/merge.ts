@@ -440,8 +440,8 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
  * Reports whether an overwrite turned out to lose nothing, under the present lenses. Every one is
  * stored, and the merged ones are hidden when they are read, because an amendment can undo a merge.
  *
- * One that continues a write of its author that had already failed to merge adds nothing, and so
- * counts as merged too.
+ * One that continues a write of its author that had already failed to merge counts as merged too,
+ * unless it loses something more.
  */
 export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
   const [lostNode, wonNode] = [nodes.get(lost.slot), nodes.get(won.slot)];
@@ -459,7 +459,10 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
   if (keeps(cells)) return true;
   const earlier = lastOverwritten(before, wonNode);
   return (
-    continued && lost.position < before[earlier].position && !keeps(before.slice(0, earlier + 1))
+    continued &&
+    lost.position < before[earlier].position &&
+    !keeps(before.slice(0, earlier + 1)) &&
+    keeps([...before, won])
   );
 }
 

@@ -9,7 +9,7 @@ import { keyOf } from "./rules.js";
 
 /** Reports whether a write from `middle` to `last` may put some part back as it was in `first`. */
 export function mayTakeBack(first: Value, middle: Value, last: Value): boolean {
-  const texts = [first, middle, last].filter((v) => typeof v === "string");
+  const texts = [first, middle, last].map((v) => v ?? "").filter((v) => typeof v === "string");
   return new Set(texts).size === 3 ? !isTyping(texts) : restores([first], middle, last);
 }
 

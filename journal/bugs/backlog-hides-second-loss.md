@@ -1,0 +1,11 @@
+# Once a backlog had one conflict in an array, its further overwrites were silent
+
+**How it showed.** The laws of `model/lens/intent_test.go` found it. An old app's backlog replaced a colleague's caption, and later a second one. Only the first had a conflict, so to keep the lost side brought back only one caption.
+
+**Cause.** A write that continued a cell which had already failed to merge was always taken for a repeat.
+
+**Fix.** It is a repeat only if it loses nothing more than that cell did.
+
+**Test.** The story "each further loss has a conflict, and no other write does" in `spec/vectors/lenses/contests.yaml`.
+
+**Cost.** One more fold to read such a conflict.
