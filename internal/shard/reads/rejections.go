@@ -40,7 +40,7 @@ var Rejections = define("rejections", func(s *scene) (model.Rejections, *model.P
 			kept = &space.Kept{Rejected: j}
 		}
 		rejection := s.describeKept(kept, &room)
-		room.take(len(j.Reason))
+		room.take(len(j.Append(nil)))
 		page.Rejections, last = append(page.Rejections, rejection), rejectionKey{j.Writer, j.Seq}
 	}
 	return page, nil

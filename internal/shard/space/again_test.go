@@ -334,6 +334,22 @@ func TestAnEditThatIsRejectedInPartSaysWhichPart(t *testing.T) {
 	y.holds(otherCrew, "goes too", "used", "11")
 }
 
+func TestARepeatCannotFetchMoreIDsThanItCouldHaveSent(t *testing.T) {
+	y := startYard(t, "stays", "goes")
+	ops := []lens.NamedOp{note("stays", "n")}
+	for i := range 3500 {
+		ops = append(ops, photoOf(fmt.Sprintf("%0256d", i), "goes"))
+	}
+	edit := y.edit(crew, ops...)
+	y.tour("goes", crew, otherCrew)
+	y.gets("", office, otherCrew, y.edit(otherCrew, remove("goes")))
+	for range 3 {
+		y.gets(lens.PartlyApplied, van, crew, edit)
+	}
+	expect(t, y.submit(van, y.run(1, 1, create("a"), create("b"))), "next 4; 1 partly_applied; 2 partly_applied")
+	expect(t, y.submit(van, y.run(1, 1, create("a"), create("b"), create("c"))), "next 4; spent")
+}
+
 // The rest of its delivery waits for longer than the retention, so the first part is brought again.
 func TestAForwardedEditIsAppliedOnceHoweverLongItsDeliveryTakes(t *testing.T) {
 	y := startYard(t, "j")

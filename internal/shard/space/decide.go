@@ -39,10 +39,11 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	if *standing, err = m.standingOf(b.Subject, b.Time); err != nil {
 		return Result{}, err
 	}
+	d.partsRoom = wire.MaxDeviceMessageBytes
 	for i := range b.Runs {
 		run := &b.Runs[i]
 		m.save()
-		*d = decision{machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came}
+		*d = decision{machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came, partsRoom: d.partsRoom}
 		if m.bounds.reached(Frozen, run.Space) {
 			result.Refusal = Moved
 		} else if run.Forbidden {
@@ -75,6 +76,7 @@ type decision struct {
 	ledger      ledger
 	progress    progress
 	outcome     wire.Outcome
+	partsRoom   int  // what is left to the batch: see [View.rejectionsOf]
 	subjectFull bool // it had written its quota when the run began
 	// The first edit that the run adds to the log has this number and this position.
 	firstSeq, firstPosition uint64
@@ -209,8 +211,10 @@ func (d *decision) consultPast(end uint64) (refusal Refusal, err error) {
 			refusal = WriterTaken
 		case d.run.Seq >= end:
 		default:
-			d.outcome.Rejections = v.rejectionsOf(d.writer, d.run.Seq, end)
-			if len(d.run.Digests) > 0 && !v.sameContent(d.writer, d.run.Seq, d.run.Digests[:end-d.run.Seq], d.outcome.Rejections) {
+			var ok bool
+			if d.outcome.Rejections, ok = v.rejectionsOf(d.writer, d.run.Seq, end, &d.partsRoom); !ok {
+				refusal = Spent
+			} else if len(d.run.Digests) > 0 && !v.sameContent(d.writer, d.run.Seq, d.run.Digests[:end-d.run.Seq], d.outcome.Rejections) {
 				refusal, d.outcome.Rejections = OtherContent, nil
 			}
 		}

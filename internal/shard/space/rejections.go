@@ -18,6 +18,9 @@ const (
 	// a repeat makes every replica decode.
 	receiptRejections = 16
 
+	// leastOpBytes is the least that an op takes in an edit, besides its id.
+	leastOpBytes = 4
+
 	// keptOverhead is what a kept edit counts for besides its content: its reason, its writer and its receipt.
 	keptOverhead = 512
 	// expiredBytes is how much of the kept edits counts as one step of an expiry.
@@ -206,12 +209,19 @@ func (v *View) readRejected(w Writer, stored []byte) (all []Rejected) {
 	return all
 }
 
-// rejectionsOf returns the rejections among w's edits numbered from seq up to end.
-func (v *View) rejectionsOf(w Writer, seq, end uint64) (found []wire.Rejection) {
+// rejectionsOf returns the rejections among w's edits numbered from seq up to end. It takes the ids of their parts from room,
+// which begins as the size of a push, and fails if that runs out. The request is then no true repeat, and would make every
+// replica read far more than it had sent.
+func (v *View) rejectionsOf(w Writer, seq, end uint64, room *int) (found []wire.Rejection, ok bool) {
 	prefix := v.key(kindRejections).writer(w)
 	for k, stored := range v.reader.scan(prefix, prefix.clone().number(seq)) {
 		for _, j := range v.readRejected(w, stored) {
 			if from, to := max(j.Seq, seq), min(j.Seq+j.Count, end); from < to {
+				for _, part := range j.Parts {
+					if *room -= len(part.ID) + leastOpBytes; *room < 0 {
+						return nil, false
+					}
+				}
 				j.Seq, j.Count = from, to-from
 				found = append(found, j.Rejection)
 			}
@@ -220,7 +230,7 @@ func (v *View) rejectionsOf(w Writer, seq, end uint64) (found []wire.Rejection) 
 			break
 		}
 	}
-	return found
+	return found, true
 }
 
 // Rejections ranges over the rejections in the space, by writer and number, after the one given.

@@ -19,7 +19,7 @@ type Numbers struct {
 // has yet to be decided in full.
 var ReadRepeats = Read[RepeatQuestion, []wire.Outcome]{Name: "repeats", Run: func(r *Reader, q RepeatQuestion) (outcomes []wire.Outcome, _ error) {
 	r.essential = true // edits wait for it
-	views := map[string]*View{}
+	views, room := map[string]*View{}, wire.MaxDeviceMessageBytes
 	for _, run := range q.Runs {
 		if views[run.Space] == nil {
 			views[run.Space] = r.Space(run.Space)
@@ -35,7 +35,11 @@ var ReadRepeats = Read[RepeatQuestion, []wire.Outcome]{Name: "repeats", Run: fun
 		if final < end-1 || v.Quarantined() {
 			break
 		}
-		outcome := wire.Outcome{Next: p.decided + 1, Through: p.through, Rejections: v.rejectionsOf(w, run.Seq, end)}
+		rejections, ok := v.rejectionsOf(w, run.Seq, end, &room)
+		if !ok {
+			break
+		}
+		outcome := wire.Outcome{Next: p.decided + 1, Through: p.through, Rejections: rejections}
 		for _, j := range outcome.Rejections {
 			if err := r.Use(2 * len(j.Append(nil))); err != nil {
 				return nil, err
