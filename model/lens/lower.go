@@ -212,6 +212,9 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		return ops, nil
 	}
 	if !exists || (moves || n.Parent != "") && parent != row.Record {
+		if exists && (len(row.Untranslated) > 0 || d.holdsMore(sh, row)) {
+			return nil, errors.New("to move it would lose a value that this version cannot show")
+		}
 		array, err := d.array(sh, parent)
 		if err != nil {
 			return nil, err
@@ -247,6 +250,25 @@ func (d *draft) itemRow(c *composite, n NamedOp) (Row, bool) {
 		}
 	}
 	return Row{}, false
+}
+
+// holdsMore reports whether a later version, which has not been withdrawn, holds something in an item that it could not
+// work out from the item as the writer sees it. That is all that a move to another record's array can carry.
+func (d *draft) holdsMore(sh *shape, row Row) bool {
+	return slices.ContainsFunc(sh.fields[0].route, func(h *hop) bool {
+		if !h.remembers() || h.version() <= d.version || d.catalog.Withdrawn(h.version()) {
+			return false
+		}
+		sides := d.statesOf([]*slot{h.from[0], h.to[0]}, d.Record(sh.Slot, row.Record).Cells)
+		older, _ := sides[0].value.([]any)
+		newer, _ := sides[1].value.([]any)
+		if row.index >= min(len(older), len(newer)) {
+			return false
+		}
+		alone := make([]any, 1)
+		h.items.Run([]any{older[row.index : row.index+1]}, alone)
+		return lacks(alone[0], newer[row.index:row.index+1], h.to[0].def.Type.Keyed)
+	})
 }
 
 // array returns a copy of the items in one record of a source. It fails if a lens could not bring them

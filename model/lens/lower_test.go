@@ -1,6 +1,7 @@
 package lens_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -55,5 +56,32 @@ func TestAnItemIsFoundByTheParentInItsBase(t *testing.T) {
 	sameJSON(t, s.List(2, "lines"), `[{"id": "1", "job": "i1", "text": "Theirs"}, {"id": "1@i2", "job": "i2", "text": "Corrected"}]`)
 	if err := s.lower(2, strings.Replace(op, "i2", "i3", 1)); err == nil {
 		t.Error("an edit of an item that has gone reached another with its id")
+	}
+}
+
+func TestAnItemDoesNotMoveIfThatWouldLoseAValue(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(),
+		`{create: inspections, fields: {parts: {type: array, of: {qty: string}}}}, {extract: inspections.parts, into: parts, parent: job}`,
+		`{add: parts.finding, type: string}, {convert: parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}`))
+	part := func(op, id, set string) string {
+		return fmt.Sprintf(`{"op": %q, "collection": "parts", "id": %q, "set": %s}`, op, id, set)
+	}
+	must.Get(s.edit(1, create(`{}`)))
+	must.Get(s.edit(1, strings.Replace(create(`{}`), "i1", "i2", 1)))
+	for _, step := range []struct {
+		version uint32
+		op      string
+		refused bool
+	}{
+		{2, part("create", "found", `{"job": "i1", "finding": "Cracked weld"}`), false},
+		{1, part("create", "vague", `{"job": "i1", "qty": "a few"}`), false},
+		{1, part("update", "found", `{"job": "i2"}`), true},
+		{2, part("update", "vague", `{"job": "i2"}`), true},
+		{2, part("update", "found", `{"job": "i2"}`), false},
+		{1, part("update", "vague", `{"job": "i2"}`), false},
+	} {
+		if err := s.lower(step.version, step.op); (err != nil) != step.refused {
+			t.Errorf("%s at version %d got %v", step.op, step.version, err)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func (s *Server) findNeeds(c *call, name string, in *submission, edits []unreadE
 				e.needsRecords = errors.Is(err, lens.ErrNeedsRecords)
 			}
 			for _, op := range named {
-				if record := (createdRecord{e.Version, op.Collection, op.ID}); t.NamesItemsByContent(e.Version, &op) {
+				if record := (createdRecord{e.Version, op.Collection, op.ID}); !in.OnlyNew && t.NamesItemsByContent(e.Version, &op) {
 					e.needsRecords = e.needsRecords || in.created[op.ID]
 					creators[record], in.created[op.ID] = cmp.Or(creators[record], e), true
 				}
@@ -108,6 +108,11 @@ func (s *Server) lowerFirst(c *call, name string, in *submission, edits []unread
 		if named.Fetched, err = s.fetch(c, edit, named.Ops, reads.Found{Sought: answer.Body.Sought, Holders: answer.Body.Holders}); named.Fetched != nil {
 			answer, err = askPrivately(s, c, reads.Lower, question)
 			edits = edits[:1]
+		}
+	}
+	for i := 0; i < len(in.Edits) && edit.Seq < answer.Body.Next; i++ { // a repeat gets its first verdict, whatever it resolves to
+		if e := &in.Edits[i]; e.Seq < answer.Body.Next {
+			e.examined, e.needsRecords = true, false
 		}
 	}
 	edit.lowered = &answer.Body

@@ -40,6 +40,7 @@ type Fetched struct {
 type Lowered struct {
 	Body    []byte // of a [wire.Edit]
 	Refused *lens.Error
+	Next    uint64 // the writer's next number
 	// Sought are records that it needs, and that have moved. Holders are those that may hold an item which it names.
 	Sought, Holders []space.Sought
 }
@@ -54,6 +55,7 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 		return lowered, problem
 	}
 	l := s.lowering()
+	lowered.Next = next
 	ops, err := s.t.ResolveIn(s.Version, s.Edit.Ops, l, true)
 	if lowered.Refused, _ = errors.AsType[*lens.Error](err); err == nil {
 		edit := wire.Edit{Ops: ops, Seen: s.sightOf(s.Edit.Writer).next(s.Version, ops)}

@@ -121,3 +121,54 @@ test("a form follows an item that has moved to another record", async () => {
   await now.lines.update(shown, { ...shown, text: "Corrected" });
   expect(now.lines.list()).toEqual([{ id: "x", job: "b", text: "Corrected", note: "Moved" }]);
 });
+
+test("an item does not move if that would lose a value which the app cannot show", async () => {
+  const { old, now, sync } = await pair(
+    `{create: jobs, fields: {parts: {type: array, of: {name: string, qty: string}}}},
+     {extract: jobs.parts, into: parts, parent: job}`,
+    `{add: parts.finding, type: string}, {add: parts.tested, type: bool, default: false},
+     {convert: parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}`,
+  );
+  for (const id of ["a", "b"]) await old.jobs.create({ id });
+  for (const id of ["found", "plain", "vague"]) await old.parts.create({ id, job: "a", qty: "1" });
+  await old.parts.update("vague", { qty: "a few" });
+  await sync();
+  await now.parts.update("found", { finding: "Cracked weld" });
+  await sync();
+  expect(now.parts.untranslated("vague")).toMatchObject([
+    { field: "qty", written: [{ value: "a few" }] },
+  ]);
+  await expect(old.parts.update("found", { job: "b" })).rejects.toThrow(/would lose/);
+  await expect(now.parts.update("vague", { job: "b" })).rejects.toThrow(/would lose/);
+  await old.parts.update("plain", { job: "b" });
+  await now.parts.update("found", { job: "b" });
+  await sync();
+  expect(now.parts.list({ orderBy: "id" })).toMatchObject([
+    { job: "b", finding: "Cracked weld" },
+    { job: "b" },
+    { job: "a" },
+  ]);
+});
+
+test("the loser of a race with a removal can bring back the item and its hidden field", async () => {
+  const { v1, v2, old, now, sync } = await pair(
+    "{create: jobs, fields: {photos: {type: array, of: {url: string}}}}",
+    "{extract: jobs.photos, into: photos, parent: job, key: url}, {add: photos.finding, type: string}",
+  );
+  await now.jobs.create({ id: "j" });
+  for (const id of ["a", "b"]) await now.photos.create({ id, job: "j", url: id });
+  await sync();
+  v1.disconnect();
+  await now.photos.update("a", { finding: "Cracked weld" });
+  await v2.synced();
+  await old.jobs.update("j", { photos: [{ url: "b" }, { url: "c" }] });
+  v1.connect();
+  await sync();
+  await v2.conflicts[0].keep("lost");
+  await sync();
+  expect(now.photos.list({ orderBy: "url" })).toMatchObject([
+    { url: "a", finding: "Cracked weld" },
+    { url: "b" },
+    { url: "c" },
+  ]);
+});

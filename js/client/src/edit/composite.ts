@@ -187,11 +187,21 @@ export class CompositeWriter {
       setOrClear(item, name, detach(values[name]));
       if (shown) setOrClear(seen, name, shown[name]);
     }
-    if (row && !stays) this.delete(id);
+    if (row && !stays) this.leave(id, row);
     const rest = stays ? spliced(array, row.index, 1) : array;
     const wanted = changes(positionPath) ? values[positionPath] : stays ? row.index : rest.length;
     const after = spliced(rest, Math.max(wanted as number, 0), 0, stays ? item : { ...item, id });
     this.writeArray(parent, after, stays && shown ? spliced(array, row.index, 1, seen) : undefined);
+  }
+
+  /** Takes out an item that is to move to another record. Only what this version shows of it can go along. */
+  private leave(id: string, { view, source, record, index }: Row): void {
+    const { reader, version } = this.view.lenses;
+    const { cells } = this.view.record(source.slot, record);
+    if (view.untranslated[0] || reader.holdsMore(version, source.fields[0].slot, cells, index)) {
+      throw invalid(`to move "${id}" would lose a value that this version cannot show`);
+    }
+    this.delete(id);
   }
 
   /** Returns the items in one record. A write would replace any that a lens could not bring here. */

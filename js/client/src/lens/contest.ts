@@ -12,7 +12,7 @@ import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
-import { LAST, merge, mergeItems, SET, SUM, type Rule } from "./rules.js";
+import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
 
 /** What the fold holds for one slot. */
@@ -33,14 +33,6 @@ interface Outcome {
    */
   theirs: World;
 }
-
-/** The share by which a number may change on its way through a unit conversion and back. */
-const ROUNDING_ERROR = 1e-12;
-
-const sameButForRounding = (was: unknown, is: unknown) =>
-  typeof was === "number" && typeof is === "number"
-    ? Math.abs(was - is) <= ROUNDING_ERROR * Math.abs(was)
-    : equal(was, is);
 
 export class Contest {
   /** Every slot that the contest reads. */
@@ -191,7 +183,7 @@ export class Contest {
       this.load(now);
     }
     const [is, was] = [this.undone, this.base].map((world) => world.get(node)!.value);
-    return lacks(is, was, !!node.def.type.keyed, sameButForRounding);
+    return lacks(is, was, !!node.def.type.keyed);
   }
 
   /**

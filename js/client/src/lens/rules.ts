@@ -49,6 +49,14 @@ export const MAX_MERGED_BYTES = 1000 << 10;
 export const affordable = (base: Value, ours: Value) =>
   sizeOf(base) <= MERGE_SLACK_BYTES + 2 * sizeOf(ours);
 
+/** The share by which a number may change on its way through a unit conversion and back. */
+const ROUNDING_ERROR = 1e-12;
+
+export const sameButForRounding = (was: unknown, is: unknown) =>
+  typeof was === "number" && typeof is === "number"
+    ? Math.abs(was - is) <= ROUNDING_ERROR * Math.abs(was)
+    : equal(was, is);
+
 /** Counts the items of arrays and the members of objects, at any depth. */
 const itemsIn = (v: Value): number =>
   v && typeof v === "object"

@@ -13,7 +13,7 @@ import { applyDiff, makeDiff, type Diff } from "./diff.js";
 import { at } from "./itemwise.js";
 import type { Cell, Fields } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
-import { affordable, mergeItems, type Merged } from "./rules.js";
+import { affordable, mergeItems, sameButForRounding, type Merged } from "./rules.js";
 import { holds } from "./values.js";
 
 /** Stands in a tracked cell where a contested one has the rule of its own slot. */
@@ -137,14 +137,14 @@ export function mergeItemsLike(sides: Value[], keyed: Value[]): Merged | undefin
 }
 
 /** Reports whether some part of `was`, other than null or the id of a keyed item, is not in the same place in `is`. */
-export function lacks(is: Value, was: Value, keyed: boolean, same: typeof equal): boolean {
+export function lacks(is: Value, was: Value, keyed: boolean): boolean {
   if (was === null) return false;
   if (Array.isArray(was)) {
     const items = itemsOf(is);
-    return items.length !== was.length || was.some((v, i) => lacks(items[i], v, keyed, same));
+    return items.length !== was.length || was.some((v, i) => lacks(items[i], v, keyed));
   }
-  if (!isPlain(was)) return !same(was, is);
+  if (!isPlain(was)) return !sameButForRounding(was, is);
   const isLost = ([name, v]: [string, unknown]) =>
-    !(keyed && name === "id") && lacks(at(fieldsOf(is), name), v as Value, false, same);
+    !(keyed && name === "id") && lacks(at(fieldsOf(is), name), v as Value, false);
   return Object.entries(was).some(isLost);
 }

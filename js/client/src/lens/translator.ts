@@ -1,11 +1,13 @@
 import { entry, equal, withLazy } from "../data.js";
 import type { Era, Field, Slot, Value, Version } from "./catalog.js";
+import { MAX_SLOTS } from "./catalog.js";
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
 import { applyDiff } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, prune } from "./fold.js";
+import { at } from "./itemwise.js";
 import { Formulas } from "./formula.js";
 import { keeping } from "./keep.js";
 import { join, merged } from "./merge.js";
@@ -27,6 +29,7 @@ import type { StoredRecord, View, Write } from "./record.js";
 import { compileSlots, type Hop, type SlotNode } from "./route.js";
 import { LAST, ruleFor, SUM, type Rule } from "./rules.js";
 import { checkOp, compileShapes, parentsOf, type Shape, type ShapeField } from "./shape.js";
+import { lacks, remembers } from "./track.js";
 import { put, zero } from "./values.js";
 
 /** A catalog, compiled for reading and writing. */
@@ -278,6 +281,23 @@ export class Translator {
     const node = this.nodes.get(slot)!;
     fold(this.nodes, [{ node }], cells);
     return node.value;
+  }
+
+  /**
+   * Reports whether a later version, which has not been withdrawn, holds something in an item of an array
+   * that it could not work out from the item as a version sees it.
+   */
+  holdsMore(version: number, slot: Slot, cells: readonly Cell[], index: number): boolean {
+    const later = new Set<number>();
+    for (let v = this.eras.at(-1)!.head; v > version; v = this.rules.get(v)?.[0] ?? 0) later.add(v);
+    return this.nodes.get(slot)!.route.some((hop) => {
+      const [[from], [to]] = [hop.from, hop.to];
+      if (!remembers(hop, Infinity) || !later.has(Math.floor(to.slot / MAX_SLOTS))) return false;
+      const [older, newer] = [from, to].map((node) => at(this.slotValue(node.slot, cells), index));
+      return (
+        !!older && !!newer && lacks(hop.items!.run([[older]])[0], [newer], !!to.def.type.keyed)
+      );
+    });
   }
 
   /** Names a cell as its writer did. */
