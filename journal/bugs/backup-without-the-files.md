@@ -7,6 +7,7 @@
 **Fix.** The row is marked before the uploader is told that the file is stored. If the store lacks a marked file, and the space still has that row,
 the backup names it as lost. A backup that lacks a lost or damaged file is written, and the command exits with 1.
 
-**Test.** `TestABackupTellsALostFileFromAnUnfinishedUpload` in `internal/ops/backup/files_test.go`.
+**Test.** `TestABackupTellsALostFileFromAnUnfinishedUpload` in `internal/ops/backup/files_test.go`, and `backup_files.txtar` in
+`internal/ops/cli/testdata`.
 
 **Cost.** Each upload and each copy takes one more command in the shard's log. The row has one more field; a row from before has no mark.

@@ -21,8 +21,7 @@ var photoHash = fmt.Sprintf("%x", sha256.Sum256([]byte(photo)))
 
 // storedPhotos returns the paths of the photo's bytes in the store of a site of one node.
 func (s *site) storedPhotos() []string {
-	paths := must.Get(filepath.Glob(filepath.Join(filepath.Dir(s.cluster.Nodes[0].Dir), "files", "*", photoHash+"-*", "data")))
-	return append(paths, must.Get(filepath.Glob(filepath.Join(s.cluster.Nodes[0].Dir, "files", "*", photoHash+"-*", "data")))...)
+	return must.Get(filepath.Glob(filepath.Join(filepath.Dir(s.cluster.Nodes[0].Dir), "files", "*", photoHash+"-*", "data")))
 }
 
 // backUpAfter begins a backup with the files of an earlier one, as the guide says.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -89,7 +90,11 @@ func TestARecordThatPostgreSQLRefusesStopsNoOther(t *testing.T) {
 			}
 		}
 		o.follow(s)
-		<-named
+		select {
+		case <-named:
+		case <-time.After(patience):
+			t.Fatal("a sink that follows has not named the space")
+		}
 		o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "b"})
 		o.agree("", 2)
 	}

@@ -106,7 +106,7 @@ func (s *scene) event(p *past, op *lens.Op, index int, at place) model.Event {
 	before := p.then.Clone()
 	event := model.Event{Origin: at.origin(), Written: s.t.Describe(at.change.Version, op)}
 	for _, seen := range s.translate(p, op, index, at).ops() {
-		if seen.Omitted || strings.HasPrefix(seen.Collection+".", s.table.Collection()+".") {
+		if strings.HasPrefix(seen.Collection+".", s.table.Collection()+".") {
 			event.Translated = &seen
 		}
 	}
