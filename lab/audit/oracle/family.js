@@ -65,7 +65,7 @@ export class Family {
     let replayed = [cell];
     const last = met.at(-1);
     const follows = last?.fact === fact && last.by.author === by.author && same(last.value, base);
-    if (cell.contested && follows && last.contested) {
+    if (cell.contested && follows && last.contested && !takesBack(last.base, base, value)) {
       // It takes the place of its author's last write, and of that one's base.
       cell.contested = JOINED.filter((f) => [cell, last].some((c) => c.contested.includes(f)));
       [cell.base, cell.horizon] = [last.base, Math.max(cell.horizon, last.horizon)];
@@ -84,15 +84,17 @@ export class Family {
 
   #contest(cell, base, met, rivals) {
     const { fact, by } = cell;
-    const parts = Object.values(fieldsOf(by.head, by.kind));
+    const isPart = (other) => routeOf(fact).marks.has(other) && fieldOf(other) !== fieldOf(fact);
+    const shown = Object.values(fieldsOf(by.head, by.kind)).filter(isPart);
+    const parts = [...shown, ...shown.map(fieldOf)];
     const contested = this.facts.filter(
       (other) =>
         other !== fact &&
         routeOf(fact).marks.has(other) &&
         (rivals.some((c) => c.fact === other || c.contested?.includes(other)) ||
-          (parts.includes(other) && fieldOf(other) !== fieldOf(fact))),
+          parts.includes(other)),
     );
-    if (contested.length === 0) return;
+    if (!contested.some(isPart)) return;
     Object.assign(cell, {
       base,
       contested,
@@ -121,7 +123,7 @@ export class Family {
     const own = cell.fact;
     const [base, ours] = [set(before, own, cell.base), set(before, own, cell.value)];
     const fixed = this.facts.filter((fact) => !routeOf(own).marks.has(fact));
-    let after = ours;
+    let [after, kept] = [ours, base]; // `kept` is the base with what has been put back
     for (const fact of cell.contested) {
       const [b, theirs, o] = [base[fact], before[fact], ours[fact]];
       if ([b, theirs, o].some((each) => each.untranslated) || same(theirs, b)) continue;
@@ -131,8 +133,14 @@ export class Family {
         const undone = set(next, fact, after[fact].value);
         if (next[own].untranslated || !same(undone[own], after[own])) continue;
         if (fixed.some((other) => !same(after[other].value, next[other].value))) continue;
+        const shows = (a, b) => (other) => !same(a[other].value, b[other].value);
+        const showed = same(o, b) ? this.facts.filter(shows(after, kept)) : [];
+        if (!showed.every(shows(next, set(kept, fact, theirs.value)))) continue;
         after = next;
+      } else if (!same(o, b) && !same(set(after, fact, theirs.value)[own], after[own])) {
+        continue;
       }
+      kept = set(kept, fact, theirs.value);
       fixed.push(fact);
     }
     const { changes, later } = reach(cell);
@@ -142,6 +150,39 @@ export class Family {
 }
 
 const held = (value, untranslated = false) => ({ value, untranslated });
+
+/** Reports whether the second of two changes may put a part back. No joined fact holds an object. */
+function takesBack(first, middle, last) {
+  const texts = [first, middle, last].map((value) => value ?? "");
+  if (texts.some((text) => typeof text !== "string") || new Set(texts).size < 3) {
+    return restores([first], middle, last);
+  }
+  const [a, b, c] = texts.map((text) => [...text]);
+  for (const [end, drop] of [
+    [0, "shift"],
+    [-1, "pop"],
+  ]) {
+    while (a.length > 0 && a.at(end) === b.at(end) && a.at(end) === c.at(end)) {
+      for (const characters of [a, b, c]) characters[drop]();
+    }
+  }
+  if (a.length === 0 && c.join("").startsWith(b.join(""))) return false;
+  const isWord = /^[A-Za-z0-9]*$/.test([...a, ...b, ...c].join(""));
+  return !isWord || (a.length > 0 && (a[0] === c[0] || a.at(-1) === c.at(-1)));
+}
+
+function restores(earlier, was, now) {
+  const lacking = (items, others) => items.filter((item) => !others.some((v) => same(v, item)));
+  const itemsOf = (value) => (Array.isArray(value) ? value : []);
+  const others = lacking(earlier, [was]);
+  if (others.some((value) => same(value, now))) return true;
+  if (!Array.isArray(was)) return false;
+  const gone = lacking(others.flatMap(itemsOf), was);
+  const [removed, added] = [lacking(was, itemsOf(now)), lacking(itemsOf(now), was)];
+  if (lacking(added, gone).length < added.length) return true;
+  if (gone.length === 0 || removed.length === 0 || added.length === 0) return false;
+  return removed.length > 1 || added.length > 1;
+}
 
 /** The facts that a contested cell reads and may change, and the hops of lenses that came after it. */
 function reach({ fact, contested, horizon }) {
