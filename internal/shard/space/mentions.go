@@ -64,7 +64,7 @@ func (v *View) eachLoggedBy(time uint64, f func(string)) {
 	}
 	for change := range v.Log(v.floor) {
 		if change.Time > time {
-			return
+			continue // the next may be by the clock of another node
 		}
 		for _, body := range change.Edits.All {
 			f(body)

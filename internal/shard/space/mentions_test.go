@@ -109,3 +109,26 @@ func TestAnErasureFindsARecordsFilesHoweverLongAgoTheyWereNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTimeAtWhichAFileWasNamedOutlastsTheLog(t *testing.T) {
+	r := newRig(t, fernhollow(), Config{Reads: FileReads})
+	t.Cleanup(r.close)
+	for i, op := range []lens.NamedOp{create("x"), note("x", fileRef("a")), note("x", fileRef("b")), note("x", ""), create("y"), create("z")} {
+		run := r.run(uint64(i+1), 1, op)
+		run.Launch = tablet.Launch
+		r.execute((&Batch{Subject: tablet.Subject, Author: tablet.Author, Caller: 1, Time: uint64(1000 * i), Runs: []Run{run}}).Command())
+		r.foldAll()
+	}
+	r.tend(crew, func(w *rewrite) { w.trim(1, 1) })
+	r.view(crew, func(v *View) {
+		if v.Floor() < 4 {
+			t.Fatalf("the log is trimmed only through %d", v.Floor())
+		}
+	})
+	hashes := schema.HashesOfRefs(fileRef("a") + fileRef("b"))
+	question := NamingQuestion{Space: crew, Hashes: hashes, LogAfter: r.head(), LoggedBy: 1500}
+	naming := must.Get(NamedFiles.Answer(must.Get(r.Query(must.Get(NamedFiles.Query(question))))))
+	if !naming.Named[hashes[0]] || naming.Named[hashes[1]] {
+		t.Errorf("got %v, want only the file that was named by then", naming.Named)
+	}
+}
