@@ -213,6 +213,9 @@ func (c *Client) Sync(ctx context.Context) error {
 		if err := c.session.Sync(ctx); err != nil {
 			return err
 		} else if locked(c, &c.restores) == restores {
+			if err := c.askAboutErasures(ctx); err != nil {
+				return err
+			}
 			return c.awaitArrivals(ctx)
 		}
 	}

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -31,8 +34,82 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 			}
 		}
 	}
+	c.forget(s, erased, since)
+	return nil
+}
+
+// askAboutErasures forgets what has been erased in the spaces of which the device keeps edits or conflicts, and has no feed.
+func (c *Client) askAboutErasures(ctx context.Context) error {
+	for name, records := range c.unwatched() {
+		for some := range slices.Chunk(slices.Collect(maps.Keys(records)), wire.MaxErasedKeys) {
+			answer, err := c.session.Erased(ctx, name, some)
+			if err != nil {
+				return err
+			}
+			erased, since := map[replica.Key]bool{}, map[replica.Key]uint64{}
+			for i, key := range answer.Keys {
+				if erased[key] = true; i < len(answer.Since) {
+					since[key] = answer.Since[i]
+				}
+			}
+			err = c.update(func() error {
+				if s := c.space(name); c.holdsAny(s, erased) {
+					c.forget(s, erased, since)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unwatched returns those records, by space.
+func (c *Client) unwatched() map[string]map[replica.Key]bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	records := map[string]map[replica.Key]bool{}
+	c.eachKept(func(name string, key replica.Key, _ schema.Slot) {
+		if s := c.space(name); !s.followed || s.denied != "" {
+			if records[name] == nil {
+				records[name] = map[replica.Key]bool{}
+			}
+			records[name][key] = true
+		}
+	})
+	return records
+}
+
+func (c *Client) holdsAny(s *Space, erased map[replica.Key]bool) (holds bool) {
+	c.eachKept(func(name string, key replica.Key, slot schema.Slot) {
+		holds = holds || name == s.name && (erased[key] || erased[replica.Key{Table: slot}])
+	})
+	return holds
+}
+
+// eachKept calls f for each value in the conflicts, and in the edits that are rejected or set aside.
+func (c *Client) eachKept(f func(space string, record replica.Key, slot schema.Slot)) {
+	for _, found := range c.conflicts {
+		for _, cell := range append([]lens.Cell{found.Lost, found.Won}, found.Before...) {
+			f(found.space, replica.Key{Table: found.Table, ID: found.ID}, cell.Slot)
+		}
+	}
+	aside := slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !e.entry.Aside })
+	for _, e := range slices.Concat(aside, c.rejected) {
+		for i := range e.ops {
+			for _, set := range e.ops[i].Sets {
+				f(e.Space, keyOf(&e.ops[i]), set.Slot)
+			}
+		}
+	}
+}
+
+// forget drops the values of some records and fields.
+func (c *Client) forget(s *Space, erased map[replica.Key]bool, since map[replica.Key]uint64) {
 	if len(erased) == 0 {
-		return nil
+		return
 	}
 	c.erasing = true
 	isErased := func(cell lens.Cell) bool { return erased[replica.Key{Table: cell.Slot}] }
@@ -80,7 +157,6 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 			}
 		}
 	}
-	return nil
 }
 
 // redact takes some values out of one of the device's own edits. Its ops stay, so it still gets its verdict.

@@ -71,3 +71,18 @@ func TestAPendingEditOutlivesTheErasureOfItsRecordsNamesake(t *testing.T) {
 		t.Errorf("the pending edit has %v", ops)
 	}
 }
+
+func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	must.Get(hers.Create(inspections, "x", fields{"title": "Valve"}))
+	must.Get(hers.Delete(inspections, "x"))
+	must.Get(hers.Update(inspections, "x", fields{"notes": "secret"}))
+	w.sync(ana)
+	must.Do(t, ana.Leave(w.space))
+	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
+	if w.sync(ana); len(ana.Rejected()[0].Ops()[0].Set) > 0 {
+		t.Errorf("the rejected edit is still %v", ana.Rejected()[0].Ops())
+	}
+}

@@ -29,8 +29,9 @@ type span struct {
 
 // A stretch is frames of the log, of which the edits after a position are wanted.
 type stretch struct {
-	frames string
-	after  uint64
+	frames  string
+	after   uint64
+	through Key // unless it is zero, only their ops on records up to this one
 }
 
 // Add takes the next step, and keeps its memory. A page that is damaged is an error, after which
@@ -61,7 +62,7 @@ func (d *Download) Add(step *wire.Snapshot) error {
 		}
 	}
 	if step.Log != "" {
-		d.log = append(d.log, stretch{step.Log, step.Cursor})
+		d.log = append(d.log, stretch{step.Log, step.Cursor, step.Through})
 	}
 	d.Resume, d.Steps = step.Resume, d.Steps+1
 	return nil
@@ -113,7 +114,11 @@ func (r *Replica) Install(last *wire.Snapshot) (conflicts []lens.Conflict, err e
 				from := change.Origin(i, &edits[i])
 				for index := range edits[i].Ops {
 					op := &edits[i].Ops[index]
-					page := d.pageOf(Key{Table: op.Table, ID: op.ID})
+					key := Key{Table: op.Table, ID: op.ID}
+					if s.through != (Key{}) && key.Compare(s.through) > 0 {
+						continue
+					}
+					page := d.pageOf(key)
 					if from.Position > s.after && (page == nil || from.Position > page.AsOf) {
 						conflicts = state.ApplyOp(op, index, from, conflicts)
 					}

@@ -53,6 +53,9 @@ type connection struct {
 	syncAnswered uint64
 	// The Sync with id coverID answers the first covered calls of Session.Sync.
 	coverID, covered uint64
+	planned          bool // it has sent its first Follows
+	chasing          bool // an earlier connection has left goals to reach
+	questioning      bool // a question about erasures has no answer
 }
 
 // run connects, and lasts as long as the connection does.

@@ -53,6 +53,7 @@ type lag struct {
 func (s *Session) noteBehind(f *wire.Behind) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.noteHead(f.Space, f.Head, f.Moving)
 	if feed := s.feed(f.Space); feed != nil && feed.open && feed.behind == nil {
 		feed.behind = &lag{head: f.Head, left: int(f.Head - min(feed.cursor, f.Head))}
 	}

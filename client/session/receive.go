@@ -39,6 +39,9 @@ func (c *connection) receive() error {
 		}
 		c.mu.Lock()
 		c.heardBytes += size
+		if c.chasing && !c.welcomed.IsZero() {
+			c.checkGoals()
+		}
 		if c.countBytes(size); !c.waiting() {
 			c.inbox.Settled()
 		}
@@ -109,7 +112,13 @@ func (c *connection) handle(f wire.Frame) error {
 		return f.EachChange(func(change *wire.Change) error { return c.handle(change) })
 	case *wire.Snapshot:
 		return onFeed(c, f.Space, f, (*feed).takeSnapshot, Device.Snapshot)
+	case *wire.Erased:
+		c.erased(f)
+		return nil
 	case *wire.CaughtUp:
+		c.mu.Lock()
+		c.noteHead(f.Space, f.Cursor, f.Moving)
+		c.mu.Unlock()
 		return onFeed(c, f.Space, f, (*feed).takeCaughtUp, Device.CaughtUp)
 	case *wire.Denied:
 		return onFeed(c, f.Space, f, (*feed).takeDenied, Device.Denied)
@@ -342,14 +351,21 @@ func (c *connection) showHeld(held bool) {
 	c.held = held
 }
 
+func (c *connection) erased(f *wire.Erased) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.questioning = false; c.question != nil && c.question.ID == f.ID {
+		c.question.answer <- f
+		c.question = nil
+	}
+	c.Wake()
+}
+
 func (c *connection) synced(id uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.syncAnswered = id; id >= c.coverID && c.covered > c.answered {
-		if c.answered = c.covered; c.progress != nil {
-			close(c.progress)
-			c.progress = nil
-		}
+		c.answer(c.covered)
 	}
 	c.Wake()
 }

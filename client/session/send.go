@@ -139,6 +139,19 @@ func (c *connection) planPushes() bool {
 
 func (c *connection) planFeeds() {
 	left, blocked := false, false
+	if !c.planned {
+		// Only a call that an earlier connection has failed needs its goals.
+		if c.planned, c.chasing = true, c.goalsFor > c.answered; !c.chasing {
+			c.goalsFor = c.asked
+			for _, f := range c.feeds {
+				f.goal = nil
+			}
+		}
+	}
+	if c.question != nil && !c.questioning && !c.waiting() {
+		c.queue(c.question.Erased)
+		c.questioning = true
+	}
 	for _, f := range c.feeds {
 		if f.leaving {
 			c.queue(&wire.Leave{Space: f.space})
@@ -154,6 +167,7 @@ func (c *connection) planFeeds() {
 			c.queue(follow)
 			c.inbox.Reached(f.space, follow.Cursor)
 			f.open, f.caughtUp, f.cursor, f.tail = true, false, follow.Cursor, follow.Tail
+			f.askedAt = c.asked
 		}
 	}
 	// A barrier says nothing about a space that is not followed yet.
@@ -196,6 +210,6 @@ func latest(a, b time.Time) time.Time {
 
 // waiting reports whether the server owes an answer.
 func (c *connection) waiting() bool {
-	return len(c.pushes.flights) > 0 || c.welcomed.IsZero() || c.syncSent > c.syncAnswered ||
+	return len(c.pushes.flights) > 0 || c.welcomed.IsZero() || c.syncSent > c.syncAnswered || c.questioning ||
 		slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.open && !f.caughtUp })
 }

@@ -105,18 +105,26 @@ type Session struct {
 	asked    uint64        // calls of Sync
 	answered uint64        // how many of them a barrier has covered
 	progress chan struct{} // closed when answered rises; nil if nobody waits
+	// goalsFor is how many calls of Sync are covered once each feed has reached its goal. Each connection's own barrier
+	// is at the end of the log as it then is, which short connections may never reach.
+	goalsFor uint64
+
+	asking   sync.Mutex // is held throughout a call of Erased
+	question *question
 }
 
 // A feed is one space, as the current connection knows it.
 type feed struct {
 	space    string
-	wanted   bool   // this and behind are the only fields that outlive a connection
-	behind   *lag   // nil unless it has much to catch up on
-	open     bool   // Follow was sent, so frames are for us
-	leaving  bool   // Leave is still to be sent
-	denied   bool   // not to be followed again with this token
-	barrier  uint64 // the Sync that must be answered before the next Follow
-	tail     bool   // the cursor is whatever the server says first
+	wanted   bool    // this, goal and behind are the only fields that outlive a connection
+	goal     *uint64 // where the log ended, as of some time after the calls in goalsFor
+	askedAt  uint64  // how many calls of Sync had come before its Follow
+	behind   *lag    // nil unless it has much to catch up on
+	open     bool    // Follow was sent, so frames are for us
+	leaving  bool    // Leave is still to be sent
+	denied   bool    // not to be followed again with this token
+	barrier  uint64  // the Sync that must be answered before the next Follow
+	tail     bool    // the cursor is whatever the server says first
 	caughtUp bool
 	cursor   uint64
 }
@@ -191,6 +199,55 @@ func (s *Session) Sync(ctx context.Context) error {
 	return nil
 }
 
+// A question is an [wire.Erased] that waits for its answer.
+type question struct {
+	*wire.Erased
+	answer chan *wire.Erased
+}
+
+// Erased asks which of some records of a space have been erased. It waits through any time offline.
+func (s *Session) Erased(ctx context.Context, space string, records []wire.Key) (*wire.Erased, error) {
+	s.asking.Lock()
+	defer s.asking.Unlock()
+	q := &question{&wire.Erased{ID: NewLaunch(), Space: space, Keys: records}, make(chan *wire.Erased, 1)}
+	set := func(q *question) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.question = q
+		s.Wake()
+	}
+	set(q)
+	defer set(nil)
+	select {
+	case answer := <-q.answer:
+		return answer, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// noteHead takes in where a space's log ended when the server had its Follow. The caller holds s.mu, as for the next two.
+func (s *Session) noteHead(space string, head uint64, moving bool) {
+	if f := s.feed(space); f != nil && f.open && f.goal == nil && f.askedAt >= s.goalsFor && !moving {
+		f.goal = &head
+	}
+}
+
+// checkGoals answers the calls of Sync whose goals have been reached.
+func (s *Session) checkGoals() {
+	short := func(f *feed) bool { return f.wanted && !f.denied && (!f.open || f.goal == nil || f.cursor < *f.goal) }
+	if s.goalsFor > s.answered && len(s.feeds) > 0 && !slices.ContainsFunc(s.feeds, short) {
+		s.answer(s.goalsFor)
+	}
+}
+
+func (s *Session) answer(calls uint64) {
+	if s.answered = calls; s.progress != nil {
+		close(s.progress)
+		s.progress = nil
+	}
+}
+
 func (s *Session) feed(space string) *feed {
 	for _, f := range s.feeds {
 		if f.space == space {
@@ -207,7 +264,7 @@ func (s *Session) reconnect(brief bool) []wire.Frame {
 	defer s.mu.Unlock()
 	s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return !f.wanted })
 	for _, f := range s.feeds {
-		*f = feed{space: f.space, wanted: true, behind: f.behind}
+		*f = feed{space: f.space, wanted: true, goal: f.goal, behind: f.behind}
 	}
 	s.pushes.reconnect()
 	return s.inbox.Reconnect(brief)

@@ -296,3 +296,28 @@ func TestBatchCutsRunsAndKeepsToItsLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncEndsAtTheFirstHeadThatItHeardOf(t *testing.T) {
+	url, accept := listen(t)
+	_, session := start(t, Network{URLs: []string{url}})
+	s := accept()
+	welcome(s)
+	synced := make(chan error, 1)
+	go func() { synced <- session.Sync(t.Context()) }()
+	expect[*wire.Sync](s)
+	s.socket.CloseNow()
+
+	s = accept()
+	welcome(s)
+	expect[*wire.Sync](s)
+	s.send(&wire.Behind{Space: space, Head: 3}, &wire.Close{Cause: wire.Busy})
+	s = accept()
+	welcome(s)
+	if len(synced) > 0 {
+		t.Fatal("Sync returned too soon")
+	}
+	s.send(&wire.Behind{Space: space, Head: 99}, change(3, "a"))
+	if err := next(t, synced); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -40,12 +40,16 @@ type keptRun struct {
 // briefKept is how many runs are listed on a brief connection, where the list could crowd out all else.
 const briefKept = 8
 
+// briefHoldings is the same for unfinished frames. The older ones will most likely never be sent again.
+const briefHoldings = 2
+
 // Reconnect forgets the last connection, and returns the frames that tell the next what the device has.
 func (in *Inbox) Reconnect(brief bool) (frames []wire.Frame) {
 	in.current, in.writers, in.count = nil, nil, 0
-	for _, p := range in.partial {
-		p.old = true
-		frames = append(frames, &wire.Holding{Name: p.name, Bytes: uint64(len(p.data))})
+	for i, p := range in.partial {
+		if p.old = true; !brief || i >= len(in.partial)-briefHoldings {
+			frames = append(frames, &wire.Holding{Name: p.name, Bytes: uint64(len(p.data))})
+		}
 	}
 	if len(in.kept) == 0 {
 		return frames

@@ -19,6 +19,7 @@ type Outbox struct {
 	current *Transfer // that the last Begin named
 
 	holdings []wire.Holding
+	listed   int // how many the device has had, with those that have been continued
 	// Subject and Author are the device's. Its runs in kept are not sent back to it.
 	Subject, Author string
 	kept            []uint64
@@ -88,12 +89,16 @@ func (o *Outbox) IsBrief() bool { return o.window.Brief }
 // Holding notes that the device has the start of a frame, in case that frame is sent again.
 func (o *Outbox) Holding(f *wire.Holding) {
 	if len(o.holdings) < wire.MaxHoldings {
-		o.holdings = append(o.holdings, *f)
+		o.holdings, o.listed = append(o.holdings, *f), o.listed+1
 	}
 }
 
 // Resuming reports whether the device has the start of a frame that has not been sent again yet.
 func (o *Outbox) Resuming() bool { return len(o.holdings) > 0 }
+
+// Restarting reports whether the device has come with the starts of several frames. One is usual after a lost
+// connection. Another says that a frame changed before the device could finish it.
+func (o *Outbox) Restarting() bool { return o.listed > 1 }
 
 // Keeps notes that the device has a run of its own, by its digest. The oldest is forgotten if there are too
 // many, and is then sent in full.

@@ -56,6 +56,7 @@ const (
 	kindBegin
 	kindPart
 	kindHolding
+	kindErased
 )
 
 const (
@@ -90,6 +91,7 @@ var frames = map[uint64]func() Frame{
 	kindBegin:       func() Frame { return new(Begin) },
 	kindPart:        func() Frame { return new(Part) },
 	kindHolding:     func() Frame { return new(Holding) },
+	kindErased:      func() Frame { return new(Erased) },
 	kindBehind:      func() Frame { return new(Behind) },
 	kindEcho:        func() Frame { return new(Echo) },
 	kindShortChange: func() Frame { return new(ShortChange) },

@@ -142,11 +142,26 @@ func (f *Echo) read(r *Reader) {
 type Behind struct {
 	Space string
 	Head  uint64
+	// Moving says that a move out of the space is under way, so that to reach Head would not pass a barrier.
+	Moving bool
 }
 
-func (*Behind) kind() byte               { return kindBehind }
-func (f *Behind) append(b []byte) []byte { return AppendUint(AppendString(b, f.Space), f.Head) }
-func (f *Behind) read(r *Reader)         { f.Space, f.Head = r.Text(), r.Uint() }
+func (*Behind) kind() byte { return kindBehind }
+
+func (f *Behind) append(b []byte) []byte {
+	return appendIfSet(AppendUint(AppendString(b, f.Space), f.Head), f.Moving)
+}
+
+func (f *Behind) read(r *Reader) {
+	f.Space, f.Head, f.Moving = r.Text(), r.Uint(), r.More() && r.Bool()
+}
+
+func appendIfSet(b []byte, flag bool) []byte {
+	if flag {
+		return AppendBool(b, flag)
+	}
+	return b
+}
 
 // Snapshot is one step of a download. The device builds a new copy of the space beside the one that
 // it shows, first from pages and then from the log, and with the last step swaps the two.
@@ -167,6 +182,8 @@ type Snapshot struct {
 	// Log is frames for [EachChange]. Its edits after Cursor are applied to the new copy.
 	Log    string
 	Cursor uint64
+	// Through, unless it is zero, limits Log to the records up to this key. The pages of the others are still to come.
+	Through Key
 
 	Conflicts []lens.Conflict // that the device won or lost, and cannot find in the log that it is sent
 	// A sender may instead give them one after another, as [AppendConflict] made them, and packed. They arrive as Conflicts.
@@ -208,11 +225,14 @@ func (f *Snapshot) append(b []byte) []byte {
 	conflicts := cmp.Or(f.PackedConflicts, Packed{Data: Freeze(plain)})
 	b = conflicts.Append(AppendUint(AppendString(b, f.Log), f.Cursor))
 	b = AppendList(AppendString(b, f.Resume), f.Marks, (*Mark).append)
-	if f.Forgotten == (Forgotten{}) && len(f.Shared) == 0 {
+	if f.Forgotten == (Forgotten{}) && len(f.Shared) == 0 && f.Through == (Key{}) {
 		return appendOptional(b, f.Time)
 	}
 	b = AppendUint(AppendUint(AppendUint(b, f.Time), f.Forgotten.Through), f.Forgotten.Made)
-	return AppendList(b, f.Shared, (*SharedMark).append)
+	if b = AppendList(b, f.Shared, (*SharedMark).append); f.Through != (Key{}) {
+		b = f.Through.Append(b)
+	}
+	return b
 }
 
 func (f *Snapshot) read(r *Reader) {
@@ -231,6 +251,9 @@ func (f *Snapshot) read(r *Reader) {
 	if f.Forgotten, f.Shared = (Forgotten{}), nil; r.More() {
 		f.Forgotten, f.Shared = Forgotten{Through: r.Uint(), Made: r.Uint()}, ReadList(r, (*SharedMark).read)
 	}
+	if f.Through = (Key{}); r.More() {
+		f.Through = ReadKey(r)
+	}
 }
 
 func (m *SharedMark) append(b []byte) []byte { return m.Mark.append(AppendString(b, m.Subject)) }
@@ -244,11 +267,45 @@ func (m *Mark) read(r *Reader)         { m.Launch, m.Next = r.Uint(), r.Uint() }
 type CaughtUp struct {
 	Space  string
 	Cursor uint64
+	Moving bool // as in [Behind]
 }
 
-func (*CaughtUp) kind() byte               { return kindCaughtUp }
-func (f *CaughtUp) append(b []byte) []byte { return AppendUint(AppendString(b, f.Space), f.Cursor) }
-func (f *CaughtUp) read(r *Reader)         { f.Space, f.Cursor = r.Text(), r.Uint() }
+func (*CaughtUp) kind() byte { return kindCaughtUp }
+
+func (f *CaughtUp) append(b []byte) []byte {
+	return appendIfSet(AppendUint(AppendString(b, f.Space), f.Cursor), f.Moving)
+}
+
+func (f *CaughtUp) read(r *Reader) {
+	f.Space, f.Cursor, f.Moving = r.Text(), r.Uint(), r.More() && r.Bool()
+}
+
+// MaxErasedKeys is how many records a device may ask about in one [Erased].
+const MaxErasedKeys = 32
+
+// Erased goes both ways. A device that keeps edits or conflicts of a space which it does not follow lists their
+// records. The server answers, under the same ID, with those that have been erased, and with each erased field as
+// a key that has its slot for a table and no id.
+type Erased struct {
+	ID    uint64
+	Space string
+	Keys  []Key
+	// Since has, in an answer, a position for each record's key: 0, or where an earlier record with its id left the
+	// space. An edit from before that is for the earlier one, and keeps its values.
+	Since []uint64
+}
+
+func (*Erased) kind() byte { return kindErased }
+
+func (f *Erased) append(b []byte) []byte {
+	b = AppendList(AppendString(AppendUint(b, f.ID), f.Space), f.Keys, (*Key).Append)
+	return AppendList(b, f.Since, func(n *uint64, b []byte) []byte { return AppendUint(b, *n) })
+}
+
+func (f *Erased) read(r *Reader) {
+	f.ID, f.Space, f.Keys = r.Uint(), r.Text(), ReadList(r, func(k *Key, r *Reader) { *k = ReadKey(r) })
+	f.Since = ReadList(r, func(n *uint64, r *Reader) { *n = r.Uint() })
+}
 
 // Verdicts answers a [Push], with an outcome for each of its first runs. Runs that have none are
 // not known to be decided, and the device sends them again after Wait.

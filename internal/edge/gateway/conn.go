@@ -205,6 +205,8 @@ func (c *conn) handle(frame wire.Frame) error {
 		return c.follow(frame)
 	case *wire.Cursor:
 		return c.cursor(frame)
+	case *wire.Erased:
+		return c.erased(frame)
 	case *wire.Leave:
 		c.leave(frame.Space)
 	case *wire.Sync:

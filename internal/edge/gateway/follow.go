@@ -22,6 +22,9 @@ const (
 	pullRetry = 200 * time.Millisecond
 	// firstMoveWait is the first pause of a Sync that waits for a move. It doubles up to pullRetry.
 	firstMoveWait = 10 * time.Millisecond
+	// slicedBytes is how much of a feed goes in small steps to a device that keeps losing its frames to folds. A
+	// connection that has carried this much can carry whole pages.
+	slicedBytes = 128 << 10
 	// maxResumeBytes is more than any token that a shard gives out.
 	maxResumeBytes = 1024
 )
@@ -35,6 +38,7 @@ type feeds struct {
 	made  int
 	// The ids of the last Sync that arrived, and of the last that was answered.
 	syncAsked, syncAnswered uint64
+	asking                  bool // a [wire.Erased] has no answer yet
 }
 
 // A follow is one device's feed of one space. While the device is level with the log, changes go
@@ -51,6 +55,7 @@ type follow struct {
 	caughtUp bool   // CaughtUp has been sent
 	synced   uint64 // the last Sync that it does not hold up
 	left     bool
+	pulled   int // bytes
 }
 
 func (c *conn) follow(frame *wire.Follow) error {
@@ -84,7 +89,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.guessHome(f.next.Space)
-	f.next.AtLeader = c.out.Resuming()
+	f.next.AtLeader, f.next.Sliced = c.out.Resuming(), c.out.Restarting()
 	if c.follows == nil {
 		c.follows = map[string]*follow{}
 	}
@@ -220,7 +225,7 @@ func (f *follow) catchUp() {
 		sync := c.syncAsked
 		move, ok := f.level()
 		if ok && !f.caughtUp {
-			f.enqueue(encode(&wire.CaughtUp{Space: f.next.Space, Cursor: f.next.Cursor}))
+			f.enqueue(encode(&wire.CaughtUp{Space: f.next.Space, Cursor: f.next.Cursor, Moving: move != 0}))
 			f.caughtUp = true
 		}
 		// A record that is moving may be out of date here, so a Sync waits until it has left or has been
@@ -281,7 +286,7 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		c.compare(&f.next, &page)
 		c.evolveLocked()
 		if !f.caughtUp && len(page.Frames) > flow.MinPart {
-			c.enqueueUrgent(encode(&wire.Behind{Space: f.next.Space, Head: page.Head}))
+			c.enqueueUrgent(encode(&wire.Behind{Space: f.next.Space, Head: page.Head, Moving: page.Move != 0}))
 		}
 		if f.caughtUp && len(page.Frames) <= flow.MinPart { // live changes that came while a Sync was being answered
 			f.offer(page.Frames)
@@ -290,6 +295,8 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		}
 		c.settle()
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)
+		f.pulled += len(page.Frames)
+		f.next.Sliced = f.next.Sliced && f.pulled < slicedBytes
 		f.next.Snapshot, f.next.Tail, f.next.Time = false, false, 0
 		return page.Head, page.Move, true
 	}

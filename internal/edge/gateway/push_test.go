@@ -299,3 +299,25 @@ func TestARepeatedPushGetsTheSameWait(t *testing.T) {
 		t.Errorf("the waits were %v", waits)
 	}
 }
+
+func TestADeviceThatKeepsLosingFramesIsSentSmallOnes(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	writer := s.dial(t, hello("bo:north", 1))
+	for seq := uint64(1); seq < 5000; seq += 100 {
+		writer.push(backlogRun(crew, seq, 100))
+	}
+	firstPage := func(holdings ...wire.Frame) int {
+		d := s.dial(t, slices.Concat([]wire.Frame{hello("ana:north", 1)}, holdings, []wire.Frame{&wire.Follow{Space: crew}})...)
+		defer d.socket.CloseNow()
+		for {
+			if step := await[*wire.Snapshot](d); step.Page != "" || step.Resume == "" {
+				return len(step.Page)
+			}
+		}
+	}
+	awaitText(t, "true", func() string { return fmt.Sprint(firstPage() > 12<<10) }) // until it has been folded
+	if size := firstPage(&wire.Holding{Name: wire.NameOf("one"), Bytes: 1}, &wire.Holding{Name: wire.NameOf("another"), Bytes: 1}); size > 8<<10 {
+		t.Errorf("the first page has %d bytes", size)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	pieceBytes = 8 << 20
 	// looseStepBytes is about how much of the loose entries a frame carries.
 	looseStepBytes = 4 << 10
+	// sliceBytes is about how many bytes of records a step has, unpacked, if the pull asks for small ones.
+	sliceBytes = 8 << 10
 	// passedPageBytes is what passing over an unchanged page counts toward an answer, which bounds the
 	// work of one that finds little to send.
 	passedPageBytes = 8 << 10
@@ -36,7 +38,9 @@ const (
 //     after exact, and applies each op to the ranges that lack it, until it has reached the goal.
 //
 // The goal is fixed once the pages have been sent, so the download ends however busy the space is.
-// Only if the log is trimmed past exact does step 1 come again, for the pages that have changed since.
+// If the log is being trimmed, it is sent between the pages too, for the ranges that have gone so far. So
+// exact stays in the log whenever the link is faster than the writers. If the log is trimmed past it all the
+// same, step 1 comes again, for the pages that have changed since.
 type download struct {
 	cursor uint64   // the device's, without which the rest means nothing
 	since  uint64   // the device lacks the pages that are as of a later position
@@ -44,6 +48,7 @@ type download struct {
 	exact  uint64   // the earliest checkpoint that any of them came from, and then how far the log has been sent
 	goal   uint64   // no page is as of a later position
 	sent   uint64   // bytes of pages and of the log
+	logged uint64   // how far the log has been sent between the pages. No later page may be from before that
 	erased uint64   // the device may hold values that erasures after this position have erased
 
 	// The device has been told of the erasures before the one at position told, and of so many of its ops.
@@ -67,8 +72,8 @@ func (d *download) token(scope string) string {
 	for _, n := range d.numbers() {
 		b = wire.AppendUint(b, *n)
 	}
-	if b = d.conflicts.record.Append(d.after.Append(b)); d.told != 0 {
-		b = wire.AppendUint(wire.AppendUint(b, d.told), d.toldOps)
+	if b = d.conflicts.record.Append(d.after.Append(b)); d.told != 0 || d.logged != 0 {
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, d.told), d.toldOps), d.logged)
 	}
 	return wire.Freeze(b)
 }
@@ -80,7 +85,7 @@ func (d *download) parse(scope, token string) bool {
 		*n = r.Uint()
 	}
 	if d.after, d.conflicts.record = wire.ReadKey(&r), wire.ReadKey(&r); r.More() {
-		d.told, d.toldOps = r.Uint(), r.Uint()
+		d.told, d.toldOps, d.logged = r.Uint(), r.Uint(), r.Uint()
 	}
 	return ok && r.Done() == nil && d.after.Compare(wire.LastKey) <= 0
 }
@@ -102,15 +107,20 @@ type sender struct {
 	pull   *Pull
 	scope  string
 	frames []byte
-	room   int // bytes
+	room   int       // bytes
+	opened *openPage // that it is sending in slices
 }
 
 // sendDownload takes up the download in a pull's token, or else begins one. Unless whole is set, a new
 // one leaves out the pages that have not changed since the device's cursor.
 func (v *View) sendDownload(pull *Pull, whole bool, answer *Pulled) (frames []byte) {
 	s := &sender{View: v, pull: pull, scope: v.scopeOf(pull), room: pullBytes}
+	if pull.Sliced {
+		s.room = 2 * sliceBytes
+	}
 	s.frames = make([]byte, 0, min(v.pageBytes+v.sealedBytes-v.foldedBytes, pullBytes)+2*segmentBytes)
-	if !s.parse(s.scope, pull.Resume) || s.cursor != pull.Cursor || max(s.since, s.exact, s.goal) > v.head {
+	if !s.parse(s.scope, pull.Resume) || s.cursor != pull.Cursor || max(s.since, s.exact, s.goal) > v.head ||
+		s.after != wire.LastKey && s.logged > v.folded {
 		s.begin(whole)
 	}
 	if v.redacted < v.erasures().announced { // so what it sends may have some
@@ -118,7 +128,9 @@ func (v *View) sendDownload(pull *Pull, whole bool, answer *Pulled) (frames []by
 	}
 	for s.room > 0 && v.reader.err == nil {
 		if s.after != wire.LastKey {
-			s.sendPages()
+			if s.keepAheadOfTrimming(); s.room > 0 {
+				s.sendPages()
+			}
 		} else if s.exact < v.floor {
 			s.goRoundAgain()
 		} else if s.exact < s.goal {
@@ -165,16 +177,62 @@ func (s *sender) goRoundAgain() {
 	if s.sent > maxDownloadCopies*max(s.pageBytes, pullBytes) {
 		s.begin(true)
 	} else {
-		s.since, s.after, s.exact, s.told, s.toldOps = s.exact, wire.Key{}, s.folded, 0, 0
+		s.since, s.after, s.exact, s.told, s.toldOps, s.logged = s.exact, wire.Key{}, s.folded, 0, 0, 0
 	}
 }
 
+// keepAheadOfTrimming brings the ranges that have been sent through the older half of the log. It goes no
+// further, so that another replica, which may have folded less, can still send the rest of the pages.
+func (s *sender) keepAheadOfTrimming() {
+	from, half := max(s.exact, s.since), s.floor+(s.folded-s.floor)/2
+	if s.floor == 0 || from < s.floor || from >= half || s.after == (wire.Key{}) || s.offset != 0 {
+		return
+	}
+	for last, frame := range s.entries(from) {
+		if from >= half || last > s.folded || s.room <= 0 {
+			return
+		}
+		step := wire.Snapshot{Log: wire.Freeze(frame), Cursor: from, Through: s.after}
+		from, s.exact, s.logged = last, last, last
+		s.send(&step)
+	}
+}
+
+// slice returns the first few records of a page that the device lacks, as a page of their own.
+func (s *sender) slice(page storedPage) storedPage {
+	after, through := page.After, page.Through
+	if after.Compare(s.after) < 0 {
+		after = s.after
+	}
+	if s.opened == nil || s.opened.Through != page.Through {
+		s.opened = s.unpackInto(nil, page)
+	}
+	records := s.opened.records
+	for len(records) > 0 && records[0].Compare(after) <= 0 {
+		records = records[1:]
+	}
+	for i, size := 0, 0; i < len(records)-1; i++ {
+		if size += len(records[i].Body); size >= sliceBytes {
+			records, through = records[:i+1], records[i].Key
+		}
+	}
+	slice := wire.PackPage(after, through, page.AsOf, records)
+	return storedPage{slice, wire.Freeze(slice.Append(nil))}
+}
+
 func (s *sender) sendPages() {
+	if s.after == (wire.Key{}) { // no range has gone yet, so none needs the log from an earlier checkpoint
+		s.exact = s.folded
+	}
 	s.exact, s.goal = min(s.exact, s.folded), max(s.goal, s.conflicted())
 	if !s.sendConflicts() {
 		return
 	}
 	for page := range s.pagesFrom(successor(s.after)) {
+		whole := page.Through
+		if s.pull.Sliced && page.AsOf > s.since && len(page.encoded) <= s.reader.machine.store.config.pieceBytes {
+			page = s.slice(page)
+		}
 		step := wire.Snapshot{Page: page.encoded, PageBytes: uint64(len(page.encoded))}
 		if s.offset < step.PageBytes && s.checksum == uint64(page.checksum()) {
 			step.Offset, step.Page = s.offset, step.Page[s.offset:]
@@ -193,7 +251,7 @@ func (s *sender) sendPages() {
 		} else {
 			s.room -= passedPageBytes
 		}
-		if s.room <= 0 {
+		if s.room <= 0 || page.Through != whole {
 			return
 		}
 	}
@@ -294,11 +352,13 @@ func (s *sender) skipConflictsThrough(position uint64) {
 	}
 }
 
-func (s *sender) authorHasWritten() bool {
-	for range s.writers(s.pull.Author) {
+func (s *sender) authorHasWritten() bool { return s.hasWritten(s.pull.Subject, s.pull.Author) }
+
+func (v *View) hasWritten(subject, author string) bool {
+	for range v.writers(author) {
 		return true
 	}
-	_, longAgo := s.reader.get(s.forgottenKey(Writer{Subject: s.pull.Subject, Author: s.pull.Author}))
+	_, longAgo := v.reader.get(v.forgottenKey(Writer{Subject: subject, Author: author}))
 	return longAgo
 }
 

@@ -22,6 +22,7 @@ type device struct {
 	shared    []wire.SharedMark
 	// silentThrough is the head when it last pulled without ever having written.
 	silentThrough uint64
+	sliced        bool // it asks for small steps
 
 	downloads, pages, bytes, largestAnswer int
 }
@@ -35,7 +36,7 @@ func (r *rig) newDevice(w Writer) *device {
 func (d *device) pull(r *rig, frames int) (level bool) {
 	pull := Pull{
 		Space: crew, Subject: d.writer.Subject, Author: d.writer.Author,
-		Cursor: d.Cursor, Resume: d.Download.Resume, Snapshot: d.Cursor == 0,
+		Cursor: d.Cursor, Resume: d.Download.Resume, Snapshot: d.Cursor == 0, Sliced: d.sliced,
 	}
 	r.view(crew, func(v *View) {
 		if !(&sender{View: v, pull: &pull}).authorHasWritten() {
@@ -338,4 +339,55 @@ func TestADownloadMarksTheEditsOfADevicesOtherUsers(t *testing.T) {
 	if want := []wire.SharedMark{{Subject: "bo", Mark: wire.Mark{Launch: 9, Next: 3}}}; len(d.marks) > 0 || !slices.Equal(d.shared, want) {
 		t.Errorf("the marks are %v and %v, want none and %v", d.marks, d.shared, want)
 	}
+}
+
+// The writer makes a third of what the link carries, and scatters it over all the pages.
+func TestADownloadKeepsAheadOfTrimming(t *testing.T) {
+	r := startBusyRig(t, Config{LogBytes: 700 << 10})
+	r.editEach(func(i int, id string) lens.NamedOp { return note(id, noise(uint64(i), 2*busyRecordBytes)) })
+	write := func() {
+		for range 5 {
+			ops := make([]lens.NamedOp, 20)
+			for i := range ops {
+				n := r.next[office] + uint64(i)
+				ops[i] = note(fmt.Sprintf("%04d", n*617%busyRecords), noise(n, busyRecordBytes))
+			}
+			r.write(office, ops...)
+		}
+		r.foldAll()
+	}
+	for range 5 {
+		write()
+	}
+	d := r.newDevice(tablet)
+	for answers := 0; d.Cursor == 0; answers++ {
+		if d.pull(r, allFrames); answers > 60 {
+			t.Fatal("the download does not end")
+		}
+		write()
+	}
+	pages := r.download().pages
+	if r.expectLevel(d.catchUp(r, func(int) {})); d.downloads != 1 || d.pages > pages*3/2 {
+		t.Errorf("it took %d downloads, and %d pages for %d", d.downloads, d.pages, pages)
+	}
+}
+
+// Each connection brings one small step, and the space is folded before the next.
+func TestASlicedDownloadGainsBetweenFolds(t *testing.T) {
+	r := startRig(t, fernhollow())
+	for i := range 100 {
+		r.write(office, op("create", "inspections", fmt.Sprint(i), map[string]any{"title": noise(uint64(i), 1000)}))
+	}
+	r.foldAll()
+	d := r.newDevice(tablet)
+	d.sliced = true
+	for i := 0; d.Cursor == 0; i++ {
+		before := d.bytes
+		if d.pull(r, 1); d.bytes-before > 12<<10 || i > 100 {
+			t.Fatalf("step %d has %d bytes", i, d.bytes-before)
+		}
+		r.write(office, note(fmt.Sprint(i*37%100), fmt.Sprint(i)))
+		r.foldAll()
+	}
+	r.expectLevel(d.catchUp(r, func(int) {}))
 }

@@ -371,3 +371,28 @@ var ListErasures = Read[[]byte, ErasureList]{Name: "erasures", Run: func(r *Read
 	}
 	return list, nil
 }}
+
+// An ErasedQuestion asks which of some records have been erased, for a device that does not follow their space.
+type ErasedQuestion struct {
+	PaidFor
+	Space, Subject, Author string
+	Reads                  bool // the subject may read the space. If not, the device must have written to it
+	Records                []wire.Key
+}
+
+// ReadErased answers it.
+var ReadErased = Read[ErasedQuestion, wire.Erased]{Name: "erased", Run: func(r *Reader, q ErasedQuestion) (a wire.Erased, _ error) {
+	v := r.Space(q.Space)
+	if !q.Reads && !v.hasWritten(q.Subject, q.Author) {
+		return a, nil
+	}
+	for _, record := range q.Records {
+		if v.IsErased(record) {
+			a.Keys, a.Since = append(a.Keys, record), append(a.Since, v.namesakeSince(record))
+		}
+	}
+	for _, slot := range r.Translator().Catalog().Erased() {
+		a.Keys = append(a.Keys, wire.Key{Table: slot})
+	}
+	return a, nil
+}}

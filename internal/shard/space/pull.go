@@ -33,6 +33,8 @@ type Pull struct {
 	// AtLeader has the leader answer, even if this node has a replica. Only the leader keeps its tails short enough for
 	// downloads. And replicas hold different pages, so a device that has half of one could not finish it at another.
 	AtLeader bool
+	// Sliced asks for a download in small steps. The device's connections are too short to bring a page before a fold rewrites it.
+	Sliced bool
 }
 
 // Query encodes p for a shard. The answer is a [Pulled].
@@ -41,13 +43,17 @@ func (p *Pull) Query() []byte {
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Subject), p.Author), p.Cursor)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendString(b, p.Resume), p.Snapshot), p.Tail)
 	b = wire.AppendString(wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time), p.Payer)
-	return wire.AppendBool(wire.AppendBool(b, p.Writes), p.AtLeader)
+	if b = wire.AppendBool(wire.AppendBool(b, p.Writes), p.AtLeader); p.Sliced {
+		b = wire.AppendBool(b, p.Sliced)
+	}
+	return b
 }
 
 func (p *Pull) read(r *wire.Reader) {
 	p.Space, p.Subject, p.Author, p.Cursor = r.Text(), r.Text(), r.Text(), r.Uint()
 	p.Resume, p.Snapshot, p.Tail = r.Text(), r.Bool(), r.Bool()
 	p.Lone, p.Time, p.Payer, p.Writes, p.AtLeader = r.Bool(), r.Uint(), r.Text(), r.Bool(), r.Bool()
+	p.Sliced = r.More() && r.Bool()
 }
 
 // Pulled is the answer to a [Pull].

@@ -13,7 +13,7 @@ import { Ledger } from "./ledger.js";
 import type { Bundle } from "./lens/index.js";
 import { Listeners } from "./listeners.js";
 import { randomNumber } from "./random.js";
-import { awaitsFeed, detailsOf, isCaughtUp, statusOf, type Situation } from "./status.js";
+import { awaitsFeed, detailsOf, isCaughtUp, isSound, statusOf, type Situation } from "./status.js";
 import type { RowWrite } from "./storage/storage.js";
 import { changeEpoch, forget, keep, markDamaged } from "./store/copies.js";
 import { DEVICE, device, numbered, QUEUE, updateDevice } from "./store/layout.js";
@@ -318,10 +318,10 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       // one leaves no trace in the queue to wait for, so that takes another barrier.
       if (rows.all(REJECTED).size !== rejections) passed = this.link.sync();
       const level = () => {
-        const { published } = this.views.lenses;
-        return (
-          passed() && isCaughtUp(this.situation) && published && !awaitsFeed(this.situation, last)
-        );
+        const { situation } = this;
+        const holdsAll =
+          (passed("passed") && isCaughtUp(situation)) || (passed("reached") && isSound(situation));
+        return holdsAll && situation.lenses.published && !awaitsFeed(situation, last);
       };
       await this.until(level);
       const arrivals = withheld(rows, this.spaces);

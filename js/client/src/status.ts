@@ -46,17 +46,24 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
   return { status: isWhole && !front && !saving ? "synced" : "syncing" };
 }
 
-export function isCaughtUp({ rows, report, spaces, indexing }: Situation): boolean {
-  if (indexing || spaces.some((space) => rows.get(DAMAGED, space))) return false;
+/** Reports whether queries show all that the cursors stand for. */
+export function isSound({ rows, spaces, indexing }: Situation): boolean {
+  return !indexing && !spaces.some((space) => rows.get(DAMAGED, space));
+}
+
+export function isCaughtUp(situation: Situation): boolean {
+  const { report, spaces } = situation;
+  if (!isSound(situation)) return false;
   const { settled, caughtUp, denied } = report;
   return !!settled && spaces.every((space) => caughtUp!.includes(space) || space in denied!);
 }
 
 /** Reports whether a feed has yet to bring one of the user's applied edits, up to this key of the queue. */
-export function awaitsFeed({ rows, report, user }: Situation, last: string): boolean {
+export function awaitsFeed({ rows, report, user, spaces }: Situation, last: string): boolean {
   for (const [key, edit] of rows.all(QUEUE)) {
     if (key > last) break;
-    const followed = report.caughtUp?.includes(edit.space);
+    const isWanted = spaces.includes(edit.space) && !(edit.space in (report.denied ?? {}));
+    const followed = isWanted || report.caughtUp?.includes(edit.space);
     if (followed && edit.through !== undefined && isOwn(edit, user)) return true;
   }
   return false;

@@ -1,9 +1,10 @@
 // A device that says that it is level shows what the server has, whichever connection, user or
 // history has brought its records.
 
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { positionBetween, type Storage } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
+import { Inbox } from "../src/sync/inbox.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import { Writer } from "../src/wire/codec.js";
 import type { Snapshot } from "../src/wire/frames.js";
@@ -239,4 +240,42 @@ test("after a download has removed a record that had moved, an older copy is wit
   expect(jobs.count()).toBe(1);
   await line.say(step({ cursor: 9 }), { ...arrival, space: other });
   expect([jobs.count(), db.space(other).jobs.count()]).toEqual([0, 0]);
+});
+
+test("a log that comes between pages is applied only to the records whose pages have come", async () => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { jobs, line } = await connected(server, schema, memory());
+  const ops = ["a", "z"].map((id) => job(schema, CREATE, id, "hours", 1));
+  const [log, through] = [encodeServerFrames([logged(schema, 1, ops)]), { ...ops[0], id: "m" }];
+  await line.say(step({ resume: "1", log, through }), step({ first: false, cursor: 2 }));
+  expect(jobs.list().map(({ id }) => id)).toEqual(["a"]);
+});
+
+test.each([
+  [false, true],
+  [true, false],
+])(
+  "synced needs only the end of the log that it first heard of, unless moving is %s",
+  async (moving, resolves) => {
+    const [server, schema, done] = [scripted(), inline(JOBS), vi.fn()];
+    const { db, line } = await connected(server, schema, memory());
+    await line.emit("close");
+    void db.synced().then(done, () => {});
+    // The log grows by two with each connection, which brings one change.
+    for (let position = 1; position <= 6; position++) {
+      const next = await server.accept();
+      await next.welcome({ schema });
+      await next.say({ kind: "behind", space: db.spaces[0], head: 2 * position, moving });
+      if (position <= 2) expect(done).not.toHaveBeenCalled();
+      await next.say(logged(schema, position, [job(schema, CREATE, `${position}`, "hours", 1)]));
+      await next.emit("close");
+    }
+    expect(done.mock.calls.length > 0).toBe(resolves);
+  },
+);
+
+test("a brief connection lists only the newest unfinished frames", () => {
+  const inbox = new Inbox();
+  for (const name of "abcdefghijkl") inbox.begin({ kind: "begin", name, size: 100, offset: 0 });
+  expect(inbox.reconnect(true)).toMatchObject([{ name: "k" }, { name: "l" }]);
 });

@@ -174,3 +174,23 @@ test("a space that is removed leaves the journal too", async () => {
   await db.signOut({ remove: true });
   expect(marks()).toEqual([]);
 });
+
+test("a device that has left a space forgets what is erased there", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const [ana, office] = [await device(1), await device(1)];
+  const ids = Array.from({ length: 40 }, (_, i) => `${i}`); // more than one question holds
+  for (const id of ids) await ana.inspections.create({ id, title: "" });
+  for (const { db } of [ana, office]) await db.synced();
+  ana.db.disconnect();
+  for (const id of ids) {
+    await ana.inspections.update(id, { notes: id === "0" ? "gone-note" : "kept-note" });
+    await office.inspections.delete(id);
+  }
+  await office.db.synced();
+  ana.db.connect();
+  await ana.db.synced();
+  await ana.db.leave(SPACE);
+  await erase("record", SPACE, "inspections", "0", "--version", "1");
+  await ana.db.synced();
+  expect([ana.db.rejected.length, ana.marks()]).toEqual([40, ["kept-note"]]);
+});

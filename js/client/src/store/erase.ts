@@ -1,11 +1,65 @@
 // Forgetting what the server has erased: records, fields and files. docs/erasure.md says what goes.
 
-import { CHAINED, makeCell, type Cell, type Op, type SlotValue } from "../lens/index.js";
+import { entry } from "../data.js";
+import { CHAINED, ERASE, makeCell, type Cell, type Op, type SlotValue } from "../lens/index.js";
 import { decodeRecord, encodeRecord } from "../wire/bodies.js";
+import { MAX_ERASED_KEYS, type Erased } from "../wire/frames.js";
+import type { Key } from "../wire/pages.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
 import { noteErasure, SENT } from "./layout.js";
-import type { Bucket, Transaction } from "./rows.js";
+import type { Bucket, Readable, Transaction } from "./rows.js";
+
+/** Yields the record and the slot of each value in the conflicts, and in the edits that are rejected or set aside. */
+function* keptValues(rows: Readable): Iterable<[space: string, record: Key, slot: number]> {
+  const ofOps = function* (space: string, ops: readonly Op[] = []) {
+    for (const op of ops)
+      for (const { slot } of op.sets) yield [space, op, slot] as [string, Key, number];
+  };
+  for (const [, { space, ops }] of rows.all(REJECTED)) yield* ofOps(space, ops);
+  for (const [, { space, ops, aside }] of rows.all(QUEUE)) if (aside) yield* ofOps(space, ops);
+  for (const bucket of [CONFLICTS, DELETIONS]) {
+    for (const [, c] of rows.all(bucket)) {
+      for (const { slot } of [c.lost, c.won, ...(c.before ?? [])]) yield [c.space, c, slot];
+      yield* ofOps(c.space, c.work);
+    }
+  }
+}
+
+/** Returns questions about the records whose values the device keeps, in the spaces from which no feed brings erasures. */
+export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boolean): Erased[] {
+  const bySpace = new Map<string, Map<string, Key>>();
+  for (const [space, { table, id }] of keptValues(rows))
+    if (!hasFeed(space))
+      entry(bySpace, space, () => new Map()).set(`${table} ${id}`, { table, id });
+  const questions: Erased[] = [];
+  for (const [space, records] of bySpace) {
+    for (const keys = [...records.values()]; keys.length > 0;)
+      questions.push({
+        kind: "erased",
+        id: 0,
+        space,
+        keys: keys.splice(-MAX_ERASED_KEYS),
+        since: [],
+      });
+  }
+  return questions;
+}
+
+/** Takes in the answer to one. Every answer names all the erased fields, so most call for nothing. */
+export function noteErased(tx: Transaction, { space, keys, since }: Erased): void {
+  const erased = new Set(keys.map(({ table, id }) => `${table} ${id}`));
+  for (const [within, { table, id }, slot] of keys.length > 0 ? keptValues(tx) : []) {
+    if (within !== space || !(erased.has(`${table} ${id}`) || erased.has(`${slot} `))) continue;
+    const ops = keys.map((key, i): Op => ({
+      ...key,
+      kind: ERASE,
+      sets: [],
+      follows: [[0, since[i] ?? 0, false]],
+    }));
+    return tx.put(ERASING, space, { ops: [...(tx.get(ERASING, space)?.ops ?? []), ...ops] });
+  }
+}
 
 /** Carries out the erasures that this transaction has heard of, once all else is in its place. */
 export function erase(tx: Transaction): void {

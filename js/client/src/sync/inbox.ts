@@ -8,6 +8,8 @@ import type { Begin, Change, DeviceFrame, Echo, Run } from "../wire/frames.js";
 
 /** How many runs are listed on a brief connection, where the list could crowd out all else. */
 const BRIEF_KEPT = 8;
+/** The same for unfinished frames. The older ones will most likely never be sent again. */
+const BRIEF_HOLDINGS = 2;
 
 interface Unfinished {
   name: string;
@@ -32,11 +34,10 @@ export class Inbox {
   /** Forgets the last connection, and returns the frames that tell the next what the device has. */
   reconnect(brief = false): DeviceFrame[] {
     this.current = undefined;
-    const frames: DeviceFrame[] = [];
-    for (const frame of this.unfinished.values()) {
-      frame.wanted = false;
-      frames.push({ kind: "holding", name: frame.name, bytes: frame.data.size });
-    }
+    for (const frame of this.unfinished.values()) frame.wanted = false;
+    const frames = [...this.unfinished.values()]
+      .slice(brief ? -BRIEF_HOLDINGS : 0)
+      .map(({ name, data }): DeviceFrame => ({ kind: "holding", name, bytes: data.size }));
     const digests = [...this.kept.keys()].slice(0, brief ? BRIEF_KEPT : MAX_KEPT);
     return digests.length > 0 ? [...frames, { kind: "kept", digests }] : frames;
   }

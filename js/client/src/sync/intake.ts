@@ -16,6 +16,7 @@ import type { Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
 import { ProtocolError } from "../wire/codec.js";
 import { changesIn, type Change, type Snapshot } from "../wire/frames.js";
+import { compareKeys } from "../wire/pages.js";
 import {
   forwarded,
   mayHaveGone,
@@ -154,7 +155,10 @@ export function applyStep(
   const known = cursorOf(tx, space);
   const unsent = tx.get(STAGED, space)!.keep ? known : 0;
   applyOps(tx, space, changesIn(step.log), translator, {
-    asOf: (table, id) => Math.max(step.cursor, stagedAsOf(tx, space, table, id) ?? unsent),
+    asOf(table, id) {
+      if (step.through && compareKeys({ table, id }, step.through) > 0) return Infinity;
+      return Math.max(step.cursor, stagedAsOf(tx, space, table, id) ?? unsent);
+    },
     get: (table, id) => getStaged(tx, space, table, id),
     put: (table, id, body) => tx.records.stage(space, table, id, body),
   });

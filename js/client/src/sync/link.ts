@@ -17,6 +17,7 @@ import type { Lenses } from "../store/lenses.js";
 import type { Store } from "../store/store.js";
 import { Connection, LOST, type Ending, type SocketClass } from "./connection.js";
 import type { Credentials } from "./credentials.js";
+import { Goals } from "./goals.js";
 import { Inbox } from "./inbox.js";
 import { Peers, type Report } from "./peers.js";
 import { Download } from "./progress.js";
@@ -157,11 +158,11 @@ export class Link {
     this.announce();
   }
 
-  /** Asks for a barrier, and returns a test of whether it has been passed. */
-  sync(): () => boolean {
+  /** Asks for a barrier, and returns a test of whether it has been passed, or its goals reached. */
+  sync(): (how: "passed" | "reached") => boolean {
     const barrier = ++this.barrier;
     this.announce();
-    return () => (this.report.passed?.[this.peers.tab] ?? 0) >= barrier;
+    return (how) => (this.report[how]?.[this.peers.tab] ?? 0) >= barrier;
   }
 
   private announce(): void {
@@ -215,6 +216,7 @@ export class Link {
           pushes: new Pushes(store.rows, user, lenses),
           inbox: new Inbox(),
           download: new Download(),
+          goals: new Goals(),
         };
       }
       const session = new Session(store.rows, lenses, this.carried);

@@ -9,7 +9,7 @@
 import { LEVEL } from "../expr/index.js";
 import type { Entry } from "../lens/index.js";
 import { keepApplied, shedApplied } from "../store/applied.js";
-import { erase } from "../store/erase.js";
+import { erase, erasureQuestions, noteErased } from "../store/erase.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import { CATALOG, cursorOf, device, numbered, SPACES, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
@@ -18,8 +18,9 @@ import { addReader, removeReader } from "../store/readers.js";
 import { Transaction, type Rows } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, GAP, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
-import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
+import type { DeviceFrame, Erased, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
 import { neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
+import type { Barriers, Goals } from "./goals.js";
 import type { Inbox } from "./inbox.js";
 import { applyChange, applyStep, type Speaker } from "./intake.js";
 import type { Download } from "./progress.js";
@@ -41,7 +42,9 @@ export interface Progress {
   caughtUp: string[];
   denied: Record<string, string>;
   /** The last barrier that each tab has passed. */
-  passed: Record<string, number>;
+  passed: Barriers;
+  /** The last for which it holds all that was acknowledged before, although no one connection has got that far. */
+  reached: Barriers;
 }
 
 /** What one connection hands on to the next, so that nothing crosses the link twice. */
@@ -49,6 +52,7 @@ export interface Carried {
   pushes: Pushes;
   inbox: Inbox;
   download: Download;
+  goals: Goals;
 }
 
 interface Feed {
@@ -74,7 +78,11 @@ export class Session {
   /** What the answer to one Sync will settle about records that have moved. */
   private moves?: Barrier & { id: number };
   private asked: Record<string, number> = {};
-  private passed?: Record<string, number>;
+  private passed?: Barriers;
+  /** What the tabs have been told of that. First the device asks what has been erased where it has no feed. */
+  private told: Barriers = {};
+  private questions: Erased[] = [];
+  private questioning = false;
   private blocked = false;
   private toldCursors = false;
   /** The storage is too full to keep applied edits in case of a restore. */
@@ -110,7 +118,13 @@ export class Session {
   /** Reports whether the server owes an answer. */
   get waiting(): boolean {
     const behind = [...this.feeds.values()].some((feed) => !feed.caughtUp);
-    return !this.welcomed || this.carried.pushes.waiting || behind || this.syncs.size > 0;
+    return (
+      !this.welcomed ||
+      this.carried.pushes.waiting ||
+      behind ||
+      this.syncs.size > 0 ||
+      this.questioning
+    );
   }
 
   get progress(): Progress {
@@ -119,7 +133,8 @@ export class Session {
       blocked: this.blocked,
       caughtUp: [...this.feeds].filter(([, feed]) => feed.caughtUp).map(([space]) => space),
       denied: Object.fromEntries(this.denied),
-      passed: this.passed ?? {},
+      passed: this.told,
+      reached: this.carried.goals.reached,
     };
   }
 
@@ -129,8 +144,17 @@ export class Session {
     const wanted = (this.wanted = new Set([...wants.values()].flatMap((want) => want.spaces)));
     if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
+    const { inbox, pushes, goals } = this.carried;
+    const barriers = () => Object.fromEntries([...wants].map(([tab, want]) => [tab, want.barrier]));
+    if (!this.toldCursors) goals.begin(this.rows, barriers());
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
-    const { inbox, pushes } = this.carried;
+    if (this.welcomed)
+      goals.check(
+        this.rows,
+        [...wanted].filter((space) => !this.denied.has(space)),
+      );
+    if (this.questions.length > 0 && !this.questioning) frames.push(this.questions.pop()!);
+    this.questioning ||= frames.at(-1)?.kind === "erased";
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
     if (!this.waiting) inbox.settled();
     if (this.blocked && undecided(this.rows, pushes.user)[Symbol.iterator]().next().done)
@@ -139,7 +163,7 @@ export class Session {
     // A barrier covers only the spaces that are followed when it arrives.
     const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));
     const due = allFollowed && [...wants].some(([tab, want]) => want.barrier !== this.asked[tab]);
-    if (due) this.asked = Object.fromEntries([...wants].map(([tab, want]) => [tab, want.barrier]));
+    if (due) this.asked = barriers();
     if (leaves.length > 0) this.moves = undefined;
     const moves =
       allFollowed &&
@@ -169,7 +193,7 @@ export class Session {
     for (const frame of frames) {
       if (taken > 0 && enough()) break;
       taken++;
-      if ("space" in frame) {
+      if ("space" in frame && frame.kind !== "erased") {
         if (this.starved || !this.feeds.has(frame.space)) continue;
         (frame.kind === "denied" ? removeReader : addReader)(tx, frame.space, this.speaker.user);
       }
@@ -225,6 +249,7 @@ export class Session {
         return;
       case "caughtUp":
         if (feed) feed.caughtUp = true;
+        if (feed && !frame.moving) this.carried.goals.hear(frame.space, frame.cursor);
         return;
       case "denied":
         if (this.feeds.delete(frame.space)) this.denied.set(frame.space, frame.reason);
@@ -234,13 +259,30 @@ export class Session {
         return this.noteVerdicts(frame.outcomes, frame.wait);
       case "behind":
         if (feed) this.carried.download.expect(frame.space, frame.head);
+        if (feed && !frame.moving) this.carried.goals.hear(frame.space, frame.head);
         return;
+      case "erased":
+        this.questioning = false;
+        return this.tell();
       case "synced":
         if (this.moves && this.moves.id <= frame.id) this.moves = undefined;
-        this.passed = this.syncs.get(frame.id) ?? this.passed;
+        this.notePassed(this.syncs.get(frame.id));
         for (const id of this.syncs.keys()) if (id <= frame.id) this.syncs.delete(id);
         for (const [space, id] of this.leaving) if (id <= frame.id) this.leaving.delete(space);
     }
+  }
+
+  private notePassed(barriers?: Barriers): void {
+    if (!barriers || barriers === this.passed) return;
+    this.passed = barriers;
+    this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
+    this.tell();
+  }
+
+  private tell(): void {
+    if (!this.passed || this.questioning || this.questions.length > 0) return;
+    this.told = this.passed;
+    this.carried.goals.drop();
   }
 
   private recordFrame(tx: Transaction, frame: ServerFrame): void {
@@ -249,6 +291,8 @@ export class Session {
         return recordWelcome(tx, frame);
       case "catalog":
         return this.starved ? undefined : recordEntry(tx, JSON.parse(frame.entry));
+      case "erased":
+        return noteErased(tx, frame);
       case "change":
         return applyChange(tx, frame, this.lenses().server, this.speaker);
       case "caughtUp":

@@ -6,7 +6,7 @@ import { readEdits, writeEdits } from "./batch.js";
 import { readConflict } from "./bodies.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 import { readPacked, unpack } from "./packed.js";
-import { checksum, unpackSegment } from "./pages.js";
+import { checksum, readKey, unpackSegment, type Key } from "./pages.js";
 
 export const PROTOCOL = 3;
 export const PATH = "/v1/sync";
@@ -72,8 +72,22 @@ export type LinkFrame =
   | { kind: "part"; data: Uint8Array }
   | { kind: "holding"; name: string; bytes: number };
 
+/** How many records a device may ask about at a time. */
+export const MAX_ERASED_KEYS = 32;
+
+/** A device lists records of a space that it does not follow. The answer has the erased ones, and erased fields with no id. */
+export interface Erased {
+  kind: "erased";
+  id: number;
+  space: string;
+  keys: Key[];
+  /** In an answer, for each record, where an earlier one with its id left the space, or 0. */
+  since: number[];
+}
+
 export type DeviceFrame =
   | LinkFrame
+  | Erased
   | Hello
   | { kind: "follow"; space: string; cursor: number; resume: string; tail: boolean; time?: number }
   | { kind: "cursor"; space: string; position: number; time: number }
@@ -119,6 +133,8 @@ export interface Snapshot {
   pageBytes: number;
   /** Frames for `changesIn`. Their edits after `cursor` are applied to the pages that lack them. */
   log: Uint8Array;
+  /** If it is set, the log is only for the records up to this key. The pages of the others are still to come. */
+  through?: Key;
   /** On the last step, where the new copy stands. */
   cursor: number;
   conflicts: Conflict[];
@@ -193,17 +209,18 @@ export interface ShortChange extends Pick<Change, "position" | "time" | "seq" | 
 
 export type ServerFrame =
   | LinkFrame
+  | Erased
   | Welcome
   | Echo
   | ShortChange
   | { kind: "catalog"; entry: string }
   | Change
   | Snapshot
-  | { kind: "caughtUp"; space: string; cursor: number }
+  | { kind: "caughtUp"; space: string; cursor: number; moving?: boolean }
   | { kind: "verdicts"; outcomes: Outcome[]; wait: number }
   | { kind: "denied"; space: string; reason: string }
   | { kind: "synced"; id: number }
-  | { kind: "behind"; space: string; head: number }
+  | { kind: "behind"; space: string; head: number; moving?: boolean }
   | Close;
 
 const DEVICE_KINDS = {
@@ -223,6 +240,7 @@ const DEVICE_KINDS = {
   begin: 34,
   part: 35,
   holding: 36,
+  erased: 37,
 };
 export const CHANGE = 67;
 
@@ -299,6 +317,12 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
       return w.raw(f.data);
     case "holding":
       return w.opaque(f.name).number(f.bytes);
+    case "erased":
+      return w
+        .number(f.id)
+        .text(f.space)
+        .list(f.keys, (_, { table, id }) => w.number(table).text(id))
+        .list(f.since, (_, position) => w.number(position));
   }
 }
 
@@ -323,6 +347,13 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
   }),
   35: (r) => ({ kind: "part", data: r.rest() }),
   36: (r) => ({ kind: "holding", name: r.opaque(), bytes: r.number() }),
+  37: (r) => ({
+    kind: "erased",
+    id: r.number(),
+    space: r.text(),
+    keys: r.list(readKey),
+    since: r.list(() => r.number()),
+  }),
   65: (r) => ({
     kind: "welcome",
     cluster: r.number(),
@@ -365,8 +396,9 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
       forgotten: { through: r.number(), made: r.number() },
       shared: r.list(() => ({ subject: r.text(), launch: r.number(), next: r.number() })),
     }),
+    ...(r.more && { through: readKey(r) }),
   }),
-  69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number() }),
+  69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number(), ...readMoving(r) }),
   70: (r) => {
     const [outcomes, wait] = [new Reader(readUnpacked(r)).list(readOutcome), r.number()];
     for (const each of outcomes.flatMap(({ rejections }) => rejections)) {
@@ -377,7 +409,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
   },
   71: (r) => ({ kind: "denied", space: r.text(), reason: r.text() }),
   72: (r) => ({ kind: "synced", id: r.number() }),
-  73: (r) => ({ kind: "behind", space: r.text(), head: r.number() }),
+  73: (r) => ({ kind: "behind", space: r.text(), head: r.number(), ...readMoving(r) }),
   74: (r) => ({
     kind: "close",
     cause: r.text(),
@@ -404,6 +436,9 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     edits: readEdits(r),
   }),
 };
+
+/** Says that a move out of the space is under way. */
+const readMoving = (r: Reader) => (r.more ? { moving: r.flag() } : {});
 
 const SEGMENT = 80;
 

@@ -92,7 +92,7 @@ export function spansOver<T extends Range>(spans: readonly T[], first: Key, last
   return spans.slice(start, end);
 }
 
-const readKey = (r: Reader): Key => ({ table: r.number(), id: r.text() });
+export const readKey = (r: Reader): Key => ({ table: r.number(), id: r.text() });
 
 const CRC_TABLE = Int32Array.from({ length: 256 }, (_, n) => {
   for (let bit = 0; bit < 8; bit++) n = n & 1 ? 0xedb88320 ^ (n >>> 1) : n >>> 1;

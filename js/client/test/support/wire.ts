@@ -61,16 +61,24 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       w.number(0).bytes(conflicts.finish()); // not compressed
       w.opaque(f.resume);
       w.list(f.marks, (_, mark) => w.number(mark.launch).number(mark.next));
-      if (f.time || f.forgotten || f.shared) w.number(f.time ?? 0);
-      if (f.forgotten || f.shared) {
+      if (f.time || f.forgotten || f.shared || f.through) w.number(f.time ?? 0);
+      if (f.forgotten || f.shared || f.through) {
         w.number(f.forgotten?.through ?? 0).number(f.forgotten?.made ?? 0);
         w.list(f.shared ?? [], (_, m) => w.text(m.subject).number(m.launch).number(m.next));
       }
+      if (f.through) w.number(f.through.table).text(f.through.id);
       return 68;
     }
     case "caughtUp":
       w.text(f.space).number(f.cursor);
+      if (f.moving) w.flag(true);
       return 69;
+    case "erased":
+      w.number(f.id)
+        .text(f.space)
+        .list(f.keys, (_, { table, id }) => w.number(table).text(id))
+        .list(f.since, (_, position) => w.number(position));
+      return 37;
     case "verdicts":
       writePacked(w, pack(new Writer().list(f.outcomes, writeOutcome).finish())).number(f.wait);
       return 70;
@@ -82,6 +90,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       return 72;
     case "behind":
       w.text(f.space).number(f.head);
+      if (f.moving) w.flag(true);
       return 73;
     case "echo":
       w.text(f.space).number(f.position).number(f.revision).number(f.time);
