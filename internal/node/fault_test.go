@@ -1,6 +1,9 @@
 package node_test
 
 import (
+	"context"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -13,29 +16,38 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-func TestAnEntryOnWhichEveryReplicaPanicsStopsNone(t *testing.T) {
-	t.Parallel()
-	const migrations = "../../examples/fernhollow/migrations"
-	nodes := nodetest.Start(t, 3, func(config *node.Config) {
-		config.Cluster.Shards, config.Migrations = 1, must.Get(migration.Load(migrations))
+const fernhollowMigrations = "../../examples/fernhollow/migrations"
+
+// startOneShard starts three nodes with one shard, and with a logger that may be nil.
+func startOneShard(t *testing.T, logger *slog.Logger) []nodetest.Node {
+	return nodetest.Start(t, 3, func(config *node.Config) {
+		config.Cluster.Shards, config.Cluster.Logger, config.Migrations = 1, logger, must.Get(migration.Load(fernhollowMigrations))
 	})
-	n := nodes[0]
-	op := lens.Op{Kind: lens.Create, Table: must.Get(migration.Catalog(migrations)).Version(1).Table("inspections").Slot, ID: "x"}
-	propose := func(retry uint64) space.Result {
-		run := space.Run{Space: "north:crew", Launch: 1, Seq: 1, Version: 1, Edits: wire.MakeEdits(string((&wire.Edit{Ops: []lens.Op{op}}).Append(nil)))}
-		for {
-			command := (&space.Batch{Author: "tablet", Caller: 1, Runs: []space.Run{run}, Retry: retry}).Command()
-			if answer, err := n.Cluster.Propose(t.Context(), 0, command); err == nil {
-				if result := must.Get(space.DecodeResult(answer)); result.Refusal != space.Behind {
-					return result
-				}
+}
+
+// proposeCreate proposes an edit until it has a result, or ctx ends. With a retry, it says that it retries a held edit, but
+// not which, and every replica panics.
+func proposeCreate(ctx context.Context, n nodetest.Node, retry uint64) space.Result {
+	op := lens.Op{Kind: lens.Create, Table: must.Get(migration.Catalog(fernhollowMigrations)).Version(1).Table("inspections").Slot, ID: "x"}
+	run := space.Run{Space: "north:crew", Launch: 1, Seq: 1, Version: 1, Edits: wire.MakeEdits(string((&wire.Edit{Ops: []lens.Op{op}}).Append(nil)))}
+	for ctx.Err() == nil {
+		command := (&space.Batch{Author: "tablet", Caller: 1, Runs: []space.Run{run}, Retry: retry}).Command()
+		if answer, err := n.Cluster.Propose(ctx, 0, command); err == nil {
+			if result := must.Get(space.DecodeResult(answer)); result.Refusal != space.Behind {
+				return result
 			}
 		}
 	}
-	if result := propose(1); result.Refusal != space.Faulted { // it retries a held edit, but does not say which
+	return space.Result{}
+}
+
+func TestAnEntryOnWhichEveryReplicaPanicsStopsNone(t *testing.T) {
+	t.Parallel()
+	n := startOneShard(t, nil)[0]
+	if result := proposeCreate(t.Context(), n, 1); result.Refusal != space.Faulted {
 		t.Fatalf("the result is %+v", result)
 	}
-	if result := propose(0); result.Refusal != space.NotRefused {
+	if result := proposeCreate(t.Context(), n, 0); result.Refusal != space.NotRefused {
 		t.Fatalf("the next edit gets %+v", result)
 	}
 	_, replicas := n.Cluster.Route(0)
@@ -43,5 +55,30 @@ func TestAnEntryOnWhichEveryReplicaPanicsStopsNone(t *testing.T) {
 		for digest := (scrub.Digest{}); digest.Head != 1; {
 			digest, _ = scrub.Ask(t.Context(), n.Cluster, address, 0, "north:crew")
 		}
+	}
+}
+
+// A logWatcher is given each line of a log.
+type logWatcher func(line string)
+
+func (w logWatcher) Write(line []byte) (int, error) {
+	w(string(line))
+	return len(line), nil
+}
+
+func TestNodesThatWaitForAMissingReplicaRefuseNothingAndCanStop(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	nodes := startOneShard(t, slog.New(slog.NewTextHandler(logWatcher(func(line string) {
+		if strings.Contains(line, "has been refused") {
+			t.Error(line)
+		}
+		if strings.Contains(line, "a command cannot be applied") {
+			cancel()
+		}
+	}), nil)))
+	must.Do(t, nodes[2].Cluster.Close())
+	if result := proposeCreate(ctx, nodes[0], 1); result.Refusal != space.NotRefused {
+		t.Errorf("the result is %+v", result)
 	}
 }

@@ -93,26 +93,28 @@ func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, log
 	}
 }
 
-// siblingTimeout is how long one replica is waited for, before those that have answered are counted.
+// siblingTimeout is how long one replica is waited for, before the next is asked.
 const siblingTimeout = time.Second
 
 // askSiblings implements [space.Siblings].
-func (o *observer) askSiblings(ctx context.Context, shard uint32, query []byte) (answers [][]byte, voters int, votes bool) {
+func (o *observer) askSiblings(ctx context.Context, shard uint32, query []byte) (answers [][]byte, all bool, err error) {
 	member := o.member.Load()
 	if member == nil {
-		return nil, 0, false
+		return nil, false, nil
 	}
-	_, replicas := member.Route(shard)
+	replicas := member.Replicas(shard)
+	all = len(replicas) > 0
 	for _, address := range replicas {
 		if address == member.Peers().Address() {
-			votes = true
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
 		if answer, err := member.QueryReplica(ctx, address, shard, query); err == nil {
 			answers = append(answers, answer)
+		} else {
+			all = false
 		}
 		cancel()
 	}
-	return answers, len(replicas), votes
+	return answers, all, member.Err()
 }

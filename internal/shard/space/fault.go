@@ -21,19 +21,23 @@ import (
 // A fault in a read or in upkeep fails only that work. If it is one replica's alone, package scrub has that one rebuilt.
 //
 // After a fault in Apply, the replica undoes what the command has written, and tries it again with empty caches. If that
-// fails too, it asks the other replicas. If a majority have failed, each refuses the command, and the shard goes on
-// without it. Its sender keeps the edits, and can send them again once the bug is fixed. If another replica has applied
-// the command, this one is damaged after all.
+// fails too, the shard may refuse the command and go on without it. Its sender keeps the edits, and can send them again
+// once the bug is fixed. But a replica that can apply the command, perhaps because it has that fix, does so and acknowledges
+// it without asking anybody. So a refusal needs every replica, and not just a majority. It is a two-phase commit:
+//
+//  1. A replica waits until all the others have failed too. If it is restarted meanwhile, it tries the command again.
+//  2. It stores that it will never apply the command, and waits until all the others have stored that too.
+//
+// If another replica turns out to have applied the command, this one is damaged after all, and is rebuilt.
 
 // ErrFault marks a fault.
 var ErrFault = errors.New("the server has met an internal error, which its log describes")
 
 const (
-	// A replica asks the others about a fault so often, and for so long. After that it cannot tell the fault from damage.
-	faultPoll = 5 * time.Millisecond
-	faultWait = 20 * time.Second
-	// keptFaults is how many refused entries a replica remembers for those that lag. One that lags further is rebuilt.
-	keptFaults = 1024
+	// A replica that waits asks the others again after a pause, which doubles from the first of these up to the second.
+	minFaultPoll, maxFaultPoll = time.Millisecond, time.Second
+	// keptRefusals is how many a replica stores. Each needs all the replicas, so none asks about any but the last two.
+	keptRefusals = 8
 )
 
 // unreadable marks a stored value that does not decode. Pages and segments have checksums of their own.
@@ -70,7 +74,10 @@ type savepoint struct {
 	writes         uint32
 }
 
-func (m *machine) save() { m.saved = savepoint{m.batch.Len(), len(m.appended), m.batch.Count()} }
+func (m *machine) save() {
+	m.saved = savepoint{m.batch.Len(), len(m.appended), m.batch.Count()}
+	m.saves++
+}
 
 // rollBack undoes what has been written since the savepoint, commits the rest, and forgets all that is cached.
 func (m *machine) rollBack() error {
@@ -87,12 +94,17 @@ func (m *machine) rollBack() error {
 
 func (m *machine) attempt(command []byte) (result Result, err error) {
 	defer m.contain(&err)
+	m.saves = 0
 	m.save()
 	return m.execute(command)
 }
 
 // carryOut executes a command, and deals with any fault.
 func (m *machine) carryOut(command []byte) (result Result, err error) {
+	if own := m.faults.about(m.entry); own.stage == entryBarred { // before a restart
+		return m.refuse(command, own.failure, ErrFault)
+	}
+	failed := failure{entry: m.entry}
 	for range 2 {
 		if result, err = m.attempt(command); !errors.Is(err, ErrFault) || m.store.config.Uncontained {
 			return result, err
@@ -101,82 +113,146 @@ func (m *machine) carryOut(command []byte) (result Result, err error) {
 		} else if err := m.rollBack(); err != nil {
 			return result, err
 		}
+		failed.saves = max(failed.saves, m.saves)
 	}
-	if m.faults.add(m.entry); !m.othersFail() {
-		return result, corrupt(err)
+	if err := m.bar(failed, err); err != nil {
+		return Result{}, err
 	}
-	logger := m.store.config.Logger.With("shard", m.shard, "entry", m.entry, "command", command[0], "error", err)
+	return m.refuse(command, failed, err)
+}
+
+// bar waits until every replica has failed as this one has, and then stores that it will never apply the entry.
+func (m *machine) bar(failed failure, cause error) error {
+	m.store.config.Logger.Error("a command cannot be applied, so the shard waits until every replica has tried it",
+		"shard", m.shard, "entry", m.entry, "error", cause)
+	m.faults.update(func(f *faults) { f.failed = failed })
+	defer m.faults.update(func(f *faults) { f.failed = failure{} })
+	if err := m.awaitOthers(failed, entryFailed, cause); err != nil {
+		return err
+	}
+	barred := append(slices.Clone(m.faults.barred[max(len(m.faults.barred)+1-keptRefusals, 0):]), failed)
+	m.set(shardKey(m.shard, kindBarred), wire.AppendList(nil, barred, (*failure).append))
+	if err := m.commitDurably(); err != nil {
+		return err
+	}
+	m.faults.update(func(f *faults) { f.barred = barred })
+	return nil
+}
+
+// refuse passes over an entry that this replica has barred, once every other has too.
+func (m *machine) refuse(command []byte, failed failure, cause error) (Result, error) {
+	if err := m.awaitOthers(failed, entryBarred, cause); err != nil {
+		return Result{}, err
+	}
+	logger := m.store.config.Logger.With("shard", m.shard, "entry", m.entry, "command", command[0], "error", cause)
 	if b, ok := BatchIn(command); ok && len(b.Runs) > 0 {
 		logger = logger.With("subject", b.Subject, "space", b.Runs[0].Space)
 	}
 	logger.Error("a command cannot be applied, and has been refused; this is a bug")
-	return Result{Refusal: Faulted}, nil
+	m.applied = m.entry
+	return Result{Refusal: Faulted}, m.commitDurably() // or a restart would need every replica again
 }
 
-// Siblings gives a query to each of the other replicas of a shard. It returns the answers of those that gave one, how
-// many replicas vote, and whether this node's is one of them.
-type Siblings func(ctx context.Context, shard uint32, query []byte) (answers [][]byte, voters int, votes bool)
-
-// What a replica has made of an entry.
-const (
-	entryAhead = iota
-	entryApplied
-	entryFailed
-)
-
-// othersFail reports whether a majority of the replicas fail on the entry that is being applied.
-func (m *machine) othersFail() bool {
-	if m.store.config.Siblings == nil {
-		return true
+func (m *machine) commitDurably() error {
+	if err := m.commit(); err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(m.store.ctx, faultWait)
-	defer cancel()
-	for more := true; more; more = pause.For(ctx, faultPoll) {
-		answers, voters, votes := m.store.config.Siblings(ctx, m.shard, wire.AppendUint([]byte{queryFault}, m.entry))
-		var count [entryFailed + 1]int
+	return m.Sync()
+}
+
+// Siblings gives a query to each of the other replicas of a shard, whether or not it votes. It returns the answers of those
+// that gave one, and whether all did. It fails only if the node is stopping.
+type Siblings func(ctx context.Context, shard uint32, query []byte) (answers [][]byte, all bool, err error)
+
+// awaitOthers waits, for as long as it takes, until all the other replicas have reached a stage after the same failure.
+func (m *machine) awaitOthers(failed failure, stage entryStage, cause error) error {
+	if m.store.config.Siblings == nil {
+		return nil
+	}
+	for delay := minFaultPoll; ; delay = min(2*delay, maxFaultPoll) {
+		answers, all, err := m.store.config.Siblings(m.store.ctx, m.shard, wire.AppendUint([]byte{queryFault}, m.entry))
+		if err != nil {
+			return err
+		}
 		for _, answer := range answers {
-			if len(answer) == 1 && answer[0] <= entryFailed {
-				count[answer[0]]++
+			var other fate
+			switch err := decode(string(answer), other.read); {
+			case err != nil:
+				all = false
+			case other.stage == entryApplied:
+				return corrupt(cause)
+			case other.stage == entryRefused && other.failure == failed: // so all have barred it
+				return nil
+			default:
+				all = all && other.stage >= stage && other.failure == failed
 			}
 		}
-		if votes {
-			count[entryFailed]++
-		}
-		if count[entryFailed] > voters/2 {
-			return true
-		} else if count[entryApplied] > 0 {
-			return false
+		if all {
+			return nil
+		} else if !pause.For(m.store.ctx, delay) {
+			return m.store.ctx.Err()
 		}
 	}
-	return false
 }
 
-// faults is what a replica can tell the others while its Apply is waiting.
+// A failure is where a replica has met a fault. What came before the last savepoint stays, so replicas must agree on that too.
+type failure struct{ entry, saves uint64 }
+
+func (f *failure) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, f.entry), f.saves)
+}
+func (f *failure) read(r *wire.Reader) { f.entry, f.saves = r.Uint(), r.Uint() }
+
+// An entryStage is how far a replica has got with an entry.
+type entryStage uint32
+
+const (
+	entryAhead entryStage = iota
+	entryApplied
+	entryFailed
+	entryBarred
+	entryRefused
+)
+
+// A fate is what a replica has made of an entry.
+type fate struct {
+	stage   entryStage
+	failure failure
+}
+
+func (f *fate) append(b []byte) []byte { return f.failure.append(wire.AppendUint(b, f.stage)) }
+
+func (f *fate) read(r *wire.Reader) {
+	f.stage = entryStage(r.Uint32())
+	f.failure.read(r)
+}
+
+// faults is what a replica can tell the others while its Apply is waiting. Only the holder of applying changes it.
 type faults struct {
 	mu      sync.Mutex
 	applied uint64
-	entries []uint64 // those on which it has failed
+	failed  failure   // zero unless it is waiting in the first phase
+	barred  []failure // as they are stored
 }
 
-func (f *faults) add(entry uint64) {
+func (f *faults) update(change func(*faults)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.entries = append(f.entries[max(len(f.entries)+1-keptFaults, 0):], entry)
+	change(f)
 }
 
-func (f *faults) reach(applied uint64) {
+func (f *faults) about(entry uint64) fate {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.applied = applied
-}
-
-func (f *faults) about(entry uint64) byte {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if slices.Contains(f.entries, entry) {
-		return entryFailed
-	} else if f.applied >= entry {
-		return entryApplied
+	switch i := slices.IndexFunc(f.barred, func(barred failure) bool { return barred.entry == entry }); {
+	case i >= 0 && f.applied >= entry:
+		return fate{entryRefused, f.barred[i]}
+	case i >= 0:
+		return fate{entryBarred, f.barred[i]}
+	case f.applied >= entry:
+		return fate{stage: entryApplied}
+	case f.failed.entry == entry:
+		return fate{entryFailed, f.failed}
 	}
-	return entryAhead
+	return fate{stage: entryAhead}
 }

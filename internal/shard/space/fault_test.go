@@ -47,19 +47,99 @@ func TestACommandThatCannotBeAppliedIsUndoneAndRefused(t *testing.T) {
 	}
 }
 
-func TestAReplicaGivesItselfUpOnlyIfAnotherHasAppliedWhatItCannot(t *testing.T) {
-	for want, answers := range map[error][][]byte{nil: {{entryAhead}, {entryFailed}}, cluster.ErrCorrupt: {{entryAhead}, {entryApplied}}} {
-		r := newRig(t, fernhollow(), Config{Siblings: func(context.Context, uint32, []byte) ([][]byte, int, bool) { return answers, 3, true }}).containing()
-		t.Cleanup(r.close)
-		entry := r.applied + 1
-		if err := r.Apply([]cluster.Entry{{Index: entry, Command: r.poison()}}); !errors.Is(err, want) {
-			t.Errorf("with the answers %v, Apply gives %v", answers, err)
+var errStopping = errors.New("the node is stopping")
+
+// A poll is what a replica's two siblings say of an entry, when it asks them once.
+type poll [2]entryStage
+
+// The second sibling of a poll may also be down, or have failed in an earlier run of the batch.
+const (
+	silent entryStage = 100 + iota
+	failedSooner
+)
+
+// meet applies a command, while the other replicas answer by a script. The node stops when that has run out.
+func (r *rig) meet(command []byte, script ...poll) (refusal Refusal, err error) {
+	entries := []cluster.Entry{{Index: r.applied + 1, Command: command}}
+	r.store.config.Siblings = func(_ context.Context, _ uint32, query []byte) (answers [][]byte, all bool, _ error) {
+		if len(script) == 0 {
+			return nil, false, errStopping
 		}
-		for asked, want := range map[uint64]byte{entry - 1: entryApplied, entry: entryFailed, entry + 1: entryAhead} {
-			if got := must.Get(r.Query(wire.AppendUint([]byte{queryFault}, asked))); got[0] != want {
-				t.Errorf("of entry %d it says %d", asked, got[0])
+		var own fate
+		r.check(decode(string(must.Get(r.Query(query))), own.read))
+		for _, stage := range script[0] {
+			if stage == failedSooner {
+				answers = append(answers, (&fate{entryFailed, failure{own.failure.entry, own.failure.saves - 1}}).append(nil))
+			} else if stage != silent {
+				answers = append(answers, (&fate{stage, own.failure}).append(nil))
 			}
 		}
+		script = script[1:]
+		return answers, len(answers) == 2, nil
+	}
+	if err = r.Apply(entries); err == nil {
+		refusal = must.Get(DecodeResult(entries[0].Result)).Refusal
+	}
+	return refusal, err
+}
+
+// upgrade restarts the replica on a release that can apply the poison.
+func (r *rig) upgrade() {
+	r.crash()
+	r.check(r.store.db.Delete(spaceKeys{r.shard, crew}.key(kindKeptBytes).rest(mallory.Subject), pebble.NoSync))
+}
+
+func (r *rig) stageOf(entry uint64) entryStage { return r.faults.about(entry).stage }
+
+func TestACommandIsRefusedOnlyIfNoReplicaCanEverApplyIt(t *testing.T) {
+	failed, barred := poll{entryFailed, entryFailed}, poll{entryBarred, entryBarred}
+	for name, c := range map[string]struct {
+		script []poll
+		want   error
+	}{
+		"all fail":                              {[]poll{{entryFailed, entryAhead}, failed, barred}, nil},
+		"one has refused it and the other left": {[]poll{failed, {entryRefused, silent}}, nil},
+		"the slowest applies it":                {[]poll{{entryFailed, entryAhead}, {entryFailed, entryAhead}, {entryFailed, entryApplied}}, cluster.ErrCorrupt},
+		"one restarts and applies it":           {[]poll{failed, {entryBarred, entryFailed}, {entryBarred, entryApplied}}, cluster.ErrCorrupt},
+		"one is down":                           {[]poll{{entryBarred, silent}, {entryBarred, silent}}, errStopping},
+		"one has kept less of it":               {[]poll{{entryBarred, failedSooner}, barred}, errStopping},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, fernhollow()).containing()
+			if refusal, err := r.meet(r.poison(), c.script...); !errors.Is(err, c.want) || (refusal == Faulted) != (c.want == nil) {
+				t.Errorf("Apply gives %v, %v", refusal, err)
+			}
+		})
+	}
+}
+
+func TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused(t *testing.T) {
+	failed, barred := poll{entryFailed, entryFailed}, poll{entryBarred, entryBarred}
+	for name, c := range map[string]struct {
+		script        []poll
+		before, after entryStage
+		head          uint64
+	}{
+		"it was waiting for a replica that is down": {[]poll{{entryFailed, silent}}, entryAhead, entryApplied, 3},
+		"it had barred the command":                 {[]poll{failed}, entryBarred, entryRefused, 1},
+		"it had refused the command":                {[]poll{failed, barred}, entryRefused, entryRefused, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, fernhollow()).containing()
+			entry, command := r.applied+1, r.poison()
+			_, _ = r.meet(command, c.script...)
+			if r.upgrade(); r.stageOf(entry) != c.before {
+				t.Errorf("after the restart it says %d", r.stageOf(entry))
+			}
+			if r.applied < entry {
+				must.Get(r.meet(command, barred))
+			}
+			r.check(r.Restore(r.transferred()))
+			if r.stageOf(entry) != c.after || r.head() != c.head {
+				t.Errorf("in the end it says %d, and the log ends at %d", r.stageOf(entry), r.head())
+			}
+			r.check(ReadBackup(r.transferred(), func(Item) error { return nil }))
+		})
 	}
 }
 

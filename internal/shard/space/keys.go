@@ -35,6 +35,7 @@ const (
 	kindSpilled    = 'V' // space, writer, last number -> ranges of its rejected numbers
 	kindAwaited    = 'W' // space, table, id -> the position of a held edit that would create or restore it
 	kindErasure    = 'X' // space, and then one of the kinds in erase.go
+	kindBarred     = 'Z' // -> the last few entries that the replica will never apply: see fault.go
 	kindApplied    = 'a' // -> the index of the last entry applied
 	kindCatalog    = 'b' // revision -> schema.Entry as JSON
 	kindConflicts  = 'c' // space, last place, how many came before it there -> chunk
@@ -64,7 +65,7 @@ const (
 )
 
 // shardsOwnKinds are those that belong to no space.
-var shardsOwnKinds = []byte{kindApplied, kindCatalog, kindImport, kindRunning, kindBounds, kindStanding, kindDevice}
+var shardsOwnKinds = []byte{kindBarred, kindApplied, kindCatalog, kindImport, kindRunning, kindBounds, kindStanding, kindDevice}
 
 // keyRoom is enough for nearly every key.
 const keyRoom = 96

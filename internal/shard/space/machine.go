@@ -58,6 +58,7 @@ type machine struct {
 	rows     rows
 	batch    *pebble.Batch
 	saved    savepoint   // in batch
+	saves    uint64      // how many savepoints the command has had
 	appended []appended  // the changes in batch
 	arena    *wire.Arena // for the bodies of edits, which nothing may keep once their entry is applied
 	edit     wire.Edit   // scratch
@@ -132,7 +133,9 @@ func (m *machine) load() error {
 		return err
 	}
 	m.applied, m.imported, m.bounds = r.applied(), importState{}, unbounded
-	m.faults.reach(m.applied)
+	var barred []failure
+	r.decode(shardKey(m.shard, kindBarred), func(r *wire.Reader) { barred = wire.ReadList(r, (*failure).read) })
+	m.faults.update(func(f *faults) { f.applied, f.barred = m.applied, barred })
 	m.recent.reset(max(m.applied, m.entry))
 	r.decode(shardKey(m.shard, kindBounds), m.bounds.read)
 	r.decode(shardKey(m.shard, kindImport), m.imported.read)
@@ -266,7 +269,7 @@ func (m *machine) commit() error {
 	}
 	m.batch.Reset()
 	m.saved = savepoint{}
-	m.faults.reach(m.applied)
+	m.faults.update(func(f *faults) { f.applied = m.applied })
 	for _, a := range m.appended {
 		m.store.config.Observer.Appended(m.shard, a.space.name, a.frame)
 		m.store.disk.edited.Store(true)

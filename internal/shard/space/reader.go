@@ -135,7 +135,7 @@ func (m *machine) Query(query []byte) ([]byte, error) {
 			})
 		})
 	case queryFault:
-		return []byte{m.faults.about(in.Uint())}, in.Done()
+		return new(m.faults.about(in.Uint())).append(nil), in.Done()
 	case queryRead:
 		name := in.Text()
 		if read := m.store.reads[name]; read != nil {

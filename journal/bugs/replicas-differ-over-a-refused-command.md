@@ -1,0 +1,17 @@
+# Installing the fix for a bug could make replicas differ, and lose acknowledged edits
+
+**How it showed.** Two replicas failed on a command and refused it, while the third, on a fixed release, applied it and could acknowledge it. And a replica
+that had refused a command applied it after all when it replayed its log on a fixed release, so that every later edit got another position.
+
+**Cause.** A majority was enough to refuse a command, although one replica is enough to apply it. The refusal was kept only in memory. Replicas did not
+compare how much of a batch each had kept.
+
+**Fix.** A refusal is a two-phase commit among all the replicas, learners included. Each waits until all have failed at the same place, stores that it will never
+apply the command, and waits until all have stored that. A replica no longer gives itself up because the others are silent.
+
+**Test.** `TestACommandIsRefusedOnlyIfNoReplicaCanEverApplyIt` and `TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused` in
+`internal/shard/space/fault_test.go`, and `TestNodesThatWaitForAMissingReplicaRefuseNothingAndCanStop` in `internal/node/fault_test.go`.
+
+**Cost.** Availability, and only after a bug in Apply. While a replica is down or needs a copy, the shard stops at such a command until that replica has tried
+it or the bug is fixed. If a replica is lost between the two phases, the fix does not end the wait: the replica must return or leave the shard. Each refusal
+flushes the store twice. There is one new row.
