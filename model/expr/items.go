@@ -28,6 +28,15 @@ const guessedMark = "~_"
 // IsGuessed reports whether an id says only what its item held, so that two items which were made apart may share it.
 func IsGuessed(id string) bool { return strings.HasPrefix(id, guessedMark) }
 
+// KeyID returns the id that identify gives to the first item whose key has a value.
+func KeyID(key any) string { return "~" + hashOf(toJSON(key)) }
+
+func hashOf(text string) string {
+	hash := fnv.New32a()
+	hash.Write([]byte(text))
+	return strconv.FormatUint(uint64(hash.Sum32()), 36)
+}
+
 // Align is the function align, with no limit on its steps. key may be "", and otherwise each item must be a map.
 func Align(items, former []any, key string) []int {
 	if equal(items, former) {
@@ -216,9 +225,7 @@ func identify(_ *run, args []any) any {
 			if text == "" {
 				mark, text = guessedMark, content(item)
 			}
-			hash := fnv.New32a()
-			hash.Write([]byte(text))
-			stem := mark + strconv.FormatUint(uint64(hash.Sum32()), 36)
+			stem := mark + hashOf(text)
 			for id = stem; owners[id] != 0; id = stem + "-" + strconv.Itoa(repeats[stem]) {
 				repeats[stem]++
 			}

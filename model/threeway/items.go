@@ -35,6 +35,7 @@ func Items(base, theirs, ours any) (merged any, clashed, ok bool) {
 			delete(o, id)
 		}
 	}
+	clashed = findReturned(&ids, sides)
 	// An item that they removed and we changed comes back, as if we had added it.
 	ids[0] = slices.DeleteFunc(ids[0], func(id any) bool {
 		revived := t[id] == nil && o[id] != nil && differ(o[id], b[id])
@@ -64,6 +65,43 @@ func Items(base, theirs, ours any) (merged any, clashed, ok bool) {
 		return nil, clashed, true
 	}
 	return items, clashed, true
+}
+
+// findReturned looks for the items that we changed or removed, and that they have under another id. That happens when one is
+// removed, and an older app that still has it writes it again. If the new id comes from a key, the item takes that id on
+// every side. If it is only a guess, findReturned reports whether an item that we removed may have come back.
+func findReturned(ids *[3][]any, sides [3]map[any]map[string]any) (doubt bool) {
+	b, t, o := sides[0], sides[1], sides[2]
+	isNew := func(id any) bool { return t[id] != nil && b[id] == nil && o[id] == nil }
+	anonymous := func(item map[string]any) any { return either(item, map[string]any{"id": nil}) }
+	var removed, guessed []any
+	renamed := map[any]any{}
+	for i, id := range ids[0] {
+		if t[id] != nil || o[id] != nil && !differ(o[id], b[id]) {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(b[id])) {
+			if name == "id" || b[id][name] == nil || renamed[id] != nil {
+				continue
+			} else if other := expr.KeyID(b[id][name]); isNew(other) {
+				ids[0][i], renamed[id], b[other] = other, other, either(b[id], map[string]any{"id": other})
+			}
+		}
+		if renamed[id] == nil && o[id] == nil {
+			removed = append(removed, anonymous(b[id]))
+		}
+	}
+	for i, id := range ids[2] {
+		if other := renamed[id]; other != nil {
+			ids[2][i], o[other] = other, either(o[id], map[string]any{"id": other})
+		}
+	}
+	for _, id := range ids[1] {
+		if isNew(id) && expr.IsGuessed(id.(string)) {
+			guessed = append(guessed, anonymous(t[id]))
+		}
+	}
+	return slices.ContainsFunc(expr.Align(guessed, removed, ""), func(at int) bool { return at >= 0 })
 }
 
 // byID fails unless each item has an id of its own.

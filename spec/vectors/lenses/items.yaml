@@ -371,3 +371,38 @@ vectors:
   each value is as its own author wrote it:
     - v1 reads: {probes: [{name: north, cm: 120}, {name: east, cm: 200}, {name: south, cm: 80}]}
     - v2 reads probes/e: {m: 2}
+---
+about: an item comes back under another id
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          photos: {type: array, of: {url: string, caption: string, by: string}}
+          parts: {type: array, of: {name: string, note: string}}
+  - version: 2
+    steps:
+      - {extract: c.photos, into: photos, parent: job, key: url}
+      - {extract: c.parts, into: parts, parent: job}
+given:
+  - v2 creates: {}
+  - v2 creates photos/p: {job: r, url: a.jpg}
+  - v2 creates parts/s: {job: r, name: seal}
+  - ana goes offline
+  - bo goes offline
+  - v2 deletes photos/p
+  - v2 deletes parts/s
+  - ana v1 updates: {photos: [{url: a.jpg, caption: Valve}], parts: [{name: seal, note: Worn}]}
+vectors:
+  a late removal finds it by its key:
+    - bo v2 deletes photos/p
+    - v1 reads: {photos: []}
+    - conflicts: [v2 items over v2 items, v2 items over v1 photos]
+  so does a late change:
+    - bo v2 updates photos/p: {by: Bo}
+    - v1 reads: {photos: [{url: a.jpg, caption: Valve, by: Bo}]}
+  with no key it stays, and the removal is a conflict:
+    - bo v2 deletes parts/s
+    - conflicts: [v2 items over v2 items, v2 items over v1 parts]
+    - v1 reads: {parts: [{name: seal, note: Worn}]}

@@ -1,7 +1,7 @@
 // The rules by which two changes to one field are combined. spec/lenses.md, section 8.5, has them.
 
 import { equal } from "../data.js";
-import { GUESSED } from "../expr/index.js";
+import { align, compareText, GUESSED, identify } from "../expr/index.js";
 import type { MergeRule, Type, Value } from "./catalog.js";
 import { sizeOf } from "./diff.js";
 import { holds } from "./values.js";
@@ -117,7 +117,32 @@ export function mergeItems(...sides: Value[]): Merged | undefined {
   const at = (item: Item, name: string) => (Object.hasOwn(item, name) ? item[name] : null);
   const changes = (from: Item, to = from) =>
     Object.keys({ ...from, ...to }).filter((name) => !equal(at(from, name), at(to, name)));
-  let clashed = false;
+  // An item that was removed comes back under another id if an older app that still has it writes it again.
+  const isNew = (id: Value) => t.has(id) && !b.has(id) && !o.has(id);
+  const [renamed, taken, removed] = [new Map<Value, Value>(), new Set<Value>(), [] as Item[]];
+  for (const [id, item] of b) {
+    if (t.has(id) || (o.has(id) && changes(item, o.get(id)).length === 0)) continue;
+    const keys = Object.keys(item).filter((name) => name !== "id" && item[name] !== null);
+    const other = keys
+      .sort(compareText)
+      .map((name) => identify([[{ key: item[name] }], "key"])[0].id as string)
+      .find((each) => isNew(each) && !taken.has(each));
+    if (other && taken.add(other)) renamed.set(id, other);
+    else if (!o.has(id)) removed.push({ ...item, id: null });
+  }
+  for (const side of renamed.size > 0 ? [b, o] : []) {
+    const items = [...side];
+    side.clear();
+    for (const [old, item] of items) {
+      const id = renamed.get(old) ?? old;
+      side.set(id, { ...item, id });
+    }
+  }
+  // If its new id is only a guess, it may not be the item that we removed.
+  const guessed = arrays[1].filter(({ id }) => isNew(id) && (id as string).startsWith(GUESSED));
+  let clashed = align([guessed.map((item) => ({ ...item, id: null })), removed]).some(
+    (i) => i >= 0,
+  );
   // An item that they removed and we changed comes back, as if we had added it.
   const old = [...b].filter(([id, item]) => {
     const revived = !t.has(id) && changes(item, o.get(id)).length > 0;
