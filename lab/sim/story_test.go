@@ -29,6 +29,7 @@ func TestStories(t *testing.T) {
 				d.MaybeScanArgs(t, "seed", &config.Seed)
 				d.MaybeScanArgs(t, "replicas", &config.Replicas)
 				d.MaybeScanArgs(t, "keep", &config.KeepBytes)
+				config.Single = d.HasArg("single")
 				spares := 0
 				if d.MaybeScanArgs(t, "spares", &spares); d.HasArg("spare") {
 					spares = 1
@@ -101,6 +102,12 @@ func (s *story) act(words []string) {
 		for s.newestMap().Node(addresses[0]) == nil {
 			s.run(time.Millisecond)
 		}
+	case "until-copied": // the shard's state, and before it has any entry that follows
+		for end := s.now + recoveryLimit; !nodes[0].process.core.Replica(shard).Status().Sound; s.run(20 * time.Microsecond) {
+			s.must(s.now < end, "it copies nothing")
+		}
+	case "widen":
+		s.widen()
 	case "write":
 		s.writeAll(count)
 	case "start":

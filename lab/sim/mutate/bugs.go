@@ -56,7 +56,7 @@ var bugs = []bug{
 	{name: "learners-count", changes: in("replica/fence.go", "\treturn report.Committed\n", "\treturn report.Last\n")},
 	{name: "interim-not-asked", changes: in("replica/fence.go", "least := Interim", "least := Voter")},
 	{name: "late-heartbeat-trusted", changes: in("replica/leadership.go", "if r.log.holds(p.Commit) {", "if true {")},
-	{name: "one-voter-trusted", from: 119736, changes: in("replica/fence.go", "< min(r.core.layout.Replicas, 2) ||", "< 1 ||")},
+	{name: "one-voter-trusted", changes: in("replica/fence.go", "< min(r.core.layout.Replicas, 2) ||", "< 1 ||")},
 	{name: "forks-pass", changes: in("replica/fence.go", "if !led && (round.cold", "if false && !led && (round.cold")},
 	{name: "cold-start-unheard", changes: in("replica/fence.go", "case round.cold && (", "case false && (")},
 	{name: "old-terms-kept", changes: in("replica/core.go", "\trecovered := conditions", "\tconditions.LeastTerm = 0\n\trecovered := conditions")},
@@ -74,6 +74,6 @@ var bugs = []bug{
 		in("cluster/applier.go", "if !w.trusted() {", "if false {"),
 		in("cluster/applier.go", "err := a.use(func() error { _, err := snapshot.WriteTo(out); return err })", "_, err := snapshot.WriteTo(out)")...)},
 	{name: "probes-not-throttled", changes: in("replica/leadership.go", "f.acked.Index < r.log.last.Index && now >= f.probeAt {", "f.acked.Index < r.log.last.Index {")},
-	{name: "rejections-not-throttled", from: 3148, changes: in("replica/leadership.go", "if hint == f.hint && r.core.now < f.hintUntil {", "if false {")},
+	{name: "rejections-not-throttled", from: 1000811, changes: in("replica/leadership.go", "if hint == f.hint && r.core.now < f.hintUntil {", "if false {")},
 	{name: "laggards-not-spared", changes: in("replica/state.go", "index = r.spareFollowers(index)", "r.spareFollowers(index)")},
 }
