@@ -4,8 +4,8 @@
 
 **Cause.** A write that continued a cell which had already failed to merge was always taken for a repeat.
 
-**Fix.** It is a repeat only if it loses nothing more than that cell did.
+**Fix.** It is a repeat only if it loses nothing more than that cell did. In a long chain, a clash over one item also ended every claim on the array, so that a later loss of another item had no suspect. Claims on a keyed array now name their items.
 
-**Test.** The story "each further loss has a conflict, and no other write does" in `spec/vectors/lenses/contests.yaml`.
+**Test.** The story "each further loss has a conflict, and no other write does" in `spec/vectors/lenses/contests.yaml`, and `TestAClashOverOneItemLeavesTheClaimsOnOthers` in `model/lens/losers_test.go`.
 
 **Cost.** One more fold to read such a conflict.

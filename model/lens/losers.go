@@ -11,8 +11,55 @@ import (
 
 // A claim is a list of cells, by their indexes, the latest first.
 type claim struct {
-	cell    int
+	cell int
+	// items are, in a keyed array, the ids of those that the cell has changed and no later one has taken over. Nil is all of them.
+	items   []any
 	earlier *claim
+}
+
+// overlaps reports whether the first claim of a list is on any of some items. Nil is all of them.
+func (c *claim) overlaps(items []any) bool {
+	return c.items == nil || items == nil || slices.ContainsFunc(c.items, func(id any) bool { return slices.Contains(items, id) })
+}
+
+// without returns the claims that outlast a clash over some items. It leaves the other items as they were, and so their claims too.
+func (c *claim) without(items []any) *claim {
+	var kept []claim
+	for ; c != nil && items != nil; c = c.earlier {
+		if rest := slices.DeleteFunc(slices.Clone(c.items), func(id any) bool { return slices.Contains(items, id) }); len(rest) > 0 {
+			kept = append(kept, claim{cell: c.cell, items: rest})
+		}
+	}
+	for i := 1; i < len(kept); i++ {
+		kept[i-1].earlier = &kept[i]
+	}
+	if kept == nil {
+		return nil
+	}
+	return &kept[0]
+}
+
+// maxClaimedItems is how many items a claim can name. A write that changes more claims the whole array.
+const maxClaimedItems = 64
+
+// changedItems returns the ids of the items in which two values of a slot differ, or nil if it has no such ids.
+func changedItems(s *slot, was, is any) []any {
+	if !s.def.Type.Keyed {
+		return nil
+	}
+	before, _ := was.([]any)
+	after, _ := is.([]any)
+	ids := []any{}
+	for _, item := range slices.Concat(without(before, after), without(after, before)) {
+		fields, _ := item.(map[string]any)
+		if id, ok := fields["id"].(string); ok && !slices.Contains(ids, any(id)) {
+			ids = append(ids, id)
+		}
+		if len(ids) > maxClaimedItems {
+			return nil
+		}
+	}
+	return ids
 }
 
 // A point is the fold of the first cells of a chain.
@@ -20,6 +67,7 @@ type point struct {
 	states []state  // by slot index
 	claims []*claim // likewise
 	broken []*slot  // the slots that the last of the cells failed to keep
+	items  [][]any  // by slot index, the items that it changed, as in a claim
 }
 
 // cell returns a cell that stands, in a fold, for all the cells up to p.
@@ -90,7 +138,9 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 		// The last write to a slot is asked about even if the slot was kept, since a lens may have hidden its loss.
 		isLast := claims != nil && p.folded[claims.cell].Slot == s.id && !same(before.states[i], after.states[i])
 		for ; claims != nil && p.folded[claims.cell].Position > c.Seen && (isBroken || isLast); claims, isLast = claims.earlier, false {
-			if absorbed >= 0 && claims.cell >= absorbed {
+			if !isLast && !claims.overlaps(after.items[i]) {
+				continue
+			} else if absorbed >= 0 && claims.cell >= absorbed {
 				suspects = append(suspects, claims.cell+1)
 			} else {
 				suspects = append(suspects, claims.cell)
@@ -165,9 +215,9 @@ func (p *pass) at(n int) *point {
 func (p *pass) step(from *point, c *Cell, index int) *point {
 	own := p.slotIn(p.graph, c.Slot)
 	if own == nil {
-		return &point{states: from.states, claims: from.claims}
+		return &point{states: from.states, claims: from.claims, items: make([][]any, len(from.claims))}
 	}
-	to := &point{states: p.statesAfter(from.cell(), *c), claims: slices.Clone(from.claims)}
+	to := &point{states: p.statesAfter(from.cell(), *c), claims: slices.Clone(from.claims), items: make([][]any, len(from.claims))}
 	breaks, changes := own.sets, own.sets
 	if c.contested() {
 		k, f := p.contest(own, c.Merge), p.fold(p.all, []Cell{from.cell()})
@@ -177,13 +227,16 @@ func (p *pass) step(from *point, c *Cell, index int) *point {
 		ours := p.statesAfter(from.cell(), Cell{Set: Set{Slot: c.Slot, Value: c.Value}})
 		breaks = func(s *slot) bool { return slices.Contains(k.to, s) && !keeps(s) }
 		changes = func(s *slot) bool { return s == own || !same(base[s.index], ours[s.index]) }
+		for _, s := range k.to {
+			to.items[s.index] = changedItems(s, base[s.index].value, ours[s.index].value)
+		}
 	}
 	for i, s := range p.graph.slots {
 		if breaks(s) {
-			to.broken, to.claims[i] = append(to.broken, s), nil
+			to.broken, to.claims[i] = append(to.broken, s), to.claims[i].without(to.items[i])
 		}
 		if changes(s) {
-			to.claims[i] = &claim{index, to.claims[i]}
+			to.claims[i] = &claim{index, to.items[i], to.claims[i]}
 		}
 	}
 	return to

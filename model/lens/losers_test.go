@@ -142,3 +142,25 @@ func TestNoSizeMakesAWriteReplaceWhatItDidNotChange(t *testing.T) {
 		}
 	}
 }
+
+// Ana changes one caption and Bo another. Cy replaces Bo's and then Di replaces Ana's, on top of a long chain.
+func TestAClashOverOneItemLeavesTheClaimsOnOthers(t *testing.T) {
+	photos := func(a, b string, more ...any) map[string]any {
+		return map[string]any{"photos": append([]any{map[string]any{"url": "a", "caption": a}, map[string]any{"url": "b", "caption": b}}, more...)}
+	}
+	c := newCrew(photos("-", "-"), "{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}",
+		"{extract: c.photos, into: photos, parent: job, key: url}")
+	tablets := c.together(44, func(int) uint32 { return 1 })
+	for _, other := range tablets[4:] {
+		c.write(other, "update", photos("-", "-", map[string]any{"url": other.name}))
+	}
+	ana, bo, cy, di := tablets[0], tablets[1], tablets[2], tablets[3]
+	c.write(ana, "update", photos("Ana's", "-"))
+	c.write(bo, "update", photos("-", "Bo's"))
+	c.write(cy, "update", photos("-", "Cy's"))
+	c.shown = nil
+	c.write(di, "update", photos("Di's", "-"))
+	if !slices.ContainsFunc(c.shown, func(c lens.Conflict) bool { return c.Lost.Author == ana.name }) {
+		t.Errorf("Ana is not among the losers of %d conflicts", len(c.shown))
+	}
+}

@@ -371,6 +371,11 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	first := earlier.Base.Apply(earlier.Value)
 	continued = own && !passed && same(earlier.Value.Decode(), base) &&
 		(c.ownRule() != Last && !s.def.Type.Keyed || !mayTakeBack(first.Decode(), base, ours))
+	// A split that was published in between would bring back parts that the earlier write has replaced.
+	isNew := func(k Contest) bool {
+		return !slices.ContainsFunc(earlier.Merge.Contested, func(old Contest) bool { return old.Slot == k.Slot })
+	}
+	continued = continued && (c.ownRule() != Last || !slices.ContainsFunc(c.Merge.Contested, isNew))
 	ok := continued
 	if !continued && c.sums() && earlier.sums() {
 		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours)

@@ -414,7 +414,8 @@ func (t *Translator) absorb(c *cell, met []*cell) *cell {
 		return nil
 	}
 	takesBack := (c.contested[c.slot] == "" || t.slot(c.slot).Type.Keyed) && mayTakeBack(earlier.base, c.base, c.value)
-	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || takesBack {
+	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
+	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || takesBack || widens {
 		sum, ok := any(nil), sums(c) && sums(earlier)
 		if ok {
 			sum, ok = t.merge(schema.MergeSum, c.slot, c.base, earlier.value, c.value)

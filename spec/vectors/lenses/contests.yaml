@@ -417,3 +417,20 @@ vectors:
     - ana v1 writes: {address: "5 High St, York"}
     - ana v1 writes: {address: 5 High St}
     - v1 reads: {address: 5 High St}
+---
+about: a split is published in the middle of a backlog
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string}}]}
+  - {version: 2, steps: [{split: c.s, into: [p, q], separator: ","}, {merge: c, from: [p, q], into: s, separator: ";"}, {add: c.n, type: string}]}
+  - {version: 3, steps: [{merge: c, from: [s, n], into: t, separator: "/"}]}
+bases: true
+vectors:
+  the side that won before it stays the winner:
+    - v1 creates: {s: "a,b"}
+    - ana goes offline
+    - bo v1 writes: {s: "a,y"}
+    - ana v1 writes: {s: "c,b"}
+    - conflicts: [v1 s over v1 s]
+    - publish: {version: 4, steps: [{split: c.t, into: [u, w], separator: ";"}]}
+    - ana v1 writes: {s: "d,b"}
+    - v1 reads: {s: "d,b"}

@@ -9,7 +9,7 @@
 // when the sequence is read, in one pass over the cells.
 
 import { equal } from "../data.js";
-import type { Slot } from "./catalog.js";
+import type { Slot, Value } from "./catalog.js";
 import { Chain, makeCell, OVERWRITE, sameCell, saw, stampsOf, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff } from "./diff.js";
@@ -17,11 +17,42 @@ import { fold, slotsOf, summarize } from "./fold.js";
 import { lastOverwritten, merged, push } from "./merge.js";
 import type { Cell } from "./record.js";
 import type { SlotNode } from "./route.js";
+import { without } from "./undo.js";
 
 /** The cells that have changed a slot since the last write that failed to keep it: their indexes, the latest first. */
 interface Claim {
   cell: number;
+  /** In a keyed array, those that the cell has changed and no later one has taken over. */
+  items: Items;
   earlier?: Claim;
+}
+
+/** The ids of some items, or undefined for the whole of a value. */
+type Items = string[] | undefined;
+
+/** How many items a claim can name. A write that changes more claims the whole array. */
+const MAX_CLAIMED_ITEMS = 64;
+
+const overlap = (a: Items, b: Items) => !a || !b || a.some((id) => b.includes(id));
+
+/** Returns the claims that outlast a clash over some items. It leaves the other items as they were, and so their claims too. */
+function outlasting(claim: Claim | undefined, items: Items): Claim | undefined {
+  const kept: Claim[] = [];
+  for (; claim && items; claim = claim.earlier) {
+    const rest = claim.items?.filter((id) => !items.includes(id));
+    if (rest?.length) kept.push({ cell: claim.cell, items: rest });
+  }
+  kept.forEach((each, i) => (each.earlier = kept[i + 1]));
+  return kept[0];
+}
+
+/** Returns the items in which two values of a slot differ. */
+function changedItems({ def }: SlotNode, was: Value, is: Value): Items {
+  if (!def.type.keyed) return undefined;
+  const [before, after] = [was, is].map((array) => (array ?? []) as Value[]);
+  const items = [...without(before, after), ...without(after, before)] as { id?: Value }[];
+  const ids = new Set(items.map(({ id }) => id).filter((id) => typeof id === "string"));
+  return ids.size > MAX_CLAIMED_ITEMS ? undefined : [...ids];
 }
 
 /** The fold of the first cells of a chain. */
@@ -30,6 +61,8 @@ interface Point {
   claims: ReadonlyMap<SlotNode, Claim | undefined>;
   /** The slots that the last of the cells failed to keep. Only those with a claim on one can have lost anything. */
   broken: SlotNode[];
+  /** The items that it changed. */
+  items?: ReadonlyMap<SlotNode, Items>;
 }
 
 /** How many of its last points a pass keeps. Of the earlier ones it keeps one in so many. */
@@ -83,7 +116,8 @@ export class Pass {
       const [was, is] = [before, after].map(({ summary }) => summary.states!.get(node));
       let isLast = claim && folded[claim.cell].slot === node.slot && !equal(was, is);
       for (; claim && folded[claim.cell].position > seen && (isBroken || isLast); isLast = false) {
-        suspects.add(absorbed >= 0 && claim.cell >= absorbed ? claim.cell + 1 : claim.cell);
+        if (isLast || overlap(claim.items, after.items?.get(node)))
+          suspects.add(absorbed >= 0 && claim.cell >= absorbed ? claim.cell + 1 : claim.cell);
         claim = claim.earlier;
       }
     }
@@ -140,10 +174,11 @@ export class Pass {
   private step(from: Point, cell: Cell, index: number): Point {
     const { nodes, slots } = this;
     const own = nodes.get(cell.slot);
-    if (!own) return { ...from, broken: [] };
+    if (!own) return { ...from, broken: [], items: undefined };
     const after = (next: Cell) => summarize(nodes, slots, [from.summary, next]);
     let broken = slots.filter(({ slot }) => own.marks.has(slot));
     let changed = broken;
+    const items = new Map<SlotNode, Items>();
     if (cell.contested) {
       const [base, ours] = [applyDiff(cell.base!, cell.value), cell.value].map(
         (value) => after(makeCell(cell, cell.slot, value)).states!,
@@ -154,10 +189,14 @@ export class Pass {
       fold(nodes, reads, [from.summary]);
       const keeps = contest.resolve();
       broken = contest.to.filter((node) => !keeps(node));
+      for (const node of contest.to) {
+        items.set(node, changedItems(node, base.get(node)!.value, ours.get(node)!.value));
+      }
     }
     const claims = new Map(from.claims);
-    for (const node of broken) claims.delete(node);
-    for (const node of changed) claims.set(node, { cell: index, earlier: claims.get(node) });
-    return { summary: after(cell), claims, broken };
+    for (const node of broken) claims.set(node, outlasting(claims.get(node), items.get(node)));
+    for (const node of changed)
+      claims.set(node, { cell: index, items: items.get(node), earlier: claims.get(node) });
+    return { summary: after(cell), claims, broken, items };
   }
 }

@@ -417,7 +417,10 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   const [base, first] = [cell, earlier].map((c) => applyDiff(c.base!, c.value));
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   const isWhole = ownRuleOf(cell) !== LAST && !node.def.type.keyed;
-  const follows = own && i === last && equal(earlier.value, base);
+  // A split that was published in between would bring back parts that the earlier write has replaced.
+  const known = new Map(earlier.contested);
+  const isAlike = ownRuleOf(cell) !== LAST || cell.contested.every(([slot]) => known.has(slot));
+  const follows = own && i === last && isAlike && equal(earlier.value, base);
   const continued = follows && (isWhole || !mayTakeBack(first, base, cell.value));
   const adds = !continued && sums(cell) && sums(earlier);
   const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value)?.[0] : cell.value;

@@ -52,7 +52,8 @@ function restores(earlier: Value[], was: Value, now: Value): boolean {
   return removed.length > 1 || added.length > 1 || restores(gone, removed[0], added[0]);
 }
 
-function without(items: readonly Value[], others: readonly Value[]): Value[] {
+/** Returns the items that are not among others. */
+export function without(items: readonly Value[], others: readonly Value[]): Value[] {
   const known = new Set(others.map(keyOf));
   return items.filter((item) => !known.has(keyOf(item)));
 }
