@@ -65,9 +65,10 @@ export class Family {
     let replayed = [cell];
     const last = met.at(-1);
     const follows = last?.fact === fact && last.by.author === by.author && same(last.value, base);
-    if (cell.contested && follows && last.contested && !takesBack(last.base, base, value)) {
+    const isAlike = follows && cell.contested?.every((f) => last.contested?.includes(f));
+    if (isAlike && last.contested && !takesBack(last.base, base, value)) {
       // It takes the place of its author's last write, and of that one's base.
-      cell.contested = JOINED.filter((f) => [cell, last].some((c) => c.contested.includes(f)));
+      cell.contested = last.contested;
       [cell.base, cell.horizon] = [last.base, Math.max(cell.horizon, last.horizon)];
       const at = this.cells.findLastIndex((step) => step.cell === last);
       replayed = [...this.cells.slice(at + 1).map((step) => step.cell), cell];
