@@ -12,11 +12,10 @@ import (
 
 // This file has the spec's section 8.8, on writes to arrays that lenses over items join.
 
-const (
-	// tracking is what a tracked cell has in place of the rule of its own slot.
-	tracking   schema.MergeRule = "tracking"
-	maxTracked                  = 32
-)
+// tracking is what a tracked cell has in place of the rule of its own slot.
+const tracking schema.MergeRule = "tracking"
+
+const maxTracked = 32
 
 func (c *cell) tracked() bool { return c.contested[c.slot] == tracking }
 
