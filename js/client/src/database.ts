@@ -219,6 +219,15 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     return this.editor.edit(space, this.builder(space, build));
   }
 
+  /**
+   * Until the result is called, a record that this tab updates shows nobody else's changes, and further edits
+   * to it merge with those as if the device were offline. It is for the time that an input method composes a word,
+   * which any other change to the input would break. `ShapeshiftProvider` calls it by itself.
+   */
+  steady(): () => void {
+    return this.editor.steady();
+  }
+
   /** Starts to keep a space up to date. It does not wait for the records; `synced` does. */
   async follow(space: string): Promise<void> {
     checkSpace(space);

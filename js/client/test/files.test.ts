@@ -20,7 +20,7 @@ import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir } from "./support/device.js";
 import { quota } from "./support/quota.js";
 import { through } from "./support/link.js";
-import { pass, scripted } from "./support/script.js";
+import { pass, scripted, verdicts } from "./support/script.js";
 import { generate } from "./support/schemas.js";
 
 const MEDIA = join(import.meta.dirname, "media");
@@ -320,6 +320,24 @@ test("a socket for files is given longer each time that it does not open", async
   await pass(60_000);
   const opened = server.lines.filter(({ url }) => url.endsWith("/files")).length;
   expect(opened).toBeLessThanOrEqual(5); // 3, 6, 12, 24 and 48 s
+});
+
+test("a photo does not wait for the edits that are made after its own", async () => {
+  const server = scripted();
+  const { db, jobs } = await device("ana", 1, { spaces: [newSpace()], ...server.options });
+  const line = await server.accept();
+  await line.welcome({ schema: generate(1, MEDIA) });
+  await jobs.create({ title: "In flight" });
+  await jobs.create({ photo: `sha256:${"0".repeat(64)}:10:image/jpeg` });
+  await Promise.all(Array.from({ length: 3000 }, () => jobs.create({ title: "More work" })));
+  await line.say(verdicts([{ through: 1 }]));
+  await pass(100);
+  await line.say(verdicts(line.sent("push")[1].runs.map(() => ({ through: 2 }))));
+  await pass(100);
+  expect([!!db.details.sending, server.lines.at(-1)!.url]).toEqual([
+    true,
+    expect.stringMatching(/files$/),
+  ]);
 });
 
 test("a reference that is copied before its file has arrived is kept as an upload", async () => {

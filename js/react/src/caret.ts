@@ -30,6 +30,27 @@ export function keepingCaret(onChange: () => void): void {
   });
 }
 
+/**
+ * Calls `begin` when an input method starts to compose a word, and its result afterwards. For React to set the
+ * input's text meanwhile would leave the provisional letters in it. Returns a way to stop.
+ */
+export function whileComposing(begin: () => () => void): () => void {
+  const document = Reflect.get(globalThis, "document");
+  const open = new Set<() => void>();
+  const start = () => open.add(begin());
+  // In some browsers the last letters come just after this event.
+  const end = () => {
+    for (const done of open) setTimeout(done);
+    open.clear();
+  };
+  const listeners = Object.entries({ compositionstart: start, compositionend: end, focusout: end });
+  for (const [type, listener] of listeners) document?.addEventListener(type, listener, true);
+  return () => {
+    for (const [type, listener] of listeners) document?.removeEventListener(type, listener, true);
+    end();
+  };
+}
+
 const endsWord = (text: string, at: number) =>
   /^\S(\s|$)/.test(text.slice(Math.max(at - 1, 0), at && at + 1));
 

@@ -5,7 +5,7 @@ import type { FileStatus, SchemaTypes, Space, Untyped } from "@shapeshift-sync/c
 import { createContext, createElement, useContext, useEffect, useMemo, useState } from "react";
 import { useSyncExternalStore } from "react";
 import type { ReactElement, ReactNode } from "react";
-import { keepingCaret } from "./caret.js";
+import { keepingCaret, whileComposing } from "./caret.js";
 
 const Context = createContext<Database<any> | undefined>(undefined);
 
@@ -14,6 +14,7 @@ export function ShapeshiftProvider(props: {
   db: Database<any>;
   children?: ReactNode;
 }): ReactElement {
+  useEffect(() => whileComposing(() => props.db.steady()), [props.db]);
   return createElement(Context.Provider, { value: props.db }, props.children);
 }
 

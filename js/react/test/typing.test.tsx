@@ -5,19 +5,20 @@ import { join } from "node:path";
 import { createRoot } from "react-dom/client";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { startCluster, type Cluster } from "../../client/test/support/cluster.js";
-import { launch, scratchDir } from "../../client/test/support/device.js";
+import { launch, scratchDir, SPACE } from "../../client/test/support/device.js";
 import { generate, MIGRATIONS } from "../../client/test/support/schemas.js";
 import { follow } from "../src/caret.js";
-import { useRecord } from "../src/index.js";
+import { ShapeshiftProvider, useRecord } from "../src/index.js";
 
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster()));
 afterAll(() => cluster.stop());
 
 /** Opens a device, and shows the notes of "i" in a controlled input. */
-async function typist(rules: string) {
+async function typist(rules: string, spaces = [SPACE]) {
   const { db, inspections } = await launch(6, {
     url: cluster.url,
+    spaces,
     schema: generate(6, MIGRATIONS, rules),
   });
   await db.synced();
@@ -35,7 +36,11 @@ async function typist(rules: string) {
   }
   const container = document.body.appendChild(document.createElement("div"));
   const root = createRoot(container);
-  root.render(<Notes />);
+  root.render(
+    <ShapeshiftProvider db={db}>
+      <Notes />
+    </ShapeshiftProvider>,
+  );
   onTestFinished(() => root.unmount());
   await expect.poll(() => container.firstChild).toBeTruthy();
   const input = container.firstChild as HTMLTextAreaElement;
@@ -50,10 +55,15 @@ async function typist(rules: string) {
   return { db, input, press };
 }
 
-test("two people type in the same notes, and neither loses a character or their place", async () => {
+async function publish() {
   const rules = join(scratchDir(), "006-rules.yaml");
   writeFileSync(rules, "version: 6\nsteps: [{ alter: inspections.notes, merge: text }]");
   await cluster.migrate("publish", MIGRATIONS, rules);
+  return rules;
+}
+
+test("two people type in the same notes, and neither loses a character or their place", async () => {
+  const rules = await publish();
   const [ana, bo] = [await typist(rules), await typist(rules)];
   const [first, second] = ["worn right through, replace it", "runs hot, and rattles at start"];
 
@@ -68,6 +78,27 @@ test("two people type in the same notes, and neither loses a character or their 
   const want = `Seal: ${first}. Pump: ${second}.`;
   await expect.poll(() => [ana.input.value, bo.input.value]).toEqual([want, want]);
   expect(bo.input.selectionStart).toBe(want.length - 1);
+  expect([...ana.db.conflicts, ...bo.db.conflicts]).toEqual([]);
+});
+
+test("a word that is being composed is not disturbed, and the other's change comes afterwards", async () => {
+  const [rules, spaces] = [await publish(), ["north:composing"]];
+  const [ana, bo] = [await typist(rules, spaces), await typist(rules, spaces)];
+  const sync = async () => {
+    for (const { db } of [ana, bo, ana]) await db.synced();
+  };
+  ana.input.dispatchEvent(new Event("compositionstart", { bubbles: true }));
+  for (const [i, letter] of [..."worn"].entries()) {
+    await ana.press(letter, "Seal: ".length + i);
+    await sync();
+    const { inspections } = bo.db.space(spaces[0]);
+    if (i === 0) await inspections.update("i", { notes: "Seal: w. Pump: hot." });
+    await sync();
+    expect(ana.input.value).toBe(`Seal: ${"worn".slice(0, i + 1)}. Pump: .`);
+  }
+  ana.input.dispatchEvent(new Event("compositionend", { bubbles: true }));
+  const want = "Seal: worn. Pump: hot.";
+  await expect.poll(() => [ana.input.value, bo.input.value]).toEqual([want, want]);
   expect([...ana.db.conflicts, ...bo.db.conflicts]).toEqual([]);
 });
 

@@ -61,6 +61,8 @@ export class Editor {
   private pendingWrites?: PendingWrites;
   private building = false;
   private closed = false;
+  /** How many calls of `steady` have not ended. */
+  private steadying = 0;
 
   constructor(private readonly options: EditorOptions) {}
 
@@ -99,10 +101,24 @@ export class Editor {
     const saved = new Promise<Edit>((resolve, reject) => {
       this.unsaved.push({ edit, followed, shown, restores, resolve, reject });
     });
+    if (this.steadying > 0) views.pin(shown);
     this.lastSave = saved.catch(() => {});
     if (!this.saving) void this.saveAll();
     onChange();
     return saved;
+  }
+
+  /** Until the result is called, a record that is updated shows no changes but this tab's. */
+  steady(): () => void {
+    let ended = false;
+    this.steadying++;
+    return () => {
+      if (ended) return;
+      ended = true;
+      if (--this.steadying > 0) return;
+      this.options.views.unpin();
+      this.options.onChange();
+    };
   }
 
   /** Builds an edit, and takes it back before anything else can see it. */
@@ -221,6 +237,7 @@ export class Editor {
       while (this.unsaved.length > 0) await this.commit(take, committed);
       this.saving = false;
     } catch (error) {
+      views.unpin();
       for (const { shown, reject } of this.unsaved.splice(0)) {
         views.discard(shown);
         reject(error);

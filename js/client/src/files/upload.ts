@@ -2,10 +2,20 @@
 // The row goes only when the server says that the file is stored, and until then the device keeps its copy.
 // The tab that holds the connection for edits does the sending. If it has no code for files, the others do.
 
+import { entry } from "../data.js";
 import { isFull, messageOf } from "../errors.js";
-import { device, FILES, QUEUE, REJECTED, SENT, SPACES, UPLOADS } from "../store/layout.js";
+import {
+  device,
+  FILES,
+  numbered,
+  QUEUE,
+  REJECTED,
+  SENT,
+  SPACES,
+  UPLOADS,
+} from "../store/layout.js";
 import type { Upload } from "../store/layout.js";
-import { filesIn, isOwn, isPending } from "../store/queue.js";
+import { filesIn, isOwn, isPending, undecided } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { parse, PART_BYTES, type Copies, type File } from "./copies.js";
 import { Failure, Pipe } from "./pipe.js";
@@ -38,6 +48,8 @@ export class Uploads {
 
   private readonly resting = new Map<string, Rest>();
   private readonly refusals = new Map<string, number>();
+  /** By upload, the key of the device's last edit when it was first online with that upload. */
+  private readonly backlogs = new Map<string, string>();
   private running = false;
 
   constructor(
@@ -84,18 +96,22 @@ export class Uploads {
   }
 
   /**
-   * A file waits for the verdict on its edit, and for any backlog behind that. In a full storage it does
+   * A file waits for the verdict on its edit, and for any backlog behind that, but not for ever more edits. In a full storage it does
    * not, since there may be no room for a verdict until a file has gone.
    */
   private due(): [string, Upload] | undefined {
     const { store, link } = this.host;
     const full = !!store.failure && isFull(store.failure);
     const isSender = link.isLeading || (link.isRunning && link.report.noFiles);
-    if (!isSender || (link.report.sending && !full)) return undefined;
-    return this.own.find(([key, { edit, error }]) => {
+    if (!isSender) return undefined;
+    const [own, last] = [this.own, numbered(device(store.rows).edits)];
+    const [[front] = []] = own.length > 0 ? undecided(store.rows, this.host.credentials.user) : [];
+    return own.find(([key, { edit, error }]) => {
+      const backlog = entry(this.backlogs, key, () => last);
       const queued = store.rows.get(QUEUE, edit);
       const rests = this.resting.has(key) && (error || this.unrecorded(key));
-      return !rests && (full || !(queued && isPending(queued)));
+      const waits = link.report.sending || (queued && isPending(queued));
+      return !rests && (full || !waits || (front !== undefined && front > backlog));
     });
   }
 
@@ -148,6 +164,7 @@ export class Uploads {
     }
     if (!stored) throw new Failure("unavailable", "the server has not stored the file");
     this.refusals.delete(key);
+    this.backlogs.delete(key);
     const { store } = this.host;
     const done = (tx: Transaction) => {
       tx.delete(UPLOADS, key);

@@ -5,6 +5,7 @@ import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
 const STORES = ["rows", "revision"];
 /** Transactions on this store run beside those on the others, so a photo never holds up an edit. */
 const FILES = "files";
+const BLOCK_REVISIONS = 256;
 // All the answers that are ready are decoded on the main thread in one go, so they must be few and small.
 const ROWS_PER_READ = 32;
 const READS_IN_FLIGHT = 4;
@@ -28,11 +29,12 @@ export function indexeddb(name = "shapeshift"): Storage {
       // Unless asked, a browser that is short of space may evict a site, pending edits and all.
       globalThis.navigator?.storage?.persist?.().catch(() => {});
       const channel = globalThis.navigator?.locks && new BroadcastChannel(`shapeshift ${name}`);
+      const mayHurry = await abortsAfterCommit(db);
       void lost.then(() => channel?.close());
       return {
         lost,
         load: () => load(db),
-        commit: (expected, writes) => commit(db, expected, writes),
+        commit: (expected, writes) => commit(db, expected, writes, mayHurry),
         async close() {
           channel?.close();
           db.close();
@@ -92,28 +94,63 @@ function readRows(store: IDBObjectStore, from: IDBValidKey, count: number): Prom
   });
 }
 
-async function commit(db: IDBPDatabase, expected: number, writes: readonly RowWrite[]) {
+/**
+ * It makes all its requests at once. If it first waited to read the revision, a page that stopped meanwhile, as
+ * for `confirm()`, would keep every other tab from the rows. So the browser checks the revision itself: each
+ * commit adds a key that says that `expected` is past, and fails if that is there. When a block of
+ * revisions is complete, one key takes the place of all of theirs.
+ */
+async function commit(
+  db: IDBPDatabase,
+  expected: number,
+  writes: readonly RowWrite[],
+  mayHurry: boolean,
+) {
   const tx = db.transaction(STORES, "readwrite", { durability: "strict" });
-  const write = async () => {
-    const found: number = (await tx.objectStore("revision").get(0)) ?? 0;
-    if (found !== expected) return found;
-    const rows = tx.objectStore("rows");
-    const requests: Promise<unknown>[] = [];
-    try {
-      for (const row of writes) {
-        const key = [row[0], row[1]];
-        requests.push(row[2] ? rows.put(row, key) : rows.delete(key));
-      }
-      requests.push(tx.objectStore("revision").put(found + 1, 0));
-    } catch (error) {
-      // A request that throws, unlike one that fails, would let those before it commit.
-      tx.abort();
-      requests.unshift(Promise.reject(error));
+  const [rows, revision] = STORES.map((name) => unwrap(tx.objectStore(name)));
+  const block = ["block", Math.floor(expected / BLOCK_REVISIONS)];
+  const guards: IDBRequest[] = [];
+  try {
+    for (const key of [block, ["past", expected]]) guards.push(revision.add(0, key));
+    const isLast = (expected + 1) % BLOCK_REVISIONS === 0;
+    revision.delete(isLast ? IDBKeyRange.bound(["past"], ["past", expected]) : block);
+    revision.put(expected + 1, 0);
+    for (const row of writes) {
+      const key = [row[0], row[1]];
+      if (row[2]) rows.put(row, key);
+      else rows.delete(key);
     }
-    await Promise.all(requests);
-    return found;
-  };
-  return (await Promise.all([write(), tx.done]))[0];
+    if (mayHurry) tx.commit(); // or else it waits until the page has heard of every request
+  } catch (error) {
+    // A request that throws, unlike one that fails, would let those before it commit.
+    tx.abort();
+    await tx.done.catch(() => {});
+    throw error;
+  }
+  return tx.done.then(
+    () => expected,
+    async (error) => {
+      const isPast = (guard: IDBRequest) =>
+        guard.readyState === "done" && guard.error?.name === "ConstraintError";
+      if (!guards.some(isPast) && tx.error?.name !== "ConstraintError") throw tx.error ?? error;
+      return db.get("revision", 0) as Promise<number>;
+    },
+  );
+}
+
+/** Reports whether a request that fails still aborts its transaction once `commit()` has been called. In Firefox it does not. */
+async function abortsAfterCommit(db: IDBPDatabase): Promise<boolean> {
+  const tx = db.transaction("revision", "readwrite");
+  const store = unwrap(tx.store);
+  store.put(0, "probe");
+  store.add(0, "probe").onerror = (event) => event.stopPropagation();
+  store.delete("probe");
+  tx.commit?.();
+  const failure = await tx.done.then(
+    () => undefined,
+    () => tx.error?.name,
+  );
+  return !!tx.commit && failure === "ConstraintError";
 }
 
 function browserTabs(channel: BroadcastChannel): Tabs {

@@ -1,7 +1,7 @@
 // The views of all spaces, kept in step with the store and with edits on their way to it.
 
 import { entry } from "../data.js";
-import { MAX_OPS, PURGE, type Bundle, type Op } from "../lens/index.js";
+import { ARRIVE, MAX_OPS, PURGE, UPDATE, type Bundle, type Op } from "../lens/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import {
   ARRIVALS,
@@ -25,6 +25,8 @@ export interface Shown {
   layer: Layer;
 }
 
+const pinKey = (space: string, { table, id }: Op) => `${space} ${table} ${id}`;
+
 export class Views {
   lenses: Lenses;
 
@@ -36,6 +38,8 @@ export class Views {
   /** The keys of the edits that are on show in a space to which their records have moved. */
   readonly late = new Set<string>();
   private lastKey = "";
+  /** By record, an unsaved layer that shows it as the device last edited it: see `Database.steady`. */
+  private readonly pins = new Map<string, Shown>();
 
   constructor(
     private readonly rows: Rows,
@@ -64,6 +68,8 @@ export class Views {
   /** Returns how much of the log the author of some ops can have seen, which is nothing of a withheld record. */
   seenBy(space: string, ops: readonly Op[]): number {
     let seen = Infinity;
+    for (const op of this.pins.size > 0 ? ops : [])
+      seen = Math.min(seen, this.pins.get(pinKey(space, op))?.layer.seen ?? Infinity);
     for (const arrival of this.rows.all(ARRIVALS).values()) {
       for (const { table, id } of arrival.space === space && !arrival.left ? ops : []) {
         if (!arrival.keys.some((key) => key.table === table && key.id === id)) continue;
@@ -72,6 +78,34 @@ export class Views {
       }
     }
     return seen;
+  }
+
+  /** Goes on showing the records that an edit has updated just as they are now, whatever else changes them. */
+  pin({ view, layer }: Shown): void {
+    for (const op of layer.ops.filter(({ kind }) => kind === UPDATE)) {
+      const [{ table, id }, key] = [op, pinKey(view.name, op)];
+      const [record, earlier] = [view.record(table, id), this.pins.get(key)];
+      const whole: Op = {
+        kind: ARRIVE,
+        table,
+        id,
+        sets: [],
+        get carried() {
+          return { ...record, cells: [...record.cells] }; // a later layer adds to them
+        },
+      };
+      if (earlier) this.discard(earlier);
+      const seen = earlier?.layer.seen ?? cursorOf(this.rows, view.name);
+      const pin = this.show({ space: view.name, version: layer.version, ops: [whole], seen });
+      this.pins.set(key, pin);
+      this.unsaved.add(pin);
+      view.refresh();
+    }
+  }
+
+  unpin(): void {
+    for (const pin of this.pins.values()) this.discard(pin);
+    this.pins.clear();
   }
 
   saved(shown: Shown, key: string): void {
@@ -90,6 +124,7 @@ export class Views {
     let restack = user !== this.user;
     if (restack) this.rows.deferred.finish();
     this.user = user;
+    if (restack || writes.some(([, key]) => key === "erasures")) this.unpin();
     if (restack || writes.some(([bucket]) => bucket === READERS)) {
       for (const [name, view] of this.spaces) view.invalidate(!mayRead(this.rows, name, user));
     }

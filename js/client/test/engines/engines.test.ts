@@ -170,6 +170,35 @@ describe.runIf(!process.env.ENGINES)("in Chromium", () => {
     expect(seen).toEqual(["QuotaExceededError", { status: "applied" }]);
   });
 
+  test("a tab that stops in the middle of a commit holds up no other", async () => {
+    const tab = await browser();
+    const [stopping, other] = [await tab(), await tab()];
+    for (const page of [stopping, other])
+      await page.evaluate("db.synced().then(() => db.disconnect())");
+    const dialog = stopping.waitForEvent("dialog");
+    await stopping.evaluate((space) => {
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function (...args) {
+        if (args[1] === "readwrite" && args[0] !== "files") {
+          IDBDatabase.prototype.transaction = transaction;
+          queueMicrotask(() => confirm("Delete this job?"));
+        }
+        return transaction.apply(this, args);
+      };
+      const { db } = globalThis as unknown as Globals;
+      setTimeout(() => db.space(space).jobs.create({ id: "first" }));
+    }, SPACE);
+    await dialog;
+    // If the first commit is holding the rows, the browser ends it after a minute, and it is lost.
+    const ids = await other.evaluate(async (space) => {
+      const { jobs } = (globalThis as unknown as Globals).db.space(space);
+      await jobs.create({ id: "second" });
+      return jobs.list().map(({ id }) => id);
+    }, SPACE);
+    await (await dialog).accept();
+    expect(ids).toEqual(["first", "second"]);
+  });
+
   test("a tab whose database has been deleted lets a new tab sync", async () => {
     const tab = await browser();
     const old = await tab();

@@ -47,6 +47,7 @@ export async function run(input: Input, storage: (name: string) => Storage): Pro
     const player = new Player();
     steps.forEach((step, i) => check(`${name}, step ${i + 1}`, player.play(step), step.want));
   }
+  await checkCommits(storage("commits"), check).catch((error) => check("commits", `${error}`, ""));
   await tellStory(input, storage, check).catch((error) =>
     check("the story", `${error} ${error.stack}`, "its end"),
   );
@@ -54,6 +55,17 @@ export async function run(input: Input, storage: (name: string) => Storage): Pro
 }
 
 type Check = (what: string, got: unknown, want: unknown) => void;
+
+/** The engine itself must refuse a commit from an earlier revision, and make none of its writes. */
+async function checkCommits(storage: Storage, check: Check): Promise<void> {
+  const opened = await storage.open();
+  const found: number[] = [];
+  for (const [i, expected] of [0, 0, 1, 1, 0].entries())
+    found.push(await opened.commit(expected, [["rows", `${i}`, {}]]));
+  const { revision, rows } = await opened.load();
+  check("commits", [found, revision, rows.map(([, key]) => key)], [[0, 1, 1, 2, 2], 2, ["0", "2"]]);
+  await opened.close();
+}
 
 function checkExpression(
   { name, inputs, tree, value, fails, steps }: Expression,

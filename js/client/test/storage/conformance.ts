@@ -75,6 +75,15 @@ export function conformance(make: () => Storage): void {
     for (const each of both) expect(await contents(each)).toEqual({ revision: 1, rows });
   });
 
+  test("refuses a commit from any earlier revision", async () => {
+    const storage = await use(make());
+    for (let revision = 0; revision < 300; revision++)
+      await storage.commit(revision, [["a", "k", {}]]);
+    for (const stale of [0, 1, 254, 255, 256, 299])
+      expect(await storage.commit(stale, [["b", "k", {}]])).toBe(300);
+    expect(await contents(storage)).toEqual({ revision: 300, rows: [["a", "k", {}]] });
+  });
+
   test("holds a device's pending edits through an upgrade", async () => {
     const storage = make();
     const old = await launch(1, { storage });
