@@ -237,7 +237,7 @@ const (
 	MergeText MergeRule = "text" // both sides' changes to the words are kept
 	MergeSum  MergeRule = "sum"  // both sides' differences are added
 	MergeSet  MergeRule = "set"  // both sides' additions and removals are made
-	// MergeList is MergeSet for an array in which a value may be repeated. Only `alter` with `type: list` gives it.
+	// MergeList is MergeSet for an array in which a value may be repeated. `alter` with `type: list` gives it.
 	MergeList MergeRule = "list"
 )
 

@@ -12,7 +12,7 @@ const lastWins = "last"
 
 // ruleNeeds has each rule that a file may name, and the fields that it is for.
 var ruleNeeds = map[string]string{
-	lastWins: "any field", "text": "a string", "sum": "an int or a number", "set": "an array",
+	lastWins: "any field", "text": "a string", "sum": "an int or a number", "set": "an array", "list": "an array",
 }
 
 // setRule gives a field the rule that n names, as in `merge: text`. If n is nil it does nothing.

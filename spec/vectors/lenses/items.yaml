@@ -406,3 +406,14 @@ vectors:
     - bo v2 deletes parts/s
     - conflicts: [v2 items over v2 items, v2 items over v1 parts]
     - v1 reads: {parts: [{name: seal, note: Worn}]}
+---
+about: a file names the rule for lists, as a printed schema does
+bases: true
+migrations: [{version: 1, steps: [{create: c, fields: {readings: {type: array, of: int, merge: list}}}]}]
+vectors:
+  equal additions both arrive:
+    - v1 creates: {readings: [5]}
+    - ana goes offline
+    - v1 updates: {readings: [5, 5]}
+    - ana v1 updates: {readings: [5, 5]}
+    - v1 reads: {readings: [5, 5, 5]}
