@@ -4,7 +4,7 @@
 
 **Cause.** `keep` wrote the side's whole value again, as it was before it merged.
 
-**Fix.** The record is worked out with each side winning, and only the change from the one to the other is merged into the present record. A side's `set`, on a device and over HTTP, shows the same result.
+**Fix.** The record is worked out with each side winning, and only the change from the one to the other is merged into the present record. A side's `set`, on a device and over HTTP, shows the same result. A clash between two new apps over one item keeps the winner's base for this.
 
 **Test.** "to keep the side that won changes only what clashed" in `js/client/test/races.test.ts`, and the stories "what it would mean to keep each side" in `spec/vectors/lenses/contests.yaml`.
 

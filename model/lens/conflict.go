@@ -138,6 +138,7 @@ func (w *write) findConflicts(cells []Cell, written, index int, chains Chains, c
 	if w.clashed {
 		losers = losers[max(len(losers)-listedCells, 0):]
 		listed = w.listClashes(cells, losers, clashAllowanceBytes/(index+1)+allowanceFactor*written, conflicts)
+		w.addBase(listed[max(len(listed)-2, len(conflicts)):], written)
 	} else if fits = len(losers) <= listedCells; fits {
 		listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts)
 	}
@@ -223,6 +224,17 @@ func (w *write) unseen(c *Cell) []Stamp {
 // bytes returns about how much c takes in a conflict.
 func (c *Cell) bytes() int {
 	return stampBytes + len(c.Subject) + len(c.Author) + len(c.Value) + len(c.Base)
+}
+
+// addBase gives the winner of some clashes over items its base, so that to keep the lost side leaves the winner's other changes.
+func (w *write) addBase(clashes []Conflict, written int) {
+	set := w.op.Sets[slices.IndexFunc(w.op.Sets, func(set Set) bool { return set.Slot == w.slot.id })]
+	base := set.Base.Apply(set.Value)
+	for i := range clashes {
+		if won := &clashes[i].Won; w.slot.def.Type.Keyed && won.Value != "" && len(base) <= smallValueBytes+2*written {
+			won.Base = value.MakeDiff(base, won.Value)
+		}
+	}
 }
 
 // mark notes in c, a copy of lost, that the write with this stamp has been overwritten.

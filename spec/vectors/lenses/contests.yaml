@@ -215,6 +215,12 @@ vectors:
     - bo v1 writes: {address: "13 Elm, Dover, 19904"}
     - ana v1 writes: {address: "14 Elm, Ely, 19901"}
     - v1 compares: [{lost: {address: "13 Elm, Ely, 19904"}, won: {address: "14 Elm, Ely, 19904"}}]
+  so do the winner's other changes, where two new apps wrote one item:
+    - bo v2 updates photos/a: {caption: Joint}
+    - ana v2 updates photos/a: {caption: Flange, url: b.jpg}
+    - v1 compares:
+        - lost: {photos: [{url: b.jpg, caption: Joint}]}
+          won: {photos: [{url: b.jpg, caption: Flange}]}
   and both sides' other items:
     - bo v2 updates photos/a: {caption: Joint}
     - bo v2 creates photos/b: {owner: r, url: b.jpg}

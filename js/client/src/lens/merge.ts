@@ -280,8 +280,18 @@ class Write {
       ? this.listClashes(losers, Math.floor(CLASH_ALLOWANCE_BYTES / (index + 1)) + own)
       : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
+    if (this.clashed) this.addBase(listed.slice(-2));
     conflicts.push(...listed);
     for (const i of losers) cells[i] = { ...cells[i], reported: true };
+  }
+
+  /** Gives the winner of some clashes over items its base, so that to keep the lost side leaves the winner's other changes. */
+  private addBase(clashes: Conflict[]): void {
+    const set = this.op.sets.find(({ slot }) => slot === this.node.slot)!;
+    const base = applyDiff(set.base!, set.value);
+    if (!this.node.def.type.keyed || sizeOf(base) > SMALL_VALUE_BYTES + 2 * sizeOf(set.value))
+      return;
+    for (const { won } of clashes) if (!won.omitted) won.base = makeDiff(base, won.value);
   }
 
   /** Returns a conflict for each loser, if the allowance is enough. */
