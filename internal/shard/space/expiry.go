@@ -311,6 +311,9 @@ func (e *expiry) announce(record wire.Key) {
 	if !e.reader.links.hides[record.Table] {
 		kinds = kinds[:1]
 		e.bury(record, "", false, tombstone(e.head+1))
+		if len(e.space.address(record)) == 0 { // otherwise an edit may yet follow an earlier record through this space
+			e.forgetGuest(record)
+		}
 	}
 	for _, kind := range kinds {
 		e.ops = append(e.ops, lens.Op{Kind: kind, Table: record.Table, ID: record.ID})

@@ -121,6 +121,9 @@ func (e *expiry) expireAddresses() bool {
 		} else {
 			e.machine.forget(e.addressKey(record))
 			e.machine.delete(e.originKey(record))
+			if _, here := e.reader.lookUp(e.spaceKeys, record); !here || e.purged(record) {
+				e.forgetGuest(record)
+			}
 		}
 	}
 	e.reader.fail(e.space.err)

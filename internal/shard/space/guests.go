@@ -26,6 +26,13 @@ func (s *state) addGuest(from string, record wire.Key, move uint64) {
 	s.raise(s.guestKey(record).rest(from), move)
 }
 
+// forgetGuest ends every claim on an id whose record has gone for good, since the space may now use it for one of its own.
+func (e *expiry) forgetGuest(record wire.Key) {
+	for k := range e.reader.scan(e.guestKey(record), nil) {
+		e.machine.forget(k)
+	}
+}
+
 // meetsNamesake reports whether the edit just decoded would reach a record that the space has made with a guest's id,
 // rather than follow the guest. A guest's row stays when the guest has left or passed through, and gives no claim on that.
 func (d *decision) meetsNamesake(record wire.Key) bool {

@@ -228,3 +228,66 @@ func TestALateEditThatIsRejectedFurtherOnClaimsNoIDOnItsWay(t *testing.T) {
 	}
 	r.check(ReadBackup(r.transferred(), func(Item) error { return nil }))
 }
+
+func TestAGuestThatHasGoneForGoodGivesNoClaimOnItsID(t *testing.T) {
+	for name, leaves := range map[string]bool{"it has expired": false, "its address has expired": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, fernhollow(), Config{keptDeletes: 1})
+			t.Cleanup(r.close)
+			send := func(w Writer, space string, seen uint64, named ...lens.NamedOp) []lens.Code {
+				w.Author = fmt.Sprint("device ", len(r.log))
+				b := r.nextBatch(w, bodyOf(seen, r.resolve(named...)...))
+				b.Runs[0].Space = space
+				return codesOf(r.follow(b))
+			}
+			r.write(mallory, create("x"), create("y"))
+			if r.tour("x", crew, otherCrew); leaves {
+				r.tour("x", otherCrew, thirdCrew)
+			} else {
+				send(office, otherCrew, 0, remove("x"))
+				send(office, otherCrew, 0, create("later"), remove("later"))
+			}
+			r.runPastRetention()
+			if got := send(office, otherCrew, must.Get(r.store.Head(r.shard, otherCrew)), create("x"), photoOf("p", "x")); got != nil {
+				t.Fatalf("the other crew's edit got %v", got)
+			}
+			seen := r.head()
+			r.tour("y", crew, otherCrew)
+			if got := send(mallory, crew, seen, photoOf("p", "y")); !slices.Equal(got, []lens.Code{lens.Forbidden}) {
+				t.Errorf("her attempt to take the other crew's photo got %v", got)
+			}
+		})
+	}
+}
+
+func TestACreateUnderAnErasedParentDoesNotEraseARecordThatHasMovedAway(t *testing.T) {
+	for name, hasSeenTheMove := range map[string]bool{"after the move": true, "before the move": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure, ReadErased}})
+			t.Cleanup(r.close)
+			r.write(office, create("gone"), create("x"), photoOf("p", "x"))
+			seen, late := r.head(), wire.Edit{Seen: r.head()}
+			r.eraseWholly(r.inspection("gone"))
+			if r.tour("x", crew, otherCrew); hasSeenTheMove {
+				seen = r.head()
+			}
+			ops := r.resolve(photoOf("p", "gone"), note("gone", "n"))
+			if got := codesOf(r.follow(r.nextBatch(mallory, bodyOf(seen, ops...)))); !slices.Equal(got, []lens.Code{lens.RecordErased}) {
+				t.Fatalf("her edit got %v", got)
+			}
+			question := ErasedQuestion{Space: crew, Reads: true, Records: []wire.Key{recordOf(&ops[0])}}
+			told := must.Get(ReadErased.Answer(must.Get(r.Query(must.Get(ReadErased.Query(question))))))
+			if len(told.Keys) > 0 && !isForEarlier(&late, told.Since[0]) {
+				t.Error("a device with a late edit to the photo is told to empty it")
+			}
+			if r.tour("x", otherCrew, crew); !slices.Equal(r.holders(r.moveOf("x", "", "")), []string{crew}) {
+				t.Error("the inspection cannot come back")
+			}
+			r.view(crew, func(v *View) {
+				if v.IsErased(recordOf(&ops[0])) {
+					t.Error("the photo that has come back counts as erased")
+				}
+			})
+		})
+	}
+}
