@@ -21,3 +21,4 @@ files in each edit, so that those two do not come first, it also finds `held-edi
 
 **Review.** The first form of this fix refused a command once a majority had failed, and kept that only in memory. A third replica that applies the command,
 and a restart on a release that can, each made [the replicas differ](replicas-differ-over-a-refused-command.md). Both are fixed.
+A contained panic also passed unnoticed in the audits and the promise check, which used to see a crash. They now look for one in each node's log.

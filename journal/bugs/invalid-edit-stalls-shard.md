@@ -4,9 +4,11 @@
 
 **Cause.** The shard looked up each id among the erased records, once for each collection of each version.
 
-**Fix.** One edit can cause at most 32,768 look-ups, and its sender pays for its objects as for ops. A rejected edit that is too large to search is
-not kept where a search is needed.
+**Fix.** One edit can cause at most 32,768 look-ups, and its sender pays for its objects as for ops. A rejected edit that is too large for that is
+searched by a read, before it is proposed again.
 
 **Test.** `TestADraftWithAHostOfIDsIsNotSearchedForErasedRecords` in `internal/shard/space/hostile_test.go`.
 
-**Cost.** The content of such an edit is not kept. Its writer still gets the verdict.
+**Cost.** Such an edit is proposed twice.
+
+**Review.** The first form of this fix did not keep such an edit, which weakened P16. It [now does](large-rejected-edit-is-not-kept.md), and the reproduction still passes.

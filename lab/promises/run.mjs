@@ -947,6 +947,11 @@ if (!skip.includes("disks")) {
   log("search", { where: "nodes", control, found });
 }
 await c.destroy();
+for (const x of c.nodes) {
+  const bug = /(a panic was contained|the server has met an internal error).*/;
+  const [line] = (fs.existsSync(x.log) && bug.exec(fs.readFileSync(x.log, "utf8"))) || [];
+  if (line) wrong("D68", "a node met an internal error", `node ${x.i}: ${line.slice(0, 1500)}`);
+}
 
 const events = load(`${w.dir}/record`),
   result = check(events);

@@ -210,3 +210,22 @@ func TestErasureSparesAnotherRecordThatHasTakenTheIdInAnEarlierSpace(t *testing.
 	ana.look().send(1, update("x", `{"notes": "Fine"}`)).verdicts("applied")
 	s.job(spaces[0], "x", 5).has(`{"title": "kept-second.", "notes": "Fine"}`)
 }
+
+func TestARejectedEditOfAnySizeIsKeptInASpaceWithAnErasedRecord(t *testing.T) {
+	t.Parallel()
+	s, spaces := start(t), crews(t)
+	for i, count := range []int{4000, 20_000} { // the first has no more ops than an edit may
+		ana := s.desk("ana", spaces[i])
+		ana.send(1, create("x", `{}`))
+		s.erase(ana.space, "x").has(`{}`)
+		ops := []string{update("x", `{"notes": "gone-large."}`), update("y", fmt.Sprintf(`{"nonsense": "kept-%d."}`, count))}
+		for i := range count {
+			ops = append(ops, update(fmt.Sprint(i), `{}`))
+		}
+		ana.send(1, strings.Join(ops, ",")).verdicts("record_erased")
+		kept := s.get("/v1/spaces/" + ana.space + "/rejections").says(fmt.Sprintf("kept-%d.", count))
+		if strings.Contains(string(kept.body), "gone-") {
+			t.Error("an erased value is kept")
+		}
+	}
+}

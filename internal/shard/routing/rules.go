@@ -46,6 +46,15 @@ func (c *Client) supply(ctx context.Context, shard uint32, batch *space.Batch, s
 		measured, err := Ask(ctx, c, shard, space.Measure, space.MeasureQuestion{Space: name, Quotas: batch.Quotas, PaidFor: payer})
 		batch.Measured = &measured
 		return func() {}, err
+	case space.Unsearched:
+		if err := c.Learn(ctx, shard); err != nil { // which drafts are large depends on the catalog
+			return nil, err
+		}
+		answer, err := Ask(ctx, c, shard, space.SearchDrafts, batch.SearchQuestion(c.Translator().Catalog(), payer))
+		if err != nil {
+			return nil, err
+		}
+		batch.TakeSearch(answer)
 	case space.Unclaimed:
 		batch.Writer = s.caller()
 	case space.Unread:

@@ -53,6 +53,8 @@ type Batch struct {
 	Quotas  Quotas
 	// Measured is of the first run's space, if the shard has asked for that.
 	Measured *Measurement
+	// Search is likewise of the first run's drafts.
+	Search *Search
 	// Finish, unless it is empty, is the command that finishes the delivery of the first run's earlier edits. It is
 	// carried out first, which saves a commit.
 	Finish string
@@ -103,6 +105,9 @@ func (b *Batch) Command() []byte {
 	out = wire.AppendList(b.Writer.append(out), b.Excerpts, (*Excerpt).append)
 	out = wire.AppendUint(wire.AppendUint(wire.AppendBool(out, b.Prepaid), b.Retry), b.flags())
 	out = b.Forwarded.append(wire.AppendString(out, b.Finish))
+	if b.Search != nil {
+		out = b.Search.append(out)
+	}
 	if b.Measured != nil {
 		out = b.Measured.append(out)
 	}
@@ -112,6 +117,7 @@ func (b *Batch) Command() []byte {
 const (
 	flagTrimmed = 1 << iota
 	flagOnlyNew
+	flagSearch
 )
 
 func (b *Batch) flags() (flags uint64) {
@@ -120,6 +126,9 @@ func (b *Batch) flags() (flags uint64) {
 	}
 	if b.OnlyNew {
 		flags |= flagOnlyNew
+	}
+	if b.Search != nil {
+		flags |= flagSearch
 	}
 	return flags
 }
@@ -148,11 +157,17 @@ func (b *Batch) read(r *wire.Reader) {
 	b.Writer.read(r)
 	b.Excerpts, b.Prepaid, b.Retry = wire.ReadList(r, (*Excerpt).read), r.Bool(), r.Uint()
 	flags := r.Uint()
+	if flags&flagSearch != 0 {
+		b.Search = new(Search)
+	}
 	if b.Trimmed, b.OnlyNew, b.Finish = flags&flagTrimmed != 0, flags&flagOnlyNew != 0, r.Text(); flags != b.flags() {
 		r.Fail()
 	}
 	if b.Forwarded.read(r); b.Via != "" && len(b.Runs) != 1 {
 		r.Fail()
+	}
+	if b.Search != nil {
+		b.Search.read(r)
 	}
 	if r.More() {
 		b.Measured = new(Measurement)
@@ -224,7 +239,8 @@ const (
 	FileErased
 	Outrun
 
-	Faulted // see [ErrFault]; the first runs of a batch may have been decided, but have no outcomes
+	Faulted    // see [ErrFault]; the first runs of a batch may have been decided, but have no outcomes
+	Unsearched // the run's large drafts must be searched first: see [SearchDrafts]
 )
 
 // A Result is what became of a command.

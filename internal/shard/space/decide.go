@@ -150,6 +150,9 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	if d.bodies, err = d.store.vetted.unpack(d.run.Edits, d.arena); err != nil {
 		d.bodies = d.run.Edits // which then has only empty bodies
 	}
+	if refusal, err := d.checkSearch(isFirst); err != nil || refusal != NotRefused {
+		return refusal, err
+	}
 	d.dropErasedFields()
 	if refusal, err := d.prepareRules(next, isFirst); err != nil || refusal != NotRefused {
 		return refusal, err

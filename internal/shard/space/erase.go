@@ -341,6 +341,8 @@ func (s *state) announce(e *Erasure, now uint64) error {
 // erasedReason replaces the reason for a rejection, which may have quoted a value.
 const erasedReason = "the reason has been erased, with some of what the edit held"
 
+func erasedRecordReason(id string) string { return fmt.Sprintf("record %.60q has been erased", id) }
+
 // mayQuote reports whether the reason for a rejection can quote a value.
 func mayQuote(code lens.Code) bool {
 	return code == lens.Invalid || code == lens.RuleUndecided || code == lens.PartlyApplied
@@ -412,8 +414,8 @@ func (d *decision) dropErasedFields() {
 		d.bodies, _ = d.bodies.Unpack() // they have just been packed
 	}
 	for i := range d.run.Drafts {
-		if d.run.Drafts[i].isUnwieldy() {
-			d.run.Drafts[i] = Draft{}
+		if d.run.Drafts[i].isTooLargeToSearch(d.links.Load().tables) {
+			continue // see erase_search.go
 		} else if x.draft(&d.run.Drafts[i], d.run.Version, 0) && i < len(d.run.Refused) {
 			d.run.Refused[i].Reason, found = erasedReason, true
 		}
@@ -431,9 +433,8 @@ const maxDraftLookups = 8 * lens.MaxOps
 // any. A new record under an erased one is erased too, so that the edits which follow it leave nothing either.
 // If since is given, it spares the ops on records whose namesakes were erased: see [state.namesakeSince].
 func (d *decision) dropErasedRecords(draft *Draft, since func(wire.Key) uint64) (reason string) {
-	if draft.isUnwieldy() {
-		*draft = Draft{}
-		return ""
+	if draft.isTooLargeToSearch(d.links.Load().tables) {
+		return "" // see erase_search.go
 	}
 	s, x := d.space, newRedaction(d.catalog())
 	x.links, x.since = d.links.Load(), since
@@ -444,7 +445,7 @@ func (d *decision) dropErasedRecords(draft *Draft, since func(wire.Key) uint64) 
 		}
 		erased := s.isErased(record)
 		if erased && reason == "" {
-			reason = fmt.Sprintf("record %.60q has been erased", record.ID)
+			reason = erasedRecordReason(record.ID)
 		}
 		return erased
 	}

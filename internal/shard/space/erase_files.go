@@ -49,11 +49,13 @@ func (f *WaitingFiles) read(r *wire.Reader) {
 func (s spaceKeys) waitingKey(root wire.Key) key { return root.Append(s.erasureKey(erasureFile)) }
 
 // eraseFiles has the files erased that a late edit named.
-func (d *decision) eraseFiles(x *redaction) {
-	for _, hash := range slices.Sorted(maps.Keys(x.files)) {
+func (d *decision) eraseFiles(x *redaction) { d.eraseHashes(slices.Sorted(maps.Keys(x.files))) }
+
+func (d *decision) eraseHashes(hashes []string) {
+	for _, hash := range hashes {
 		d.set(d.space.erasureKey(erasureLateFile).rest(hash), nil)
 	}
-	d.count(len(x.files) * lateFileBytes)
+	d.count(len(hashes) * lateFileBytes)
 }
 
 // offeredFiles returns the hashes for which the space has a row.

@@ -130,8 +130,10 @@ func TestADraftWithAHostOfIDsIsNotSearchedForErasedRecords(t *testing.T) {
 			named[i], ops[i] = map[string]string{"id": id, "parent": "p" + id}, lens.Op{Kind: lens.Update, Table: r.inspection("").Table, ID: id}
 		}
 		for _, draft := range []Draft{{JSON: string(must.Get(json.Marshal(named)))}, {Body: bodyOf(0, ops...)}} {
+			b := r.refused(Writer{"mallory", fmt.Sprint(count, len(draft.Body)), 1}, lens.TooLarge, draft)
+			r.search(&b)
 			r.rows = rows{}
-			r.bytesWritten(r.refused(Writer{"mallory", fmt.Sprint(count, len(draft.Body)), 1}, lens.TooLarge, draft))
+			r.bytesWritten(b)
 			if looked := r.rows.values.places.count; looked > 9*lens.MaxOps {
 				t.Errorf("an edit with %d ids has made the shard look for %d rows", count, looked)
 			}

@@ -25,6 +25,8 @@ type links struct {
 	below   map[schema.Slot][]ownedLink
 	// hides has the tables whose deleted records can hide others that would show if they were missing.
 	hides map[schema.Slot]bool
+	// tables is how many all the versions have between them.
+	tables int
 }
 
 type ownedLink struct{ child, slot schema.Slot }
@@ -52,6 +54,7 @@ func linksOf(catalog *schema.Catalog) *links {
 			l.below[link.Table] = append(l.below[link.Table], ownedLink{table, link.Slot})
 		}
 	}
+	l.tables = len(tablesOf(catalog))
 	l.findOwners(catalog)
 	return l
 }

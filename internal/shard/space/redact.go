@@ -170,15 +170,20 @@ func (x *redaction) mention(m mention) bool {
 // coversID reports whether an erased record of any collection has an id.
 func (x *redaction) coversID(id string, position uint64) bool {
 	if x.tables == nil {
-		for _, version := range x.catalog.Versions() {
-			for _, table := range version.Tables {
-				x.tables = append(x.tables, table.Slot)
-			}
-		}
-		slices.Sort(x.tables)
-		x.tables = slices.Compact(x.tables)
+		x.tables = tablesOf(x.catalog)
 	}
 	return id != "" && slices.ContainsFunc(x.tables, func(table schema.Slot) bool { return x.covers(wire.Key{Table: table, ID: id}, position) })
+}
+
+// tablesOf returns the tables of every version.
+func tablesOf(catalog *schema.Catalog) (tables []schema.Slot) {
+	for _, version := range catalog.Versions() {
+		for _, table := range version.Tables {
+			tables = append(tables, table.Slot)
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
 }
 
 // record redacts the body of a record. It takes out only slots, since a whole record goes by an op in the log.
@@ -275,8 +280,11 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 	}
 	if ops = strip(ops); changed {
 		x.noteFiles(d.JSON)
-		encoded, _ := json.Marshal(ops) // it has just been decoded
-		if d.JSON = string(encoded); d.JSON == "[]" {
+		var encoded strings.Builder
+		encoder := json.NewEncoder(&encoded)
+		encoder.SetEscapeHTML(false)
+		_ = encoder.Encode(ops) // it has just been decoded
+		if d.JSON = strings.TrimSuffix(encoded.String(), "\n"); d.JSON == "[]" {
 			d.JSON = ""
 		}
 	}

@@ -38,8 +38,8 @@ func (d *Draft) append(b []byte) []byte {
 }
 func (d *Draft) read(r *wire.Reader) { d.Body, d.JSON = r.Text(), r.Text() }
 
-// isUnwieldy reports whether the draft has far more in it than an edit may. To search it for erased values would hold up
-// the shard, so it is not kept where a search is needed. It takes only a glance to tell.
+// isUnwieldy reports whether the draft has far more in it than an edit may. For Apply to go through it would hold up
+// the shard. It takes only a glance to tell.
 func (d *Draft) isUnwieldy() bool {
 	r := wire.NewReader(d.Body)
 	_, _, ops := r.Uint(), r.Uint(), r.Uint()

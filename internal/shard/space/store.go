@@ -30,6 +30,7 @@
 //   - Moves: move.go moves a record to another space. forward.go sends late edits after it, way.go finds where it is
 //     now, and delivery.go is what moves and late edits share. handover.go gives whole spaces to a new shard.
 //   - Erasure: erase.go erases records and fields, erase_files.go their files, and redact.go says which values go.
+//     erase_search.go finds them in rejected edits that are too large for Apply to search.
 //   - Storage: pending.go holds applied writes in memory before they go to Pebble. keys.go is the format on the disk,
 //     tables.go keeps shards apart in it, and patrol.go is the checksum scrub. fault.go contains the shard's own bugs.
 //   - Load: pressure.go measures how short of CPU the node is, and pace.go slows compactions.

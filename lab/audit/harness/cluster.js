@@ -1,7 +1,7 @@
 // Production nodes, with auth, that reach each other and are reached only through our proxies.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync } from "node:fs";
+import { closeSync, openSync, readFileSync } from "node:fs";
 import { until } from "./basics.js";
 import { freePorts } from "./ports.js";
 import { Proxy } from "./proxy.js";
@@ -10,6 +10,7 @@ import { binary, call } from "./surface.js";
 const READY_CALL_MS = 1000;
 /** Short enough that the longer faults set replicas moving, where there is a node to take them. */
 const DEAD_AFTER = "3s";
+const CONTAINED_BUG = /a panic was contained|the server has met an internal error/;
 
 class Node {
   front = new Proxy();
@@ -88,6 +89,12 @@ export class Cluster {
     await Promise.all(this.proxies.map((proxy) => proxy.listen()));
     await Promise.all(this.nodes.map((node) => node.start()));
     await this.ready();
+  }
+
+  /** The nodes that have lived through a bug of their own, which is as bad as a crash. */
+  get faulted() {
+    const hasFaulted = ({ data }) => CONTAINED_BUG.test(readFileSync(`${data}.log`, "utf8"));
+    return this.nodes.filter(hasFaulted).map((node) => node.name);
   }
 
   async ready() {

@@ -51,6 +51,8 @@ export class Scenario {
       await this.#readLast();
       for (const name of this.cluster.crashes)
         this.record("trouble", { detail: `${name} crashed` });
+      for (const name of this.cluster.faulted)
+        this.record("trouble", { detail: `${name} met an internal error` });
     } finally {
       this.busy = false;
       await Promise.all([this.cluster.stop(), ...this.tablets.map((tablet) => tablet.kill())]);

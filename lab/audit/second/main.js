@@ -274,6 +274,7 @@ try {
   console.log((await cluster.run("cluster", "status")).out);
 }
 cluster.crashes.forEach((crash) => record("crash", crash));
+cluster.faulted.forEach((node) => record("crash", { node, contained: true }));
 fleet.workers.forEach((child) => child.kill("SIGKILL"));
 if (office) await office.close();
 await cluster.close({ keep: true });

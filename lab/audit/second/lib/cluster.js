@@ -119,6 +119,13 @@ export class Cluster {
     await child?.gone;
   }
 
+  /** The nodes that have lived through a bug of their own, which is as bad as a crash. */
+  get faulted() {
+    const bug = /a panic was contained|the server has met an internal error/;
+    const hasFaulted = (log) => fs.existsSync(log) && bug.test(fs.readFileSync(log, "utf8"));
+    return this.nodes.filter((node) => hasFaulted(`${node.data}.log`)).map((node) => node.index);
+  }
+
   async #until(what, test) {
     for (const deadline = now() + 120_000; !(await test()); await sleep(200)) {
       if (now() > deadline) throw new Error(`the cluster was not ${what} in 120 s: ${this.dir}`);

@@ -93,5 +93,6 @@ export function story(name, { versions = 5, size = 1, flags, timeout = 180_000 }
     const list = (space, what) => admin.all(`/v1/spaces/${space}/${what}?version=1`, what);
     await body({ t, cluster, admin, device, path, read, move, list });
     if (cluster.crashes.length > 0) throw new Error("a node stopped by itself");
+    if (cluster.faulted.length > 0) throw new Error("a node met an internal error");
   });
 }

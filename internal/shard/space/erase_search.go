@@ -1,0 +1,166 @@
+package space
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A rejected edit is kept (P16), but without what has been erased (P18), so Apply searches it. Nothing has bounded such an edit
+// but its size. To search one with 250,000 ids would hold up the shard for a second (P17).
+//
+// So Apply refuses a run that has such a draft as [Unsearched]. The proposer has a read search it, at the writer's expense, and
+// proposes what is left. If the space has announced an erasure in between, that is refused again. One that is announced
+// later redacts the kept edit, as it does any other.
+
+// A Search says that the large drafts of a run have been searched, and what was taken out of them.
+type Search struct {
+	Announced uint64 // the position of the space's last erasure then
+	Slots     int    // how many fields had been erased
+	Fields    bool   // it took out some of those
+	Files     []string
+}
+
+func (s *Search) append(b []byte) []byte {
+	return wire.AppendList(wire.AppendBool(wire.AppendUint(wire.AppendUint(b, s.Announced), s.Slots), s.Fields), s.Files, appendText)
+}
+
+func (s *Search) read(r *wire.Reader) {
+	s.Announced, s.Slots, s.Fields, s.Files = r.Uint(), int(r.Uint32()), r.Bool(), wire.ReadList(r, readText)
+	if slices.ContainsFunc(s.Files, func(hash string) bool { return !schema.IsHash(hash) }) {
+		r.Fail()
+	}
+}
+
+// isTooLargeToSearch reports whether Apply leaves the search of a draft to a read. Any member of an object in JSON
+// may be an id, which is looked up twice in each table.
+func (d *Draft) isTooLargeToSearch(tables int) bool {
+	return d.isUnwieldy() || 2*strings.Count(d.JSON, ":")*tables > maxDraftLookups
+}
+
+// checkSearch refuses a run with large drafts that may hold erased values. Otherwise it acts on what the search has found.
+func (d *decision) checkSearch(isFirst bool) (Refusal, error) {
+	s, erased, search := d.space, d.catalog().Erased(), d.of.Search
+	isLarge := func(draft Draft) bool { return draft.isTooLargeToSearch(d.links.Load().tables) }
+	if (s.aging.erased || len(erased) > 0) && slices.ContainsFunc(d.run.Drafts, isLarge) {
+		var summary erasures
+		err := d.recall(s.erasureKey(erasureSummary), summary.read)
+		if err != nil || !isFirst || search == nil || search.Announced != summary.announced || search.Slots != len(erased) {
+			return Unsearched, err
+		}
+	}
+	if !isFirst || search == nil {
+		return NotRefused, nil
+	}
+	if search.Fields {
+		s.extendErasure(&Erasure{Time: d.time, Slots: erased})
+	}
+	d.eraseHashes(search.Files)
+	return NotRefused, nil
+}
+
+// A SearchQuestion has the large drafts of a run.
+type SearchQuestion struct {
+	PaidFor
+	Space   string
+	Version uint32
+	Drafts  []searchedDraft
+}
+
+// A searchedDraft is one of a run's drafts. It has bytes, since a question travels as JSON.
+type searchedDraft struct {
+	Index      int
+	Body, JSON []byte
+	Record     string // in an answer, the id of an erased record that it named, if there was one
+}
+
+// A SearchAnswer has those of the drafts that held erased values, without them.
+type SearchAnswer struct {
+	Search
+	Drafts []searchedDraft
+}
+
+// SearchQuestion returns the question to ask once the batch's first run has been refused as [Unsearched].
+func (b *Batch) SearchQuestion(catalog *schema.Catalog, payer PaidFor) SearchQuestion {
+	run, tables := &b.Runs[0], len(tablesOf(catalog))
+	q := SearchQuestion{PaidFor: payer, Space: run.Space, Version: run.Version}
+	for i, draft := range run.Drafts {
+		if draft.isTooLargeToSearch(tables) {
+			q.Drafts = append(q.Drafts, searchedDraft{Index: i, Body: []byte(draft.Body), JSON: []byte(draft.JSON)})
+		}
+	}
+	return q
+}
+
+// TakeSearch gives the batch's first run what is left of its drafts.
+func (b *Batch) TakeSearch(answer SearchAnswer) {
+	run := &b.Runs[0]
+	run.Drafts, run.Refused = slices.Clone(run.Drafts), slices.Clone(run.Refused)
+	for _, left := range answer.Drafts {
+		if run.Drafts[left.Index] = (Draft{string(left.Body), string(left.JSON)}); left.Index >= len(run.Refused) {
+			continue
+		} else if j := &run.Refused[left.Index]; left.Record != "" {
+			j.Code, j.Reason = lens.RecordErased, erasedRecordReason(left.Record)
+		} else if j.Code != lens.RecordErased {
+			j.Reason = erasedReason
+		}
+	}
+	if earlier := b.Search; earlier != nil { // what that took out is not found again
+		answer.Fields, answer.Files = answer.Fields || earlier.Fields, union(answer.Files, earlier.Files)
+	}
+	b.Search = &answer.Search
+}
+
+// SearchDrafts is the read that takes erased records and fields out of drafts.
+var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run: func(r *Reader, q SearchQuestion) (a SearchAnswer, _ error) {
+	v, catalog := r.Space(q.Space), r.translator.Catalog()
+	a.Announced, a.Slots = v.erasures().announced, len(catalog.Erased())
+	erased, prefix := map[wire.Key]bool{}, v.erasureKey(erasureID)
+	for k := range r.scan(prefix, nil) {
+		erased[k.recordKey(len(prefix))] = true
+	}
+	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
+	records.since, records.files, records.links = v.namesakeSince, fields.files, r.links
+	for _, given := range q.Drafts {
+		if err := r.Use(len(given.Body) + len(given.JSON)); err != nil {
+			return a, err
+		}
+		draft, left := Draft{string(given.Body), string(given.JSON)}, searchedDraft{Index: given.Index}
+		records.covers = func(record wire.Key, _ uint64) bool {
+			if erased[record] && left.Record == "" {
+				left.Record = record.ID
+			}
+			return erased[record]
+		}
+		records.coverChildren(draft.Body, erased)
+		hadFields := len(fields.slots) > 0 && fields.draft(&draft, q.Version, 0)
+		if hadRecords := len(erased) > 0 && records.draft(&draft, q.Version, 0); !hadFields && !hadRecords {
+			continue
+		}
+		for _, hash := range schema.HashesOfRefs(draft.Body + draft.JSON) { // which the kept edit would spare
+			delete(fields.files, hash)
+		}
+		left.Body, left.JSON = []byte(draft.Body), []byte(draft.JSON)
+		a.Fields, a.Drafts = a.Fields || hadFields, append(a.Drafts, left)
+	}
+	a.Files = slices.Sorted(maps.Keys(fields.files))
+	return a, nil
+}}
+
+// coverChildren adds the records that an edit creates under erased ones to those.
+func (x *redaction) coverChildren(body string, erased map[wire.Key]bool) {
+	var edit wire.Edit
+	if edit.Decode(body) != nil {
+		return
+	}
+	isErased := func(record wire.Key) bool { return erased[record] && !x.spares(&edit, record) }
+	for i := range edit.Ops {
+		if op := &edit.Ops[i]; op.Kind == lens.Create && slices.ContainsFunc(x.links.parentsIn(op), isErased) {
+			erased[recordOf(op)] = true
+		}
+	}
+}
