@@ -26,7 +26,7 @@ type Hello struct {
 }
 
 // Understood reports whether this release speaks the device's protocol.
-func (f *Hello) Understood() bool { return f.Protocol == Protocol }
+func (f *Hello) Understood() bool { return f.Protocol == Protocol || f.Protocol == PushOnlyProtocol }
 
 func (*Hello) kind() byte { return kindHello }
 

@@ -8,8 +8,12 @@ import (
 )
 
 // Protocol is the number of this protocol. Any change to the bytes needs a new one. Earlier ones
-// were never released, and are not served.
-const Protocol = 3
+// were never released. Of those, only [PushOnlyProtocol] is served at all.
+const Protocol = 4
+
+// PushOnlyProtocol is that of SDKs whose edits mean the same as today's, but which merge them otherwise. Such a
+// device may deliver its edits. It may follow no space, since it would show other values than everybody else.
+const PushOnlyProtocol = 3
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"

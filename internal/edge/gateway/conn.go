@@ -202,6 +202,9 @@ func (c *conn) handle(frame wire.Frame) error {
 	case *wire.Push:
 		return c.push(frame)
 	case *wire.Follow:
+		if c.hello.Protocol == wire.PushOnlyProtocol {
+			return upgradeRequired("this server speaks protocol %d, not %d", wire.Protocol, c.hello.Protocol)
+		}
 		return c.follow(frame)
 	case *wire.Cursor:
 		return c.cursor(frame)

@@ -232,3 +232,15 @@ func TestASyncWaitsForAMoveThatIsUnderWay(t *testing.T) {
 		t.Errorf("the device has synced at position %d, before the record has left", d.cursors[crew])
 	}
 }
+
+func TestAnSDKThatMergesOtherwiseMayPushButNotFollow(t *testing.T) {
+	t.Parallel()
+	greeting := hello("ana:north", 5)
+	greeting.Protocol = wire.PushOnlyProtocol
+	d := startNodes(t, 1, nil)[0].dial(t, greeting, &wire.Push{Runs: []wire.Run{run(crew, 1, 5, create("a", "made offline"))}})
+	if verdicts := await[*wire.Verdicts](d); len(verdicts.Outcomes) != 1 || verdicts.Outcomes[0].Status != wire.Decided {
+		t.Errorf("got %+v", verdicts)
+	}
+	d.send(&wire.Follow{Space: crew})
+	d.awaitClose(wire.UpgradeRequired)
+}

@@ -57,7 +57,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 	}
 	// The message that the Hello came in is not kept.
 	c.hello = wire.Hello{
-		Author: strings.Clone(hello.Author), Version: hello.Version,
+		Protocol: hello.Protocol, Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
 	}
 	if err := c.checkCatalog(hello); err != nil {
