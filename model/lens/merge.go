@@ -363,7 +363,7 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	for i >= 0 && c.sums() && cells[i].sums() && cells[i].Slot != c.Slot {
 		i, passed = t.lastOverwritten(cells[:i], s), true
 	}
-	if i < 0 || cells[i].Slot != c.Slot || !cells[i].contested() || cells[i].tracked() {
+	if i < 0 || cells[i].Slot != c.Slot || !cells[i].contested() || cells[i].tracked() || t.isRead(s, cells[i+1:]) {
 		return append(cells, c), false
 	}
 	earlier := cells[i]
@@ -393,6 +393,15 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	c.Value, _ = value.Encode(ours) // it fits the slot
 	c.Base, c.Merge = value.MakeDiff(first, c.Value), merge
 	return append(slices.Delete(cells, i, i+1), c), continued
+}
+
+// isRead reports whether the contest of one of some cells, other than a sum, reads what a write to s sets. To take
+// such a write away from under it would change how it merged.
+func (t *Translator) isRead(s *slot, cells []Cell) bool {
+	return slices.ContainsFunc(cells, func(c Cell) bool {
+		other := t.slotIn(s.graph, c.Slot)
+		return other != nil && c.contested() && !c.sums() && slices.ContainsFunc(t.contest(other, c.Merge).from, s.sets)
+	})
 }
 
 // sums reports whether the fold adds c to the value of its slot.

@@ -232,7 +232,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	}
 	if c.contested != nil {
 		base := c.base
-		if earlier := t.absorb(c, met); earlier != nil {
+		if earlier := t.absorb(c, met, r.alive); earlier != nil {
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
 			}
@@ -403,7 +403,7 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 }
 
 // absorb makes c stand for the earlier cell that it continues, and returns that cell, or nil.
-func (t *Translator) absorb(c *cell, met []*cell) *cell {
+func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
 	sums := func(c *cell) bool { return c.contested[c.slot] == schema.MergeSum }
 	i := len(met) - 1
 	for i > 0 && sums(c) && sums(met[i]) && met[i].slot != c.slot {
@@ -412,6 +412,13 @@ func (t *Translator) absorb(c *cell, met []*cell) *cell {
 	earlier := met[i]
 	if earlier.slot != c.slot || earlier.contested == nil || earlier.tracked() {
 		return nil
+	}
+	for _, later := range alive[slices.Index(alive, earlier)+1:] {
+		if later.contested == nil || sums(later) {
+			continue
+		} else if reads, _ := t.reach(later); slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return slices.Contains(reads, s) }) {
+			return nil
+		}
 	}
 	takesBack := (c.contested[c.slot] == "" || t.slot(c.slot).Type.Keyed) && mayTakeBack(earlier.base, c.base, c.value)
 	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })

@@ -440,3 +440,19 @@ vectors:
     - publish: {version: 4, steps: [{split: c.t, into: [u, w], separator: ";"}]}
     - ana v1 writes: {s: "d,b"}
     - v1 reads: {s: "d,b"}
+---
+about: a backlog that writes two fields which a lens joins
+migrations:
+  - {version: 1, steps: [{create: c, fields: {a: string, b: string}}]}
+  - {version: 2, steps: [{merge: c, from: [a, b], into: s, separator: " "}, {split: c.s, into: [p, q], separator: "/"}]}
+bases: true
+vectors:
+  a write does not continue a cell that a later one has read:
+    - v1 creates: {a: Ann, b: Lee}
+    - ana goes offline
+    - bo v2 writes: {q: w}
+    - ana v1 writes: {a: Anna}
+    - ana v1 writes: {b: Oh}
+    - v1 reads: {b: Oh}
+    - ana v1 writes: {a: Annabel}
+    - v1 reads: {b: Oh}

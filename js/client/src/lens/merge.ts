@@ -424,6 +424,10 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   }
   const earlier = cells[i];
   if (earlier?.slot !== cell.slot || !earlier.contested || isTracked(earlier)) return false;
+  // To take a cell away from under a contest that has read it would change how that merged.
+  const reads = (c: Cell) => new Contest(nodes, c).from.some(({ slot }) => node.marks.has(slot));
+  const later = cells.slice(i + 1, -1);
+  if (later.some((c) => c.contested && nodes.has(c.slot) && !sums(c) && reads(c))) return false;
   const [base, first] = [cell, earlier].map((c) => applyDiff(c.base!, c.value));
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   const isWhole = ownRuleOf(cell) !== LAST && !node.def.type.keyed;
