@@ -129,7 +129,7 @@ const (
 
 // findConflicts appends the conflicts of a write with those that it overwrites unseen. written is the size
 // of its value before any merge, and index is the place of its op.
-func (w *write) findConflicts(cells []Cell, written, index int, chains Chains, conflicts []Conflict) []Conflict {
+func (w *write) findConflicts(cells []Cell, written, index int, list listing, conflicts []Conflict) []Conflict {
 	losers := w.losers(cells)
 	if len(losers) == 0 {
 		return conflicts
@@ -142,8 +142,10 @@ func (w *write) findConflicts(cells []Cell, written, index int, chains Chains, c
 	} else if fits = len(losers) <= listedCells; fits {
 		listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts)
 	}
-	if !fits {
-		return append(conflicts, w.chained(cells, chains))
+	if !fits && list.unwanted {
+		return conflicts
+	} else if !fits {
+		return append(conflicts, w.chained(cells, list.chains))
 	}
 	for _, i := range losers {
 		cells[i].Reported = true

@@ -87,7 +87,7 @@ func (t *Translator) graphs() map[*graph]bool {
 func (t *Translator) Join(cells []Cell, op *Op, from *Origin) []Cell {
 	cells = slices.Clone(cells)
 	for i := range op.Sets {
-		cells, _ = t.join(cells, &op.Sets[i], op, 0, from, nil, nil)
+		cells, _ = t.join(cells, &op.Sets[i], op, 0, from, listing{}, nil)
 	}
 	return cells
 }

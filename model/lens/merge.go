@@ -141,7 +141,7 @@ type write struct {
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
-func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, chains Chains, conflicts []Conflict) ([]Cell, []Conflict) {
+func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, list listing, conflicts []Conflict) ([]Cell, []Conflict) {
 	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
@@ -157,7 +157,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 		w.contest(cells, set.Base)
 	}
 	if meetsUnseen {
-		conflicts = w.findConflicts(cells, len(set.Value), index, chains, conflicts)
+		conflicts = w.findConflicts(cells, len(set.Value), index, list, conflicts)
 	}
 	if meetsUnseen || merged {
 		w.track(cells, "")
@@ -278,10 +278,13 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 	s, era, ground := w.slot, w.era(&w.from), w.groundOf(cells, diff)
 	// A slot is true here if a rival shows that its rule is meant for this record.
 	contested := map[*slot]bool{}
+	var kinds []*Cell // a chain has few
 	for i := range cells {
 		c := &cells[i]
-		if !w.rivals(c) && c != ground {
+		if slices.ContainsFunc(kinds, c.contestsLike) || !w.rivals(c) && c != ground {
 			continue
+		} else if len(kinds) < keptContests {
+			kinds = append(kinds, c)
 		}
 		contested[w.Translator.slot(c.Slot)] = true
 		for j := 0; c.Merge != nil && j < len(c.Merge.Contested); j++ {
@@ -324,6 +327,11 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
 	}
+}
+
+// contestsLike reports whether two cells have one slot and the same contested slots.
+func (c *Cell) contestsLike(other *Cell) bool {
+	return c.Slot == other.Slot && c.contested() == other.contested() && (!c.contested() || slices.Equal(c.Merge.Contested, other.Merge.Contested))
 }
 
 // sharedRule returns the rule of a slot, unless only some sides of a partition have it. Which side a record is on takes

@@ -20,6 +20,21 @@ func (t *Translator) Apply(r *Record, op *Op, index int, from *Origin, conflicts
 // ApplyInSequence is Apply for one of many ops whose conflicts are kept together. A [Chained] conflict is then not whole,
 // but the next of a sequence. With no chains, it is whole.
 func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin, chains Chains, conflicts []Conflict) []Conflict {
+	return t.apply(r, op, index, from, listing{chains: chains}, conflicts)
+}
+
+// Update is Apply for a caller that has no use for the conflicts. It is quicker on a long chain.
+func (t *Translator) Update(r *Record, op *Op, index int, from *Origin) {
+	t.apply(r, op, index, from, listing{unwanted: true}, nil)
+}
+
+// A listing says what becomes of the chained conflicts of an op.
+type listing struct {
+	chains   Chains
+	unwanted bool
+}
+
+func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list listing, conflicts []Conflict) []Conflict {
 	sets := op.Sets
 	switch op.Kind {
 	case Create:
@@ -42,18 +57,20 @@ func (t *Translator) ApplyInSequence(r *Record, op *Op, index int, from *Origin,
 		return refusal(r, op, from, conflicts)
 	}
 	var lensed *graph
-	plain := true // every cell has simply been added
+	atEnd := true // no cell has been absorbed, but for the last
 	r.Cells = slices.Grow(r.Cells, len(sets))
 	for i := range sets {
-		r.Cells, conflicts = t.join(r.Cells, &sets[i], op, index, from, chains, conflicts)
-		plain = plain && r.Cells[len(r.Cells)-1].Merge == nil
+		had := len(r.Cells)
+		follows := had > 0 && r.Cells[had-1].Slot == sets[i].Slot
+		r.Cells, conflicts = t.join(r.Cells, &sets[i], op, index, from, list, conflicts)
+		atEnd = atEnd && (len(r.Cells) > had || follows)
 		if s := t.slot(sets[i].Slot); s != nil && len(s.route) > 0 {
 			lensed = s.graph
 		} else if s != nil && !r.Cells[len(r.Cells)-1].contested() {
 			r.Cells = t.dropOverwritten(r.Cells, s)
 		}
 	}
-	if lensed != nil && plain && len(r.Cells) > longChain {
+	if lensed != nil && atEnd && len(r.Cells) > longChain {
 		r.Cells = t.pruneEnd(lensed, r.Cells, len(sets))
 	} else if lensed != nil {
 		r.Cells = t.prune(lensed, r.Cells)

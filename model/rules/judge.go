@@ -198,7 +198,7 @@ func (j *Judge) apply(tb *table, v version, op *lens.Op, index int, from *lens.O
 	default:
 		part := lens.Op{Kind: op.Kind, Table: op.Table, ID: op.ID, Sets: j.sets, Follows: op.Follows}
 		v.Excerpt = &Excerpt{Record: *v.Clone()}
-		j.Book.t.Apply(&v.Record, &part, index, from, nil)
+		j.Book.t.Update(&v.Record, &part, index, from)
 		j.Steps -= v.Weight()
 	}
 	v.written = true

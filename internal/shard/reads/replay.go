@@ -79,7 +79,7 @@ func (s *scene) advance(p *past, op *lens.Op, index int, at place) {
 	if s.use(0); p == nil || s.stopped != nil { // a merge can take long, and use no memory
 		return
 	}
-	s.t.Apply(p.then, op, index, at.made(), nil)
+	s.t.Update(p.then, op, index, at.made())
 	if s.t.MayMerge(op) {
 		p.correct(at.position() - 1)
 	}

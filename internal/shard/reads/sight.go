@@ -84,7 +84,7 @@ func (s *sight) next(version uint32, ops []lens.Op) uint64 {
 			}
 		}
 		seen, s.from.Seen = min(seen, r.seen), r.seen
-		s.t.Apply(r.Record, op, i, &s.from, nil)
+		s.t.Update(r.Record, op, i, &s.from)
 	}
 	return seen
 }

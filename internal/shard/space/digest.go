@@ -3,7 +3,6 @@ package space
 import (
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -23,7 +22,7 @@ func (v *View) Digest() uint64 {
 	for page := range v.pagesFrom(successor(wire.Key{})) {
 		var own touches
 		own, tail = tail.cut(page.Through)
-		for _, record := range v.mergePage(v.unpack(page), own, func(*lens.Conflict) {}) {
+		for _, record := range v.mergePage(v.unpack(page), own, nil) {
 			x.record(&record.Body)
 			b = wire.AppendString(record.Key.Append(b[:0]), record.Body)
 			_, _ = hash.Write(b)

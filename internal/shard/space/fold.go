@@ -159,7 +159,7 @@ func (w *rewrite) foldTo(goal uint64) {
 
 	switch {
 	case w.unfinished():
-		if !w.rewritePages(ts, w.config.rewriteBytes, func(*lens.Conflict) {}) {
+		if !w.rewritePages(ts, w.config.rewriteBytes, nil) {
 			return
 		}
 	case w.recordBytes > uint64(w.config.rewriteBytes) || !w.foldAtOnce(ts):

@@ -45,7 +45,7 @@ func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64) *lens
 		s := &stretches[i]
 		for _, t := range v.touchesIn(s, record, mark) {
 			if from < t.from.Position && t.from.Position <= to && v.reader.mayReplay(t) {
-				v.reader.translator.Apply(then, &t.op, t.index, t.from, nil)
+				v.reader.translator.Update(then, &t.op, t.index, t.from)
 			}
 		}
 		if s.last >= to {

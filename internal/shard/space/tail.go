@@ -259,7 +259,7 @@ func (v *View) wholeTail() (all touches) {
 const longChainCells = 1024
 
 // merge replaces record with a stored body, which may be empty, and applies those of its touches
-// that are after asOf. It gives found each conflict that they cause, which found must not keep.
+// that are after asOf. It gives found, unless that is nil, each conflict that they cause, which found must not keep.
 func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches, found func(*lens.Conflict)) {
 	*record = lens.Record{Cells: record.Cells[:0]}
 	if body != "" {
@@ -269,16 +269,20 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 	}
 	chains := lens.Chains{}
 	for _, t := range own {
-		if t.from.Position > asOf && v.reader.mayReplay(t) {
-			if v.found = v.reader.translator.ApplyInSequence(record, &t.op, t.index, t.from, chains, v.found[:0]); t.op.Kind == lens.Arrive {
-				v.found = append(v.found, t.op.Carried.Conflicts...)
-			}
-			if len(record.Cells) > longChainCells {
-				v.reader.core.Yield() // each write to such a record looks at all its cells
-			}
-			for i := range v.found {
-				found(&v.found[i])
-			}
+		if t.from.Position <= asOf || !v.reader.mayReplay(t) {
+			continue
+		} else if len(record.Cells) > longChainCells {
+			v.reader.core.Yield() // each write to such a record looks at all its cells
+		}
+		if found == nil {
+			v.reader.translator.Update(record, &t.op, t.index, t.from)
+			continue
+		}
+		if v.found = v.reader.translator.ApplyInSequence(record, &t.op, t.index, t.from, chains, v.found[:0]); t.op.Kind == lens.Arrive {
+			v.found = append(v.found, t.op.Carried.Conflicts...)
+		}
+		for i := range v.found {
+			found(&v.found[i])
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (v *View) Record(table schema.Slot, id string) *lens.Record {
 		return nil
 	}
 	page := v.pageOf(record)
-	if v.merge(&v.scratch, page.body(record), page.AsOf, v.touchesOf(record), func(*lens.Conflict) {}); v.scratch.Born == 0 {
+	if v.merge(&v.scratch, page.body(record), page.AsOf, v.touchesOf(record), nil); v.scratch.Born == 0 {
 		return nil
 	}
 	return v.scratch.Clone()

@@ -21,7 +21,7 @@ func ShownTo(edit *Step, t *lens.Translator, steps []Step, table schema.Slot, id
 		}
 		for j := range step.Ops {
 			if op := &step.Ops[j]; op.Table == table && op.ID == id {
-				t.Apply(record, op, j, step.Origin(), nil)
+				t.Update(record, op, j, step.Origin())
 			}
 		}
 	}

@@ -451,8 +451,8 @@ vectors:
     - v1 creates: {a: Ann, b: Lee}
     - ana goes offline
     - bo v2 writes: {q: w}
-    - ana v1 writes: {a: Anna}
+    - ana v1 writes: {a: Ann Lee}
     - ana v1 writes: {b: Oh}
     - v1 reads: {b: Oh}
-    - ana v1 writes: {a: Annabel}
+    - ana v1 writes: {a: Ann Lee}
     - v1 reads: {b: Oh}

@@ -85,10 +85,9 @@ export class Chain {
     return true;
   }
 
-  /** Returns a conflict that has these cells as the next of the sequence. */
-  write<T extends Conflict>(conflict: T, cells: readonly Cell[]): T {
+  /** Returns a conflict that has these cells as the next of the sequence. The first `kept` are known to be the chain's. */
+  write<T extends Conflict>(conflict: T, cells: readonly Cell[], kept = 0): T {
     const most = Math.min(cells.length, this.cells.length);
-    let kept = 0;
     while (kept < most && sameCell(cells[kept], this.cells[kept])) kept++;
     const next = { ...conflict, kept, before: cells.slice(kept) };
     this.read(next);

@@ -66,6 +66,8 @@ class ConflictRows {
   private readonly repeats = new Map<string, number>();
   /** For each record, the key of its last chained row, and the cells as of that once they are needed. */
   private readonly ends = new Map<string, { key?: string; row?: StoredConflict; chain?: Chain }>();
+  /** For each record, how many of those cells are known to be the first of the conflict that came last. */
+  private readonly known = new Map<string, number>();
 
   constructor(private readonly tx: Transaction) {
     this.author = device(tx).author;
@@ -81,6 +83,8 @@ class ConflictRows {
 
   /** Adds a chained conflict that has these cells. It leaves out those that its record's last row has. */
   addChained(row: StoredConflict, cells: readonly Cell[]): void {
+    const known = Math.min(this.known.get(recordOf(row)) ?? 0, row.kept!);
+    this.known.set(recordOf(row), known);
     const mayHaveLost = (cell: Cell) =>
       cell.position > row.seen! &&
       (cell.author === this.author || cell.with?.author === this.author);
@@ -93,7 +97,8 @@ class ConflictRows {
       end.chain = new Chain();
       for (const earlier of sequenceTo(this.tx, end.key)) end.chain.read(earlier);
     }
-    const next = end.chain.write(row, cells);
+    const next = end.chain.write(row, cells, known);
+    this.known.set(recordOf(row), cells.length);
     const links = next.kept ? { after: end.key, first: end.row!.first } : { first: key };
     [end.key, end.row] = [key, { ...next, ...links, arrival }];
     this.tx.put(CONFLICTS, key, end.row);
