@@ -139,13 +139,13 @@ const (
 	mergedShare  = 16
 )
 
-// Bytes returns what the plain cells of r count for in its quota, and what its contested ones do.
+// Bytes returns what the cells of r count for in its quota: those that met nothing unseen, and those of its chains.
 func (r *Record) Bytes() (plain, contested uint64) {
 	var count, largest, added int
 	for i := range r.Cells {
 		c := &r.Cells[i]
-		if largest = max(largest, len(c.Value)); !c.contested() {
-			plain += uint64(cellWeight + len(c.Value))
+		if largest = max(largest, len(c.Value)); !c.contested() || c.tracked() {
+			plain += uint64(cellWeight + len(c.Value) + len(c.Base))
 			continue
 		}
 		count, added = count+1, added+max(len(c.Value)-len(c.Base.Apply(c.Value)), 0)

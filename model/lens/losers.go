@@ -248,3 +248,20 @@ func (p *pass) statesAfter(cells ...Cell) []state {
 	defer f.release()
 	return slices.Clone(f.states)
 }
+
+// Summarized returns a record that reads as r does, and may be nil, for a caller that will read it many times. If r has a long
+// chain, the result has one more cell, which holds the fold of the others. It must not be stored.
+func (t *Translator) Summarized(r *Record) *Record {
+	if r == nil || len(r.Cells) <= longChain {
+		return r
+	}
+	s := t.slot(r.Cells[0].Slot)
+	if s == nil || len(s.graph.formulas) > 0 { // whose cells would come before all these
+		return r
+	}
+	p, summarized := pass{Translator: t, all: s.graph.newReading(s.graph.slots...).shape}, r.Clone()
+	summary := (&point{states: p.statesAfter(r.Cells...)}).cell()
+	summary.Position = r.Cells[len(r.Cells)-1].Position // cells are in order
+	summarized.Cells = append(summarized.Cells, summary)
+	return summarized
+}

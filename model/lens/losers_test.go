@@ -164,3 +164,18 @@ func TestAClashOverOneItemLeavesTheClaimsOnOthers(t *testing.T) {
 		t.Errorf("Ana is not among the losers of %d conflicts", len(c.shown))
 	}
 }
+
+func TestASummarizedRecordShowsTheSameSidesOfAConflict(t *testing.T) {
+	c, random := newCrew(map[string]any{"s": "a,b,c"}, splits...), rand.New(rand.NewPCG(1, 1))
+	tablets := c.together(4, func(i int) uint32 { return 1 + uint32(i) })
+	for n := range 60 {
+		c.write(tablets[n%4], "update", changePart(tablets[n%4], random.IntN(3), fmt.Sprint("x", n)))
+	}
+	summarized := c.Translator().Summarized(c.record())
+	for _, conflict := range c.shown[len(c.shown)-20:] {
+		want, _ := c.Translator().TranslateConflict(c.record(), conflict, 2)
+		if got, _ := c.Translator().TranslateConflict(summarized, conflict, 2); summarized == c.record() || !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+	}
+}

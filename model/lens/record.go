@@ -151,7 +151,9 @@ const cellWeight = 32
 func (r *Record) Weight() (bytes int) {
 	if r != nil {
 		for i := range r.Cells {
-			bytes += cellWeight + r.Cells[i].Value.Weight()
+			if bytes += cellWeight; r.Cells[i].Value != "" { // a cell that has been erased has none
+				bytes += r.Cells[i].Value.Weight()
+			}
 		}
 	}
 	return bytes

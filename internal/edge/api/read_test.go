@@ -161,6 +161,31 @@ func TestAHistoryInPagesListsARejectedEditsConflictOnce(t *testing.T) {
 	}
 }
 
+// Two writers correct their own parts of an address by turns, and every tenth time Bo corrects Ana's too.
+func TestTheConflictsOfALongChainAreListedInPages(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "office", 1, create("i1", `{"title": "x", "address": "a0, c, b0"}`))
+	desks := []*desk{s.desk("ana", "north:crew").look(), s.desk("bo", "north:crew").look()}
+	saw := []string{"a0, c, b0", "a0, c, b0"}
+	for turn := 1; turn <= 50; turn++ {
+		for who, address := range []string{fmt.Sprintf("a%d, c, b0", turn), fmt.Sprintf("a%d, c, b%d", 100*(turn/10), turn)} {
+			desks[who].send(1, fmt.Sprintf(`{"op": "update", "collection": "inspections", "id": "i1", "set": {"address": %q}, "base": {"address": %q}}`,
+				address, saw[who])).verdicts("applied")
+			saw[who] = address
+		}
+	}
+	whole := decode[model.Conflicts](s.get(crew + "/conflicts?version=2&limit=1000").has(`{"next": null}`).body).Conflicts
+	var paged []lens.NamedConflict
+	for after := (&model.Cursor{}); after != nil; {
+		page := decode[model.Conflicts](s.get(crew + "/conflicts?version=2&limit=1&after=" + after.String()).has(`{}`).body)
+		paged, after = append(paged, page.Conflicts...), page.Next
+	}
+	if !reflect.DeepEqual(paged, whole) || len(whole) == 0 || whole[len(whole)-1].Lost.Value != "a50, c, b0" {
+		t.Errorf("there are %d conflicts, and %d in pages", len(whole), len(paged))
+	}
+}
+
 func TestATrimmedLogSaysSo(t *testing.T) {
 	t.Parallel()
 	s := start(t, func(c *node.Config) { c.LogBytes = 1 })

@@ -187,7 +187,7 @@ func (s *scene) translateConflict(c lens.Conflict, records map[recordKey]*lens.R
 		if record, loaded := records[key]; loaded {
 			s.work(record.Weight())
 		} else {
-			records[key] = s.Record(c.Table, c.ID)
+			records[key] = s.t.Summarized(s.Record(c.Table, c.ID))
 		}
 		return s.t.TranslateConflict(records[key], c, s.Version)
 	}

@@ -109,6 +109,9 @@ func TestAnErasedFieldLeavesAChainedConflictAndItsCellsKeepTheirPlaces(t *testin
 	if !stays || !changed || len(c.Before) != 2 || strings.Contains(string(wire.AppendConflict(&c, nil)), "secret") {
 		t.Errorf("what is left is %+v", c)
 	}
+	if (&lens.Record{Cells: c.Before}).Weight() == 0 {
+		t.Error("a reader is charged nothing for the cells")
+	}
 }
 
 // The space is small, so its pages could be rewritten in one commit.

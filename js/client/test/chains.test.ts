@@ -17,6 +17,8 @@ import { addConflicts, byArrival, ChainedReader } from "../src/store/conflicts.j
 import { erase } from "../src/store/erase.js";
 import { CONFLICTS, ERASING, updateDevice } from "../src/store/layout.js";
 import { Rows, Transaction } from "../src/store/rows.js";
+import { changesAt } from "../src/sync/intake.js";
+import type { ServerFrame } from "../src/wire/frames.js";
 import { fernhollow } from "./support/schemas.js";
 
 /** Ana's device, which applies the edits of a log to records of Fernhollow's version 2. */
@@ -165,4 +167,13 @@ test("a delete is searched for hidden work to any depth", () => {
   };
   const conflict: Conflict = { kind: DELETION, table, id: "1", lost: won, won, seen: 0 };
   expect(deletions.burials(conflict, source)).toHaveLength(depth);
+});
+
+test("changes that follow each other in one space are applied together", () => {
+  const change = (position: number, space = "crew", via = "") =>
+    ({ kind: "change", space, via, position, edits: [new Uint8Array()] }) as ServerFrame;
+  const backlog = Array.from({ length: 200 }, (_, i) => change(i + 1));
+  expect(changesAt(backlog, 0)).toHaveLength(128);
+  for (const next of [change(4), change(3, "other"), change(3, "crew", "moved from")])
+    expect(changesAt([change(1), change(2), next], 0)).toHaveLength(2);
 });

@@ -224,7 +224,11 @@ class Write {
     const { rules, cells, cell, node, from } = this;
     const { head, latest } = rules.era(from);
     const ownRule = rules.rule(node.slot, from);
-    const slots = new Set(rivals.flatMap((c) => [c.slot, ...(c.contested ?? []).map(([s]) => s)]));
+    const slots = new Set<Slot>();
+    for (const rival of rivals) {
+      slots.add(rival.slot);
+      if (rival.contested) for (const [slot] of rival.contested) slots.add(slot);
+    }
     // Two old apps write the same slot. They can still merge by the fields that it has become.
     const tables = rules.shape(head, node.def.table)?.siblings ?? [];
     const ruleOf = (slot: Slot) => {

@@ -62,6 +62,8 @@ class ConflictRows {
   private readonly author: string;
   /** That of the latest row, once one has been added. */
   private arrival = 0;
+  /** How many rows there are at most, once one has been added. */
+  private count = 0;
   /** For each key, how many others with it have been passed. */
   private readonly repeats = new Map<string, number>();
   /** For each record, the key of its last chained row, and the cells as of that once they are needed. */
@@ -120,19 +122,24 @@ class ConflictRows {
   }
 
   private nextArrival(): number {
+    this.count++;
     if (this.arrival > 0) return ++this.arrival;
-    for (const [key, row] of [...this.tx.all(CONFLICTS), ...this.tx.all(DELETIONS)]) {
-      const { arrival = 0, kind } = row;
-      this.arrival = Math.max(this.arrival, arrival);
-      if (kind === CHAINED && arrival > (this.ends.get(recordOf(row))?.row!.arrival ?? 0))
-        this.ends.set(recordOf(row), { key, row });
+    const lasts = new Map<string, Row>(); // of each sequence
+    for (const bucket of [CONFLICTS, DELETIONS]) {
+      for (const found of this.tx.all(bucket)) {
+        const { arrival = 0, first } = found[1];
+        [this.arrival, this.count] = [Math.max(this.arrival, arrival), this.count + 1];
+        if (first && arrival > (lasts.get(first)?.[1].arrival ?? 0)) lasts.set(first, found);
+      }
     }
+    for (const [key, row] of [...lasts.values()].sort(byArrival))
+      this.ends.set(recordOf(row), { key, row });
     return ++this.arrival;
   }
 
   /** Drops the oldest rows of each sort that has too many. */
   trim(translator: Translator): void {
-    if (this.arrival === 0) return;
+    if (this.count <= MAX_CONFLICTS) return;
     const { tx } = this;
     const merges = [...tx.all(CONFLICTS)].filter(([, row]) => mayHaveMerged(row));
     if (merges.length > MAX_CONFLICTS) this.settle(merges.sort(byArrival), translator);

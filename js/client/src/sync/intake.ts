@@ -15,7 +15,7 @@ import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
 import { ProtocolError } from "../wire/codec.js";
-import { changesIn, type Change, type Snapshot } from "../wire/frames.js";
+import { changesIn, type Change, type ServerFrame, type Snapshot } from "../wire/frames.js";
 import { compareKeys } from "../wire/pages.js";
 import {
   forwarded,
@@ -34,26 +34,48 @@ export interface Speaker {
   subject: string;
 }
 
-/** Edits at or before the cursor are skipped: another process may have stored them already. */
-export function applyChange(tx: Transaction, change: Change, translator: Translator, by: Speaker) {
-  const { space, author } = change;
-  const cursor = cursorOf(tx, space);
-  const last = change.position + change.edits.length - 1;
-  if (change.position > cursor + 1) {
-    throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${change.position}`);
+/** How many edits {@link changesAt} puts together. */
+const JOINT_EDITS = 128;
+
+/**
+ * Returns the change at an index of some frames, and those after it that can be applied with it. A record
+ * is read and written once for them all, so a device keeps up even if it has a long chain of merged writes.
+ */
+export function changesAt(frames: readonly ServerFrame[], index: number): Change[] {
+  const changes = [frames[index] as Change];
+  for (let edits = changes[0].edits.length; ;) {
+    const [last, next] = [changes.at(-1)!, frames[index + changes.length]];
+    if (next?.kind !== "change" || next.space !== last.space || next.via || last.via) break;
+    if (next.position !== last.position + last.edits.length) break;
+    if ((edits += next.edits.length) > JOINT_EDITS) break;
+    changes.push(next);
   }
-  if (last <= cursor) return;
+  return changes;
+}
+
+/** Edits at or before the cursor are skipped: another process may have stored them already. */
+export function applyChanges(tx: Transaction, all: Change[], translator: Translator, by: Speaker) {
+  const { space } = all[0];
+  const cursor = cursorOf(tx, space);
+  const lastOf = ({ position, edits }: Change) => position + edits.length - 1;
+  if (all[0].position > cursor + 1) {
+    throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${all[0].position}`);
+  }
+  const changes = all.filter((change) => lastOf(change) > cursor);
+  const last = changes.at(-1);
+  if (!last) return;
 
   discardPages(tx, space);
-  const moved = change.via && !author && noteMove(tx, change, translator);
-  applyOps(tx, space, [change], translator, {
+  const moved = last.via && !last.author && noteMove(tx, last, translator);
+  applyOps(tx, space, changes, translator, {
     asOf: () => cursor,
     get: (table, id) => tx.records.get(space, table, id),
     put: (table, id, body) => tx.records.put(space, table, id, body),
   });
-  tx.put(SPACES, space, { cursor: last, time: change.time });
+  tx.put(SPACES, space, { cursor: lastOf(last), time: last.time });
   if (moved) showUnchanged(tx, moved, translator);
-  if (author === device(tx).author) absorbChange(tx, change, by);
+  for (const change of changes)
+    if (change.author === device(tx).author) absorbChange(tx, change, by);
 }
 
 /** The records of a space, or those of its download. */

@@ -22,7 +22,7 @@ import type { DeviceFrame, Erased, Hello, Outcome, ServerFrame, Welcome } from "
 import { neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
 import type { Barriers, Goals } from "./goals.js";
 import type { Inbox } from "./inbox.js";
-import { applyChange, applyStep, type Speaker } from "./intake.js";
+import { applyChanges, changesAt, applyStep, type Speaker } from "./intake.js";
 import type { Download } from "./progress.js";
 import { applyOutcome, type Pushes } from "./push.js";
 
@@ -190,9 +190,8 @@ export class Session {
     this.checkEpoch(tx);
     const resumes = new Map<string, string>(); // of this batch's steps, which `note` has yet to see
     let [taken, answered] = [0, 0];
-    for (const frame of frames) {
-      if (taken > 0 && enough()) break;
-      taken++;
+    while (taken < frames.length && !(taken > 0 && enough())) {
+      const frame = frames[taken++];
       if ("space" in frame && frame.kind !== "erased") {
         if (this.starved || !this.feeds.has(frame.space)) continue;
         (frame.kind === "denied" ? removeReader : addReader)(tx, frame.space, this.speaker.user);
@@ -201,6 +200,10 @@ export class Session {
         const resume = resumes.get(frame.space) ?? this.feeds.get(frame.space)!.resume;
         applyStep(tx, frame, resume, this.lenses().server, this.speaker);
         resumes.set(frame.space, frame.resume);
+      } else if (frame.kind === "change") {
+        const changes = changesAt(frames, taken - 1);
+        applyChanges(tx, changes, this.lenses().server, this.speaker);
+        taken += changes.length - 1;
       } else if (frame.kind === "verdicts") {
         this.recordVerdicts(tx, frame.outcomes, answered++);
       } else {
@@ -293,8 +296,6 @@ export class Session {
         return this.starved ? undefined : recordEntry(tx, JSON.parse(frame.entry));
       case "erased":
         return noteErased(tx, frame);
-      case "change":
-        return applyChange(tx, frame, this.lenses().server, this.speaker);
       case "caughtUp":
         if (frame.cursor <= cursorOf(tx, frame.space)) return discardPages(tx, frame.space);
         throw new ProtocolError(`the feed of ${frame.space} stops short of ${frame.cursor}`);
