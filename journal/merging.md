@@ -198,7 +198,9 @@ to that field, which had replaced the value 9,000 positions earlier, and had bee
 
 ## The limit of 32 merges
 
-**Decision.** The limit stays, and [the documents now state it exactly](../docs/limits.md#merges-in-a-row). It is a known failure, because ordinary use can reach it.
+The limit has since been [removed](bugs/merge-limit-items.md). What follows is the earlier decision.
+
+**Decision.** The limit stays, and the documents now state it exactly. It is a known failure, because ordinary use can reach it.
 
 In one run of [the second audit](one-copy.md#the-runs), three devices each changed their own part of a split field, and an old app's write then replaced the other two parts. We replayed the recorded writes and their bases through the lens core. The recording does not
 give their exact order, so we tried two that fit the times of the verdicts. In both the field reached 32 contested cells, and the same loss followed, one or two writes after the recorded one.
