@@ -343,7 +343,9 @@ func (t *Translator) stands(lost *Cell, cells []Cell) bool {
 		raw, _ := value.Encode(base.value) // it came from a fold
 		again.Base, again.Merge = value.MakeDiff(raw, again.Value), won.Merge
 	}
-	return same(t.statesOf(k.from, cells), t.statesOf(k.from, append(slices.Clip(cells), again)))
+	// A change that a later one has replaced is not there, but the winner has left it alone if their order makes no difference.
+	twice := t.statesOf(k.from, append(slices.Clip(cells), again))
+	return same(twice, t.statesOf(k.from, cells)) || same(twice, t.statesOf(k.from, slices.Insert(slices.Clip(cells), len(cells)-1, again)))
 }
 
 func (c *Cell) hasRules() bool {

@@ -144,19 +144,25 @@ func (r *Record) Clone() *Record {
 	return &clone
 }
 
-// cellWeight is about what a cell takes besides its value.
-const cellWeight = 32
+// cellWeight is about what a cell takes besides its value, and contestWeight what it takes more if it is merged at each read.
+const cellWeight, contestWeight = 32, 256
 
 // Weight returns roughly how many bytes it takes to read r, which may be nil.
 func (r *Record) Weight() (bytes int) {
-	if r != nil {
-		for i := range r.Cells {
-			if bytes += cellWeight; r.Cells[i].Value != "" { // a cell that has been erased has none
-				bytes += r.Cells[i].Value.Weight()
-			}
+	if r == nil {
+		return 0
+	}
+	var contested, largest int
+	for i := range r.Cells {
+		c := &r.Cells[i]
+		if bytes += cellWeight; c.Value != "" { // a cell that has been erased has none
+			bytes, largest = bytes+c.Value.Weight(), max(largest, len(c.Value))
+		}
+		if c.contested() {
+			contested++
 		}
 	}
-	return bytes
+	return bytes + contested*(contestWeight+largest/mergedShare)
 }
 
 // Text returns the text last written to a slot that no lens touches, such as a link, or "" if there

@@ -186,6 +186,18 @@ func TestTheConflictsOfALongChainAreListedInPages(t *testing.T) {
 	}
 }
 
+// Each write is small, and is merged with the large address whenever the record is read.
+func TestAReadOfAChainOverALargeValueIsCharged(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "ana", 1, create("i1", fmt.Sprintf(`{"title": "x", "address": "%s, Leeds, LS1"}`, strings.Repeat("x", 900_000))))
+	city := `{"op": "update", "collection": "inspections", "id": "i1", "set": {"city": "York"}, "base": {"city": "Hull"}}`
+	s.write(2, "mallory", 1, strings.Repeat(city+",", 2000)+city).verdicts("applied")
+	s.get(crew + "/records/inspections/i1?version=2").fails(model.TooLarge)
+	s.write(1, "ana", 2, update("i1", `{"address": "1 Elm, Ely, CB6"}`)).verdicts("applied")
+	s.get(crew + "/records/inspections/i1?version=2").has(`{"city": "Ely"}`)
+}
+
 func TestATrimmedLogSaysSo(t *testing.T) {
 	t.Parallel()
 	s := start(t, func(c *node.Config) { c.LogBytes = 1 })

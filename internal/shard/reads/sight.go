@@ -78,6 +78,11 @@ func (s *sight) next(version uint32, ops []lens.Op) uint64 {
 		if op.Kind != lens.Create && op.Kind != lens.Update {
 			r.seen = 0
 		}
+		// Each op folds the record, to which the earlier ones may have added a long chain.
+		s.worked += r.Weight()
+		if s.use(0); s.omitting() {
+			return 0
+		}
 		for j := range op.Sets {
 			if position := s.t.FirstUnseen(r.Record, &op.Sets[j], &s.from.Stamp); position != 0 {
 				r.seen = min(r.seen, position-1)

@@ -241,7 +241,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 		before := r.fold(t, table)
 		after, saw := maps.Clone(before), t.writeWithin(before, c.slot, c.base, c.horizon)
-		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, after) }
+		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, before, after) }
 		before = maps.Clone(before) // the record's own goes on to hold c
 		m.mistaken = func(lost *cell) bool {
 			has := func(s slots) bool { return reflect.DeepEqual(s[lost.slot].value, lost.value) }
@@ -258,7 +258,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 }
 
 // stands reports whether to make the change of an overwritten cell again, after the one that won, would change nothing.
-func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, after slots) bool {
+func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, before, after slots) bool {
 	at, again := slices.Index(r.cells, lost), *lost
 	rules := slices.Concat(slices.Collect(maps.Values(lost.contested)), slices.Collect(maps.Values(won.contested)))
 	if at < 0 || slices.ContainsFunc(rules, func(rule schema.MergeRule) bool { return rule != "" }) {
@@ -278,7 +278,13 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, after
 	}
 	twice := maps.Clone(after)
 	t.settle(twice, &again)
-	return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !reflect.DeepEqual(after[slot], twice[slot]) })
+	swapped := maps.Clone(before)
+	t.settle(swapped, &again)
+	t.settle(swapped, won)
+	agrees := func(s slots) bool {
+		return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !reflect.DeepEqual(s[slot], twice[slot]) })
+	}
+	return agrees(after) || agrees(swapped)
 }
 
 func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bool {

@@ -519,5 +519,10 @@ function stands(nodes: Nodes, lost: Cell, cells: Cell[]): boolean {
     if (equal(base, [lost.value, false])) return true;
     again = { ...won, slot: lost.slot, value: lost.value, base: [base[0]] };
   }
-  return equal(states(from, ...cells), states(from, ...cells, again));
+  // A change that a later one has replaced is not there, but the winner has left it alone if their order makes no difference.
+  const twice = states(from, ...cells, again);
+  return (
+    equal(twice, states(from, ...cells)) ||
+    equal(twice, states(from, ...cells.slice(0, -1), again, won))
+  );
 }
