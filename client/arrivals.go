@@ -334,7 +334,7 @@ func (s *Space) mayHaveGone(e *Edit) bool {
 func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
-	part.entry.Erased = e.entry.Erased
+	part.entry.Erased, part.entry.Saw = e.entry.Erased, e.entry.Saw
 	for _, i := range e.entry.Over[space] {
 		part.ops = append(part.ops, e.ops[i])
 	}

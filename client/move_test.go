@@ -2,13 +2,19 @@ package client_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 func TestAPendingEditFollowsItsRecord(t *testing.T) {
@@ -138,4 +144,56 @@ func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {
 		<-changed
 	}
 	w.shows(here, "x", "title", nil)
+}
+
+// Ana's sum has a base that an amendment has since changed. She had seen the old app's write, so hers replaces it.
+func TestAPendingEditShowsInItsNewSpaceAsItWillBeApplied(t *testing.T) {
+	t.Parallel()
+	const blocked = "north:blocked"
+	for _, way := range [][]string{{"north:crew", "south:crew"}, {"north:crew", "west:crew", "north:crew"}} {
+		sum := func(factor string) string {
+			return "{version: 2, steps: [{convert: inspections, from: [n], to: {m: {type: number, merge: sum}}, " +
+				"up: {m: n * " + factor + "}, down: {n: m / " + factor + "}}]}"
+		}
+		dir := t.TempDir()
+		for name, source := range map[string]string{
+			"1.yaml": "{version: 1, steps: [{create: inspections, fields: {title: string, n: {type: number, merge: sum}}}]}", "2.yaml": sum("100.0"),
+		} {
+			must.Do(t, os.WriteFile(filepath.Join(dir, name), []byte(source), 0o600))
+		}
+		w := &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], way[0]}
+		open := func(version uint32) (*client.Client, *client.Space) {
+			config := w.config(1, client.NewMemory())
+			config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(version), []string{way[0], "south:crew"}
+			return w.open(config)
+		}
+		ana, here := open(2)
+		office, dispatcher := open(1)
+		operator, end := admin.New(w.url, ""), way[len(way)-1]
+		must.Get(dispatcher.Create(inspections, "x", fields{"title": "Pump", "n": 1}))
+		must.Get(office.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+		w.sync(office, ana)
+		must.Get(operator.Quarantine(w.ctx, blocked, true)) // so that the edit behind this one stays pending
+		must.Get(ana.Space(blocked).Delete(inspections, "z"))
+		must.Get(here.Update(inspections, "x", fields{"m": 11}))
+		must.Get(operator.Amend(w.ctx, model.File{Name: "2.yaml", Source: sum("10.0")}))
+		office.Connect()
+		for i := range way[1:] {
+			must.Do(t, office.Space(way[i]).Move(w.ctx, inspections, "x", way[i+1]))
+		}
+		must.Get(office.Space(end).Update(inspections, "x", fields{"title": "Moved"}))
+		w.sync(office)
+
+		ana.Connect()
+		for changed := ana.Changed(); ; changed = ana.Changed() {
+			if doc, _ := ana.Space(end).Get(inspections, "x"); doc["title"] == "Moved" {
+				break
+			}
+			<-changed
+		}
+		w.shows(ana.Space(end), "x", "m", 11.0)
+		must.Get(operator.Quarantine(w.ctx, blocked, false))
+		w.sync(ana)
+		w.shows(ana.Space(end), "x", "m", 11.0)
+	}
 }

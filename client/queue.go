@@ -79,6 +79,8 @@ type entry struct {
 	Resent bool `json:"resent,omitempty"`
 	// Erased has the records of its ops that have been erased. Those ops are still sent, but shown nowhere.
 	Erased []replica.Key `json:"erased,omitempty"`
+	// Saw names some of the writes that its author had seen: see sight.go.
+	Saw []string `json:"saw,omitempty"`
 	journey
 }
 
@@ -240,6 +242,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	e, err := c.newEdit(c.lastID+1, entry{
 		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,
 		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Fitted(c.translator),
+		Saw: s.writesSeenBy(ops, body.Seen),
 	})
 	if err != nil {
 		return nil, err

@@ -159,10 +159,17 @@ func (o *overlay) apply(e *Edit, late bool) {
 		}
 	}
 	o.position++
-	o.Top.Apply(e.ops, &lens.Origin{Seen: e.seen, Revision: e.client.catalog.Revision(), Stamp: lens.Stamp{
+	from := lens.Origin{Revision: e.client.catalog.Revision(), Stamp: lens.Stamp{
 		Position: o.position, Version: e.Version, Subject: o.subject, Author: e.client.identity.Author,
 		Launch: e.entry.Launch, Seq: e.entry.Seq, Time: e.time,
-	}})
+	}}
+	for i := range e.ops {
+		op := &e.ops[i]
+		if from.Seen = e.seen; e.entry.Saw != nil {
+			from.Seen = e.seenOf(o.Under.Record(op.Table, op.ID))
+		}
+		o.Top.ApplyOp(op, i, &from, nil)
+	}
 	// A record that it creates under one which has left the space will be created where that is.
 	for i := 0; i < len(e.ops) && (e.entry.Away || e.entry.Left); i++ {
 		op := &e.ops[i]

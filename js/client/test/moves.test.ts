@@ -1,10 +1,12 @@
 // Records that move between spaces, on a real node.
 
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch } from "./support/device.js";
-import { MIGRATIONS } from "./support/schemas.js";
+import { launch, scratchDir } from "./support/device.js";
+import { generate, MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster("--migrations", MIGRATIONS)));
@@ -80,8 +82,8 @@ test("a device keeps the part of an edit that a new space rejects, and retries o
   expect(office.inspections.get("stays").notes).toBe("Fixed");
 });
 
-const quarantine = (space: string, quarantined: boolean) =>
-  fetch(`${cluster.url}/v1/admin/spaces/${space}/quarantine`, {
+const quarantine = (space: string, quarantined: boolean, { url } = cluster) =>
+  fetch(`${url}/v1/admin/spaces/${space}/quarantine`, {
     method: "POST",
     body: JSON.stringify({ quarantined }),
   });
@@ -256,3 +258,44 @@ test("a delete does not conflict with the device's own photo, which is following
   await ana.db.synced();
   expect([ana.db.rejected, ana.db.conflicts]).toEqual([[], []]);
 });
+
+// Ana's sum has a base that an amendment has since changed. She had seen the old app's write, so hers replaces it.
+test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
+  "a pending edit shows as it will be applied, once its job has gone to %j",
+  async (way) => {
+    const sum = (factor: string) => `{version: 2, steps: [{convert: jobs, from: [n],
+      to: {m: {type: number, merge: sum}}, up: {m: n * ${factor}}, down: {n: m / ${factor}}}]}`;
+    const first = "{create: jobs, fields: {title: string, n: {type: number, merge: sum}}}";
+    const [dir, amendment] = [scratchDir(), join(scratchDir(), "002.yaml")];
+    writeFileSync(join(dir, "001.yaml"), `{version: 1, steps: [${first}]}`);
+    writeFileSync(join(dir, "002.yaml"), sum("100.0"));
+    writeFileSync(amendment, sum("10.0"));
+    const own = await startCluster("--migrations", dir);
+    onTestFinished(() => own.stop());
+    const [spaces, blocked] = [["north:crew", "south:crew"], "north:blocked"];
+    const open = (v: number) => launch(v, { url: own.url, spaces, schema: generate(v, dir) });
+    const [office, ana] = [await open(1), await open(2)];
+    await office.jobs.create({ id: "x", title: "Pump", n: 1 });
+    await office.db.space(blocked).jobs.create({ title: "Other" });
+    await office.db.synced();
+    await ana.db.synced();
+    ana.db.disconnect();
+    await quarantine(blocked, true, own);
+    await ana.db.space(blocked).jobs.create({ title: "Blocks the queue" });
+    await ana.jobs.update("x", { m: 11 });
+    await own.migrate("amend", amendment);
+    let end = spaces[0];
+    for (const to of way) await office.db.space(end).jobs.move("x", (end = to));
+    await office.db.space(end).jobs.update("x", { title: "Moved" });
+    await office.db.synced();
+
+    const { jobs } = ana.db.space(end);
+    ana.db.connect();
+    await new Promise((moved) => jobs.watchOne("x", (job) => job?.title === "Moved" && moved(job)));
+    expect(jobs.get("x").m).toBe(11);
+    await quarantine(blocked, false, own);
+    ana.db.reconnect();
+    await ana.db.synced();
+    expect(jobs.get("x").m).toBe(11);
+  },
+);

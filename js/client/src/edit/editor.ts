@@ -13,6 +13,7 @@ import { withRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import type { Edit, Verdict } from "../types.js";
+import { writesSeenBy } from "../view/sight.js";
 import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
@@ -86,13 +87,15 @@ export class Editor {
 
     const user = this.options.user();
     const fingerprint = views.lenses.fingerprintOf(version);
-    const edit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
+    const edit: WrittenEdit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
     const fitted = fitsWhole(edit);
     if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
     if (!fitted && !fitsWhole(edit)) {
       views.discard(shown);
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }
+    const saw = writesSeenBy(shown.view, edit);
+    if (saw.length > 0) edit.saw = saw;
     const { restores } = device(store.rows);
     if (store.rows.all(QUEUE).size === 0 && !this.saving) this.pendingWrites = undefined; // frees it
     const isStale = missed.size > 0 && views.seenBy(space, ops) === Infinity;

@@ -41,6 +41,8 @@ export interface WrittenEdit {
   ops: readonly Op[];
   /** By the device's clock, for people only. */
   time: number;
+  /** Names some of the writes that its author had seen (view/sight.ts). */
+  saw?: string[];
 }
 
 /** An edit stays in the queue until it has its verdict and the server's cells hold it. */

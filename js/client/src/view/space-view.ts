@@ -23,6 +23,7 @@ import { Links } from "./links.js";
 import type { Row } from "./query.js";
 import { Readers } from "./readers.js";
 import type { Result } from "./result.js";
+import { seenOf } from "./sight.js";
 
 /** The device's own edits take positions from here up, beyond the end of any real log. */
 export const FIRST_PENDING_POSITION = 2 ** 40;
@@ -41,6 +42,8 @@ export interface Layer {
   readonly position: number;
   /** The last position of the log that its author had seen. */
   seen: number;
+  /** Names some of the writes that its author had seen (sight.ts). */
+  readonly saw?: readonly string[];
   readonly ops: Op[];
   /** Some of its records may have moved to another space. */
   moving?: boolean;
@@ -259,8 +262,8 @@ export class SpaceView implements Source {
   }
 
   /** Puts an edit on top of all others. */
-  addLayer(version: number, ops: readonly Op[], seen: number): Layer {
-    const layer = { version, position: this.nextPosition++, seen, ops: [] };
+  addLayer(version: number, ops: readonly Op[], seen: number, saw?: readonly string[]): Layer {
+    const layer = { version, position: this.nextPosition++, seen, saw, ops: [] };
     this.extend(layer, ops);
     return layer;
   }
@@ -451,11 +454,8 @@ export class SpaceView implements Source {
   }
 
   /** Only the server finds conflicts, but a pending edit shows as it would merge if it were sent now. */
-  private apply(
-    record: StoredRecord,
-    { ops, position, version, seen }: Layer,
-    index: number,
-  ): void {
+  private apply(record: StoredRecord, layer: Layer, index: number): void {
+    const [{ ops, position, version }, seen] = [layer, seenOf(record, layer)];
     const { author } = device(this.rows);
     // Launch 0 would be an HTTP writer's, whose writes merge by another rule.
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };

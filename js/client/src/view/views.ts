@@ -189,13 +189,21 @@ export class Views {
 
   /** Given indexes, it shows only those ops. */
   private show(
-    edit: Pick<QueuedEdit, "space" | "version" | "ops" | "seen" | "away" | "left" | "erased">,
+    edit: Pick<
+      QueuedEdit,
+      "space" | "version" | "ops" | "seen" | "saw" | "away" | "left" | "erased"
+    >,
     indexes?: readonly number[],
   ): Shown {
     const view = this.space(edit.space);
     const { ops, erased } = edit;
     const shown = (indexes ?? (erased && [...ops.keys()]))?.filter((i) => !erased?.includes(i));
-    const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen);
+    const layer = view.addLayer(
+      edit.version,
+      shown?.map((i) => ops[i]) ?? ops,
+      edit.seen,
+      edit.saw,
+    );
     layer.moving = edit.away || edit.left;
     return { view, layer };
   }
