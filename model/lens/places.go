@@ -21,7 +21,7 @@ func (t *Translator) Places(version uint32, table schema.Slot, id string) (place
 			places = append(places, Place{sh.Name, id})
 		case sh.Source.Kind != schema.Items:
 			places = append(places, Place{sh.Collection(), id})
-			if sh != sh.composite.sources[0] {
+			if sh.Source.Kind == schema.Union {
 				places = append(places, Place{sh.Collection(), id + sh.placeMark()})
 			}
 		}
@@ -57,8 +57,10 @@ func (t *Translator) Unsaid(version uint32, op *Op, changes []Change, makes, exa
 			}
 		case doubt || op.Kind == Purge || sh.Source.Kind == schema.Entity || sh.sharesID(op.ID, src):
 			places = append(places, Place{sh.Collection(), op.ID})
-			for _, source := range sh.composite.sources[1:] {
-				places = append(places, Place{sh.Collection(), op.ID + source.placeMark()})
+			for _, source := range sh.composite.sources {
+				if sh.Source.Kind == schema.Union { // the oldest record keeps the id, whichever source has it
+					places = append(places, Place{sh.Collection(), op.ID + source.placeMark()})
+				}
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -229,4 +230,14 @@ func TestAnEditThatMayOnlyCreateLeavesATakenIDAlone(t *testing.T) {
 		create("i1", `{"title": "imported"}`), create("i2", `{"title": "imported"}`))
 	s.do("POST", crew+"/edits", body).verdicts("id_taken", "applied")
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"title": "mine"}`)
+}
+
+func TestAnEditThatMayOnlyCreateLeavesARecordThatHasMovedAlone(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "tablet", 1, create("i1", `{"title": "mine"}`)).verdicts("applied")
+	must.Get(s.client().Move(t.Context(), "north:crew", "inspections", "i1", 1, "south:crew"))
+	body := fmt.Sprintf(`{"version": 1, "writer": "import", "onlyNew": true, "edits": [{"seq": 1, "seen": 1, "ops": [%s]}]}`, create("i1", `{"title": "imported"}`))
+	s.do("POST", crew+"/edits", body).verdicts("id_taken")
+	s.get("/v1/spaces/south:crew/records/inspections/i1?version=1").has(`{"title": "mine"}`)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -327,9 +328,54 @@ func TestAnErasureIsADeleteInEveryCollectionThatShowedTheRecord(t *testing.T) {
 	}
 }
 
+// The older record keeps the id, whichever source has it, and the other shows as "p@staff" or "p@people".
+func TestAFollowerKeepsUpWithTheNamesakesInAUnion(t *testing.T) {
+	t.Parallel()
+	for _, c := range [][3]string{{"staff", "people", "staff"}, {"staff", "people", "people"}, {"people", "staff", "staff"}, {"people", "staff", "people"}} {
+		older, newer, erased := c[0], c[1], c[2]
+		s := startTwoVersions(t, `{create: people, fields: {card: string}}, {create: staff, fields: {card: string}}`, `{union: [staff, people], into: everyone, by: source}`)
+		s.write(1, "w", 1, op("create", older, "p", `{"card": "4929"}`), op("create", newer, "p", `{"card": "5100"}`))
+		f := s.follower("north:crew", 2).begin()
+		must.Get(s.client().EraseRecord(t.Context(), "north:crew", erased, "p", 1, model.Erase{}))
+		f.agrees(f.view(), "a follower of the erasure in "+erased)
+	}
+}
+
 func TestAChangeNamesTheRecordsThatComputeFromItsOwn(t *testing.T) {
 	t.Parallel()
 	s := startTwoVersions(t, `{create: sites, fields: {town: string}}, {create: jobs, fields: {site: {type: ref, to: sites}}}`, `{add: jobs.town, type: string, from: site.town}`)
 	s.write(1, "w", 1, op("create", "sites", "s", `{"town": "Leeds"}`), op("create", "jobs", "j", `{"site": "s"}`), op("update", "sites", "s", `{"town": "York"}`))
 	s.get(crew + "/changes?version=2&follow=false&after=2").has(`{"ops": [{"id": "s"}], "stale": [{"collection": "jobs"}]}`)
+}
+
+// The id of an entity is a value that somebody has written, so it can be too long for a URL.
+func TestEveryPageOfACollectionWithLongIDsCanBeAskedFor(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: orders, fields: {customer: string}}`, `{extract: orders, key: customer, into: customers, reference: customer_id}`)
+	long := strings.Repeat("é", 300_000)
+	want := []string{"a" + long, "b", "c" + long + "1", "c" + long + "2", "ça" + long, "è" + long, "é"}
+	for i, id := range want {
+		s.write(1, "w", i+1, op("create", "orders", fmt.Sprint(i), fmt.Sprintf(`{"customer": %q}`, id))).verdicts("applied")
+	}
+	var got []string
+	for after := new(string); after != nil; {
+		page := must.Get(admin.Get[model.Records](t.Context(), s.client(), crew+"/records/customers?version=2&limit=1&after="+url.QueryEscape(*after)))
+		for _, record := range page.Records {
+			got = append(got, record["id"].(string))
+		}
+		after = page.Next
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %.5q", got)
+	}
+}
+
+// A follower reads what is stale by its id, and so does an erasure.
+func TestARecordWhoseIDIsASlashCanBeReadAndErased(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "w", 1, create("/", `{"title": "Root"}`)).verdicts("applied")
+	s.get(crew + "/records/inspections/%2f?version=1").has(`{"id": "/", "title": "Root"}`)
+	must.Get(s.client().EraseRecord(t.Context(), "north:crew", "inspections", "/", 1, model.Erase{}))
+	s.get(crew + "/records/inspections/%2F?version=1").fails(model.NoRecord)
 }

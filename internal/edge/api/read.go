@@ -36,7 +36,9 @@ const (
 // question reads the parameters of a request.
 func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 	q.Epoch = s.Cluster.Identity().Epoch
-	q.Collection, q.ID = c.r.PathValue("collection"), c.r.PathValue("id")
+	if q.Collection, q.ID = c.r.PathValue("collection"), c.r.PathValue("id"); q.ID == slashID {
+		q.ID = "/"
+	}
 	if !utf8.ValidString(q.ID) || !utf8.ValidString(c.after()) {
 		return q, model.BadRequest.With("an id is UTF-8 text")
 	}

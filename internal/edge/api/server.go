@@ -19,6 +19,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/url"
+	"regexp"
 	"sync"
 	"time"
 
@@ -114,7 +116,20 @@ func New(config Config) *Server {
 	return s
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.handler.ServeHTTP(w, r) }
+// The router takes an escaped slash, alone in its segment, for the end of a path. But "/" is a good id, so it is
+// routed as slashID, which is not UTF-8 and so is no id.
+const slashID = "\xff/"
+
+var loneSlash = regexp.MustCompile(`^(/v1/spaces/[^/]+/records/[^/]+/)%2[fF](/|$)`)
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if loneSlash.MatchString(r.URL.RawPath) {
+		r = r.Clone(r.Context())
+		r.URL.RawPath = loneSlash.ReplaceAllString(r.URL.RawPath, "${1}"+url.PathEscape(slashID)+"${2}")
+		r.URL.Path, _ = url.PathUnescape(r.URL.RawPath) // the server has checked its escapes
+	}
+	s.handler.ServeHTTP(w, r)
+}
 
 // Drain ends every stream, so that its reader resumes at another node.
 func (s *Server) Drain() { s.drain.Do(func() { close(s.draining) }) }

@@ -29,8 +29,9 @@ func (s *scene) compositeRecords(page model.Records, room *pageRoom) model.Recor
 	rows := slices.DeleteFunc(s.t.Rows(s.Version, s.Collection, s), func(row lens.Row) bool { return row.ID <= s.AfterKey || !s.matches(row.Document) })
 	for i, row := range rows {
 		if i > 0 && room.full() {
-			page.Next = &rows[i-1].ID
-			break
+			if page.Next = keyBetween(rows[i-1].ID, row.ID); page.Next != nil {
+				break
+			}
 		}
 		room.take(s.write(row.Document))
 		if len(row.Untranslated) > 0 {
@@ -38,4 +39,20 @@ func (s *scene) compositeRecords(page model.Records, room *pageRoom) model.Recor
 		}
 	}
 	return page
+}
+
+// maxKeyBytes is the longest key at which a page may end. The id of an entity can be far too long for a URL.
+const maxKeyBytes = 2 << 10
+
+// keyBetween returns a key that is not before last, and is before next. It returns nil if it finds no short one.
+func keyBetween(last, next string) *string {
+	if len(last) <= maxKeyBytes {
+		return &last
+	}
+	for end := range next[:min(len(next), maxKeyBytes)] {
+		if next[:end] > last {
+			return new(next[:end])
+		}
+	}
+	return nil
 }
