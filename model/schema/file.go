@@ -60,6 +60,20 @@ func EachHash(data string, found func(hash string)) {
 	}
 }
 
+// EachLoneHash is [EachHash], but passes over a run of digits that is much longer than a hash. It allows for the few
+// bytes around an encoded text that happen to be digits too.
+func EachLoneHash(data string, found func(hash string)) {
+	const slack = 4
+	for start, i := 0, 0; i <= len(data); i++ {
+		if i < len(data) && isHexDigit(data[i]) {
+			continue
+		} else if i-start >= HashDigits && i-start <= HashDigits+slack {
+			EachHash(data[start:i], found)
+		}
+		start = i + 1
+	}
+}
+
 // HashesOfRefs returns the hash of each reference in some bytes. Unlike [EachHash], it passes over other hexadecimal text.
 func HashesOfRefs(data string) (hashes []string) {
 	for _, rest, found := strings.Cut(data, filePrefix); found; _, rest, found = strings.Cut(rest, filePrefix) {

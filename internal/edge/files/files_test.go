@@ -463,6 +463,32 @@ func TestAMoveTakesItsFilesAndThoseOfLateEdits(t *testing.T) {
 	s.reads(other, slow, "")
 }
 
+// A backup may copy the new space between the arrival of a record and that of its file. It finds the file only by its row.
+func TestASpaceThatOnceErasedAFileHasARowForItBeforeItComesAgain(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	service, f := s.nodes[0].Files, s.put(crew, newFile(100))
+	row := func() space.File {
+		return must.Get(routing.AskAbout(s.ctx, s.nodes[0].Shards, other, space.FindFile, space.FileQuestion{Space: other, Hash: f.Hash}))
+	}
+	must.Do(t, service.Erase(s.ctx, other, []string{f.Hash}))
+
+	// If nothing comes after all, the file stays erased.
+	must.Do(t, service.Expect(s.ctx, other, []string{f.Hash}, "", false))
+	s.send(0, other, f, 0, 100, "erased")
+	must.Do(t, service.Pay(s.ctx, func(uint32) bool { return true }))
+	if left := row(); !left.Erased || left.Generation != 0 {
+		t.Errorf("it has left %+v", left)
+	}
+
+	must.Do(t, service.Expect(s.ctx, other, []string{f.Hash}, "", false))
+	expected := row()
+	s.write(1, 0, "create", "a", fields{"photo": f.String()})
+	s.move("a", crew, other)
+	if s.reads(other, f, ""); row().Generation != expected.Generation {
+		t.Errorf("the space expected %+v, and has %+v", expected, row())
+	}
+}
+
 func TestTheCopiesThatMovesMakeCountTowardsTheMoversQuota(t *testing.T) {
 	const size, third = 1 << 20, "east:crew"
 	s := start(t, 1, files.Options{Quotas: space.FileQuotas{Subject: 5 * size / 2}})

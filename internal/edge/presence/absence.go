@@ -37,7 +37,7 @@ var absent = space.Read[time.Time, Absences]{Name: "absences", Run: func(r *spac
 // heard since a time, and those that were last turned away.
 func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absences, error) {
 	all := Absences{}
-	for home := range homes(c.FirstCount()) {
+	for home := range space.Homes(c.FirstCount()) {
 		part, err := routing.Ask(ctx, c, home, absent, since)
 		if err != nil {
 			return nil, err

@@ -50,7 +50,7 @@ var count = space.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Re
 // Census counts the devices on each version.
 func Census(ctx context.Context, c *routing.Client) (model.Census, error) {
 	all := cohorts{}
-	for home := range homes(c.FirstCount()) {
+	for home := range space.Homes(c.FirstCount()) {
 		part, err := routing.Ask(ctx, c, home, count, time.Now())
 		if err != nil {
 			return model.Census{}, err
@@ -102,7 +102,7 @@ func Devices(ctx context.Context, c *routing.Client, version uint32, after strin
 	if after != "" && (err != nil || json.Unmarshal(data, &at) != nil) {
 		return page, model.BadRequest.With("after must be the next of an earlier page")
 	}
-	for ; at.Home < homes(c.FirstCount()); at = (place{Home: at.Home + 1}) {
+	for ; at.Home < space.Homes(c.FirstCount()); at = (place{Home: at.Home + 1}) {
 		part, err := routing.Ask(ctx, c, at.Home, list, question{version, at, limit - len(page.Devices)})
 		if err != nil {
 			return page, err

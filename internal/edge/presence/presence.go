@@ -11,17 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 const (
-	// maxHomes is how many shards hold sightings. Spread over every shard, each would be a proposal
-	// of its own. Changing it would count devices twice.
-	maxHomes = 4
-
 	flushEvery     = 250 * time.Millisecond
 	flushTimeout   = 5 * time.Second
 	stopTimeout    = time.Second
@@ -35,14 +29,12 @@ type Cluster interface {
 	Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error)
 }
 
-func homes(shards int) uint32 { return uint32(min(shards, maxHomes)) }
-
 // A Recorder takes one node's sightings to the shards.
 type Recorder struct {
 	cluster Cluster
 
 	mu      sync.Mutex
-	waiting [maxHomes]map[device]space.Sighting
+	waiting [space.MaxHomes]map[device]space.Sighting
 }
 
 type device struct{ author, subject string }
@@ -58,7 +50,7 @@ func New(cluster Cluster) *Recorder {
 
 // Saw queues a sighting. It does not wait. The cluster must have formed.
 func (r *Recorder) Saw(s space.Sighting) {
-	home := uint32(xxh3.HashString(s.Author)) % homes(r.cluster.Identity().FirstShards)
+	home := s.Home(r.cluster.Identity().FirstShards)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.keep(home, s)
@@ -76,7 +68,7 @@ func (r *Recorder) keep(home uint32, s space.Sighting) {
 // Run proposes sightings until ctx ends, and then those that are left. A home that is down holds up no other.
 func (r *Recorder) Run(ctx context.Context) {
 	var flushers sync.WaitGroup
-	for home := range homes(r.cluster.Identity().FirstShards) {
+	for home := range space.Homes(r.cluster.Identity().FirstShards) {
 		flushers.Go(func() {
 			for tick := time.Tick(flushEvery); ctx.Err() == nil; {
 				select {

@@ -10,7 +10,7 @@
 // The bytes of every file that the parts name are copied after them, and named by their hashes (files.go).
 //
 // A backup is not one instant across shards, but no part has heard of a move or a forwarded edit that another
-// lacks: see catchUp. It leaves out which devices have been seen.
+// lacks: see catchUp.
 //
 // This file and restore.go are the operator's end, which speaks only HTTP. source.go runs in nodes.
 // What a cluster does with a part is in packages shards and space.
@@ -28,6 +28,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -99,16 +100,15 @@ type Progress struct {
 // Take backs a cluster up to dir, which must not hold a finished backup. What an interrupted one
 // left there is replaced. The backup may lack files that the store has lost: see [Files.Lacking].
 func Take(ctx context.Context, client *admin.Client, dir string, report func(Progress)) (*Manifest, error) {
-	if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
-		return nil, fmt.Errorf("%s holds a backup already: give a new directory", dir)
-	}
 	before, err := client.BackupInfo(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	claimed, err := claim(dir)
+	if err != nil {
 		return nil, err
 	}
+	defer claimed.Close()
 	m := &Manifest{
 		Format: space.BackupFormat, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
 	}
@@ -140,6 +140,24 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	}
 	m.Catalog, m.Revoked, m.Finished = after.Catalog, after.Revoked, time.Now().UTC()
 	return m, writeManifest(dir, m)
+}
+
+// claim makes a directory, and keeps other backups out of it until the result is closed.
+func claim(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	// Any other error means that the file system has no such locks.
+	if errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("another backup is being written to %s: give a new directory", dir), file.Close())
+	} else if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
+		return nil, errors.Join(fmt.Errorf("%s holds a backup already: give a new directory", dir), file.Close())
+	}
+	return file, nil
 }
 
 // A cut is that of a part, with the round of [catchUp] in which the part was last copied. The first copies are round 0.

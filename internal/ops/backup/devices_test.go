@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
@@ -152,5 +153,29 @@ func TestADeviceGoesBackToACopyThatHoldsALostEdit(t *testing.T) {
 	}
 	if late := twin.Rejected(); len(late) != 1 || must.Get(late[0].Wait(fresh.ctx)).Code != "overtaken" {
 		t.Errorf("%d edits are rejected, want the lost one as overtaken", len(late))
+	}
+}
+
+// The collector keeps the files that an absent device may name, and it knows of that device only by its sighting.
+func TestARestoredClusterKnowsOfTheDevicesThatAreAway(t *testing.T) {
+	t.Parallel()
+	const tablets = 6
+	devices := func(s *site) (count uint64) {
+		for _, version := range must.Get(s.Census(s.ctx)).Versions {
+			count += uint64(version.Devices)
+		}
+		return count
+	}
+	old := start(t, local.Config{Shards: 2, Migrations: migrations})
+	for range tablets {
+		old.sync(old.tablet(client.NewMemory()))
+	}
+	for devices(old) < tablets {
+		time.Sleep(20 * time.Millisecond)
+	}
+	restored := start(t, local.Config{Shards: 3})
+	must.Do(t, old.backUp().Restore(restored.ctx, restored.Client, quiet))
+	if got := devices(restored); got != tablets {
+		t.Errorf("it knows of %d devices, want %d", got, tablets)
 	}
 }

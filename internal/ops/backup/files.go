@@ -80,14 +80,14 @@ type fileCopy struct {
 // removes the copies of all other files.
 func takeFiles(ctx context.Context, client *admin.Client, dir string, parts int) (Files, error) {
 	c := &fileCopy{client: client, dir: dir, held: map[string]bool{}}
-	var damaged, lost []spaceFile
-	err := eachFile(ctx, rowsIn(dir, parts), func(ctx context.Context, row spaceFile) error {
+	var absent, damaged, lost []spaceFile
+	take := func(ctx context.Context, row spaceFile) error {
 		err := persevere(ctx, func() error { return c.fetch(ctx, row) })
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		switch {
 		case admin.Is(err, model.NotArrived):
-			c.taken.Absent++
+			absent = append(absent, row)
 		case admin.Is(err, model.FileLost):
 			lost = append(lost, row)
 		case errors.Is(err, files.ErrWrongHash):
@@ -98,11 +98,17 @@ func takeFiles(ctx context.Context, client *admin.Client, dir string, parts int)
 			return c.add(row)
 		}
 		return nil
-	})
-	if err != nil {
+	}
+	if err := eachFile(ctx, rowsIn(dir, parts), take); err != nil {
 		return Files{}, err
 	}
-	c.taken.Damaged, c.taken.Lost = c.rescue(damaged), c.rescue(lost)
+	// A file on its way between two spaces may have reached one after that was asked, and left the other before it was.
+	again := rowsOf(absent)
+	absent = nil
+	if err := eachFile(ctx, again, take); err != nil {
+		return Files{}, err
+	}
+	c.taken.Absent, c.taken.Damaged, c.taken.Lost = len(absent), c.rescue(damaged), c.rescue(lost)
 	if err := c.removeOthers(); err != nil || c.taken.Count == 0 {
 		return c.taken, err
 	}
@@ -198,6 +204,13 @@ func checkFile(path, hash string) error {
 }
 
 var errStopped = errors.New("stopped")
+
+func rowsOf(rows []spaceFile) iter.Seq2[spaceFile, error] {
+	return func(yield func(spaceFile, error) bool) {
+		for i := 0; i < len(rows) && yield(rows[i], nil); i++ {
+		}
+	}
+}
 
 // rowsIn ranges over the rows of files in the parts of a backup. An error ends it.
 func rowsIn(dir string, parts int) iter.Seq2[spaceFile, error] {

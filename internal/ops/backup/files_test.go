@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,4 +87,39 @@ func TestABackupDropsTheErasedFilesOfTheOneBefore(t *testing.T) {
 			t.Errorf("got %v, want %d", found, want)
 		}
 	}
+}
+
+// A space that passes a file on may then delete its own copy, so the new space's may be the only one.
+func TestABackupAsksAgainForAFileThatHadNotArrived(t *testing.T) {
+	t.Parallel()
+	s := start(t, local.Config{Shards: 1, Migrations: migrations})
+	upload := func(query, body string) {
+		must.Do(t, must.Get(http.Post(s.URLs[0]+photoPath(crew)+"/upload"+query, "", strings.NewReader(body))).Body.Close())
+	}
+	upload(fmt.Sprint("?offset=0&size=", len(photo)), photo[:2])
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(s.URLs[0])))
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.StatusCode == http.StatusNotFound { // the bytes come just after the backup has asked
+			upload("", photo)
+		}
+		return nil
+	}
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	m := must.Get(backup.Take(s.ctx, &admin.Client{URLs: []string{front.URL}, Patience: patience}, t.TempDir(), quiet))
+	if m.Files.Count != 1 || m.Files.Absent != 0 {
+		t.Errorf("%+v", m.Files)
+	}
+}
+
+func TestASecondBackupToOneDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, local.Config{Shards: 1, Migrations: migrations}), t.TempDir()
+	must.Get(backup.Take(s.ctx, s.Client, dir, func(backup.Progress) {
+		s.story(crew)
+		if _, err := backup.Take(s.ctx, s.Client, dir, quiet); err == nil {
+			t.Error("both succeed")
+		}
+	}))
+	must.Do(t, must.Get(backup.Open(dir)).Verify(s.ctx, quiet))
 }

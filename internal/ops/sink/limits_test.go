@@ -60,6 +60,8 @@ const (
 	orders    = "{create: orders, fields: {item: string, customer: string%s}}"
 	customers = "{extract: orders, key: customer, into: customers, reference: customer_id}"
 	orderIDs  = "SELECT string_agg(space || '/' || id, ' ' ORDER BY space, id) FROM v2.orders WHERE id NOT LIKE 'bulk%'"
+
+	customerIDs = "SELECT string_agg(id, ' ' ORDER BY id) FROM v2.customers"
 )
 
 func TestARecordThatPostgreSQLRefusesStopsNoOther(t *testing.T) {
@@ -111,11 +113,15 @@ func TestACollectionThatIsTooLargeToReadStopsNoOther(t *testing.T) {
 		o.write("north:a", 1, create("orders", id, fields{"item": strings.Repeat("x", 950_000)}))
 		deletes = append(deletes, lens.NamedOp{Op: "delete", Collection: "orders", ID: id})
 	}
-	o.fallsShort()
+	if o.fallsShort(); o.selects(customerIDs) != "Wile" {
+		t.Errorf("with no erasure, the customers are %q", o.selects(customerIDs))
+	}
 	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "erased", 1, model.Erase{}))
 	o.write("north:a", 1, create("orders", "later", nil))
 	if o.fallsShort(); o.selects(orderIDs) != "north:a/later" {
 		t.Errorf("the rows are %s", o.selects(orderIDs))
+	} else if o.selects(customerIDs) != "" {
+		t.Errorf("after the erasure, the customers are %q", o.selects(customerIDs))
 	}
 	o.write("north:a", 1, deletes...)
 	o.follow(o.sink(2))
@@ -138,5 +144,11 @@ func TestARecordThatIsTooLargeToSendStopsNoOther(t *testing.T) {
 	}
 	if o.fallsShort(); o.selects(orderIDs) != "north:a/a north:a/large north:a/z" {
 		t.Errorf("the rows are %s", o.selects(orderIDs))
+	}
+	// One edit changes the large record, so the space is copied again, and that must not pass over an erasure.
+	o.write("north:a", 1, lens.NamedOp{Op: "update", Collection: "orders.steps", ID: "0", Set: fields{"label": strings.Repeat("\x02", 950_000)}})
+	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "a", 1, model.Erase{}))
+	if o.fallsShort(); o.selects(orderIDs) != "north:a/z" {
+		t.Errorf("after the erasure, the rows are %s", o.selects(orderIDs))
 	}
 }

@@ -28,7 +28,8 @@ import (
 // during which the space goes on changing. That is harmless, since the mark stays where the scan began.
 //
 // A scan passes over a record that is too large to read, or over the whole of such a composite. The rest of the space
-// goes on. The mark then says that the collection has gaps, and it is scanned again from time to time.
+// goes on. The mark then says that the collection has gaps, and it is scanned again from time to time. The reader
+// keeps what it had in a gap, unless that may hold erased values.
 
 // A Mark is a reader's place in one space. Its copy will equal the space once it has been sent
 // the collections in Scans and in Gaps, and the records that were changed after Position.
@@ -38,23 +39,29 @@ type Mark struct {
 	Scans          []string // the first has been sent through the id After
 	After          string
 	Gaps           []string
+	// Whole, while there are scans or gaps, is the last position at which there were none. It is 0 if the copy has
+	// not been whole under this outlook.
+	Whole uint64
 }
 
 // String returns the mark as a cursor.
 func (m Mark) String() string {
 	text := strconv.FormatUint(m.Position, 10) + "." + strconv.FormatUint(m.Time, 36) + "." + strconv.FormatUint(m.Outlook, 36)
-	if len(m.Scans)+len(m.Gaps) > 0 {
+	if !m.isWhole() {
 		text += fmt.Sprintf(".%s.%x", strings.Join(m.Scans, ","), m.After)
 	}
-	if len(m.Gaps) > 0 {
+	if len(m.Gaps) > 0 || m.Whole != 0 {
 		text += "." + strings.Join(m.Gaps, ",")
+	}
+	if m.Whole != 0 {
+		text += "." + strconv.FormatUint(m.Whole, 10)
 	}
 	return text
 }
 
 // ParseMark reads what [Mark.String] wrote.
 func ParseMark(text string) (m Mark, ok bool) {
-	parts := append(strings.Split(text, "."), "", "", "", "", "")
+	parts := append(strings.Split(text, "."), "", "", "", "", "", "")
 	m.Position, _ = strconv.ParseUint(parts[0], 10, 64)
 	m.Time, _ = strconv.ParseUint(parts[1], 36, 64)
 	m.Outlook, _ = strconv.ParseUint(parts[2], 36, 64)
@@ -65,8 +72,11 @@ func ParseMark(text string) (m Mark, ok bool) {
 	if parts[5] != "" {
 		m.Gaps = strings.Split(parts[5], ",")
 	}
+	m.Whole, _ = strconv.ParseUint(parts[6], 10, 64)
 	return m, m.String() == text
 }
+
+func (m Mark) isWhole() bool { return len(m.Scans)+len(m.Gaps) == 0 }
 
 // problem names the collections that have gaps, if any have.
 func (m Mark) problem() *model.Problem {
@@ -206,8 +216,18 @@ func (f *feeding) advance(outlook uint64, checked bool, dependencies *lens.Depen
 		!checked && (replaced(f.View, m.Position, m.Time) || m.Position == f.Floor() && m.Time != 0)
 	unknown := func(name string) bool { return !slices.Contains(collections, name) }
 	afresh := func() Mark {
-		return Mark{Position: f.Head(), Time: f.TimeAt(f.Head()), Outlook: outlook, Scans: collections}
+		return Mark{Position: f.Head(), Time: f.TimeAt(f.Head()), Outlook: outlook, Scans: collections, Whole: m.Whole}
 	}
+	if lost || m.Outlook != outlook {
+		m.Whole = 0
+	} else if m.isWhole() {
+		m.Whole = m.Position
+	}
+	defer func() {
+		if m.isWhole() {
+			m.Whole = 0
+		}
+	}()
 	if lost || m.Outlook != outlook || slices.ContainsFunc(slices.Concat(m.Scans, m.Gaps), unknown) {
 		*m = afresh()
 	} else if len(m.Scans) == 0 {
@@ -326,6 +346,13 @@ func (f *feeding) passOver() {
 	m := &f.mark
 	if f.passedOver = true; !slices.Contains(m.Gaps, f.Collection) {
 		m.Gaps = append(slices.Clip(m.Gaps), f.Collection)
+	}
+	if f.ErasedAfter(m.Whole) || m.Whole == 0 && len(f.t.Catalog().Erased()) > 0 {
+		gap := &model.IDRange{After: m.After}
+		if f.oversized != "" {
+			gap.Through = new(f.oversized)
+		}
+		f.changes = append(f.changes, model.FeedChange{Collection: f.Collection, Range: gap})
 	}
 	if m.After = f.oversized; m.After == "" {
 		m.Scans = m.Scans[1:]

@@ -115,13 +115,16 @@ func (c *Client) BeginRestore(ctx context.Context, backup string, parts int) (Re
 	})
 }
 
-// RestorePart imports the backup of one old shard, each space into the shard that now holds it.
+// RestorePart imports the backup of one old shard, each space and each sighting into the shard that now holds it.
 func (c *Client) RestorePart(ctx context.Context, backup string, part int, from io.Reader) error {
 	if r, err := c.restore(ctx); err != nil || r.Backup != backup || part >= r.Parts {
 		return cmp.Or(err, ErrOutOfOrder)
 	}
 	in := newImporter(c, space.Import(backup), c.Of)
-	if err := space.ReadBackup(from, func(item space.Item) error { return in.add(ctx, item) }); err != nil {
+	err := space.ReadBackupWithSightings(from,
+		func(item space.Item) error { return in.add(ctx, item) },
+		func(item space.Item, s *space.Sighting) error { return in.addTo(ctx, s.Home(c.FirstCount()), item) })
+	if err != nil {
 		return err
 	}
 	if err := in.flush(ctx); err != nil {
@@ -204,7 +207,11 @@ func newImporter(c *Client, id space.Import, shardOf func(string) uint32) *impor
 }
 
 func (in *importer) add(ctx context.Context, item space.Item) error {
-	shard, size := in.shardOf(item.Space()), len(item.Key)+len(item.Value)
+	return in.addTo(ctx, in.shardOf(item.Space()), item)
+}
+
+func (in *importer) addTo(ctx context.Context, shard uint32, item space.Item) error {
+	size := len(item.Key) + len(item.Value)
 	in.items[shard] = append(in.items[shard], item)
 	in.bytes[shard] += size
 	if in.total += size; in.bytes[shard] < space.ImportBytes && in.total < maxImportingBytes {

@@ -53,12 +53,23 @@ func (item *Item) Space() string {
 // ReadBackup calls f with each item of each space in what [Store.Backup] wrote. An item that no
 // replica could have held is an error: once imported, it would look like damage to all of them.
 func ReadBackup(r io.Reader, f func(Item) error) error {
+	return ReadBackupWithSightings(r, f, func(Item, *Sighting) error { return nil })
+}
+
+// ReadBackupWithSightings is [ReadBackup], and also calls sighted with the item of each device. That belongs to no space.
+func ReadBackupWithSightings(r io.Reader, f func(Item) error, sighted func(Item, *Sighting) error) error {
 	return readTransfer(bufio.NewReaderSize(r, transferBufferBytes), func(k, stored []byte) error {
 		prefix := len(shardKey(0, 0))
 		if len(k) < prefix {
 			return wire.ErrMalformed
 		}
-		if slices.Contains(shardsOwnKinds, k[prefix-1]) {
+		if k[prefix-1] == kindDevice {
+			var s Sighting
+			if err := decode(string(stored), s.read); err != nil {
+				return fmt.Errorf("the sighting of a device: %w", wire.ErrMalformed)
+			}
+			return sighted(Item{string(s.key(0)[prefix-1:]), string(stored)}, &s)
+		} else if slices.Contains(shardsOwnKinds, k[prefix-1]) {
 			return nil
 		}
 		item := Item{string(k[prefix-1:]), string(stored)}

@@ -122,6 +122,14 @@ func (v *View) erasuresIn(after, through uint64) []Erasure {
 	return slices.Collect(v.eachErasure(after, through))
 }
 
+// ErasedAfter reports whether the space has announced an erasure after a position.
+func (v *View) ErasedAfter(position uint64) bool {
+	for range v.eachErasure(position, v.head) {
+		return true
+	}
+	return false
+}
+
 func (v *View) eachErasure(after, through uint64) iter.Seq[Erasure] {
 	prefix := v.erasureKey(erasureDone)
 	return func(yield func(Erasure) bool) {
@@ -525,13 +533,14 @@ func (d *decision) finishErased(body string, path uint64, verdict *wire.Rejectio
 		d.compactAgain(body)
 	}
 	var rest wire.Edit
-	if draft.Body == "" || schema.HashesOfRefs(draft.Body) == nil || rest.Decode(draft.Body) != nil {
+	find := finding(s.hasFile)
+	if draft.Body == "" || find(draft.Body) == nil || rest.Decode(draft.Body) != nil {
 		return
 	}
 	for i := range rest.Ops {
 		for _, position := range s.address(recordOf(&rest.Ops[i])) {
 			if d.pathOf(position) == path {
-				mentionsIn(rest.Ops[i:i+1], position, s.keepMention)
+				find.mentionsIn(rest.Ops[i:i+1], position, s.keepMention)
 			}
 		}
 	}

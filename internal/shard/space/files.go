@@ -120,8 +120,7 @@ const (
 	ForgetTrash
 	// MarkSwept records that a sweep has read the log through Head. It takes no files.
 	MarkSwept
-	// ExpectFile is ClaimFile for a file that another space will forward. It passes over one that is erased, and
-	// not in transit.
+	// ExpectFile is ClaimFile for a file that another space will forward. It puts an erased file in transit.
 	ExpectFile
 	// WithholdFile is EraseFile, except that a file which is owed to another space is left [File.InTransit].
 	WithholdFile
@@ -244,8 +243,6 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 	case ClaimFile, OweFile, ExpectFile:
 		if row.Erased = row.Erased && !c.Revive; row.Erased && c.Step == ClaimFile {
 			return FileErased, nil
-		} else if row.Erased && c.Step == ExpectFile && !row.InTransit() {
-			return NotRefused, nil
 		} else if row.Generation == 0 {
 			row = File{Hash: row.Hash, Generation: given.Generation, Offered: c.Time, Erased: row.Erased}
 			if c.Step == ExpectFile {

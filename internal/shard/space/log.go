@@ -253,12 +253,13 @@ func (w *rewrite) trim(maxUnpacked, maxStored uint64) {
 	if within(0) {
 		return
 	}
+	hasFiles := w.hasAnyFile() // any entry may then name one by its bare hash
 	for last, frame := range w.entries(w.floor) {
 		size := w.unpackedSize(frame)
 		if last >= next.folded || within(size) {
 			return
 		}
-		if stored, _ := w.reader.get(w.key(kindFilter).number(last)); filter(stored).mayHave(namesFiles) {
+		if stored, _ := w.reader.get(w.key(kindFilter).number(last)); hasFiles || filter(stored).mayHave(namesFiles) {
 			for _, change := range w.changesIn(frame) {
 				w.keepMentions(&change.Edits, change.Position, change.Time)
 			}

@@ -18,6 +18,44 @@ import (
 // The log does not hold a rejected edit, or an op that has followed its record to another space, so Apply stores their
 // mentions. It also stores a lineage for each child that goes, so that erasing the parent still reaches the child's files.
 
+// A fileFinder returns the hashes of the files that some encoded values name.
+type fileFinder func(encoded string) []string
+
+// finding returns a finder of references, and of the bare hashes of the files that a space has, since a lens can make a
+// reference of one. It passes over a long run of hexadecimal digits, in which every place would have to be looked up.
+func finding(has func(hash string) bool) fileFinder {
+	return func(encoded string) []string {
+		hashes := schema.HashesOfRefs(encoded)
+		schema.EachLoneHash(encoded, func(hash string) {
+			if has(hash) {
+				hashes = append(hashes, hash)
+			}
+		})
+		slices.Sort(hashes)
+		return slices.Compact(hashes)
+	}
+}
+
+func (v *View) hasFile(hash string) bool {
+	var row File
+	v.reader.decode(v.fileKey(fileRowKey).rest(hash), row.read)
+	return row.Generation != 0
+}
+
+func (v *View) hasAnyFile() bool {
+	var totals fileTotals
+	v.reader.decode(v.fileKey(fileTotalsKey), totals.read)
+	return totals.bytes > 0
+}
+
+func (s *state) hasFile(hash string) bool {
+	var row File
+	if stored, found := s.get(s.fileKey(fileRowKey).rest(hash)); found {
+		_ = decode(stored, row.read) // the next command on the file reports a row that is malformed
+	}
+	return row.Generation != 0
+}
+
 // A mention says that the edit at a position gave a file to one slot of a record.
 type mention struct {
 	position uint64
@@ -79,17 +117,18 @@ func (w *rewrite) keepMentions(edits *wire.Edits, position, time uint64) {
 		w.keepMentions(new(edits.Patched("")), position, time)
 	}
 	var edit wire.Edit
+	find := finding(w.hasFile)
 	for i, body := range edits.All {
-		if schema.HashesOfRefs(body) == nil || edit.Decode(body) != nil {
+		if find(body) == nil || edit.Decode(body) != nil {
 			continue
 		}
-		mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), wire.AppendUint(nil, time)) })
+		find.mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), wire.AppendUint(nil, time)) })
 	}
 }
 
-func mentionsIn(ops []lens.Op, position uint64, f func(mention)) {
+func (find fileFinder) mentionsIn(ops []lens.Op, position uint64, f func(mention)) {
 	eachWrite(ops, func(record wire.Key, set lens.Set) {
-		for _, hash := range schema.HashesOfRefs(string(set.Value)) {
+		for _, hash := range find(string(set.Value)) {
 			f(mention{position, hash, set.Slot, record})
 		}
 	})
@@ -102,8 +141,9 @@ func (s *state) keepMention(m mention) { s.machine.set(s.mentionKey(m), nil) }
 func (s *state) keepTraces(kept *Kept) {
 	var edit wire.Edit
 	var ops []any
+	find := finding(s.hasFile)
 	if edit.Decode(kept.Body) == nil {
-		mentionsIn(edit.Ops, kept.Position, func(m mention) {
+		find.mentionsIn(edit.Ops, kept.Position, func(m mention) {
 			if lens.IsID(m.record.ID) {
 				s.keepMention(m)
 			}
@@ -115,10 +155,10 @@ func (s *state) keepTraces(kept *Kept) {
 				}
 			}
 		}
-	} else if schema.HashesOfRefs(kept.JSON) != nil && json.Unmarshal([]byte(kept.JSON), &ops) == nil {
+	} else if find(kept.JSON) != nil && json.Unmarshal([]byte(kept.JSON), &ops) == nil {
 		slots := slotsByName(s.machine.catalog().Version(kept.Version))
 		for _, op := range ops {
-			eachNamedFile(op, "", nil, func(hash, name string, item []string) {
+			find.eachNamedFile(op, "", nil, func(hash, name string, item []string) {
 				for _, id := range slices.Concat(idsIn(op), item) {
 					s.keepMention(mention{kept.Position, hash, 0, wire.Key{ID: id}})
 				}
@@ -131,22 +171,22 @@ func (s *state) keepTraces(kept *Kept) {
 }
 
 // eachNamedFile gives f each file in an HTTP writer's JSON, with its key and the ids of the innermost item around it.
-func eachNamedFile(v any, name string, item []string, f func(hash, name string, item []string)) {
+func (find fileFinder) eachNamedFile(v any, name string, item []string, f func(hash, name string, item []string)) {
 	switch v := v.(type) {
 	case string:
-		for _, hash := range schema.HashesOfRefs(v) {
+		for _, hash := range find(v) {
 			f(hash, name, item)
 		}
 	case []any:
 		for _, each := range v {
-			eachNamedFile(each, name, item, f)
+			find.eachNamedFile(each, name, item, f)
 		}
 	case map[string]any:
 		if ids := idsIn(v); ids != nil {
 			item = ids
 		}
 		for name, each := range v {
-			eachNamedFile(each, name, item, f)
+			find.eachNamedFile(each, name, item, f)
 		}
 	}
 }

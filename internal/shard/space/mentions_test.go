@@ -20,6 +20,17 @@ func fileRef(digit string) string {
 
 // In each story the file "a" belongs to the inspection x, and the file "b" does not. Then all that named them goes.
 func TestAnErasureFindsARecordsFilesHoweverLongAgoTheyWereNamed(t *testing.T) {
+	erasesFilesOfLongAgo(t, fileRef, nil)
+}
+
+// A lens can make a file of a hash and a size. The hash "c" is of no file, and must leave no trace.
+func TestAnErasureFindsTheFilesThatWereOnceNamedByBareHashes(t *testing.T) {
+	hash := func(digit string) string { return strings.Repeat(digit, schema.HashDigits) }
+	erasesFilesOfLongAgo(t, func(digit string) string { return hash(digit) + " " + hash("c") + " " },
+		[]File{{Hash: hash("a"), Generation: 1}, {Hash: hash("b"), Generation: 1}})
+}
+
+func erasesFilesOfLongAgo(t *testing.T, fileRef func(digit string) string, offered []File) {
 	picture := func(id, parent, digit string) lens.NamedOp {
 		photo := photoOf(id, parent)
 		photo.Set = map[string]any{"url": fileRef(digit)}
@@ -58,6 +69,9 @@ func TestAnErasureFindsARecordsFilesHoweverLongAgoTheyWereNamed(t *testing.T) {
 			r.runPastRetention()
 			r.expectVerdict("applied", r.head(), picture("p", "y", "b"))
 		},
+		"it has been overwritten": func(r *rig) {
+			r.write(office, note("x", fileRef("a")), note("y", fileRef("b")), note("x", ""))
+		},
 		"it has left": func(r *rig) {
 			r.write(office, picture("p", "x", "a"), picture("q", "y", "b"))
 			leave(r)
@@ -79,6 +93,9 @@ func TestAnErasureFindsARecordsFilesHoweverLongAgoTheyWereNamed(t *testing.T) {
 			r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure}, keptDeletes: 1})
 			t.Cleanup(r.close)
 			r.write(office, create("x"), create("y"))
+			if offered != nil {
+				r.execute((&FileCommand{Step: ClaimFile, Space: crew, Files: offered}).Command())
+			}
 			story(r)
 			r.write(office, create("z"), remove("z"))
 			r.runPastRetention()
@@ -96,7 +113,7 @@ func TestAnErasureFindsARecordsFilesHoweverLongAgoTheyWereNamed(t *testing.T) {
 				question.Next, question.Records = otherCrew, []wire.Key{question.Root, {Table: r.catalog().Version(1).Table("inspections.photos").Slot, ID: "p"}}
 			}
 			plan := must.Get(PlanErasure.Answer(must.Get(r.Query(must.Get(PlanErasure.Query(question))))))
-			if !slices.Equal(plan.More.Files, schema.HashesOfRefs(fileRef("a"))) {
+			if !slices.Equal(plan.More.Files, []string{strings.Repeat("a", schema.HashDigits)}) {
 				t.Errorf("the erasure takes the files %v", plan.More.Files)
 			}
 			r.view(crew, func(v *View) {

@@ -94,7 +94,7 @@ func (ts touches) of(record wire.Key) touches {
 // records with one fingerprint only make a reader open an entry that it does not need.
 type filter []byte
 
-// namesFiles is in the filter of an entry that may name a file, so that the others can be trimmed unopened.
+// namesFiles is in the filter of an entry that may hold a reference, so that a space with no files can trim the others unopened.
 const namesFiles = 0
 
 func fingerprint(record wire.Key) uint32 {
