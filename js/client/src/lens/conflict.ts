@@ -104,7 +104,14 @@ export const sameCell = (a: Cell, b: Cell): boolean =>
     a.with?.position === b.with?.position &&
     equal(a.value, b.value) &&
     equal(a.base, b.base) &&
-    equal(a.contested, b.contested));
+    contestsLike(a, b));
+
+/** Reports whether two cells have one slot and the same contested slots. Most cells of a chain do. */
+export function contestsLike({ slot, contested: a }: Cell, { slot: other, contested: b }: Cell) {
+  if (slot !== other || !a || !b || a.length !== b.length) return slot === other && a === b;
+  for (let i = 0; i < a.length; i++) if (a[i][0] !== b[i][0] || a[i][1] !== b[i][1]) return false;
+  return true;
+}
 
 /** Returns the stamps of the writes that a cell is known to include, in order. */
 export const stampsOf = (cell: Cell): Stamp[] => (cell.with ? [cell.with, cell] : [cell]);

@@ -1,9 +1,9 @@
 // Reading, pruning and blame. All three walk a record's cells backwards along their routes, turning
 // the slots that are wanted after each step into those that are wanted before it.
 
-import { entry, equal } from "../data.js";
+import { entry } from "../data.js";
 import type { Slot } from "./catalog.js";
-import { makeCell, sameCell } from "./conflict.js";
+import { contestsLike, makeCell, sameCell } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { NOBODY, type Cell } from "./record.js";
 import { cross, type Hop, type SlotNode } from "./route.js";
@@ -53,9 +53,8 @@ class Walk {
   }
 
   private contestLike(nodes: Nodes, node: SlotNode, cell: Cell): Contest {
-    const [like, contest] = (this.last ??= new Map()).get(node) ?? [];
-    if (like && like.horizon === cell.horizon && equal(like.contested, cell.contested))
-      return contest;
+    const known = (this.last ??= new Map()).get(node);
+    if (known && known[0].horizon === cell.horizon && contestsLike(known[0], cell)) return known[1];
     this.last.set(node, [cell, new Contest(nodes, cell)]);
     return this.last.get(node)![1];
   }

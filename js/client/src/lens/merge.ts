@@ -11,7 +11,7 @@ import { entry, equal } from "../data.js";
 import { noteAgreed } from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { Chain, CHAINED, makeCell, OVERWRITE, saw, stampOf, stampsOf } from "./conflict.js";
-import { unmarked, type Conflict } from "./conflict.js";
+import { contestsLike, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
@@ -106,7 +106,12 @@ class Write {
   meet({ base, value }: SlotValue, index: number, conflicts: Conflict[] | undefined): boolean {
     const merged = base && (this.mergeAtOnce(base, index) || this.mergeOntoNothing(base));
     if (merged && !this.clashed) return false;
-    const rivals = this.cells.filter((cell) => this.rivals(cell));
+    const rivals: Cell[] = []; // one of each kind, since only their slots matter
+    for (const cell of this.cells) {
+      let i = Math.min(rivals.length, LISTED_CELLS);
+      while (i > 0 && !contestsLike(rivals[i - 1], cell)) i--;
+      if (i === 0 && this.rivals(cell)) rivals.push(cell);
+    }
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
@@ -349,7 +354,8 @@ class Write {
     const horizon = Math.max(rules.era(from).latest, from.version, won.horizon ?? 0);
     const known = (hop: Hop) =>
       Math.max(hop.from[0].slot, hop.to[0].slot) < (horizon + 1) * MAX_SLOTS;
-    const waiting = new Set(this.cells.filter((c) => c.contested).map(({ slot }) => slot));
+    const waiting = new Set<Slot>();
+    for (const cell of this.cells) if (cell.contested) waiting.add(cell.slot);
     const cells = this.cells.filter(
       ({ slot }) =>
         waiting.has(slot) || node.marks.has(slot) || rules.nodes.get(slot)?.route.some(known),
