@@ -4,7 +4,7 @@
 
 **Cause.** Of two rows with one id, the first in order of source and id kept it, so a newcomer could take it. The writer found the row by its id alone.
 
-**Fix.** The row of the older record keeps the id, so a new record never takes it. An item can still lose its id to one that is added to an older record. So a form, or an HTTP op whose base names the parent, also finds the item by its parent, and is refused if the item has gone.
+**Fix.** In a union the row of the older record keeps the id, so a new record never takes it. Items that share an id [all add their parents](bare-id-reaches-another-item.md). A form, or an HTTP op whose base names the parent, also finds the item by its parent, and is refused if the item has gone.
 
 **Test.** "a newcomer has the id of a row" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; "a form saves to the item that it showed" in `js/client/test/arrays.test.ts`; `TestAnItemIsFoundByTheParentInItsBase` in `model/lens/lower_test.go`.
 

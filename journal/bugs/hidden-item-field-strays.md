@@ -6,8 +6,6 @@
 
 **Fix.** The best matches are paired first. Once another version has written an array, a write to it is *tracked*: its cell keeps its base, and the fold pairs it with the array as it stood just before. Consecutive tracked cells become one if that pairs every item in the same way.
 
-With no key, one write that replaces an item by a similar one still looks like a change to that item. So do two writes, once 32 tracked cells in a row have had to be kept apart.
-
 **Test.** "items with no key", "an old app writes an array several times" and "a writer that gives no bases" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; `TestChangesToDifferentItemsAllStay` in `model/lens/items_test.go`.
 
 **Cost.** A cell can have a new rule number, which servers and devices must both know. Such an array keeps a few more cells, and applying a write to it pairs its items three times.

@@ -4,7 +4,7 @@
 
 **Cause.** Such a move takes the item out of one record's array and adds it to another's. What a lens remembers of it stays with the first record.
 
-**Fix.** An edit can write only the slots of its own version, so it cannot carry those values. Both writers now refuse such a move, before anything is confirmed. An app that shows the values can still make it. Values that only an *earlier* version has are still left behind, as is one that the mover has not yet heard of, which is then a conflict.
+**Fix.** An edit can write only the slots of its own version, so it cannot carry those values. Both writers now refuse such a move, before anything is confirmed. An app that shows the values can still make it. A value that the mover has not yet heard of is left behind, and is then a conflict.
 
 **Test.** `TestAnItemDoesNotMoveIfThatWouldLoseAValue` in `model/lens/lower_test.go`, and its twin in `js/client/test/arrays.test.ts`.
 

@@ -104,10 +104,10 @@ func (t *Translator) row(c *composite, id string, src Space) (Row, bool) {
 	return row, ok
 }
 
-// rows returns the records of a composite by id. Two sources, or two arrays, may use one id. The
-// row of the older record then keeps it, and each of the others adds where it is: "7@relations".
+// rows returns the records of a composite by id. If two sources use one id, the row of the older record keeps it, and each of
+// the others adds where it is: "7@relations". If two arrays do, all of their rows add that, since nothing says which had the id first.
 func (t *Translator) rows(c *composite, src Space) map[string]Row {
-	rows, rest := map[string]Row{}, []Row{}
+	rows, rest, uses := map[string]Row{}, []Row{}, map[string]int{}
 	for _, sh := range c.sources {
 		for id, r := range src.Scan(sh.Slot, "") {
 			for _, row := range t.rowsOf(sh, subject{id, r, src}) {
@@ -115,13 +115,14 @@ func (t *Translator) rows(c *composite, src Space) map[string]Row {
 					rows[row.ID] = row
 				} else {
 					rest = append(rest, row)
+					uses[row.ID]++
 				}
 			}
 		}
 	}
 	slices.SortStableFunc(rest, func(a, b Row) int { return cmp.Compare(a.born, b.born) })
 	for _, row := range rest {
-		if _, taken := rows[row.ID]; taken {
+		if _, taken := rows[row.ID]; taken || c.kind == schema.Items && uses[row.ID] > 1 {
 			row.ID += "@" + row.place()
 			row.Document["id"] = row.ID
 		}

@@ -96,3 +96,24 @@ func TestChangesToDifferentItemsAllStay(t *testing.T) {
 		}
 	}
 }
+
+// A part is removed, and one like it is added. Only the write between the two shows that they are not the same part.
+func TestANewItemIsNewHoweverManyHaveComeAndGone(t *testing.T) {
+	c := newCrew(map[string]any{"parts": []any{}},
+		"{create: c, fields: {parts: {type: array, of: {kind: string, note: string}}}}", "{add: c.parts.tested, type: bool}")
+	part := func(kind string, n int) map[string]any { return map[string]any{"kind": kind, "note": fmt.Sprint(n)} }
+	write := func(version uint32, parts ...any) {
+		c.write(c.tablet("ana", version), "update", map[string]any{"parts": parts})
+	}
+	write(2, map[string]any{"kind": "elbow", "note": "worn", "tested": true}, part("tee", 0))
+	elbow := map[string]any{"kind": "elbow", "note": "worn"}
+	for n := range 40 {
+		write(1, elbow, part("tee", n))
+		write(1, elbow, part("tee", n), part("tee", n+1))
+	}
+	write(1, part("tee", 40))
+	write(1, part("tee", 40), part("elbow", 41))
+	if got := c.tablet("reader", 2).read()["parts"].([]any)[1]; !reflect.DeepEqual(got, part("elbow", 41)) {
+		t.Errorf("the new part is %v", got)
+	}
+}

@@ -183,7 +183,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	if creates { // so that a new item costs no search
 		array, _ := d.array(sh, parent)
 		rows := sh.itemRows(parent, array)
-		if i := slices.IndexFunc(rows, func(r Row) bool { return r.ID == n.ID }); i >= 0 {
+		if i := slices.IndexFunc(rows, func(r Row) bool { return r.ID == n.ID || r.ID+"@"+parent == n.ID }); i >= 0 {
 			row, exists = rows[i], true
 		}
 	} else {
@@ -252,22 +252,36 @@ func (d *draft) itemRow(c *composite, n NamedOp) (Row, bool) {
 	return Row{}, false
 }
 
-// holdsMore reports whether a later version, which has not been withdrawn, holds something in an item that it could not
+// holdsMore reports whether another version, which is neither withdrawn nor retired, holds something in an item that it could not
 // work out from the item as the writer sees it. That is all that a move to another record's array can carry.
 func (d *draft) holdsMore(sh *shape, row Row) bool {
+	// The route is walked from its end, to find the slots that such a version shows or reads through a lens.
+	used := map[schema.Slot]bool{}
+	for _, v := range d.catalog.Versions() {
+		for i := 0; i < len(v.Tables) && !d.catalog.Withdrawn(v.Number) && !d.catalog.Retired(v.Number); i++ {
+			for _, f := range v.Tables[i].Fields {
+				used[f.Slot] = true
+			}
+		}
+	}
+	for _, h := range slices.Backward(sh.fields[0].route) {
+		for i := 0; i < len(h.from) && slices.ContainsFunc(h.to, func(s *slot) bool { return used[s.id] }); i++ {
+			used[h.from[i].id] = true
+		}
+	}
 	return slices.ContainsFunc(sh.fields[0].route, func(h *hop) bool {
-		if !h.remembers() || h.version() <= d.version || d.catalog.Withdrawn(h.version()) {
+		if !h.remembers() || !used[h.to[0].id] {
 			return false
 		}
 		sides := d.statesOf([]*slot{h.from[0], h.to[0]}, d.Record(sh.Slot, row.Record).Cells)
-		older, _ := sides[0].value.([]any)
-		newer, _ := sides[1].value.([]any)
-		if row.index >= min(len(older), len(newer)) {
+		near, _ := sides[0].value.([]any)
+		far, _ := sides[1].value.([]any)
+		if row.index >= min(len(near), len(far)) {
 			return false
 		}
 		alone := make([]any, 1)
-		h.items.Run([]any{older[row.index : row.index+1]}, alone)
-		return lacks(alone[0], newer[row.index:row.index+1], h.to[0].def.Type.Keyed)
+		h.items.Run([]any{near[row.index : row.index+1]}, alone)
+		return lacks(alone[0], far[row.index:row.index+1], h.to[0].def.Type.Keyed)
 	})
 }
 

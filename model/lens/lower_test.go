@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 // lower makes an edit as a node does for an HTTP writer who has seen everything.
@@ -53,7 +54,7 @@ func TestAnItemIsFoundByTheParentInItsBase(t *testing.T) {
 	if err := s.lower(2, op); err != nil {
 		t.Fatal(err)
 	}
-	sameJSON(t, s.List(2, "lines"), `[{"id": "1", "job": "i1", "text": "Theirs"}, {"id": "1@i2", "job": "i2", "text": "Corrected"}]`)
+	sameJSON(t, s.List(2, "lines"), `[{"id": "1@i1", "job": "i1", "text": "Theirs"}, {"id": "1@i2", "job": "i2", "text": "Corrected"}]`)
 	if err := s.lower(2, strings.Replace(op, "i2", "i3", 1)); err == nil {
 		t.Error("an edit of an item that has gone reached another with its id")
 	}
@@ -83,5 +84,40 @@ func TestAnItemDoesNotMoveIfThatWouldLoseAValue(t *testing.T) {
 		if err := s.lower(step.version, step.op); (err != nil) != step.refused {
 			t.Errorf("%s at version %d got %v", step.op, step.version, err)
 		}
+	}
+}
+
+func TestAnItemDoesNotMoveWhileAnOlderAppHasMoreOfIt(t *testing.T) {
+	c := extend(schema.NewCatalog(), `{create: inspections, fields: {parts: {type: array, of: {name: string, note: string}}}}`,
+		`{remove: inspections.parts.note}, {extract: inspections.parts, into: parts, parent: job}`).Catalog()
+	retirement, _, _ := migration.Retire(c, 1)
+	for c, refused := range map[*schema.Catalog]bool{c: true, must.Get(c.Apply(retirement)): false} {
+		s := newSpace(extend(c))
+		must.Get(s.edit(1, create(`{"parts": [{"name": "seal", "note": "Ordered"}, {"name": "bolt"}]}`)))
+		must.Get(s.edit(1, strings.Replace(create(`{}`), "i1", "i2", 1)))
+		for _, part := range s.List(2, "parts") {
+			err := s.lower(2, fmt.Sprintf(`{"op": "update", "collection": "parts", "id": %q, "set": {"job": "i2"}}`, part["id"]))
+			if (err != nil) != (refused && part["name"] == "seal") {
+				t.Errorf("to move the %s got %v", part["name"], err)
+			}
+		}
+	}
+}
+
+func TestABareIDNeverReachesAnotherRecordsItem(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(), `{create: inspections, fields: {lines: {type: array, of: {id: string, text: string}}}}`,
+		`{extract: inspections.lines, into: lines, parent: job}`))
+	must.Get(s.edit(1, create(`{}`)))
+	must.Get(s.edit(1, strings.Replace(create(`{"lines": [{"id": "1", "text": "Mine"}]}`), "i1", "i2", 1)))
+	must.Get(s.edit(1, update(`{"lines": [{"id": "1", "text": "Theirs"}]}`)))
+	if err := s.lower(2, `{"op": "delete", "collection": "lines", "id": "1"}`); err == nil {
+		t.Error("an id that two items have was taken for one of them")
+	}
+	for _, op := range []string{"update", "create"} {
+		id := map[string]string{"update": "1@i2", "create": "1"}[op]
+		if err := s.lower(2, fmt.Sprintf(`{"op": %q, "collection": "lines", "id": %q, "set": {"job": "i2", "text": %[1]q}}`, op, id)); err != nil {
+			t.Fatal(err)
+		}
+		sameJSON(t, s.List(2, "lines"), fmt.Sprintf(`[{"id": "1@i1", "job": "i1", "text": "Theirs"}, {"id": "1@i2", "job": "i2", "text": %q}]`, op))
 	}
 }

@@ -18,10 +18,6 @@ import (
 // tracking stands in a tracked cell where a contested one has the rule of its own slot.
 const tracking Rule = 5
 
-// maxTracked is how many tracked cells in a row are kept only to tell items apart. Past that, a write takes
-// the place of the one before it, and its items are compared with those from before both.
-const maxTracked = 32
-
 func (c *Cell) tracked() bool { return c.ownRule() == tracking }
 
 // remembers reports whether h is of a lens over items, and reads a memory.
@@ -61,11 +57,8 @@ func (w *write) track(cells []Cell, base value.Diff) {
 // change from that cell's base says as much as the two.
 func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {
 	s := t.slot(c.Slot)
-	i, count := t.lastOverwritten(cells, s), 0
-	for j := i; j >= 0 && cells[j].Slot == c.Slot && cells[j].tracked() && count < maxTracked; j = t.lastOverwritten(cells[:j], s) {
-		count++
-	}
-	if count == 0 {
+	i := t.lastOverwritten(cells, s)
+	if i < 0 || cells[i].Slot != c.Slot || !cells[i].tracked() {
 		return append(cells, c)
 	}
 	rawFirst := cells[i].Base.Apply(cells[i].Value)
@@ -73,7 +66,7 @@ func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {
 		return append(cells, c)
 	}
 	middle := c.Base.Apply(c.Value).Decode()
-	if !same(cells[i].Value.Decode(), middle) || count < maxTracked && !composes(rawFirst.Decode(), middle, c.Value.Decode(), s.converts(c.Merge.Horizon)) {
+	if !same(cells[i].Value.Decode(), middle) || !composes(rawFirst.Decode(), middle, c.Value.Decode(), s.converts(c.Merge.Horizon)) {
 		return append(cells, c)
 	}
 	c.Base = value.MakeDiff(rawFirst, c.Value)

@@ -144,7 +144,7 @@ func (c *Catalog) publish(v *Version) error {
 
 func (c *Catalog) amend(amendment *Version) error {
 	s := c.versions[amendment.Number]
-	if amendment.Fingerprint != s.Fingerprint || c.Fingerprint(amendment) != s.Fingerprint {
+	if amendment.Fingerprint != s.Fingerprint || c.Fingerprint(amendment) != s.Fingerprint || !amendment.StoresLike(s.Version) {
 		return errors.New("an amendment may change neither the shape nor the slots of a lens")
 	}
 	amended := *s.Version

@@ -26,7 +26,11 @@ func (c *Catalog) Fingerprint(v *Version) string {
 			fmt.Fprintf(h, "source %s\n", source.Fingerprint)
 		}
 	}
-	for _, def := range v.Slots {
+	memories := v.ItemMemories()
+	for i, def := range v.Slots {
+		if slices.Contains(memories, MakeSlot(v.Number, i)) {
+			continue
+		}
 		fallback, _ := value.Encode(def.Default) // Apply refuses a default that is not a value
 		fmt.Fprintf(h, "slot %d %t %x ", def.Table, def.Required, string(fallback))
 		def.Type.hash(h)
@@ -35,6 +39,9 @@ func (c *Catalog) Fingerprint(v *Version) string {
 		t.hash(h)
 	}
 	for _, l := range v.Lenses {
+		if l.convertsItems() {
+			l.Consumes, l.Introduces = l.Consumes[:1], l.Introduces[:1]
+		}
 		fmt.Fprintf(h, "lens %d %d\n", sorted(l.Consumes), sorted(l.Introduces))
 	}
 	var computed []Slot
@@ -45,6 +52,36 @@ func (c *Catalog) Fingerprint(v *Version) string {
 		fmt.Fprintf(h, "formulas %d %d\n", sorted(computed), sorted(v.Narrows))
 	}
 	return hex.EncodeToString(h.Sum(nil)[:fingerprintBytes])
+}
+
+// ItemMemories returns the memories of the lenses that convert items. No edit names one, and the first release had none.
+// So they come after v's other slots, and are no part of its fingerprint.
+func (v *Version) ItemMemories() (slots []Slot) {
+	for _, l := range v.Lenses {
+		if l.convertsItems() {
+			slots = append(slots, l.Consumes[1], l.Introduces[1])
+		}
+	}
+	return slots
+}
+
+func (l *Lens) convertsItems() bool {
+	return l.Kind == Itemwise && len(l.Consumes) == 2 && len(l.Introduces) == 2
+}
+
+// StoresLike reports whether a write leaves the same cells under v as under another version with its fingerprint.
+// That depends on which lenses over items have memories, and on which arrays are lists.
+func (v *Version) StoresLike(other *Version) bool {
+	memories := func(l Lens) int {
+		if l.Kind != Itemwise {
+			return 0
+		}
+		return len(l.Consumes) + len(l.Introduces) - 2
+	}
+	return slices.EqualFunc(v.Lenses, other.Lenses, func(a, b Lens) bool { return memories(a) == memories(b) }) &&
+		slices.EqualFunc(v.Tables, other.Tables, func(a, b Table) bool {
+			return slices.EqualFunc(a.Fields, b.Fields, func(a, b Field) bool { return a.Merge == b.Merge })
+		})
 }
 
 // Names are hashed in hex, which unlike Go's quoting does not depend on a version of Unicode.
@@ -91,6 +128,9 @@ func (t *Table) hash(h io.Writer) {
 	}
 	for _, f := range t.Fields {
 		fmt.Fprintf(h, "field %x %d\n", f.Path, f.Slot)
+		if f.Merge == MergeList { // a list of plain values once had the rule of a set
+			f.Merge = MergeSet
+		}
 		if f.Merge != "" {
 			fmt.Fprintf(h, "merge %x\n", string(f.Merge))
 		}

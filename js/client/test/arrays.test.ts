@@ -109,6 +109,38 @@ test("a form saves to the item that it showed, whichever has its id now", async 
   });
 });
 
+test("an id that items of two records have reaches neither by itself", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {lines: {type: array, of: {id: string, text: string}}}}",
+    "{extract: jobs.lines, into: lines, parent: job}",
+  );
+  await old.jobs.create({ id: "a", lines: [] });
+  await old.jobs.create({ id: "b", lines: [{ id: "1", text: "Mine" }] });
+  await old.jobs.update("a", { lines: [{ id: "1", text: "Theirs" }] });
+  await sync();
+  await expect(now.lines.delete("1")).rejects.toMatchObject({ code: "record_missing" });
+  await now.lines.update("1@a", { text: "Updated" });
+  await now.lines.create({ id: "1", job: "b", text: "Created again" });
+  await sync();
+  expect(old.jobs.list({ orderBy: "id" }).map(({ lines }) => lines)).toEqual([
+    [{ id: "1", text: "Updated" }],
+    [{ id: "1", text: "Created again" }],
+  ]);
+});
+
+test("an item does not move while an older app has more of it", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {parts: {type: array, of: {name: string, note: string}}}}",
+    "{remove: jobs.parts.note}, {extract: jobs.parts, into: parts, parent: job}",
+  );
+  await old.jobs.create({ id: "a", parts: [{ name: "bolt" }, { name: "seal", note: "Ordered" }] });
+  await old.jobs.create({ id: "b" });
+  await sync();
+  const [bolt, seal] = now.parts.list({ orderBy: "name" });
+  await expect(now.parts.update(seal.id, { job: "b" })).rejects.toThrow(/would lose/);
+  await now.parts.update(bolt.id, { job: "b" });
+});
+
 test("a form follows an item that has moved to another record", async () => {
   const { now } = await pair(
     "{create: jobs, fields: {lines: {type: array, of: {text: string, note: string}}}}",

@@ -40,10 +40,13 @@ func (s *Space) compose(t *Translator, v *schema.Version, sources []*schema.Tabl
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(a.born, b.born) })
-	found := map[string]Document{}
+	found, uses := map[string]Document{}, map[any]int{}
+	for i := 0; i < len(rows) && sources[0].Source.Kind == schema.Items; i++ {
+		uses[rows[i].doc["id"]]++
+	}
 	for _, own := range []bool{true, false} {
 		for _, r := range rows {
-			if id := r.doc["id"].(string); r.own == own && !own && found[id] != nil {
+			if id := r.doc["id"].(string); r.own == own && !own && (found[id] != nil || uses[id] > 1) {
 				r.doc["id"] = id + "@" + r.place
 			}
 			if r.own == own {

@@ -15,8 +15,6 @@ import (
 // tracking is what a tracked cell has in place of the rule of its own slot.
 const tracking schema.MergeRule = "tracking"
 
-const maxTracked = 32
-
 func (c *cell) tracked() bool { return c.contested[c.slot] == tracking }
 
 // memories returns how many memories the lenses over items on a slot's route have: the most of any that reads one.
@@ -43,11 +41,7 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin) *cell 
 		base = &last.value
 	}
 	c.base, c.contested, c.horizon = *base, map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
-	run := 0
-	for run < len(met) && met[len(met)-1-run].slot == c.slot && met[len(met)-1-run].tracked() {
-		run++
-	}
-	if run == 0 || !reflect.DeepEqual(last.value, c.base) || run < maxTracked && !composes(last.base, c.base, c.value, memories > 1) {
+	if last.slot != c.slot || !last.tracked() || !reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1) {
 		return nil
 	}
 	c.base = last.base

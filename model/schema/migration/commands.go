@@ -59,7 +59,7 @@ func checkRepublished(c *schema.Catalog, f File) error {
 	if err != nil {
 		return err
 	}
-	if published := c.Version(f.Version); v.Fingerprint != published.Fingerprint {
+	if published := c.Version(f.Version); v.Fingerprint != published.Fingerprint || !v.StoresLike(published) {
 		return f.errorAt(f.versionLine, fmt.Sprintf("undo the change, and make it in version %d", c.Latest()+1),
 			"version %d is already published, and this file differs: %s", f.Version, difference(c, published, v))
 	}
@@ -91,7 +91,7 @@ func amendment(c *schema.Catalog, f File) (*schema.Version, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case v.Fingerprint != published.Fingerprint:
+	case v.Fingerprint != published.Fingerprint, !v.StoresLike(published):
 		return nil, f.errorAt(f.versionLine,
 			fmt.Sprintf("change only the lens functions here, and the rest in version %d", c.Latest()+1),
 			"an amendment may change neither the shape nor the slots of a lens: %s", difference(c, published, v))

@@ -43,7 +43,7 @@ func asJSON(v any) string {
 	return string(text)
 }
 
-// difference names one way in which two versions with different fingerprints differ.
+// difference names one way in which two versions differ, other than in their functions.
 func difference(c *schema.Catalog, published, other *schema.Version) string {
 	if published.Parent != other.Parent {
 		return fmt.Sprintf("its parent was version %d, and is now version %d", published.Parent, other.Parent)

@@ -233,15 +233,19 @@ func (c *compiler) finish() *schema.Version {
 	return v
 }
 
-// sortSlots sorts the new slots by name, and returns what that does to a slot's number. Two steps
-// that introduce one name cannot be swapped, so the order of the steps may settle ties.
+// sortSlots sorts the new slots by name, with [schema.Version.ItemMemories] last, and returns what that does to a slot's
+// number. Two steps that introduce one name cannot be swapped, so the order of the steps may settle ties.
 func (c *compiler) sortSlots() (renumber func(schema.Slot) schema.Slot) {
 	defs := c.version.Slots
 	order := make([]int, len(defs))
 	for i := range order {
 		order[i] = i
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(defs[a].Name, defs[b].Name) })
+	ranks := make([]int, len(defs))
+	for _, memory := range c.version.ItemMemories() {
+		ranks[memory.Ordinal()] = 1
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Or(ranks[a]-ranks[b], cmp.Compare(defs[a].Name, defs[b].Name)) })
 
 	ordinals := make([]int, len(defs))
 	c.version.Slots = make([]schema.SlotDef, len(defs))

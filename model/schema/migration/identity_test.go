@@ -43,6 +43,53 @@ func TestFingerprintsNeverChange(t *testing.T) {
 	}
 }
 
+// Apps carry these too. The steps have come to be compiled in another way, but their slots mean what they did.
+func TestStepsOnArraysKeepTheirFingerprints(t *testing.T) {
+	c := publishSteps(t, arrays,
+		`{alter: jobs.tags, type: list}, {convert: jobs.photos, from: [cm], to: {mm: int}, up: cm * 10, down: mm / 10}, {add: jobs.title, type: string}`,
+		`{add: jobs.photos.approved, type: bool}, {extract: jobs.photos, into: photos, parent: job}`)
+	if got := c.Version(2).Fingerprint + " " + c.Version(3).Fingerprint; got != "196302991d4b9e90 6698dc0657c2bc6a" {
+		t.Errorf("the fingerprints are %s", got)
+	}
+}
+
+const arrays = `{create: jobs, fields: {tags: {type: array, of: int}, photos: {type: array, of: {url: string, cm: int}}}}`
+
+// publishSteps returns a catalog that has a version for each list of steps.
+func publishSteps(t *testing.T, versions ...string) *schema.Catalog {
+	t.Helper()
+	var files []migration.File
+	for i, steps := range versions {
+		files = append(files, parse(t, "m.yaml", fmt.Sprintf("{version: %d, steps: [%s]}", i+1, steps)))
+	}
+	_, c, err := migration.Plan(schema.NewCatalog(), files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Which cells a write leaves depends on these, so a device that had the amendment would keep other cells than the server.
+func TestAnAmendmentCannotChangeHowAnArrayIsStored(t *testing.T) {
+	for _, steps := range [][2]string{
+		{`{alter: jobs.tags, merge: set}`, `{alter: jobs.tags, type: list}`},
+		{`{rename: jobs.photos.cm, to: mm}`, `{convert: jobs.photos, from: [cm], to: {mm: int}, up: cm * 10, down: mm / 10}`},
+		{`{add: jobs.photos.approved, type: bool}`, `{convert: jobs.photos, to: {photos: {type: array, of: {url: string, cm: int, approved: bool}}},
+			up: 'was.photos == null ? photos : was.photos', down: 'photos.map(p, p.with({"approved": null}))'}`},
+	} {
+		for range steps {
+			steps[0], steps[1] = steps[1], steps[0]
+			c, f := publishSteps(t, arrays, steps[0]), parse(t, "m.yaml", "{version: 2, steps: ["+steps[1]+"]}")
+			if _, _, err := migration.Amend(c, f); err == nil {
+				t.Errorf("%s was amended to %s", steps[0], steps[1])
+			}
+			if _, _, err := migration.Publish(c, f); err == nil {
+				t.Errorf("%s was taken for %s", steps[1], steps[0])
+			}
+		}
+	}
+}
+
 // Going through a Go map drops comments and sorts every mapping's keys.
 func TestLayoutChangesNoSlot(t *testing.T) {
 	original := loadFernhollow(t, "006-bad.yaml", "007-second-try.yaml")

@@ -234,11 +234,13 @@ migrations:
       - {extract: jobs.lines, into: lines, parent: job}
       - {union: [calls, emails], into: contacts, by: kind}
 vectors:
-  the item of the older record keeps it:
+  each of the items then says whose it is:
     - v1 creates jobs/b: {lines: [{id: "1", text: Mine}]}
     - v1 creates jobs/a: {lines: [{id: "1", text: Theirs}]}
-    - v2 lists lines: ["1", 1@a]
-    - v2 reads lines/1: {text: Mine}
+    - v2 lists lines: [1@a, 1@b]
+    - v2 reads lines/1@b: {text: Mine}
+    - v1 updates jobs/a: {lines: []}
+    - v2 lists lines: ["1"]
   in a union the older record keeps it, even while it is deleted:
     - v1 creates emails/7: {text: Mine}
     - v1 creates calls/7: {text: Theirs}

@@ -38,8 +38,10 @@ export class CompositeWriter {
 
   create(id: string, fields: Plain): void {
     const { view, shape } = this;
-    if (shape.source!.kind === "items")
-      return this.writeItem(id, view.composed(shape).get(id), fields);
+    if (shape.source!.kind === "items") {
+      const [rows, parent] = [view.composed(shape), fields[shape.source!.parent!] as string];
+      return this.writeItem(id, rows.get(id) ?? rows.get(`${id}@${parent}`), fields);
+    }
     const tagged = shape.sources!.find(({ bySlot, source }) => {
       const tag = bySlot.get(source!.fixed![0]);
       return tag && valueAt(fields, tag.keys) === tag.def.default;
@@ -196,9 +198,10 @@ export class CompositeWriter {
 
   /** Takes out an item that is to move to another record. Only what this version shows of it can go along. */
   private leave(id: string, { view, source, record, index }: Row): void {
-    const { reader, version } = this.view.lenses;
+    const { reader, catalog } = this.view.lenses;
+    const isLive = (n: number) => !catalog.withdrawn.has(n) && !catalog.retired.has(n);
     const { cells } = this.view.record(source.slot, record);
-    if (view.untranslated[0] || reader.holdsMore(version, source.fields[0].slot, cells, index)) {
+    if (view.untranslated[0] || reader.holdsMore(isLive, source.fields[0].slot, cells, index)) {
       throw invalid(`to move "${id}" would lose a value that this version cannot show`);
     }
     this.delete(id);

@@ -87,13 +87,16 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
   const derived = (row: Row) =>
     items && idOf(row).startsWith(row.record) && isDerived(idOf(row).slice(row.record.length));
   const rows = new Map(all.filter(derived).map((row) => [idOf(row), row]));
+  // Nothing says which of two items had an id first, so neither keeps it.
+  const uses = new Map<string, number>();
+  for (const row of items ? all : []) uses.set(idOf(row), (uses.get(idOf(row)) ?? 0) + 1);
   for (let row of all) {
     if (derived(row)) continue;
     const { source, record, view } = row;
     const mark = `@${items ? record : source.name.split(".")[1]}`;
     // It does so even while it is deleted.
     const isOlder = (other: Shape) => (space.born(other, record) || Infinity) < born(row);
-    let id = idOf(row) + (sources!.some(isOlder) ? mark : "");
+    let id = idOf(row) + (sources!.some(isOlder) || uses.get(idOf(row))! > 1 ? mark : "");
     if (rows.has(id)) id += mark;
     if (id !== idOf(row)) row = { ...row, view: { ...view, fields: { ...view.fields, id } } };
     rows.set(idOf(row), row);

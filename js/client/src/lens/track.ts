@@ -19,12 +19,6 @@ import { holds } from "./values.js";
 /** Stands in a tracked cell where a contested one has the rule of its own slot. */
 export const TRACKING = 5;
 
-/**
- * How many tracked cells in a row are kept only to tell items apart. Past that, a write takes the
- * place of the one before it, and its items are compared with those from before both.
- */
-const MAX_TRACKED = 32;
-
 export const isTracked = (cell: Cell | undefined) => cell?.contested?.[0][1] === TRACKING;
 
 /** Reports whether a hop is of a lens over items that reads a memory, and was published by some version. */
@@ -54,16 +48,12 @@ export function track(cells: Cell[], cell: Cell, node: SlotNode, horizon: number
  * change from that cell's base says as much as the two.
  */
 export function pushTracked(node: SlotNode, cells: Cell[], cell: Cell): void {
-  const met = cells.filter(({ slot }) => node.marks.has(slot)).slice(-MAX_TRACKED);
-  const follows = (c: Cell | undefined) => c?.slot === cell.slot && isTracked(c);
-  const earlier = met.at(-1)!;
+  const earlier = cells.filter(({ slot }) => node.marks.has(slot)).at(-1);
   cells.push(cell);
-  if (!follows(earlier)) return;
+  if (earlier?.slot !== cell.slot || !isTracked(earlier)) return;
   const [first, middle] = [earlier, cell].map((c) => applyDiff(c.base!, c.value));
   if (!affordable(first, cell.value) || !equal(earlier.value, middle)) return;
-  const isFull = met.length === MAX_TRACKED && met.every(follows);
-  if (!isFull && !composes([first, middle, cell.value].map(itemsOf), converts(node, cell.horizon!)))
-    return;
+  if (!composes([first, middle, cell.value].map(itemsOf), converts(node, cell.horizon!))) return;
   cells[cells.length - 1] = { ...cell, base: makeDiff(first, cell.value) };
   cells.splice(cells.indexOf(earlier), 1);
 }

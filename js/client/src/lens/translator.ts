@@ -1,6 +1,5 @@
 import { entry, equal, withLazy } from "../data.js";
 import type { Era, Field, Slot, Value, Version } from "./catalog.js";
-import { MAX_SLOTS } from "./catalog.js";
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
@@ -284,19 +283,27 @@ export class Translator {
   }
 
   /**
-   * Reports whether a later version, which has not been withdrawn, holds something in an item of an array
-   * that it could not work out from the item as a version sees it.
+   * Reports whether a live version holds something in an item of an array that it could not
+   * work out from the item as it is in a slot.
    */
-  holdsMore(version: number, slot: Slot, cells: readonly Cell[], index: number): boolean {
-    const later = new Set<number>();
-    for (let v = this.eras.at(-1)!.head; v > version; v = this.rules.get(v)?.[0] ?? 0) later.add(v);
-    return this.nodes.get(slot)!.route.some((hop) => {
+  holdsMore(
+    isLive: (version: number) => boolean,
+    slot: Slot,
+    cells: readonly Cell[],
+    index: number,
+  ): boolean {
+    const { route } = this.nodes.get(slot)!;
+    // The slots that those versions show, or read through a lens.
+    const shapes = [...this.ordered].flatMap(([version, all]) => (isLive(version) ? all : []));
+    const used = new Set(shapes.flatMap(({ fields }) => fields.map(({ node }) => node)));
+    for (const { from, to } of [...route].reverse()) {
+      if (to.some((node) => used.has(node))) for (const node of from) used.add(node);
+    }
+    return route.some((hop) => {
       const [[from], [to]] = [hop.from, hop.to];
-      if (!remembers(hop, Infinity) || !later.has(Math.floor(to.slot / MAX_SLOTS))) return false;
-      const [older, newer] = [from, to].map((node) => at(this.slotValue(node.slot, cells), index));
-      return (
-        !!older && !!newer && lacks(hop.items!.run([[older]])[0], [newer], !!to.def.type.keyed)
-      );
+      if (!remembers(hop, Infinity) || !used.has(to)) return false;
+      const [near, far] = [from, to].map((node) => at(this.slotValue(node.slot, cells), index));
+      return !!near && !!far && lacks(hop.items!.run([[near]])[0], [far], !!to.def.type.keyed);
     });
   }
 
