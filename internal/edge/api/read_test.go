@@ -149,15 +149,16 @@ func TestAHistoryInPagesListsARejectedEditsConflictOnce(t *testing.T) {
 	s.write(1, "ana", 1, create("i1", `{"title": "x"}`))
 	bo := s.desk("bo", "north:crew").look()
 	s.write(1, "ana", 2, op("delete", "inspections", "i1", ""))
-	bo.send(1, update("i1", `{"title": "a"}`), update("i1", `{"title": "b"}`), update("i1", `{"title": "c"}`))
-	s.write(1, "ana", 3, op("restore", "inspections", "i1", ""))
+	// Cy knows of the delete, so these are no conflicts. They only take pages.
+	s.desk("cy", "north:crew").look().send(1, update("i1", `{"title": "a"}`), update("i1", `{"title": "b"}`), update("i1", `{"title": "c"}`))
+	bo.send(1, update("i1", `{"title": "d"}`))
 	var conflicts []lens.NamedConflict
 	for after := (&model.Cursor{}); after != nil; {
 		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=1&limit=1&after=" + after.String()).body)
 		conflicts, after = append(conflicts, page.Conflicts...), page.Next
 	}
-	if len(conflicts) != 3 {
-		t.Errorf("three edits were rejected, and the pages have %d conflicts", len(conflicts))
+	if len(conflicts) != 1 {
+		t.Errorf("there is one conflict, and the pages have %d", len(conflicts))
 	}
 }
 
