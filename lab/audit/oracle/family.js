@@ -66,7 +66,9 @@ export class Family {
     const last = met.at(-1);
     const follows = last?.fact === fact && last.by.author === by.author && same(last.value, base);
     const isAlike = follows && cell.contested?.every((f) => last.contested?.includes(f));
-    if (isAlike && last.contested && !takesBack(last.base, base, value)) {
+    const readsIt = (c) => c.contested && reach(c).reads.some((f) => routeOf(fact).marks.has(f));
+    const isRead = this.alive.slice(this.alive.indexOf(last) + 1).some(readsIt);
+    if (isAlike && last.contested && !isRead && !takesBack(last.base, base, value)) {
       // It takes the place of its author's last write, and of that one's base.
       cell.contested = last.contested;
       [cell.base, cell.horizon] = [last.base, Math.max(cell.horizon, last.horizon)];
