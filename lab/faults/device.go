@@ -205,12 +205,12 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 
 func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	intent.EditID, intent.Seen = d.idOf(edit), edit.Seen()
+	follows := edit.Follows()
 	for i, op := range edit.Ops() {
-		intent.Ops[i].Base = op.Base
+		intent.Ops[i].Base, intent.Ops[i].OnTop = op.Base, history.IsOnTop(follows[i])
 	}
-	intent.OnTop = history.OnTop(intent, edit.Follows())
 	if d.config.Moves {
-		intent.Over = history.Over(intent, edit.Follows(), d.spaces)
+		intent.Over = history.Over(intent, follows, d.spaces)
 	}
 	d.recorder.Record(history.Event{Edit: intent})
 	d.last[intent.Writer()] = intent.Seq

@@ -145,9 +145,7 @@ func (r *replay) overlay(pending []*edit, revision uint64) *reference.Space {
 		saw := func(s reference.Stamp) bool {
 			return s.Position > r.position || !r.unseen(r.log[s.Position-1], e.Seen, e.Author, e)
 		}
-		from := r.origin(at, e.Seen, revision, saw)
-		from.OnTop = e.OnTop
-		state.Apply(t, r.opsOf(e), from)
+		state.Apply(t, r.opsOf(e), r.origin(at, e.Seen, revision, saw))
 	}
 	return state
 }

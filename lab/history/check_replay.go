@@ -78,10 +78,14 @@ func (r *replay) step(p *place) {
 	delete(r.pending, p.edit)
 	if e := p.edit; e != nil && !bytes.Equal(e.Ops, p.Ops) {
 		made, err := r.resolve(e.Version, e.Ops)
+		kept := r.state.Kept(t, e.Version, made)
+		for i := range min(len(kept), len(logged)) {
+			logged[i].OnTop = kept[i].OnTop // which a witness is not shown
+		}
 		if !p.applied() {
 			r.checkRejection(e, made, err)
 			r.noteRefusal(p, made)
-		} else if kept := r.state.Kept(t, e.Version, made); !r.loggedAsWritten(e, p, kept, logged) {
+		} else if !r.loggedAsWritten(e, p, kept, logged) {
 			r.fail(Durable, "an edit is not logged as it was written", e, p)
 		} else if err == nil && e.Expect == "" && string(p.Ops) == "[]" {
 			return // every op was rightly dropped
@@ -104,11 +108,7 @@ func (r *replay) step(p *place) {
 	saw := func(s reference.Stamp) bool {
 		return s.Position == p.Position || !r.unseen(r.log[s.Position-1], p.Seen, p.Author, p.edit)
 	}
-	from := r.origin(p.stamp(), p.Seen, p.Revision, saw)
-	if p.edit != nil {
-		from.OnTop = p.edit.OnTop
-	}
-	for _, conflict := range r.state.Apply(t, logged, from) {
+	for _, conflict := range r.state.Apply(t, logged, r.origin(p.stamp(), p.Seen, p.Revision, saw)) {
 		r.possible = append(r.possible, collision{Conflict: conflict})
 	}
 	for _, op := range logged {

@@ -7,7 +7,7 @@ import "github.com/shapeshift-sync/shapeshift/model/lens"
 // Ops converts ops as the client and the HTTP interface name them.
 func Ops(named []lens.NamedOp) (ops []Op) {
 	for _, op := range named {
-		ops = append(ops, Op(op))
+		ops = append(ops, Op{Op: op.Op, Collection: op.Collection, ID: op.ID, Parent: op.Parent, Position: op.Position, Set: op.Set, Base: op.Base})
 	}
 	return ops
 }
@@ -36,14 +36,12 @@ func Over(e *Edit, follows []lens.Follows, spaces []string) map[string][]EditID 
 	return over
 }
 
-// OnTop returns the ids of the records whose ops, in a device's edit, say that their bases show a pending edit.
-func OnTop(e *Edit, follows []lens.Follows) (ids []string) {
-	for i, op := range e.Ops {
-		for f := range follows[i].All {
-			if f.Shown {
-				ids = append(ids, op.ID)
-			}
+// IsOnTop reports whether an op that follows these edits says that its bases show a pending one.
+func IsOnTop(follows lens.Follows) bool {
+	for f := range follows.All {
+		if f.Shown {
+			return true
 		}
 	}
-	return ids
+	return false
 }

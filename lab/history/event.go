@@ -63,8 +63,6 @@ type Edit struct {
 	// Over has the device's earlier edits that this one names as having been on show, by the id of the record.
 	// Each stands for its launch's edits to its space up to that one. They matter only if records move.
 	Over map[string][]EditID `json:"over,omitempty"`
-	// OnTop has the ids of the records whose bases show an edit of the device that had no verdict yet.
-	OnTop []string `json:"onTop,omitempty"`
 	// Unsure is set if the device died or failed while saving the edit, so that it may not exist.
 	Unsure bool `json:"unsure,omitempty"`
 	// Expect is the ground on which the client provoked a rejection, where the ops do not show it:

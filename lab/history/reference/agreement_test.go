@@ -124,6 +124,7 @@ func (w *world) edit(step story.Step) {
 	var ops []reference.Op
 	for _, op := range step.Ops {
 		plain := reference.Op{Kind: op.Kind.String(), Key: reference.Key{Table: op.Table, ID: op.ID}}
+		plain.OnTop = slices.ContainsFunc(slices.Collect(op.Follows.All), func(e lens.Followed) bool { return e.Shown || e.Seq == 0 })
 		for _, set := range op.Sets {
 			plain.Sets = append(plain.Sets, reference.Set{Slot: set.Slot, Value: set.Value.Decode()})
 			if valid && set.Base != "" {
@@ -145,14 +146,7 @@ func (w *world) edit(step story.Step) {
 		}
 		return
 	}
-	var onTop []string
-	for _, op := range step.Ops {
-		if slices.ContainsFunc(slices.Collect(op.Follows.All), func(e lens.Followed) bool { return e.Shown || e.Seq == 0 }) {
-			onTop = append(onTop, op.ID)
-		}
-	}
 	possible := w.space.Apply(w.last, ops, &reference.Origin{
-		OnTop: onTop,
 		Stamp: reference.Stamp{Position: step.Position, Version: step.Version, Author: step.Author, Launch: step.Launch},
 		Seen:  step.Seen, Head: w.catalog().Head(), Latest: w.catalog().Latest(),
 		Saw: func(s reference.Stamp) bool {

@@ -23,8 +23,6 @@ type Origin struct {
 	Seen uint64
 	// Saw reports whether the author had seen the write with this stamp.
 	Saw func(Stamp) bool
-	// OnTop has the ids of the records whose bases show an edit that had no verdict yet, or whose ops repeat a rejected one.
-	OnTop []string
 	// Head and Latest are the catalog's, at the edit's place in the log.
 	Head, Latest uint32
 }

@@ -38,13 +38,16 @@ type NamedOp struct {
 	Position   string         `json:"position,omitempty"`
 	Set        map[string]any `json:"set,omitempty"`
 	Base       map[string]any `json:"base,omitempty"`
+	// OnTop says that its bases show an edit of its device that had no verdict yet, or that it repeats a rejected op.
+	OnTop bool `json:"onTop,omitempty"`
 }
 
 // An Op is an op in slots.
 type Op struct {
 	Kind string
 	Key
-	Sets []Set // in ascending order of slot
+	Sets  []Set // in ascending order of slot
+	OnTop bool
 }
 
 // A Key names a record.
@@ -72,7 +75,7 @@ func (t *Translator) Resolve(version uint32, named []NamedOp) ([]Op, error) {
 		if table == nil {
 			return nil, fmt.Errorf("version %d has no %s", version, n.Collection)
 		}
-		ops[i] = Op{Kind: n.Op, Key: Key{table.Slot, n.ID}}
+		ops[i] = Op{Kind: n.Op, Key: Key{table.Slot, n.ID}, OnTop: n.OnTop}
 		if err := t.resolve(version, table, n, &ops[i]); err != nil {
 			return nil, fmt.Errorf("%s %s: %w", n.Collection, n.ID, err)
 		}

@@ -193,7 +193,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 		}
 		r := s.begin(t, op, i, from)
 		for _, set := range op.Sets {
-			m := r.join(t, op.Table, set, slices.Contains(from.OnTop, op.ID), from)
+			m := r.join(t, op.Table, set, op.OnTop, from)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
 			for _, lost := range slices.Backward(m.rivals) {
 				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost) && !lost.gone
