@@ -15,6 +15,19 @@ type claim struct {
 	// items are, in a keyed array, the ids of those that the cell has changed and no later one has taken over. Nil is all of them.
 	items   []any
 	earlier *claim
+	// direct is the latest of the list whose cell has this very slot, if there has been one since the slot was last broken.
+	direct *claim
+}
+
+// add returns a list with one more claim. direct says that its cell has the slot that it claims.
+func (c *claim) add(cell int, items []any, direct bool) *claim {
+	added := &claim{cell: cell, items: items, earlier: c}
+	if direct {
+		added.direct = added
+	} else if c != nil {
+		added.direct = c.direct
+	}
+	return added
 }
 
 // overlaps reports whether the first claim of a list is on any of some items. Nil is all of them.
@@ -133,17 +146,22 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 		again := p.step(told, &c.Won, absorbed+1).broken
 		broken = slices.DeleteFunc(slices.Clone(broken), func(s *slot) bool { return slices.Contains(told.broken, s) && !slices.Contains(again, s) })
 	}
+	suspect := func(k *claim) {
+		if absorbed >= 0 && k.cell >= absorbed {
+			suspects = append(suspects, k.cell+1)
+		} else {
+			suspects = append(suspects, k.cell)
+		}
+	}
 	for i, s := range p.graph.slots {
 		claims, isBroken := before.claims[i], slices.Contains(broken, s)
 		// The last write to a slot is asked about even if the slot was kept, since a lens may have hidden its loss.
-		isLast := claims != nil && p.folded[claims.cell].Slot == s.id && !same(before.states[i], after.states[i])
-		for ; claims != nil && p.folded[claims.cell].Position > c.Seen && (isBroken || isLast); claims, isLast = claims.earlier, false {
-			if !isLast && !claims.overlaps(after.items[i]) {
-				continue
-			} else if absorbed >= 0 && claims.cell >= absorbed {
-				suspects = append(suspects, claims.cell+1)
-			} else {
-				suspects = append(suspects, claims.cell)
+		if claims != nil && claims.direct != nil && (claims.direct == claims || !isBroken) && !same(before.states[i], after.states[i]) {
+			suspect(claims.direct)
+		}
+		for ; isBroken && claims != nil && p.folded[claims.cell].Position > c.Seen; claims = claims.earlier {
+			if claims.overlaps(after.items[i]) {
+				suspect(claims)
 			}
 		}
 	}
@@ -236,7 +254,7 @@ func (p *pass) step(from *point, c *Cell, index int) *point {
 			to.broken, to.claims[i] = append(to.broken, s), to.claims[i].without(to.items[i])
 		}
 		if changes(s) {
-			to.claims[i] = &claim{index, to.items[i], to.claims[i]}
+			to.claims[i] = to.claims[i].add(index, to.items[i], s == own)
 		}
 	}
 	return to

@@ -56,6 +56,12 @@ vectors:
     - di v2 writes: {city: Hull}
     - conflicts: [v2 city over v1 address]
     - v1 reads: {address: "18 Elm, Hull, 18"}
+  a write that makes the same change does not hide that the next one replaces it:
+    - di v1 writes: {address: "0 Elm, Ely, 0"}
+    - conflicts: []
+    - di v1 writes: {address: "0 Elm, St Ives, 0"}
+    - conflicts: [v1 address over v2 city]
+    - v1 reads: {address: "18 Elm, St Ives, 18"}
   a write that has seen everything ends the chain:
     - v1 writes: {address: "1 Oak, Ely, 18"}
     - v1 keeps: [v1 address]

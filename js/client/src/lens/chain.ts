@@ -25,6 +25,8 @@ interface Claim {
   /** In a keyed array, those that the cell has changed and no later one has taken over. */
   items: Items;
   earlier?: Claim;
+  /** The latest of these cells that has this very slot, if there has been one since the slot was last broken. */
+  direct?: number;
 }
 
 /** The ids of some items, or undefined for the whole of a value. */
@@ -110,15 +112,15 @@ export class Pass {
     const earlier = continued ? this.step(start, cells[absorbed], absorbed) : undefined;
     const again = earlier ? this.step(earlier, won, absorbed + 1).broken : [];
     const told = earlier?.broken.filter((node) => !again.includes(node)) ?? [];
+    const suspect = (i: number) => suspects.add(absorbed >= 0 && i >= absorbed ? i + 1 : i);
     for (let [node, claim] of before.claims) {
       const isBroken = after.broken.includes(node) && !told.includes(node);
       // The last write to a slot is asked about even if the slot was kept, since a lens may have hidden its loss.
       const [was, is] = [before, after].map(({ summary }) => summary.states!.get(node));
-      let isLast = claim && folded[claim.cell].slot === node.slot && !equal(was, is);
-      for (; claim && folded[claim.cell].position > seen && (isBroken || isLast); isLast = false) {
-        if (isLast || overlap(claim.items, after.items?.get(node)))
-          suspects.add(absorbed >= 0 && claim.cell >= absorbed ? claim.cell + 1 : claim.cell);
-        claim = claim.earlier;
+      if (claim?.direct !== undefined && (claim.direct === claim.cell || !isBroken) && !equal(was, is))
+        suspect(claim.direct);
+      for (; isBroken && claim && folded[claim.cell].position > seen; claim = claim.earlier) {
+        if (overlap(claim.items, after.items?.get(node))) suspect(claim.cell);
       }
     }
 
@@ -195,8 +197,11 @@ export class Pass {
     }
     const claims = new Map(from.claims);
     for (const node of broken) claims.set(node, outlasting(claims.get(node), items.get(node)));
-    for (const node of changed)
-      claims.set(node, { cell: index, items: items.get(node), earlier: claims.get(node) });
+    for (const node of changed) {
+      const earlier = claims.get(node);
+      const direct = node === own ? index : earlier?.direct;
+      claims.set(node, { cell: index, items: items.get(node), earlier, direct });
+    }
     return { summary: after(cell), claims, broken, items };
   }
 }
