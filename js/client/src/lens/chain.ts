@@ -117,7 +117,11 @@ export class Pass {
       const isBroken = after.broken.includes(node) && !told.includes(node);
       // The last write to a slot is asked about even if the slot was kept, since a lens may have hidden its loss.
       const [was, is] = [before, after].map(({ summary }) => summary.states!.get(node));
-      if (claim?.direct !== undefined && (claim.direct === claim.cell || !isBroken) && !equal(was, is))
+      if (
+        claim?.direct !== undefined &&
+        (claim.direct === claim.cell || !isBroken) &&
+        !equal(was, is)
+      )
         suspect(claim.direct);
       for (; isBroken && claim && folded[claim.cell].position > seen; claim = claim.earlier) {
         if (overlap(claim.items, after.items?.get(node))) suspect(claim.cell);

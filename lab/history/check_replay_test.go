@@ -1,0 +1,53 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// Ana has seen everything, and changes 5 kilos to 7 where the record has 1,000 grams. That is an addition only if the very op
+// is on top of a pending edit, and not if another op of her edit is.
+func TestEachOpIsOnTopOrNotByItself(t *testing.T) {
+	catalog := schema.NewCatalog()
+	for _, source := range []string{
+		"{version: 1, steps: [{create: c, fields: {title: string, kilos: {type: number, merge: sum}}}]}",
+		"{version: 2, steps: [{convert: c, from: [kilos], to: {grams: number}, up: {grams: kilos * 1000.0}, down: {kilos: grams / 1000.0}}]}",
+	} {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte(source))))
+		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+	}
+	for onTop, want := range []float64{3, 7} {
+		for _, kilos := range []float64{3, 7} {
+			s := &story{events: map[string]*Event{}}
+			for _, entry := range catalog.Entries() {
+				s.add(fmt.Sprint(entry.Number), Event{Catalog: &Catalog{Entry: entry}})
+			}
+			edit := func(position uint64, version uint32, made, logged []Op) {
+				id, at := EditID{north, "ana", 7, position}, Time(10*position)
+				s.add(fmt.Sprint("edit ", position), Event{Edit: &Edit{EditID: id, Version: version, Ops: made, Seen: position - 1, Start: at}})
+				s.add(fmt.Sprint("logged ", position), Event{Logged: &Logged{
+					EditID: id, Position: position, Version: version, Revision: 2, Seen: position - 1, Ops: logged, Time: at + 5}})
+			}
+			create := []Op{{Op: "create", Collection: "c", ID: "r", Set: fields{"grams": 1000}}}
+			edit(1, 2, create, create)
+			logged := []Op{
+				{Op: "update", Collection: "c", ID: "r", Set: fields{"kilos": 7}, Base: fields{"kilos": 5}},
+				{Op: "update", Collection: "c", ID: "r", Set: fields{"title": "Valve"}},
+			}
+			made := []Op{logged[0], logged[1]}
+			made[onTop].OnTop = true
+			edit(2, 1, made, logged)
+			s.add("read", Event{Read: &Read{Space: north, Version: 1, Collection: "c", Cursor: 2, Start: 30, End: 35,
+				Records: []fields{{"id": "r", "title": "Valve", "kilos": kilos}}}})
+			s.add("settled", Event{Settled: &Settled{Author: "ana", Time: 40}})
+			s.add("audit", Event{Audit: &Audit{Space: north, Head: 2, Revision: 2}})
+			if report := s.check(t, 1); report.OK() != (kilos == want) {
+				t.Errorf("with op %d on top, a read of %v kilos gives: %v", onTop, kilos, report)
+			}
+		}
+	}
+}
