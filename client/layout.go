@@ -18,7 +18,8 @@ import (
 )
 
 // format is the number of the layout below. A change that another release would misread needs a new one.
-const format = 1
+// Storage from oldestFormat on is read as it is, and gets the present number.
+const format, oldestFormat = 2, 1
 
 // The first part of each key in storage, and what follows it.
 const (
@@ -142,8 +143,11 @@ func (c *Client) load() error {
 	c.identity = identity{Format: format, Author: rand.Text()[:20], Subjects: map[string]string{}}
 	if data, ok := stored[kindIdentity]; !ok {
 		c.saveIdentity()
-	} else if err := json.Unmarshal(data, &c.identity); err != nil || c.identity.Format != format {
+	} else if err := json.Unmarshal(data, &c.identity); err != nil || c.identity.Format < oldestFormat || c.identity.Format > format {
 		return cmp.Or(err, fmt.Errorf("it has format %d, and this client reads %d", c.identity.Format, format))
+	} else if c.identity.Format != format {
+		c.identity.Format = format
+		c.saveIdentity()
 	}
 	delete(stored, kindIdentity)
 	if err := c.setCatalog(schema.NewCatalog()); err != nil {

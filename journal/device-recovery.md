@@ -28,7 +28,7 @@ who was away when the restore was found downloads the space once more.
 SQLite has no checksums, so a flipped bit in a pending edit would have been sent as the user's word. And reading row by row recovers nothing from a
 file whose header or root page is gone, though the edits are still in it.
 
-So each object is stored as one line of text with its own checksum, bucket and key. Recovery takes what SQL can still read, from both ends of the table,
+So each object is stored as one line of text with its own checksum, bucket and key. Recovery reads SQLite's leaf pages itself, which needs no header, root or index,
 and also searches the raw file for such lines. In the tests, that recovers 20 of 20 edits from a file with no header or no root page. An edit larger than
-one SQLite page is split in the file, and is recovered only if SQL can reach it. The search can also find an edit that had left the queue, in the
+one SQLite page is split in the file, and is recovered if its own pages are whole. The search can also find an edit that had left the queue, in the
 write-ahead log; it has its old number, so the server answers it as a repeat.

@@ -16,7 +16,12 @@ const NONCE_BYTES = 12;
 
 const SEALED = "sealed";
 /** These cannot be had again. They are stored as objects, which `sqlite()` can find in a file that it cannot open. */
-const PRECIOUS = ["device", "queue", "rejected"];
+const PRECIOUS = ["queue", "rejected"];
+/**
+ * The device's row says the format, so it is stored as bytes, which every SDK can read. One that could not would take
+ * the store for a damaged one, and delete the rows that it cannot read. A copy under this name is an object.
+ */
+const DEVICE_COPY = "device";
 const FILES = "file parts";
 /** An SDK that is not given the key takes this for a format that it cannot read, and writes nothing. */
 const NOTICE: Row = ["device", "", { format: "encrypted" }];
@@ -39,15 +44,16 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
       const inner = await storage.open();
       const [{ files }, pace] = [inner, new Pace()];
 
-      const seal = async ([bucket, key, value]: RowWrite): Promise<RowWrite> => {
-        if (!value) return [SEALED, nameOf(bucket, key), undefined];
+      const seal = async ([bucket, key, value]: RowWrite, copy?: string): Promise<RowWrite> => {
+        const name = copy ?? nameOf(bucket, key);
+        if (!value) return [SEALED, name, undefined];
         const isBytes = ArrayBuffer.isView(value);
         const body = isBytes ? (value as Uint8Array) : encodeUtf8(JSON.stringify(value));
         const plain = new Writer().text(bucket).text(key).flag(isBytes).bytes(body).finish();
         const nonce = randomBytes(NONCE_BYTES);
         const sealed = concatBytes(nonce, await cipher.encrypt(nonce, plain as Bytes));
-        const stored = PRECIOUS.includes(bucket) ? { hex: bytesToHex(sealed) } : sealed;
-        return [SEALED, nameOf(bucket, key), stored];
+        const stored = copy || PRECIOUS.includes(bucket) ? { hex: bytesToHex(sealed) } : sealed;
+        return [SEALED, name, stored];
       };
       const unseal = async ([, name, value]: Row): Promise<Row> => {
         try {
@@ -96,8 +102,9 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
           const sealed = await mapPaced(writes, async (write) => {
             return (write[0] === SEALED && unreadable.get(write[1])) || seal(write);
           });
-          const needsNotice = writes.some(([bucket]) => bucket === NOTICE[0]);
-          return inner.commit(expected, needsNotice ? [NOTICE, ...sealed] : sealed, erases);
+          const device = writes.find(([bucket]) => bucket === NOTICE[0]);
+          if (device) sealed.unshift(NOTICE, await seal(device, DEVICE_COPY));
+          return inner.commit(expected, sealed, erases);
         },
         close: () => inner.close(),
         lost: inner.lost,

@@ -5,6 +5,11 @@ import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
 const STORES = ["rows", "revision"];
 /** Transactions on this store run beside those on the others, so a photo never holds up an edit. */
 const FILES = "files";
+/**
+ * It does not change with the app or its schema. A tab that has version 1 open adds no guards when it commits, so
+ * another could commit over its writes. It closes the database when this version is opened.
+ */
+const VERSION = 2;
 const BLOCK_REVISIONS = 256;
 // All the answers that are ready are decoded on the main thread in one go, so they must be few and small.
 const ROWS_PER_READ = 32;
@@ -19,10 +24,10 @@ export function indexeddb(name = "shapeshift"): Storage {
     async open(): Promise<OpenStorage> {
       let lose!: () => void;
       const lost = new Promise<void>((resolve) => (lose = resolve));
-      // The version never changes, so a new tab never has to wait for old ones to close.
-      const db = await openDB(name, 1, {
-        upgrade: (created) =>
-          [...STORES, FILES].forEach((store) => created.createObjectStore(store)),
+      const db = await openDB(name, VERSION, {
+        upgrade(created, from) {
+          if (from === 0) [...STORES, FILES].forEach((store) => created.createObjectStore(store));
+        },
         blocking: () => (db.close(), lose()),
         terminated: lose,
       });

@@ -2,7 +2,9 @@
 
 import { Pace } from "../pace.js";
 import { hashText } from "../store/chunk.js";
-import { UNREADABLE } from "./storage.js";
+import { Pages } from "./pages.js";
+import { recovering } from "./recovery.js";
+import { isUnreadable, UNREADABLE } from "./storage.js";
 import type { FileParts, OpenStorage, Row, RowWrite, Storage } from "./storage.js";
 
 export type SqlValue = string | number | Uint8Array;
@@ -55,16 +57,35 @@ export interface SqlRow {
   value: string | Uint8Array;
 }
 
-/** Keeps data in three tables of the database that `connect` opens. */
-export function sql(connect: () => SqlDriver | Promise<SqlDriver>): Storage {
-  return sealedSql(connect, () => "");
+/** What an app does with a file that SQLite finds corrupt, since a driver cannot. */
+export interface DamagedFile {
+  /** Renames the database's `-wal` file if it has one, and then the database, over any that were set aside before. */
+  setAside(): Promise<unknown>;
+  /** Returns the bytes of those that were set aside, if any were. */
+  read(): Promise<{ file: Uint8Array; wal?: Uint8Array } | undefined>;
+}
+
+/** Keeps data in three tables of the database that `connect` opens. Without `damaged`, a corrupt file fails. */
+export function sql(connect: () => SqlDriver | Promise<SqlDriver>, damaged?: DamagedFile): Storage {
+  const storage = sealedSql(connect, () => "");
+  if (!damaged) return storage;
+  // A database stays at revision 0 until it has all that can be saved, so a kill on the way loses nothing more.
+  const open = async (revision: number) => {
+    const opened = await storage.open();
+    try {
+      const old = (await opened.revision()) === 0 && (await damaged.read());
+      if (old) await opened.restore(new Pages(old.file, old.wal), [], revision);
+      return opened;
+    } catch (error) {
+      await opened.close();
+      throw error;
+    }
+  };
+  return recovering(open, async () => void (await damaged.setAside()));
 }
 
 /** The same, but it begins the line of each object with a seal: see sqlite.ts. */
-export function sealedSql(
-  connect: () => SqlDriver | Promise<SqlDriver>,
-  seal: () => string,
-): Storage {
+export function sealedSql(connect: () => SqlDriver | Promise<SqlDriver>, seal: () => string) {
   return {
     async open() {
       const driver = await connect();
@@ -89,7 +110,7 @@ function inTurn<T>(work: () => Promise<T>): Promise<T> {
   return result;
 }
 
-class SqlStorage implements OpenStorage {
+export class SqlStorage implements OpenStorage {
   readonly files: FileParts = {
     get: (key) =>
       this.transaction("BEGIN", async () => {
@@ -130,7 +151,12 @@ class SqlStorage implements OpenStorage {
     });
   }
 
-  async commit(expected: number, writes: readonly RowWrite[], erases?: boolean) {
+  async commit(
+    expected: number,
+    writes: readonly RowWrite[],
+    erases?: boolean,
+    next = expected + 1,
+  ) {
     const found = await this.transaction("BEGIN IMMEDIATE", async () => {
       const found = await this.revision();
       if (found !== expected) return found;
@@ -150,12 +176,22 @@ class SqlStorage implements OpenStorage {
         const values = rows.map(() => "(?, ?, ?)").join();
         await this.query(`REPLACE INTO shapeshift_rows VALUES ${values}`, rows.flat());
       }
-      await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [found + 1]);
+      await this.query("REPLACE INTO shapeshift_revision VALUES (0, ?)", [next]);
       if (erases) await this.query(OWE_VACUUM);
       return found;
     });
     if (erases) await this.vacuum();
     return found;
+  }
+
+  /** Fills a new database from a damaged one. The rows that `found` has count only where its pages have none. */
+  async restore(pages: Pages, found: readonly Row[], revision: number): Promise<void> {
+    const rows = new Map<string, Row>();
+    for (const row of [...found, ...[...pages.rows()].map(decodeRow)])
+      if (!isUnreadable(row[2])) rows.set(JSON.stringify([row[0], row[1]]), row);
+    // The SDK checks each file against its hash.
+    for (const { key, part } of pages.parts()) await this.files.put(key, part);
+    await this.commit(0, [...rows.values(), ["lost", "", UNREADABLE]], false, revision);
   }
 
   /** Overwrites old copies of rows, if that is owed. If it fails, as on a full disk, the next launch tries again. */
@@ -173,7 +209,7 @@ class SqlStorage implements OpenStorage {
     await this.driver.close();
   }
 
-  private async revision(): Promise<number> {
+  async revision(): Promise<number> {
     const rows = await this.query<{ revision: number }>(
       "SELECT revision FROM shapeshift_revision WHERE id = 0",
     );

@@ -1,45 +1,25 @@
 import type Database from "better-sqlite3";
+import { closeSync, openSync, readSync, statSync } from "node:fs";
 import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { entry } from "../data.js";
 import { randomName } from "../random.js";
-import { decodeRow, findRows, sealedSql, type SqlRow } from "./sql.js";
-import { isUnreadable, UNREADABLE, type OpenStorage, type Row, type Storage } from "./storage.js";
+import { Pages, type Bytes } from "./pages.js";
+import { recovering } from "./recovery.js";
+import { findRows, sealedSql, type SqlStorage } from "./sql.js";
+import type { Row, Storage } from "./storage.js";
 
 /**
  * Keeps data in a SQLite file, through better-sqlite3. The file is made if it is missing. If SQLite
  * finds it corrupt, what can be read goes into a new file, and the old one is kept as FILE.damaged.
  */
 export function sqlite(file: string): Storage {
-  return {
-    async open() {
-      let storage: OpenStorage | undefined;
-      const attempt = async <T>(use: (storage: OpenStorage) => Promise<T>, revision = 1) => {
-        try {
-          return await use((storage ??= await connect(file)));
-        } catch (error) {
-          if (!/^SQLITE_(CORRUPT|NOTADB)/.test((error as { code: string }).code)) throw error;
-          await storage?.close();
-          storage = undefined;
-          await rebuild(file, revision);
-          return use((storage = await connect(file)));
-        }
-      };
-      await attempt(async () => {});
-      return {
-        load: () => attempt((storage) => storage.load()),
-        commit: (expected, writes, erases) =>
-          attempt((storage) => storage.commit(expected, writes, erases), expected),
-        close: async () => storage?.close(),
-        files: {
-          get: async (key) => storage!.files!.get(key),
-          put: async (key, part) => storage!.files!.put(key, part),
-        },
-      };
-    },
-  };
+  return recovering(
+    () => connect(file),
+    (revision) => rebuild(file, revision),
+  );
 }
 
-async function connect(file: string): Promise<OpenStorage> {
+async function connect(file: string): Promise<SqlStorage> {
   const db = new (await driver())(file);
   const statements = new Map<string, Database.Statement>();
   let seal = "";
@@ -99,15 +79,15 @@ async function findSealed(file: string): Promise<Row[]> {
 
 /** The new file takes the old one's place in one step, so a kill on the way loses nothing more. */
 async function rebuild(file: string, revision: number): Promise<void> {
-  const rows = new Map<string, Row>();
-  for (const row of await salvage(file)) rows.set(JSON.stringify([row[0], row[1]]), row);
   const fresh = `${file}.new`;
   for (const suffix of ["", "-wal", "-shm", ".seal"]) await rm(fresh + suffix, { force: true });
+  const found = await findSealed(file);
   const storage = await connect(fresh);
-  await storage.commit(0, [...rows.values(), ["lost", "", UNREADABLE]]);
-  for await (const { key, part } of salvageFiles(file)) await storage.files!.put(key, part);
-  await storage.close();
-  new (await driver())(fresh).exec(`UPDATE shapeshift_revision SET revision = ${revision}`).close();
+  try {
+    await storage.restore(new Pages(bytesOf(file), bytesOf(`${file}-wal`)), found, revision);
+  } finally {
+    await storage.close();
+  }
 
   await copyFile(file, `${file}.damaged`);
   await rename(`${file}-wal`, `${file}.damaged-wal`).catch(() => {}); // there may be none
@@ -116,43 +96,21 @@ async function rebuild(file: string, revision: number): Promise<void> {
   await rm(`${fresh}.seal`, { force: true });
 }
 
-/** Returns the rows that can still be read. Of two copies of one, the second is the better. */
-async function salvage(file: string): Promise<Row[]> {
-  const rows = await findSealed(file);
-  // SQLite stops at the first bad page, so the table is read from both ends, in both of its orders.
-  for (const order of ["rowid", "rowid DESC", "bucket, key", "bucket DESC, key DESC"]) {
-    const db = new (await driver())(file);
-    try {
-      db.unsafeMode().pragma("writable_schema = ON"); // which also lets it read a truncated file
-      const all = db.prepare<[], SqlRow>(`SELECT * FROM shapeshift_rows ORDER BY ${order}`);
-      for (const found of all.iterate()) {
-        const row = decodeRow(found);
-        if (!isUnreadable(row[2])) rows.push(row);
+/** Reads a file a piece at a time, since its photos may not fit in memory. A missing file is empty. */
+function bytesOf(file: string): Bytes {
+  const length = statSync(file, { throwIfNoEntry: false })?.size ?? 0;
+  return {
+    length,
+    subarray(start, end) {
+      if (start >= length) return new Uint8Array();
+      const [bytes, descriptor] = [new Uint8Array(end - start), openSync(file, "r")];
+      try {
+        return bytes.subarray(0, readSync(descriptor, bytes, 0, bytes.length, start));
+      } finally {
+        closeSync(descriptor);
       }
-    } catch {
-      // This is as far as it goes in this order.
-    } finally {
-      db.close();
-    }
-  }
-  return rows;
-}
-
-/** Yields the parts of files that can still be read. The SDK checks each file against its hash. */
-async function* salvageFiles(file: string): AsyncIterable<{ key: string; part: Uint8Array }> {
-  for (const order of ["ASC", "DESC"]) {
-    const db = new (await driver())(file);
-    try {
-      db.unsafeMode().pragma("writable_schema = ON");
-      const all = `SELECT key, part FROM shapeshift_files ORDER BY rowid ${order}`;
-      yield* db.prepare<[], { key: string; part: Uint8Array }>(all).iterate();
-      return;
-    } catch {
-      // The rest may be reached from the other end.
-    } finally {
-      db.close();
-    }
-  }
+    },
+  };
 }
 
 /** It is not a dependency, or every app for a browser would have to install native code too. */

@@ -7,8 +7,10 @@ import type { SetAsideReason } from "../types.js";
 import type { Key, Range } from "../wire/pages.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
-/** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
-const FORMAT = 2;
+/** The number of this layout. An SDK refuses a store with a later one, rather than wiping it. */
+const FORMAT = 3;
+/** A store from this number on is read as it is, and gets the present one when the device's row is next written. */
+const OLDEST_FORMAT = 2;
 
 export interface Device {
   format: number;
@@ -229,7 +231,7 @@ export function device(rows: Readable): Device {
 }
 
 export function updateDevice(tx: Transaction, change: Partial<Device>): void {
-  tx.put(DEVICE, "", { ...device(tx), ...change });
+  tx.put(DEVICE, "", { ...device(tx), ...change, format: FORMAT });
 }
 
 /** This write has the storage overwrite old copies of its rows, and the cache of files tidy itself. */
@@ -244,10 +246,10 @@ export function cursorOf(rows: Readable, space: string): number {
 /** Makes a new store into a device, and checks that an old one can be read. */
 export function initialize(tx: Transaction, author: string): void {
   const found = tx.get(DEVICE, "");
-  if (found && found.format !== FORMAT) {
+  if (found && !(found.format >= OLDEST_FORMAT && found.format <= FORMAT)) {
     const problem = `the storage has format ${found.format}, and this SDK reads ${FORMAT}`;
     throw new ShapeshiftError("upgrade_required", problem);
   }
   const counts = { cluster: 0, epoch: 0, restores: 0, edits: 0, forgotten: 0, takeovers: 0 };
-  tx.put(DEVICE, "", { format: FORMAT, author, user: "", lastDecided: "", ...counts, ...found });
+  tx.put(DEVICE, "", { author, user: "", lastDecided: "", ...counts, ...found, format: FORMAT });
 }

@@ -2,31 +2,17 @@ import "fake-indexeddb/auto";
 import Database from "better-sqlite3";
 import { randomUUID } from "node:crypto";
 import { join } from "node:path";
-import { setImmediate } from "node:timers/promises";
 import { describe, expect, test } from "vitest";
 import { encrypted } from "../../src/storage/encrypted.js";
-import { expoSqlite, type ExpoDatabase } from "../../src/storage/expo-sqlite.js";
+import { expoSqlite } from "../../src/storage/expo-sqlite.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
 import { launch, scratchDir } from "../support/device.js";
+import { likeExpo } from "../support/expo.js";
 import { atomicity, conformance } from "./conformance.js";
 
 const newFile = () => join(scratchDir(), "device.db");
-
-/** expo-sqlite runs only on a phone. This has its signatures, and answers late as it does. */
-function likeExpo(db: Database.Database): ExpoDatabase {
-  return {
-    async getAllAsync(source, parameters) {
-      await setImmediate();
-      const statement = db.prepare(source);
-      if (statement.reader) return statement.all(parameters);
-      statement.run(parameters);
-      return [];
-    },
-    closeAsync: async () => void db.close(),
-  };
-}
 
 describe("memory", () => conformance(memory));
 

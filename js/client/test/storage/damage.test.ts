@@ -5,18 +5,21 @@ import "fake-indexeddb/auto";
 import Database from "better-sqlite3";
 import { openDB } from "idb";
 import { randomBytes, randomUUID } from "node:crypto";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { afterAll, beforeAll, describe, expect, test, vi } from "vitest";
 import type { Storage } from "../../src/index.js";
 import { encrypted } from "../../src/storage/encrypted.js";
+import { expoSqlite } from "../../src/storage/expo-sqlite.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
+import { Pages } from "../../src/storage/pages.js";
 import { sqlite } from "../../src/storage/sqlite.js";
 import { hashText } from "../../src/store/chunk.js";
 import { numbered } from "../../src/store/layout.js";
 import { startCluster, type Cluster } from "../support/cluster.js";
 import { intercept, launch, scratchDir, until } from "../support/device.js";
+import { likeExpo } from "../support/expo.js";
 import { quota } from "../support/quota.js";
 import { MIGRATIONS } from "../support/schemas.js";
 
@@ -84,6 +87,79 @@ test("an encrypted SQLite file with no header", async () => {
   expect(await recover(device)).toBe(PENDING);
 });
 
+/** Returns where the root page of a table or an index begins. */
+function rootOf(file: string, name: string): number {
+  const db = new Database(file);
+  const root = db.prepare("SELECT rootpage FROM sqlite_master WHERE name = ?").pluck().get(name);
+  db.close();
+  return ((root as number) - 1) * PAGE_BYTES;
+}
+
+/** Returns a storage whose driver cannot reach the file, so that the app must. */
+function throughExpo(file: string): Storage {
+  const read = (name: string) => (existsSync(name) ? readFileSync(name) : undefined);
+  return expoSqlite(async () => likeExpo(new Database(file)), {
+    async setAside() {
+      if (existsSync(`${file}-wal`)) renameSync(`${file}-wal`, `${file}.damaged-wal`);
+      renameSync(file, `${file}.damaged`);
+    },
+    async read() {
+      const old = read(`${file}.damaged`);
+      return old && { file: old, wal: read(`${file}.damaged-wal`) };
+    },
+  });
+}
+
+describe.each([
+  ["a plain", sqlite],
+  ["an encrypted", (file: string) => encrypted(sqlite(file), new Uint8Array(32))],
+  ["an Expo", throughExpo],
+])("%s SQLite file", (_, make) => {
+  test.each([
+    ["header", ""],
+    ["root of its rows", "shapeshift_rows"],
+    ["root of its files", "shapeshift_files"],
+    ["index of its files", "sqlite_autoindex_shapeshift_files_1"],
+  ])("that has lost the %s keeps long edits and photos, and takes more", async (_, name) => {
+    const file = join(scratchDir(), "tablet.db");
+    const [notes, photo] = ["Über ".repeat(9000), randomBytes(1_200_000)];
+    const before = await launch(1, { storage: make(file) });
+    for (let i = 0; i < PENDING; i++) await before.inspections.create({ title: `${i}`, notes });
+    const refs = [];
+    for (let i = 1; i <= PENDING; i++)
+      refs.push(await before.db.files.add(photo.subarray(0, i * 60_000)));
+    await before.db.close();
+    const at = name ? rootOf(file, name) : 0;
+    writeFileSync(file, readFileSync(file).fill(7, at, at + PAGE_BYTES));
+
+    const { db, inspections } = await launch(1, { storage: make(file) });
+    await inspections.create({ title: "Made after the damage", notes });
+    expect(inspections.list().filter((each) => each.notes === notes)).toHaveLength(PENDING + 1);
+    expect(photo.equals(await db.files.bytes(refs.at(-1)!))).toBe(true);
+    await db.close();
+    expect((await launch(1, { storage: make(file) })).db.pending).toHaveLength(PENDING + 1);
+  });
+});
+
+test("the repair of a SQLite file finds long edits in its journal", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  const notes = "n".repeat(3 * PAGE_BYTES);
+  const first = await sqlite(file).open();
+  await first.commit(0, [
+    ["queue", "1", { notes }],
+    ["queue", "2", { notes }],
+  ]);
+  await first.close();
+  const second = await sqlite(file).open();
+  await second.commit(1, [
+    ["queue", "1", undefined],
+    ["queue", "3", { notes }],
+  ]);
+  const pages = new Pages(readFileSync(file).fill(7, 0, PAGE_BYTES), readFileSync(`${file}-wal`));
+  await second.close();
+  expect([...pages.rows()].map(({ key }) => key).sort()).toEqual(["2", "3"]);
+});
+
 test("a SQLite file that is cut short gives up the edits that are still in it", async () => {
   const file = join(scratchDir(), "tablet.db");
   const device = await fill(sqlite(file));
@@ -120,6 +196,58 @@ test.each([
   const queue = (await repaired.load()).rows.filter(([bucket]) => bucket === "queue");
   await repaired.close();
   expect(queue).toEqual([["queue", "own", { notes: "Pending" }]]);
+});
+
+test("an SDK that reads only bytes finds the format of an encrypted store", async () => {
+  const [plain, key] = [memory(), new Uint8Array(32)];
+  const { db, inspections } = await launch(1, { storage: encrypted(plain, key) });
+  await inspections.create({ title: "Pending" });
+  await db.close();
+  const raw = await plain.open();
+  const { revision, rows } = await raw.load();
+  const objects = rows.filter(([, , value]) => "hex" in value);
+  await raw.commit(
+    revision,
+    objects.map(([bucket, key]) => [bucket, key, undefined]),
+  );
+  const read = await (await encrypted(plain, key).open()).load();
+  expect(read.rows).toContainEqual(["device", "", expect.objectContaining({ format: 3 })]);
+});
+
+test("a store of the last format is read and renumbered, and a later one is left alone", async () => {
+  const storage = memory();
+  const { db, inspections } = await launch(1, { storage });
+  await inspections.create({ title: "Pending" });
+  await db.close();
+  const raw = await storage.open();
+  const renumber = async (format: number) => {
+    const { revision, rows } = await raw.load();
+    const [, , device] = rows.find(([bucket]) => bucket === "device")!;
+    await raw.commit(revision, [["device", "", { ...device, format }]]);
+    return device;
+  };
+  await renumber(2);
+  const upgraded = (await launch(1, { storage })).db;
+  expect(upgraded.pending).toHaveLength(1);
+  await upgraded.close();
+  expect(await renumber(4)).toMatchObject({ format: 3 });
+  const later = await raw.load();
+  await expect(launch(1, { storage })).rejects.toMatchObject({ code: "upgrade_required" });
+  expect(await raw.load()).toEqual(later);
+});
+
+test("a tab whose commits have no guards cannot share an IndexedDB", async () => {
+  const name = randomUUID();
+  const older = await openDB(name, 1, {
+    upgrade: (db) => ["rows", "revision", "files"].forEach((each) => db.createObjectStore(each)),
+    blocking: () => older.close(),
+  });
+  await older.put("rows", ["queue", "1", { notes: "Pending" }], ["queue", "1"]);
+  const storage = await indexeddb(name).open();
+  await expect(async () => older.put("revision", 1, 0)).rejects.toThrow();
+  await expect(openDB(name, 1)).rejects.toMatchObject({ name: "VersionError" });
+  expect((await storage.load()).rows).toEqual([["queue", "1", { notes: "Pending" }]]);
+  await storage.close();
 });
 
 test("an IndexedDB with rows that make no sense", async () => {
