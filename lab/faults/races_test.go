@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -64,6 +65,7 @@ func scriptedCatalogs() (all []scripted) {
 type race struct {
 	*testing.T
 	dice
+	seed      uint64
 	now, last scripted
 	catalogs  []scripted
 	contested schema.Slot // every write moves it
@@ -96,7 +98,7 @@ type racingEdit struct {
 const racingSteps = 600
 
 func newRace(t *testing.T, seed uint64, catalogs []scripted) *race {
-	r := &race{T: t, dice: newDice(seed, 0), catalogs: catalogs, now: catalogs[openingReleases-1], last: catalogs[len(catalogs)-1],
+	r := &race{T: t, seed: seed, dice: newDice(seed, 0), catalogs: catalogs, now: catalogs[openingReleases-1], last: catalogs[len(catalogs)-1],
 		record: new(lens.Record), chains: lens.Chains{}, space: reference.NewSpace()}
 	fields := []string{"address", "address", "address", "kilos", "owner", "point", "point", "status", "first_name", "metres", "tags", "note"}
 	r.contested = r.now.Version(1).Table("jobs").Field(pick(r.dice, fields)).Slot
@@ -157,7 +159,7 @@ func (r *race) write(a *racer) {
 	for first := true; first || r.oneIn(8); first = false {
 		field := pick(r.dice, fields)
 		def := a.catalog.Slot(field.Slot)
-		if named.Set[field.Path] = r.value(def.Type); !def.Required && def.Default == nil && r.oneIn(10) {
+		if named.Set[field.Path] = r.likelyValue(def.Type); !def.Required && def.Default == nil && r.oneIn(10) {
 			named.Set[field.Path] = nil
 		}
 	}
@@ -177,6 +179,25 @@ func (r *race) write(a *racer) {
 		}
 	}
 	a.pending = append(a.pending, e)
+}
+
+// likelyValue returns a value as a run does. But in half of the races there are few to choose from, so that authors
+// often agree, or take a change back.
+func (r *race) likelyValue(t schema.Type) any {
+	if r.seed%2 == 0 {
+		return r.value(t)
+	}
+	switch t.Kind {
+	case schema.String:
+		pieces := make([]string, 1+r.IntN(3))
+		for i := range pieces {
+			pieces[i] = pick(r.dice, []string{"1", "2", "ls-1", "open", "wip"})
+		}
+		return strings.Join(pieces, pick(r.dice, []string{", ", ", ", ",", " "}))
+	case schema.Number:
+		return float64(r.IntN(3))
+	}
+	return newDice(r.Uint64N(4), 0).value(t)
 }
 
 // push sends a racer's next edit, which may be rejected.
