@@ -1,15 +1,19 @@
 package client_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -84,5 +88,39 @@ func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
 	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
 	if w.sync(ana); len(ana.Rejected()[0].Ops()[0].Set) > 0 {
 		t.Errorf("the rejected edit is still %v", ana.Rejected()[0].Ops())
+	}
+}
+
+func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing.T) {
+	t.Parallel()
+	node := localtest.Start(t, local.Config{Shards: 2, Migrations: migrations, Args: []string{"--log-bytes", "1"}})
+	w := &world{t, t.Context(), node.URLs()[0], "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	operator := admin.New(w.url, "")
+	must.Get(hers.Create(inspections, "x", fields{"title": "Boiler"}))
+	w.sync(ana, bo)
+	must.Get(hers.Update(inspections, "x", fields{"notes": "Lost"}))
+	must.Get(his.Update(inspections, "x", fields{"notes": "Won"}))
+	if w.sync(ana, bo, ana); len(ana.Conflicts()) != 1 {
+		t.Fatalf("the conflicts are %v", ana.Conflicts())
+	}
+	edits := model.Edits{Version: 1, Writer: "office", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{{Op: "create", Collection: inspections, ID: "y"}}}}}
+	for seq := uint64(2); seq <= 4; seq++ {
+		edit := model.Edit{Seq: seq}
+		for i := range lens.MaxOps {
+			edit.Ops = append(edit.Ops, lens.NamedOp{Op: "create", Collection: inspections + ".photos", ID: fmt.Sprint(seq, ".", i), Parent: "y"})
+		}
+		edits.Edits = append(edits.Edits, edit)
+	}
+	must.Get(operator.Submit(w.ctx, w.space, edits))
+	for _, id := range []string{"x", "y"} {
+		must.Get(operator.EraseRecord(w.ctx, w.space, inspections, id, 1, model.Erase{}))
+	}
+	for must.Get(operator.Log(w.ctx, w.space, 0)).Floor <= hers.Cursor() { // so that she needs a download
+		time.Sleep(10 * time.Millisecond)
+	}
+	if w.sync(ana); len(ana.Conflicts()) > 0 || len(hers.List(inspections)) > 0 {
+		t.Errorf("she has %v, with the conflicts %v", hers.List(inspections), ana.Conflicts())
 	}
 }

@@ -10,3 +10,5 @@ translate, every device then read `done`, and HTTP read `open`.
 **Test.** "takes only its functions from an amendment, so an enum keeps its stand-in" in `js/client/test/lens.test.ts`.
 
 **Cost.** A device whose catalog has an amendment or a rollback builds its indexes again, once.
+
+**Review.** What an amendment replaces was compared between Go and TypeScript, by reading. Both take the lenses, the formulas and the level.

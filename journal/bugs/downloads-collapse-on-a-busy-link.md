@@ -12,3 +12,5 @@ wastes nothing, whether it waits for a link or for a disk.
 **Test.** `TestPullsThatWaitForABusyLinkAreNotGivenUp` in `internal/edge/gateway/admission_test.go`.
 
 **Cost.** While such a line drains, a pull to a shard that is down takes longer than 10 s to fail.
+
+**Review.** The reproduction was run again, and passes. Reading found no way for a pull to a shard that is down to wait for ever.

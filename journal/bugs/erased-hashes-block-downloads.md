@@ -11,3 +11,6 @@ tells of erasures in steps of 8,192 ops.
 `internal/shard/space/erase_files_test.go`.
 
 **Cost.** A resume token may have two more numbers.
+
+**Review.** The Go client had no test of erasures that are told in several steps. `TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo` in
+`client/erase_test.go` now is one, and passes.

@@ -14,3 +14,6 @@ been read before a rollback.
 `internal/shard/space/links_test.go`.
 
 **Cost.** None.
+
+**Review.** A job was erased after its list had been removed, and after it had been extracted, with the first version retired; and after the extraction had been
+rolled back. Each time the items went with it. A migration that removes an extracted collection's link is refused.

@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureOfVeryManyFilesGoesInStepsAndSoDoesTheNextDownload` in `internal/shard/space/erase_files_test.go`.
 
 **Cost.** Each round reads the space once more.
+
+**Review.** The same was tried with 300,000 records in place of files. That was [a bug of its own](erasure-of-many-children-crawls.md), and is fixed.

@@ -12,3 +12,5 @@ somebody has published a version on top of it in its own right.
 `model/schema/migration/random_test.go`.
 
 **Cost.** A catalog entry has one more optional field.
+
+**Review.** A folder that forks from before a version which was published in its own right is still refused. A folder was also published again after a rollback, which changed nothing.

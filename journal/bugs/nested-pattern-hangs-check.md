@@ -11,3 +11,5 @@ its caller had hung up.
 without the fix.
 
 **Cost.** None.
+
+**Review.** Six kinds of call were nested 28 deep, in each argument of `regex.replace` among them. Each check ended within 60 ms.

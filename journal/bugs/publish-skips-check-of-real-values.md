@@ -13,3 +13,5 @@ no real value, the node waits longer for the silent shards, and then answers 503
 `TestASampleWaitsForTheShardsThatMayHaveTheValues` in `internal/edge/api/check_test.go`.
 
 **Cost.** On a slow cluster, a check can take half a minute longer. It can fail while a shard has no quorum.
+
+**Review.** Since the check's errors now stop the command, `publish` and `amend` were each run twice, and `publish` again after a rollback. Each repeat still succeeds.

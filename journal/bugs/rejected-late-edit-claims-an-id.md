@@ -11,3 +11,5 @@ that has left or passed through, and a guest's row gives no claim on that record
 `internal/shard/space/hostile_test.go`.
 
 **Cost.** One new kind of row.
+
+**Review.** A claim was tried through a guest that had expired, and through one whose address had. [Both succeeded](expired-guest-gives-a-claim.md), and are fixed.

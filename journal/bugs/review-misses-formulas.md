@@ -11,3 +11,5 @@ older versions whose records it hid.
 **Test.** `TestAReviewListsTheEditsThatAFormulaMayHaveMisled` in `internal/edge/api/lifecycle_test.go`.
 
 **Cost.** None.
+
+**Review.** A wrong filter was amended, and `review` listed the record that had been created through it.

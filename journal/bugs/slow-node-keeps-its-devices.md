@@ -13,3 +13,5 @@ ever marked, and devices stay where they are, as that setting asks.
 **Test.** `TestADeviceThatWaitsAtASlowNodeIsSentToTheOthers` in `internal/edge/gateway/shed_test.go`.
 
 **Cost.** A device that can reach only the slow node loses its place in the queue a few times.
+
+**Review.** The reproduction was run again, and passes. By reading, a device is never sent to the node that it is leaving, and a push that is cut off is only a repeat when it is sent again.

@@ -93,16 +93,18 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			return nil
 		case open.Position == 0:
 			command, rounds = plan.Announce(q.Space, now()), rounds+1
-		case plan.Waiting.Others:
+		case plan.Waiting.Others || plan.Partial:
 			command = open.Close(q.Space)
 		default:
 			_, err := e.proposeAbout(ctx, q.Space, open.Close(q.Space))
 			return err
 		}
 		var result space.Result
-		if command != nil {
-			if result, err = e.proposeAbout(ctx, q.Space, command); err != nil {
+		for next := command; next != nil; {
+			if result, err = e.proposeAbout(ctx, q.Space, next); err != nil {
 				return err
+			} else if next = nil; result.Refusal == space.NotRefused && plan.Added() {
+				next = plan.Add(q.Space, e.subject, now())
 			}
 		}
 		if (command == nil || result.Refusal != space.NotRefused) && !pause.For(ctx, erasureRest) {

@@ -169,3 +169,31 @@ func TestAnErasureTellsARecordFromItsNamesake(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasureOfVeryManyChildrenGoesInRounds(t *testing.T) {
+	const photos = 10 * lens.MaxOps
+	j := start(t, 1)[0].beginJourney("many")
+	name, root := j.space('a'), wire.Key{Table: j.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}
+	all := space.ErasedQuestion{Space: name, Reads: true}
+	for seq := uint64(2); len(all.Records) < photos; seq++ {
+		var ops []lens.NamedOp
+		for range lens.MaxOps {
+			id := fmt.Sprint(len(all.Records))
+			ops = append(ops, lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: id, Parent: "x"})
+			all.Records = append(all.Records, wire.Key{Table: j.photo.Table, ID: id})
+		}
+		j.submit(j.run(name, seq, string((&wire.Edit{Ops: must.Get(j.Translator().Resolve(1, ops))}).Append(nil))))
+	}
+	searches, largest := 0, 0
+	j.check(j.EraseWhile(t.Context(), name, root, func(plan space.ErasurePlan) {
+		if largest = max(largest, len(plan.Open.Records)); !plan.More.IsEmpty() {
+			searches++
+		}
+	}))
+	if largest >= photos || searches >= photos/lens.MaxOps {
+		t.Errorf("a plan has had %d records, and %d plans have found more", largest, searches)
+	}
+	if erased := must.Get(routing.AskAbout(t.Context(), j.Client, name, space.ReadErased, all)); len(erased.Keys) != photos {
+		t.Errorf("%d photos are erased", len(erased.Keys))
+	}
+}

@@ -21,6 +21,9 @@ import (
 //     then redacts its log, its pages and its conflicts in the background, and compacts them: see rewrite_erased.go.
 //  3. Close forgets the work, once package routing has erased the files, and the same records in their earlier spaces.
 //
+// A record can have millions of children, which would not fit in one row or one answer. So the steps are taken in rounds
+// of roundLeaves. After a full round, Close forgets only those, and the erasure goes on from the records that can have more.
+//
 // An erased field is an entry in the catalog, after which every space goes through the same steps with no records.
 // journal/erasure.md has the alternatives.
 const (
@@ -28,6 +31,25 @@ const (
 	erasureAnnounce
 	erasureClose
 )
+
+// roundLeaves is how many leaves make a round of an erasure: see [links.isLeaf].
+const roundLeaves = 8 * lens.MaxOps
+
+// isLeaf reports whether a record is erased for ever, and can have no children.
+func (l *links) isLeaf(record ErasedRecord) bool {
+	return record.Through == forEver && len(l.below[record.Table]) == 0
+}
+
+// roomInRound returns how many more leaves a round with some records can take.
+func (l *links) roomInRound(records []ErasedRecord) int {
+	room := roundLeaves
+	for _, record := range records {
+		if l.isLeaf(record) {
+			room--
+		}
+	}
+	return room
+}
 
 // The first byte after the space in a key of kindErasure: what follows it, and what the value is.
 const (
@@ -181,12 +203,19 @@ func (s *state) markErased(record wire.Key, how uint64) {
 func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
 	more := p.More
 	more.Subject, more.Time, more.Position = subject, unixMilli, p.Head
+	more.Records = more.Records[:min(len(more.Records), lens.MaxOps)]
 	return wire.AppendBool(more.command(erasureAdd, space), p.Absent)
+}
+
+// Added takes out of the plan what [ErasurePlan.Add] has added, and reports whether there is more for it to add.
+func (p *ErasurePlan) Added() (more bool) {
+	p.More = Erasure{Root: p.More.Root, Records: p.More.Records[min(len(p.More.Records), lens.MaxOps):]}
+	return !p.More.IsEmpty()
 }
 
 // Announce encodes the second command.
 func (p *ErasurePlan) Announce(space string, unixMilli uint64) []byte {
-	return p.Waiting.append((&Erasure{Root: p.Open.Root, Time: unixMilli}).command(erasureAnnounce, space))
+	return wire.AppendBool(p.Waiting.append((&Erasure{Root: p.Open.Root, Time: unixMilli}).command(erasureAnnounce, space)), p.Partial)
 }
 
 // Close encodes the third command. It does nothing if the erasure has grown since it was read.
@@ -207,6 +236,7 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	if step == erasureAnnounce && r.More() {
 		files.read(r)
 	}
+	partial := step == erasureAnnounce && r.More() && r.Bool()
 	if refusal := m.unavailable(name); r.Done() != nil || refusal != NotRefused {
 		return Result{Refusal: refusal}, r.Done()
 	}
@@ -221,13 +251,20 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	switch {
 	case step == erasureAdd:
 		result.Refusal = s.addToErasure(&given, absent)
+	case partial && m.links.Load().roomInRound(open.Records) > 0:
+		result.Refusal = Changed // another node has closed that round, and this one would pass for the last
 	case step == erasureAnnounce && open.Position == 0:
 		if err = s.takeFiles(&open, &files); err == nil && !open.IsEmpty() {
 			err = s.announce(&open, given.Time)
 			m.remember(k, open.append(nil))
 		}
 	case step == erasureClose && open.Position != 0 && open.Position == given.Position:
-		m.forget(k)
+		if links := m.links.Load(); links.roomInRound(open.Records) > 0 {
+			m.forget(k)
+		} else {
+			open.Position, open.Records, open.Files = 0, slices.DeleteFunc(open.Records, links.isLeaf), nil
+			m.remember(k, open.append(nil))
+		}
 	}
 	return result, cmp.Or(err, s.err)
 }

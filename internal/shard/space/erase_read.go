@@ -33,6 +33,7 @@ type ErasurePlan struct {
 	Open    Erasure      // what is under way
 	More    Erasure      // what has yet to be added to that
 	Waiting WaitingFiles // what its announcement is to take
+	Partial bool         // Open is a full round, so the erasure goes on once that is closed
 	Moved   Departure    // where the root has gone, if it is to be erased there first
 	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
 	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
@@ -55,7 +56,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	p.Head, p.More.Root, p.Absent = v.head, q.Root, v.Record(q.Root.Table, q.Root.ID) == nil
 	p.Open.Root = q.Root
 	r.decode(v.erasureKey(erasureOpen).record(q.Root), p.Open.read)
-	p.Waiting = v.waitingFiles(&p.Open)
+	p.Waiting, p.Partial = v.waitingFiles(&p.Open), r.links.roomInRound(p.Open.Records) <= 0
 	p.Known = !p.Absent || v.IsErased(q.Root)
 	all := Erasure{Records: slices.Clone(p.Open.Records), Slots: p.Open.Slots}
 	var summary moves
@@ -102,7 +103,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		p.Busy = p.Busy || held
 	})
 	p.More.Records, p.More.Slots = without(all.Records, p.Open.Records), without(all.Slots, p.Open.Slots)
-	p.More.Records = p.More.Records[:min(len(p.More.Records), lens.MaxOps)]
+	p.More.Records = p.More.Records[:min(len(p.More.Records), roundLeaves)]
 	p.More.Files = v.unheardOf(x, &p.Open)
 	return p, nil
 }}
@@ -178,7 +179,8 @@ func (v *View) leftFor(space string, records []wire.Key) (left []ErasedRecord) {
 }
 
 // withDescendants adds the records that are bound to some, at any depth. Those include records that exist only in the
-// past: an item that has expired, or one whose create was rejected.
+// past: an item that has expired, or one whose create was rejected. Of the leaves that the space has, it adds only
+// as many as the round has room for.
 func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	if len(records) == 0 {
 		return nil
@@ -217,9 +219,13 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	for _, record := range records {
 		known[record.Key] = max(known[record.Key], record.Through)
 	}
+	room := v.reader.links.roomInRound(records)
 	add := func(child wire.Key, through uint64) {
 		if known[child] < through && lens.IsID(child.ID) && !v.IsErased(child) { // see [redaction.orphans]
 			known[child], records = through, append(records, ErasedRecord{child, through})
+			if v.reader.links.isLeaf(records[len(records)-1]) {
+				room--
+			}
 		}
 	}
 	for i := 0; i < len(records); i++ {
@@ -229,7 +235,11 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 				break
 			}
 			for id := range v.Children(table, link, parent.ID) {
-				add(wire.Key{Table: table, ID: id}, forEver)
+				child := wire.Key{Table: table, ID: id}
+				if room <= 0 && v.reader.links.isLeaf(ErasedRecord{child, forEver}) {
+					break
+				}
+				add(child, forEver)
 			}
 		}
 		for _, child := range formerly[parent.Key] {

@@ -270,3 +270,34 @@ func TestARedactionThatAQuarantinePutOffIsMadeOnRelease(t *testing.T) {
 		}
 	})
 }
+
+// Two nodes carry out one erasure, and the slower announces the first round once the other has closed it.
+func TestALateAnnouncementDoesNotEndAnErasureBetweenItsRounds(t *testing.T) {
+	r := startErasedRig(t)
+	r.write(office, create("x"))
+	for edit := range roundLeaves/lens.MaxOps + 1 {
+		var ops []lens.NamedOp
+		for i := range lens.MaxOps {
+			ops = append(ops, photoOf(fmt.Sprint(edit, ".", i), "x"))
+		}
+		r.follow(r.nextBatch(office, bodyOf(0, r.resolve(ops...)...)))
+	}
+	plan := func() *ErasurePlan {
+		return new(must.Get(PlanErasure.Answer(must.Get(r.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: r.inspection("x")})))))))
+	}
+	p := plan()
+	for ; !p.More.IsEmpty(); p = plan() {
+		for more := true; more; more = p.Added() {
+			r.execute(p.Add(crew, "ops", 1))
+		}
+	}
+	r.execute(p.Announce(crew, 1))
+	r.execute(plan().Open.Close(crew))
+	r.execute(p.Announce(crew, 1))
+	r.eraseWholly(r.inspection("x"))
+	r.view(crew, func(v *View) {
+		if v.Count() != 0 {
+			t.Errorf("%d records are left", v.Count())
+		}
+	})
+}
