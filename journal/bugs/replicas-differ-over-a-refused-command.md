@@ -12,6 +12,6 @@ apply the command, and waits until all have stored that. A replica no longer giv
 **Test.** `TestACommandIsRefusedOnlyIfNoReplicaCanEverApplyIt` and `TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused` in
 `internal/shard/space/fault_test.go`, and `TestNodesThatWaitForAMissingReplicaRefuseNothingAndCanStop` in `internal/node/fault_test.go`.
 
-**Cost.** Availability, and only after a bug in Apply. While a replica is down or needs a copy, the shard stops at such a command until that replica has tried
-it or the bug is fixed. If a replica is lost between the two phases, the fix does not end the wait: the replica must return or leave the shard. Each refusal
+**Cost.** Availability, and only after a bug in Apply. While a replica is down, the shard stops at such a command until it is back or the bug is fixed. If a replica
+needs a copy of the shard, only the fix ends that wait, since the others send none meanwhile. If a replica is lost between the two phases, the fix does not end the wait: the replica must return or leave the shard. Each refusal
 flushes the store twice. There is one new row.
