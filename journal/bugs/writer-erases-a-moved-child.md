@@ -10,3 +10,6 @@ that the photo had been erased, so they would empty their late edits to it. The 
 **Test.** `TestACreateUnderAnErasedParentDoesNotEraseARecordThatHasMovedAway` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** The promise check found that the first form of this fix kept a late create which had followed its parent back to a space that it had passed through.
+`TestALateChildOfARecordThatHasComeBackIsErasedWithIt` in `internal/shard/space/erase_test.go` shows that, and it is fixed.

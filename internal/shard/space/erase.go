@@ -520,11 +520,12 @@ func (d *decision) dropErasedRecords(draft *Draft, since func(wire.Key) uint64) 
 }
 
 // livesElsewhere reports whether a create under an erased parent has the id of a record that has left the space. That record
-// is not new, so it is not erased with the parent. A create that has been forwarded has left too, but with its parent.
+// is not new, so it is not erased with the parent. A create that has been forwarded from here has left too, but with its parent,
+// and may have followed that back.
 func (d *decision) livesElsewhere(op *lens.Op, forwarded bool) bool {
 	address := d.space.address(recordOf(op))
 	leftWith := func(parent wire.Key) bool { return slices.Contains(d.space.address(parent), address[len(address)-1]) }
-	return len(address) > 0 && !(forwarded && slices.ContainsFunc(d.links.Load().parentsIn(op), leftWith))
+	return len(address) > 0 && !((forwarded || d.isLate()) && slices.ContainsFunc(d.links.Load().parentsIn(op), leftWith))
 }
 
 // passesErased reports whether an edit names erased ids, but only in ops that follow their records to other spaces. Unless

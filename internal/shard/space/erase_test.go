@@ -301,3 +301,20 @@ func TestALateAnnouncementDoesNotEndAnErasureBetweenItsRounds(t *testing.T) {
 		}
 	})
 }
+
+// The edit leaves its space, and follows the inspection back there. By then the new photo has an address in that space.
+func TestALateChildOfARecordThatHasComeBackIsErasedWithIt(t *testing.T) {
+	for _, way := range [][]string{{crew, otherCrew, crew}, {crew, otherCrew, thirdCrew, otherCrew}, {crew, otherCrew, crew, thirdCrew, crew}} {
+		y := startYard(t, "j")
+		child := photoOf("p", "j")
+		child.Set = map[string]any{"url": "SECRET"}
+		late := y.edit(crew, child)
+		y.tour("j", way...)
+		last := way[len(way)-1]
+		y.eraseIn(ErasureQuestion{Space: last, Root: y.inspection("j")})
+		y.gets(lens.RecordErased, van, crew, late)
+		for _, kept := range y.keptIn(last) {
+			t.Errorf("by the way %v, the space keeps %q", way, kept.Body)
+		}
+	}
+}
