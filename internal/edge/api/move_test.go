@@ -438,3 +438,24 @@ func TestTheRulesJudgeAForwardedEditByItsAuthorAndItsRecord(t *testing.T) {
 	ana.look().send(1, update("x", `{"notes": "Ana's"}`)).verdicts("rule_refused")
 	bo.send(1, update("x", `{"notes": "Bo's"}`)).verdicts("applied")
 }
+
+// The rejections end the first pages before the arrival.
+func TestAPagedHistoryHasTheWritesBeforeAnArrivalOnce(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "w", 1, create("i1", `{"title": "Valve"}`), update("i1", `{"title": 1}`), update("i1", `{"title": 2}`)).verdicts("applied", "invalid", "invalid")
+	for _, way := range [][2]string{{"north:crew", "south:crew"}, {"south:crew", "north:crew"}} {
+		must.Get(s.client().Move(t.Context(), way[0], "inspections", "i1", 1, way[1]))
+	}
+	var earlier []model.Written
+	for after := "0"; ; {
+		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=1&limit=1&after=" + after).body)
+		if earlier = append(earlier, page.Earlier...); page.Next == nil {
+			break
+		}
+		after = page.Next.String()
+	}
+	if len(earlier) != 1 {
+		t.Errorf("got %+v", earlier)
+	}
+}

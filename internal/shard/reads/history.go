@@ -37,11 +37,7 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 			page.Earlier = append(page.Earlier, s.describe(key, p.then.Cells)...)
 		}
 	}
-	through := s.events(&page, records)
-	slices.SortFunc(page.Earlier, func(a, b model.Written) int {
-		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Op.Collection, b.Op.Collection),
-			cmp.Compare(a.Op.ID, b.Op.ID))
-	})
+	arrivals, through := s.events(&page, records)
 
 	// A record that has come back has brought its conflicts, so those from before it left need not be read.
 	left := s.Departure(wire.Key{Table: s.table.Slot, ID: s.ID}).Left
@@ -52,6 +48,15 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 	page.Rejected, through = s.rejectedEdits(through, records)
 	page.Conflicts = slices.DeleteFunc(page.Conflicts, func(c lens.NamedConflict) bool { return max(c.Lost.Position, c.Won.Position) > through })
 	page.History = slices.DeleteFunc(page.History, func(e model.Event) bool { return e.Position > through })
+	for _, a := range arrivals {
+		if a.position <= through {
+			page.Earlier = append(page.Earlier, a.written...)
+		}
+	}
+	slices.SortFunc(page.Earlier, func(a, b model.Written) int {
+		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Op.Collection, b.Op.Collection),
+			cmp.Compare(a.Op.ID, b.Op.ID))
+	})
 	if through < s.Head() {
 		page.Next = s.cursor(through)
 	}
@@ -68,8 +73,14 @@ func (s *scene) gather(records map[recordKey]*past, table *schema.Table, id stri
 	}
 }
 
-// events gives a page the ops on records after After, and returns the position through which it is whole.
-func (s *scene) events(page *model.History, records map[recordKey]*past) (through uint64) {
+// An arrival has the writes that a record brought from another space.
+type arrival struct {
+	position uint64
+	written  []model.Written
+}
+
+// events gives a page the ops on records after After. It returns the arrivals among them, and the position through which it is whole.
+func (s *scene) events(page *model.History, records map[recordKey]*past) (arrivals []arrival, through uint64) {
 	from, keys := s.Head(), []wire.Key{}
 	for key, p := range records {
 		from, keys = min(from, bornAt(p.now)-1), append(keys, wire.Key{Table: key.table, ID: key.id})
@@ -88,17 +99,17 @@ func (s *scene) events(page *model.History, records map[recordKey]*past) (throug
 				continue
 			}
 			if room.spent() && at.position() > through {
-				return through
+				return arrivals, through
 			}
 			if op.Kind == lens.Arrive {
-				page.Complete, page.Earlier = false, append(page.Earlier, s.describe(keyOf(op), op.Carried.Cells)...)
+				page.Complete, arrivals = false, append(arrivals, arrival{at.position(), s.describe(keyOf(op), op.Carried.Cells)})
 			}
 			event := s.event(p, op, i, at)
 			room.take(2 * (weigh(event.Written.Set) + weigh(event.Previous)))
 			page.History, through = append(page.History, event), at.position()
 		}
 	}
-	return s.Head()
+	return arrivals, s.Head()
 }
 
 // event advances p by one op, and says what that did.
