@@ -11,3 +11,6 @@ the backup names it as lost. A backup that lacks a lost or damaged file is writt
 `internal/ops/cli/testdata`.
 
 **Cost.** Each upload and each copy takes one more command in the shard's log. The row has one more field; a row from before has no mark.
+
+**Review.** `backup_files.txtar` was seen to fail when no row is marked as stored. Two other ways to a bad backup that exits with 0 were found:
+[backup-misses-a-file-between-spaces](backup-misses-a-file-between-spaces.md) and [two-backups-spoil-each-other](two-backups-spoil-each-other.md).

@@ -11,3 +11,6 @@ named as `stale`.
 **Test.** `TestAnErasureIsADeleteInEveryCollectionThatShowedTheRecord` in `internal/edge/api/follower_test.go`.
 
 **Cost.** A follower may get a `delete` for a record that it never had.
+
+**Review.** Erasures were tried where two sources of a union share an id, in both orders of age. One order left the erased values: see
+[changes-miss-a-namesake-in-a-union](changes-miss-a-namesake-in-a-union.md).

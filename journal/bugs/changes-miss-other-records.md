@@ -11,3 +11,7 @@ that the feed of all spaces uses. To give their values instead would take the wh
 **Test.** `TestAChangeNamesTheRecordsThatComputeFromItsOwn` and `TestACopyThatFollowsChangesEqualsTheRecords` in `internal/edge/api/follower_test.go`.
 
 **Cost.** A follower must read again what `stale` names, which for a formula through a reference, or for entities, is a whole collection.
+
+**Review.** Further seeds of the property test found that `stale` missed an id in a union, and that it could name an id which HTTP could not read: see
+[changes-miss-a-namesake-in-a-union](changes-miss-a-namesake-in-a-union.md) and
+[record-named-slash-is-out-of-reach](record-named-slash-is-out-of-reach.md).

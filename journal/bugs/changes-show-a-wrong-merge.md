@@ -9,3 +9,5 @@
 **Test.** `TestACopyThatFollowsChangesEqualsTheRecords/random_form` in `internal/edge/api/follower_test.go`.
 
 **Cost.** None.
+
+**Review.** Random edits of several ops found one more case: see [changes-show-an-unmerged-value](changes-show-an-unmerged-value.md).

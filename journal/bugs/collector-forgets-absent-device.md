@@ -14,3 +14,6 @@ file that an edit had named by the time that an absent device was last heard. A 
 `TestAnAbsentDeviceKeepsAFileThatItSawNamedLongBeforeItsUpload` in `internal/edge/files/files_test.go`.
 
 **Cost.** A sighting for each follow, up to 1 s more to stop a node that has no quorum, and a time in each mention.
+
+**Review.** `TestTheTimeAtWhichAFileWasNamedOutlastsTheLog` was seen to fail when a mention has no time. A restore still forgot the device: see
+[restore-forgets-absent-devices](restore-forgets-absent-devices.md).

@@ -9,3 +9,7 @@
 **Test.** `TestAHistoryInPagesListsARejectedEditsConflictOnce` in `internal/edge/api/read_test.go`.
 
 **Cost.** None.
+
+**Review.** After random edits, moves and erasures, histories, conflicts and rejections were read one to a page and compared with a single page.
+Conflicts and rejections agreed, and `earlier` did not: see [history-repeats-what-a-record-brought](history-repeats-what-a-record-brought.md). In one
+run, the `overwritten` of a record's earlier departure was shorter when paged, which was left as it is.

@@ -10,3 +10,6 @@ improved, the record went back to the bad row's values.
 **Test.** `import_exact.txtar` in `internal/ops/cli/testdata`.
 
 **Cost.** A batch in the shard's log has one more flag.
+
+**Review.** An `onlyNew` create was sent for a record that had moved. It followed the record and was rejected there as `id_taken`, as it should be.
+`TestAnEditThatMayOnlyCreateLeavesARecordThatHasMovedAlone` now guards that.

@@ -10,3 +10,6 @@ in the new space, and after the retention in the old one too.
 **Test.** `TestAMoveTakesAFileThatOnlyItsHashNames` and `TestAnErasureTakesAFileThatOnlyItsHashNames` in `internal/edge/files/files_test.go`.
 
 **Cost.** A move of a record with other text that looks like a hash reads some of the space's rows of files twice.
+
+**Review.** Bare hashes were tried in each way by which a value leaves a space's log, and an erasure missed them all: see
+[erasure-misses-a-file-once-named-by-its-hash](erasure-misses-a-file-once-named-by-its-hash.md).

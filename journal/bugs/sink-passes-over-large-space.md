@@ -11,3 +11,6 @@ is tried again every 15 s. Any problem but a quarantine holds `asOf` back.
 **Test.** `TestACollectionThatIsTooLargeToReadStopsNoOther` in `internal/ops/sink/limits_test.go`.
 
 **Cost.** The cursor has one more part. The rows of the collection that cannot be read stay as they were.
+
+**Review.** An erasure was tried while the collection could not be read, and its values stayed. They no longer do: see
+[sink-keeps-erased-values-in-a-gap](sink-keeps-erased-values-in-a-gap.md). Gaps across a failover were only read.

@@ -12,3 +12,6 @@ collection, and holds `asOf` back.
 **Test.** `TestARecordThatIsTooLargeToSendStopsNoOther` in `internal/ops/sink/limits_test.go`.
 
 **Cost.** A record of over 112 MiB as JSON gets 413 from every node, where it could be read at one that had a replica.
+
+**Review.** The erasure of the record just before the large one was tried, and its row stayed: see
+[sink-keeps-erased-values-in-a-gap](sink-keeps-erased-values-in-a-gap.md).

@@ -11,3 +11,6 @@ sink exited, and did so again at each start.
 **Test.** `TestARecordThatPostgreSQLRefusesStopsNoOther` in `internal/ops/sink/limits_test.go`.
 
 **Cost.** Such a record has no row. Finding one takes a few transactions that are rolled back, and each start copies its space again.
+
+**Review.** The test was seen to fail with the fix disabled. The same long keys also broke paging over HTTP: see
+[page-ends-at-a-key-too-long-to-ask-for](page-ends-at-a-key-too-long-to-ask-for.md).

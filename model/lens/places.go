@@ -41,9 +41,12 @@ func (t *Translator) Unsaid(version uint32, op *Op, changes []Change, makes, exa
 			continue
 		}
 		doubt := !exact || op.Kind == Restore || op.Kind != Delete && op.Kind != Purge && sh.mayBeHidden(op, makes, src)
+		// A child that expires may have been hidden by a delete, which could not name it once it was gone.
+		doubt = doubt || op.Kind == Purge && len(changes) == 0 && len(sh.allTies()) > 0
 		own := func(c Change) bool { return c.Collection == sh.Collection() }
-		// A record that comes to meet a condition may have items already, and a create does not show them.
-		doubt = doubt || !makes && len(sh.lists) > 0 && slices.ContainsFunc(changes, func(c Change) bool { return own(c) && c.Op == Create.String() })
+		// A record may have items before it meets a condition, or even before it is made. A create does not show them.
+		creates := slices.ContainsFunc(changes, func(c Change) bool { return own(c) && c.Op == Create.String() })
+		doubt = doubt || creates && len(sh.lists) > 0 && (!makes || sh.hasOlderItems(op.ID, src))
 		switch {
 		case sh.Source == nil:
 			if doubt {
@@ -67,12 +70,16 @@ func (t *Translator) Unsaid(version uint32, op *Op, changes []Change, makes, exa
 	return places
 }
 
+func (sh *shape) allTies() []tie {
+	if sh.Part != nil {
+		return slices.Concat(sh.ties, sh.whole.ties)
+	}
+	return sh.ties
+}
+
 // mayBeHidden reports whether a record is hidden with a parent, or whether an op may have shown it by giving it another.
 func (sh *shape) mayBeHidden(op *Op, makes bool, src Source) bool {
-	ties := sh.ties
-	if sh.Part != nil {
-		ties = slices.Concat(ties, sh.whole.ties)
-	}
+	ties := sh.allTies()
 	if len(ties) == 0 {
 		return false
 	} else if !makes && slices.ContainsFunc(ties, func(tie tie) bool { _, sets := op.find(tie.slot); return sets }) {
@@ -80,6 +87,19 @@ func (sh *shape) mayBeHidden(op *Op, makes bool, src Source) bool {
 	}
 	now := src.Record(op.Table, op.ID)
 	return now.Status() == Live && anyDeleted(ties, now, src)
+}
+
+// hasOlderItems reports whether one of a record's lists has an item that was made before it was.
+func (sh *shape) hasOlderItems(id string, src Source) bool {
+	now := src.Record(sh.Slot, id)
+	for _, list := range sh.lists {
+		for _, item := range src.Children(list.Slot, list.Link.Slot, id) {
+			if now.Status() == Missing || item != nil && item.Born < now.Born {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sharesID reports whether another source of a union has a record with an id.

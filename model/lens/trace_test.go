@@ -86,3 +86,13 @@ func TestATracerNamesEveryRecordThatLooksDifferent(t *testing.T) {
 		}
 	}
 }
+
+// A follower that lags learns what a delete hid only from the children that still exist.
+func TestAChildThatExpiresIsStale(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(),
+		`{create: jobs, fields: {visits: {type: list, of: {note: string}}}}`, `{extract: jobs.visits, into: visits, parent: job}`))
+	expiry := lens.Op{Kind: lens.Purge, Table: s.Translator().Catalog().Version(2).Table("visits").Slot, ID: "v"}
+	if got := s.Translator().Unsaid(2, &expiry, nil, false, true, s.State); !slices.Equal(got, []lens.Place{{Collection: "visits", ID: "v"}}) {
+		t.Errorf("got %v", got)
+	}
+}

@@ -341,6 +341,27 @@ func TestAFollowerKeepsUpWithTheNamesakesInAUnion(t *testing.T) {
 	}
 }
 
+func TestANewRecordIsStaleIfItsItemsCameFirst(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {title: string}}, {create: visits, fields: {job: string, note: string}}`, `{embed: visits, into: jobs.visits, parent: job}`)
+	s.write(1, "w", 1, op("create", "visits", "v", `{"job": "j", "note": "early"}`)).verdicts("applied")
+	f := s.follower("north:crew", 2).begin()
+	s.write(1, "w", 2, op("create", "jobs", "j", `{"title": "Valve"}`)).verdicts("applied")
+	f.agrees(f.view(), "a follower")
+}
+
+func TestAMergeIsShownThoughItsEditWritesTheRecordAgain(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {title: string, tags: {type: array, of: string, merge: set}}}`, `{add: jobs.cost, type: int}`)
+	s.write(1, "w", 1, op("create", "jobs", "j", ""), op("update", "jobs", "j", `{"tags": ["gas"]}`)).verdicts("applied", "applied")
+	f := s.follower("north:crew", 1).begin()
+	s.do("POST", crew+"/edits", `{"version": 1, "writer": "w", "edits": [{"seq": 3, "ops": [
+		{"op": "update", "collection": "jobs", "id": "j", "set": {"tags": ["urgent"]}, "base": {"tags": null}},
+		{"op": "update", "collection": "jobs", "id": "j", "set": {"title": "Valve"}}]}]}`).verdicts("applied")
+	s.get(crew + "/records/jobs/j?version=1").has(`{"tags": ["gas", "urgent"]}`)
+	f.agrees(f.view(), "a follower")
+}
+
 func TestAChangeNamesTheRecordsThatComputeFromItsOwn(t *testing.T) {
 	t.Parallel()
 	s := startTwoVersions(t, `{create: sites, fields: {town: string}}, {create: jobs, fields: {site: {type: ref, to: sites}}}`, `{add: jobs.town, type: string, from: site.town}`)
@@ -378,4 +399,15 @@ func TestARecordWhoseIDIsASlashCanBeReadAndErased(t *testing.T) {
 	s.get(crew + "/records/inspections/%2f?version=1").has(`{"id": "/", "title": "Root"}`)
 	must.Get(s.client().EraseRecord(t.Context(), "north:crew", "inspections", "/", 1, model.Erase{}))
 	s.get(crew + "/records/inspections/%2F?version=1").fails(model.NoRecord)
+}
+
+func TestNoKeyOfAMapCanSpoilTheHeaderThatNamesUntranslatedFields(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {parts: {type: map, of: {size: string}}}}`, `{convert: jobs.parts, from: [size], to: {mm: int}, up: {mm: int(size)}, down: {size: string(mm)}}`)
+	for i, key := range []string{`\u0000`, strings.Repeat("k", 100_000)} {
+		s.write(1, "w", i+1, op("create", "jobs", "j", fmt.Sprintf(`{"parts": {"%s": {"size": "large"}}}`, key))).verdicts("applied")
+		if got := s.get(crew + "/records/jobs/j?version=2").header.Get(model.UntranslatedHeader); !strings.HasPrefix(got, "parts.") || len(got) > 1000 {
+			t.Errorf("got %.100q", got)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
@@ -211,6 +212,17 @@ func (s *Server) known(c *call) error {
 // maxUntranslatedNamed keeps the header that names untranslated fields within what proxies pass.
 const maxUntranslatedNamed = 16
 
+// fitForHeader shortens the path of a field, and replaces its control characters. It may hold any key of a map.
+func fitForHeader(path string) string {
+	const maxBytes = 200
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return utf8.RuneError
+		}
+		return r
+	}, path[:min(len(path), maxBytes)])
+}
+
 // record answers with the record alone, so that no name of ours can clash with a field's.
 func (s *Server) record(c *call) error {
 	q, err := s.question(c, atVersion|deleted)
@@ -223,7 +235,7 @@ func (s *Server) record(c *call) error {
 	}
 	var fields []string
 	for _, u := range answer.Body {
-		fields = append(fields, u.Field)
+		fields = append(fields, fitForHeader(u.Field))
 	}
 	if len(fields) > 0 {
 		c.w.Header().Set(model.UntranslatedHeader, strings.Join(fields[:min(len(fields), maxUntranslatedNamed)], ", "))

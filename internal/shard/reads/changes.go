@@ -116,7 +116,8 @@ func (s *scene) pastsFor(edits []decoded) ([]decoded, map[recordKey]*past) {
 				p.lastOps++
 			}
 			overwritten := again || p.lastWrite > edit.position()
-			if p.then.Born != 0 && (s.t.Computes(s.Version, op.Table) || overwritten && (s.needsPast(op) || p.lostLink(s.t))) {
+			p.needed = p.needed || s.needsPast(op)
+			if p.then.Born != 0 && (s.t.Computes(s.Version, op.Table) || overwritten && (p.needed || p.lostLink(s.t))) {
 				replayed[keyOf(op)] = p
 			}
 		}

@@ -35,6 +35,8 @@ type past struct {
 	lastWrite uint64
 	// lastOps is how many ops on the record the edit at lastWrite has, or 0 if they have not been counted.
 	lastOps int
+	// needed says that one of the ops to be translated needs the record's earlier cells.
+	needed bool
 	// trimmed says that the log no longer holds the record's first edit.
 	trimmed bool
 	// left says that the record has moved away since, so that only the log can tell what it was.
