@@ -9,3 +9,5 @@
 **Test.** The stories "a delete after a merge" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** None.
+
+**Review.** A delete was tried before each edit of 3,000 random histories of sums, texts and sets. It always had a conflict with the last unseen writer of each field, and never one if nothing was unseen. Earlier writers of a merged field are still not told.

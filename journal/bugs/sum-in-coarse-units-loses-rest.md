@@ -9,3 +9,5 @@
 **Test.** The stories "a sum in coarser units" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Such a field keeps two cells and not one, and is merged when it is read.
+
+**Review.** Random additions in three units found [one more loss](sum-in-three-units.md), now fixed. The loss under a coarser newer int was reproduced, and a fix was tried that takes any other slot to be finer. It kept the remainder, but no write then ends the chain, and through a lens that clamps a value it turned a merge into a conflict. It was undone. Law 9 had stopped checking any op with such an addition. It now checks the op's other fields, and that the author reads what it wrote.

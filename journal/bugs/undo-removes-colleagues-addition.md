@@ -9,3 +9,5 @@
 **Test.** The stories "two people make the same addition" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** A merge of two racing writes also counts their words or members. A cell that was merged at once may have a base.
+
+**Review.** In 3,000 random histories of sets and texts, through lenses and rollbacks, an addition that was at once taken back never removed a colleague's in silence. It still can if somebody else's write comes between the two, and either has seen both additions or goes through a lens.

@@ -166,11 +166,23 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 func (t *trial) choose() outcome {
 	best, ok := t.mergeOwn()
 	if !ok || !t.keepsAll(best) {
-		if other := t.mergeOthers(); !ok || t.keepsAll(other) && !t.hidesAddition(other) {
+		if other := t.mergeByParts(); !ok || t.keepsAll(other) && !t.hidesAddition(other) {
 			return other
 		}
 	}
 	return best
+}
+
+// mergeByParts merges at the other slots. A sum may be held in several units, and only the finest can take the addition and
+// lose nothing. If to merge at all of them loses something, each is tried alone.
+func (t *trial) mergeByParts() outcome {
+	all := t.mergeOthers(t.others)
+	for i := 0; t.ownRule == Sum && i < len(t.others) && !t.keepsAll(all); i++ {
+		if alone := t.mergeOthers(t.others[i : i+1]); t.keepsAll(alone) {
+			return alone
+		}
+	}
+	return all
 }
 
 // leave puts into the fold the slots that the cell changes, as they are in some world.
@@ -218,10 +230,10 @@ func (t *trial) mergeOwn() (outcome, bool) {
 
 // mergeOthers makes the write, and then puts back each contested slot that the author did not
 // change, and merges each that has a rule.
-func (t *trial) mergeOthers() outcome {
+func (t *trial) mergeOthers(others []rival) outcome {
 	o := outcome{t.ours, t.base}
 	var settled []*slot
-	for _, r := range t.others {
+	for _, r := range others {
 		base, theirs, ours := t.at(t.base, r.slot), t.at(t.before, r.slot), t.at(t.ours, r.slot)
 		if base.untranslated || theirs.untranslated || ours.untranslated || same(theirs.value, base.value) {
 			continue

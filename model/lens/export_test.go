@@ -94,3 +94,9 @@ func (t *Translator) Join(cells []Cell, op *Op, from *Origin) []Cell {
 
 // Tracked reports whether c is a tracked cell.
 func Tracked(c *Cell) bool { return c.tracked() }
+
+// FeedsItems reports whether a slot holds no items, but a write to it goes through a lens over items that reads a memory.
+func (t *Translator) FeedsItems(id schema.Slot) bool {
+	s := t.slot(id)
+	return s.def.Type.Of == nil && slices.ContainsFunc(s.route, (*hop).remembers)
+}

@@ -251,10 +251,14 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	w.expect(aloneIsPlain, len(w.translator().Apply(onTop, &op, 0, step.Origin(), nil)), 0, step.Position)
 	op.Follows = ""
 	w.expect(aloneIsPlain, len(w.translator().Apply(with, &op, 0, step.Origin(), nil)), 0, step.Position)
-	if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && w.addsWholeNumbers(c) }) {
-		return // the sum may be held in finer units, whose remainder must stay
+	// An addition over finer units keeps its base, so that their remainder stays. Its author must still read what it wrote.
+	for i, set := range op.Sets {
+		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
+			w.expect(aloneIsPlain, w.translator().Values(op.ID, with, nil, []schema.Slot{set.Slot}), []any{set.Value.Decode()}, step.Position)
+		} else {
+			op.Sets[i].Base = ""
+		}
 	}
-	op.DropBases()
 	w.translator().Apply(without, &op, 0, step.Origin(), nil)
 	// A tracked cell keeps its base, but must still give its slot the value that was written.
 	for _, set := range op.Sets {
@@ -275,12 +279,23 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 			}
 		}
 	}
-	w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
+	// In a contest a lens over items reads its other side in place of its memory, so what lies beyond such a lens may differ.
+	for _, c := range onTop.Cells {
+		if c.Position == step.Position && c.Merge != nil && w.translator().FeedsItems(c.Slot) {
+			slots = []schema.Slot{c.Slot}
+		}
+	}
+	if slots != nil { // a list may have no fields
+		w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
+	}
 }
 
-func (w *world) addsWholeNumbers(c lens.Cell) bool {
-	return c.Merge != nil && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
-		w.model.catalog.Slot(c.Slot).Type.Kind == schema.Int
+// addsOverFiner reports whether a cell adds whole numbers to a sum that is also held in a newer slot, or in one with fractions.
+func (w *world) addsOverFiner(c lens.Cell) bool {
+	kind := func(slot schema.Slot) schema.Kind { return w.model.catalog.Slot(slot).Type.Kind }
+	isFiner := func(k lens.Contest) bool { return k.Rule == lens.Sum && (k.Slot > c.Slot || kind(k.Slot) == schema.Number) }
+	return c.Merge != nil && kind(c.Slot) == schema.Int && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
+		slices.ContainsFunc(c.Merge.Contested, isFiner)
 }
 
 // blames returns the positions of the writes that v offers for a field, if it is untranslated.

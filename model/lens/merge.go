@@ -323,6 +323,10 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 	if ownRule != Last && (len(merge.Contested) > 0 || last.contested() || w.deferred) {
 		merge.Contested = append(merge.Contested, Contest{s.id, ownRule})
 	}
+	if ground != nil && !s.def.Type.Keyed && !w.meetsUnseen(cells) && w.finerSum(cells, diff) == nil {
+		// It is only on top, so what the other slots hold is no unseen change, even if a lens makes it look like one.
+		merge.Contested = slices.DeleteFunc(merge.Contested, func(k Contest) bool { return k.Slot != s.id })
+	}
 	if _, ok := w.baseOf(diff); ok && hasParts && len(merge.Contested) > 0 {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
@@ -377,8 +381,7 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	earlier := cells[i]
 	own := earlier.Subject == c.Subject && earlier.Author == c.Author
 	first := earlier.Base.Apply(earlier.Value)
-	continued = own && !passed && same(earlier.Value.Decode(), base) &&
-		(c.ownRule() != Last && !s.def.Type.Keyed || !mayTakeBack(first.Decode(), base, ours))
+	continued = own && !passed && same(earlier.Value.Decode(), base) && !t.takesBack(&c, first.Decode(), base, ours)
 	// A split that was published in between would bring back parts that the earlier write has replaced.
 	isNew := func(k Contest) bool {
 		return !slices.ContainsFunc(earlier.Merge.Contested, func(old Contest) bool { return old.Slot == k.Slot })

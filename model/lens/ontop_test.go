@@ -61,3 +61,16 @@ func TestAnEditOnTopOfARejectedOneLeavesThatOut(t *testing.T) {
 		})
 	}
 }
+
+// A new app reads "3 boxes" as 3, and writes 4. Its author has seen everything, so no text is to be merged.
+func TestAnEditOnTopThatHasMissedNothingMergesNoOtherField(t *testing.T) {
+	o := newCrew(map[string]any{"label": "3 boxes"}, "{create: c, fields: {label: {type: string, merge: text}}}",
+		`{convert: c.label, to: {n: {type: int, merge: sum}, known: bool}, up: {n: 'int(label.split(" ")[0])', known: "true"}, down: 'string(n) + " crates"'}`)
+	named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"n": 4}, Base: map[string]any{"n": 3}}
+	ops := must.Get(o.Translator().Resolve(2, []lens.NamedOp{named}))
+	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	must.Get(o.Edit(ops, &lens.Origin{Stamp: lens.Stamp{Position: 2, Version: 2, Author: "ana", Launch: 1}, Seen: 1, Revision: o.Translator().Catalog().Revision()}))
+	if got := o.tablet("", 1).read()["label"]; got != "4 crates" {
+		t.Errorf("version 1 reads %q", got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -13,10 +14,42 @@ import (
 // Only a lens knows the parts of a value, and applying an edit runs none. So two writes become one cell only if the
 // second plainly takes back nothing of the first.
 
+// takesBack reports whether a contested cell, which goes from middle to last, must stay apart from its author's last one, which
+// started at first. Where rules merge all of it, the two are better as one: to type a word and delete it again should leave alone
+// a colleague's unseen copy. But a member that is put back into a set must be there, even if a colleague has removed it too.
+func (t *Translator) takesBack(c *Cell, first, middle, last any) bool {
+	kind, isSet := t.slot(c.Slot).def.Type.Kind, false
+	for _, k := range c.Merge.Contested {
+		if k.Slot != c.Slot && c.ownRule() != Last {
+			continue
+		} else if s := t.slot(k.Slot); k.Rule == Last || s == nil || s.def.Type.Keyed {
+			return mayTakeBack(kind, first, middle, last)
+		}
+		isSet = isSet || k.Rule == Members || k.Rule == List
+	}
+	return isSet && !onlyRemoves(middle, last) && mayTakeBack(kind, first, middle, last)
+}
+
+// onlyRemoves reports whether a change adds no item to an array, or cuts one piece out of a text.
+func onlyRemoves(was, now any) bool {
+	if items, ok := was.([]any); ok {
+		left, _ := now.([]any)
+		return len(without(left, items)) == 0
+	}
+	left, _, _ := differences(text(now), text(was), text(was))
+	return isText(was, now) && left == ""
+}
+
 // mayTakeBack reports whether a write from middle to last may put some part back as it was in first.
-func mayTakeBack(first, middle, last any) bool {
-	if a, b, c := text(first), text(middle), text(last); a != b && b != c && a != c && isText(first, middle, last) {
-		return !isTyping(a, b, c)
+func mayTakeBack(kind schema.Kind, first, middle, last any) bool {
+	switch kind {
+	case schema.Array, schema.Map, schema.Object:
+	case schema.String:
+		if a, b, c := text(first), text(middle), text(last); a != b && b != c && a != c {
+			return !isTyping(a, b, c)
+		}
+	default: // a time in seconds has parts, and so has a status that becomes two flags
+		return !same(first, middle) && !same(middle, last)
 	}
 	return restores([]any{first}, middle, last)
 }
@@ -26,9 +59,18 @@ func isText(values ...any) bool {
 	return !slices.ContainsFunc(values, func(v any) bool { _, ok := v.(string); return !ok && v != nil })
 }
 
-// isTyping reports whether two changes to a text insert more and more in one place, or replace one word
-// twice without bringing back either end of it.
+// isTyping reports whether two changes to a text insert more and more in one place, or twice replace one word among others
+// and bring back none of its characters. A word may have parts too, as "10x20x30" has.
 func isTyping(first, middle, last string) bool {
+	a, b, c := differences(first, middle, last)
+	isWord := len(a) < len(first) && strings.Trim(a+b+c, wordCharacters) == ""
+	return a == "" && strings.HasPrefix(c, b) || isWord && !strings.ContainsFunc(wordCharacters, func(r rune) bool { return strings.ContainsRune(a, r) && strings.ContainsRune(c, r) })
+}
+
+const wordCharacters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
+
+// differences returns three texts without the characters that all share at the start, and then at the end.
+func differences(first, middle, last string) (_, _, _ string) {
 	a, b, c := []rune(first), []rune(middle), []rune(last)
 	for min(len(a), len(b), len(c)) > 0 && a[0] == b[0] && b[0] == c[0] {
 		a, b, c = a[1:], b[1:], c[1:]
@@ -36,14 +78,8 @@ func isTyping(first, middle, last string) bool {
 	for min(len(a), len(b), len(c)) > 0 && a[len(a)-1] == b[len(b)-1] && b[len(b)-1] == c[len(c)-1] {
 		a, b, c = a[:len(a)-1], b[:len(b)-1], c[:len(c)-1]
 	}
-	if len(a) == 0 && strings.HasPrefix(string(c), string(b)) {
-		return true
-	}
-	isWord := strings.Trim(string(slices.Concat(a, b, c)), wordCharacters) == ""
-	return isWord && (len(a) == 0 || len(c) == 0 || a[0] != c[0] && a[len(a)-1] != c[len(c)-1])
+	return string(a), string(b), string(c)
 }
-
-const wordCharacters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
 
 // restores reports whether a change from was to now may bring back one of some earlier values, or an item or a member of one.
 func restores(earlier []any, was, now any) bool {

@@ -156,6 +156,7 @@ const held = (value, untranslated = false) => ({ value, untranslated });
 
 /** Reports whether the second of two changes may put a part back. No joined fact holds an object. */
 function takesBack(first, middle, last) {
+  if (typeof last === "number") return first !== middle && middle !== last;
   const texts = [first, middle, last].map((value) => value ?? "");
   if (texts.some((text) => typeof text !== "string") || new Set(texts).size < 3) {
     return restores([first], middle, last);
@@ -171,7 +172,7 @@ function takesBack(first, middle, last) {
   }
   if (a.length === 0 && c.join("").startsWith(b.join(""))) return false;
   const isWord = /^[A-Za-z0-9]*$/.test([...a, ...b, ...c].join(""));
-  return !isWord || (a.length > 0 && (a[0] === c[0] || a.at(-1) === c.at(-1)));
+  return !isWord || a.join("") === texts[0] || a.some((character) => c.includes(character));
 }
 
 function restores(earlier, was, now) {

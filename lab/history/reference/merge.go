@@ -225,6 +225,9 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		m.rivals = nil
 	} else if set.Base != nil && len(met) > 0 && (onTop || t.addsToFiner(c, *set.Base, met[len(met)-1], from)) {
 		t.contest(c, *set.Base, met, append(slices.Clip(m.rivals), met[len(met)-1]), from)
+		if len(m.rivals) == 0 && !t.slot(c.slot).Type.Keyed && !t.addsToFiner(c, *set.Base, met[len(met)-1], from) {
+			maps.DeleteFunc(c.contested, func(slot schema.Slot, _ schema.MergeRule) bool { return slot != c.slot })
+		}
 	} else if set.Base != nil && len(m.rivals) > 0 {
 		t.contest(c, *set.Base, met, m.rivals, from)
 	}
@@ -424,9 +427,8 @@ func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
 			return nil
 		}
 	}
-	takesBack := (c.contested[c.slot] == "" || t.slot(c.slot).Type.Keyed) && mayTakeBack(earlier.base, c.base, c.value)
 	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
-	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || takesBack || widens {
+	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens {
 		sum, ok := any(nil), sums(c) && sums(earlier)
 		if ok {
 			sum, ok = t.merge(schema.MergeSum, c.slot, c.base, earlier.value, c.value)
@@ -540,34 +542,45 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		return !slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return !keeps(theirs, slot) })
 	}
 
-	after, theirs, settled := ours, base, []schema.Slot{}
+	byParts := func(starts ...schema.Slot) (after, theirs slots) {
+		after, theirs, settled := ours, base, []schema.Slot{}
+		for _, slot := range starts {
+			b, th, o := base[slot], before[slot], ours[slot]
+			if b.untranslated || th.untranslated || o.untranslated || same(th, b) {
+				continue
+			}
+			wanted, ok := t.merge(c.contested[slot], slot, b.value, th.value, o.value)
+			if c.contested[slot] == "" {
+				wanted, ok = th.value, same(o, b) || same(o, th)
+			}
+			next := after
+			if ok && !same(after[slot], held{value: wanted}) {
+				next = write(after, slot, wanted)
+				ok = !next[own].untranslated && same(write(next, slot, after[slot].value)[own], after[own]) &&
+					!slices.ContainsFunc(reads, func(other schema.Slot) bool {
+						fixed := slices.Contains(settled, other) || !t.mayChange(c, slot, other)
+						showed := same(o, b) && !same(after[other].value, theirs[other].value)
+						return fixed && !same(after[other].value, next[other].value) ||
+							showed && same(next[other].value, write(theirs, slot, wanted)[other].value)
+					})
+			} else if ok && c.contested[slot] == "" && !same(o, b) {
+				ok = same(write(after, slot, wanted)[own], after[own])
+			}
+			if ok && t.clashes(c.contested[slot], slot, b.value, th.value, o.value) {
+				th = b
+			}
+			if ok {
+				after, theirs, settled = next, write(theirs, slot, th.value), append(settled, slot)
+			}
+		}
+		return after, theirs
+	}
+	after, theirs := byParts(c.starts()[1:]...)
 	for _, slot := range c.starts()[1:] {
-		b, th, o := base[slot], before[slot], ours[slot]
-		if b.untranslated || th.untranslated || o.untranslated || same(th, b) {
-			continue
-		}
-		wanted, ok := t.merge(c.contested[slot], slot, b.value, th.value, o.value)
-		if c.contested[slot] == "" {
-			wanted, ok = th.value, same(o, b) || same(o, th)
-		}
-		next := after
-		if ok && !same(after[slot], held{value: wanted}) {
-			next = write(after, slot, wanted)
-			ok = !next[own].untranslated && same(write(next, slot, after[slot].value)[own], after[own]) &&
-				!slices.ContainsFunc(reads, func(other schema.Slot) bool {
-					fixed := slices.Contains(settled, other) || !t.mayChange(c, slot, other)
-					showed := same(o, b) && !same(after[other].value, theirs[other].value)
-					return fixed && !same(after[other].value, next[other].value) ||
-						showed && same(next[other].value, write(theirs, slot, wanted)[other].value)
-				})
-		} else if ok && c.contested[slot] == "" && !same(o, b) {
-			ok = same(write(after, slot, wanted)[own], after[own])
-		}
-		if ok && t.clashes(c.contested[slot], slot, b.value, th.value, o.value) {
-			th = b
-		}
-		if ok {
-			after, theirs, settled = next, write(theirs, slot, th.value), append(settled, slot)
+		if c.contested[own] == schema.MergeSum && !keepsAll(theirs) {
+			if a, th := byParts(slot); keepsAll(th) {
+				after, theirs = a, th
+			}
 		}
 	}
 	if merged, ok := t.merge(c.contested[own], own, c.base, before[own].value, c.value); ok && !before[own].untranslated {

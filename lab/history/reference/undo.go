@@ -6,23 +6,59 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // This file says when a write may take back part of the one before it, as section 8.2 of the spec does.
 
-var oneWord = regexp.MustCompile(`^[A-Za-z0-9]*$`)
+func (t *Translator) takesBack(c *cell, first any) bool {
+	deciding, kind := c.starts()[1:], t.slot(c.slot).Type.Kind
+	if c.contested[c.slot] != "" {
+		deciding = []schema.Slot{c.slot}
+	}
+	if slices.ContainsFunc(deciding, func(s schema.Slot) bool { return c.contested[s] == "" || t.slot(s).Type.Keyed }) {
+		return mayTakeBack(kind, first, c.base, c.value)
+	}
+	isSet := func(s schema.Slot) bool {
+		return c.contested[s] == schema.MergeSet || c.contested[s] == schema.MergeList
+	}
+	cut := characters(c.value, c.base, c.base)
+	onlyRemoves := len(cut) == 3 && differences(cut[0], cut[1], cut[2])[0] == ""
+	if was, ok := c.base.([]any); ok {
+		now, _ := c.value.([]any)
+		onlyRemoves = len(lacking(now, was)) == 0
+	}
+	return slices.ContainsFunc(deciding, isSet) && !onlyRemoves && mayTakeBack(kind, first, c.base, c.value)
+}
 
-func mayTakeBack(first, middle, last any) bool {
-	var texts [][]string
-	for _, v := range []any{first, middle, last} {
+// characters cuts up those of some values that are strings or null.
+func characters(values ...any) (texts [][]string) {
+	for _, v := range values {
 		if text, ok := v.(string); ok || v == nil {
 			texts = append(texts, strings.Split(text, ""))
 		}
 	}
+	return texts
+}
+
+var oneWord = regexp.MustCompile(`^[A-Za-z0-9]*$`)
+
+func mayTakeBack(kind schema.Kind, first, middle, last any) bool {
+	if !slices.Contains([]schema.Kind{schema.String, schema.Array, schema.Map, schema.Object}, kind) {
+		return !reflect.DeepEqual(first, middle) && !reflect.DeepEqual(middle, last)
+	}
+	texts := characters(first, middle, last)
 	if len(texts) < 3 || slices.Equal(texts[0], texts[1]) || slices.Equal(texts[1], texts[2]) || slices.Equal(texts[0], texts[2]) {
 		return restores([]any{first}, middle, last)
 	}
-	a, b, c := texts[0], texts[1], texts[2]
+	whole := strings.Join(texts[0], "")
+	d := differences(texts[0], texts[1], texts[2])
+	typesOn := d[0] == "" && strings.HasPrefix(d[2], d[1])
+	return !typesOn && (d[0] == whole || !oneWord.MatchString(d[0]+d[1]+d[2]) || strings.ContainsAny(d[0], d[2]))
+}
+
+func differences(a, b, c []string) [3]string {
 	for range 2 { // the start, and then the end
 		for len(a) > 0 && len(b) > 0 && len(c) > 0 && a[0] == b[0] && a[0] == c[0] {
 			a, b, c = a[1:], b[1:], c[1:]
@@ -31,9 +67,7 @@ func mayTakeBack(first, middle, last any) bool {
 		slices.Reverse(b)
 		slices.Reverse(c)
 	}
-	typesOn := len(a) == 0 && strings.HasPrefix(strings.Join(c, ""), strings.Join(b, ""))
-	endReturns := len(a) > 0 && len(c) > 0 && (a[0] == c[0] || a[len(a)-1] == c[len(c)-1])
-	return !typesOn && (endReturns || !oneWord.MatchString(strings.Join(slices.Concat(a, b, c), "")))
+	return [3]string{strings.Join(a, ""), strings.Join(b, ""), strings.Join(c, "")}
 }
 
 func restores(earlier []any, was, now any) bool {

@@ -456,3 +456,77 @@ vectors:
     - v1 reads: {b: Oh}
     - ana v1 writes: {a: Ann Lee}
     - v1 reads: {b: Oh}
+---
+about: a backlog that takes back a part of one word, number or choice
+migrations:
+  - version: 1
+    steps: [{create: c, fields: {size: string, seconds: int, state: {type: enum, values: [new, held, done, urgent]}}}]
+  - version: 2
+    steps:
+      - {split: c.size, into: [width, height, depth], separator: x}
+      - {convert: c.seconds, to: {m: int, s: int}, up: {m: seconds / 60, s: seconds % 60}, down: m * 60 + s}
+      - convert: c.state
+        to: {open: bool, flagged: bool}
+        up: {open: 'state in ["new", "urgent"]', flagged: 'state in ["held", "urgent"]'}
+        down: 'open ? (flagged ? "urgent" : "new") : (flagged ? "held" : "done")'
+bases: true
+given:
+  - v1 creates: {size: 10x20x30, seconds: 65, state: new}
+  - ana goes offline
+vectors:
+  the middle of a word:
+    - bo v2 writes: {height: "99"}
+    - ana v1 writes: {size: 41x51x61}
+    - conflicts: [v1 size over v2 height]
+    - ana v1 writes: {size: 41x20x61}
+    - conflicts: []
+    - v1 reads: {size: 41x20x61}
+  a part of a number:
+    - bo v2 writes: {s: 30}
+    - ana v1 writes: {seconds: 130}
+    - ana v1 writes: {seconds: 125}
+    - v1 reads: {seconds: 125}
+  a part of a choice:
+    - bo v2 writes: {flagged: true}
+    - ana v1 writes: {state: held}
+    - ana v1 writes: {state: done}
+    - v1 reads: {state: done}
+---
+about: a backlog that changes its mind about a member of a set
+migrations:
+  - {version: 1, steps: [{create: c, fields: {hazards: {type: array, of: string, merge: set}, tags: string}}]}
+  - version: 2
+    steps:
+      - {convert: c.hazards, to: {codes: {type: array, of: string}}, up: "hazards.map(h, h.upperAscii())", down: "codes.map(h, h.lowerAscii())"}
+      - {convert: c.tags, to: {labels: {type: array, of: string, merge: set}}, up: 'tags.split(",")', down: 'labels.join(",")'}
+bases: true
+given:
+  - v1 creates: {hazards: [height, gas], tags: red}
+  - ana goes offline
+vectors:
+  a member that is put back stays:
+    - bo v2 writes: {codes: [HEIGHT]}
+    - ana v1 writes: {hazards: [height]}
+    - ana v1 writes: {hazards: [height, gas]}
+    - v1 reads: {hazards: [height, gas]}
+  to take back an addition leaves a colleague's, though only the other version has the rule:
+    - bo v2 writes: {labels: [red, urgent]}
+    - ana v1 writes: {tags: "red,urgent"}
+    - ana v1 writes: {tags: red}
+    - v2 reads: {labels: [red, urgent]}
+---
+about: a sum in three units
+migrations:
+  - {version: 1, steps: [{create: c, fields: {crates: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.crates, to: {boxes: int}, up: crates * 6, down: boxes / 6}]}
+  - {version: 3, steps: [{convert: c.boxes, to: {units: int}, up: boxes * 6, down: units / 6}]}
+bases: true
+vectors:
+  an addition that happens to fill a crate leaves the loose units:
+    - v2 creates: {boxes: 29}
+    - ana goes offline
+    - bo v3 writes: {units: 181}
+    - cy v1 writes: {crates: 3}
+    - ana v2 writes: {boxes: 36}
+    - conflicts: []
+    - v3 reads: {units: 151}

@@ -110,8 +110,19 @@ export class Contest {
   private choose(): Outcome {
     const best = this.mergeOwn();
     if (best && this.keepsAll(best)) return best;
-    const other = this.mergeOthers();
+    const other = this.mergeByParts();
     return !best || (this.keepsAll(other) && !this.hidesAddition(other)) ? other : best;
+  }
+
+  /**
+   * Merges at the other slots. A sum may be held in several units, and only the finest can take the
+   * addition and lose nothing. If to merge at all of them loses something, each is tried alone.
+   */
+  private mergeByParts(): Outcome {
+    const all = this.mergeOthers(this.others);
+    if (this.ownRule !== SUM || this.keepsAll(all)) return all;
+    const alone = [...this.others].map((other) => this.mergeOthers([other]));
+    return alone.find((outcome) => this.keepsAll(outcome)) ?? all;
   }
 
   /** Puts into the nodes the slots that the cell changes, as they are in some world. */
@@ -256,10 +267,10 @@ export class Contest {
    * Makes the write, and then puts back each contested slot that the author did not change, and
    * merges each that has a rule.
    */
-  private mergeOthers(): Outcome {
+  private mergeOthers(others: Iterable<[SlotNode, Rule]>): Outcome {
     const outcome = { after: this.ours, theirs: this.base };
     const settled = new Set<SlotNode>();
-    for (const [node, rule] of this.others) {
+    for (const [node, rule] of others) {
       const sides = this.sides(node);
       const [base, theirs, ours] = sides.map(({ value }) => value);
       if (sides.some((side) => side.untranslated) || equal(theirs, base)) continue;

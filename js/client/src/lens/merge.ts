@@ -22,7 +22,7 @@ import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import { isTracked, pushTracked, track } from "./track.js";
-import { mayTakeBack } from "./undo.js";
+import { takesBack } from "./undo.js";
 import { holds } from "./values.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
@@ -260,6 +260,9 @@ class Write {
     cell.base = diff;
     cell.contested = contested.sort((a, b) => a - b).map((slot) => [slot, ruleOf(slot)]);
     cell.horizon = Math.max(latest, from.version, Math.floor(contested.at(-1)! / MAX_SLOTS));
+    // If it is only on top, what the other slots hold is no unseen change, even if a lens makes it look like one.
+    const isAlone = !node.def.type.keyed && !rivals.some((c) => this.rivals(c));
+    if (isAlone && this.finerSum(diff).length === 0) cell.contested = [[node.slot, ownRule]];
   }
 
   /**
@@ -440,12 +443,11 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   if (later.some((c) => c.contested && nodes.has(c.slot) && !sums(c) && reads(c))) return false;
   const [base, first] = [cell, earlier].map((c) => applyDiff(c.base!, c.value));
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
-  const isWhole = ownRuleOf(cell) !== LAST && !node.def.type.keyed;
   // A split that was published in between would bring back parts that the earlier write has replaced.
   const known = new Map(earlier.contested);
   const isAlike = ownRuleOf(cell) !== LAST || cell.contested.every(([slot]) => known.has(slot));
   const follows = own && i === last && isAlike && equal(earlier.value, base);
-  const continued = follows && (isWhole || !mayTakeBack(first, base, cell.value));
+  const continued = follows && !takesBack(nodes, cell, first, base);
   const adds = !continued && sums(cell) && sums(earlier);
   const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value)?.[0] : cell.value;
   if (value === undefined || !(continued || adds) || !affordable(first, value)) return false;

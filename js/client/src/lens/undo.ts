@@ -4,29 +4,72 @@
 // writes become one cell only if the second plainly takes back nothing of the first.
 
 import { equal, isPlain } from "../data.js";
-import type { Value } from "./catalog.js";
-import { keyOf } from "./rules.js";
+import type { Slot, Value } from "./catalog.js";
+import type { Cell } from "./record.js";
+import type { SlotNode } from "./route.js";
+import { keyOf, LAST, LIST, SET } from "./rules.js";
+
+/**
+ * Reports whether a contested cell, whose base is `middle`, must stay apart from its author's last one,
+ * which started at `first`. Where rules merge all of it, the two are better as one: to type a word and
+ * delete it again should leave alone a colleague's unseen copy. But a member that is put back into a set
+ * must be there, even if a colleague has removed it too.
+ */
+export function takesBack(
+  nodes: ReadonlyMap<Slot, SlotNode>,
+  { slot, value, contested = [] }: Cell,
+  first: Value,
+  middle: Value,
+): boolean {
+  const own = contested.filter(([other]) => other === slot);
+  const ruling = own.length > 0 ? own : contested;
+  const isRuled = ruling.every(
+    ([s, rule]) => rule !== LAST && nodes.has(s) && !nodes.get(s)!.def.type.keyed,
+  );
+  const isSet = ruling.some(([, rule]) => rule === SET || rule === LIST);
+  if (isRuled && (!isSet || onlyRemoves(middle, value))) return false;
+  return mayTakeBack(nodes.get(slot)!.def.type.kind, first, middle, value);
+}
+
+/** Reports whether a change adds no item to an array, or cuts one piece out of a text. */
+function onlyRemoves(was: Value, now: Value): boolean {
+  if (Array.isArray(was)) return without(Array.isArray(now) ? now : [], was).length === 0;
+  const texts = textsOf(now, was);
+  return texts.length === 2 && !differences(texts)[0];
+}
+
+const textsOf = (...values: Value[]) =>
+  values.map((v) => v ?? "").filter((v) => typeof v === "string");
 
 /** Reports whether a write from `middle` to `last` may put some part back as it was in `first`. */
-export function mayTakeBack(first: Value, middle: Value, last: Value): boolean {
-  const texts = [first, middle, last].map((v) => v ?? "").filter((v) => typeof v === "string");
+function mayTakeBack(kind: string, first: Value, middle: Value, last: Value): boolean {
+  // A time in seconds has parts, and so has a status that becomes two flags.
+  if (!["string", "array", "map", "object"].includes(kind))
+    return !equal(first, middle) && !equal(middle, last);
+  const texts = textsOf(first, middle, last);
   return new Set(texts).size === 3 ? !isTyping(texts) : restores([first], middle, last);
 }
 
 /**
- * Reports whether two changes to a text insert more and more in one place, or replace one word twice
- * without bringing back either end of it.
+ * Reports whether two changes to a text insert more and more in one place, or twice replace one word
+ * among others and bring back none of its characters. A word may have parts too, as "10x20x30" has.
  */
 function isTyping(texts: string[]): boolean {
+  const [a, b, c] = differences(texts);
+  if (!a && c.startsWith(b)) return true;
+  const isWord = a !== texts[0] && /^[A-Za-z0-9]*$/.test(a + b + c);
+  return isWord && ![...new Set(a)].some((character) => c.includes(character));
+}
+
+/** Returns some texts without the characters that all share at the start, and then at the end. */
+function differences(texts: string[]): string[] {
   const all = texts.map((text) => [...text]);
   const shortest = Math.min(...all.map(({ length }) => length));
   const agree = (i: number) => all.every((text) => text.at(i) === all[0].at(i));
   let [start, end] = [0, 0];
   while (start < shortest && agree(start)) start++;
   while (start + end < shortest && agree(-end - 1)) end++;
-  const [a, b, c] = all.map((text) => text.slice(start, text.length - end).join(""));
-  if (!a && c.startsWith(b)) return true;
-  return /^[A-Za-z0-9]*$/.test(a + b + c) && (!a || (a[0] !== c[0] && a.at(-1) !== c.at(-1)));
+  return all.map((text) => text.slice(start, text.length - end).join(""));
 }
 
 /** Reports whether a change may bring back one of some earlier values, or an item or a member of one. */

@@ -1,0 +1,11 @@
+# A sum in three units lost its remainder if an addition happened to fill the largest
+
+**How it showed.** Crates became boxes, and boxes became units. An addition of boxes that came to whole crates raced with others. The loose units were dropped, and there was a conflict.
+
+**Cause.** The fold merged the coarsest slot first. That seemed harmless for a round number, and the finest slot could then no longer be changed.
+
+**Fix.** If a sum loses something when it is merged at all of the other slots, the fold tries each of them alone.
+
+**Test.** The story "a sum in three units" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play. `TestEveryMergingEditDoesWhatItsAuthorMeant` in `model/lens/intent_rules_test.go` found it.
+
+**Cost.** A few more runs of the lenses, in a merge that would otherwise have been a conflict.
