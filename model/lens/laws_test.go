@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -195,11 +196,9 @@ func (w *world) edit(step story.Step) {
 			continue
 		}
 		joined := w.translator().Join(before[k].Cells, &op, step.Origin())
-		absorbed := func(c lens.Cell) bool {
-			return holdsCell(before[k].Cells, c) && !holdsCell(joined[:len(joined)-len(op.Sets)], c)
-		}
-		w.log[k] = append(slices.DeleteFunc(w.log[k], absorbed), joined[len(joined)-len(op.Sets):]...)
-		w.device[k] = slices.DeleteFunc(w.device[k], absorbed)
+		absorbed := lacking(before[k].Cells, joined[:len(joined)-len(op.Sets)])
+		w.log[k] = append(lacking(w.log[k], absorbed), joined[len(joined)-len(op.Sets):]...)
+		w.device[k] = lacking(w.device[k], absorbed)
 		after := before[k].Clone()
 		w.translator().Apply(after, &op, i, step.Origin(), nil)
 		w.checkWrite(step.Version, &op, joined, w.view(step.Version, k, before[k].Cells), w.view(step.Version, k, after.Cells))
@@ -279,6 +278,15 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 			}
 		}
 	}
+	// To add it to an earlier sum may round it, unless all the figures are small whole numbers.
+	for _, set := range op.Sets {
+		for _, c := range lacking(before.Cells, onTop.Cells) {
+			if c.Slot == set.Slot && c.Merge != nil && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
+				mayRound(c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), w.translator().Values(op.ID, before, nil, []schema.Slot{set.Slot})[0]) {
+				return
+			}
+		}
+	}
 	// In a contest a lens over items reads its other side in place of its memory, so what lies beyond such a lens may differ.
 	for _, c := range onTop.Cells {
 		if c.Position == step.Position && c.Merge != nil && w.translator().FeedsItems(c.Slot) {
@@ -290,10 +298,16 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	}
 }
 
+func mayRound(figures ...any) bool {
+	return slices.ContainsFunc(figures, func(v any) bool { n, _ := v.(float64); return n != math.Trunc(n) || math.Abs(n) > 1<<50 })
+}
+
 // addsOverFiner reports whether a cell adds whole numbers to a sum that is also held in a newer slot, or in one with fractions.
 func (w *world) addsOverFiner(c lens.Cell) bool {
 	kind := func(slot schema.Slot) schema.Kind { return w.model.catalog.Slot(slot).Type.Kind }
-	isFiner := func(k lens.Contest) bool { return k.Rule == lens.Sum && (k.Slot > c.Slot || kind(k.Slot) == schema.Number) }
+	isFiner := func(k lens.Contest) bool {
+		return k.Rule == lens.Sum && (k.Slot > c.Slot || kind(k.Slot) == schema.Number)
+	}
 	return c.Merge != nil && kind(c.Slot) == schema.Int && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
 		slices.ContainsFunc(c.Merge.Contested, isFiner)
 }
@@ -375,6 +389,20 @@ func sameWrite(a, b lens.Cell) bool { return a.Stamp == b.Stamp && a.Set == b.Se
 
 func holdsCell(cells []lens.Cell, c lens.Cell) bool {
 	return slices.ContainsFunc(cells, func(other lens.Cell) bool { return sameWrite(c, other) })
+}
+
+// lacking returns some cells without one for each of others. Two ops of an edit can write equal cells, and the later goes first.
+func lacking(cells, others []lens.Cell) []lens.Cell {
+	cells = slices.Clone(cells)
+	for _, other := range others {
+		for i, c := range slices.Backward(cells) {
+			if sameWrite(c, other) {
+				cells = slices.Delete(cells, i, i+1)
+				break
+			}
+		}
+	}
+	return cells
 }
 
 // catchUp sends the device the surviving cells after its cursor. It keeps all that it had.
