@@ -46,12 +46,12 @@ func (d *device) Fill(batch *session.Batch) {
 	}
 	c.pushed = c.pushed || len(c.queue) > 0
 	batch.TrimFor(c.translator)
-	for _, e := range c.queue {
+	for e := range c.sendable {
 		head := wire.Run{
 			Space: e.Space, Launch: e.entry.Launch, Seq: e.entry.Seq,
 			Version: e.Version, Fingerprint: e.entry.Fingerprint,
 		}
-		if c.pending(e) && !batch.Add(&head, wire.Freeze(e.entry.Body)) {
+		if !batch.Add(&head, wire.Freeze(e.entry.Body)) {
 			return
 		}
 	}

@@ -30,10 +30,16 @@ func isWith(a, b lens.Followed) bool {
 }
 
 func (p *pendingWrites) add(e *Edit, late bool) {
+	if e.entry.Resent { // it may yet get another launch
+		p.addAs(lens.Followed{Launch: nextLaunch(e.entry.Launch), Seq: e.entry.Seq}, e, late)
+	}
+	p.addAs(lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}, e, late)
+}
+
+func (p *pendingWrites) addAs(edit lens.Followed, e *Edit, late bool) {
 	if p.byRecord == nil {
 		p.byRecord = map[replica.Key][]pendingWrite{}
 	}
-	edit := lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}
 	p.launches = append(slices.DeleteFunc(p.launches, func(f lens.Followed) bool { return isWith(f, edit) }), edit)
 	for _, op := range e.ops {
 		key := replica.Key{Table: op.Table, ID: op.ID}

@@ -275,15 +275,50 @@ func (c *Client) writtenBy(space string, launch, end uint64) iter.Seq[*Edit] {
 	}
 }
 
+// sendable yields the pending edits that may be sent now. A run of resent edits may have to go again under another
+// launch, so those behind it wait for its verdicts.
+func (c *Client) sendable(yield func(*Edit) bool) {
+	var last *entry
+	for _, e := range c.queue {
+		if !c.pending(e) {
+			continue
+		}
+		next := &e.entry
+		if last != nil && last.Resent &&
+			!(next.Resent && next.Space == last.Space && next.Launch == last.Launch && next.Seq == last.Seq+1) {
+			return
+		}
+		if last = next; !yield(e) {
+			return
+		}
+	}
+}
+
+// renumber gives an edit another launch, since its number was skipped while it was aside. Every copy of the device gives
+// it the same one. Its number may have been skipped there too, so it stays Resent. It now has to name the edits before it.
+func (c *Client) renumber(e *Edit) {
+	if e.entry.Seq > 1 {
+		e.ops = slices.Clone(e.ops)
+		for i, op := range e.ops {
+			followed := slices.AppendSeq([]lens.Followed{{Launch: e.entry.Launch, Seq: e.entry.Seq - 1}}, op.Follows.All)
+			e.ops[i].Follows = lens.MakeFollows(followed[max(0, len(followed)-lens.MaxFollows):]...)
+		}
+		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Fitted(c.translator)
+	}
+	e.entry.Launch, e.entry.Logged = nextLaunch(e.entry.Launch), false
+	c.space(e.Space).overlay = nil
+	c.saveEdit(e)
+}
+
+func nextLaunch(launch uint64) uint64 { return launch%(value.MaxSafeInt-1) + 1 }
+
 // decide gives an edit its verdict. The rejection is nil if it was applied.
 func (c *Client) decide(e *Edit, rejection *wire.Rejection, through uint64) {
 	if e.entry.Verdict != nil {
 		return
 	}
 	if e.entry.Resent && rejection != nil && rejection.Code == lens.Overtaken {
-		// Its number was skipped while it was aside. Every copy of the device gives it the same new one.
-		e.entry.Launch, e.entry.Resent, e.entry.Logged = e.entry.Launch%(value.MaxSafeInt-1)+1, false, false
-		c.saveEdit(e)
+		c.renumber(e)
 		return
 	}
 	e.entry.Verdict, e.entry.Through = &Verdict{}, through

@@ -126,6 +126,34 @@ func TestAResentEditWhoseNumberWasSkippedGetsAnother(t *testing.T) {
 	}
 }
 
+func TestAResentEditStaysBetweenTheEditsBeforeAndAfterIt(t *testing.T) {
+	c, edits := queued(t, 2)
+	answer(t, c, edits[0], wire.Outcome{Through: 1})
+	resent := edits[1]
+	first, _ := resent.Number()
+	if c.SetAside(resent) != nil || c.Resend(resent) != nil {
+		t.Fatal("it could not be set aside and sent again")
+	}
+	later, err := c.Space("a:b").Update("inspections", "i1", map[string]any{"title": "Corrected"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sent := slices.Collect(c.sendable); !slices.Equal(sent, []*Edit{resent}) {
+		t.Errorf("%d edits would be sent, and a later one could be applied first", len(sent))
+	}
+	overtaken := wire.Outcome{Rejections: []wire.Rejection{{Seq: 2, Count: 1, Code: lens.Overtaken}}}
+	answer(t, c, resent, overtaken)
+	second, _ := resent.Number()
+	for e, want := range map[*Edit]lens.Followed{resent: {Launch: first, Seq: 1}, later: {Launch: second, Seq: 2}} {
+		if got := slices.Collect(e.ops[0].Follows.All); !slices.Contains(got, want) {
+			t.Errorf("an edit follows %v, and not %v", got, want)
+		}
+	}
+	if answer(t, c, resent, overtaken); len(c.Rejected()) > 0 {
+		t.Error("it was rejected when its number had been skipped in its second launch too")
+	}
+}
+
 func TestAPendingCreateOfAnErasedRecordIsNotShown(t *testing.T) {
 	c, edits := queued(t, 1)
 	erasure := wire.Edit{Ops: []lens.Op{{Kind: lens.Erase, Table: edits[0].ops[0].Table, ID: "i1"}}}

@@ -73,6 +73,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       store,
       views: this.views,
       user: () => this.user,
+      identifying: () => credentials.identifying,
       verdict: (key) => this.ledger.verdict(key),
       onChange: () => {
         this.queries.notify(); // an edit shows at once, even if that means indexing on the spot

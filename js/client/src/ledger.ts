@@ -153,7 +153,7 @@ export class Ledger {
   }
 
   private presentPending(key: string, edit: QueuedEdit): PendingEdit | undefined {
-    if (!isOwn(edit, this.user) || !isPending(edit)) return undefined;
+    if (!isOwn(edit, this.user, this.store.rows.tab) || !isPending(edit)) return undefined;
     return {
       ...this.presentEdit(key, edit),
       verdict: this.verdict(key),
@@ -168,7 +168,7 @@ export class Ledger {
   }
 
   private presentSetAside(key: string, edit: QueuedEdit): SetAsideEdit | undefined {
-    if (!isOwn(edit, this.user) || !edit.aside) return undefined;
+    if (!isOwn(edit, this.user, this.store.rows.tab) || !edit.aside) return undefined;
     return {
       ...this.presentEdit(key, edit),
       reason: edit.aside,

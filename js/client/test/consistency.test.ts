@@ -16,6 +16,7 @@ import {
   ARRIVE,
   CREATE,
   ERASE,
+  PURGE,
   UPDATE,
   type Bundle,
   type Op,
@@ -273,6 +274,56 @@ test.each([
     expect(done.mock.calls.length > 0).toBe(resolves);
   },
 );
+
+test("on short connections too, synced waits to hear what was erased in a space that is not followed", async () => {
+  const [server, schema, done] = [scripted(), inline(JOBS), vi.fn()];
+  const { db, line } = await connected(server, schema, memory());
+  await db.space("north:other").jobs.create({ id: "a", status: "secret" });
+  await line.say(verdicts([{ rejections: [{ seq: 1, count: 1, code: "forbidden", reason: "" }] }]));
+  await line.emit("close");
+  void db.synced().then(done, () => {});
+  for (let position = 1; position <= 6; position++) {
+    const next = await server.accept();
+    await next.welcome({ schema });
+    await next.say({ kind: "behind", space: db.spaces[0], head: 2 * position });
+    await next.say(logged(schema, position, [job(schema, CREATE, `${position}`, "hours", 1)]));
+    if (position === 2) await next.say({ ...next.sent("erased")[0], keys: [] });
+    if (position === 6) {
+      expect(done).not.toHaveBeenCalled();
+      await next.say({ ...next.sent("erased")[0], since: [0] });
+    }
+    await next.emit("close");
+  }
+  expect([done.mock.calls.length, db.rejected[0].ops[0].set]).toEqual([1, {}]);
+});
+
+test("a job that moves while an edit to it is being saved is not shown without the edit", async () => {
+  const [server, schema, other] = [scripted(), inline(JOBS), "south:depot"];
+  let disk: Promise<void> | undefined;
+  const storage = intercept(memory(), async (commit) => (await disk, commit()));
+  const { db, jobs, line } = await connected(server, schema, storage);
+  await db.follow(other);
+  const move = (kind: OpKind, position: number) => {
+    const ops = [{ ...job(schema, kind, "a", "status", ""), sets: [] }];
+    const body = new Writer().raw(encodeEdit({ seen: 0, time: 0, ops }));
+    if (kind === ARRIVE)
+      body.bytes(encodeRecord({ ...decodeRecord(undefined), born: 4096 })).number(0);
+    return { ...logged(schema, position, []), edits: [body.finish()], author: "", via: "east:a" };
+  };
+  await line.say(move(ARRIVE, 1));
+  await line.say({ ...move(ARRIVE, 1), space: other });
+  let write!: () => void;
+  disk = new Promise((resolve) => (write = resolve));
+  await line.say(move(PURGE, 2));
+  const saved = jobs.update("a", { hours: 5 });
+  write();
+  await saved;
+  await pass();
+  const there = db.space(other).jobs;
+  expect(there.get("a")).toBeUndefined();
+  for (let barrier = 0; barrier < 2; barrier++) await line.level(2);
+  expect(there.get("a").hours).toBe(5);
+});
 
 test("a brief connection lists only the newest unfinished frames", () => {
   const inbox = new Inbox();

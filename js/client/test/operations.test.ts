@@ -111,6 +111,42 @@ test("an edit that was set aside is applied although a later one of its launch h
   ]);
 });
 
+test("a resent edit stays between the edits that came before and after it", async () => {
+  const { url, migrate, records } = await start();
+  const { db, inspections } = await launch(6, { url });
+  await inspections.create({ id: "a", title: "First" });
+  await inspections.update("a", { title: "Second" });
+  await inspections.create({ id: "b", title: "Valve" });
+  for (const edit of db.pending.slice(1)) await edit.setAside();
+  await migrate("publish", join(INCIDENT, "006-bad.yaml"));
+  db.reconnect();
+  await inspections.create({ id: "c", title: "Pump" });
+  await db.synced();
+  db.disconnect();
+  await db.resend();
+  await inspections.update("b", { notes: "Added since" });
+  await inspections.update("b", { title: "Corrected" });
+  db.connect();
+  await db.synced();
+  expect([db.rejected, db.conflicts]).toEqual([[], []]);
+  const since = { title: "Corrected", notes: "Added since" };
+  expect(await records(SPACE, 6)).toMatchObject([{ title: "Second" }, since, {}]);
+});
+
+test("resent edits are applied in whatever order they are sent again", async () => {
+  const { url, migrate, log } = await start();
+  const { db, inspections } = await launch(6, { url });
+  for (const id of ["a", "b"]) await inspections.create({ id, title: "Valve" });
+  for (const edit of db.pending) await edit.setAside();
+  await migrate("publish", join(INCIDENT, "006-bad.yaml"));
+  db.reconnect();
+  await inspections.create({ id: "c", title: "Pump" });
+  await db.synced();
+  for (const i of [1, 0])
+    expect(await (await db.setAside[i].resend()).verdict).toEqual({ status: "applied" });
+  expect((await log(SPACE)).map(({ ops }) => ops[0].id)).toEqual(["c", "b", "a"]);
+});
+
 test("offline edits that new rules forbid are kept, and go through when allowed", async () => {
   const key = join(scratchDir(), "signing.key");
   await shapeshift("token", "keygen", key);

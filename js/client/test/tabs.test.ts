@@ -221,3 +221,27 @@ test.each([
   expect([open.length, open[0].hello.token, open[0].runs.length]).toEqual([1, `${token}2`, 1]);
   expect(server.lines[0].runs).toEqual([]);
 });
+
+test("an edit that waits for a new token to name its user is not sent by another user's tab", async () => {
+  const [server, storage, token] = [scripted(), memory(), tokenFor("ana")];
+  const anas = await launch(1, { storage, token, ...server.options });
+  const bos = await launch(1, { storage, token, ...server.options });
+  await (await server.accept()).welcome({ subject: "ana" });
+  let answer!: (token: string) => void;
+  const slow = new Promise<string>((resolve) => (answer = resolve));
+  bos.db.setToken(() => slow);
+  await bos.inspections.create({ title: "By Bo" });
+  const connect = async () => {
+    await pass(1000);
+    for (const line of server.lines)
+      if (!line.closed && line.messages.length === 0) await line.emit("open");
+    return server.lines.filter(({ runs }) => runs.length > 0).map(({ hello }) => hello.token);
+  };
+  anas.db.reconnect();
+  expect([await connect(), anas.inspections.count(), bos.inspections.count()]).toEqual([[], 0, 1]);
+  const counts = new Set();
+  bos.inspections.watch({}, ({ length }) => counts.add(length));
+  answer(tokenFor("bo"));
+  expect([await connect(), bos.db.unsent]).toEqual([[tokenFor("bo")], { bo: 1 }]);
+  expect([...counts]).toEqual([1]);
+});

@@ -12,11 +12,13 @@ import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
+import { heldRecords, noteLateEdit } from "../sync/arrivals.js";
 import type { Edit, Verdict } from "../types.js";
 import { writesSeenBy } from "../view/sight.js";
 import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
+import type { Key } from "../wire/pages.js";
 import { following, PendingWrites, shownSince, type Followed } from "./follows.js";
 import type { Form } from "./form.js";
 
@@ -27,6 +29,8 @@ export type Write = (ops: readonly Op[], form?: Partial<Pick<Form, "seen" | "mis
 interface Made {
   edit: WrittenEdit;
   followed?: Followed;
+  /** The records that it needs and that its space then held. One may move while it is being saved. */
+  held?: Key[];
 }
 
 interface Unsaved extends Made {
@@ -49,6 +53,8 @@ export interface EditorOptions {
   store: Store;
   views: Views;
   user(): string;
+  /** Reports whether a token has yet to name the user. */
+  identifying(): boolean;
   verdict(key: string): Promise<Verdict>;
   /** The views have changed, and the store has not. */
   onChange(): void;
@@ -88,6 +94,7 @@ export class Editor {
     const user = this.options.user();
     const fingerprint = views.lenses.fingerprintOf(version);
     const edit: WrittenEdit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
+    if (this.options.identifying()) edit.unnamed = store.rows.tab;
     const fitted = fitsWhole(edit);
     if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
     if (!fitted && !fitsWhole(edit)) {
@@ -101,8 +108,9 @@ export class Editor {
     const isStale = missed.size > 0 && views.seenBy(space, ops) === Infinity;
     const logged = isStale ? shownSince(shown.view, edit, missed) : undefined;
     const followed = this.followed(store.rows, { edit, followed: logged });
+    const held = heldRecords(store.rows, edit, views.lenses.reader);
     const saved = new Promise<Edit>((resolve, reject) => {
-      this.unsaved.push({ edit, followed, shown, restores, resolve, reject });
+      this.unsaved.push({ edit, followed, held, shown, restores, resolve, reject });
     });
     if (this.steadying > 0) views.pin(shown);
     this.lastSave = saved.catch(() => {});
@@ -223,9 +231,9 @@ export class Editor {
     const take = (tx: Transaction) => {
       const [{ restores }, user] = [device(tx), this.options.user()];
       batch = [...this.unsaved];
-      return batch.map(({ edit, followed, restores: then }) => {
+      return batch.map(({ edit, followed, held, restores: then }) => {
         const seen = then === restores ? edit.seen : 0;
-        return { edit: { ...edit, user: edit.user || user, seen }, followed };
+        return { edit: { ...edit, user: edit.user || user, seen }, followed, held };
       });
     };
     const committed = (keys: string[]) => {
@@ -277,7 +285,9 @@ export class Editor {
         numbering.last.set(space, seq);
         // Another tab, or this same commit, may have queued more since the edit was made.
         const ops = following(edit, numbering.launch, this.followed(tx, made));
-        return enqueue(tx, { ...edit, ops, launch: numbering.launch, seq });
+        const key = enqueue(tx, { ...edit, ops, launch: numbering.launch, seq });
+        noteLateEdit(tx, key, made.held ?? [], views.lenses.reader);
+        return key;
       });
       return { keys, numbering };
     };

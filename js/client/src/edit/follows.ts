@@ -19,12 +19,13 @@ import {
 } from "../lens/index.js";
 import { encodeUtf8 } from "../platform.js";
 import { device, numbered, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
+import { nextLaunch } from "../store/queue.js";
 import type { Readable } from "../store/rows.js";
 import type { SpaceView } from "../view/space-view.js";
 import { checksum } from "../wire/pages.js";
 
 /** Names an edit of this device. */
-export type Numbered = Pick<QueuedEdit, "space" | "launch" | "seq">;
+export type Numbered = Pick<QueuedEdit, "space" | "launch" | "seq" | "resent">;
 
 /** For each op of an edit, the edits that it follows, and whether their writes were on show while pending. */
 export type Followed = Map<Numbered, boolean>[];
@@ -138,7 +139,11 @@ export const tagOf = (space: string) => 1 + (checksum(encodeUtf8(space)) % (2 **
 /** Returns the ops of an edit of this launch, each naming the edits that it follows. */
 export function following(edit: WrittenEdit, launch: number, followed: Followed): Op[] {
   return edit.ops.map((op, i) => {
-    const follows = [...followed[i]]
+    // An edit that has been sent again may yet get another launch.
+    const renumbered = [...followed[i].keys()]
+      .filter((e) => e.resent)
+      .map((e) => [{ ...e, launch: nextLaunch(e.launch) }, false] as const);
+    const follows = [...renumbered, ...followed[i]]
       .flatMap(([e, shown]): Follows => {
         if (e.space !== edit.space) return [[e.launch, e.seq + tagOf(e.space) * SEQ_SPAN, false]];
         if (e.launch !== launch || e.seq >= SEQ_SPAN) return [[e.launch, e.seq, shown]];

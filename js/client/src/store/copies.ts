@@ -64,7 +64,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
     doubtApplied(tx, space);
   }
   for (const [key, edit] of tx.all(QUEUE)) {
-    const { author, launch, seq, aside } = edit;
+    const { author, launch, seq, aside, resent, unnamed } = edit;
     tx.put(QUEUE, key, {
       ...asWritten(edit),
       seen: 0,
@@ -72,6 +72,8 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
       launch,
       seq,
       ...(aside && { aside }),
+      ...(resent && { resent }),
+      ...(unnamed && { unnamed }),
     });
   }
   for (const [key, edit] of tx.all(REJECTED)) tx.put(REJECTED, key, { ...edit, seen: 0 });

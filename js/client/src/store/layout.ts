@@ -37,6 +37,8 @@ export interface Device {
 export interface WrittenEdit {
   space: string;
   user: string;
+  /** The tab that made it, if its token had yet to name its user. Nobody who was signed in elsewhere may take it. */
+  unnamed?: string;
   version: number;
   fingerprint: string;
   seen: number;

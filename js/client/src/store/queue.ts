@@ -5,7 +5,7 @@
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
 import { extended } from "../data.js";
-import { ticketOf, type Op } from "../lens/index.js";
+import { MAX_FOLLOWS, ticketOf, type Follows, type Op } from "../lens/index.js";
 import { decodeRecord } from "../wire/bodies.js";
 import type { Rejection } from "../wire/frames.js";
 import { noteErasure } from "./layout.js";
@@ -58,9 +58,9 @@ function noteLaunch(tx: Transaction, { launch, user }: QueuedEdit, edits: number
   tx.delete(LAUNCHES, oldest);
 }
 
-/** An edit made before anybody had signed in is that of whoever does first. */
-export function isOwn(edit: { user: string }, user: string): boolean {
-  return edit.user === user || edit.user === "";
+/** An edit made before anybody had signed in is that of whoever does first, unless it waits for another tab's token. */
+export function isOwn(edit: Pick<WrittenEdit, "user" | "unnamed">, user: string, tab?: string) {
+  return edit.user === user || (edit.user === "" && (!edit.unnamed || edit.unnamed === tab));
 }
 
 /** Reports whether an edit is waiting for its verdict. */
@@ -71,7 +71,7 @@ export function isPending(edit: QueuedEdit): boolean {
 /** Yields, in order, a user's edits that are waiting for their verdicts. */
 export function* undecided(rows: Readable, user: string): Iterable<[string, QueuedEdit]> {
   for (const row of rows.all(QUEUE)) {
-    if (isOwn(row[1], user) && isPending(row[1])) yield row;
+    if (isOwn(row[1], user, rows.tab) && isPending(row[1])) yield row;
   }
 }
 
@@ -159,14 +159,22 @@ export function setEditAside(tx: Transaction, key: string): void {
 
 /**
  * Gives an edit another launch, once the server has said that it skipped the edit's number while it was set
- * aside. Every copy of the device gives it the same one, so it still cannot be applied twice.
+ * aside. Every copy of the device gives it the same one, so it still cannot be applied twice. Its number may have been
+ * skipped in that launch too, so it stays `resent`. And it now has to name the edits that came before it.
  */
 export function renumber(tx: Transaction, key: string): void {
-  const { resent: _, absorbed: __, ...edit } = tx.get(QUEUE, key)!;
-  const renumbered = { ...edit, launch: (edit.launch % (Number.MAX_SAFE_INTEGER - 1)) + 1 };
+  const { absorbed: _, ...edit } = tx.get(QUEUE, key)!;
+  const earlier: Follows = edit.seq > 1 ? [[edit.launch, edit.seq - 1, false]] : [];
+  const ops = edit.ops.map((op) => ({
+    ...op,
+    follows: [...earlier, ...(op.follows ?? [])].slice(-MAX_FOLLOWS),
+  }));
+  const renumbered = { ...edit, ops, launch: nextLaunch(edit.launch) };
   tx.put(QUEUE, key, renumbered);
   noteLaunch(tx, renumbered, device(tx).edits);
 }
+
+export const nextLaunch = (launch: number) => (launch % (Number.MAX_SAFE_INTEGER - 1)) + 1;
 
 /** Takes an edit that is set aside out of the queue, if it is still there. */
 export function dropSetAside(tx: Transaction, key: string): void {

@@ -29,8 +29,11 @@ export function removeReader(tx: Transaction, space: string, user: string): void
   }
 }
 
-/** Records who is using the device, and gives them the edits, files and copies that were nobody's. */
-export function signIn(tx: Transaction, user: string): void {
+/**
+ * Records who is using the device, and gives them the edits, files and copies that were nobody's. If they are signing in
+ * `again`, as for each connection, they take nothing while another tab's edits wait for its token.
+ */
+export function signIn(tx: Transaction, user: string, again = false): void {
   updateDevice(tx, { user });
   // If a restore was found while they were away, only a download tells which of their edits it lost.
   for (const [space, { users }] of tx.all(UNCHECKED)) {
@@ -38,6 +41,7 @@ export function signIn(tx: Transaction, user: string): void {
     if (users.includes(user) && (cursor || time)) rewind(tx, space);
   }
   if (user === "") return;
+  if (again && [...tx.all(QUEUE)].some(([, edit]) => edit.unnamed && edit.user === "")) return;
   for (const bucket of [QUEUE, REJECTED, UPLOADS, FILES] as string[]) {
     for (const [key, edit] of tx.all<WrittenEdit>(bucket)) {
       if (edit.user === "") tx.put<WrittenEdit>(bucket, key, { ...edit, user });

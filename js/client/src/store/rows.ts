@@ -2,6 +2,7 @@
 
 import { entry, equal } from "../data.js";
 import { Deferred } from "../pace.js";
+import { randomName } from "../random.js";
 import type { Row, RowValue, RowWrite } from "../storage/storage.js";
 import { DAMAGED, spaceOfChunks, STAGED } from "./layout.js";
 import { RecordWrites } from "./records.js";
@@ -12,6 +13,8 @@ export type Bucket<T extends RowValue> = string & { readonly row?: T };
 
 /** Rows that can be read: those committed, or those that a transaction sees. */
 export interface Readable {
+  /** Names the tab whose mirror this is. */
+  readonly tab: string;
   get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined;
   /** In the order in which they were first written, or loaded. */
   all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]>;
@@ -25,6 +28,7 @@ export function changedCopy(bucket: string, key: string): string | undefined {
 }
 
 export class Rows implements Readable {
+  readonly tab = randomName();
   /** The spaces in which this launch has found damage, until their chunks are replaced. */
   readonly damaged = new Set<string>();
   onDamage: (space: string) => void = () => {};
@@ -106,6 +110,10 @@ export class Transaction implements Readable {
   private readonly written = new Map<string, Map<string, RowValue | undefined>>();
 
   constructor(readonly before: Rows) {}
+
+  get tab(): string {
+    return this.before.tab;
+  }
 
   get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
     const written = this.written.get(bucket);

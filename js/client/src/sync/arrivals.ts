@@ -21,9 +21,9 @@ import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, text } from "../lens/index.js";
 import type { StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
-import type { Arrival, QueuedEdit } from "../store/layout.js";
+import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { isOwn } from "../store/queue.js";
-import type { Readable, Transaction } from "../store/rows.js";
+import type { Readable, Rows, Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
 import type { Change } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
@@ -75,6 +75,33 @@ export function showUnchanged(tx: Transaction, step: Arrival, reader: Translator
     if (!isUnchanged || arrival.digest === undefined || isElsewhere(tx, arrival)) continue;
     if (editsTo(tx, { ...arrival }, reader, []).length > 0) continue;
     for (const done of [key, ...departures.map(([key]) => key)]) tx.delete(ARRIVALS, done);
+  }
+}
+
+/** Returns the records that an edit changes, or gives a child, and that its space holds. With one space, none can move into view. */
+export function heldRecords(rows: Rows, { space, version, ops }: WrittenEdit, reader: Translator) {
+  if (rows.all(SPACES).size < 2) return [];
+  const needed = ops.flatMap(({ kind, table, id, sets }): Key[] => {
+    const ties = (kind === CREATE && reader.shape(version, table)?.ties) || [];
+    const parents = ties.map(({ slot, to }) => ({
+      table: to.slot,
+      id: text({ cells: sets }, slot),
+    }));
+    return [{ table, id }, ...parents];
+  });
+  return needed.filter(({ table, id }) => id && rows.copy(space).table(table).get(id)?.length);
+}
+
+/** Withholds those of these records that have moved between the making of an edit and its place in the queue. */
+export function noteLateEdit(tx: Transaction, key: string, held: Key[], reader: Translator): void {
+  const home = tx.get(QUEUE, key)!.space;
+  const gone = held.filter((each) => tx.records.arrived(home, each) === undefined);
+  for (const [space] of gone.length > 0 ? tx.all(SPACES) : []) {
+    const moves = new Map<number, Key[]>();
+    for (const each of gone)
+      entry(moves, tx.records.arrived(space, each) ?? 0, () => []).push(each);
+    moves.delete(0);
+    for (const [position, keys] of moves) withhold(tx, { space, position, keys }, 0, reader);
   }
 }
 

@@ -5,6 +5,7 @@ import { decodeUtf8 } from "../platform.js";
 import { device } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/repair.js";
+import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 
 /** A token, or a function that is asked for one at each connection and before it expires. */
@@ -21,6 +22,8 @@ export class Credentials {
   private signedOut = false;
   /** The present source has given a token. */
   private answered = false;
+  /** Who has been recorded on the device since that source was given. */
+  private recorded?: string;
 
   constructor(
     private readonly store: Store,
@@ -49,6 +52,7 @@ export class Credentials {
    */
   use(source: TokenSource): void {
     [this.source, this.signedOut, this.answered] = [source, false, false];
+    this.recorded = undefined;
     const uses = ++this.uses;
     const token = typeof source === "function" ? ask(source) : source;
     const identify = (subject: string | undefined) => {
@@ -85,8 +89,13 @@ export class Credentials {
   }
 
   /** Records the user on the device. It must succeed before anything is sent in their name. */
-  signIn(): Promise<void> {
-    return withRoom(this.store, () => this.store.transact((tx) => signIn(tx, this.user)));
+  async signIn(): Promise<void> {
+    const step = (tx: Transaction) => {
+      signIn(tx, this.user, this.user === this.recorded);
+      return this.user;
+    };
+    const committed = (user: string) => (this.recorded = user);
+    await withRoom(this.store, () => this.store.transact(step, committed));
   }
 
   private learn(subject: string | undefined): void {

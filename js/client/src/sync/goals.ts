@@ -29,11 +29,15 @@ export class Goals {
   }
 
   /** On the connection that set them, the barrier itself decides. */
-  check(rows: Readable, spaces: readonly string[]): void {
-    if (!this.open?.old || spaces.length === 0) return;
-    const { heads, barriers } = this.open;
-    if (!spaces.every((space) => cursorOf(rows, space) >= (heads.get(space) ?? Infinity))) return;
-    [this.reached, this.open] = [barriers, undefined];
+  areMet(rows: Readable, spaces: readonly string[]): boolean {
+    if (!this.open?.old || spaces.length === 0) return false;
+    const { heads } = this.open;
+    return spaces.every((space) => cursorOf(rows, space) >= (heads.get(space) ?? Infinity));
+  }
+
+  /** They are met, and the device has since heard what is erased where it has no feed. */
+  reach(): void {
+    [this.reached, this.open] = [this.open!.barriers, undefined];
   }
 
   /** A real barrier has been passed. */

@@ -2,7 +2,6 @@
 // the connection says how that is going. Both messages carry whole states, not steps, so a tab that
 // takes over needs nothing from the one that died.
 
-import { randomName } from "../random.js";
 import type { Store } from "../store/store.js";
 import type { Transfer } from "../types.js";
 import type { Progress, Want } from "./session.js";
@@ -35,7 +34,7 @@ export interface PeerEvents {
 }
 
 export class Peers {
-  readonly tab = randomName();
+  readonly tab: string;
 
   private readonly others = new Map<string, { user: string; want: Want }>();
   private own: { user: string; want: Want } = { user: "", want: { spaces: [], barrier: 0 } };
@@ -46,6 +45,7 @@ export class Peers {
     private readonly store: Store,
     private readonly events: PeerEvents,
   ) {
+    this.tab = store.rows.tab;
     store.tabs.listen((message) => this.hear(message as Message));
     // A tab holds the lock of its name for life, so whoever else gets it knows that the tab is gone.
     const live = () =>

@@ -46,6 +46,8 @@ interface Flight {
   edits: number;
   /** How many edits of the queue did not fit. */
   left: number;
+  /** It ends with edits that may have to go again under another launch, so nothing may overtake it. */
+  resent: boolean;
   frame: Uint8Array;
   digests: number[];
   /** The catalog for which it leaves out bases, if it does. */
@@ -253,12 +255,12 @@ export class Pushes {
    */
   private build(window: Window): Flight | undefined {
     const last = this.flights.at(-1);
-    if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
+    if (this.flights.length === MAX_PUSHES || last?.left === 0 || last?.resent) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
     const reader = this.lenses?.().reader;
     const trim = reader === this.refused ? undefined : reader;
-    const { runs, edits, left } = cut(undecided(this.rows, this.user), after, limit, trim);
+    const { runs, edits, left, resent } = cut(undecided(this.rows, this.user), after, limit, trim);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
@@ -268,6 +270,7 @@ export class Pushes {
       runs,
       edits,
       left,
+      resent,
       trim,
       ...encodePush(runs, !!trim),
       acked: 0,
@@ -286,6 +289,7 @@ function cut(
 ) {
   const runs: SentRun[] = [];
   let [edits, left, bytes, runBytes] = [0, 0, 0, 0];
+  let resent = false;
   for (const [key, edit] of queue) {
     if (key <= after) continue;
     if (left > 0) {
@@ -297,7 +301,7 @@ function cut(
     const size = body.length + 3; // with its length
     const joins = continues(runs.at(-1), edit) && runBytes + size <= RUN_BYTES;
     const full = edits === MAX_PUSH_EDITS || (!joins && runs.length === MAX_PUSH_RUNS);
-    if (full || (edits > 0 && bytes + size > limit)) {
+    if (full || (resent && !(joins && edit.resent)) || (edits > 0 && bytes + size > limit)) {
       left = 1;
       continue;
     }
@@ -305,9 +309,10 @@ function cut(
     if (!joins) runs.push({ space, launch, seq, version, fingerprint, edits: [], keys: [] });
     runs.at(-1)!.edits.push(body);
     runs.at(-1)!.keys.push(key);
+    resent = !!edit.resent;
     [edits, bytes, runBytes] = [edits + 1, bytes + size, (joins ? runBytes : 0) + size];
   }
-  return { runs, edits, left };
+  return { runs, edits, left, resent };
 }
 
 function continues(run: Run | undefined, edit: QueuedEdit): boolean {

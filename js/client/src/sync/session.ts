@@ -83,6 +83,7 @@ export class Session {
   private told: Barriers = {};
   private questions: Erased[] = [];
   private questioning = false;
+  private hasAsked = false;
   private blocked = false;
   private toldCursors = false;
   /** The storage is too full to keep applied edits in case of a restore. */
@@ -148,11 +149,7 @@ export class Session {
     const barriers = () => Object.fromEntries([...wants].map(([tab, want]) => [tab, want.barrier]));
     if (!this.toldCursors) goals.begin(this.rows, barriers());
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
-    if (this.welcomed)
-      goals.check(
-        this.rows,
-        [...wanted].filter((space) => !this.denied.has(space)),
-      );
+    if (this.welcomed) this.checkGoals();
     if (this.questions.length > 0 && !this.questioning) frames.push(this.questions.pop()!);
     this.questioning ||= frames.at(-1)?.kind === "erased";
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
@@ -275,10 +272,23 @@ export class Session {
     }
   }
 
+  private checkGoals(): void {
+    const { goals } = this.carried;
+    const spaces = [...this.wanted].filter((space) => !this.denied.has(space));
+    if (!goals.areMet(this.rows, spaces)) return;
+    if (!this.hasAsked) this.askOfErasures();
+    if (!this.questioning && this.questions.length === 0) goals.reach();
+  }
+
+  private askOfErasures(): void {
+    this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
+    this.hasAsked = true;
+  }
+
   private notePassed(barriers?: Barriers): void {
     if (!barriers || barriers === this.passed) return;
     this.passed = barriers;
-    this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
+    this.askOfErasures();
     this.tell();
   }
 

@@ -159,7 +159,12 @@ export class Views {
   }
 
   private belongs(edit: QueuedEdit): boolean {
-    return isOwn(edit, this.user) && !edit.absorbed && !edit.aside && this.lenses.canRead(edit);
+    return (
+      isOwn(edit, this.user, this.rows.tab) &&
+      !edit.absorbed &&
+      !edit.aside &&
+      this.lenses.canRead(edit)
+    );
   }
 
   private restack(): void {
