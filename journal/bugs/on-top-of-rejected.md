@@ -4,7 +4,7 @@
 
 **Cause.** The server dropped every base of an op that was made on top of a rejected edit. The op then wrote the whole value that its author had seen, with the rejected change in it.
 
-**Fix.** Only a write to text loses its base. Any other keeps it, so only its own difference is applied. Such a write also merges when its author has missed nothing, even through a lens or with a field that has no value. That leaves one case: a field that a lens introduces, and that no version has ever set.
+**Fix.** Only a write to text loses its base. Any other keeps it, so only its own difference is applied. Such a write also merges when its author has missed nothing, even through a lens or with a field that has no value.
 
 **Test.** `TestAnEditOnTopOfARejectedOneLeavesThatOut` in `model/lens/ontop_test.go`, and `TestAnAdditionOnTopOfARejectedOneCountsAlone` and `TestAHeldAdditionCountsOnceThoughTheNextWasMadeOnTopOfIt` in `internal/shard/space/again_test.go`.
 

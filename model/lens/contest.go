@@ -219,7 +219,11 @@ func (t *trial) hidesAddition(o outcome) bool {
 // mergeOwn merges by the rule of the cell's own slot.
 func (t *trial) mergeOwn() (outcome, bool) {
 	base, theirs, ours := t.at(t.base, t.own).value, t.at(t.before, t.own), t.at(t.ours, t.own).value
-	merged, clashed, ok := t.ownRule.merge(t.own, base, theirs.value, ours)
+	onto := theirs.value
+	if onto == nil && base != nil && t.ownRule == Sum && len(t.others) == 0 {
+		onto = 0.0 // see [write.contestNothing]
+	}
+	merged, clashed, ok := t.ownRule.merge(t.own, base, onto, ours)
 	if !ok || theirs.untranslated {
 		return outcome{}, false
 	} else if clashed {

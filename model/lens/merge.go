@@ -153,7 +153,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 		return cells, conflicts
 	}
 	meetsUnseen := w.meetsUnseen(cells)
-	if set.Base != "" && !merged && (meetsUnseen || w.groundOf(cells, set.Base) != nil) {
+	if set.Base != "" && !merged && (meetsUnseen || !w.contestNothing(cells, set.Base) && w.groundOf(cells, set.Base) != nil) {
 		w.contest(cells, set.Base)
 	}
 	if meetsUnseen {

@@ -55,3 +55,22 @@ func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
 	w.cell.Value, _ = value.Encode(merged) // it fits the slot
 	return true
 }
+
+// contestNothing is for a write that is on top, if nothing has given its field a value, and only a lens can tell what it
+// then holds. An amendment may change that, so the fold merges the write with it. It reports whether the cell is now contested.
+func (w *write) contestNothing(cells []Cell, diff value.Diff) bool {
+	s := w.slot
+	if !w.isOnTop() || s.def.Type.Keyed {
+		return false
+	} else if i := w.lastOverwritten(cells, s); i >= 0 && (cells[i].Value != value.Null || cells[i].Merge != nil || cells[i].Slot == s.id) {
+		return false
+	} else if i < 0 && !s.altered && !s.amendable {
+		return false
+	}
+	base, ok := w.baseOf(diff)
+	if !ok || base == nil || w.cell.Value == value.Null || same(base, w.cell.Value.Decode()) {
+		return false
+	}
+	w.cell.Base, w.cell.Merge = diff, &Merge{Contested: []Contest{{s.id, w.rule(s, &w.from)}}, Horizon: max(w.era(&w.from).latest, w.from.Version)}
+	return true
+}

@@ -27,7 +27,15 @@ func TestAnEditOnTopOfARejectedOneLeavesThatOut(t *testing.T) {
 		"one that was added later, with a default": {
 			[]string{sum, "{add: c.k, type: int, default: 5, merge: sum}"}, nil, "k", [3]any{105, 106, 108}, [2]string{"8", "108"},
 		},
-		"one that an older version wrote": {[]string{sum, tenfold}, map[string]any{"n": 1}, "m", [3]any{110, 120, 140}, [2]string{"40", "140"}},
+		"one that an older version wrote":                    {[]string{sum, tenfold}, map[string]any{"n": 1}, "m", [3]any{110, 120, 140}, [2]string{"40", "140"}},
+		"one that a lens introduces, and that was never set": {[]string{sum, tenfold}, nil, "m", [3]any{100, 110, 130}, [2]string{"30", "130"}},
+		"one that a lens introduces, and that is null": {
+			[]string{sum, tenfold}, map[string]any{"n": nil}, "m", [3]any{100, 110, 130}, [2]string{"30", "130"},
+		},
+		"a set that a lens introduces": {
+			[]string{"{create: c, fields: {tag: string}}", "{wrap: c.tag, into: s}", "{alter: c.s, merge: set}"}, nil, "s",
+			[3]any{[]any{"p"}, []any{"p", "q"}, []any{"p", "q", "r"}}, [2]string{"[q r]", "[q r p]"},
+		},
 		"a set that was never set": {
 			[]string{"{create: c, fields: {s: {type: array, of: string, merge: set}}}"}, nil, "s",
 			[3]any{[]any{"p"}, []any{"p", "q"}, []any{"p", "q", "r"}}, [2]string{"[q r]", "[q r p]"},

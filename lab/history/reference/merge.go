@@ -223,6 +223,9 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 	} else if set.Base != nil && onTop && t.mergeOntoNothing(c, table, *set.Base, met, from) {
 		m.rivals = nil
+	} else if set.Base != nil && onTop && len(m.rivals) == 0 && t.meetsNothing(c, *set.Base, met) {
+		c.base, c.horizon = *set.Base, max(from.Latest, from.Version)
+		c.contested = map[schema.Slot]schema.MergeRule{c.slot: t.rule(c.slot, from)}
 	} else if set.Base != nil && len(met) > 0 && (onTop || t.addsToFiner(c, *set.Base, met[len(met)-1], from)) {
 		t.contest(c, *set.Base, met, append(slices.Clip(m.rivals), met[len(met)-1]), from)
 		if len(m.rivals) == 0 && !t.slot(c.slot).Type.Keyed && !t.addsToFiner(c, *set.Base, met[len(met)-1], from) {
@@ -330,6 +333,17 @@ func (t *Translator) mergeOntoNothing(c *cell, table schema.Slot, base any, met 
 	return ok
 }
 
+// meetsNothing reports whether a write changes a value that only a lens can have made out of nothing.
+func (t *Translator) meetsNothing(c *cell, base any, met []*cell) bool {
+	if base == nil || c.value == nil || reflect.DeepEqual(base, c.value) || t.slot(c.slot).Type.Keyed {
+		return false
+	} else if len(met) == 0 {
+		return slices.ContainsFunc(t.lenses, func(l lens) bool { return slices.Contains(l.Introduces, c.slot) })
+	}
+	last := met[len(met)-1]
+	return last.slot != c.slot && last.value == nil && last.contested == nil && last.with == nil
+}
+
 // addsToFiner reports whether a write adds whole numbers to a sum that the last cell may hold in finer units.
 func (t *Translator) addsToFiner(c *cell, base any, last *cell, from *Origin) bool {
 	slots := []schema.Slot{last.slot}
@@ -415,6 +429,9 @@ func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
 	i := len(met) - 1
 	for i > 0 && sums(c) && sums(met[i]) && met[i].slot != c.slot {
 		i--
+	}
+	if i < 0 {
+		return nil
 	}
 	earlier := met[i]
 	if earlier.slot != c.slot || earlier.contested == nil || earlier.tracked() {
@@ -583,7 +600,11 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			}
 		}
 	}
-	if merged, ok := t.merge(c.contested[own], own, c.base, before[own].value, c.value); ok && !before[own].untranslated {
+	onto := before[own].value
+	if onto == nil && c.base != nil && c.contested[own] == schema.MergeSum && len(c.contested) == 1 {
+		onto = 0.0
+	}
+	if merged, ok := t.merge(c.contested[own], own, c.base, onto, c.value); ok && !before[own].untranslated {
 		ownTheirs := write(base, own, before[own].value)
 		if t.clashes(c.contested[own], own, c.base, before[own].value, c.value) {
 			ownTheirs = write(base, own, c.base)

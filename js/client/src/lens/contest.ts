@@ -254,7 +254,10 @@ export class Contest {
   private mergeOwn(): Outcome | undefined {
     const { own } = this;
     const [base, theirs, ours] = this.sides(own);
-    const merged = merge(this.ownRule, own.def.type, base.value, theirs.value, ours.value);
+    // A sum that is contested alone was added to nothing (see contestNothing in merge.ts).
+    const isAlone = this.ownRule === SUM && this.others.size === 0 && base.value !== null;
+    const onto = theirs.value ?? (isAlone ? 0 : null);
+    const merged = merge(this.ownRule, own.def.type, base.value, onto, ours.value);
     if (!merged || theirs.untranslated) return undefined;
     const [value, clashed] = merged;
     return {

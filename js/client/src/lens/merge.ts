@@ -112,6 +112,7 @@ class Write {
       while (i > 0 && !contestsLike(rivals[i - 1], cell)) i--;
       if (i === 0 && this.rivals(cell)) rivals.push(cell);
     }
+    if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
@@ -188,6 +189,24 @@ class Write {
     const merged = merge(rule, node.def.type, base, theirs, cell.value);
     if (!merged || merged[1]) return false;
     cell.value = merged[0];
+    return true;
+  }
+
+  /**
+   * Is for a write that is on top, if nothing has given its field a value, and only a lens can tell what it
+   * then holds. An amendment may change that, so the fold merges the write with it.
+   */
+  private contestNothing(diff: Diff): boolean {
+    const { rules, cells, cell, node, from } = this;
+    if (!this.isOnTop() || node.def.type.keyed) return false;
+    const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff) ?? null];
+    if (last && (last.value !== null || last.contested || last.with || last.slot === node.slot))
+      return false;
+    if (!last && !node.altered && !node.amendable) return false;
+    if (base === null || cell.value === null || equal(base, cell.value)) return false;
+    cell.base = diff;
+    cell.contested = [[node.slot, rules.rule(node.slot, from)]];
+    cell.horizon = Math.max(rules.era(from).latest, from.version);
     return true;
   }
 
