@@ -139,7 +139,7 @@ func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.Er
 	e.waiting = append(e.waiting, name)
 	defer func() { e.waiting = e.waiting[:len(e.waiting)-1] }()
 	err := e.Files.Erase(ctx, name, plan.Open.Files)
-	q := space.ErasureQuestion{Root: plan.Open.Root, Next: name, Records: plan.Incomers}
+	q := space.ErasureQuestion{Root: plan.Open.Root, Next: name, Records: plan.Incomers, Identities: plan.Identities}
 	for i := 0; i < len(plan.Sources) && q.Records != nil; i++ {
 		q.Space = plan.Sources[i]
 		err = errors.Join(err, e.erase(ctx, q))

@@ -259,7 +259,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes
 		d.forwarding.nextEdit()
 		if d.space.aging.erased && !passes {
-			reason = d.dropErasedRecords(&draft, d.space.namesakeSince)
+			reason = d.dropErasedRecords(&draft, false)
 		}
 		switch {
 		case reason != "":
@@ -279,7 +279,11 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code = lens.Forbidden
 			} else if reason = d.takenID(version); reason != "" {
 				code = lens.IDTaken
-			} else if refusal = d.divert(); refusal == NotRefused {
+			} else if refusal = d.divert(); refusal != NotRefused {
+				break
+			} else if reason = d.astray(); reason != "" {
+				code = lens.RecordMissing
+			} else {
 				kept, code, reason = lens.Decide(version, d.edit.Ops, d.space)
 			}
 		}
@@ -293,7 +297,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.RuleUndecided, awaitedReason
 		}
 		if passes && code != "" { // it would be kept here, and its values may be those that were erased
-			code, reason = lens.RecordErased, d.dropErasedRecords(&draft, d.space.namesakeSince)
+			code, reason = lens.RecordErased, d.dropErasedRecords(&draft, false)
 		}
 		if code == lens.RuleUndecided && private { // to hold it would be to keep its body
 			code, reason = lens.Invalid, "send the ops on records that have moved in an edit of their own: "+reason
@@ -307,7 +311,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if code == "" {
 			if reason = d.charge(kept, len(body)); reason != "" && passes {
-				code, reason = lens.RecordErased, d.dropErasedRecords(&draft, d.space.namesakeSince)
+				code, reason = lens.RecordErased, d.dropErasedRecords(&draft, false)
 			} else if reason != "" {
 				code = lens.QuotaExceeded
 			}

@@ -31,6 +31,7 @@ type Delivery struct {
 	Name       DeliveryName
 	Revision   uint64 // of the catalog that it needs
 	marks      []mark
+	identities numbers // of the cargo's records, with 0 for one that has none yet
 	cargo      string
 	heard      news
 	rejections [][]wire.Rejection // for each batch
@@ -98,8 +99,8 @@ var ReadDelivery = Read[DeliveryQuestion, Verbatim]{Name: "delivery", Run: func(
 	}
 	answer := wire.AppendUint(d.append(nil), r.translator.Catalog().Revision())
 	if d.Move != nil {
-		cargo, marks := v.cargo(d.Move.Record)
-		answer = append(wire.AppendList(answer, marks, (*mark).append), cargo...)
+		cargo, marks, identities := v.cargo(d.Move.Record)
+		answer = append(identities.append(wire.AppendList(answer, marks, (*mark).append)), cargo...)
 	}
 	return Verbatim{Bytes: answer}, nil
 }}
@@ -115,7 +116,7 @@ func DecodeDelivery(name DeliveryName, answer Verbatim) (*Delivery, error) {
 		d.Trails[i].origin = name.Space
 	}
 	if d.Revision, d.rejections = r.Uint(), make([][]wire.Rejection, len(d.Batches)); d.Move != nil {
-		d.marks, d.cargo = wire.ReadList(&r, (*mark).read), r.Rest()
+		d.marks, d.identities, d.cargo = wire.ReadList(&r, (*mark).read), readNumbers(&r), r.Rest()
 	}
 	return d, r.Done()
 }
@@ -317,6 +318,9 @@ func checkMoves(rest string, r *wire.Reader) bool {
 		return len(rest) == number || len(rest) >= number+slot
 	case movesGone, movesGuest, movesHeard, movesKnown, movesNamesake, movesPart, movesSteps:
 		r.Uint()
+	case movesTenures:
+		new(tenures).read(r)
+		return len(rest) >= slot
 	case movesOrigin:
 		r.Text()
 		return len(rest) >= slot

@@ -94,7 +94,8 @@ type Erasure struct {
 // unless the record has moved away and the space has since used its id for another.
 type ErasedRecord struct {
 	wire.Key
-	Through uint64
+	Through  uint64
+	Identity uint64 // if the erasure has come back from another space, and knows it: see namesake.go
 }
 
 const forEver = value.MaxSafeInt
@@ -104,14 +105,16 @@ func (e *Erasure) IsEmpty() bool { return len(e.Records)+len(e.Slots)+len(e.File
 
 func (e *Erasure) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendString(e.Root.Append(b), e.Subject), e.Time), e.Position)
-	b = wire.AppendList(b, e.Records, func(x *ErasedRecord, b []byte) []byte { return wire.AppendUint(x.Key.Append(b), x.Through) })
+	b = wire.AppendList(b, e.Records, func(x *ErasedRecord, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(x.Key.Append(b), x.Through), x.Identity)
+	})
 	b = wire.AppendList(b, e.Slots, func(slot *schema.Slot, b []byte) []byte { return wire.AppendUint(b, *slot) })
 	return wire.AppendList(b, e.Files, func(hash *string, b []byte) []byte { return wire.AppendString(b, *hash) })
 }
 
 func (e *Erasure) read(r *wire.Reader) {
 	e.Root, e.Subject, e.Time, e.Position = wire.ReadKey(r), r.Text(), r.Uint(), r.Uint()
-	e.Records = wire.ReadList(r, func(x *ErasedRecord, r *wire.Reader) { x.Key, x.Through = wire.ReadKey(r), r.Uint() })
+	e.Records = wire.ReadList(r, func(x *ErasedRecord, r *wire.Reader) { *x = ErasedRecord{wire.ReadKey(r), r.Uint(), r.Uint()} })
 	e.Slots = wire.ReadList(r, func(slot *schema.Slot, r *wire.Reader) { *slot = schema.Slot(r.Uint32()) })
 	e.Files = wire.ReadList(r, func(hash *string, r *wire.Reader) { *hash = r.Text() })
 }
@@ -289,9 +292,7 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 		}
 	}
 	for _, record := range more.Records {
-		if record.Through == forEver && s.isEarliersTurn(record.Key, absent) {
-			s.forgetNamesake(record.Key)
-		}
+		s.eraseTenures(record)
 	}
 	records, hows := make([]wire.Key, len(purges)), make([]uint64, len(purges))
 	for i := range purges {
@@ -305,13 +306,19 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 		s.markErased(record, hows[i])
 	}
 	if len(purges) > 0 {
-		s.aging.erased = true
-		s.machine.set(s.key(kindAging), s.aging.append(nil))
+		s.beginErasing()
 		s.logOwn(more.Time, purges)
 		s.weigh()
 	}
 	s.extendErasure(more)
 	return NotRefused
+}
+
+func (s *state) beginErasing() {
+	if !s.aging.erased {
+		s.aging.erased = true
+		s.machine.set(s.key(kindAging), s.aging.append(nil))
+	}
 }
 
 // extendErasure adds to an erasure that is under way, or begins it.
@@ -347,7 +354,7 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 
 func (s *state) announce(e *Erasure, now uint64) error {
 	m := s.machine
-	ops := e.ops(s.namesakeSince)
+	ops := e.ops(s.sparedUntil)
 	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
 		s.logOwn(now, ops[:announcedOps])
 	}
@@ -371,13 +378,11 @@ func (s *state) announce(e *Erasure, now uint64) error {
 		return err
 	}
 	return m.read(func(r *Reader) error {
-		x, since := newRedaction(m.catalog(), fresh), map[wire.Key]uint64{}
+		x, known := newRedaction(m.catalog(), fresh), map[wire.Key]tenures{}
 		for _, record := range fresh.Records {
-			if record.Through == forEver {
-				since[record.Key] = s.namesakeSince(record.Key)
-			}
+			known[record.Key] = s.tenuresOf(record.Key)
 		}
-		x.since = func(record wire.Key) uint64 { return since[record] }
+		x.tenuresOf = func(record wire.Key) tenures { return known[record] }
 		s.redactRows(r.Space(s.name), x)
 		return nil
 	})
@@ -476,35 +481,36 @@ const maxDraftLookups = 8 * lens.MaxOps
 
 // dropErasedRecords takes the ops on erased records out of an edit, and returns the reason to reject it if there were
 // any. A new record under an erased one is erased too, so that the edits which follow it leave nothing either.
-// If since is given, it spares the ops on records whose namesakes were erased: see [state.namesakeSince].
-func (d *decision) dropErasedRecords(draft *Draft, since func(wire.Key) uint64) (reason string) {
+// If the edit has been forwarded, it has another space's positions, and so only its ids count.
+func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason string) {
 	if draft.isTooLargeToSearch(d.links.Load().tables) {
 		return "" // see erase_search.go
 	}
 	s, x := d.space, newRedaction(d.catalog())
-	x.links, x.since = d.links.Load(), since
-	lookups := 0
-	x.covers = func(record wire.Key, _ uint64) bool {
+	var edit wire.Edit
+	if edit.Decode(draft.Body) != nil {
+		edit = wire.Edit{}
+	}
+	isErased, lookups := s.isErased, 0
+	if !forwarded {
+		isErased = func(record wire.Key) bool { return s.isErasedFor(record, edit.Seen) }
+	}
+	x.links, x.covers = d.links.Load(), func(record wire.Key, _ uint64) bool {
 		if lookups++; lookups > maxDraftLookups {
 			return false
 		}
-		erased := s.isErased(record)
+		erased := isErased(record)
 		if erased && reason == "" {
 			reason = erasedRecordReason(record.ID)
 		}
 		return erased
 	}
-	var edit wire.Edit
-	if edit.Decode(draft.Body) != nil {
-		edit.Ops = nil
-	}
-	isErased := func(record wire.Key) bool { return s.isErased(record) && !x.spares(&edit, record) }
 	for i := range edit.Ops {
 		op := &edit.Ops[i]
 		if op.Kind != lens.Create || !lens.IsID(op.ID) || !slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
 			continue
 		}
-		if !s.has(recordOf(op)) && !d.livesElsewhere(op, since == nil) {
+		if !s.has(recordOf(op)) && !d.livesElsewhere(op, forwarded) {
 			s.markErased(recordOf(op), erasedHere)
 			d.count(opBytes + len(op.ID))
 		}
@@ -528,9 +534,8 @@ func (d *decision) livesElsewhere(op *lens.Op, forwarded bool) bool {
 	return len(address) > 0 && !((forwarded || d.isLate()) && slices.ContainsFunc(d.links.Load().parentsIn(op), leftWith))
 }
 
-// passesErased reports whether an edit names erased ids, but only in ops that follow their records to other spaces. Unless
-// it has created a namesake, this space cannot tell whether it is those records that were erased, or others that have had their ids here. So it forwards
-// the ops. If their records are erased, the space at the end of the way knows it, and reserves the ids of new children there.
+// passesErased reports whether an edit names erased records, but only in ops that follow them to other spaces. It is then
+// forwarded, so that the space at the end of the way reserves the ids of their new children.
 func (d *decision) passesErased(body string) (passes bool) {
 	s := d.space
 	if s.moves.departed == 0 || len(body) > maxForwardedBytes || d.edit.Decode(body) != nil {
@@ -538,9 +543,7 @@ func (d *decision) passesErased(body string) (passes bool) {
 	}
 	s.seen = d.edit.Seen
 	d.beginForwarding()
-	isErased := func(record wire.Key) bool {
-		return s.isErased(record) && !isForEarlier(&d.edit, s.namesakeSince(record))
-	}
+	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.edit.Seen) }
 	created := map[wire.Key]uint64{}
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -554,7 +557,8 @@ func (d *decision) passesErased(body string) (passes bool) {
 		if isErased(recordOf(op)) || op.Kind == lens.Create && slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
 			// A device that has heard of the erasure has emptied the op, which must then not be acknowledged.
 			emptied := op.Kind <= lens.Update && len(op.Sets) == 0
-			if passes = route != 0 && d.departureAt(route).to != "" && !emptied; !passes {
+			meant := s.tenuresOf(recordOf(op)).meantBy(d.edit.Seen)
+			if passes = route != 0 && d.departureAt(route).to != "" && !emptied && (meant == nil || !meant.died); !passes {
 				return false
 			}
 		}
@@ -567,7 +571,7 @@ func (d *decision) passesErased(body string) (passes bool) {
 func (d *decision) finishErased(body string, path uint64, verdict *wire.Rejection) {
 	s, draft := d.space, Draft{Body: body}
 	isErased := func(part wire.RejectedPart) bool { return part.Code == lens.RecordErased }
-	if verdict != nil && (verdict.Code == lens.RecordErased || slices.ContainsFunc(verdict.Parts, isErased)) && d.dropErasedRecords(&draft, nil) != "" {
+	if verdict != nil && (verdict.Code == lens.RecordErased || slices.ContainsFunc(verdict.Parts, isErased)) && d.dropErasedRecords(&draft, true) != "" {
 		d.compactAgain(body)
 	}
 	var rest wire.Edit
@@ -592,7 +596,7 @@ func (d *decision) compactAgain(body string) {
 	s, more := d.space, Erasure{Time: d.time}
 	s.err = cmp.Or(s.err, d.recall(s.erasureKey(erasureOpen).record(more.Root), open.read), edit.Decode(body))
 	if i := slices.IndexFunc(edit.Ops, func(op lens.Op) bool { return s.isErased(recordOf(&op)) }); i >= 0 && len(open.Records) == 0 {
-		more.Records = []ErasedRecord{{recordOf(&edit.Ops[i]), forEver}}
+		more.Records = []ErasedRecord{{Key: recordOf(&edit.Ops[i]), Through: forEver}}
 	}
 	s.extendErasure(&more)
 }

@@ -25,6 +25,8 @@ type ErasureQuestion struct {
 	// Next, if it is set, is a space that has erased Records. They are then erased here only if they went there from here.
 	Next    string
 	Records []wire.Key
+	// Identities has, for each of those, the ones that have been erased. If it has none, the last to go there is meant.
+	Identities [][]uint64
 }
 
 // An ErasurePlan is the answer to an [ErasureQuestion].
@@ -43,6 +45,8 @@ type ErasurePlan struct {
 	Busy     bool
 	Sources  []string   // the spaces from which any record has come here
 	Incomers []wire.Key // those of the records that may have come from them
+	// Identities is for the question about those.
+	Identities [][]uint64
 }
 
 // PlanErasure reads that. It goes through all of the space's history.
@@ -68,7 +72,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		// A record that has arrived there stays here too until its move is finished, and the move may be its parent's.
 		isHere := func(record wire.Key) bool { return v.Record(record.Table, record.ID) != nil }
 		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, isHere)
-		all.Records = union(all.Records, v.leftFor(q.Next, q.Records))
+		all.Records = union(all.Records, v.leftFor(&q))
 	case q.Resume:
 	case (p.Absent || q.After != 0) && v.isForwardingCreate(q.Root):
 		// The edit may skip the next space, which has no address for the record until the edit's [Trail] is laid.
@@ -77,13 +81,14 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		return p, nil
 	case v.IsErased(q.Root):
 	default:
-		all.Records = append(all.Records, ErasedRecord{q.Root, forEver})
+		all.Records = append(all.Records, ErasedRecord{Key: q.Root, Through: forEver})
 	}
 	if p.Open.Position != 0 && len(all.Records) == len(p.Open.Records) && len(all.Slots) == len(p.Open.Slots) {
 		p.Busy, p.Sources = p.Busy || v.redacted < p.Open.Position, v.sources()
 		for _, record := range p.Open.Records {
-			if q.Root != (wire.Key{}) && (record.Through != forEver || v.namesakeSince(record.Key) == 0) {
-				p.Incomers = append(p.Incomers, record.Key)
+			identities := v.tenuresOf(record.Key).erasedIdentities()
+			if q.Root != (wire.Key{}) && (record.Through != forEver || identities != nil || !v.hasMadeNamesake(record.Key)) {
+				p.Incomers, p.Identities = append(p.Incomers, record.Key), append(p.Identities, identities)
 			}
 		}
 		return p, nil
@@ -162,17 +167,38 @@ func (v *View) sources() (spaces []string) {
 	return spaces
 }
 
-// leftFor returns those of some records that have moved to a space, and are not yet erased here.
-func (v *View) leftFor(space string, records []wire.Key) (left []ErasedRecord) {
-	for _, record := range records {
-		var through uint64
-		v.reader.decode(v.goneKey(space, record), func(r *wire.Reader) { through = r.Uint() })
-		spared := through > 0 && through <= v.namesakeSince(record) // by any erasure of its namesake
-		if through > 0 && v.Record(record.Table, record.ID) == nil && (v.Departure(record).Left <= through || v.IsErased(record)) {
-			through = forEver
+// leftFor returns those of a question's records that have moved to its next space, and are not yet erased here.
+func (v *View) leftFor(q *ErasureQuestion) (left []ErasedRecord) {
+	for i, record := range q.Records {
+		var gone uint64
+		if v.reader.decode(v.goneKey(q.Next, record), func(r *wire.Reader) { gone = r.Uint() }); gone == 0 {
+			continue
 		}
-		if through > 0 && (spared || !v.IsErased(record)) {
-			left = append(left, ErasedRecord{record, through})
+		all := v.tenuresOf(record)
+		add := func(through, identity uint64) {
+			hasHeir := slices.ContainsFunc(all, func(t tenure) bool { return t.until > through && !t.erased })
+			if v.Record(record.Table, record.ID) == nil && !hasHeir && (v.Departure(record).Left <= through || v.IsErased(record)) {
+				through = forEver
+			}
+			left = append(left, ErasedRecord{record, through, identity})
+		}
+		var identities []uint64
+		if last := all.at(gone - 1); i < len(q.Identities) && q.Identities[i] != nil && last != nil {
+			identities = q.Identities[i]
+		} else if last != nil && last.until != forEver && last.identity != 0 {
+			identities = []uint64{last.identity}
+		} else if !v.IsErased(record) { // it has only been created by an edit that went there
+			add(gone, 0)
+		}
+		for _, identity := range identities {
+			for _, t := range slices.Backward(all) {
+				if !t.mayBe(identity) {
+					continue
+				} else if !t.erased && t.until != forEver { // a move that has yet to be finished keeps the plan busy
+					add(t.until, identity)
+				}
+				break
+			}
 		}
 	}
 	return left
@@ -222,7 +248,7 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	room := v.reader.links.roomInRound(records)
 	add := func(child wire.Key, through uint64) {
 		if known[child] < through && lens.IsID(child.ID) && !v.IsErased(child) { // see [redaction.orphans]
-			known[child], records = through, append(records, ErasedRecord{child, through})
+			known[child], records = through, append(records, ErasedRecord{Key: child, Through: through})
 			if v.reader.links.isLeaf(records[len(records)-1]) {
 				room--
 			}
@@ -236,7 +262,7 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 			}
 			for id := range v.Children(table, link, parent.ID) {
 				child := wire.Key{Table: table, ID: id}
-				if room <= 0 && v.reader.links.isLeaf(ErasedRecord{child, forEver}) {
+				if room <= 0 && v.reader.links.isLeaf(ErasedRecord{Key: child, Through: forEver}) {
 					break
 				}
 				add(child, forEver)
@@ -398,7 +424,7 @@ var ReadErased = Read[ErasedQuestion, wire.Erased]{Name: "erased", Run: func(r *
 	}
 	for _, record := range q.Records {
 		if v.IsErased(record) {
-			a.Keys, a.Since = append(a.Keys, record), append(a.Since, v.namesakeSince(record))
+			a.Keys, a.Since = append(a.Keys, record), append(a.Since, v.sparedUntil(record))
 		}
 	}
 	for _, slot := range r.Translator().Catalog().Erased() {

@@ -123,22 +123,44 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 	for k := range r.scan(prefix, nil) {
 		erased[k.recordKey(len(prefix))] = true
 	}
+	known, prefix := map[wire.Key]tenures{}, v.movesKey(movesTenures)
+	for k, stored := range r.scan(prefix, nil) {
+		var all tenures
+		r.fail(decode(string(stored), all.read))
+		if record := k.recordKey(len(prefix)); erased[record] || all.erasedIdentities() != nil {
+			known[record] = all
+		}
+	}
 	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
-	records.since, records.files, records.links = v.namesakeSince, fields.files, r.links
+	records.files, records.links = fields.files, r.links
 	for _, given := range q.Drafts {
 		if err := r.Use(len(given.Body) + len(given.JSON)); err != nil {
 			return a, err
 		}
 		draft, left := Draft{string(given.Body), string(given.JSON)}, searchedDraft{Index: given.Index}
-		records.covers = func(record wire.Key, _ uint64) bool {
-			if erased[record] && left.Record == "" {
-				left.Record = record.ID
+		var edit wire.Edit
+		if edit.Decode(draft.Body) != nil {
+			edit = wire.Edit{}
+		}
+		isErased := func(record wire.Key) bool {
+			if meant := known[record].meantBy(edit.Seen); meant != nil {
+				return meant.erased
 			}
 			return erased[record]
 		}
-		records.coverChildren(draft.Body, erased)
+		records.covers = func(record wire.Key, _ uint64) bool {
+			if isErased(record) && left.Record == "" {
+				left.Record = record.ID
+			}
+			return isErased(record)
+		}
+		for i := range edit.Ops {
+			if op := &edit.Ops[i]; op.Kind == lens.Create && slices.ContainsFunc(r.links.parentsIn(op), isErased) {
+				erased[recordOf(op)] = true
+			}
+		}
 		hadFields := len(fields.slots) > 0 && fields.draft(&draft, q.Version, 0)
-		if hadRecords := len(erased) > 0 && records.draft(&draft, q.Version, 0); !hadFields && !hadRecords {
+		if hadRecords := len(erased)+len(known) > 0 && records.draft(&draft, q.Version, 0); !hadFields && !hadRecords {
 			continue
 		}
 		for _, hash := range schema.HashesOfRefs(draft.Body + draft.JSON) { // which the kept edit would spare
@@ -150,17 +172,3 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 	a.Files = slices.Sorted(maps.Keys(fields.files))
 	return a, nil
 }}
-
-// coverChildren adds the records that an edit creates under erased ones to those.
-func (x *redaction) coverChildren(body string, erased map[wire.Key]bool) {
-	var edit wire.Edit
-	if edit.Decode(body) != nil {
-		return
-	}
-	isErased := func(record wire.Key) bool { return erased[record] && !x.spares(&edit, record) }
-	for i := range edit.Ops {
-		if op := &edit.Ops[i]; op.Kind == lens.Create && slices.ContainsFunc(x.links.parentsIn(op), isErased) {
-			erased[recordOf(op)] = true
-		}
-	}
-}

@@ -218,6 +218,57 @@ func TestToEraseANamesakeSparesTheRejectedEditsOfTheEarlierRecord(t *testing.T) 
 	}
 }
 
+// The first job had come from a third space, where the erasure of its namesake has no business.
+func TestToEraseANamesakeThatHasMovedInSparesTheEarlierRecord(t *testing.T) {
+	y := startYard(t)
+	for _, space := range []string{thirdCrew, otherCrew} {
+		y.gets("", van, space, y.edit(space, create("j")))
+	}
+	y.gets(lens.RecordMissing, van, thirdCrew, y.edit(thirdCrew, note("j", "FIRST"), note("nobody", "")))
+	y.tour("j", thirdCrew, crew)
+	y.gets(lens.RecordMissing, van, crew, y.edit(crew, note("j", "EARLY"), note("nobody", "")))
+	late := y.edit(crew, note("j", "LATE"), note("nobody", ""))
+	y.tour("j", crew, "north:far")
+	y.gets(lens.RecordMissing, van, otherCrew, y.edit(otherCrew, note("j", "SECRET"), note("nobody", "")))
+	y.tour("j", otherCrew, crew)
+	y.gets(lens.RecordMissing, van, crew, y.edit(crew, note("j", "SECRET"), note("nobody", "")))
+	(&game{yard: y}).eraseBack(ErasureQuestion{Space: crew, Root: y.inspection("j")})
+	y.gets(lens.RecordMissing, van, crew, late)
+	var kept string
+	for _, edit := range slices.Concat(y.keptIn(thirdCrew), y.keptIn(crew), y.keptIn(otherCrew)) {
+		kept += regexp.MustCompile("FIRST|EARLY|LATE|SECRET").FindString(edit.Body)
+	}
+	if kept != "FIRSTEARLYLATE" {
+		t.Errorf("the spaces keep %q", kept)
+	}
+	y.view(crew, func(v *View) {
+		if v.sparedUntil(y.inspection("j")) <= late.Seen {
+			t.Error("a device is told to empty its edit to the first job")
+		}
+	})
+}
+
+func TestAnEditFromBeforeAForgottenMoveNeverReachesANamesake(t *testing.T) {
+	y := startYard(t, "j", "returns", "new")
+	edits := []wire.Edit{y.edit(crew, note("j", "late")), y.edit(crew, photoOf("p", "j")), y.edit(crew, note("returns", "late"))}
+	own := []wire.Edit{y.edit(crew, create("new")), y.edit(crew, note("new", "mine"))}
+	for _, id := range []string{"j", "returns", "new"} {
+		y.tour(id, crew, otherCrew)
+	}
+	y.tour("returns", otherCrew, crew)
+	y.gets("", office, crew, y.edit(crew, create("j")))
+	y.runPastRetention()
+	y.gets(lens.RecordMissing, van, crew, edits[0])
+	y.gets(lens.RecordMissing, van, crew, edits[1])
+	y.gets("", van, crew, edits[2])
+	y.tour("j", crew, thirdCrew)
+	y.gets(lens.RecordMissing, van, crew, edits[0])
+	y.holds(thirdCrew, "j", "notes", "<nil>")
+	for _, edit := range own { // whoever creates the id had not seen the record that left with it
+		y.gets("", van, crew, edit)
+	}
+}
+
 // Tom adds a photo in the old space, and gives it a value in the new one, where his device shows it too.
 func TestALateChildOfAnErasedRecordIsErasedWhereItsParentWent(t *testing.T) {
 	y := startYard(t, "j")

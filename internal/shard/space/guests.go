@@ -36,7 +36,7 @@ func (e *expiry) forgetGuest(record wire.Key) {
 // meetsNamesake reports whether the edit just decoded would reach a record that the space has made with a guest's id,
 // rather than follow the guest. A guest's row stays when the guest has left or passed through, and gives no claim on that.
 func (d *decision) meetsNamesake(record wire.Key) bool {
-	return d.space.namesakeSince(record) != 0 && d.space.has(record) && d.onwardRoute(record) == 0
+	return d.space.hasMadeNamesake(record) && d.space.has(record) && d.onwardRoute(record) == 0
 }
 
 // trespass returns why the edit just decoded may not be applied, if it is forwarded and reaches beyond what has moved.

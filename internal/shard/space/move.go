@@ -56,6 +56,7 @@ const (
 	movesPart      = 'p' // a writer on a path, number -> true, if only that part of the edit was rejected
 	movesReply     = 'r' // another space -> the Reply to its last move here
 	movesSummary   = 's' // -> moves
+	movesTenures   = 'u' // table, id -> tenures
 	movesSteps     = 't' // -> how many unlogged steps the space has taken
 )
 
@@ -189,9 +190,9 @@ func (s *state) isFrozen(op *lens.Op) bool {
 	return false
 }
 
-// cargo returns the body of an edit that carries a record and all below it, and their marks. The body is ""
+// cargo returns the body of an edit that carries a record and all below it, their marks and their identities. The body is ""
 // if that is too large to move.
-func (v *View) cargo(root wire.Key) (body string, marks []mark) {
+func (v *View) cargo(root wire.Key) (body string, marks []mark, identities numbers) {
 	var ops []lens.Op
 	carried, size, oldest := map[wire.Key]*lens.Carried{}, 0, v.head
 	var scratch []byte
@@ -200,6 +201,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 			carried[k], oldest = &lens.Carried{Record: *record}, min(oldest, record.Born/lens.MaxOps)
 			ops = append(ops, lens.Op{Kind: lens.Arrive, Table: k.Table, ID: k.ID, Carried: carried[k]})
 			scratch = wire.AppendRecord(scratch[:0], record)
+			identities = append(identities, v.identityOf(k))
 			own := v.marks(k)
 			marks, size = append(marks, own...), size+len(k.ID)+len(scratch)+movedCellBytes*len(record.Cells)+(movedMarkBytes+len(k.ID))*len(own)
 			v.reader.fail(v.reader.Use(2 * len(scratch)))
@@ -207,7 +209,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 		return len(ops) <= lens.MaxOps && size <= maxMoveBytes
 	}
 	if !add(root, v.Record(root.Table, root.ID).Clone()) {
-		return "", nil
+		return "", nil, nil
 	}
 	// A link that has no index is read once for the whole move, and not once for each parent.
 	unindexed := map[schema.Slot]map[string][]string{}
@@ -216,7 +218,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 			if v.reader.links.native[table] == link {
 				for id, child := range v.Children(table, link, ops[i].ID) {
 					if !add(wire.Key{Table: table, ID: id}, child) {
-						return "", nil
+						return "", nil, nil
 					}
 				}
 				continue
@@ -226,7 +228,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 			}
 			for _, id := range unindexed[link][ops[i].ID] {
 				if !add(wire.Key{Table: table, ID: id}, v.Record(table, id).Clone()) {
-					return "", nil
+					return "", nil, nil
 				}
 			}
 		}
@@ -244,11 +246,11 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark) {
 			}
 			scratch = wire.AppendConflict(&c, scratch[:0])
 			if own.Conflicts, size = append(own.Conflicts, c), size+len(scratch)+movedConflictBytes; size > maxMoveBytes {
-				return "", nil
+				return "", nil, nil
 			}
 		}
 	}
-	return wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks
+	return wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks, identities
 }
 
 // byParent returns the ids of a table's records by the id that each holds in a link slot.
@@ -316,17 +318,17 @@ func arrivedAt(n *lens.Renumbering) uint64 { return n.Base + uint64(len(n.Old)) 
 func (d *Delivery) Arrive(found Obstacle, unixMilli uint64) []byte {
 	b := wire.AppendUint(wire.AppendUint(d.Move.append([]byte{commandArrive}), d.Position), d.Revision)
 	b = wire.AppendUint(wire.AppendUint(b, found), unixMilli)
-	if whole := append(wire.AppendList(b, d.marks, (*mark).append), d.cargo...); len(whole) <= cluster.MaxCommandBytes {
+	if whole := append(d.identities.append(wire.AppendList(b, d.marks, (*mark).append)), d.cargo...); len(whole) <= cluster.MaxCommandBytes {
 		return whole
 	}
-	return wire.AppendList(b, nil, (*mark).append) // with no cargo the move is refused, which thaws the records
+	return numbers{}.append(wire.AppendList(b, nil, (*mark).append)) // with no cargo the move is refused, which thaws the records
 }
 
 func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	var mv Move
 	mv.read(r)
 	number, revision, found, now := r.Uint(), r.Uint(), Obstacle(r.Uint32()), r.Uint()
-	marks, cargo := wire.ReadList(r, (*mark).read), r.Rest()
+	marks, identities, cargo := wire.ReadList(r, (*mark).read), readNumbers(r), r.Rest()
 	if refusal := m.unavailable(mv.To); r.Done() != nil || refusal != NotRefused {
 		return Result{Refusal: refusal}, r.Done()
 	} else if m.catalog().Revision() < revision {
@@ -337,7 +339,7 @@ func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	err := m.recall(k, reply.read)
 	if err == nil && reply.number < number {
 		reply = Reply{Obstacle: found, number: number, root: mv.Record}
-		err = m.takeRecords(&mv, cargo, marks, now, &reply)
+		err = m.takeRecords(&mv, cargo, marks, identities, now, &reply)
 		m.remember(k, reply.append(nil))
 	} else if reply.number > number || reply.root != mv.Record {
 		reply = Reply{Obstacle: AlreadyOver}
@@ -346,7 +348,7 @@ func (m *machine) arrive(r *wire.Reader) (Result, error) {
 }
 
 // takeRecords logs and indexes the records of a move, unless there is an obstacle. It fills in the reply.
-func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, reply *Reply) error {
+func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, identities numbers, now uint64, reply *Reply) error {
 	var edit wire.Edit
 	var l ledger
 	s, err := m.state(mv.To, 1)
@@ -361,7 +363,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, 
 	s.hear(mv.From, reply.number)
 	switch {
 	case reply.Obstacle != NoObstacle:
-	case cargo == "" || edit.Decode(cargo) != nil:
+	case cargo == "" || edit.Decode(cargo) != nil || len(identities) != len(edit.Ops):
 		reply.Obstacle = TooLarge
 	case l.quarantined:
 		reply.Obstacle = SetAside
@@ -381,6 +383,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, now uint64, 
 	reply.Renumbering = m.translator.Load().Renumber(edit.Ops, mv.From, mv.To, s.head)
 	for i := range edit.Ops {
 		record := recordOf(&edit.Ops[i])
+		s.beginTenure(record, cmp.Or(identities[i], firstIdentity(mv.From, reply.number, record)))
 		s.index(record, &edit.Ops[i].Carried.Record)
 		s.addGuest(mv.From, record, reply.number)
 		s.forgetNamesake(record)
@@ -455,6 +458,7 @@ func (m *machine) finishMove(s *state, mv *Move, reply *Reply, now uint64) {
 		s.unindex(reply.records)
 		for _, record := range reply.records {
 			s.addAddress(record, s.moves.departed, mv.To)
+			s.endTenure(record, reply.number)
 			purges = append(purges, lens.Op{Kind: lens.Purge, Table: record.Table, ID: record.ID})
 		}
 		m.remember(s.departureKey(s.moves.departed), (&departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering}).append(nil))

@@ -2,35 +2,221 @@ package space
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// Suppose that pump-7 moves away, and that the crew then creates another pump-7, its namesake. An edit whose author had
-// not seen the first one leave is for the first. To erase the namesake must not take that edit's values, whether the edit is
-// on a device, kept here or still to come. Nor may it go back to the spaces that the first had come from.
+// Suppose that pump-7 moves away, and that another pump-7, its namesake, is then created here or moves in. An edit whose
+// author had not seen the first one leave is for the first. It must never be applied to the namesake. To erase the namesake
+// must not take that edit's values, whether it is on a device, kept here or still to come. Nor may that erasure go back to
+// the spaces that the first had come from.
 //
-// So when a space creates a namesake, it notes the departure that freed the id. It drops that note if a record with the id
-// arrives, since that may be the first one again; and when the first one is erased too.
+// So a record is given an identity when it first moves, and takes that along. For each id that has come or gone, a space
+// keeps its tenures for ever: which record had the id, and until when.
+
+// A tenure is the time for which one record had an id in a space. It begins where the one before it ends.
+type tenure struct {
+	until    uint64 // a position, or forEver if the record is still here
+	identity uint64 // or 0, if it is not known
+	erased   bool
+	died     bool // the record did not leave, but was erased or expired here
+	shared   bool // an edit from this time may be for another record
+}
+
+// tenures are in order. A record that was created here, and has never left, has none.
+type tenures []tenure
+
+func (all tenures) append(b []byte) []byte {
+	return wire.AppendList(b, all, func(t *tenure, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendUint(b, t.until), t.identity)
+		return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, t.erased), t.died), t.shared)
+	})
+}
+
+func (all *tenures) read(r *wire.Reader) {
+	*all = wire.ReadList(r, func(t *tenure, r *wire.Reader) { *t = tenure{r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()} })
+}
+
+// at returns the tenure that a position is in, or nil.
+func (all tenures) at(position uint64) *tenure {
+	if i := slices.IndexFunc(all, func(t tenure) bool { return t.until > position }); i >= 0 {
+		return &all[i]
+	}
+	return nil
+}
+
+// present returns the tenure of the record that has arrived and has not left, or nil.
+func (all tenures) present() *tenure { return all.at(forEver - 1) }
+
+// meantBy returns the tenure of the record that an edit is for, by how much its author had seen, or nil if only the id says.
+func (all tenures) meantBy(seen uint64) *tenure {
+	if t := all.at(seen); seen != 0 && t != nil && !t.shared {
+		return t
+	}
+	return nil
+}
+
+// sparedUntil returns the position before which every edit is for a record that has not been erased, or 0.
+func (all tenures) sparedUntil() (position uint64) {
+	for i := 0; i < len(all) && !all[i].erased && !all[i].shared && all[i].until != forEver; i++ {
+		position = all[i].until
+	}
+	return position
+}
+
+// erasedIdentities returns those of the records that have been erased.
+func (all tenures) erasedIdentities() (identities []uint64) {
+	for _, t := range all {
+		if t.erased && t.identity != 0 && !slices.Contains(identities, t.identity) {
+			identities = append(identities, t.identity)
+		}
+	}
+	return identities
+}
+
+func (t *tenure) mayBe(identity uint64) bool {
+	return t.identity == identity || t.identity == 0 && !t.died
+}
+
+// firstIdentity returns the identity of a record that has none, and leaves a space by the move that began at a position.
+func firstIdentity(from string, began uint64, record wire.Key) uint64 {
+	return 1 + digestOf(key{}.text(from).number(began).record(record))%(value.MaxSafeInt-1)
+}
+
+func (s spaceKeys) tenuresKey(record wire.Key) key { return s.movesKey(movesTenures).record(record) }
+
+func (s *state) tenuresOf(record wire.Key) (all tenures) {
+	s.err = cmp.Or(s.err, s.machine.recall(s.tenuresKey(record), all.read))
+	return all
+}
+
+func (v *View) tenuresOf(record wire.Key) (all tenures) {
+	v.reader.decode(v.tenuresKey(record), all.read)
+	return all
+}
+
+func (s *state) sparedUntil(record wire.Key) uint64 { return s.tenuresOf(record).sparedUntil() }
+func (v *View) sparedUntil(record wire.Key) uint64  { return v.tenuresOf(record).sparedUntil() }
+
+// identityOf returns that of a record which is here, or 0 if it has never moved.
+func (v *View) identityOf(record wire.Key) uint64 {
+	if t := v.tenuresOf(record).present(); t != nil {
+		return t.identity
+	}
+	return 0
+}
+
+// setTenures keeps as many as there are addresses. The oldest then stands for all before it.
+func (s *state) setTenures(record wire.Key, all tenures) {
+	if len(all) > maxAddresses {
+		all = all[len(all)-maxAddresses:]
+		all[0] = tenure{until: all[0].until, shared: true}
+	}
+	s.machine.remember(s.tenuresKey(record), all.append(nil))
+}
+
+// beginTenure comes before a record that arrives is indexed.
+func (s *state) beginTenure(record wire.Key, identity uint64) {
+	all := s.tenuresOf(record)
+	if last := all.present(); last != nil {
+		last.until, last.died = s.head, true
+	} else if s.isErased(record) {
+		all = append(all, tenure{until: s.head, erased: true, died: true})
+	}
+	for i := range all { // an erasure that had lost its trail may have been wrong
+		all[i].erased = all[i].erased && all[i].identity != identity
+	}
+	s.setTenures(record, append(all, tenure{until: forEver, identity: identity}))
+}
+
+// endTenure notes that a record has just left, by the move that began at a position.
+func (s *state) endTenure(record wire.Key, began uint64) {
+	all := s.tenuresOf(record)
+	if all.present() == nil {
+		all = append(all, tenure{identity: firstIdentity(s.name, began, record)})
+	}
+	last := len(all) - 1
+	if all[last].until = s.moves.departed; last > 0 && all[last-1].identity == all[last].identity && !all[last-1].shared {
+		all = slices.Delete(all, last-1, last)
+	}
+	s.setTenures(record, all)
+}
+
+// eraseTenures comes before a record is purged. If nothing says which record is meant, it is the last to have had the id.
+func (s *state) eraseTenures(record ErasedRecord) {
+	all, identity := s.tenuresOf(record.Key), record.Identity
+	switch {
+	case identity != 0:
+	case len(all) == 0 || record.Through != forEver || s.isErased(record.Key) || s.has(record.Key) && all.present() == nil:
+		return
+	default:
+		identity = all[len(all)-1].identity
+	}
+	for i := range all {
+		all[i].erased = all[i].erased || all[i].mayBe(identity)
+	}
+	s.setTenures(record.Key, all)
+	s.beginErasing()
+}
+
+// isErasedFor reports whether the record that an edit is for has been erased, by how much its author had seen.
+func (s *state) isErasedFor(record wire.Key, seen uint64) bool {
+	if t := s.tenuresOf(record).meantBy(seen); t != nil {
+		return t.erased
+	}
+	return s.isErased(record)
+}
+
+// astray returns why the edit just diverted is rejected, if it would reach a namesake of a record that it is for. That
+// happens once the space no longer forwards by the record's departure.
+func (d *decision) astray() (reason string) {
+	s, f := d.space, d.forwarding
+	if s.moves.departed == 0 || d.edit.Seen == 0 || d.edit.Seen >= s.moves.departed {
+		return ""
+	}
+	for i, op := range slices.Concat(f.away, d.edit.Ops) {
+		for j, record := range append([]wire.Key{recordOf(&op)}, d.links.Load().parentsIn(&op)...) {
+			all, creates := s.tenuresOf(record), j == 0 && op.Kind == lens.Create
+			meant, reached := all.meantBy(d.edit.Seen), all.present()
+			if i < len(f.away) {
+				reached = all.at(f.awayBy[i] - 1)
+			}
+			switch {
+			case meant == nil || reached != nil && reached.identity == meant.identity:
+			case creates: // its author cannot have known the earlier record, and may go on to change this one
+				meant.shared = true
+				s.setTenures(record, all)
+			case i < len(f.away) && j == 0, i >= len(f.away) && s.has(record):
+				return fmt.Sprintf("record %.60q has moved to another space, and another now has its id", record.ID)
+			}
+		}
+	}
+	return ""
+}
+
+// A space also notes that it has itself created a namesake, on which no guest's row gives a claim: see guests.go.
 
 func (s spaceKeys) namesakeKey(record wire.Key) key { return s.movesKey(movesNamesake).record(record) }
 
-// namesakeSince returns the position of the last departure that is known to be another record's, or 0.
-func (s *state) namesakeSince(record wire.Key) (departure uint64) {
+// hasMadeNamesake reports whether the last record to have had an id here was created here, after another had left.
+func (s *state) hasMadeNamesake(record wire.Key) (found bool) {
 	if s.moves.departed != 0 {
-		s.err = cmp.Or(s.err, s.machine.recall(s.namesakeKey(record), func(r *wire.Reader) { departure = r.Uint() }))
+		s.err = cmp.Or(s.err, s.machine.recall(s.namesakeKey(record), func(r *wire.Reader) { found = r.Uint() != 0 }))
 	}
-	return departure
+	return found
 }
 
-func (v *View) namesakeSince(record wire.Key) (departure uint64) {
-	v.reader.decode(v.namesakeKey(record), func(r *wire.Reader) { departure = r.Uint() })
-	return departure
+func (v *View) hasMadeNamesake(record wire.Key) bool {
+	_, found := v.reader.get(v.namesakeKey(record))
+	return found
 }
 
 func (s *state) forgetNamesake(record wire.Key) {
-	if s.namesakeSince(record) != 0 {
+	if s.hasMadeNamesake(record) {
 		s.machine.forget(s.namesakeKey(record))
 	}
 }
@@ -38,28 +224,20 @@ func (s *state) forgetNamesake(record wire.Key) {
 // noteNamesakes comes before the space takes in the ops of an applied edit.
 func (d *decision) noteNamesakes(ops []lens.Op) {
 	s := d.space
-	for i := 0; i < len(ops) && s.moves.departed != 0; i++ {
-		if record := recordOf(&ops[i]); ops[i].Kind != lens.Create || s.has(record) {
+	for i := 0; i < len(ops) && (s.moves.departed != 0 || s.aging.tombstones); i++ {
+		record := recordOf(&ops[i])
+		if ops[i].Kind != lens.Create || s.has(record) {
 			continue
-		} else if d.isLate() { // it has come from another space, as a record that arrives does
+		}
+		all := s.tenuresOf(record)
+		if expired := all.present(); expired != nil {
+			expired.until, expired.died = s.head, true
+			s.setTenures(record, all)
+		}
+		if d.isLate() { // it has come from another space, as a record that arrives does
 			s.forgetNamesake(record)
-		} else if address := s.address(record); len(address) > 0 {
-			d.remember(s.namesakeKey(record), wire.AppendUint(nil, address[len(address)-1]))
+		} else if len(all) > 0 || len(s.address(record)) > 0 {
+			d.remember(s.namesakeKey(record), wire.AppendUint(nil, 1))
 		}
 	}
-}
-
-// isForEarlier reports whether an edit is for a record that left before its namesake was created. since is what
-// [state.namesakeSince] returns.
-func isForEarlier(edit *wire.Edit, since uint64) bool { return edit.Seen != 0 && edit.Seen < since }
-
-// isEarliersTurn reports whether an erasure of an id is for the record that had it before a namesake. That is so if the
-// erasure has not found its root here, and the namesake has been erased already, or has expired without leaving.
-func (s *state) isEarliersTurn(record wire.Key, absent bool) bool {
-	since := s.namesakeSince(record)
-	if since == 0 || !absent || s.has(record) {
-		return false
-	}
-	address := s.address(record)
-	return s.isErased(record) || len(address) == 0 || address[len(address)-1] <= since
 }

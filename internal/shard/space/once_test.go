@@ -238,13 +238,7 @@ func (g *game) flush() {
 	if repeat := g.send(h.Writer, e.space, e.edit); fmt.Sprint(repeat) != fmt.Sprint(e.verdict) {
 		g.fail("a repeat got %+v", repeat)
 	}
-	// One case is a known failure: a space takes an erased namesake that had moved in for the job itself, and so rejects
-	// all of an edit as erased if it has some other reason to reject it.
-	isErased := func(j *job) bool {
-		return j.erased || len(e.jobs) > 1 && slices.ContainsFunc(g.jobs, func(other *job) bool {
-			return other.id == j.id && other.erased && len(other.been) > 1
-		})
-	}
+	isErased := func(j *job) bool { return j.erased }
 	if e.verdict.Code == lens.RecordErased && !slices.ContainsFunc(e.jobs, isErased) {
 		g.fail("the edit's jobs have not been erased")
 	}
@@ -285,23 +279,34 @@ func (g *game) rarely() {
 	if j := pick(g, g.jobs); g.dice.IntN(2) == 0 && !j.erased {
 		g.tell("job %d is erased", slices.Index(g.jobs, j))
 		j.erased = true
+		others := slices.DeleteFunc(g.keptAdditions(), func(n int) bool { return g.additions[n] == j })
 		g.eraseBack(ErasureQuestion{Space: j.space, Root: g.inspection(j.id)})
+		if kept := g.keptAdditions(); !slices.Equal(kept, others) {
+			g.fail("the spaces keep the additions %v, want %v", kept, others)
+		}
 		return
 	}
 	g.tell("the retention passes")
 	g.met["retention"]++
 	g.runPastRetention()
-	// The spaces have now forgotten the moves, so an older edit goes to whichever record has its id. docs/moves.md says so.
-	isAmbiguous := func(e errand) bool {
-		return slices.ContainsFunc(g.jobs, func(other *job) bool {
-			return slices.ContainsFunc(e.jobs, func(j *job) bool { return j != other && j.id == other.id || len(j.been) > 1 })
-		})
-	}
 	g.office.Launch++
 	for _, h := range g.hands {
 		h.Launch += min(h.Launch, 1) << 40 // the old one has been forgotten
-		h.queue, h.rejected = slices.DeleteFunc(h.queue, isAmbiguous), slices.DeleteFunc(h.rejected, isAmbiguous)
 	}
+}
+
+// keptAdditions returns those of the rejected edits that the spaces keep.
+func (g *game) keptAdditions() (all []int) {
+	for _, space := range onceSpaces {
+		for _, kept := range g.keptIn(space) {
+			for _, op := range opsIn(kept) {
+				if n := g.additionIn(&op); n >= 0 && kept.Author != office.Author {
+					all = append(all, n)
+				}
+			}
+		}
+	}
+	return all
 }
 
 // eraseBack erases a record in a space, and then in those that it came from.
@@ -315,7 +320,7 @@ func (g *game) eraseBack(q ErasureQuestion) {
 	g.eraseIn(q)
 	done := plan()
 	for i := 0; i < len(done.Sources) && done.Incomers != nil; i++ {
-		g.eraseBack(ErasureQuestion{Space: done.Sources[i], Root: q.Root, Next: q.Space, Records: done.Incomers})
+		g.eraseBack(ErasureQuestion{Space: done.Sources[i], Root: q.Root, Next: q.Space, Records: done.Incomers, Identities: done.Identities})
 	}
 	done = plan()
 	g.execute(done.Open.Close(q.Space))
@@ -331,6 +336,11 @@ func (g *game) compare() {
 			} else if kept.Code == lens.PartlyApplied {
 				g.believe(opsIn(kept), kept.Rejection)
 			}
+		}
+	}
+	for _, n := range g.keptAdditions() {
+		if g.additions[n].erased {
+			g.fail("addition %d is kept, and its job has been erased", n)
 		}
 	}
 	for i, j := range g.jobs {

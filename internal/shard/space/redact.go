@@ -19,8 +19,8 @@ type redaction struct {
 	covers  func(record wire.Key, position uint64) bool
 	slots   []schema.Slot
 	files   map[string]bool // the hashes of the files that the values which it has taken out named
-	// since, if it is set, spares the drafts of earlier records with the same ids: see [state.namesakeSince].
-	since func(wire.Key) uint64
+	// tenuresOf, if it is set, says which of the records that have had an id a draft is for: see namesake.go.
+	tenuresOf func(wire.Key) tenures
 	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
 	offered func() map[string]bool
 }
@@ -207,7 +207,10 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 	covers := x.covers
 	defer func() { x.covers = covers }()
 	x.covers = func(record wire.Key, position uint64) bool {
-		return !x.spares(&edit, record) && covers(record, position)
+		if meant := x.meantBy(&edit, record); meant != nil {
+			return meant.erased
+		}
+		return covers(record, position)
 	}
 	if orphaned := x.orphans(&edit.Ops, position); !x.work(&edit.Ops, position) && !orphaned {
 		return false
@@ -218,8 +221,11 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 	return true
 }
 
-func (x *redaction) spares(edit *wire.Edit, record wire.Key) bool {
-	return x.since != nil && isForEarlier(edit, x.since(record))
+func (x *redaction) meantBy(edit *wire.Edit, record wire.Key) *tenure {
+	if x.tenuresOf == nil {
+		return nil
+	}
+	return x.tenuresOf(record).meantBy(edit.Seen)
 }
 
 // orphans drops the ops of a rejected edit on the children of erased records whose ids no record can have. Such an id
