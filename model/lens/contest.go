@@ -199,15 +199,20 @@ func (k *contest) setsWhole(s *slot) bool {
 	if !slices.Contains(k.others, rival{s, Last}) || k.ownRule != Last {
 		return false
 	}
-	computed := []*slot{k.own}
-	for _, h := range k.own.route {
+	return s.def.Type.Kind == schema.Enum || s.def.Type.Kind == schema.Bool || slices.Contains(k.own.computed(), s)
+}
+
+// computed returns s, and then the slots that are computed from it alone.
+func (s *slot) computed() []*slot {
+	all := []*slot{s}
+	for _, h := range s.route {
 		for i, out := range h.to {
-			if slices.Contains(computed, h.sources[i]) {
-				computed = append(computed, out)
+			if slices.Contains(all, h.sources[i]) {
+				all = append(all, out)
 			}
 		}
 	}
-	return s.def.Type.Kind == schema.Enum || s.def.Type.Kind == schema.Bool || slices.Contains(computed, s)
+	return all
 }
 
 // hidesAddition reports whether an author who added to a sum as it stood would read another value than it wrote, because of a newer slot.

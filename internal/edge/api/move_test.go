@@ -293,6 +293,18 @@ func TestMoves(t *testing.T) {
 		s.job(b, "x", 1).has(`{"photos": [{"caption": "rust"}]}`)
 	})
 
+	run("a second try restores a parent that has moved, though the edit does not name it", func(s *server, a, b, _ string) {
+		ana := s.desk("ana", a)
+		ana.send(1, create("x", `{"title": "Pump"}`), photo("p", "x", ""), op("delete", "inspections", "x", ""),
+			op("update", "inspections.photos", "p", `{"caption": "rust"}`), op("restore", "inspections", "x", "")).
+			verdicts("applied", "applied", "applied", "record_deleted", "applied")
+		s.tour("x", a, b)
+		s.desk("cy", b).look().send(1, op("delete", "inspections", "x", ""))
+		s.do("POST", "/v1/admin/spaces/"+a+"/rejections/4/apply", `{}`).fails(model.Refused)
+		s.do("POST", "/v1/admin/spaces/"+a+"/rejections/4/apply", `{"restore": true}`).has(`{}`)
+		s.job(b, "x", 1).has(`{"photos": [{"caption": "rust"}]}`)
+	})
+
 	run("an edit made after a move back does not overtake", func(s *server, a, b, _ string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("x", `{"title": "Pump"}`))

@@ -9,12 +9,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
-
-// reapplier is the author of the edits that admins apply again.
-const reapplier = "reapplied"
 
 // quarantine sets a space aside, or releases it.
 func (s *Server) quarantine(c *call) error {
@@ -64,14 +62,14 @@ func (s *Server) reapply(c *call) error {
 }
 
 // submitAgain keeps the cursor that the edit's author had seen, so that whatever it overwrites is a conflict.
-func (s *Server) submitAgain(c *call, space string, again *reads.Again, restore bool) error {
+func (s *Server) submitAgain(c *call, name string, again *reads.Again, restore bool) error {
 	var edit wire.Edit
 	if len(again.Body) == 0 || edit.Decode(wire.Freeze(again.Body)) != nil {
 		return model.Refused.With("the edit can never be applied as it is: %s; write a corrected one", again.Reason)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
-	if err := s.Shards.Learn(ctx, s.Shards.Of(space)); err != nil {
+	if err := s.Shards.Learn(ctx, s.Shards.Of(name)); err != nil {
 		return err
 	}
 	t := s.Shards.Translator()
@@ -80,11 +78,11 @@ func (s *Server) submitAgain(c *call, space string, again *reads.Again, restore 
 	}
 	catalog := t.Catalog()
 	run := wire.Run{
-		Space: space, Launch: 1 + rand.Uint64N(value.MaxSafeInt-1), Seq: 1, Version: again.Version,
+		Space: name, Launch: 1 + rand.Uint64N(value.MaxSafeInt-1), Seq: 1, Version: again.Version,
 		Fingerprint: catalog.Version(again.Version).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil))),
 	}
 	outcomes, err := s.Shards.Submit(ctx, routing.Submission{
-		Subject: c.grant.Subject, Author: reapplier, Caller: catalog.Head(), Admin: true,
+		Subject: c.grant.Subject, Author: space.Reapplier, Caller: catalog.Head(), Admin: true,
 		Runs: []routing.Run{{Run: run, Again: again.Position}},
 	})
 	if err == nil && len(outcomes[0].Rejections) > 0 {

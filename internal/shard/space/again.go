@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -160,7 +161,7 @@ func (d *decision) dropRepeated() (found bool) {
 			done = d.space.countOf(opMark(&op, ticket)) != 0
 		} else if ticket != 0 {
 			op.Sets = slices.DeleteFunc(op.Sets, func(set lens.Set) bool {
-				return d.isRepeated(&op, &set, ticket) || d.isReplaced(&op, &set, ticket)
+				return d.isRepeated(&op, &set, ticket) || d.isReplaced(&op, &set)
 			})
 			done = len(op.Sets) == 0
 		}
@@ -200,6 +201,38 @@ func (d *decision) noteRepeated(ops []lens.Op) {
 			}
 		}
 	}
+}
+
+// Reapplier is the author of the edits that admins apply again.
+const Reapplier = "reapplied"
+
+// restoreAncestors is for an edit that an admin applies again with the records that it needs restored. Its first space could
+// not tell what is above those that have moved, so this one adds the restores for that. It reports whether it added any.
+func (d *decision) restoreAncestors(version *schema.Version) bool {
+	if !d.isLate() || !d.caller.Admin || d.writer.Author != Reapplier {
+		return false
+	}
+	var restores []lens.Op
+	seen := map[wire.Key]bool{}
+	for _, op := range d.edit.Ops {
+		if op.Kind != lens.Restore || op.Repeats() != 0 { // the edit's own have its ticket
+			continue
+		}
+		seen[recordOf(&op)] = true
+		var above []lens.Op
+		for table, id := version.TableBySlot(op.Table), op.ID; table != nil && table.Link != nil && d.space.has(wire.Key{Table: table.Slot, ID: id}); {
+			table, id = version.TableBySlot(table.Link.Table), d.space.Parent(table.Slot, id, table.Link.Slot)
+			if parent := (wire.Key{Table: table.Slot, ID: id}); !seen[parent] && d.space.Status(parent.Table, id) == lens.Deleted {
+				seen[parent], above = true, slices.Insert(above, 0, lens.Op{Kind: lens.Restore, Table: parent.Table, ID: id})
+			}
+		}
+		restores = append(restores, above...)
+	}
+	if len(restores) == 0 || len(restores)+len(d.edit.Ops) > lens.MaxOps {
+		return false
+	}
+	d.edit.Ops = append(restores, d.edit.Ops...)
+	return true
 }
 
 // ticket returns what a ticket of the space that the records left is in the space that they went to. That of an HTTP

@@ -265,6 +265,30 @@ func TestAHeldEditYieldsOnlyToTheLaterWritesOfItsDevice(t *testing.T) {
 	}
 }
 
+// The van's app is upgraded while its edit is held, and then writes the city alone.
+func TestAHeldWriteToAWholeFieldLeavesThePartThatItsDeviceHasWrittenSince(t *testing.T) {
+	for name, spaces := range map[string][]string{"where it was": {crew}, "after a move": {crew, otherCrew}} {
+		t.Run(name, func(t *testing.T) {
+			catalog := catalogOf(`{create: inspections, fields: {address: string, notes: string, risk: int}}`,
+				`{split: inspections.address, into: [street, city], separator: ", "}`)
+			y, end := &yard{newRig(t, catalog, Config{}), map[yardWriter]uint64{}}, spaces[len(spaces)-1]
+			t.Cleanup(y.close)
+			y.gets("", van, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"address": "12 Elm, Dover", "risk": 0})))
+			y.publishRules(riskyNotes)
+			whole := change("j", map[string]any{"address": "14 Elm, Hull", "notes": "held"})
+			whole.Base = map[string]any{"address": "12 Elm, Dover"}
+			y.gets(lens.RuleUndecided, van, crew, y.edit(crew, whole))
+			y.tour("j", spaces...)
+			part := y.edit(end)
+			part.Ops = must.Get(y.translator.Load().Resolve(2, []lens.NamedOp{change("j", map[string]any{"city": "York"})}))
+			y.follow(batchOf(Writer{van.Subject, van.Author, 7}, Run{Space: end, Seq: 1, Version: 2, Edits: wire.MakeEdits(string(part.Append(nil)))}))
+			y.mend()
+			y.holds(end, "j", "address", "14 Elm, York")
+			y.holds(end, "j", "notes", "held")
+		})
+	}
+}
+
 func TestAHeldLateEditIsStillALateEdit(t *testing.T) {
 	y := startYard(t, "j", "k")
 	y.publishRules(riskyNotes)

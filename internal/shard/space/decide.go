@@ -243,7 +243,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			continue
 		}
 		logged := body
-		var kept []lens.Op
+		var kept, whole []lens.Op
 		var code lens.Code
 		var reason string
 		var repeated bool
@@ -274,7 +274,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.Forgotten, forgottenReason
 		default:
 			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
-			repeated = d.dropRepeated()
+			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
 			if reason = d.trespass(); reason != "" {
 				code = lens.Forbidden
 			} else if reason = d.takenID(version); reason != "" {
@@ -284,13 +284,14 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			} else if reason = d.astray(); reason != "" {
 				code = lens.RecordMissing
 			} else {
+				repeated = d.restoreAncestors(version) || repeated
 				kept, code, reason = lens.Decide(version, d.edit.Ops, d.space)
 			}
 		}
 		if refusal != NotRefused || code == "" && d.needsBases(kept, false) {
 			break
 		}
-		altered := d.voidBases(kept) || repeated || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
+		altered := d.voidBases(kept) || repeated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
 		if code == "" {
 			code, reason, refusal = d.obey(kept, seq, body)
 		} else if (code == lens.RecordMissing || code == lens.RecordDeleted) && d.awaits(version) {
@@ -330,6 +331,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteNamesakes(kept)
 			d.space.note(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
+			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.admitGuests(kept)
 			d.noteReplaced(kept, markReplaced)
 			if d.ruling.accept(); altered {

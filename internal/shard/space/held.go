@@ -209,18 +209,43 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 	}
 }
 
-// isReplaced reports whether a write is that of a held edit, and its device has since replaced the field.
-func (d *decision) isReplaced(op *lens.Op, set *lens.Set, ticket uint64) bool {
+// replacedIn returns a function that reports whether the device of a held op has since replaced a slot of its record. That
+// is nil unless the op is a held one.
+func (d *decision) replacedIn(op *lens.Op) func(schema.Slot) bool {
 	if d.run.Launch != RetryLaunch {
-		return false
+		return nil
 	}
-	held, how := d.space.countOf(watchMark(recordOf(op), d.writer, markHeld, 0, ticket)), byte(markReplaced)
-	if held != 0 && d.onwardRoute(recordOf(op)) != 0 {
+	held, how := d.space.countOf(watchMark(recordOf(op), d.writer, markHeld, 0, d.ticketOf(op))), byte(markReplaced)
+	if held == 0 {
+		return nil
+	} else if d.onwardRoute(recordOf(op)) != 0 {
 		how = markLate // the record has taken its own marks along, and another may have its id here
 	}
-	return held != 0 && slices.ContainsFunc(d.translator.Load().Successors(set.Slot), func(slot schema.Slot) bool {
+	return func(slot schema.Slot) bool {
 		return d.space.countOf(watchMark(recordOf(op), d.writer, how, slot, 0)) >= held
-	})
+	}
+}
+
+// isReplaced reports whether a write is that of a held edit, and its device has since replaced the field.
+func (d *decision) isReplaced(op *lens.Op, set *lens.Set) bool {
+	replaced := d.replacedIn(op)
+	return replaced != nil && slices.ContainsFunc(d.translator.Load().Successors(set.Slot), replaced)
+}
+
+// dropReplacedParts takes out of a held edit its changes to those parts of a field that its device has since replaced,
+// in a newer version. It returns the ops that it has changed, as they were.
+func (d *decision) dropReplacedParts() (before []lens.Op) {
+	for i := range d.edit.Ops {
+		op := &d.edit.Ops[i]
+		replaced := d.replacedIn(op)
+		for j := 0; replaced != nil && j < len(op.Sets); j++ {
+			if rest, changed := d.translator.Load().WithoutParts(op.Sets[j], replaced); changed {
+				before = append(before, *op)
+				before[len(before)-1].Sets, op.Sets[j] = []lens.Set{op.Sets[j]}, rest
+			}
+		}
+	}
+	return before
 }
 
 // HeldQuestion asks for a shard's held edits that have not been tried under its present catalog.
