@@ -296,7 +296,9 @@ func (t *Translator) Unmerged(conflicts ...Conflict) (shown []Conflict) {
 // unless it loses something more.
 func (t *Translator) Merged(c *Conflict) bool {
 	lost, won := t.slot(c.Lost.Slot), t.slot(c.Won.Slot)
-	if len(c.Before) == 0 || lost == nil || won == nil || !c.Won.contested() {
+	if won != nil && c.Won.tracked() {
+		return !t.guessed(c)
+	} else if len(c.Before) == 0 || lost == nil || won == nil || !c.Won.contested() {
 		return false
 	}
 	kept := func(cells []Cell) bool {

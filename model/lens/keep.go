@@ -24,7 +24,7 @@ func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
 	isSum := func(s *slot) bool { return t.rule(s, strangerAt(side)) == Sum }
 	if c.Lost.Value != "" && c.Won.Value != "" && (len(s.route) > 0 || s.origin.ruled) && !slices.ContainsFunc(marked, isSum) {
 		chosen, other := rewritten(rewritten(cells, &c.Lost), &c.Won), rewritten(rewritten(cells, &c.Won), &c.Lost)
-		if c.Won.Base != "" {
+		if c.Won.Base != "" && !c.Won.tracked() { // in a doubt, the lost write is part of the base
 			base := Cell{Set: Set{Slot: c.Won.Slot, Value: c.Won.Base.Apply(c.Won.Value)}}
 			saw := rewritten(cells, &base)
 			chosen = t.changed(rewritten(saw, &c.Lost), &c.Won, state{value: base.Value.Decode()}, c.Won.Value.Decode())

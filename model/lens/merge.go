@@ -149,6 +149,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, slackOf(index)) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
 		w.track(cells, "")
+		conflicts = w.findDoubt(cells, conflicts)
 		cells, _ = t.push(cells, w.cell)
 		return cells, conflicts
 	}
@@ -163,6 +164,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 		w.track(cells, "")
 	} else {
 		w.track(cells, set.Base)
+	}
+	if !meetsUnseen || !w.cell.tracked() { // or else it replaces the whole array, and is a conflict already
+		conflicts = w.findDoubt(cells, conflicts)
 	}
 	cells, _ = t.push(cells, w.cell)
 	return cells, conflicts

@@ -23,6 +23,11 @@ func (c *Cell) tracked() bool { return c.ownRule() == tracking }
 // remembers reports whether h is of a lens over items, and reads a memory.
 func (h *hop) remembers() bool { return h.items != nil && len(h.from) > 1 }
 
+// remembered reports whether a write to s passes through such a hop, of a lens that was published by some version.
+func (s *slot) remembered(horizon uint32) bool {
+	return slices.ContainsFunc(s.route, func(h *hop) bool { return h.remembers() && h.version() <= horizon })
+}
+
 // converts reports whether a lens that was published by some version converts the items of s. Only such a lens has two memories.
 func (s *slot) converts(horizon uint32) bool {
 	return slices.ContainsFunc(s.route, func(h *hop) bool { return h.remembers() && len(h.to) > 1 && h.version() <= horizon })
@@ -36,8 +41,7 @@ func (w *write) track(cells []Cell, base value.Diff) {
 		return
 	}
 	horizon := max(w.era(&w.from).latest, w.from.Version)
-	if !slices.ContainsFunc(s.route, func(h *hop) bool { return h.remembers() && h.version() <= horizon }) ||
-		!slices.ContainsFunc(cells, func(c Cell) bool { return c.Slot != s.id && w.overwrites(&c) }) {
+	if !s.remembered(horizon) || !slices.ContainsFunc(cells, func(c Cell) bool { return c.Slot != s.id && w.overwrites(&c) }) {
 		return
 	}
 	if base != "" {

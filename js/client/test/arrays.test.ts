@@ -204,3 +204,19 @@ test("the loser of a race with a removal can bring back the item and its hidden 
     { url: "c" },
   ]);
 });
+
+test("an item that may be another is a conflict, from which it can be brought back", async () => {
+  const { v1, v2, old, now, sync } = await pair(
+    "{create: jobs, fields: {parts: {type: array, of: {kind: string, size: int, note: string}}}}",
+    "{add: jobs.parts.tested, type: bool, default: false}",
+  );
+  const parts = [{ kind: "elbow", size: 4, note: "worn", tested: true }];
+  await now.jobs.create({ id: "j", parts });
+  await sync();
+  await old.jobs.update("j", { parts: [{ kind: "elbow", size: 9, note: "spare" }] });
+  await sync();
+  expect([v1.conflicts, v2.conflicts]).toMatchObject([[{ outcome: "won" }], [{ outcome: "lost" }]]);
+  await v2.conflicts[0].keep("lost");
+  await sync();
+  expect(now.jobs.get("j")!.parts).toEqual(parts);
+});

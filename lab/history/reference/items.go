@@ -28,7 +28,7 @@ func (t *Translator) memories(slot schema.Slot, horizon uint32) (most int) {
 }
 
 // track makes a plain cell a tracked one if it should be, and returns the earlier cell whose place it then takes, or nil.
-func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin) *cell {
+func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *meeting) *cell {
 	horizon := max(from.Latest, from.Version)
 	memories := t.memories(c.slot, horizon)
 	if c.contested != nil || c.with != nil || memories == 0 || !slices.ContainsFunc(met, func(other *cell) bool { return other.slot != c.slot }) {
@@ -41,11 +41,27 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin) *cell 
 		base = &last.value
 	}
 	c.base, c.contested, c.horizon = *base, map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
+	if len(m.rivals) == 0 {
+		m.doubts = t.doubts(c, met)
+	}
 	if last.slot != c.slot || !last.tracked() || !reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1) {
 		return nil
 	}
 	c.base = last.base
 	return last
+}
+
+// doubts returns the last cell of another slot that c overwrites, if a lens may have to guess which item is which.
+func (t *Translator) doubts(c *cell, met []*cell) *cell {
+	if t.memories(c.slot, c.horizon) == 0 {
+		return nil
+	}
+	for _, other := range slices.Backward(met) {
+		if _, doubt := threeway.Sure(c.base, c.value); doubt && other.slot != c.slot {
+			return other
+		}
+	}
+	return nil
 }
 
 func composes(first, middle, last any, converts bool) bool {

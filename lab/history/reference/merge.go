@@ -187,6 +187,8 @@ type meeting struct {
 	// repeats is the author's own cell that the write continues, if that had already failed to keep its slot. What that
 	// one absorbed was told of then, and the spec says that a backlog does not tell of it again.
 	repeats *cell
+	// doubts is another version's last write of an array, if the write's items cannot be followed for sure.
+	doubts *cell
 }
 
 // join adds the cell for one set to r.
@@ -235,6 +237,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		t.contest(c, *set.Base, met, m.rivals, from)
 	}
 	if c.contested != nil {
+		m.doubts = t.doubts(c, met)
 		base := c.base
 		if earlier := t.absorb(c, met, r.alive); earlier != nil {
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
@@ -253,7 +256,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 		c.kept = m.kept(c.slot)
 	}
-	if earlier := t.track(c, alone, met, from); earlier != nil {
+	if earlier := t.track(c, alone, met, from, &m); earlier != nil {
 		isEarlier := func(other *cell) bool { return other == earlier }
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 	}

@@ -209,6 +209,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 					}
 				}
 			}
+			if m.doubts != nil {
+				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false})
+			}
 			for _, c := range m.met {
 				c.gone = c.gone || !m.kept(c.slot) && !m.stands(c) || m.mistaken(c)
 			}

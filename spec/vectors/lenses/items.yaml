@@ -419,3 +419,69 @@ vectors:
     - v1 updates: {readings: [5, 5]}
     - ana v1 updates: {readings: [5, 5]}
     - v1 reads: {readings: [5, 5, 5]}
+---
+about: an item that can only be guessed at
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          parts: {type: array, of: {kind: string, size: int, note: string}}
+          photos: {type: array, of: {url: string, caption: string, size: int}}
+          lines: {type: array, of: {text: string}}
+          rooms: {type: map, of: {taps: {type: array, of: {make: string, age: int, note: string}}}}
+  - version: 2
+    steps:
+      - {add: c.parts.tested, type: bool, default: false}
+      - {extract: c.photos, into: photos, parent: owner, key: url}
+      - {add: photos.finding, type: string}
+      - {extract: c.lines, into: lines, parent: owner}
+      - {add: lines.price, type: int}
+      - {add: c.rooms.taps.tested, type: bool}
+given:
+  - v2 creates: {parts: [{kind: elbow, size: 4, note: worn, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
+vectors:
+  one that is only rather like a part with a hidden field is a conflict:
+    - v1 updates: {parts: [{kind: elbow, size: 9, note: spare}, {kind: tee, size: 2, note: new}]}
+    - conflicts: [v1 parts over v2 parts]
+    - v2 compares:
+        - lost: {parts: [{kind: elbow, size: 4, note: worn, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
+          won: {parts: [{kind: elbow, size: 9, note: spare, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
+  so is one that takes its place, and shares nothing with it:
+    - v1 updates: {parts: [{kind: bend, size: 9, note: spare}, {kind: tee, size: 2, note: new}]}
+    - conflicts: [v1 parts over v2 parts]
+  so is one that is as much like either of two:
+    - v2 updates: {parts: [{kind: elbow, size: 4, note: worn, tested: true}, {kind: elbow, size: 4, note: new, tested: false}]}
+    - v1 updates: {parts: [{kind: elbow, size: 4, note: bent}]}
+    - conflicts: [v1 parts over v2 parts]
+  there is none if the guess decides nothing:
+    - v1 updates: {parts: [{kind: elbow, size: 4, note: worn}, {kind: tee, size: 3, note: spare}]}
+    - conflicts: []
+  there is no doubt about an item that keeps half of its values, or about one that only goes or comes:
+    - v1 updates: {parts: [{kind: bend}, {kind: elbow, size: 4, note: bent}]}
+    - conflicts: []
+    - v1 updates: {parts: [{kind: bend}]}
+    - conflicts: []
+  a key leaves no doubt:
+    - v2 creates photos/a: {owner: r, url: a.jpg, caption: Valve, size: 1, finding: Cracked}
+    - v1 updates: {photos: [{url: a.jpg, caption: Pump, size: 2}]}
+    - conflicts: []
+    - v1 updates: {photos: [{url: b.jpg, caption: Pump, size: 2}]}
+    - conflicts: []
+  an id that was guessed takes the fields of later lenses with it:
+    - v2 creates lines/a: {owner: r, text: Labor, price: 90}
+    - v1 updates: {lines: [{text: Labour}]}
+    - conflicts: [v1 lines over v2 items]
+  a doubt is a conflict even if the write merges:
+    - v2 creates lines/a: {owner: r, text: Labor, price: 90}
+    - ana goes offline
+    - v1 updates: {lines: [{text: Labor}, {text: Travel}]}
+    - ana v1 updates: {lines: [{text: Labour}]}
+    - conflicts: [v1 lines over v2 items]
+  a doubt may be deep inside:
+    - v2 updates: {rooms: {hall: {taps: [{make: Acme, age: 4, note: worn, tested: true}]}}}
+    - v1 updates: {rooms: {hall: {taps: [{make: Acme, age: 5, note: worn}]}}}
+    - conflicts: []
+    - v1 updates: {rooms: {hall: {taps: [{make: Acme, age: 0, note: new}]}}}
+    - conflicts: [v1 rooms over v2 rooms]

@@ -13,6 +13,7 @@ import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
+import { sure } from "./sure.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
 
 /** What the fold holds for one slot. */
@@ -195,6 +196,26 @@ export class Contest {
     }
     const [is, was] = [this.undone, this.base].map((world) => world.get(node)!.value);
     return lacks(is, was, !!node.def.type.keyed);
+  }
+
+  /**
+   * Reports whether a lens had to guess at an item that held something which the cell's author could not
+   * see. If the nodes do not hold the record as it was before the cell, any item may have.
+   */
+  guessed(hasRecord: boolean): boolean {
+    const { own, cell } = this;
+    const [base, hops] = [applyDiff(cell.base!, cell.value), this.family()];
+    this.base = this.write(this.save(), own, base);
+    // Those by which items were given their ids.
+    const keys = new Map<SlotNode, string | undefined>();
+    return hops.some((hop) => {
+      const [[from], [to], key] = [hop.from, hop.to, hop.items?.lens.key];
+      keys.set(to, hop.items && to.def.type.keyed && !from.def.type.keyed ? key : keys.get(from));
+      const rest = remembers(hop, Infinity) ? sure(base, cell.value, [key, keys.get(from)]) : base;
+      if (rest === base) return false;
+      [this.ours, this.undone] = [this.write(this.base, own, rest), undefined];
+      return !hasRecord || hops.some(({ to }) => this.destroys(to[0]));
+    });
   }
 
   /**

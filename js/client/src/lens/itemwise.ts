@@ -45,7 +45,7 @@ export class Direction {
 
   /** `from` are the fields that leave each object, and `to` those that enter it. */
   constructor(
-    private readonly lens: ItemsLens,
+    readonly lens: ItemsLens,
     private readonly source: Type,
     private readonly target: Type,
     private readonly from: string[] = [],

@@ -11,6 +11,7 @@ import { fold } from "./fold.js";
 import { merging, type Rules } from "./merge.js";
 import { NOBODY, type Cell, type SlotValue } from "./record.js";
 import { SUM } from "./rules.js";
+import { isTracked } from "./track.js";
 
 type Cells = readonly Cell[];
 
@@ -52,7 +53,8 @@ export function keeping(
     !marked.some((s) => rules.rule(s, strangerAt(side)) === SUM)
   ) {
     let outcomes = [rewritten(cells, lost, won), rewritten(cells, won, lost)];
-    if (won.base) {
+    // In a doubt, whose winner is tracked, the lost write is part of the base.
+    if (won.base && !isTracked(won)) {
       const base = applyDiff(won.base, won.value);
       const saw = rewritten(cells, { slot: won.slot, value: base });
       const wins = changed(rewritten(saw, lost), won, [base, false], won.value);

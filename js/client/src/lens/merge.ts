@@ -21,7 +21,8 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
-import { isTracked, pushTracked, track } from "./track.js";
+import { sure } from "./sure.js";
+import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
 import { takesBack } from "./undo.js";
 import { holds } from "./values.js";
 
@@ -75,8 +76,38 @@ export function join(
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
   const base = write && write.meet(set, index, conflicts) ? set.base : undefined;
   const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
-  push(rules.nodes, cells, horizon ? track(cells, cell, node!, horizon, base) : cell);
+  const kept = horizon ? track(cells, cell, node!, horizon, base) : cell;
+  // A tracked cell that has a rival replaces the whole array, and is a conflict already.
+  if (conflicts && kept.contested && !(write && write.hasRivals && isTracked(kept))) {
+    conflicts.push(...doubt(rules.nodes, cells, kept, op));
+  }
+  push(rules.nodes, cells, kept);
 }
+
+/**
+ * Returns the conflict of a write whose items cannot be followed for sure, with the other version's last write. Its winner is
+ * a tracked cell, as no other's is. Only a lens knows its key and what it remembers, so `merged` decides whether that is shown.
+ */
+function doubt(nodes: Nodes, cells: Cell[], cell: Cell, { table, id }: Op): Conflict[] {
+  const { route, marks } = nodes.get(cell.slot)!;
+  if (!route.some((hop) => remembers(hop, cell.horizon!))) return [];
+  const other = cells.filter(({ slot }) => slot !== cell.slot && marks.has(slot)).at(-1);
+  const base = applyDiff(cell.base!, cell.value);
+  if (!other || sure(base, cell.value) === base) return [];
+  const won: Cell = { ...unmarked([cell])[0], contested: [[cell.slot, TRACKING]] };
+  const limit = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * (sizeOf(cell.value) + diffSize(cell.base));
+  const left = limit - sizeOf(other.value, limit);
+  const lost = makeCell(other, other.slot, left < 0 ? null : other.value);
+  if (left < 0) lost.omitted = true;
+  const before = dependencies(nodes, new Contest(nodes, won).from, cells, LISTED_CELLS + 1);
+  const bytes = before.reduce((sum, c) => sum + cellBytes(c, limit), 0);
+  const fits = before.length <= LISTED_CELLS && bytes <= left;
+  return [{ kind: OVERWRITE, table, id, lost, won, ...(fits && { before: unmarked(before) }) }];
+}
+
+/** Returns about how much a cell takes in a conflict, or something over a limit. */
+const cellBytes = (c: Cell, limit: number) =>
+  STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
 
 /** Returns the cell that a write would add to some others, which it leaves as they are. */
 export function merging(rules: Rules, cells: readonly Cell[], set: SlotValue, from: Origin): Cell {
@@ -92,6 +123,7 @@ class Write {
   private clashed = false;
   /** It would have been merged at once, but for the size of what it met. */
   private deferred = false;
+  hasRivals = false;
 
   constructor(
     private readonly rules: Rules,
@@ -113,6 +145,7 @@ class Write {
       if (i === 0 && this.rivals(cell)) rivals.push(cell);
     }
     if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
+    this.hasRivals = rivals.length > 0;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
@@ -329,8 +362,7 @@ class Write {
   private listOverwrites(losers: number[], allowance: number): Conflict[] | undefined {
     const { rules, cells, cell } = this;
     const limit = allowance;
-    const bytes = (c: Cell) =>
-      STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
+    const bytes = (c: Cell) => cellBytes(c, limit);
     // The cells that the fold reads to merge the write.
     const reads = cell.contested && new Contest(rules.nodes, cell).from;
     const before = reads ? dependencies(rules.nodes, reads, cells, LISTED_CELLS + 1) : [];
@@ -493,6 +525,12 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
  */
 export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
   const [lostNode, wonNode] = [nodes.get(lost.slot), nodes.get(won.slot)];
+  if (wonNode && isTracked(won)) {
+    const contest = new Contest(nodes, won);
+    const reads = contest.from.map((node) => ({ node }));
+    fold(nodes, reads, before ?? []);
+    return !contest.guessed(!!before);
+  }
   if (!before || !lostNode || !wonNode) return false;
   const keeps = (cells: Cell[]) => {
     const contest = new Contest(nodes, cells.at(-1)!);

@@ -1,0 +1,15 @@
+# A new part took the place of a tested one, and was shown as tested
+
+**How it showed.** Version 2 added `tested` to the items of an array that had no key. In one write, an old app replaced a worn elbow of size 4 by a spare one of size 9. The spare read as tested, and nobody was told.
+An old app that corrected the only field of an item dropped its hidden fields, just as silently.
+
+**Cause.** A write of a whole array does not say which item is which. The lens guessed, and a write with no rival never had a conflict.
+
+**Fix.** The lens still guesses, but a doubt is now a conflict with the other version's last write (section 8.8 of the specification). There is no doubt about an item that has an id or a key, or that keeps half of its
+values and cannot be mistaken for another. The conflict is hidden if the item held nothing that the writer could not see. To keep its lost side brings back the array as the other version wrote it.
+
+An HTTP writer that gives no base, over another version's write, still gets the guess with no conflict, since only a lens could tell what it changed.
+
+**Test.** "an item that can only be guessed at" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; "an item that may be another is a conflict" in `js/client/test/arrays.test.ts`.
+
+**Cost.** Such a write pairs its items once more, and stores a conflict even if a key then hides it. An edit that really was a correction is reported too. A `key` avoids that.

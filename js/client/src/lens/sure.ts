@@ -1,0 +1,78 @@
+// Which items of an array can be followed through a write for sure. model/threeway/sure.go is the same thing in Go.
+
+import { equal, isPlain } from "../data.js";
+import { align, toJson } from "../expr/index.js";
+import type { Value } from "./catalog.js";
+import { at } from "./itemwise.js";
+import type { Fields } from "./record.js";
+
+/**
+ * Returns `base` without the items whose fate in `ours` can only be guessed, at any depth, or `base` itself if there are none.
+ *
+ * A worn elbow of size 4 has gone from an array, and a spare one of size 9 has come. That may be a correction, or another
+ * part. There is no doubt about an item that has an id or one of the keys, or if no stranger has come that could be it.
+ */
+export function sure(base: Value, ours: Value, keys: (string | undefined)[] = []): Value {
+  if (equal(base, ours)) return base;
+  if (isPlain(base)) {
+    const is = isPlain(ours) ? ours : {};
+    const members = entriesOf(base).map(
+      ([name, v]) => [name, sure(v, at(is, name), keys)] as const,
+    );
+    return members.every(([name, v]) => v === at(base, name)) ? base : Object.fromEntries(members);
+  }
+  const [was, is] = [objects(base), objects(ours)];
+  if (was.length === 0 || is.length === 0) return base;
+  const key = ["id", ...keys].find((name) => name && was.some((item) => at(item, name) !== null));
+  const hasKey = (item: Value) => !!key && at(item, key) !== null;
+  const pairs = align([is, was, key]);
+  const holders = countHolders(was, is, pairs);
+  const successors: Value[] = [];
+  let stranger = false;
+  for (const [i, j] of pairs.entries()) {
+    const inPlace = i === j && is.length === was.length;
+    if (j >= 0 && (hasKey(is[i]) || resembles(was[j], is[i], inPlace, holders)))
+      successors[j] = is[i];
+    else stranger ||= !hasKey(is[i]);
+  }
+  const items = was.flatMap((item, j) =>
+    stranger && !successors[j] && !hasKey(item) ? [] : [sure(item, successors[j] ?? null, keys)],
+  );
+  return was.every((item, j) => item === items[j]) ? base : items;
+}
+
+const entriesOf = (item: Value) => Object.entries(item as Fields);
+const entryOf = (name: string, v: Value) => toJson([name, v]);
+
+/** Returns nothing unless all the items are objects. */
+const objects = (v: Value): Value[] => (Array.isArray(v) && v.every(isPlain) ? v : []);
+
+/** Takes a field that is null for one that is absent. */
+const differ = (a: Value, b: Value) =>
+  [a, b].flatMap(entriesOf).some(([name]) => !equal(at(a, name), at(b, name)));
+
+/** Counts the items that have each entry, in both arrays, but for the pairs that are equal. */
+function countHolders(was: Value[], is: Value[], pairs: number[]): Map<string, number> {
+  const changed = [...was];
+  for (const [i, j] of pairs.entries()) {
+    if (j >= 0 && !differ(was[j], is[i])) changed[j] = {};
+    else changed.push(is[i]);
+  }
+  const holders = new Map<string, number>();
+  for (const [name, v] of changed.flatMap(entriesOf)) {
+    holders.set(entryOf(name, v), (holders.get(entryOf(name, v)) ?? 0) + 1);
+  }
+  return holders;
+}
+
+/**
+ * Reports whether an item is surely a former one. It must keep at least half of that one's values, and
+ * either its place or a value that only the two have.
+ */
+function resembles(was: Value, is: Value, inPlace: boolean, holders: Map<string, number>): boolean {
+  if (!differ(was, is)) return true;
+  const values = entriesOf(was).filter(([, v]) => v !== null);
+  const kept = values.filter(([name, v]) => equal(v, at(is, name)));
+  const isUnique = kept.some(([name, v]) => holders.get(entryOf(name, v)) === 2);
+  return 2 * kept.length >= values.length && (inPlace || isUnique);
+}

@@ -1,0 +1,110 @@
+package threeway
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+)
+
+// Sure returns base without the items whose fate in ours can only be guessed, at any depth, and reports whether there are any.
+//
+// A worn elbow of size 4 has gone from an array, and a spare one of size 9 has come. That may be a correction, or another
+// part. There is no doubt about an item that has an id or one of the keys, or if no stranger has come that could be it.
+func Sure(base, ours any, keys ...string) (sure any, doubt bool) {
+	if reflect.DeepEqual(base, ours) {
+		return base, false
+	} else if was, isObject := base.(map[string]any); isObject {
+		is, _ := ours.(map[string]any)
+		members := maps.Clone(was)
+		for name, v := range was {
+			member, inside := Sure(v, is[name], keys...)
+			members[name], doubt = member, doubt || inside
+		}
+		return members, doubt
+	}
+	rawWas, _ := base.([]any)
+	rawIs, _ := ours.([]any)
+	was, is := objects(rawWas), objects(rawIs)
+	if len(was) == 0 || len(is) == 0 {
+		return base, false
+	}
+	key := ""
+	for _, name := range append([]string{"id"}, keys...) {
+		if key == "" && slices.ContainsFunc(was, func(item map[string]any) bool { return item[name] != nil }) {
+			key = name
+		}
+	}
+	pairs := expr.Align(rawIs, rawWas, key)
+	holders := countHolders(was, is, pairs)
+	successors, stranger := make([]any, len(was)), false
+	for i, at := range pairs {
+		if at >= 0 && (is[i][key] != nil || resembles(was[at], is[i], i == at && len(is) == len(was), holders)) {
+			successors[at] = is[i]
+		} else if is[i][key] == nil {
+			stranger = true
+		}
+	}
+	items := []any{}
+	for at, item := range was {
+		if stranger && successors[at] == nil && item[key] == nil {
+			doubt = true
+			continue
+		}
+		kept, inside := Sure(item, successors[at], keys...)
+		items, doubt = append(items, kept), doubt || inside
+	}
+	return items, doubt
+}
+
+// objects returns nothing unless all the items are objects.
+func objects(items []any) (all []map[string]any) {
+	for _, item := range items {
+		object, ok := item.(map[string]any)
+		if !ok {
+			return nil
+		}
+		all = append(all, object)
+	}
+	return all
+}
+
+// An entry is a field's name, and its value as JSON.
+type entry [2]string
+
+// countHolders counts the items that have each entry, in both arrays, but for the pairs that are equal.
+func countHolders(was, is []map[string]any, pairs []int) map[entry]int {
+	changed := slices.Clone(was)
+	for i, at := range pairs {
+		if at >= 0 && !differ(was[at], is[i]) {
+			changed[at] = nil
+		} else {
+			changed = append(changed, is[i])
+		}
+	}
+	holders := map[entry]int{}
+	for _, item := range changed {
+		for name, v := range item {
+			holders[entry{name, expr.ToJSON(v)}]++
+		}
+	}
+	return holders
+}
+
+// resembles reports whether an item is surely a former one. It must keep at least half of that one's values, and
+// either its place or a value that only the two have.
+func resembles(was, is map[string]any, inPlace bool, holders map[entry]int) bool {
+	if !differ(was, is) {
+		return true
+	}
+	balance, unique := 0, false
+	for name, v := range was {
+		if v != nil && reflect.DeepEqual(v, is[name]) {
+			balance, unique = balance+1, unique || holders[entry{name, expr.ToJSON(v)}] == 2
+		} else if v != nil {
+			balance--
+		}
+	}
+	return balance >= 0 && (inPlace || unique)
+}
