@@ -9,3 +9,5 @@
 **Test.** "two apps each add an item" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** Cells can name one more rule, and a version with that step has a new fingerprint.
+
+**Review.** A device with pending edits from the first release was tried against this one, and was [stranded by the new fingerprint](array-steps-change-fingerprints.md), which is fixed.

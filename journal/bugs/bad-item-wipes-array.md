@@ -9,3 +9,5 @@
 **Test.** "a conversion fails on one item" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; `TestALongArrayKeepsItsItemsWhenAllOfThemChange` in `model/lens/items_test.go`; `TestNoItemIsWrittenWhileItsArrayIsUntranslated` in `model/lens/lower_test.go`, and its twin in `js/client/test/arrays.test.ts`.
 
 **Cost.** The catalog has a new kind of lens. Versions that were published earlier keep their expressions, and get only the refusal. A record with a converted array is folded twice for each read. It also keeps a cell each time that the two versions take turns to write that array.
+
+**Review.** Its vectors and the test of a long array all fail on the first release, as they should.

@@ -9,3 +9,5 @@
 **Test.** "a newcomer has the id of a row" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; "a form saves to the item that it showed" in `js/client/test/arrays.test.ts`; `TestAnItemIsFoundByTheParentInItsBase` in `model/lens/lower_test.go`.
 
 **Cost.** Where ids overlap, a different row may have the plain id than before.
+
+**Review.** A delete by bare id still reached the wrong item, in Go and TypeScript. That is [fixed](bare-id-reaches-another-item.md).

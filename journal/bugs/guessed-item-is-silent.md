@@ -5,8 +5,8 @@ An old app that corrected the only field of an item dropped its hidden fields, j
 
 **Cause.** A write of a whole array does not say which item is which. The lens guessed, and a write with no rival never had a conflict.
 
-**Fix.** The lens still guesses, but a doubt is now a conflict with the other version's last write (section 8.8 of the specification). There is no doubt about an item that has an id or a key, or that keeps half of its
-values and cannot be mistaken for another. The conflict is hidden if the item held nothing that the writer could not see. To keep its lost side brings back the array as the other version wrote it.
+**Fix.** The lens still guesses, but a doubt is now a conflict with the other version's last write (section 8.8 of the specification). There is no doubt about an item that has an id or a key, or that keeps most of its
+values (or one of two) and cannot be mistaken for another: that is what an ordinary edit looks like. The conflict is hidden if the item held nothing that the writer could not see. To keep its lost side brings back the array as the other version wrote it.
 
 An HTTP writer that gives no base, over another version's write, still gets the guess with no conflict, since only a lens could tell what it changed.
 

@@ -9,3 +9,5 @@
 **Test.** "items with no key", "an old app writes an array several times" and "a writer that gives no bases" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; `TestChangesToDifferentItemsAllStay` in `model/lens/items_test.go`.
 
 **Cost.** A cell can have a new rule number, which servers and devices must both know. Such an array keeps a few more cells, and applying a write to it pairs its items three times.
+
+**Review.** Random histories with nested arrays, a map, a rollback and a fork, and a run of 80 writes by an old app, found that fields still strayed [inside other values](nested-item-field-strays.md) and [after 32 cells](tracked-cells-limit.md). A new item also [changed its id](new-item-changes-its-id.md), and [a guess was silent](guessed-item-is-silent.md). Each has its own fix.

@@ -9,3 +9,5 @@
 **Test.** `TestAnItemDoesNotMoveIfThatWouldLoseAValue` in `model/lens/lower_test.go`, and its twin in `js/client/test/arrays.test.ts`.
 
 **Cost.** Some moves that used to be applied are refused.
+
+**Review.** A field that only an earlier version has was still dropped, and that is [fixed](item-move-drops-older-fields.md). Two devices that move one item to different records still leave it in both, with no conflict.

@@ -9,3 +9,5 @@
 **Test.** "plain values become a collection" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** None.
+
+**Review.** Both of its vectors fail on the first release, as they should.

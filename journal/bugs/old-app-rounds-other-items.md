@@ -9,3 +9,5 @@
 **Test.** "a conversion of items is coarser on one side" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** As for [bad-item-wipes-array](bad-item-wipes-array.md).
+
+**Review.** Its vector fails on the first release, as it should. A device with pending edits from that release was tried against this one, and was [stranded by the new fingerprint](array-steps-change-fingerprints.md), which is fixed.

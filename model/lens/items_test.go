@@ -3,6 +3,7 @@ package lens_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 func TestALongArrayKeepsItsItemsWhenAllOfThemChange(t *testing.T) {
@@ -115,5 +117,82 @@ func TestANewItemIsNewHoweverManyHaveComeAndGone(t *testing.T) {
 	write(1, part("tee", 40), part("elbow", 41))
 	if got := c.tablet("reader", 2).read()["parts"].([]any)[1]; !reflect.DeepEqual(got, part("elbow", 41)) {
 		t.Errorf("the new part is %v", got)
+	}
+}
+
+// Apps of every version take turns, and each has seen everything. One version is rolled back on the way, and its apps go on.
+// No item has a key. What is read at the end must be what was meant, unless a doubt was reported.
+func TestNestedItemsKeepTheirFieldsOrAreInDoubt(t *testing.T) {
+	// For each version, the fields of a tap that it has besides its kind and its make, and what they are called there.
+	shows := []map[string]string{1: {"note": "note", "size": "size"}, {"note": "note", "size": "size", "tested": "tested"},
+		{"size": "bore", "tested": "tested"}, {"note": "note", "size": "size", "tested": "tested", "colour": "colour"}}
+	const histories = 16
+	clean := 0
+	for seed := range uint64(histories) {
+		c := newCrew(map[string]any{"floors": map[string]any{"top": map[string]any{"rooms": []any{
+			map[string]any{"name": "hall", "use": "none", "taps": []any{}}, map[string]any{"name": "bath", "use": "none", "taps": []any{}},
+		}}}},
+			"{create: c, fields: {floors: {type: map, of: {rooms: {type: array, of: {name: string, use: string, taps: {type: array, of: {kind: string, make: string, note: string, size: string}}}}}}}}",
+			"{add: c.floors.rooms.taps.tested, type: string}",
+			"{remove: c.floors.rooms.taps.note}, {convert: c.floors.rooms.taps, from: [size], to: {bore: string}, up: size, down: bore}")
+		random, want := rand.New(rand.NewPCG(seed, 0)), [2][]map[string]any{}
+		rooms := func(doc map[string]any) []any {
+			return doc["floors"].(map[string]any)["top"].(map[string]any)["rooms"].([]any)
+		}
+		for n := range 24 {
+			if n == 12 {
+				catalog := c.Translator().Catalog()
+				rollback, _, _ := migration.Rollback(catalog, 3, nil)
+				catalog = must.Get(catalog.Apply(rollback))
+				fork, _, _ := migration.Publish(catalog, must.Get(migration.Parse("4.yaml",
+					[]byte("{version: 4, parent: 2, steps: [{add: c.floors.rooms.taps.colour, type: string}]}"))))
+				c.SetTranslator(extend(must.Get(catalog.Apply(fork))))
+			}
+			tab := c.tablet("ana", 1+random.Uint32N(c.Translator().Catalog().Latest()))
+			doc, r := tab.read(), random.IntN(2)
+			room := rooms(doc)[r].(map[string]any)
+			taps := room["taps"].([]any)
+			for range 1 + random.IntN(4)/3 {
+				at, text := random.IntN(len(taps)+1), fmt.Sprint(random.IntN(40))
+				switch names := slices.Sorted(maps.Keys(shows[tab.version])); {
+				case at == len(taps):
+					text = fmt.Sprint(n, " ", len(taps), " ", text)
+					tap, meant := map[string]any{"kind": "tap", "make": text, shows[tab.version]["size"]: text}, map[string]any{"make": text, "size": text}
+					at = random.IntN(at + 1)
+					taps, want[r] = slices.Insert(taps, at, any(tap)), slices.Insert(want[r], at, meant)
+				case random.IntN(4) == 0:
+					taps, want[r] = slices.Delete(taps, at, at+1), slices.Delete(want[r], at, at+1)
+				default:
+					name := names[random.IntN(len(names))]
+					taps[at].(map[string]any)[shows[tab.version][name]], want[r][at][name] = text, text
+				}
+			}
+			room["taps"] = taps
+			c.write(tab, "update", map[string]any{"floors": doc["floors"]})
+		}
+		if len(c.shown) > 0 {
+			continue
+		}
+		clean++
+		for version := range uint32(4) {
+			for r, room := range rooms(c.tablet("reader", version+1).read()) {
+				meant := []any{}
+				for _, tap := range want[r] {
+					fields := map[string]any{"kind": "tap", "make": tap["make"]}
+					for name, as := range shows[version+1] {
+						if tap[name] != nil {
+							fields[as] = tap[name]
+						}
+					}
+					meant = append(meant, fields)
+				}
+				if got := room.(map[string]any)["taps"]; !reflect.DeepEqual(got, meant) {
+					t.Errorf("seed %d: version %d reads\n%v, not\n%v", seed, version+1, got, meant)
+				}
+			}
+		}
+	}
+	if clean < histories/2 {
+		t.Errorf("only %d of %d histories had no conflict", clean, histories)
 	}
 }

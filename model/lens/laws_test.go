@@ -246,10 +246,27 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	if op.Kind == lens.Create && before.Born != 0 {
 		op.Sets = lens.WithoutFills(op.Sets)
 	}
-	onTop, with, without := before.Clone(), before.Clone(), before.Clone()
-	w.expect(aloneIsPlain, len(w.translator().Apply(onTop, &op, 0, step.Origin(), nil)), 0, step.Position)
+	// Its only conflicts can be doubts about which item is which.
+	isDoubt := func(c lens.Conflict) bool { return lens.Tracked(&c.Won) }
+	apply := func(op lens.Op) *lens.Record {
+		r := before.Clone()
+		w.expect(aloneIsPlain, len(slices.DeleteFunc(w.translator().Apply(r, &op, 0, step.Origin(), nil), isDoubt)), 0, step.Position)
+		return r
+	}
+	// A tracked cell keeps its base, but must still give its slot the value that was written. The law holds for the other sets.
+	alone := op
+	alone.Follows = ""
+	whole := apply(alone)
+	op.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set lens.Set) bool {
+		tracked := slices.ContainsFunc(whole.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && lens.Tracked(&c) })
+		if tracked {
+			w.expect(aloneIsPlain, w.translator().Values(op.ID, whole, nil, []schema.Slot{set.Slot}), []any{set.Value.Decode()}, step.Position)
+		}
+		return tracked
+	})
+	onTop, without := apply(op), before.Clone()
 	op.Follows = ""
-	w.expect(aloneIsPlain, len(w.translator().Apply(with, &op, 0, step.Origin(), nil)), 0, step.Position)
+	with := apply(op)
 	// An addition over finer units keeps its base, so that their remainder stays. Its author must still read what it wrote.
 	for i, set := range op.Sets {
 		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
@@ -259,14 +276,6 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		}
 	}
 	w.translator().Apply(without, &op, 0, step.Origin(), nil)
-	// A tracked cell keeps its base, but must still give its slot the value that was written.
-	for _, set := range op.Sets {
-		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && lens.Tracked(&c) }) {
-			values := func(r *lens.Record) []any { return w.translator().Values(op.ID, r, nil, []schema.Slot{set.Slot}) }
-			w.expect(aloneIsPlain, values(with), []any{set.Value.Decode()}, step.Position)
-			return
-		}
-	}
 	w.expect(aloneIsPlain, with, without, step.Position)
 
 	// A write on top of a pending edit may keep its base, but must read the same.

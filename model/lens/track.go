@@ -33,6 +33,13 @@ func (s *slot) converts(horizon uint32) bool {
 	return slices.ContainsFunc(s.route, func(h *hop) bool { return h.remembers() && len(h.to) > 1 && h.version() <= horizon })
 }
 
+// named reports whether a lens that was published by some version gives ids to the items of s.
+func (s *slot) named(horizon uint32) bool {
+	return !s.def.Type.Keyed && slices.ContainsFunc(s.route, func(h *hop) bool {
+		return h.remembers() && h.to[0].def.Type.Keyed && h.version() <= horizon
+	})
+}
+
 // track makes a cell that would be plain a tracked one, if its slot needs that. base is what its author saw,
 // or is empty if that is not the array as it stands.
 func (w *write) track(cells []Cell, base value.Diff) {
@@ -70,35 +77,49 @@ func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {
 		return append(cells, c)
 	}
 	middle := c.Base.Apply(c.Value).Decode()
-	if !same(cells[i].Value.Decode(), middle) || !composes(rawFirst.Decode(), middle, c.Value.Decode(), s.converts(c.Merge.Horizon)) {
+	if !same(cells[i].Value.Decode(), middle) || !composes(rawFirst.Decode(), middle, c.Value.Decode(), s.converts(c.Merge.Horizon), s.named(c.Merge.Horizon)) {
 		return append(cells, c)
 	}
 	c.Base = value.MakeDiff(rawFirst, c.Value)
 	return append(slices.Delete(cells, i, i+1), c)
 }
 
-// composes reports whether each item of last is the same item of first, whether or not it is followed through middle.
-// If a lens converts the items, no field may have gone back to its first value either, since that is a change.
-func composes(first, middle, last any, converts bool) bool {
+// composes reports whether each item of last, at any depth, is the same item of first, whether or not it is followed through middle.
+// If a lens converts the items, no field may have gone back to its first value either, since that is a change. If a lens names
+// them, one that was new in middle may not have changed, since its id comes from what it held then.
+func composes(first, middle, last any, converts, names bool) bool {
+	if same(first, middle) || same(middle, last) {
+		return true
+	}
+	if is, isObject := last.(map[string]any); isObject {
+		was, _ := first.(map[string]any)
+		between, _ := middle.(map[string]any)
+		for _, fields := range [...]map[string]any{was, between} {
+			for name := range fields {
+				if converts && same(was[name], is[name]) && !same(was[name], between[name]) {
+					return false
+				}
+			}
+		}
+		for name := range is {
+			if !composes(was[name], between[name], is[name], converts, names) {
+				return false
+			}
+		}
+		return was == nil || between != nil
+	}
 	a, _ := first.([]any)
 	b, _ := middle.([]any)
 	c, _ := last.([]any)
 	earlier, direct := threeway.Pair(b, a), threeway.Pair(c, a)
 	for i, at := range threeway.Pair(c, b) {
-		if at < 0 && direct[i] >= 0 || at >= 0 && direct[i] != earlier[at] {
+		switch {
+		case at < 0 && direct[i] >= 0, at >= 0 && direct[i] != earlier[at]:
 			return false
-		} else if direct[i] < 0 || !converts {
-			continue
-		}
-		was, _ := a[direct[i]].(map[string]any)
-		between, _ := b[at].(map[string]any)
-		is, _ := c[i].(map[string]any)
-		for _, fields := range [...]map[string]any{was, between} {
-			for name := range fields {
-				if same(was[name], is[name]) && !same(was[name], between[name]) {
-					return false
-				}
-			}
+		case direct[i] >= 0 && !composes(a[direct[i]], b[at], c[i], converts, names):
+			return false
+		case direct[i] < 0 && at >= 0 && names && !same(b[at], c[i]):
+			return false
 		}
 	}
 	return true

@@ -92,19 +92,19 @@ func countHolders(was, is []map[string]any, pairs []int) map[entry]int {
 	return holders
 }
 
-// resembles reports whether an item is surely a former one. It must keep at least half of that one's values, and
+// resembles reports whether an item is surely a former one. It must keep most of that one's values, or one of two, and
 // either its place or a value that only the two have.
 func resembles(was, is map[string]any, inPlace bool, holders map[entry]int) bool {
 	if !differ(was, is) {
 		return true
 	}
-	balance, unique := 0, false
+	kept, changed, unique := 0, 0, false
 	for name, v := range was {
 		if v != nil && reflect.DeepEqual(v, is[name]) {
-			balance, unique = balance+1, unique || holders[entry{name, expr.ToJSON(v)}] == 2
+			kept, unique = kept+1, unique || holders[entry{name, expr.ToJSON(v)}] == 2
 		} else if v != nil {
-			balance--
+			changed++
 		}
 	}
-	return balance >= 0 && (inPlace || unique)
+	return (kept > changed || kept == 1 && changed == 1) && (inPlace || unique)
 }

@@ -44,7 +44,7 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 	if len(m.rivals) == 0 {
 		m.doubts = t.doubts(c, met)
 	}
-	if last.slot != c.slot || !last.tracked() || !reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1) {
+	if last.slot != c.slot || !last.tracked() || !reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1, t.names(c.slot, horizon)) {
 		return nil
 	}
 	c.base = last.base
@@ -64,7 +64,19 @@ func (t *Translator) doubts(c *cell, met []*cell) *cell {
 	return nil
 }
 
-func composes(first, middle, last any, converts bool) bool {
+func composes(first, middle, last any, converts, names bool) bool {
+	if reflect.DeepEqual(first, middle) || reflect.DeepEqual(middle, last) {
+		return true
+	}
+	was, _ := first.(map[string]any)
+	between, _ := middle.(map[string]any)
+	if is, ok := last.(map[string]any); ok {
+		fields := slices.Concat(slices.Collect(maps.Keys(was)), slices.Collect(maps.Keys(between)))
+		return (was == nil || between != nil) && !slices.ContainsFunc(fields, func(name string) bool {
+			wentBack := reflect.DeepEqual(was[name], is[name]) && !reflect.DeepEqual(was[name], between[name])
+			return converts && wentBack || !composes(was[name], between[name], is[name], converts, names)
+		})
+	}
 	a, _ := first.([]any)
 	b, _ := middle.([]any)
 	c, _ := last.([]any)
@@ -73,21 +85,21 @@ func composes(first, middle, last any, converts bool) bool {
 		if via >= 0 {
 			followed = threeway.Pair(b, a)[via]
 		}
-		if direct != followed {
+		if direct != followed || direct >= 0 && !composes(a[direct], b[via], c[i], converts, names) ||
+			names && direct < 0 && via >= 0 && !reflect.DeepEqual(b[via], c[i]) {
 			return false
-		} else if direct < 0 || !converts {
-			continue
-		}
-		was, _ := a[direct].(map[string]any)
-		between, _ := b[via].(map[string]any)
-		is, _ := c[i].(map[string]any)
-		for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(between)) {
-			if reflect.DeepEqual(was[name], is[name]) && !reflect.DeepEqual(was[name], between[name]) {
-				return false
-			}
 		}
 	}
 	return true
+}
+
+// names reports whether a lens over items on a slot's route gives ids to its items.
+func (t *Translator) names(slot schema.Slot, horizon uint32) (found bool) {
+	t.carry(slot, func(l lens, up bool) {
+		from, to := l.sides(up)
+		found = found || l.Kind == schema.Itemwise && l.version <= horizon && len(from) > 1 && t.slot(to[0]).Type.Keyed
+	})
+	return found && !t.slot(slot).Type.Keyed
 }
 
 // runAfresh runs a lens for a contested cell. The memory of one over items is its other side as that stands.

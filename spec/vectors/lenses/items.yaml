@@ -458,7 +458,7 @@ vectors:
   there is none if the guess decides nothing:
     - v1 updates: {parts: [{kind: elbow, size: 4, note: worn}, {kind: tee, size: 3, note: spare}]}
     - conflicts: []
-  there is no doubt about an item that keeps half of its values, or about one that only goes or comes:
+  there is no doubt about an item that keeps most of its values, or about one that only goes or comes:
     - v1 updates: {parts: [{kind: bend}, {kind: elbow, size: 4, note: bent}]}
     - conflicts: []
     - v1 updates: {parts: [{kind: bend}]}
@@ -485,3 +485,41 @@ vectors:
     - conflicts: []
     - v1 updates: {rooms: {hall: {taps: [{make: Acme, age: 0, note: new}]}}}
     - conflicts: [v1 rooms over v2 rooms]
+---
+about: an old app writes an array several times, inside another value
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {rooms: {type: map, of: {taps: {type: array, of: {kind: string, note: string}}}}}}]}
+  - {version: 2, steps: [{add: c.rooms.taps.tested, type: bool, default: false}, {add: c.rooms.checked, type: bool, default: false}]}
+given:
+  - v2 creates: {rooms: {hall: {checked: true, taps: [{kind: mixer, note: worn, tested: true}]}}}
+vectors:
+  a new item is not one that was removed earlier:
+    - v1 updates: {rooms: {hall: {taps: []}}}
+    - v1 updates: {rooms: {hall: {taps: [{kind: mixer, note: spare}]}}}
+    - v2 reads: {rooms: {hall: {checked: true, taps: [{kind: mixer, note: spare, tested: false}]}}}
+  an item is followed through changes to all of its fields:
+    - v1 updates: {rooms: {hall: {taps: [{kind: mixer, note: bent}]}}}
+    - v1 updates: {rooms: {hall: {taps: [{kind: pillar, note: bent}]}}}
+    - v2 reads: {rooms: {hall: {checked: true, taps: [{kind: pillar, note: bent, tested: true}]}}}
+  a new entry of a map is not one that was removed earlier:
+    - v1 updates: {rooms: {}}
+    - v1 updates: {rooms: {hall: {taps: []}}}
+    - v2 reads: {rooms: {hall: {checked: false, taps: []}}}
+---
+about: an old app adds an item that has no key, and then changes it
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, note: string, size: int}}}}]}
+  - {version: 2, steps: [{alter: c.parts, type: list}]}
+given:
+  - v2 creates: {parts: [{id: a, kind: elbow}]}
+  - v1 updates: {parts: [{kind: elbow}, {kind: tee, note: worn, size: 2}]}
+vectors:
+  it keeps its id, so an unseen change to another of its fields merges:
+    - v2 reads: {parts: [{id: a, kind: elbow}, {id: ~_sszbv6, kind: tee, note: worn, size: 2}]}
+    - ana goes offline
+    - v1 updates: {parts: [{kind: elbow}, {kind: tee, note: bent, size: 2}]}
+    - ana v2 updates: {parts: [{id: a, kind: elbow}, {id: ~_sszbv6, kind: tee, note: worn, size: 3}]}
+    - conflicts: []
+    - v1 reads: {parts: [{kind: elbow}, {kind: tee, note: bent, size: 3}]}

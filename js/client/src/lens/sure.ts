@@ -66,7 +66,7 @@ function countHolders(was: Value[], is: Value[], pairs: number[]): Map<string, n
 }
 
 /**
- * Reports whether an item is surely a former one. It must keep at least half of that one's values, and
+ * Reports whether an item is surely a former one. It must keep most of that one's values, or one of two, and
  * either its place or a value that only the two have.
  */
 function resembles(was: Value, is: Value, inPlace: boolean, holders: Map<string, number>): boolean {
@@ -74,5 +74,6 @@ function resembles(was: Value, is: Value, inPlace: boolean, holders: Map<string,
   const values = entriesOf(was).filter(([, v]) => v !== null);
   const kept = values.filter(([name, v]) => equal(v, at(is, name)));
   const isUnique = kept.some(([name, v]) => holders.get(entryOf(name, v)) === 2);
-  return 2 * kept.length >= values.length && (inPlace || isUnique);
+  const keepsMost = 2 * kept.length > values.length || (kept.length === 1 && values.length === 2);
+  return keepsMost && (inPlace || isUnique);
 }

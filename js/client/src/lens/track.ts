@@ -53,7 +53,9 @@ export function pushTracked(node: SlotNode, cells: Cell[], cell: Cell): void {
   if (earlier?.slot !== cell.slot || !isTracked(earlier)) return;
   const [first, middle] = [earlier, cell].map((c) => applyDiff(c.base!, c.value));
   if (!affordable(first, cell.value) || !equal(earlier.value, middle)) return;
-  if (!composes([first, middle, cell.value].map(itemsOf), converts(node, cell.horizon!))) return;
+  const givesIds = (hop: Hop) => remembers(hop, cell.horizon!) && hop.to[0].def.type.keyed;
+  const names = !node.def.type.keyed && node.route.some(givesIds);
+  if (!composes([first, middle, cell.value], converts(node, cell.horizon!), names)) return;
   cells[cells.length - 1] = { ...cell, base: makeDiff(first, cell.value) };
   cells.splice(cells.indexOf(earlier), 1);
 }
@@ -62,18 +64,27 @@ const itemsOf = (v: Value) => (Array.isArray(v) ? v : []);
 const fieldsOf = (v: Value) => (isPlain(v) ? (v as Fields) : {});
 
 /**
- * Reports whether each item of the last array is the same item of the first, whether or not it is followed
- * through the middle. If a lens converts the items, no field may have gone back to its first value either.
+ * Reports whether each item of the last value, at any depth, is the same item of the first, whether or not it is followed through
+ * the middle. If a lens converts the items, no field may have gone back to its first value either. If a lens names them, one
+ * that was new in the middle may not have changed, since its id comes from what it held then.
  */
-function composes([first, middle, last]: Value[][], converts: boolean): boolean {
+function composes(values: Value[], converts: boolean, names: boolean): boolean {
+  if (equal(values[0], values[1]) || equal(values[1], values[2])) return true;
+  if (isPlain(values[2])) {
+    if (isPlain(values[0]) && !isPlain(values[1])) return false;
+    const objects = values.map(fieldsOf);
+    return Object.keys({ ...objects[0], ...objects[1] }).every((name) => {
+      const [was, between, is] = objects.map((object) => at(object, name));
+      const wentBack = converts && equal(was, is) && !equal(was, between);
+      return !wentBack && composes([was, between, is], converts, names);
+    });
+  }
+  const [first, middle, last] = values.map(itemsOf);
   const [earlier, direct] = [pair(middle, first), pair(last, first)];
   return pair(last, middle).every((via, i) => {
     if (direct[i] !== (earlier[via] ?? -1)) return false;
-    if (direct[i] < 0 || !converts) return true;
-    const [was, between, is] = [first[direct[i]], middle[via], last[i]].map(fieldsOf);
-    const wentBack = (name: string) =>
-      equal(at(was, name), at(is, name)) && !equal(at(was, name), at(between, name));
-    return !Object.keys({ ...was, ...between }).some(wentBack);
+    if (direct[i] < 0) return !names || via < 0 || equal(middle[via], last[i]);
+    return composes([first[direct[i]], middle[via], last[i]], converts, names);
   });
 }
 
