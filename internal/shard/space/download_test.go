@@ -391,3 +391,40 @@ func TestASlicedDownloadGainsBetweenFolds(t *testing.T) {
 	}
 	r.expectLevel(d.catchUp(r, func(int) {}))
 }
+
+// Each connection goes to either of two replicas, which fold and trim at different times, and breaks at any frame.
+func TestADownloadIsRightWhateverItsConnectionsBring(t *testing.T) {
+	for seed := range uint64(8) {
+		rng, config := rand.New(rand.NewPCG(seed, 0)), Config{LogBytes: 300 << 10}
+		replicas := []*rig{newRig(t, fernhollow(), config), newRig(t, fernhollow(), config)}
+		write := func(count int) {
+			ops, w := make([]lens.NamedOp, count), []Writer{office, office, tablet}[rng.IntN(3)]
+			for i := range ops {
+				id, text := fmt.Sprint(rng.IntN(400)), noise(rng.Uint64(), 900)
+				ops[i] = []lens.NamedOp{
+					op("create", "inspections", id, map[string]any{"title": text}), note(id, text),
+				}[rng.IntN(2)]
+			}
+			for _, r := range replicas {
+				if r.write(w, ops...); rng.IntN(3) == 0 {
+					r.foldAll()
+				}
+			}
+		}
+		d := replicas[0].newDevice(tablet)
+		for range 3 { // the later downloads keep what has not changed
+			for range 4 {
+				write(200)
+			}
+			for before, turn := d.Cursor, 0; d.Cursor == before && turn < 60; turn++ {
+				d.sliced = rng.IntN(3) > 0
+				d.pull(replicas[rng.IntN(2)], 1+rng.IntN(4))
+				write(1 + rng.IntN(30))
+			}
+			replicas[0].expectLevel(d.catchUp(replicas[0], func(int) {}))
+		}
+		for _, r := range replicas {
+			r.close()
+		}
+	}
+}

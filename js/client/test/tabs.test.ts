@@ -245,3 +245,38 @@ test("an edit that waits for a new token to name its user is not sent by another
   expect([await connect(), bos.db.unsent]).toEqual([[tokenFor("bo")], { bo: 1 }]);
   expect([...counts]).toEqual([1]);
 });
+
+test.each([
+  ["has yet to hear of the leader", "deaf"],
+  ["is slow to learn that it has taken over", "slow"],
+])("a tab that %s still sends its edit with its new token", async (_, fault) => {
+  const [server, storage, token] = [scripted(), memory(), tokenFor("ana")];
+  await launch(1, { storage, token, ...server.options });
+  await (await server.accept()).welcome({ subject: "ana" });
+  let stalls = false;
+  const faulty: Storage = {
+    async open() {
+      const inner = await storage.open();
+      const tabs = { ...inner.tabs!, ...(fault === "deaf" && { listen() {} }) };
+      const commit: OpenStorage["commit"] = async (expected, writes) => {
+        const found = await inner.commit(expected, writes);
+        if (!stalls) return found;
+        // The other tab hears at once, and this one's page is held up.
+        stalls = false;
+        inner.tabs!.post({ type: "commit", revision: found + 1, writes });
+        return new Promise((resolve) => setTimeout(resolve, 2000, found));
+      };
+      return { ...inner, tabs, commit };
+    },
+  };
+  const { db, inspections } = await launch(1, { storage: faulty, token, ...server.options });
+  await pass();
+  stalls = fault === "slow";
+  db.setToken(`${token}2`);
+  void inspections.create({ title: "In a new space" });
+  await pass(2500);
+  for (const line of server.lines)
+    if (!line.closed && line.messages.length === 0) await line.emit("open");
+  const senders = server.lines.filter(({ runs }) => runs.length > 0);
+  expect(senders.map(({ hello }) => hello.token)).toEqual([`${token}2`]);
+});

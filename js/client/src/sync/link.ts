@@ -12,6 +12,7 @@
 
 import { equal } from "../data.js";
 import { messageOf } from "../errors.js";
+import { ALONE } from "../storage/storage.js";
 import { device, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Store } from "../store/store.js";
@@ -106,7 +107,7 @@ export class Link {
   start(): void {
     if (this.report.state === "upgrade-required") this.stop();
     if (this.running) return this.wake();
-    const { takeovers } = device(this.options.store.rows);
+    const takeovers = this.lastTakeover;
     const givesWay = takeovers !== this.takeovers && takeovers !== this.claimed;
     const { signal } = (this.running = new AbortController());
     this.setReport({ state: "connecting" });
@@ -133,9 +134,11 @@ export class Link {
 
   /** Starts again with a new token. Other tabs still have the old one, so this one takes the connection. */
   restartAsLeader(): void {
-    this.restart();
-    this.claimsLater = this.user === "";
-    if (this.running && !this.peers.alone) this.takeOver(device(this.options.store.rows).takeovers);
+    const { store, credentials } = this.options;
+    this.claimsLater = credentials.user === "";
+    // There may be a tab of which this one has yet to hear.
+    if (this.running && store.tabs !== ALONE) this.takeOver(this.lastTakeover);
+    else this.restart();
   }
 
   /** Cuts short the wait for the next attempt, and tests the present one, as when the network has changed. */
@@ -146,8 +149,8 @@ export class Link {
 
   /** Follows a change to the store, or to the user. */
   update(): void {
-    const { store, credentials } = this.options;
-    const same = this.user === credentials.user && this.takeovers === device(store.rows).takeovers;
+    const { credentials } = this.options;
+    const same = this.user === credentials.user && this.takeovers === this.lastTakeover;
     if (same) this.connection?.flush();
     else if (this.claimsLater && credentials.user !== "") this.restartAsLeader();
     else this.restart();
@@ -165,9 +168,14 @@ export class Link {
     return (how) => (this.report[how]?.[this.peers.tab] ?? 0) >= barrier;
   }
 
+  /** This tab's own counts before it is committed, so that it asks for the new lock before any other can know of it. */
+  private get lastTakeover(): number {
+    return Math.max(device(this.options.store.rows).takeovers, this.claimed);
+  }
+
   private announce(): void {
     this.user = this.options.credentials.user;
-    this.takeovers = device(this.options.store.rows).takeovers;
+    this.takeovers = this.lastTakeover;
     this.peers.want(this.user, { spaces: this.spaces, barrier: this.barrier });
     this.connection?.flush();
   }
@@ -197,11 +205,12 @@ export class Link {
 
   private takeOver(takeovers: number): void {
     this.claimed = takeovers + 1;
+    this.restart();
     this.options.store
       .transact((tx) =>
         updateDevice(tx, { takeovers: Math.max(takeovers + 1, device(tx).takeovers) }),
       )
-      .catch(() => {}); // the next probe tries again
+      .catch(() => {}); // two tabs then connect
   }
 
   /** Connects again and again. Once it is refused, it returns how long to stay out of the way. */

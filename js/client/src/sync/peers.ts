@@ -66,10 +66,6 @@ export class Peers {
     return wants;
   }
 
-  get alone(): boolean {
-    return this.others.size === 0;
-  }
-
   wantedElsewhere(space: string): boolean {
     return [...this.others.values()].some(({ want }) => want.spaces.includes(space));
   }
