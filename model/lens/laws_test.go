@@ -396,10 +396,6 @@ func (w *world) checkRecord(k recordKey) {
 
 func sameWrite(a, b lens.Cell) bool { return a.Stamp == b.Stamp && a.Set == b.Set }
 
-func holdsCell(cells []lens.Cell, c lens.Cell) bool {
-	return slices.ContainsFunc(cells, func(other lens.Cell) bool { return sameWrite(c, other) })
-}
-
 // lacking returns some cells without one for each of others. Two ops of an edit can write equal cells, and the later goes first.
 func lacking(cells, others []lens.Cell) []lens.Cell {
 	cells = slices.Clone(cells)
