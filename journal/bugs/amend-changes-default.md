@@ -9,3 +9,5 @@
 **Test.** The stories "a default that a create took" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** One more cell for each such field that a create leaves out. Older versions now see that default, translated, where they saw null.
+
+**Review.** Both exceptions were reproduced, and both remain.

@@ -9,3 +9,5 @@
 **Test.** The stories "one field through a lens that loses detail", "several fields through a lens that loses detail" and "a part through a lens that loses detail" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Two versions that write the same value to such a field now have a conflict, as two apps of one version do. Cells differ, so nodes and devices must switch together.
+
+**Review.** The reference was changed to forget a write once it has been reported as mistaken for a base. The fault history that led to this was read again: the lost value had been reported to that device against the very write that replaced it, and the checker had wrongly asked for it once more against the next.

@@ -9,3 +9,5 @@
 **Test.** The stories "a second try takes over the lenses of the first" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play. `TestARollbackNamesWhatOthersSeeInPart` in `internal/ops/check/impact_test.go`.
 
 **Cost.** A catalog in which a version adopts a lens is refused by older builds. `impact` has a new member, `partly`.
+
+**Review.** Lenses were adopted with a partition, with a formula over the old field, after a rename, for one part of a split, and two in a row. A device and HTTP read the same values, and an old app's writes reached them.

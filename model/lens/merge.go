@@ -391,6 +391,8 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 		return !slices.ContainsFunc(earlier.Merge.Contested, func(old Contest) bool { return old.Slot == k.Slot })
 	}
 	continued = continued && (c.ownRule() != Last || !slices.ContainsFunc(c.Merge.Contested, isNew))
+	// One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
+	continued = continued && (c.ownRule() == Last || len(c.Merge.Contested) > 1 || len(earlier.Merge.Contested) == 1)
 	ok := continued
 	if !continued && c.sums() && earlier.sums() {
 		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours)

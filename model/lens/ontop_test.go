@@ -82,3 +82,19 @@ func TestAnEditOnTopThatHasMissedNothingMergesNoOtherField(t *testing.T) {
 		t.Errorf("version 1 reads %q", got)
 	}
 }
+
+// Ana and Bo both add "gas". Ana sees that, and removes it while another edit of hers is on its way.
+func TestAnEditOnTopTakesNothingBackThatItsAuthorHasSeenMerged(t *testing.T) {
+	c := newCrew(map[string]any{"s": []any{"height"}}, "{create: c, fields: {s: {type: array, of: string, merge: set}}}",
+		"{convert: c.s, to: {codes: {type: array, of: string}}, up: 's.map(h, h.upperAscii())', down: 'codes.map(h, h.lowerAscii())'}")
+	ana := c.tablet("ana", 1)
+	c.write(c.tablet("bo", 2), "update", map[string]any{"codes": []any{"HEIGHT", "GAS"}})
+	c.write(ana, "update", map[string]any{"s": []any{"height", "gas"}})
+	named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"s": []any{"height"}}, Base: ana.read()}
+	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{named}))
+	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	must.Get(c.Edit(ops, &lens.Origin{Stamp: lens.Stamp{Position: 4, Version: 1, Author: "ana", Launch: 1}, Seen: 3, Revision: c.Translator().Catalog().Revision()}))
+	if got := fmt.Sprint(c.tablet("", 1).read()["s"]); got != "[height]" {
+		t.Errorf("the set is %s", got)
+	}
+}

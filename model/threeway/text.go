@@ -219,9 +219,10 @@ func diffWords(a []string, b string) (hunks []hunk) {
 		return x, toX, y, toY
 	}
 	x, endX, y, endY := trim(0, len(a), 0, len(b))
+	var starts []int // of each hunk in b
 	gap := func(toX, toY int) {
 		if x, toX, y, toY := trim(x, toX, y, toY); x < toX || y < toY {
-			hunks = append(hunks, hunk{x, toX, b[y:toY]})
+			hunks, starts = append(hunks, hunk{x, toX, b[y:toY]}), append(starts, y)
 		}
 	}
 	var wordsA, wordsB []string
@@ -240,7 +241,23 @@ func diffWords(a []string, b string) (hunks []hunk) {
 		x, y = atA[m[0]]+1, atB[m[1]]+len(wordsB[m[1]])
 	}
 	gap(endX, endY)
+	for i, limit := len(hunks)-1, len(a); i >= 0; i, limit = i-1, hunks[i].from-1 {
+		hunks[i].settle(a, limit, b, starts[i])
+	}
 	return hunks
+}
+
+// settle moves a hunk that only removes or only adds as far on as it can, up to a word of a. Its text starts at b[y].
+//
+// To cut the second sentence of "Pump not ok. Seal not ok." is also to cut "not ok. Seal". Both sides must see it in one
+// way, whatever else they have changed, or the merge would make both cuts.
+func (h *hunk) settle(a []string, limit int, b string, y int) {
+	end := y + len(h.text)
+	for (h.from == h.to || y == end) && h.to < limit && hasAt(b, y, a[h.from]) {
+		y, end = y+len(a[h.from]), end+len(a[h.to])
+		h.from, h.to = h.from+1, h.to+1
+	}
+	h.text = b[y:end]
 }
 
 // realWords returns where the words of s[from:to] start that are not spaces, up to a limit.

@@ -108,3 +108,45 @@ func TestAWordDoesNotDependOnItsNeighbours(t *testing.T) {
 		}
 	}
 }
+
+// Sentences often end alike. Each side removes, adds or corrects one, and may change another place too. That must
+// not move its change onto the equal words of a neighbour.
+func TestSentencesThatEndAlikeKeepTheirOwnWords(t *testing.T) {
+	base := []string{"Job 7.", "Pump not ok.", "Seal not ok.", "Valve not ok."}
+	type change struct {
+		at   int
+		make func(sentence string) string
+	}
+	var changes []change
+	for at := 1; at < len(base); at++ {
+		changes = append(changes,
+			change{at, func(string) string { return "" }},
+			change{at, func(s string) string { return s + " Hose not ok." }},
+			change{at, func(s string) string { return strings.Replace(s, "not ok", "now ok", 1) }})
+	}
+	apply := func(start string, changes ...change) string {
+		sentences := slices.Clone(base)
+		for _, c := range changes {
+			sentences[c.at] = c.make(sentences[c.at])
+		}
+		return strings.Join(strings.Fields(start+strings.Join(sentences, " ")), " ")
+	}
+	for i, far := range changes {
+		for j, near := range changes {
+			want := apply("Urgent! ", far, near)
+			if i == j {
+				want = apply("Urgent! ", far)
+			} else if i%3 == j%3 && i%3 == 1 || far.at == near.at && (i%3 == 0 || j%3 == 0) {
+				continue // what was meant is not plain
+			} else if far.at == near.at && i%3 == 1 {
+				want = apply("Urgent! ", near, far)
+			}
+			a, b := apply("Urgent! ", far), apply("", near)
+			for _, sides := range [][2]string{{a, b}, {b, a}} {
+				if got, _, _ := Text(apply(""), sides[0], sides[1]); strings.TrimSpace(got.(string)) != want {
+					t.Errorf("%q and %q give %q, want %q", sides[0], sides[1], got, want)
+				}
+			}
+		}
+	}
+}

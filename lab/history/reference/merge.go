@@ -447,8 +447,9 @@ func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
 			return nil
 		}
 	}
+	knows := c.contested[c.slot] != "" && len(c.contested) == 1 && len(earlier.contested) > 1
 	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
-	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens {
+	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
 		sum, ok := any(nil), sums(c) && sums(earlier)
 		if ok {
 			sum, ok = t.merge(schema.MergeSum, c.slot, c.base, earlier.value, c.value)

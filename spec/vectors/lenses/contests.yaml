@@ -530,3 +530,22 @@ vectors:
     - ana v2 writes: {boxes: 36}
     - conflicts: []
     - v3 reads: {units: 151}
+---
+about: sentences that end alike
+migrations:
+  - {version: 1, steps: [{create: c, fields: {t: {type: string, merge: text}}}]}
+bases: true
+given:
+  - v1 creates: {t: Pump not ok. Seal not ok.}
+  - ana goes offline
+vectors:
+  two people cut the same one:
+    - bo v1 writes: {t: Urgent! Pump not ok.}
+    - ana v1 writes: {t: Pump not ok.}
+    - conflicts: []
+    - v1 reads: {t: Urgent! Pump not ok.}
+  a correction stays in its own:
+    - bo v1 writes: {t: Urgent! Pump not ok. Seal not ok. Hose not ok.}
+    - ana v1 writes: {t: Pump not ok. Seal now ok.}
+    - conflicts: []
+    - v1 reads: {t: Urgent! Pump not ok. Seal now ok. Hose not ok.}

@@ -497,7 +497,9 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   // A split that was published in between would bring back parts that the earlier write has replaced.
   const known = new Map(earlier.contested);
   const isAlike = ownRuleOf(cell) !== LAST || cell.contested.every(([slot]) => known.has(slot));
-  const follows = own && i === last && isAlike && equal(earlier.value, base);
+  // One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
+  const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && known.size > 1;
+  const follows = own && i === last && isAlike && !knows && equal(earlier.value, base);
   const continued = follows && !takesBack(nodes, cell, first, base);
   const adds = !continued && sums(cell) && sums(earlier);
   const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value)?.[0] : cell.value;

@@ -195,11 +195,14 @@ export const contentWords = (value: Value) =>
 function diffWords(a: string[], b: string[]): Hunk[] {
   const [start, end] = sharedEnds(a, b);
   const hunks: Hunk[] = [];
+  const places: [number, number][] = []; // of each hunk in b
   let [x, y] = [start, start];
   const gap = (toX: number, toY: number) => {
     const [first, last] = sharedEnds(a.slice(x, toX), b.slice(y, toY));
-    const hunk = { from: x + first, to: toX - last, words: recut(b.slice(y + first, toY - last)) };
-    if (hunk.from < hunk.to || hunk.words.length > 0) hunks.push(hunk);
+    if (x + first < toX - last || y + first < toY - last) {
+      hunks.push({ from: x + first, to: toX - last, words: [] });
+      places.push([y + first, toY - last]);
+    }
     [x, y] = [toX + 1, toY + 1];
   };
   const [atA, atB] = [a, b].map((all) => {
@@ -208,6 +211,20 @@ function diffWords(a: string[], b: string[]): Hunk[] {
   const [wordsA, wordsB] = [atA.map((i) => a[i]), atB.map((i) => b[i])];
   for (const [i, j] of matches(wordsA, wordsB)) gap(atA[i], atB[j]);
   gap(a.length - end, b.length - end);
+  // To cut the second sentence of "Pump not ok. Seal not ok." is also to cut "not ok. Seal". Both sides must
+  // see it in one way, or the merge would make both cuts. So what only removes or only adds goes as far on as it can.
+  for (let i = hunks.length - 1, limit = a.length; i >= 0; limit = hunks[i--].from - 1) {
+    const h = hunks[i];
+    let [from, to] = places[i];
+    for (
+      ;
+      (h.from === h.to || from === to) && h.to < limit && b[from] === a[h.from];
+      from++, to++
+    ) {
+      [h.from, h.to] = [h.from + 1, h.to + 1];
+    }
+    h.words = recut(b.slice(from, to));
+  }
   return hunks;
 }
 
