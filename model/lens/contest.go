@@ -164,6 +164,9 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 
 // choose returns the better outcome. A sum is best added in the author's own units, unless those are too coarse for the other side's.
 func (t *trial) choose() outcome {
+	if base := t.at(t.base, t.own); t.ownRule == Sum && len(t.others) > 0 && base.value != nil && t.at(t.before, t.own).value == nil && same(base, t.at(t.ours, t.own)) {
+		return outcome{t.ours, t.base} // any addition beats a clearing, so several that cancel out must too
+	}
 	best, ok := t.mergeOwn()
 	if !ok || !t.keepsAll(best) {
 		if other := t.mergeByParts(); !ok || t.keepsAll(other) && !t.hidesAddition(other) {

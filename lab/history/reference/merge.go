@@ -618,6 +618,9 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			after, theirs = write(before, own, merged), ownTheirs
 		}
 	}
+	if c.contested[own] == schema.MergeSum && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) {
+		after, theirs = ours, base
+	}
 	spared := func(slot schema.Slot) bool { return keeps(theirs, slot) }
 	if c.tracked() && t.memories(own, c.horizon) > 1 && !before[own].untranslated {
 		after = write(before, own, threeway.Rebase(c.base, before[own].value, c.value))

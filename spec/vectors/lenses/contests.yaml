@@ -549,3 +549,18 @@ vectors:
     - ana v1 writes: {t: Pump not ok. Seal now ok.}
     - conflicts: []
     - v1 reads: {t: Urgent! Pump not ok. Seal now ok. Hose not ok.}
+---
+about: additions that cancel out, over a sum that was cleared
+migrations:
+  - {version: 1, steps: [{create: c, fields: {boxes: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.boxes, to: {units: int}, up: boxes * 12, down: units / 12}]}
+bases: true
+vectors:
+  the side that won stays the winner:
+    - v1 creates: {boxes: 1}
+    - ana goes offline
+    - bo v2 writes: {units: null}
+    - ana v1 writes: {boxes: 2}
+    - conflicts: [v1 boxes over v2 units]
+    - ana v1 writes: {boxes: 1}
+    - v1 reads: {boxes: 1}

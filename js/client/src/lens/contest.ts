@@ -109,6 +109,11 @@ export class Contest {
 
   /** A sum is best added in the author's own units, unless those are too coarse for the other side's. */
   private choose(): Outcome {
+    // Any addition beats a clearing, so several that cancel out must too.
+    const [base, before, ours] = this.sides(this.own);
+    const cancels = this.ownRule === SUM && this.others.size > 0 && equal(base, ours);
+    if (cancels && base.value !== null && before.value === null)
+      return { after: this.ours, theirs: this.base };
     const best = this.mergeOwn();
     if (best && this.keepsAll(best)) return best;
     const other = this.mergeByParts();
