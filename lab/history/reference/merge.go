@@ -191,6 +191,14 @@ type meeting struct {
 	doubts *cell
 }
 
+// undoes reports whether the write has replaced what a cell changed. A plain write to one part leaves the others alone.
+func (m *meeting) undoes(t *Translator, c, write *cell) bool {
+	if write.contested != nil {
+		return !m.kept(c.slot) && !m.stands(c) || m.mistaken(c)
+	}
+	return !slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return !slices.Contains(t.marks(write.slot), s) })
+}
+
 // join adds the cell for one set to r.
 func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, from *Origin) (m meeting) {
 	c, marks := &cell{Stamp: from.Stamp, slot: set.Slot, value: set.Value}, t.marks(set.Slot)

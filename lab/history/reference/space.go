@@ -37,7 +37,7 @@ type cell struct {
 	with      *Stamp
 	agreed    []any // the words or members that two merged writes both added
 	kept      bool  // it kept the earlier value of its own slot
-	gone      bool  // a later write has overwritten its change, and answered for that
+	done      bool  // its author has had to be told that it lost, or somebody who had seen its change has replaced that
 }
 
 type record struct {
@@ -196,7 +196,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			m := r.join(t, op.Table, set, op.OnTop, from)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
 			for _, lost := range slices.Backward(m.rivals) {
-				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost) && !lost.gone
+				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost) && !lost.done
 				stands := !kept && m.stands(lost)
 				if m.mistaken(lost) {
 					kept, stands = false, false
@@ -206,6 +206,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 					repeated := lost == m.repeats && stamp == lost.with
 					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && !hidden {
 						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, answers && !repeated})
+						lost.done = lost.done || answers && stamp == &lost.Stamp
 					}
 				}
 			}
@@ -213,7 +214,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false})
 			}
 			for _, c := range m.met {
-				c.gone = c.gone || !m.kept(c.slot) && !m.stands(c) || m.mistaken(c)
+				c.done = c.done || from.Saw(c.Stamp) && m.undoes(t, c, r.cells[len(r.cells)-1])
 			}
 			for _, slot := range t.marks(set.Slot) {
 				if last := r.writers[slot]; last == nil || last.slot != slot || !m.kept(slot) || m.mistaken(last) || slot == set.Slot {
