@@ -272,15 +272,18 @@ func (s *sender) sendConflicts() bool {
 		defer func() { s.arena = nil }()
 		from, had := s.conflicts, s.within
 		chains := chainSender{sender: s, read: lens.Chains{}, sent: lens.Chains{}}
+		pause := func() bool {
+			send()
+			s.room -= chains.passed
+			return false
+		}
 		s.within = 0
 		for c := range s.encodedConflicts(from, s.pull.Author) {
 			if c.place != s.conflicts {
 				s.conflicts, s.within = c.place, 0
 			}
 			if len(encoded)+chains.passed >= s.room+chains.grace {
-				send()
-				s.room -= chains.passed
-				return false
+				return pause()
 			}
 			if encoded == nil {
 				encoded = s.arena.Room(s.room + chunkBytes)
@@ -288,7 +291,12 @@ func (s *sender) sendConflicts() bool {
 			s.within++
 			switch lacks := s.conflicts != from || s.within > had; {
 			case c.isChained() && lacks:
-				encoded = chains.append(encoded, &c)
+				with, fits := chains.append(encoded, &c)
+				if !fits {
+					s.within--
+					return pause()
+				}
+				encoded = with
 			case c.isChained():
 				chains.take(&c)
 			case lacks:
@@ -325,25 +333,30 @@ func (s *chainSender) take(found *foundConflict) (_ lens.Conflict, ok bool) {
 	return chain.Whole(c), ok
 }
 
-// append takes the next chained conflict, and appends it if it concerns the device.
-func (s *chainSender) append(b []byte, found *foundConflict) []byte {
+// append takes the next chained conflict, and appends it if it concerns the device. It returns false if that needs a step of its own.
+func (s *chainSender) append(b []byte, found *foundConflict) (_ []byte, fits bool) {
 	c, ok := s.take(found)
 	if s.passed += len(found.encoded); !ok || !c.Concerns(s.pull.Author) {
-		return b
+		return b, true
 	}
 	sent := s.sent.Of(&c)
 	with := wire.AppendConflict(new(sent.Write(c)), b)
 	if size := len(with) - len(b); size <= maxChainBytes {
 		s.grace = max(s.grace, size+min(2*size, pieceBytes))
-		return with
+		return with, true
+	} else if len(b) > 0 {
+		return nil, false
 	}
 	*sent = lens.Chain{}
 	for _, loss := range s.reader.translator.Unmerged(c) {
-		if loss.Concerns(s.pull.Author) && len(b) < maxChainBytes {
+		if len(b) > 2*maxChainBytes { // a frame holds little more
+			loss.Lost.Value, loss.Won.Value, loss.Won.Base = "", "", ""
+		}
+		if loss.Concerns(s.pull.Author) {
 			b = wire.AppendConflict(&loss, b)
 		}
 	}
-	return b
+	return b, true
 }
 
 func (s *sender) skipConflictsThrough(position uint64) {
