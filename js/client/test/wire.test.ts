@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { CREATE, DELETE, DELETION, NOBODY, OVERWRITE, REFUSAL, REFUSE } from "../src/lens/index.js";
-import { applyDiff, makeCell, makeDiff, sizeOf, text } from "../src/lens/index.js";
+import { applyDiff, makeCell, makeDiff, sizeOf, text, UPDATE } from "../src/lens/index.js";
 import type { Cell, Conflict, Op, Stamp, Value } from "../src/lens/index.js";
 import {
   decodeEdit,
@@ -325,4 +325,18 @@ test("keys are in the order of their ids' UTF-8", () => {
     expect(Math.sign(order)).toBe(Buffer.compare(Buffer.from(a), Buffer.from(b)));
   });
   fc.assert(property, { seed: 1 });
+});
+
+test("an edit that is too large with its bases loses only the largest", () => {
+  const [before, after] = ["a", "b"].map((letter) => letter.repeat(600_000));
+  const sets = [
+    { slot: 4097, value: after, base: makeDiff(before, after) },
+    { slot: 4098, value: 11, base: makeDiff(10, 11) },
+  ];
+  const op: Op = { kind: UPDATE, table: 4096, id: "i", sets, follows: [[7, 3, true]] };
+  const [sent] = decodeEdit(encodeEdit({ seen: 1, time: 0, ops: [op] })).ops;
+  expect([sent.sets.map(({ base }) => base), sent.follows]).toEqual([
+    [undefined, sets[1].base],
+    op.follows,
+  ]);
 });

@@ -15,6 +15,7 @@ import {
 } from "../lens/index.js";
 import type { Cell, Conflict, Diff, Follows, Op, OpKind, Slot, SlotValue } from "../lens/index.js";
 import type { Stamp, StoredRecord } from "../lens/index.js";
+import { diffSize } from "../lens/diff.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 
 /** The most that the body of one edit may take. */
@@ -37,14 +38,24 @@ const encodeWhole = ({ seen, time, ops }: EditBody) =>
 /** Reports whether an edit can be sent with all its bases. */
 export const fitsWhole = (edit: EditBody) => encodeWhole(edit).length <= MAX_EDIT_BYTES;
 
-/** An edit that an older SDK has queued may be too large with its bases. It was accepted, and so goes without them. */
+/**
+ * An edit that has been accepted may be too large with its bases, as when an older SDK queued it. It
+ * goes without the largest, so only those fields overwrite what they meet, and have conflicts.
+ */
 export function encodeEdit(edit: EditBody): Uint8Array {
-  const body = encodeWhole(edit);
+  let body = encodeWhole(edit);
+  let excess = body.length - MAX_EDIT_BYTES;
+  if (excess <= 0) return body;
+  const sizes = edit.ops.flatMap(({ sets }) => sets.map((s) => [s, diffSize(s.base)] as const));
+  const dropped = new Set<SlotValue>();
+  for (const [set, size] of sizes.sort(([, a], [, b]) => b - a)) {
+    if (excess > 0) dropped.add(set);
+    excess -= size - 1; // one byte says that there is no base
+  }
+  const ops = edit.ops.map((op) => withoutBases(op, (set) => dropped.has(set)));
+  body = encodeWhole({ ...edit, ops });
   if (body.length <= MAX_EDIT_BYTES) return body;
-  return encodeWhole({
-    ...edit,
-    ops: edit.ops.map((op) => ({ ...withoutBases(op), follows: [] })),
-  });
+  return encodeWhole({ ...edit, ops: ops.map((op) => ({ ...withoutBases(op), follows: [] })) });
 }
 
 export function decodeEdit(body: Uint8Array): EditBody {
