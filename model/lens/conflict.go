@@ -137,7 +137,7 @@ func (w *write) findConflicts(cells []Cell, written, index int, list listing, co
 	listed, fits := conflicts, true
 	if w.clashed {
 		losers = losers[max(len(losers)-listedCells, 0):]
-		listed = w.listClashes(cells, losers, clashAllowanceBytes/(index+1)+allowanceFactor*written, conflicts)
+		listed = w.listClashes(cells, losers, clashAllowance(index, written), conflicts)
 		w.addBase(listed[max(len(listed)-2, len(conflicts)):], written)
 	} else if fits = len(losers) <= listedCells; fits {
 		listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts)
@@ -181,6 +181,16 @@ func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, confli
 		}
 	}
 	return conflicts, allowance >= 0
+}
+
+func clashAllowance(index, written int) int {
+	return clashAllowanceBytes/(index+1) + allowanceFactor*written
+}
+
+// wouldOmit reports whether the conflicts of a clash over items would have no room for its values. Such a clash replaces what the other
+// side wrote in an item, so its merge is left to the fold, whose conflicts omit nothing. Other clashes keep both sides' words or members.
+func (w *write) wouldOmit(last *Cell, merged any, index int) bool {
+	return w.slot.def.Type.Keyed && len(w.unseen(last))*(len(last.Value)+size(merged)) > clashAllowance(index, len(w.cell.Value))
 }
 
 // listClashes appends a conflict for each loser of a write that was merged at once.

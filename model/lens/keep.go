@@ -62,7 +62,7 @@ func (t *Translator) changed(cells []Cell, c *Cell, base state, to any) []Cell {
 	cell, diff := Cell{Set: Set{Slot: c.Slot, Value: raw}}, value.MakeDiff(from, raw)
 	cell.Position = 1 // so that a further change meets it
 	w := write{Translator: t, slot: t.slot(c.Slot), cell: cell, op: new(Op), from: *strangerAt(c)}
-	if !base.untranslated && !w.mergeAtOnce(cells, diff, mergeSlackBytes) && w.meetsUnseen(cells) {
+	if !base.untranslated && !w.mergeAtOnce(cells, diff, 0) && w.meetsUnseen(cells) {
 		w.contest(cells, diff)
 	}
 	return append(slices.Clip(cells), w.cell)

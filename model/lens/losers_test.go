@@ -143,6 +143,25 @@ func TestNoSizeMakesAWriteReplaceWhatItDidNotChange(t *testing.T) {
 	}
 }
 
+// Ana's array is too small to pay for a conflict that holds Bo's and the merged one.
+func TestASmallWriteThatClashesWithALargeArrayLeavesItInTheConflict(t *testing.T) {
+	photos := func(caption string, more ...any) map[string]any {
+		return map[string]any{"photos": append([]any{map[string]any{"id": "a", "url": "a", "caption": caption}}, more...)}
+	}
+	c := newCrew(map[string]any{"photos": []any{}}, "{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}",
+		"{alter: c.photos, type: list, key: url}")
+	c.write(c.tablet("cy", 2), "update", photos("-"))
+	ana := c.tablet("ana", 2)
+	c.write(c.tablet("bo", 2), "update", photos("Bo's", map[string]any{"id": "b", "url": "b", "caption": strings.Repeat("x", 20_000)}))
+	c.write(ana, "update", photos("Ana's"))
+	if got := fmt.Sprint(c.tablet("", 2).read()["photos"]); !strings.Contains(got, "Ana's") || len(got) < 20_000 {
+		t.Errorf("the record has %.100s", got)
+	}
+	if len(c.shown) != 1 || c.shown[0].Won.Value == "" || !strings.Contains(string(c.shown[0].Lost.Value), "Bo's") {
+		t.Errorf("the conflicts are %.300s", fmt.Sprint(c.shown))
+	}
+}
+
 // Ana changes one caption and Bo another. Cy replaces Bo's and then Di replaces Ana's, on top of a long chain.
 func TestAClashOverOneItemLeavesTheClaimsOnOthers(t *testing.T) {
 	photos := func(a, b string, more ...any) map[string]any {

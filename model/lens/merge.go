@@ -146,7 +146,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	}
-	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, slackOf(index)) || w.mergeOntoNothing(cells, set.Base))
+	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, index) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
 		w.track(cells, "")
 		conflicts = w.findDoubt(cells, conflicts)
@@ -234,7 +234,7 @@ func (t *Translator) lastOverwritten(cells []Cell, s *slot) int {
 
 // mergeAtOnce merges the write with the value in its slot, if that is known without a lens. It reports
 // whether it did, in which case there is no conflict unless it clashed.
-func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
+func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, index int) bool {
 	rule, overHTTP := w.rule(w.slot, &w.from), w.from.Launch == 0
 	if rule == Last && !overHTTP {
 		return false
@@ -255,11 +255,11 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, slack int) bool {
 		if overHTTP {
 			return true // an HTTP caller need not send a cursor to show that it saw this value
 		}
-	} else if w.deferred = rule != Last && tooBulky(base, theirs, ours, slack); w.deferred {
+	} else if w.deferred = rule != Last && tooBulky(base, theirs, ours, slackOf(index)); w.deferred {
 		return false
 	} else if merged, clashed, ok := rule.merge(w.slot, base, theirs, ours); !ok {
 		return false
-	} else if w.deferred = size(merged) > maxMergedBytes; w.deferred {
+	} else if w.deferred = size(merged) > maxMergedBytes || clashed && w.wouldOmit(last, merged, index); w.deferred {
 		return false
 	} else {
 		w.cell.Value, _ = value.Encode(merged) // it fits the slot

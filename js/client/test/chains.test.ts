@@ -1,6 +1,7 @@
 // Long chains of merged writes, and the conflicts that a device keeps. No server takes part.
 
 import { expect, test } from "vitest";
+import { Pass } from "../src/lens/chain.js";
 import { Deletions } from "../src/lens/deletion.js";
 import {
   CREATE,
@@ -19,7 +20,7 @@ import { CONFLICTS, ERASING, updateDevice } from "../src/store/layout.js";
 import { Rows, Transaction } from "../src/store/rows.js";
 import { changesAt } from "../src/sync/intake.js";
 import type { ServerFrame } from "../src/wire/frames.js";
-import { fernhollow } from "./support/schemas.js";
+import { fernhollow, inline } from "./support/schemas.js";
 
 /** Ana's device, which applies the edits of a log to records of Fernhollow's version 2. */
 class Device {
@@ -149,6 +150,27 @@ test("an edit that overwrites one value again and again leaves one conflict", ()
   );
   device.store(2);
   expect([...device.rows.all(CONFLICTS).values()].map(({ won }) => won.value)).toEqual(["c4095"]);
+});
+
+test("a clash over an item of a large array keeps the lost value", () => {
+  const { versions } = inline(
+    "{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}",
+    "{alter: c.photos, type: list, key: url}",
+  );
+  const translator = new Translator(versions, [{ head: 2, latest: 2 }]);
+  const { slot: table, fields } = translator.shape(2, "c")!;
+  const photo = (id: string, caption: string) => ({ id, url: id, caption });
+  const [first, bo] = [[photo("a", "-")], [photo("a", "Bo's"), photo("b", "x".repeat(20_000))]];
+  const record: StoredRecord = { born: 0, deleted: false, cells: [] };
+  const found: Conflict[] = [];
+  [first, bo, [photo("a", "Ana's")]].forEach((value, i) => {
+    const sets = [{ slot: fields[0].slot, value, base: makeDiff(i ? first : null, value) }];
+    const from = { ...NOBODY, position: i + 1, version: 2, author: `${i}`, launch: 1, seen: 1 };
+    translator.apply(record, { kind: i ? UPDATE : CREATE, table, id: "i", sets }, 0, from, found);
+  });
+  const losses = new Pass(translator.nodes, table).losses(found[0]);
+  expect(losses.map(({ lost }) => lost.value)).toEqual([bo]);
+  expect(translator.slotValue(fields[0].slot, record.cells)).toEqual([photo("a", "Ana's"), bo[1]]);
 });
 
 test("a delete is searched for hidden work to any depth", () => {

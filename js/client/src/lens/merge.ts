@@ -56,6 +56,9 @@ const CLASH_ALLOWANCE_BYTES = 8 << 10;
 /** Values up to this size are never omitted. */
 const SMALL_VALUE_BYTES = 256;
 
+const clashAllowance = (index: number, written: Value) =>
+  Math.floor(CLASH_ALLOWANCE_BYTES / (index + 1)) + ALLOWANCE_FACTOR * sizeOf(written);
+
 /** The conflicts in one list are a sequence, in which each record has a chain. */
 const sequences = new WeakMap<Conflict[], Map<string, Chain>>();
 
@@ -267,6 +270,7 @@ class Write {
     if ((this.deferred = changed && tooBulky(base, last.value, cell.value, index))) return false;
     const merged = merge(rule, node.def.type, base, last.value, cell.value);
     if (!merged || (this.deferred = changed && sizeOf(merged[0]) > MAX_MERGED_BYTES)) return false;
+    if ((this.deferred = !!merged[1] && this.wouldOmit(last, merged[0], index))) return false;
     const ours = cell.value;
     [cell.value, this.clashed = false] = merged;
     if (!this.saw(last)) cell.with = stampOf(last);
@@ -274,6 +278,16 @@ class Write {
     const hasPieces = (rule === TEXT || rule === SET) && !node.def.type.keyed;
     if (cell.with && hasPieces && noteAgreed(cell, last, base, ours)) this.clashed = true;
     return true;
+  }
+
+  /**
+   * Reports whether the conflicts of a clash over items would have no room for its values. Such a clash
+   * replaces what the other side wrote in an item, so its merge is left to the fold, whose conflicts omit nothing.
+   */
+  private wouldOmit(last: Cell, merged: Value, index: number): boolean {
+    if (!this.node.def.type.keyed) return false;
+    const bytes = this.unseen(last).length * (sizeOf(last.value) + sizeOf(merged));
+    return bytes > clashAllowance(index, this.cell.value);
   }
 
   /** Keeps the base in the cell, and names the slots at which the fold should try to merge it. */
@@ -341,7 +355,7 @@ class Write {
     const own = ALLOWANCE_FACTOR * sizeOf(written);
     if (this.clashed) losers = losers.slice(-LISTED_CELLS);
     const listed = this.clashed
-      ? this.listClashes(losers, Math.floor(CLASH_ALLOWANCE_BYTES / (index + 1)) + own)
+      ? this.listClashes(losers, clashAllowance(index, written))
       : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
     if (this.clashed) this.addBase(listed.slice(-2));
