@@ -68,11 +68,31 @@ func (t *Translator) LacksBases(ops []Op, later bool) bool {
 	return false
 }
 
-// MayContest reports whether an op has a base for a slot that a lens joins to another, or whose merges can be too large to make at once.
-func (t *Translator) MayContest(op *Op) bool {
+// MayContest reports whether an op could add a cell to a chain.
+func (t *Translator) MayContest(op *Op) bool { return t.MostContests(op) > 0 }
+
+// MostContests returns how many cells an op could add to a chain.
+func (t *Translator) MostContests(op *Op) (count int) {
+	for i := range op.Sets {
+		if t.mayContest(&op.Sets[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayContest reports whether a set has a base for a slot that a lens joins to another, or whose merges can be too large to make at once.
+func (t *Translator) mayContest(set *Set) bool {
+	s := t.slot(set.Slot)
+	return set.Base != "" && s != nil && (len(s.route) > 0 || s.mayBeBulky())
+}
+
+// MayLengthen reports whether an op could add to a chain, given whether its author has seen the record's last write.
+// If it has, then only a write that is on top of a pending edit, or that repeats a rejected one, still merges.
+func (t *Translator) MayLengthen(op *Op, sawAll bool) bool {
+	merges := !sawAll || op.Repeats() != 0
 	return slices.ContainsFunc(op.Sets, func(set Set) bool {
-		s := t.slot(set.Slot)
-		return set.Base != "" && s != nil && (len(s.route) > 0 || s.mayBeBulky())
+		return t.mayContest(&set) && (merges || t.slot(set.Slot).origin.ruled && op.followsPending())
 	})
 }
 

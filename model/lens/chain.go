@@ -133,23 +133,65 @@ func (c *Conflict) Cells() []*Cell {
 // Blank erases a cell of a [Chained] conflict, and leaves one of no slot in its place.
 func (c *Cell) Blank() { *c = Cell{Stamp: c.Stamp} }
 
-// What a contested cell counts for besides its bytes: so much, and this share of the value that it is merged with at each read.
+// What a contested cell counts for besides its bytes: so much, this share of the value that it is merged with at each
+// read, and a byte for each other cell of its chain, since each write looks at them all.
 const (
 	contestBytes = 1 << 10
 	mergedShare  = 16
 )
 
-// Bytes returns what the cells of r count for in its quota: those that met nothing unseen, and those of its chains.
-func (r *Record) Bytes() (plain, contested uint64) {
-	var count, largest, added int
-	for i := range r.Cells {
+// A Size is what the cells of a record count for in its quota.
+type Size struct {
+	Plain     uint64 // the bytes of those that met nothing unseen
+	Contested uint64 // and of the others
+	Cells     uint64 // how many those are
+	Largest   uint64 // the largest value that they may be merged with
+	Added     uint64 // what they add to it
+	Bulky     uint64 // the largest value that a further write could be merged with
+}
+
+// SizeOf returns the size of a record.
+func (t *Translator) SizeOf(r *Record) (size Size) {
+	waiting := map[schema.Slot]bool{}
+	for i := range slices.Backward(r.Cells) {
 		c := &r.Cells[i]
-		if largest = max(largest, len(c.Value)); !c.contested() || c.tracked() {
-			plain += uint64(cellWeight + len(c.Value) + len(c.Base))
-			continue
+		if !c.contested() || c.tracked() {
+			size.Plain += uint64(cellWeight + len(c.Value) + len(c.Base))
+		} else {
+			waiting[c.Slot] = true
+			size.contest(&c.Set)
 		}
-		count, added = count+1, added+max(len(c.Value)-len(c.Base.Apply(c.Value)), 0)
-		contested += uint64(contestBytes + len(c.Value) + len(c.Base))
+		if s := t.slot(c.Slot); s == nil || len(s.route) > 0 || waiting[c.Slot] {
+			size.Largest = max(size.Largest, uint64(len(c.Value)))
+		} else if s.mayBeBulky() {
+			size.Bulky = max(size.Bulky, uint64(len(c.Value)))
+		}
 	}
-	return plain, contested + uint64(count)*uint64(largest+added)/mergedShare
+	return size
+}
+
+func (s *Size) contest(set *Set) {
+	s.Cells, s.Contested = s.Cells+1, s.Contested+uint64(len(set.Value)+len(set.Base))
+	s.Added += uint64(max(len(set.Value)-len(set.Base.Apply(set.Value)), 0))
+}
+
+// Grow makes a size the most that it can be after an op.
+func (t *Translator) Grow(size *Size, op *Op) {
+	for i := range op.Sets {
+		set := &op.Sets[i]
+		if s := t.slot(set.Slot); s != nil && len(s.route) == 0 && s.mayBeBulky() {
+			size.Largest = max(size.Largest, size.Bulky)
+		}
+		if t.usesBase(set.Slot) {
+			size.Largest = max(size.Largest, uint64(len(set.Value)))
+		}
+		if t.mayContest(set) {
+			size.contest(set)
+		}
+	}
+}
+
+// Reaches reports whether a record has a chain, and counts with it for all of a quota.
+func (s *Size) Reaches(quota uint64) bool {
+	return s.Cells > 0 && s.Plain+s.Contested+s.Cells*(contestBytes+s.Cells+(s.Largest+s.Added)/mergedShare) >= quota
 }

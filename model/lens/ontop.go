@@ -11,10 +11,17 @@ import "github.com/shapeshift-sync/shapeshift/model/value"
 // isOnTop reports whether the write is a difference from a base that the record may never have held: one that an
 // edit of its device had made while that had no verdict. A rejected edit that is made again no longer says so, and counts too.
 func (w *write) isOnTop() bool {
-	for e := range w.op.Follows.All {
+	if !w.op.followsPending() {
+		return false
+	}
+	rule := w.rule(w.slot, &w.from)
+	return rule != Last && rule != Text
+}
+
+func (op *Op) followsPending() bool {
+	for e := range op.Follows.All {
 		if e.Shown || e.Seq == 0 {
-			rule := w.rule(w.slot, &w.from)
-			return rule != Last && rule != Text
+			return true
 		}
 	}
 	return false

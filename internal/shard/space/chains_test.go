@@ -63,10 +63,28 @@ func TestTheConflictsOfAChainAreTheSameFromAnyPosition(t *testing.T) {
 
 // The chain is larger than an answer, and each answer must begin with all of it so far.
 func TestADownloadBringsTheConflictsOfALargeChainInFewSteps(t *testing.T) {
-	r := startChain(t, 50, 20_000)
-	var got, want []string
+	if got, want, steps := startChain(t, 50, 20_000).downloadLosses(); !slices.Equal(got, want) || steps < 2 || steps > 10 {
+		t.Errorf("%d steps bring %q, want %q", steps, got, want)
+	}
+}
+
+func TestADownloadBringsTheConflictsOfAChainThatIsTooLargeToSend(t *testing.T) {
+	r := startChain(t, 31, 450_000)
+	first := "0, " + noise(1, 450_000) + ", 0"
+	postcode := op("update", "inspections", "i", map[string]any{"address": first + "1"}) // over all of the tablet's
+	postcode.Base = map[string]any{"address": first}
+	(&limitedWriter{rig: r, Writer: Writer{"di", "third", 1}, seen: 1}).gets("applied", postcode)
+	r.foldAll()
+	got, want, _ := r.downloadLosses()
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Errorf("it brings %q, want %q", got, want)
+	}
+}
+
+// downloadLosses returns the overwrites that the tablet is sent, those that there are, and how many frames have them.
+func (r *rig) downloadLosses() (got, want []string, steps int) {
 	r.view(crew, func(v *View) { want = r.losses(slices.Collect(v.Conflicts(0))) })
-	pull, steps := Pull{Space: crew, Subject: tablet.Subject, Author: tablet.Author, Snapshot: true}, 0
+	pull := Pull{Space: crew, Subject: tablet.Subject, Author: tablet.Author, Snapshot: true}
 	for more := true; more; more = pull.Resume != "" {
 		answer := must.Get(DecodePulled(must.Get(r.Query(pull.Query()))))
 		for rest := answer.Frames; rest != ""; {
@@ -78,9 +96,7 @@ func TestADownloadBringsTheConflictsOfALargeChainInFewSteps(t *testing.T) {
 		}
 		pull.Resume = answer.Resume
 	}
-	if !slices.Equal(got, want) || steps < 2 || steps > 10 {
-		t.Errorf("%d steps bring %q, want %q", steps, got, want)
-	}
+	return got, want, steps
 }
 
 func TestAChainMovesWithItsConflicts(t *testing.T) {
@@ -160,4 +176,90 @@ func TestAChainThatFillsTheQuotaRejectsOnlyTheWritesThatWouldLengthenIt(t *testi
 	office.seen = r.head()
 	office.gets("applied", address(fmt.Sprint(applied-1, ", b, c"), "a, b, c"))
 	last.gets("applied", address("a, b, c", "a, b, z"))
+}
+
+// startRace makes a record with an address, and returns a writer who has not seen that, and a write that merges with it.
+func startRace(t *testing.T, streetBytes int) (*limitedWriter, func(i int) lens.NamedOp) {
+	r := startRig(t, fernhollow())
+	r.submit(tablet, r.run(1, 1, create("i")))
+	r.submit(tablet, r.run(2, 1, op("update", "inspections", "i", map[string]any{"address": strings.Repeat("x", streetBytes) + ", b, c"})))
+	return &limitedWriter{rig: r, Writer: Writer{"mallory", "m", 1}, quotas: DefaultQuotas, seen: 1}, func(i int) lens.NamedOp {
+		update := op("update", "inspections", "i", map[string]any{"address": fmt.Sprint("a, b, ", i)})
+		update.Base = map[string]any{"address": "a, b, c"}
+		return update
+	}
+}
+
+// sendAll sends edits in one run, and again with a measurement as often as the shard asks. It returns how many were rejected.
+func (w *limitedWriter) sendAll(edits, ops int, write func(i int) lens.NamedOp) (rejected uint64) {
+	var bodies []string
+	for i := range edits {
+		var named []lens.NamedOp
+		for j := range ops {
+			named = append(named, write(i*ops+j))
+		}
+		edit := wire.Edit{Seen: w.seen, Ops: must.Get(w.translator.Load().Resolve(1, named))}
+		bodies = append(bodies, string(edit.Append(nil)))
+	}
+	run := Run{Space: crew, Launch: w.Launch, Seq: w.seq + 1, Version: 1, Edits: wire.MakeEdits(bodies...).Pack()}
+	b := Batch{Subject: w.Subject, Author: w.Author, Caller: 1, Runs: []Run{run}, Quotas: w.quotas}
+	result := w.execute(b.Command())
+	for ; result.Refusal == Unmeasured && w.measurements < 1000; w.measurements++ {
+		b.Measured = new(must.Get(Measure.Answer(must.Get(w.Query(must.Get(Measure.Query(MeasureQuestion{Space: crew, Quotas: w.quotas})))))))
+		result = w.execute(b.Command())
+	}
+	if w.seq += uint64(edits); result.Outcomes[0].Next != w.seq+1 {
+		w.t.Fatalf("the run ended with %+v", result)
+	}
+	for _, j := range result.Outcomes[0].Rejections {
+		if rejected += j.Count; j.Code != lens.QuotaExceeded || !strings.Contains(j.Reason, "without sight of each other") {
+			w.t.Fatalf("an edit is rejected as %s: %s", j.Code, j.Reason)
+		}
+	}
+	return rejected
+}
+
+func (r *rig) cellsOf(id string) (cells int) {
+	r.view(crew, func(v *View) { cells = len(v.Record(r.catalog().Version(1).Tables[0].Slot, id).Cells) })
+	return cells
+}
+
+func TestNoRunMakesAChainMuchLongerThanItsQuota(t *testing.T) {
+	for _, c := range []struct{ streetBytes, edits, ops, least, most int }{
+		{1, 3, 2000, 2000, 2000},
+		{1, 40, 100, 3400, 3800},
+		{1, 1, lens.MaxOps, 0, 0},
+		{900_000, 1, 1000, 0, 0},
+		{900_000, 1000, 1, 250, 450},
+	} {
+		w, write := startRace(t, c.streetBytes)
+		applied := (c.edits - int(w.sendAll(c.edits, c.ops, write))) * c.ops
+		if cells := w.cellsOf("i"); applied < c.least || applied > c.most || cells < applied || cells > applied+3 {
+			t.Errorf("%+v: %d writes are applied, and the record has %d cells", c, applied, cells)
+		}
+		w.view(crew, func(v *View) {
+			if kept := len(slices.Collect(v.KeptAfter(0))); kept != c.edits-applied/c.ops {
+				t.Errorf("%+v: %d edits are kept", c, kept)
+			}
+		})
+	}
+}
+
+func TestManyWritesThatMakeNoChainAreApplied(t *testing.T) {
+	w, write := startRace(t, 900_000)
+	if w.seen = w.head(); w.sendAll(1, lens.MaxOps, write) > 0 {
+		t.Error("an edit whose author has seen the record is rejected")
+	}
+
+	// One backlog continues its own cell, and a large field that has no lens costs a chain nothing.
+	w, write = startRace(t, 1)
+	w.submit(tablet, w.run(3, 1, note("i", strings.Repeat("x", 900_000))))
+	typing := func(i int) lens.NamedOp {
+		update := op("update", "inspections", "i", map[string]any{"address": "a, b, c" + strings.Repeat("d", i+1)})
+		update.Base = map[string]any{"address": "a, b, c" + strings.Repeat("d", i)}
+		return update
+	}
+	if rejected := w.sendAll(5000, 1, typing) + w.sendAll(1000, 1, write); rejected > 0 {
+		t.Errorf("%d edits of a backlog are rejected", rejected)
+	}
 }

@@ -74,6 +74,7 @@ type decision struct {
 
 	space       *state
 	ledger      ledger
+	asked       []AskedRecord // of a measurement that came with the run
 	progress    progress
 	outcome     wire.Outcome
 	partsRoom   int  // what is left to the batch: see [View.rejectionsOf]
@@ -290,6 +291,9 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if refusal != NotRefused || code == "" && d.needsBases(kept, false) {
 			break
+		} else if code == "" && d.needsMeasuring(kept, seq) {
+			refusal = Unmeasured
+			break
 		}
 		altered := d.voidBases(kept) || repeated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
 		if code == "" {
@@ -330,6 +334,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		} else {
 			d.noteNamesakes(kept)
 			d.space.note(kept, d.positionOf(seq))
+			d.noteContests(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.admitGuests(kept)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -71,17 +73,19 @@ type ledger struct {
 	measured    Measurement
 	freed       bool // since then, an edit may have made room
 	quarantined bool
+	contests    contests
 }
 
 func (l *ledger) append(b []byte) []byte {
 	b = wire.AppendBool(l.measured.append(wire.AppendUint(b, l.written)), l.freed)
-	return wire.AppendBool(b, l.quarantined)
+	return l.contests.append(wire.AppendBool(b, l.quarantined))
 }
 
 func (l *ledger) read(r *wire.Reader) {
 	l.written = r.Uint()
 	l.measured.read(r)
 	l.freed, l.quarantined = r.Bool(), r.Bool()
+	l.contests.read(r)
 }
 
 func (l *ledger) isDue(quotas *Quotas) bool { return l.written-l.measured.Written >= quotas.step() }
@@ -98,9 +102,10 @@ type Measurement struct {
 	SpaceFull     bool
 	FullRecords   []FullRecord
 	LongChains    []LongChain
+	Asked         []AskedRecord // which the ledger does not keep
 }
 
-// A LongChain is a record that is over its quota only by what its merged writes count for: see [lens.Record.Bytes].
+// A LongChain is a record that is over its quota only by what its merged writes count for: see [lens.Size].
 type LongChain struct {
 	FullRecord
 	Last uint64 // the position of its last write
@@ -123,7 +128,7 @@ func (m *Measurement) append(b []byte) []byte {
 	for _, c := range m.LongChains { // each begins with 0, which is no table
 		b = wire.AppendUint(wire.AppendString(wire.AppendUint(append(b, 0), c.Table), c.ID), c.Last)
 	}
-	return b
+	return wire.AppendList(b, m.Asked, (*AskedRecord).append)
 }
 
 func (m *Measurement) read(r *wire.Reader) {
@@ -136,6 +141,7 @@ func (m *Measurement) read(r *wire.Reader) {
 			m.LongChains = append(m.LongChains, LongChain{FullRecord{schema.Slot(r.Uint32()), r.Text()}, r.Uint()})
 		}
 	}
+	m.Asked = wire.ReadList(r, (*AskedRecord).read)
 }
 
 // admit says why the new edits of a run cannot be decided yet, if they cannot.
@@ -150,6 +156,8 @@ func (d *decision) admit(isFirst bool) (Refusal, error) {
 		return Spent, nil // even a rejection takes room
 	case fresh && isFirst && d.of.Measured.Head >= l.measured.Head && d.of.Measured.Written <= l.written:
 		l.measured, l.freed = *d.of.Measured, false
+		d.asked, l.measured.Asked = l.measured.Asked, nil
+		l.contests.answer(d.of.Measured, d.space.head)
 	case stale && !fresh, l.freed && len(l.measured.LongChains) > 0:
 		return Unmeasured, nil
 	}
@@ -166,7 +174,7 @@ func (d *decision) admit(isFirst bool) (Refusal, error) {
 // canKeepExcess reports whether there is room to keep all that the quotas would reject of the run. If there
 // is not, the run gets no verdict and waits on its device, so a quota never rejects an edit that is not kept.
 func (d *decision) canKeepExcess() bool {
-	if m := &d.ledger.measured; d.of.Quotas.Rejected == 0 || !d.subjectFull && !m.SpaceFull && !m.hasRecords() {
+	if m := &d.ledger.measured; d.of.Quotas.Rejected == 0 || !d.subjectFull && !m.SpaceFull && !m.hasRecords() && d.asked == nil {
 		return true
 	}
 	excess, all := false, d.space.keptBytes(d.writer.Subject)
@@ -230,29 +238,6 @@ func (d *decision) overQuota(ops []lens.Op) (reason string) {
 	return ""
 }
 
-// lengthensChain returns the reason to reject an edit that may add to a chain which is too long. One whose author has seen
-// the whole record adds nothing, and is how a chain ends.
-func (d *decision) lengthensChain(ops []lens.Op) (reason string) {
-	for i := range ops {
-		op := &ops[i]
-		if c := d.ledger.measured.chainOf(op); c != nil && (d.edit.Seen < c.Last || op.Repeats() != 0) && d.translator.Load().MayContest(op) {
-			return fmt.Sprintf("record %.60q holds its quota of %d bytes in writes that were made without sight of each other; "+
-				"sync, and change the field again", c.ID, d.of.Quotas.Record)
-		}
-	}
-	return ""
-}
-
-// chainOf returns the long chain of an op's record, or nil.
-func (m *Measurement) chainOf(op *lens.Op) *LongChain {
-	for i := range m.LongChains {
-		if c := &m.LongChains[i]; c.Table == op.Table && c.ID == op.ID {
-			return c
-		}
-	}
-	return nil
-}
-
 // adds reports whether an op can make a record larger.
 func adds(op lens.Op) bool {
 	return op.Kind == lens.Create || op.Kind == lens.Restore || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return !set.Clears() })
@@ -310,7 +295,9 @@ func (v *View) measure(quotas *Quotas) Measurement {
 	l, bytes := v.ledger(), v.Bytes()
 	m := Measurement{Head: v.head, Written: l.written, RecordQuota: quotas.Record, SpaceFull: quotas.Space != 0 && bytes >= quotas.Space}
 	// Nearly every space is too small to hold a full record. Its conflicts, which can be far larger, are in none.
-	if bytes -= v.conflictBytes; quotas.Record == 0 || bytes < quotas.Record/chainedShare {
+	// But a log can pack a long chain into very little.
+	hasChains := l.contests.crowdedAt != 0 || len(l.contests.asked)+len(l.measured.LongChains) > 0
+	if bytes -= v.conflictBytes; quotas.Record == 0 || bytes < quotas.Record/chainedShare && !hasChains {
 		return m
 	}
 	least := quotas.step() / measuredShare
@@ -321,11 +308,12 @@ func (v *View) measure(quotas *Quotas) Measurement {
 		}
 	}
 	for _, at := range contested {
-		if record := v.Record(at.Table, at.ID); record != nil {
-			if plain, chain := record.Bytes(); chain > 0 && plain+chain >= quotas.Record {
-				m.LongChains = append(m.LongChains, LongChain{at, record.Cells[len(record.Cells)-1].Position})
-			}
+		if found := v.chainIn(at); found.Size.Reaches(quotas.Record) {
+			m.LongChains = append(m.LongChains, found.LongChain)
 		}
+	}
+	for _, at := range l.contests.asked {
+		m.Asked = append(m.Asked, v.chainIn(at))
 	}
 	return m
 }
@@ -348,7 +336,9 @@ func (v *View) suspects(last *Measurement, least uint64) (roots, contested []Ful
 		chained[c.FullRecord] = least
 	}
 	catalog := v.reader.translator.Catalog()
+	var time uint64
 	for change := range v.Log(last.Head) {
+		time = change.Time
 		if v.reader.fail(v.reader.Use(0)); v.reader.err != nil { // so that a long measurement counts as heavy
 			return nil, nil
 		}
@@ -369,9 +359,11 @@ func (v *View) suspects(last *Measurement, least uint64) (roots, contested []Ful
 			}
 		}
 	}
-	isFew := func(_ FullRecord, bytes uint64) bool { return bytes < least }
-	maps.DeleteFunc(written, isFew)
-	maps.DeleteFunc(chained, isFew)
+	maps.DeleteFunc(written, func(_ FullRecord, bytes uint64) bool { return bytes < least })
+	// Those with fewer are sampled, or a chain could grow for ever by a few writes between each two measurements.
+	maps.DeleteFunc(chained, func(at FullRecord, bytes uint64) bool {
+		return bytes < least && bytes <= xxh3.HashStringSeed(at.ID, time+v.head)%least
+	})
 	return slices.Collect(maps.Keys(written)), slices.Collect(maps.Keys(chained))
 }
 
@@ -383,8 +375,7 @@ func (v *View) sizeOf(root FullRecord, enough uint64) (bytes uint64) {
 		if record.Status() != lens.Live {
 			return
 		}
-		plain, _ := record.Bytes()
-		bytes += plain
+		bytes += v.reader.translator.SizeOf(record).Plain
 		for list := range v.reader.links.native {
 			if link := listLink(catalog, list); link != nil && link.Table == table {
 				for itemID, item := range v.Children(list, link.Slot, id) {
