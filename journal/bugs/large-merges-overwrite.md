@@ -9,3 +9,5 @@
 **Test.** `TestNoSizeMakesAWriteReplaceWhatItDidNotChange` in `model/lens/losers_test.go`; `TestAChainThatFillsTheQuotaRejectsOnlyTheWritesThatWouldLengthenIt` in `internal/shard/space/chains_test.go`; "a write that is too small to merge at once still merges" in `js/client/test/races.test.ts`.
 
 **Cost.** Such a record takes longer to read until its chain ends. A space is measured after every 8,000 writes that may merge. An HTTP write to a text or a set that has a base and no cursor takes one more read. A value of over half a megabyte that merges cannot be changed at both ends in one edit.
+
+**Review.** The quota on chains was [measured too seldom](long-chain-stalls-devices.md), a small clash over an item [omitted the lost value](clash-omits-replaced-item.md), and an edit that an older SDK had queued [lost all its bases](large-queued-edit-loses-all-bases.md). All three are fixed.

@@ -9,3 +9,5 @@
 **Test.** `TestAFieldMergesAnyNumberOfTurnsInARow` in `model/lens/merging_test.go`; `model/lens/losers_test.go`; `internal/shard/space/chains_test.go`; `TestTheReferenceAgreesOnTheConflictsOfLongChains` in `lab/history/reference/chains_test.go`; `js/client/test/chains.test.ts`.
 
 **Cost.** A new kind of conflict, in the store, on the wire and on devices. A record grows with its chain, and the server's reads of it slow down in proportion. The server stores a chain's cells again in each fold that adds to it, and a download looks through every chained conflict since the device's cursor.
+
+**Review.** Edits of thousands of merging writes [stalled a device](long-chain-stalls-devices.md), and a download of a chain of over 24 MB [left out conflicts](large-chain-download-drops-conflicts.md). Both are fixed. The reference had stopped requiring a conflict for any write that a later one had overwritten. It now excuses one only if its author has had to be told, or if somebody who had seen its change has replaced that. Playing 150 crowded histories showed one mistake in the reference itself, which flagged a convert that fails on nulls. The code for erasing and expiring chained conflicts was read, and no fault was found.

@@ -14,7 +14,11 @@ import (
 // The reference asks of every unseen write whether it was spared, and knows nothing of chained conflicts or of claims.
 func TestTheReferenceAgreesOnTheConflictsOfLongChains(t *testing.T) {
 	chained, longest := 0, 0
+	seeds := []uint64{58} // in which a convert fails on nulls
 	for seed := range *histories / 6 {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		w := newWorld(t)
 		w.applied = func(step story.Step, possible []reference.Conflict) {
 			for _, c := range w.player.Conflicts {

@@ -69,7 +69,7 @@ func (l lens) callOnNulls(up bool, in, out []any) {
 			nodes = l.Up
 		}
 		for i, node := range nodes {
-			if !node.TestsNull() {
+			if _, fails := out[i].(failed); fails || !node.TestsNull() {
 				out[i] = nil
 			}
 		}
