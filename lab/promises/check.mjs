@@ -78,6 +78,7 @@ export function check(events, judged = () => true) {
     late: 0,
     erasures: 0,
     kills: of("killed").length,
+    cases: of("case").length,
   };
   const time = (t) => `${((t - run.t) / 1000).toFixed(2)} s`;
   const bad = (promise, kind, detail, key = detail) =>
@@ -598,6 +599,23 @@ export function check(events, judged = () => true) {
         `${f.who} at v${f.v} and ${any.who} at v${any.v}, ${f.space}`,
       );
   }
+  // A create in the stream of changes leaves out fields that are null, and lists.
+  const bare = (r) =>
+    canon(
+      r && Object.fromEntries(Object.entries(r).filter(([, x]) => x !== null && canon(x) !== "[]")),
+    );
+  for (const { space, records } of finals.filter((f) => f.v === 2 && f.who === "HTTP")) {
+    const copy = of("copy").find((x) => x.space === space)?.records ?? [];
+    for (const id of new Set([...records, ...copy].map((r) => r.id))) {
+      const [got, want] = [copy, records].map((all) => bare(all.find((r) => r.id === id)));
+      if (got !== want)
+        bad(
+          "D16",
+          "a copy that is kept from the changes is wrong",
+          `${space} ${id}: ${got}, and not ${want}`,
+        );
+    }
+  }
   for (const a of DEVICES) {
     const f = of("final").find((x) => x.a === a);
     if (!f || f.pending || f.setAside)
@@ -734,6 +752,10 @@ export function check(events, judged = () => true) {
     notes.push(
       `${x.name}: ${x.edits} ordinary edits, p99 ${x.p99} ms, longest ${x.longest} ms${x.did ? `; the stress did ${x.did}` : ""}`,
     );
+    if (x.name === "overload" && !/"downloads":[1-9]/.test(x.did))
+      bad("P13", "no device finished a download under overload", short(x));
+    if (x.did !== undefined && !/"edits":[1-9]/.test(x.did))
+      bad("P14", "none of the edits of a stress got a verdict", short(x));
     if (x.name === "overload" && x.longest > 20000)
       bad("P14", "a shard gave no verdict for 20 s under overload", short(x));
     if (x.name === "megabyte" && x.p99 > 250) {
@@ -934,6 +956,22 @@ export function tamper(events, clean) {
       swap(
         (x) => page(x) && x.final && x.v === 7 && x.records.some((r) => plain(r) && r.city !== "c"),
         (x) => x.records.filter(plain).forEach((r) => (r.city = "c")),
+      ),
+    ],
+    [
+      "a copy keeps a record that has gone",
+      "D16",
+      swap(
+        (x) => x.e === "copy",
+        (x) => void x.records.push({ id: "gone" }),
+      ),
+    ],
+    [
+      "nothing is downloaded",
+      "P13",
+      swap(
+        (x) => x.e === "stress" && x.name === "overload",
+        (x) => void (x.did = x.did.replace(/"downloads":\d+/, '"downloads":0')),
       ),
     ],
     ["rejected edits are not kept", "P16", swap(space, (x) => void (x.rejections = []))],

@@ -10,6 +10,7 @@ import { check, load, report, tamper } from "./check.mjs";
 import {
   Cluster,
   freePort,
+  internalErrors,
   now,
   request,
   rng,
@@ -36,6 +37,7 @@ import {
   secret,
   world,
 } from "./model.mjs";
+import { rejections } from "./rejections.mjs";
 
 const text = (d) => ({ type: "string", default: d });
 const { values: opt } = parseArgs({
@@ -437,6 +439,53 @@ async function follower(space) {
   await once("&follow=false");
   log("stream", { space, positions });
 }
+let reshaped = 0; // This counts amendments and rollbacks, which change views without any edit.
+async function copier(space) {
+  // It keeps a copy from the stream of changes, as docs/http.md says to, and compares it with the records at the end.
+  const r = rng(`${seed}/copy/${space}`),
+    token = w.token("reader"),
+    path = `/v1/spaces/${space}/records/jobs`,
+    stale = new Set();
+  let copy, after, shape;
+  async function readAll() {
+    const res = await c.call(`${path}?version=2`, undefined, { token });
+    copy = new Map(res.body.records.map((x) => [x.id, x]));
+    return res.headers["shapeshift-cursor"];
+  }
+  function apply(x) {
+    for (const { op, collection, id, set } of x.ops)
+      if (collection !== "jobs") continue;
+      else if (op === "delete") copy.delete(id);
+      else if (op === "create" || copy.has(id)) copy.set(id, { id, ...copy.get(id), ...set });
+    for (const s of x.stale ?? []) if (s.collection === "jobs") stale.add(s.id);
+    after = x.cursor;
+  }
+  for (let level = false; !level;) {
+    const last = !following;
+    if (shape !== reshaped) {
+      shape = reshaped;
+      after = await readAll();
+    }
+    const status = await stream(
+      `${r.pick(c.nodes).url}/v1/spaces/${space}/changes?version=2&after=${after}&follow=${!last}`,
+      { token, ms: last ? 30000 : 2000 },
+      apply,
+    );
+    if (status !== 200) await sleep(200);
+    if (![0, 200, 429, 503].includes(status))
+      return odd("a stream of changes", { status, body: after });
+    if (stale.has(undefined)) await readAll();
+    else
+      for (const id of stale) {
+        const res = await c.call(`${path}/${id}?version=2`, undefined, { token });
+        if (res.status === 200) copy.set(id, res.body);
+        else copy.delete(id);
+      }
+    stale.clear();
+    level = last && status === 200;
+  }
+  log("copy", { space, records: [...copy.values()] });
+}
 async function feeder() {
   // It keeps a copy from the feed of all spaces, as the PostgreSQL sink does.
   await until(seconds * 1000 + 240000, () => published.includes(5));
@@ -589,6 +638,7 @@ async function catalog() {
     const t0 = now();
     if (action === "retire") retiring.add(v);
     await call();
+    if (action === "amend" || action === "rollback") reshaped++;
     log("catalog", { action, v, t0 });
     say(`${action} ${v}`);
   };
@@ -709,6 +759,28 @@ async function faults() {
       await hold();
       c.heal();
     },
+    async "cut-one-link"(name) {
+      const [a, b] = r.shuffle(c.nodes);
+      c.cut(`${a.i}>${b.i}`, `${b.i}>${a.i}`);
+      await served(name);
+      await hold();
+      c.heal();
+    },
+    async "kill-two"() {
+      const xs = r.shuffle(c.nodes).slice(0, 2);
+      await Promise.all(xs.map((x) => c.stop(x)));
+      await hold();
+      xs.forEach((x) => c.start(x));
+    },
+    async "split-with-one-dead"(name) {
+      const x = one(),
+        { shard } = r.pick(c.status.placement);
+      await c.stop(x);
+      if (c.status.placement.length < 10)
+        await c.call("/v1/admin/cluster/split", { shard }, { patience: 3000 });
+      await served(name);
+      c.start(x);
+    },
     async "lose-answers"() {
       const x = one();
       c.cut(`${x.i}>c`);
@@ -787,7 +859,7 @@ async function faults() {
   }
 }
 
-const background = [...SPACES.map(follower), feeder()];
+const background = [...SPACES.map(follower), ...SPACES.map(copier), feeder()];
 const work = [
   ...devices.map(life),
   storms(),
@@ -803,6 +875,7 @@ const work = [
   catalog(),
   backup(),
   ...probes.map(probe),
+  ...[0, 1].map((lane) => rejections({ c, w, log, seed, lane, running: () => running })),
 ];
 await faults();
 await at(1);
@@ -916,6 +989,7 @@ if (backedUp) {
       (e) => wrong("D77", "a backup could not be restored", e.message),
     );
   await other.destroy();
+  for (const line of internalErrors()) wrong("D68", "a node met an internal error", line);
   fs.rmSync(other.dir, { recursive: true });
 }
 
@@ -947,11 +1021,7 @@ if (!skip.includes("disks")) {
   log("search", { where: "nodes", control, found });
 }
 await c.destroy();
-for (const x of c.nodes) {
-  const bug = /(a panic was contained|the server has met an internal error).*/;
-  const [line] = (fs.existsSync(x.log) && bug.exec(fs.readFileSync(x.log, "utf8"))) || [];
-  if (line) wrong("D68", "a node met an internal error", `node ${x.i}: ${line.slice(0, 1500)}`);
-}
+for (const line of internalErrors()) wrong("D68", "a node met an internal error", line);
 
 const events = load(`${w.dir}/record`),
   result = check(events);

@@ -7,6 +7,7 @@ import { pathToFileURL } from "node:url";
 import {
   Cluster,
   freePort,
+  internalErrors,
   now,
   request,
   sdk,
@@ -20,7 +21,7 @@ import {
 
 const w = await workspace([
   undefined, // Versions begin at 1.
-  `version: 1\nsteps:\n- create: jobs\n  fields: {note: string, fax: string, risk: int, text: {type: string, merge: text}, tags: {type: array, of: string, merge: set}, count: {type: int, merge: sum}, photos: {type: list, of: {url: string}}}\n`,
+  `version: 1\nsteps:\n- create: jobs\n  fields: {note: string, fax: string, risk: int, scan: file, text: {type: string, merge: text}, tags: {type: array, of: string, merge: set}, count: {type: int, merge: sum}, photos: {type: list, of: {url: string}}}\n`,
   `version: 2\nsteps:\n- remove: jobs.fax\n- {rename: jobs.note, to: remark}\n`,
 ]);
 const { open, memory, sqlite } = await sdk(),
@@ -66,6 +67,19 @@ const soon = async (what, f, ms = 15000) => assert.ok(await until(ms, f), what),
     c.must("/v1/admin/rules/publish", {
       file: { name: "r.yaml", source: `version: 1\nrules: [${s}]\n` },
     });
+const move = (c, from, to, id = "j") =>
+  c.must(`/v1/spaces/${from}/records/jobs/${id}/move?version=1`, { to });
+const changes = async (c, S) => {
+  const lines = [],
+    url = `${c.urls[0]}/v1/spaces/${S}/changes?version=1&follow=false`;
+  same(await stream(url, { token: w.admin, ms: 30000 }, (x) => lines.push(x)), 200);
+  return lines;
+};
+// Version 3 turns `remark` into a number called `level`.
+const third = (up, down, more = "") => ({
+  name: "3.yaml",
+  source: `version: 3\nsteps:\n- convert: jobs\n  from: [remark]\n  to: {level: number}\n  up: {level: '${up}'}\n  down: {remark: '${down}'}\n${more}`,
+});
 const c = await found(3);
 
 const stories = {
@@ -473,6 +487,176 @@ const stories = {
     await db.close();
     await one.destroy();
   },
+  async "D12 D40 D46"(S) {
+    const one = await found(1),
+      publish = (file) => one.call("/v1/admin/catalog/publish", { files: [file] }),
+      right = ["double(remark)", "string(level)"],
+      example = `examples:\n  two:\n    - v2 creates jobs: {remark: "2"}\n    - v3 reads: {level: 3}\n`;
+    for (const file of [third("1.0", right[1]), third(right[0], '"x"'), third(...right, example)])
+      same((await publish(file)).status, 422);
+    same((await one.must("/v1/catalog")).versions.length, 2);
+    same((await publish(third("double(remark) * 10.0", "string(level / 10.0)"))).status, 200);
+
+    await post(one, S, { op: "create", set: { note: "n/a" } });
+    const page = await one.must(`/v1/spaces/${S}/records/jobs?version=3`),
+      single = await one.call(`/v1/spaces/${S}/records/jobs/j?version=3`);
+    same([page.records[0].level, single.body.level, (await get(one, S)).note], [null, null, "n/a"]);
+    assert.match(JSON.stringify(page.untranslated), /level.*n\/a/);
+    assert.match(single.headers["shapeshift-untranslated"], /level/);
+
+    const edits = [{ level: 50 }, { risk: 1 }, { level: 70 }].map((set, i) => ({
+      seq: i + 1,
+      ops: [{ op: "update", collection: "jobs", id: "j", set }],
+    }));
+    for (let i = 0; i < 2; i++)
+      await one.must(`/v1/spaces/${S}/edits`, { version: 3, writer: "new", edits });
+    await post(one, S, { op: "update", set: { note: "8" } });
+    await one.must("/v1/admin/catalog/amend", { file: third(...right) });
+    const { versions } = await one.must("/v1/admin/catalog/impact?version=3"),
+      review = [];
+    same(
+      versions.map((v) => [v.version, v.edits]),
+      [[3, 3]],
+    );
+    for (let next = ""; next !== null;) {
+      const b = await one.must(
+        `/v1/admin/catalog/review?version=3&after=${encodeURIComponent(next)}`,
+      );
+      review.push(...b.edits);
+      next = b.next;
+    }
+    same(
+      review.slice(-4).map((e) => e.why),
+      ["wrote", "saw", "wrote", "older"],
+    );
+    same((await get(one, S, "j", 3)).level, 8);
+    await one.destroy();
+  },
+  async D30(S) {
+    const [a, b] = [await app(c, "ana", S), await app(c, "bo", S, { v: 2 })],
+      { jobs } = a.space(S),
+      theirs = b.space(S).jobs,
+      ids = (list) => list.map((j) => j.id),
+      rows = Array.from({ length: 60 }, (_, i) => ({
+        id: `r${100 + i}`,
+        risk: i % 9 ? (i * 5) % 7 : null,
+      }));
+    await Promise.all(rows.map((j) => theirs.create(j)));
+    await b.synced();
+    await a.synced();
+    const sorted = rows.toSorted((x, y) => (y.risk ?? -1) - (x.risk ?? -1)),
+      query = { where: { risk: { gte: 5 } }, orderBy: "-risk" };
+    same(ids(jobs.list({ orderBy: "-risk" })), ids(sorted));
+    same(ids(jobs.list(query)), ids(sorted.filter((j) => j.risk >= 5)));
+    // Between pages, the record that the last page ended with is deleted, and one is added before it.
+    const paged = [];
+    for (
+      let page;
+      (page = jobs.list({ orderBy: "-risk", after: paged.at(-1), limit: 7 })).length;
+    ) {
+      paged.push(...page);
+      await theirs.delete(page.at(-1).id);
+      await theirs.create({ id: `a${paged.length}`, risk: 9 });
+      await b.synced();
+      await a.synced();
+    }
+    same(ids(paged), ids(sorted));
+    let live;
+    const stop = jobs.watch({ where: { note: "seen" } }, (list) => (live = ids(list).join()));
+    for (const [change, want] of [
+      [() => theirs.update("r101", { remark: "seen" }), "r101"],
+      [() => jobs.update("a7", { note: "seen" }), "a7,r101"],
+      [() => theirs.move("r101", "other:d30"), "a7"],
+      [() => theirs.delete("a7"), ""],
+    ]) {
+      await change();
+      await soon(`the live query shows "${want}"`, () => live === want);
+    }
+    stop();
+    await a.close();
+    await b.close();
+  },
+  async "D50 D52"(S) {
+    const away = "other:d50",
+      token = w.token("ana", [S]),
+      db = await app(c, "ana", S, { token }),
+      { jobs } = db.space(S);
+    await jobs.create({ id: "j", note: "first", photos: [{ id: "p", url: "a" }] });
+    await db.synced();
+    db.disconnect();
+    await post(c, away, { op: "create", id: "own", set: { photos: [{ id: "q", url: "theirs" }] } });
+    await move(c, S, away);
+    const edits = [
+      await jobs.update("j", { note: "late" }),
+      await jobs.update("j", (j) => void j.photos.push({ id: "q", url: "stolen" })),
+    ];
+    db.connect();
+    same(
+      (await Promise.all(edits.map((e) => e.verdict))).map((v) => v.code ?? v.status),
+      ["applied", "forbidden"],
+    );
+    const stranger = await post(c, S, { op: "update", set: { note: "eve" } }, w.token("eve", [S]));
+    same(stranger.body.verdicts[0].code, "record_missing");
+    same(
+      [(await get(c, away)).note, (await get(c, away, "own")).photos[0].url],
+      ["late", "theirs"],
+    );
+    same(
+      (await c.call(`/v1/spaces/${away}/records/jobs/j?version=1`, undefined, { token })).status,
+      403,
+    );
+    const ops = (line) => line.ops.map((op) => `${op.op} ${op.id}`).sort(),
+      left = (await changes(c, S)).at(-1),
+      came = (await changes(c, away)).find((x) => x.movedFrom);
+    same([left.movedTo, ops(left)], [away, ["delete j", "delete p"]]);
+    same([came.movedFrom, ops(came)], [S, ["create j", "create p"]]);
+    same(came.ops.find((op) => op.id === "j").set.note, "first");
+    await db.close();
+  },
+  async D59(S) {
+    const one = await found(1),
+      file = (bytes) =>
+        `/v1/spaces/${S}/files/${crypto.createHash("sha256").update(bytes).digest("hex")}`,
+      upload = (bytes) => one.call(`${file(bytes)}/upload?type=text/plain`, bytes),
+      [earlier, present, shared] = ["EARLIER-FILE", "PRESENT-FILE", "SHARED-FILE"];
+    await post(one, S, { op: "create", id: "k", set: { scan: (await upload(shared)).body.ref } });
+    for (const bytes of [earlier, shared, present])
+      await post(one, S, { op: "create", set: { scan: (await upload(bytes)).body.ref } });
+    await one.must(`/v1/spaces/${S}/records/jobs/j/erase?version=1`, {});
+    for (const bytes of [earlier, present]) {
+      assert.notEqual((await one.call(file(bytes))).status, 200);
+      same((await upload(bytes)).status, 410);
+    }
+    same((await one.call(file(shared))).body, shared);
+    same(Object.keys(search(one.nodes[0].data, [earlier, present, shared])), [shared]);
+    await one.destroy();
+  },
+  async D87(S) {
+    const one = await found(1, ["--quota-subject", "65536"]),
+      token = w.token("ana"),
+      code = async (op) => {
+        const [v] = (await post(one, S, op, token)).body.verdicts;
+        return v.code ?? v.status;
+      };
+    let n = 0;
+    const fill = () =>
+      code({
+        op: "create",
+        id: `r${n++}`,
+        set: { note: crypto.randomBytes(4000).toString("hex") },
+      });
+    while (n < 15 && (await fill()) === "applied");
+    same(await fill(), "quota_exceeded");
+    same(
+      [
+        await code({ op: "update", id: "r0", set: { note: null } }),
+        await code({ op: "delete", id: "r1" }),
+      ],
+      ["applied", "applied"],
+    );
+    same((await one.all(S, "rejections", "rejections")).length, 2);
+    await one.destroy();
+  },
 };
 const wanted = process.argv.slice(2),
   broken = [];
@@ -493,5 +677,9 @@ for (const [name, story] of Object.entries(stories))
       );
     }
   }
+for (const line of internalErrors()) {
+  broken.push("D68");
+  console.log(`BROKEN  D68: a node met an internal error: ${line}`);
+}
 console.log(broken.length ? `FAIL: ${broken.join("; ")}` : `PASS: ${ran} stories`);
 process.exit(broken.length ? 1 : 0);
