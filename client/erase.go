@@ -18,8 +18,7 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		return nil
 	}
 	erased := map[replica.Key]bool{} // a field has its slot for a table, and no id
-	// An erased record may have got its id from one that moved away. An edit from before that move is for that one.
-	since := map[replica.Key]uint64{}
+	spared := map[replica.Key]wire.Spared{}
 	for _, body := range change.Edits.All {
 		var edit wire.Edit
 		if err := edit.Decode(body); err != nil {
@@ -27,14 +26,11 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		}
 		for _, op := range edit.Ops {
 			if op.Kind == lens.Erase {
-				erased[keyOf(&op)] = true
-				for departure := range op.Follows.All {
-					since[keyOf(&op)] = departure.Seq
-				}
+				erased[keyOf(&op)], spared[keyOf(&op)] = true, wire.SparedBy(&op)
 			}
 		}
 	}
-	c.forget(s, erased, since)
+	c.forget(s, erased, spared)
 	return nil
 }
 
@@ -46,15 +42,15 @@ func (c *Client) askAboutErasures(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			erased, since := map[replica.Key]bool{}, map[replica.Key]uint64{}
+			erased, spared := map[replica.Key]bool{}, map[replica.Key]wire.Spared{}
 			for i, key := range answer.Keys {
 				if erased[key] = true; i < len(answer.Since) {
-					since[key] = answer.Since[i]
+					spared[key] = append(spared[key], answer.Since[i])
 				}
 			}
 			err = c.update(func() error {
 				if s := c.space(name); c.holdsAny(s, erased) {
-					c.forget(s, erased, since)
+					c.forget(s, erased, spared)
 				}
 				return nil
 			})
@@ -107,7 +103,7 @@ func (c *Client) eachKept(f func(space string, record replica.Key, slot schema.S
 }
 
 // forget drops the values of some records and fields.
-func (c *Client) forget(s *Space, erased map[replica.Key]bool, since map[replica.Key]uint64) {
+func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replica.Key]wire.Spared) {
 	if len(erased) == 0 {
 		return
 	}
@@ -147,7 +143,7 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, since map[replica
 		if e.Space != s.name {
 			continue
 		}
-		isGone := func(key replica.Key) bool { return erased[key] && (e.seen == 0 || e.seen >= since[key]) }
+		isGone := func(key replica.Key) bool { return erased[key] && !spared[key].Has(e.seen) }
 		c.redact(e, func(op *lens.Op, set lens.Set) bool { return isGone(keyOf(op)) || erased[replica.Key{Table: set.Slot}] })
 		for i := range e.ops {
 			if key := keyOf(&e.ops[i]); isGone(key) && !slices.Contains(e.entry.Erased, key) {

@@ -76,6 +76,35 @@ func TestAPendingEditOutlivesTheErasureOfItsRecordsNamesake(t *testing.T) {
 	}
 }
 
+// The job that is erased was here both before and after the one that Ana has changed.
+func TestAPendingEditOutlivesTheErasureOfANamesakeThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	const other, blocked = "south:crew", "north:blocked"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	operator := admin.New(w.url, "")
+	must.Get(hers.Create(inspections, "x", fields{"title": "Comes back"}))
+	w.sync(ana)
+	must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, other))
+	w.sync(ana)
+	must.Get(hers.Create(inspections, "x", fields{"title": "Namesake"}))
+	w.sync(ana)
+	must.Get(operator.Quarantine(w.ctx, blocked, true))
+	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	late := must.Get(hers.Update(inspections, "x", fields{"notes": "Leaks"}))
+	must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, "west:crew"))
+	must.Get(operator.Move(w.ctx, other, inspections, "x", 1, w.space))
+	must.Get(operator.EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
+	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
+	ana.Connect()
+	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
+		<-changed
+	}
+	if ops := late.Ops(); ops[0].Set["notes"] != "Leaks" {
+		t.Errorf("the pending edit has %v", ops)
+	}
+}
+
 func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
 	t.Parallel()
 	w := &world{t, t.Context(), startNode(t), "north:crew"}

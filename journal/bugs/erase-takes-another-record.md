@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureTellsARecordFromItsNamesake` in `internal/shard/routing/erase_test.go`.
 
 **Cost.** An erasure can be refused with 422. The row of an erased id has a second value.
+
+**Review.** The way back from an erased record was tried with ids that several records had had. It went by the id alone, and [now names the record](erasing-a-namesake-that-moved-in.md).

@@ -11,3 +11,5 @@ A space also [knows which record had an id when](erasing-a-namesake-that-moved-i
 **Test.** `TestALateEditFollowsItsRecordPastAnErasedNamesake` and `TestToEraseANamesakeSparesTheRejectedEditsOfTheEarlierRecord` in `internal/shard/space/erase_test.go`, `TestAPendingEditOutlivesTheErasureOfItsRecordsNamesake` in `client/erase_test.go`, and the same in `js/client/test/erasure.test.ts`.
 
 **Cost.** A late edit to a record that has moved and been erased now waits for the new space. If it also changes a live record that stayed, that part is applied. One row stays for each id that is used again, and an announcement can carry a position.
+
+**Review.** The model was run without its excuse for namesakes that move in, and was made to check what each erasure leaves. That case was [a bug of its own](erasing-a-namesake-that-moved-in.md). With it fixed, 600 seeds pass.

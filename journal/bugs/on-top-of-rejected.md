@@ -9,3 +9,5 @@
 **Test.** `TestAnEditOnTopOfARejectedOneLeavesThatOut` in `model/lens/ontop_test.go`, and `TestAnAdditionOnTopOfARejectedOneCountsAlone` and `TestAHeldAdditionCountsOnceThoughTheNextWasMadeOnTopOfIt` in `internal/shard/space/again_test.go`.
 
 **Cost.** None.
+
+**Review.** Sums and sets that a lens introduces, with no value or with a null, still included the rejected edit. That is [fixed too](on-top-of-rejected-through-a-lens.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAnEditIsListedAsReappliedOnlyOnceItsNewSpaceHasAppliedIt` in `internal/shard/space/again_test.go`, and `TestMoves` in `internal/edge/api/move_test.go`.
 
 **Cost.** None.
+
+**Review.** Its HTTP test fails on the old code, as it should. A deleted parent that the edit does not name was [not restored](restore-after-move-misses-parent.md), and now is.

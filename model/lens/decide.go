@@ -32,7 +32,7 @@ func (d *decision) decide(ops []Op) (kept []Op, code Code, reason string) {
 		if table == nil {
 			return nil, Invalid, fmt.Sprintf("version %d has no collection %d", d.version.Number, op.Table)
 		}
-		if onlyPlaces(table, op) && d.status(table, op.ID) != Live {
+		if OnlyPlaces(table, op) && d.status(table, op.ID) != Live {
 			if len(kept) == len(ops) {
 				kept = ops[:i:i] // with no room, so that appending leaves ops alone
 			}
@@ -54,10 +54,10 @@ func (d *decision) decide(ops []Op) (kept []Op, code Code, reason string) {
 	return kept, "", ""
 }
 
-// onlyPlaces reports whether op gives an item a position and nothing else. A device writes such ops
+// OnlyPlaces reports whether op gives an item a position and nothing else. A device writes such ops
 // to make room beside items that its user never touched, so one is no reason to reject an edit.
-func onlyPlaces(table *schema.Table, op *Op) bool {
-	return op.Kind == Update && table.List != nil && len(op.Sets) == 1 && op.Sets[0].Slot == table.List.Order
+func OnlyPlaces(table *schema.Table, op *Op) bool {
+	return op.Kind == Update && table != nil && table.List != nil && len(op.Sets) == 1 && op.Sets[0].Slot == table.List.Order
 }
 
 type key struct {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -290,8 +291,8 @@ type Erased struct {
 	ID    uint64
 	Space string
 	Keys  []Key
-	// Since has, in an answer, a position for each record's key: 0, or where an earlier record with its id left the
-	// space. An edit from before that is for the earlier one, and keeps its values.
+	// Since has, in an answer, a position for each record's key. A key comes once for each position of its [Spared], or
+	// else once with 0.
 	Since []uint64
 }
 
@@ -305,6 +306,32 @@ func (f *Erased) append(b []byte) []byte {
 func (f *Erased) read(r *Reader) {
 	f.ID, f.Space, f.Keys = r.Uint(), r.Text(), ReadList(r, func(k *Key, r *Reader) { *k = ReadKey(r) })
 	f.Since = ReadList(r, func(n *uint64, r *Reader) { *n = r.Uint() })
+}
+
+// Spared says which edits to an erased id are for other records that have had it, and so keep their values. It is
+// positions in ascending order. An edit is spared if an odd number of them are after what its author had seen.
+type Spared []uint64
+
+// Has reports whether an edit is spared. One whose author had seen nothing never is.
+func (s Spared) Has(seen uint64) bool {
+	i, _ := slices.BinarySearch(s, seen+1)
+	return seen != 0 && (len(s)-i)%2 == 1
+}
+
+// Follows returns the positions as an op of kind [lens.Erase] has them.
+func (s Spared) Follows() (f lens.Follows) {
+	for _, position := range s {
+		f += lens.MakeFollows(lens.Followed{Seq: position})
+	}
+	return f
+}
+
+// SparedBy returns those of such an op.
+func SparedBy(op *lens.Op) (s Spared) {
+	for e := range op.Follows.All {
+		s = append(s, e.Seq)
+	}
+	return s
 }
 
 // Verdicts answers a [Push], with an outcome for each of its first runs. Runs that have none are

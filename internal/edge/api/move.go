@@ -41,8 +41,8 @@ func (s *Server) move(c *call) error {
 	c.w.Header().Del(model.CursorHeader) // it is from before the move
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
-	mv := space.Move{From: q.Space, To: in.To, Record: found.Body, Subject: c.grant.Subject}
-	done, err := s.Shards.Move(ctx, mv, c.tab.Account)
+	mv := space.Move{From: q.Space, To: in.To, Record: found.Body.Record, Subject: c.grant.Subject}
+	done, err := s.Shards.Move(ctx, mv, found.Body.At, c.tab.Account)
 	for cause, kind := range moveProblems {
 		if errors.Is(err, cause) {
 			return kind.With("%s %.80q cannot move to %s: %v", q.Collection, q.ID, in.To, err)

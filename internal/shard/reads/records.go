@@ -35,13 +35,19 @@ var Record = define("record", func(s *scene) ([]lens.Untranslated, *model.Proble
 
 // Movable reads the key under which the record ID of Collection is stored, or was until it moved away. It has a
 // problem if the rules do not let the asker move the record.
-var Movable = define("movable", func(s *scene) (wire.Key, *model.Problem) {
+var Movable = define("movable", func(s *scene) (Judged, *model.Problem) {
 	key, problem := s.storedAs()
 	if problem == nil {
 		problem = s.judgeMove(key)
 	}
-	return key, problem
+	return Judged{key, s.Head()}, problem
 })
+
+// Judged is a record that may move, as its space was at a position.
+type Judged struct {
+	Record wire.Key
+	At     uint64
+}
 
 // Erasable reads the key under which a record is stored, or would be. It may be deleted, hidden or gone.
 var Erasable = define("erasable", func(s *scene) (wire.Key, *model.Problem) {

@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -50,7 +51,7 @@ func (j *journey) move(through string) {
 		mv := space.Move{From: j.space(j.been[len(j.been)-1]), To: j.space(to)}
 		mv.Record = wire.Key{Table: j.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}
 		if j.been += string(to); to == through[i] {
-			must.Get(j.Move(j.t.Context(), mv, nil))
+			must.Get(j.Move(j.t.Context(), mv, j.head(mv.From), nil))
 		} else {
 			j.check(j.MoveHalfWay(j.t.Context(), mv, j.head(mv.From)))
 		}
@@ -66,6 +67,19 @@ func (j *journey) erase(askedAt byte, meanwhile func(space.ErasurePlan)) {
 		if !plan.Absent || !plan.Known || plan.Moved.To != "" || !plan.More.IsEmpty() || !plan.Open.IsEmpty() {
 			j.t.Errorf("%s has not erased the photo, which went through %s: %+v", q.Space, j.been, plan)
 		}
+	}
+}
+
+// A record that has left is not judged, so that to ask again for its move succeeds.
+func TestARecordThatComesBackAfterTheRulesHaveLookedDoesNotMove(t *testing.T) {
+	j := start(t, 1)[0].beginJourney("g")
+	j.move("b")
+	judged := j.head(j.space('a'))
+	j.move("a")
+	mv := space.Move{From: j.space('a'), To: j.space('c')}
+	mv.Record = wire.Key{Table: j.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}
+	if _, err := j.Move(t.Context(), mv, judged, nil); !errors.Is(err, routing.ErrNoRecord) {
+		t.Errorf("the move got %v", err)
 	}
 }
 

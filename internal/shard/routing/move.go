@@ -60,7 +60,9 @@ var obstacles = map[space.Obstacle]error{
 
 // Move moves a record to another space, with all below it, and returns once both spaces show that. After any error
 // but those above, the move may yet happen. To ask again is safe: a record that has already gone there is a success.
-func (c *Client) Move(ctx context.Context, mv space.Move, account *budget.Account) (space.Departure, error) {
+//
+// The rules have judged the move at a position of the old space. A record that has come since is not the one that they saw.
+func (c *Client) Move(ctx context.Context, mv space.Move, judged uint64, account *budget.Account) (space.Departure, error) {
 	done, err := c.awaitTurn(ctx, mv.From)
 	if err != nil {
 		return space.Departure{}, err
@@ -80,7 +82,7 @@ func (c *Client) Move(ctx context.Context, mv space.Move, account *budget.Accoun
 			return from.Departure, nil
 		case from.Quarantined:
 			return space.Departure{}, space.ErrQuarantined
-		case from.Status != lens.Live:
+		case from.Status != lens.Live || from.Came > judged:
 			return space.Departure{}, ErrNoRecord
 		case from.HasParent:
 			return space.Departure{}, ErrHasParent

@@ -416,7 +416,7 @@ func (s *sender) sendErasures() (log string, done bool) {
 		return wire.Freeze(wire.AppendFrame(nil, &wire.Change{Space: s.name, Position: s.exact, Edits: edits}))
 	}
 	for e := range s.eachErasure(max(s.erased+1, s.told)-1, s.exact) {
-		for i, op := range e.ops(s.sparedUntil) {
+		for i, op := range e.ops(s.spared) {
 			if e.Position == s.told && uint64(i) < s.toldOps {
 				continue
 			} else if len(ops) == announcedOps {

@@ -122,16 +122,13 @@ func (e *Erasure) read(r *wire.Reader) {
 // announcedOps is the most ops that announce an erasure in one edit, or in one step of a download.
 const announcedOps = 2 * lens.MaxOps
 
-// ops returns the ops that announce it. That of a namesake follows the departure which since gives, so that a device spares its earlier edits.
-func (e *Erasure) ops(since func(wire.Key) uint64) (ops []lens.Op) {
+// ops returns the ops that announce it. That of a record says which edits are for its namesakes, so that a device spares those.
+func (e *Erasure) ops(spared func(wire.Key) wire.Spared) (ops []lens.Op) {
 	for _, record := range e.Records {
 		if record.Through != forEver {
 			continue
 		}
-		ops = append(ops, lens.Op{Kind: lens.Erase, Table: record.Table, ID: record.ID})
-		if departure := since(record.Key); departure != 0 {
-			ops[len(ops)-1].Follows = lens.MakeFollows(lens.Followed{Seq: departure})
-		}
+		ops = append(ops, lens.Op{Kind: lens.Erase, Table: record.Table, ID: record.ID, Follows: spared(record.Key).Follows()})
 	}
 	for _, slot := range e.Slots {
 		ops = append(ops, lens.Op{Kind: lens.Erase, Table: slot})
@@ -354,7 +351,7 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 
 func (s *state) announce(e *Erasure, now uint64) error {
 	m := s.machine
-	ops := e.ops(s.sparedUntil)
+	ops := e.ops(s.spared)
 	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
 		s.logOwn(now, ops[:announcedOps])
 	}
@@ -491,7 +488,7 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 	if edit.Decode(draft.Body) != nil {
 		edit = wire.Edit{}
 	}
-	isErased, lookups := s.isErased, 0
+	isErased, lookups, hasOrphans := s.isErased, 0, false
 	if !forwarded {
 		isErased = func(record wire.Key) bool { return s.isErasedFor(record, edit.Seen) }
 	}
@@ -510,7 +507,7 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 		if op.Kind != lens.Create || !lens.IsID(op.ID) || !slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
 			continue
 		}
-		if !s.has(recordOf(op)) && !d.livesElsewhere(op, forwarded) {
+		if hasOrphans = true; !s.has(recordOf(op)) && !d.livesElsewhere(op, forwarded) {
 			s.markErased(recordOf(op), erasedHere)
 			d.count(opBytes + len(op.ID))
 		}
@@ -521,6 +518,14 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 	}
 	if lookups > maxDraftLookups { // the search was cut short
 		*draft = Draft{}
+	}
+	// To give an erased item a position is no reason: [lens.Decide] drops such an op.
+	version := d.catalog().Version(d.run.Version)
+	writes := func(op lens.Op) bool {
+		return isErased(recordOf(&op)) && !lens.OnlyPlaces(version.TableBySlot(op.Table), &op)
+	}
+	if reason != "" && !forwarded && edit.Ops != nil && !slices.ContainsFunc(edit.Ops, writes) && !hasOrphans {
+		return ""
 	}
 	return reason
 }
@@ -544,9 +549,12 @@ func (d *decision) passesErased(body string) (passes bool) {
 	s.seen = d.edit.Seen
 	d.beginForwarding()
 	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.edit.Seen) }
-	created := map[wire.Key]uint64{}
+	created, version := map[wire.Key]uint64{}, d.catalog().Version(d.run.Version)
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
+		if lens.OnlyPlaces(version.TableBySlot(op.Table), op) {
+			continue
+		}
 		route, isNew := created[recordOf(op)]
 		if !isNew {
 			route = d.route(op, created)

@@ -424,7 +424,11 @@ var ReadErased = Read[ErasedQuestion, wire.Erased]{Name: "erased", Run: func(r *
 	}
 	for _, record := range q.Records {
 		if v.IsErased(record) {
-			a.Keys, a.Since = append(a.Keys, record), append(a.Since, v.sparedUntil(record))
+			times := v.spared(record)
+			if times == nil {
+				times = wire.Spared{0}
+			}
+			a.Keys, a.Since = append(a.Keys, slices.Repeat([]wire.Key{record}, len(times))...), append(a.Since, times...)
 		}
 	}
 	for _, slot := range r.Translator().Catalog().Erased() {

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -242,7 +243,7 @@ func TestToEraseANamesakeThatHasMovedInSparesTheEarlierRecord(t *testing.T) {
 		t.Errorf("the spaces keep %q", kept)
 	}
 	y.view(crew, func(v *View) {
-		if v.sparedUntil(y.inspection("j")) <= late.Seen {
+		if !v.spared(y.inspection("j")).Has(late.Seen) {
 			t.Error("a device is told to empty its edit to the first job")
 		}
 	})
@@ -267,6 +268,20 @@ func TestAnEditFromBeforeAForgottenMoveNeverReachesANamesake(t *testing.T) {
 	for _, edit := range own { // whoever creates the id had not seen the record that left with it
 		y.gets("", van, crew, edit)
 	}
+}
+
+// A device gives positions to items that its user has not touched, to make room beside them.
+func TestToPlaceAnErasedItemDoesNotRejectAnEdit(t *testing.T) {
+	y := startYard(t, "j")
+	y.gets("", office, crew, y.edit(crew, photoOf("p", "j")))
+	photos := y.catalog().Version(1).Table("inspections.photos")
+	edit, changing := y.edit(crew, note("j", "mine")), y.edit(crew, op("update", "inspections.photos", "p", map[string]any{"url": "2"}))
+	place := lens.Op{Kind: lens.Update, Table: photos.Slot, ID: "p", Sets: []lens.Set{{Slot: photos.List.Order, Value: must.Get(value.Encode("a0"))}}}
+	edit.Ops, changing.Ops = append(edit.Ops, place), append(changing.Ops, place)
+	y.erase(recordOf(&place))
+	y.gets("", van, crew, edit)
+	y.gets(lens.RecordErased, van, crew, changing)
+	y.holds(crew, "j", "notes", "mine")
 }
 
 // Tom adds a photo in the old space, and gives it a value in the new one, where his device shows it too.

@@ -279,7 +279,7 @@ func TestACreateUnderAnErasedParentDoesNotEraseARecordThatHasMovedAway(t *testin
 			}
 			question := ErasedQuestion{Space: crew, Reads: true, Records: []wire.Key{recordOf(&ops[0])}}
 			told := must.Get(ReadErased.Answer(must.Get(r.Query(must.Get(ReadErased.Query(question))))))
-			if len(told.Keys) > 0 && late.Seen >= told.Since[0] {
+			if len(told.Keys) > 0 && !wire.Spared(told.Since).Has(late.Seen) {
 				t.Error("a device with a late edit to the photo is told to empty it")
 			}
 			if r.tour("x", otherCrew, crew); !slices.Equal(r.holders(r.moveOf("x", "", "")), []string{crew}) {

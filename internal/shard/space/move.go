@@ -480,6 +480,7 @@ type WhereQuestion struct {
 type Whereabouts struct {
 	Head                         uint64
 	Status                       lens.Status
+	Came                         uint64 // the position at which it arrived or was created
 	HasParent                    bool
 	Quarantined, Full, IsLeaving bool // of the space; IsLeaving says that it has a move under way
 	Departure
@@ -497,8 +498,12 @@ var Where = Read[WhereQuestion, Whereabouts]{Name: "where", Run: func(r *Reader,
 	record := v.Record(q.Record.Table, q.Record.ID)
 	var summary moves
 	r.decode(v.movesKey(movesSummary), summary.read)
+	var came uint64
+	if record != nil {
+		came = max(record.Arrived, record.Born/lens.MaxOps)
+	}
 	return Whereabouts{
-		Head: v.head, Status: record.Status(), Departure: v.Departure(q.Record),
+		Head: v.head, Came: came, Status: record.Status(), Departure: v.Departure(q.Record),
 		HasParent: slices.ContainsFunc(r.links.binding[q.Record.Table], func(link schema.Link) bool {
 			return v.Record(link.Table, record.Text(link.Slot)) != nil
 		}),

@@ -60,12 +60,18 @@ func (all tenures) meantBy(seen uint64) *tenure {
 	return nil
 }
 
-// sparedUntil returns the position before which every edit is for a record that has not been erased, or 0.
-func (all tenures) sparedUntil() (position uint64) {
-	for i := 0; i < len(all) && !all[i].erased && !all[i].shared && all[i].until != forEver; i++ {
-		position = all[i].until
+// farPosition is later than any in a log, and twice it is still a safe integer.
+const farPosition = 1 << 50
+
+// spared returns the times from which an edit is for a record that has not been erased.
+func (all tenures) spared() (times wire.Spared) {
+	wasSpared := false
+	for _, t := range slices.Backward(all) {
+		if isSpared := !t.erased && !t.shared; isSpared != wasSpared {
+			times, wasSpared = slices.Insert(times, 0, min(t.until, farPosition)), isSpared
+		}
 	}
-	return position
+	return times
 }
 
 // erasedIdentities returns those of the records that have been erased.
@@ -99,8 +105,8 @@ func (v *View) tenuresOf(record wire.Key) (all tenures) {
 	return all
 }
 
-func (s *state) sparedUntil(record wire.Key) uint64 { return s.tenuresOf(record).sparedUntil() }
-func (v *View) sparedUntil(record wire.Key) uint64  { return v.tenuresOf(record).sparedUntil() }
+func (s *state) spared(record wire.Key) wire.Spared { return s.tenuresOf(record).spared() }
+func (v *View) spared(record wire.Key) wire.Spared  { return v.tenuresOf(record).spared() }
 
 // identityOf returns that of a record which is here, or 0 if it has never moved.
 func (v *View) identityOf(record wire.Key) uint64 {

@@ -99,6 +99,24 @@ test("a pending edit outlives the erasure of another record with its record's id
   expect(ana.db.pending[1].ops).toMatchObject([{ id: "x", set: { notes: "Leaks" } }]);
 });
 
+test("a pending edit outlives the erasure of a namesake that was there before and after", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, bo] = [await device(1), await device(1)];
+  await bo.inspections.create({ id: "x", title: "Comes back" });
+  await bo.inspections.move("x", "south:crew");
+  await bo.inspections.create({ id: "x", title: "Namesake" });
+  for (const { db } of [bo, ana]) await db.synced();
+  await shapeshift("space", "quarantine", "north:blocked", "--url", cluster.url);
+  await ana.db.space("north:blocked").inspections.create({ title: "Other" });
+  await ana.inspections.update("x", { notes: "Leaks" });
+  await bo.inspections.move("x", "west:crew");
+  await bo.db.space("south:crew").inspections.move("x", SPACE);
+  await erase("record", SPACE, "inspections", "x", "--version", "1");
+  await bo.inspections.create({ id: "later", title: "After the erasure" });
+  await vi.waitUntil(() => ana.inspections.get("later"), { timeout: 60_000 });
+  expect(ana.db.pending[1].ops).toMatchObject([{ id: "x", set: { notes: "Leaks" } }]);
+});
+
 test("an erased field leaves a device, and the rest of its old edits is applied", async () => {
   const { cluster, erase, device } = await start(MIGRATIONS);
   const [old, bo] = [await device(1), await device(5)];

@@ -51,12 +51,12 @@ export function noteErased(tx: Transaction, { space, keys, since }: Erased): voi
   const erased = new Set(keys.map(({ table, id }) => `${table} ${id}`));
   for (const [within, { table, id }, slot] of keys.length > 0 ? keptValues(tx) : []) {
     if (within !== space || !(erased.has(`${table} ${id}`) || erased.has(`${slot} `))) continue;
-    const ops = keys.map((key, i): Op => ({
-      ...key,
-      kind: ERASE,
-      sets: [],
-      follows: [[0, since[i] ?? 0, false]],
-    }));
+    const times = new Map<string, [number, number, boolean][]>();
+    const ops = keys.map((key, i): Op => {
+      const follows = entry(times, `${key.table} ${key.id}`, () => []);
+      follows.push([0, since[i] ?? 0, false]);
+      return { ...key, kind: ERASE, sets: [], follows };
+    });
     return tx.put(ERASING, space, { ops: [...(tx.get(ERASING, space)?.ops ?? []), ...ops] });
   }
 }
@@ -69,16 +69,14 @@ export function erase(tx: Transaction): void {
     const stays = ({ slot }: SlotValue) => !erased.has(`${slot} `);
     const isGone = ({ table, id }: { table: number; id: string }) => erased.has(`${table} ${id}`);
     const redact = (op: Op): Op => ({ ...op, sets: isGone(op) ? [] : op.sets.filter(stays) });
-    // An erased record may have got its id from one that moved away. An edit from before that move is for that one.
-    const since = new Map(
-      ops.map(({ table, id, follows }) => [`${table} ${id}`, follows?.[0]?.[1]]),
-    );
-    const isForEarlier = (seen: number, { table, id }: Op) =>
-      seen > 0 && seen < (since.get(`${table} ${id}`) ?? 0);
+    // Other records may have had the id. An edit is for one of those if an odd number of the op's positions are later.
+    const times = new Map(ops.map(({ table, id, follows = [] }) => [`${table} ${id}`, follows]));
+    const isForAnother = (seen: number, { table, id }: Op) =>
+      seen > 0 && (times.get(`${table} ${id}`) ?? []).filter(([, at]) => at > seen).length % 2 > 0;
     const redactEdit = <T extends { seen: number; ops: readonly Op[] }>(edit: T) => ({
       ...edit,
       ops: edit.ops.map((op) =>
-        isForEarlier(edit.seen, op) ? { ...op, sets: op.sets.filter(stays) } : redact(op),
+        isForAnother(edit.seen, op) ? { ...op, sets: op.sets.filter(stays) } : redact(op),
       ),
     });
     const change = <T extends { space: string }>(bucket: Bucket<T>, to: (row: T) => T | void) => {
@@ -87,7 +85,7 @@ export function erase(tx: Transaction): void {
     };
 
     change(QUEUE, (edit) => {
-      const goes = (op: Op) => isGone(op) && !isForEarlier(edit.seen, op);
+      const goes = (op: Op) => isGone(op) && !isForAnother(edit.seen, op);
       const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
       return { ...redactEdit(edit), ...(erased.length > 0 && { erased }) };
     });

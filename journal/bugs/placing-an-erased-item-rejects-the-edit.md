@@ -1,0 +1,11 @@
+# To reorder a list next to an erased item rejected the whole edit
+
+**How it showed.** A device gave a position to an item, to make room beside it. The item had been erased meanwhile, so the edit was rejected as `record_erased`, with its other changes.
+
+**Cause.** Such an op is dropped if its item is deleted or missing, but the search for erased records came first.
+
+**Fix.** The op is now dropped if its item is erased too. A device that hears of the erasure before it sends the edit still empties the op, and that edit is rejected and kept.
+
+**Test.** `TestToPlaceAnErasedItemDoesNotRejectAnEdit` in `internal/shard/space/erase_test.go`.
+
+**Cost.** None.
