@@ -9,3 +9,5 @@
 **Test.** `TestAnEditThatIsRejectedInPartSaysWhichPart` in `internal/shard/space/again_test.go`, `TestADeviceKeepsThePartOfAnEditThatANewSpaceRejects` in `client/move_test.go`, `TestMoves` in `internal/edge/api/move_test.go`, and "a device keeps the part of an edit that a new space rejects" in `js/client/test/moves.test.ts`.
 
 **Cost.** A new code, and an optional last field in the Verdicts frame and in an HTTP verdict.
+
+**Review.** Its HTTP test fails on the old code, as it should. So does the test of the bound on repeats, once the bound is taken out. The model passes on 600 seeds with no excuses.

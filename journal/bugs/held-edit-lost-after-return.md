@@ -9,3 +9,5 @@
 **Test.** `TestAHeldEditYieldsOnlyToTheLaterWritesOfItsDevice` in `internal/shard/space/again_test.go`.
 
 **Cost.** In a space that has had a held edit, each applied op reads one more small row. A mark has a count.
+
+**Review.** A held write to a whole field was tried against a later write to one of its parts, before and after a move. It overwrote that part, which is [now fixed](held-write-overwrites-later-part.md).
