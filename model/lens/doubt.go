@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An old app writes an array in which one part has gone, and another rather like it has come. If the items have no key, a lens
@@ -13,9 +14,17 @@ import (
 // so it stores the conflict, and that is hidden when it is read unless the guess decided the fate of something.
 
 // findDoubt appends the conflict of a write whose items cannot be followed for sure. Its winner is a tracked cell, as no other's is.
+// If the write has kept no base, the winner's is null, and the array that it replaced is worked out when the conflict is read.
 func (w *write) findDoubt(cells []Cell, conflicts []Conflict) []Conflict {
 	s, won := w.slot, w.cell
-	if !won.contested() || !s.remembered(won.Merge.Horizon) {
+	if s.def.Type.Of == nil {
+		return conflicts
+	}
+	horizon := max(w.era(&w.from).latest, w.from.Version)
+	if won.contested() {
+		horizon = won.Merge.Horizon
+	}
+	if !s.remembered(horizon) {
 		return conflicts
 	}
 	i := len(cells) - 1
@@ -24,10 +33,14 @@ func (w *write) findDoubt(cells []Cell, conflicts []Conflict) []Conflict {
 	}
 	if i < 0 {
 		return conflicts
+	} else if !won.contested() {
+		if won.Base = value.MakeDiff(value.Null, won.Value); !threeway.HasStrangers(won.Value.Decode()) {
+			return conflicts
+		}
 	} else if _, doubt := threeway.Sure(won.Base.Apply(won.Value).Decode(), won.Value.Decode()); !doubt {
 		return conflicts
 	}
-	won.Merge = &Merge{Contested: []Contest{{s.id, tracking}}, Horizon: won.Merge.Horizon}
+	won.Merge = &Merge{Contested: []Contest{{s.id, tracking}}, Horizon: horizon}
 	c := w.overwrite(&cells[i], cells[i].Stamp)
 	c.Won = won
 	allowance := allowanceBytes + allowanceFactor*(len(won.Value)+len(won.Base))
@@ -51,7 +64,10 @@ func (t *Translator) guessed(c *Conflict) bool {
 	tr := trial{contest: k, f: t.foldSlots(k.from, c.Before)}
 	defer tr.f.release()
 	base, ours := c.Won.Base.Apply(c.Won.Value).Decode(), c.Won.Value.Decode()
-	tr.base = tr.write(tr.save(), k.own, base)
+	if tr.before = tr.save(); base == nil {
+		base = tr.at(tr.before, k.own).value
+	}
+	tr.base = tr.write(tr.before, k.own, base)
 	keys := map[*slot]string{} // those by which items were given their ids
 	for _, h := range k.own.route {
 		from, to := h.from[0], h.to[0]
@@ -63,7 +79,9 @@ func (t *Translator) guessed(c *Conflict) bool {
 		if !h.remembers() {
 			continue
 		}
-		if sure, doubt := threeway.Sure(base, ours, h.items.Key, keys[from]); doubt {
+		if len(c.Before) == 0 && base == nil && h.items.Key+keys[from] == "" {
+			return true
+		} else if sure, doubt := threeway.Sure(base, ours, h.items.Key, keys[from]); doubt {
 			if tr.ours = tr.write(tr.base, k.own, sure); len(c.Before) == 0 || slices.ContainsFunc(k.items, tr.destroys()) {
 				return true
 			}

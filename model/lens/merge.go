@@ -148,8 +148,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	}
 	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, index) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
-		w.track(cells, "")
-		conflicts = w.findDoubt(cells, conflicts)
+		if w.track(cells, ""); w.cell.tracked() {
+			conflicts = w.findDoubt(cells, conflicts)
+		}
 		cells, _ = t.push(cells, w.cell)
 		return cells, conflicts
 	}
@@ -157,6 +158,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	if set.Base != "" && !merged && (meetsUnseen || !w.contestNothing(cells, set.Base) && w.groundOf(cells, set.Base) != nil) {
 		w.contest(cells, set.Base)
 	}
+	earlier := len(conflicts)
 	if meetsUnseen {
 		conflicts = w.findConflicts(cells, len(set.Value), index, list, conflicts)
 	}
@@ -165,7 +167,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	} else {
 		w.track(cells, set.Base)
 	}
-	if !meetsUnseen || !w.cell.tracked() { // or else it replaces the whole array, and is a conflict already
+	// A conflict that no merge can hide says enough.
+	mayMerge := w.cell.contested() && !w.cell.tracked()
+	if mayMerge || len(conflicts) == earlier && (w.cell.tracked() || set.Base == "") {
 		conflicts = w.findDoubt(cells, conflicts)
 	}
 	cells, _ = t.push(cells, w.cell)

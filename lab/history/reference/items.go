@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"reflect"
@@ -41,9 +42,7 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 		base = &last.value
 	}
 	c.base, c.contested, c.horizon = *base, map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
-	if len(m.rivals) == 0 {
-		m.doubts = t.doubts(c, met)
-	}
+	m.doubts = cmp.Or(t.doubts(c, met), m.doubts)
 	if last.slot != c.slot || !last.tracked() || !reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1, t.names(c.slot, horizon)) {
 		return nil
 	}
@@ -56,8 +55,10 @@ func (t *Translator) doubts(c *cell, met []*cell) *cell {
 	if t.memories(c.slot, c.horizon) == 0 {
 		return nil
 	}
+	_, doubt := threeway.Sure(c.base, c.value)
+	doubt = doubt || c.contested == nil && threeway.HasStrangers(c.value)
 	for _, other := range slices.Backward(met) {
-		if _, doubt := threeway.Sure(c.base, c.value); doubt && other.slot != c.slot {
+		if doubt && other.slot != c.slot {
 			return other
 		}
 	}

@@ -264,6 +264,9 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 		c.kept = m.kept(c.slot)
 	}
+	if set.Base == nil {
+		m.doubts = t.doubts(&cell{slot: c.slot, value: c.value, horizon: max(from.Latest, from.Version)}, met)
+	}
 	if earlier := t.track(c, alone, met, from, &m); earlier != nil {
 		isEarlier := func(other *cell) bool { return other == earlier }
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil

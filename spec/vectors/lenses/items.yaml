@@ -523,3 +523,17 @@ vectors:
     - ana v2 updates: {parts: [{id: a, kind: elbow}, {id: ~_sszbv6, kind: tee, note: worn, size: 3}]}
     - conflicts: []
     - v1 reads: {parts: [{kind: elbow}, {kind: tee, note: bent, size: 3}]}
+---
+about: an item can only be guessed at, and its writer gives no base
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, size: int, note: string}}}}]}
+  - {version: 2, steps: [{add: c.parts.tested, type: bool, default: false}]}
+given:
+  - v2 creates: {parts: [{kind: elbow, size: 4, note: worn, tested: true}]}
+vectors:
+  that is a conflict all the same:
+    - v1 updates: {parts: [{kind: elbow, size: 9, note: spare}]}
+    - conflicts: [v1 parts over v2 parts]
+  an ordinary edit is none:
+    - v1 updates: {parts: [{kind: elbow, size: 4, note: bent}, {kind: tee}]}
+    - conflicts: []

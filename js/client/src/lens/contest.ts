@@ -209,14 +209,17 @@ export class Contest {
    */
   guessed(hasRecord: boolean): boolean {
     const { own, cell } = this;
-    const [base, hops] = [applyDiff(cell.base!, cell.value), this.family()];
-    this.base = this.write(this.save(), own, base);
+    const [before, hops] = [this.save(), this.family()];
+    const base = applyDiff(cell.base!, cell.value) ?? before.get(own)!.value;
+    this.base = this.write(before, own, base);
     // Those by which items were given their ids.
     const keys = new Map<SlotNode, string | undefined>();
     return hops.some((hop) => {
       const [[from], [to], key] = [hop.from, hop.to, hop.items?.lens.key];
       keys.set(to, hop.items && to.def.type.keyed && !from.def.type.keyed ? key : keys.get(from));
-      const rest = remembers(hop, Infinity) ? sure(base, cell.value, [key, keys.get(from)]) : base;
+      if (!remembers(hop, Infinity)) return false;
+      if (!hasRecord && base === null && !key && !keys.get(from)) return true;
+      const rest = sure(base, cell.value, [key, keys.get(from)]);
       if (rest === base) return false;
       [this.ours, this.undone] = [this.write(this.base, own, rest), undefined];
       return !hasRecord || hops.some(({ to }) => this.destroys(to[0]));

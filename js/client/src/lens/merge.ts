@@ -21,7 +21,7 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
-import { sure } from "./sure.js";
+import { hasStrangers, sure } from "./sure.js";
 import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
 import { takesBack } from "./undo.js";
 import { holds } from "./values.js";
@@ -77,12 +77,14 @@ export function join(
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
   const mayMeetAny = set.base || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
+  const earlier = conflicts?.length;
   const base = write && write.meet(set, index, conflicts) ? set.base : undefined;
   const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
   const kept = horizon ? track(cells, cell, node!, horizon, base) : cell;
-  // A tracked cell that has a rival replaces the whole array, and is a conflict already.
-  if (conflicts && kept.contested && !(write && write.hasRivals && isTracked(kept))) {
-    conflicts.push(...doubt(rules.nodes, cells, kept, op));
+  // A conflict that no merge can hide says enough.
+  const isTold = conflicts?.length !== earlier && (!kept.contested || isTracked(kept));
+  if (conflicts && horizon && !isTold && (kept.contested || !set.base)) {
+    conflicts.push(...doubt(rules.nodes, cells, kept, kept.horizon ?? horizon, op));
   }
   push(rules.nodes, cells, kept);
 }
@@ -90,15 +92,23 @@ export function join(
 /**
  * Returns the conflict of a write whose items cannot be followed for sure, with the other version's last write. Its winner is
  * a tracked cell, as no other's is. Only a lens knows its key and what it remembers, so `merged` decides whether that is shown.
+ * If the write has kept no base, the winner's is null, and the array that it replaced is worked out when the conflict is read.
  */
-function doubt(nodes: Nodes, cells: Cell[], cell: Cell, { table, id }: Op): Conflict[] {
+function doubt(
+  nodes: Nodes,
+  cells: Cell[],
+  cell: Cell,
+  horizon: number,
+  { table, id }: Op,
+): Conflict[] {
   const { route, marks } = nodes.get(cell.slot)!;
-  if (!route.some((hop) => remembers(hop, cell.horizon!))) return [];
+  if (!route.some((hop) => remembers(hop, horizon))) return [];
   const other = cells.filter(({ slot }) => slot !== cell.slot && marks.has(slot)).at(-1);
-  const base = applyDiff(cell.base!, cell.value);
-  if (!other || sure(base, cell.value) === base) return [];
-  const won: Cell = { ...unmarked([cell])[0], contested: [[cell.slot, TRACKING]] };
-  const limit = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * (sizeOf(cell.value) + diffSize(cell.base));
+  const { value, base = makeDiff(null, value) } = cell;
+  const seen = applyDiff(base, value);
+  if (!other || (cell.contested ? sure(seen, value) === seen : !hasStrangers(value))) return [];
+  const won: Cell = { ...unmarked([cell])[0], base, contested: [[cell.slot, TRACKING]], horizon };
+  const limit = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * (sizeOf(value) + diffSize(base));
   const left = limit - sizeOf(other.value, limit);
   const lost = makeCell(other, other.slot, left < 0 ? null : other.value);
   if (left < 0) lost.omitted = true;
@@ -126,7 +136,6 @@ class Write {
   private clashed = false;
   /** It would have been merged at once, but for the size of what it met. */
   private deferred = false;
-  hasRivals = false;
 
   constructor(
     private readonly rules: Rules,
@@ -148,7 +157,6 @@ class Write {
       if (i === 0 && this.rivals(cell)) rivals.push(cell);
     }
     if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
-    this.hasRivals = rivals.length > 0;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);

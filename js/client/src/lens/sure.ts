@@ -41,6 +41,11 @@ export function sure(base: Value, ours: Value, keys: (string | undefined)[] = []
   return was.every((item, j) => item === items[j]) ? base : items;
 }
 
+/** Reports whether any array in a value has an object with no id. Only such an item can leave a doubt. */
+export const hasStrangers = (v: Value): boolean =>
+  objects(v).some((item) => at(item, "id") === null) ||
+  (!!v && typeof v === "object" && Object.values(v).some(hasStrangers));
+
 const entriesOf = (item: Value) => Object.entries(item as Fields);
 const entryOf = (name: string, v: Value) => toJson([name, v]);
 
