@@ -27,7 +27,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 
 .PHONY: build demo app sdk packages postgres examples clean
 .PHONY: release image test-image site
-.PHONY: test test-go test-js test-long test-examples test-audit test-browsers test-native test-s3
+.PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: promises promises-stories promises-3 promises-5
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
@@ -79,7 +79,7 @@ examples: build $(SDK) $(EXAMPLE_MODULES)
 
 # Go's linters compute, and the next two mostly wait. In this order they overlap.
 test:
-	@$(MAKE) $(TOGETHER) test-go test-js lint-go test-examples test-audit \
+	@$(MAKE) $(TOGETHER) test-go test-js lint-go test-examples test-audit test-known \
 		lint-js lint-examples lint-audit
 	@echo "All tests and linters passed."
 
@@ -125,6 +125,10 @@ test-s3: build
 PROBES = probes/checker.test.js probes/stories.test.js probes/recovery.test.js
 test-audit: build $(SDK) $(SQLITE)
 	cd lab/audit && node --test --test-reporter=spec $(PROBES) && node main.js --short
+
+# The open bugs that need real devices. Each test is expected to fail, so none fails the run.
+test-known: build $(SDK)
+	cd lab/bugs && node --test --test-reporter=spec --test-concurrency=2 *.test.js
 
 SEED ?= 1
 audit: PROBES = $(filter-out probes/leaders.test.js,$(patsubst lab/audit/%,%,$(wildcard lab/audit/probes/*.test.js)))
@@ -255,6 +259,8 @@ lint-examples: examples
 lint-audit: $(NODE_MODULES)
 	cd lab/audit && ../../js/node_modules/.bin/prettier --check .
 	cd lab/audit && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
+	cd lab/bugs && ../../js/node_modules/.bin/prettier --check .
+	cd lab/bugs && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 	cd lab/promises && ../../js/node_modules/.bin/prettier --check .
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 

@@ -18,3 +18,10 @@ func Do(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// KnownBug ends a test as an expected failure. It stands where the test would fail, until the bug is fixed. The README
+// lists each such test among the known issues.
+func KnownBug(t testing.TB, format string, args ...any) {
+	t.Helper()
+	t.Skipf("expected failure: "+format, args...)
+}

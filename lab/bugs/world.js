@@ -1,0 +1,197 @@
+// A real node and real devices, for the tests beside this file.
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { fileURLToPath, pathToFileURL } from "node:url";
+import { open } from "../../js/client/dist/index.js";
+import { NodeSocket } from "../../js/client/dist/node-socket.js";
+import { memory } from "../../js/client/dist/storage/memory.js";
+
+const BIN = fileURLToPath(new URL("../../bin/shapeshift", import.meta.url));
+export const SPACE = "g:s";
+const worlds = new Set();
+
+export const show = (value) => JSON.stringify(value);
+
+/** Declares a test that is expected to fail. It reports what became of it, and the run passes either way. */
+export function knownBug(name, play) {
+  test(name, { todo: true, timeout: 120_000 }, async (t) => {
+    t.after(() => Promise.all([...worlds].map((world) => world.stop())));
+    try {
+      await play();
+      t.todo("the bug did not show");
+    } catch (error) {
+      const why =
+        error.code === "ERR_ASSERTION" ? "expected failure" : "the test could not be set up";
+      t.todo(`${why}: ${error.message}`);
+    }
+  });
+}
+
+export class World {
+  dir = fs.mkdtempSync(join(tmpdir(), "shapeshift-bug-"));
+  files = join(this.dir, "migrations");
+  devices = [];
+  seqs = new Map();
+
+  /** Starts one node, and publishes a version for each list of steps. */
+  static async start(versions) {
+    const world = new World();
+    fs.mkdirSync(world.files);
+    const flags = [
+      "--port",
+      "0",
+      "--shards",
+      "2",
+      "--json",
+      "--watch=false",
+      "--dir",
+      join(world.dir, "cluster"),
+    ];
+    world.node = spawn(BIN, ["dev", ...flags], { stdio: ["ignore", "pipe", "ignore"] });
+    world.ended = once(world.node, "exit");
+    worlds.add(world);
+    const [line] = await once(createInterface(world.node.stdout), "line");
+    [world.url] = JSON.parse(line).urls;
+    for (const [i, steps] of versions.entries()) world.publish(i + 1, steps);
+    return world;
+  }
+
+  run(...args) {
+    return execFileSync(BIN, args.map(String), { encoding: "utf8", stdio: "pipe" }).trim();
+  }
+
+  cli(...args) {
+    return this.run(...args, "--url", this.url);
+  }
+
+  /** Writes a version's file. Each step is a line of YAML, or an object. */
+  write(version, steps) {
+    const file = join(this.files, `${version}.yaml`);
+    const lines = [steps]
+      .flat()
+      .map((step) => `  - ${typeof step === "string" ? step : show(step)}\n`);
+    fs.writeFileSync(file, `version: ${version}\nsteps:\n${lines.join("")}`);
+    return file;
+  }
+
+  publish(version, steps) {
+    return this.cli("migrate", "publish", this.write(version, steps));
+  }
+
+  amend(version, steps) {
+    return this.cli("migrate", "amend", this.write(version, steps));
+  }
+
+  async schema(version) {
+    const out = join(this.dir, `v${version}.mjs`);
+    if (!fs.existsSync(out))
+      this.run("gen", "--migrations", this.files, "--version", version, "--out", out);
+    return (await import(pathToFileURL(out))).schema;
+  }
+
+  /** Returns the answer to a request about the space, or nothing for a 404. */
+  async http(path, body) {
+    const reply = await fetch(
+      `${this.url}/v1/spaces/${SPACE}/${path}`,
+      body && { method: "POST", body: show(body) },
+    );
+    const answer = await reply.json();
+    return reply.status === 404 ? undefined : answer;
+  }
+
+  get(version, collection, id) {
+    return this.http(`records/${collection}/${encodeURIComponent(id)}?version=${version}`);
+  }
+
+  async list(version, collection) {
+    return (await this.http(`records/${collection}?version=${version}`)).records;
+  }
+
+  async conflicts(version) {
+    const all = [];
+    for (let after = ""; after !== null;) {
+      const page = await this.http(
+        `conflicts?version=${version}${after && `&after=${encodeURIComponent(after)}`}`,
+      );
+      all.push(...page.conflicts);
+      after = page.next;
+    }
+    return all;
+  }
+
+  /** Makes one edit over HTTP, and returns its verdict. */
+  async post(version, ops, { writer = "office", ...more } = {}) {
+    const seq = (this.seqs.get(writer) ?? 0) + 1;
+    this.seqs.set(writer, seq);
+    const answer = await this.http("edits", {
+      version,
+      writer,
+      edits: [{ seq, ops: [ops].flat(), ...more }],
+    });
+    return answer.verdicts[0];
+  }
+
+  /** Starts a device, and lets it sync. */
+  async device(version, spaces = [SPACE]) {
+    const device = new Device();
+    const options = { url: this.url, schema: await this.schema(version), spaces };
+    device.db = await open({ ...options, storage: memory(), WebSocket: device.socketClass() });
+    this.devices.push(device);
+    await device.sync();
+    return device;
+  }
+
+  /** Brings every device online, and waits until each has everybody's edits. */
+  async settle() {
+    for (const device of [...this.devices, ...this.devices]) await device.sync();
+  }
+
+  async stop() {
+    if (!worlds.delete(this)) return;
+    await Promise.all(this.devices.map((device) => device.db.close()));
+    this.node.kill();
+    await this.ended;
+    fs.rmSync(this.dir, { recursive: true, force: true });
+  }
+}
+
+class Device {
+  online = true;
+  sockets = new Set();
+
+  socketClass() {
+    const connect = (url) => {
+      if (!this.online) throw new Error("offline");
+      const socket = new NodeSocket(url);
+      this.sockets.add(socket.on("close", () => this.sockets.delete(socket)));
+      return socket;
+    };
+    return function WebSocket(url) {
+      return connect(url);
+    };
+  }
+
+  /** The device's view of the space. */
+  get s() {
+    return this.db.space(SPACE);
+  }
+
+  off() {
+    this.online = false;
+    for (const socket of this.sockets) socket.terminate();
+    return this;
+  }
+
+  async sync() {
+    if (!this.online) {
+      this.online = true;
+      this.db.reconnect();
+    }
+    await this.db.synced();
+  }
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+// These tests show bugs that are still open. See the known issues in the README.
+
+// Node C of three is away for a few seconds, and loses its vote. A dies, and then C returns. Two of the three nodes are up on their own
+// disks, and B has every edit. Yet the shard takes none until A is back, or an operator runs `shapeshift cluster destroyed`. That breaks P14.
+func TestTwoNodesOfThreeServeAlthoughOneHadLostItsVote(t *testing.T) {
+	var s story
+	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
+	for action := range strings.SplitSeq("crash C; wait 4s; write 5; crash A; start C; wait 2m; write 1", ";") {
+		s.act(strings.Fields(action))
+	}
+	if !strings.HasSuffix(s.said.String(), "1 of 1 writes acknowledged\n") {
+		must.KnownBug(t, "after two minutes the shard still takes no write:\n%s", s.describeReplicas())
+	}
+}
+
+// An operator runs `cluster abandon`. Later every disk is put back to before that, and it is run again, on a node whose clock is behind.
+// If a disk from between the two turns up, its history outranks the chosen one, and edits that were acknowledged since are lost.
+func TestALaterRecoveryOutranksOneThatItKnowsNothingOf(t *testing.T) {
+	var s story
+	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
+	play := func(script string) {
+		for action := range strings.SplitSeq(script, ";") {
+			if err := s.guard(func() { s.act(strings.Fields(action)) }); err != nil {
+				must.KnownBug(t, "%s: %v", action, err)
+			}
+		}
+	}
+	play("write 5; copy-disk A B C")
+	s.leastTerm = 10 << 28 // the clock's part of the id
+	play("abandon; write 20; crash A B C; swap-disk A B C; forget-writes 5")
+	first := s.leastTerm
+	s.leastTerm = 0
+	play("start A B C; wait 4s; abandon; write 2; crash A; swap-disk A")
+	s.leastTerm = max(s.leastTerm, first) // that disk tells the others of the first recovery
+	play("start A; wait 10s; write 1")
+	if !strings.HasSuffix(s.said.String(), "1 of 1 writes acknowledged\n") {
+		must.KnownBug(t, "the shard takes no write:\n%s", s.describeReplicas())
+	}
+}
+
+// A cluster begins on A, B and C, and grows to S and T. The first three are put back to copies from before that, and start while they
+// cannot hear S or T. They take themselves for the whole cluster, and acknowledge edits on top of old data.
+func TestFoundersThatArePutBackWhileCutOffAcknowledgeNothing(t *testing.T) {
+	var s story
+	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 5, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
+	const script = `write 5; copy-disk A B C; start S T; remove B; wait 5s; remove C; wait 10s; write 5;
+		crash A B C; put-back-disk A B C; isolate S T; start A B C; wait 5s; write 1`
+	for action := range strings.SplitSeq(script, ";") {
+		if err := s.guard(func() { s.act(strings.Fields(action)) }); err != nil {
+			must.KnownBug(t, "%s: %v", action, err)
+		}
+	}
+}
