@@ -56,6 +56,16 @@ func TestTheJournalsIndexIsComplete(t *testing.T) {
 	}
 }
 
+func TestTheReadmeListsEveryExpectedFailure(t *testing.T) {
+	listed := links(t, "README.md")
+	for _, file := range files(t, ".go", ".js") {
+		isKnown := path.Base(file) == "known_test.go" || path.Dir(file) == "lab/bugs" && strings.HasSuffix(file, ".test.js")
+		if isKnown && !slices.Contains(listed, file) {
+			t.Errorf("the README's known issues do not list %s", file)
+		}
+	}
+}
+
 // files returns the repository's own files that have one of the extensions.
 func files(t *testing.T, extensions ...string) (found []string) {
 	err := fs.WalkDir(repository, ".", func(file string, entry fs.DirEntry, err error) error {

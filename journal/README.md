@@ -6,6 +6,8 @@ were throwaway programs, written before this repository and not kept in it.
 
 If you read four, read [store as written](store-as-written.md), [merging](merging.md), [apply](apply.md) and [demoting a silent voter](demotion.md).
 
+[The bugs](bugs/README.md) have a folder of their own, with one file for each.
+
 Each entry describes the system as it was when the entry was written. One that a later decision replaced says so at its top, and here.
 [The architecture](../docs/architecture.md#words) explains the project's words. The journal also uses these:
 

@@ -135,7 +135,7 @@ The runs below were all `--moves --nodes 3 --faults 33 --rate 600`, on seeds 1 t
 | `bdf6347`, with `--splits` | All six drained, the slowest in 115 s at a load average of 280. But four then ran out of time reading records' histories. Each such read decoded every conflict of its space, and loaded the record again for each that a move had copied |
 | `cea54f9`, with `--splits` and that mended | All six passed |
 | `810577c` | Five failed a new check, that devices tell of conflicts in moved records: see [below](#a-delete-that-hid-work) |
-| With that mended | Five passed. In seed 5 a device was put back to a backup, and a node was still deciding its dead launch's pushes 38 s later, when the final reads began. The checker needs edits to have stopped, so the run failed. This is not mended |
+| With that mended | Five passed. In seed 5 a device was put back to a backup, and a node was still deciding its dead launch's pushes 38 s later, when the final reads began. The checker needs edits to have stopped, so the run failed. The suite has since been made to wait for such pushes |
 
 At `bdf6347` the simulator passed 3,000 seeds with moves, and ten with a death at each step. It caught each of six bugs planted in this design, and the fault suite each of two. The simulator first missed one, a cursor that a skip
 does not renumber, because its only conflict came before any move.

@@ -54,7 +54,7 @@ func TestFoundersThatArePutBackWhileCutOffAcknowledgeNothing(t *testing.T) {
 	var s story
 	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 5, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
 	const script = `write 5; copy-disk A B C; start S T; remove B; wait 5s; remove C; wait 10s; write 5;
-		crash A B C; put-back-disk A B C; isolate S T; start A B C; wait 5s; write 1`
+		crash A B C; put-back-disk A B C; isolate A B C; mend A B C; mend B C; start A B C; wait 5s; write 1`
 	for action := range strings.SplitSeq(script, ";") {
 		if err := s.guard(func() { s.act(strings.Fields(action)) }); err != nil {
 			must.KnownBug(t, "%s: %v", action, err)
