@@ -12,3 +12,5 @@ aside and conflicts, wherever they have no feed. A device that has written to a 
 
 **Cost.** Protocol: a new frame. Such a device takes one more round trip to sync for each 32 of those records, or 5 s if their
 shard is down.
+
+**Review.** The records of a space that is kept and not followed still stayed. See [erased-record-stays-in-kept-space](erased-record-stays-in-kept-space.md).

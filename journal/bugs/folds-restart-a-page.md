@@ -13,3 +13,5 @@ costs it at most one of those.
 `TestADeviceThatKeepsLosingFramesIsSentSmallOnes` in `internal/edge/gateway/push_test.go`.
 
 **Cost.** For such a device the server unpacks and packs up to 128 KiB on each connection, and small pages compress less well.
+
+**Review.** Sliced and whole steps were mixed at random, across two replicas, in `TestADownloadIsRightWhateverItsConnectionsBring`. Every copy came out right.

@@ -18,3 +18,5 @@ all" in `js/client/test/storage/damage.test.ts`, and "photos that fill the stora
 **Cost.** Each store takes 1 MiB more, and edits are refused that much sooner. A device that syncs with a full storage may lose
 its copies of acknowledged edits, which matter only after a restore. The limit on the size of the SDK rose from 84,500 to 105,000
 bytes, for this and the other fixes to devices.
+
+**Review.** In Chromium, 5,801 edits that filled a quota of 4 MB all drained. New edits were then refused with `storage`, after a reload too, since the browser still counted more than 4 MB. Damage where the reserve is kept made every edit fail: see [damaged-files-table-blocks-edits](damaged-files-table-blocks-edits.md).

@@ -10,3 +10,5 @@ stopped by the time that it sees the edit.
 **Test.** "a new token in another tab is the one that its next edit goes with" in `js/client/test/tabs.test.ts`.
 
 **Cost.** With several tabs, `setToken` makes the connections of all their users start again.
+
+**Review.** The case failed on a busy machine, and a slow token function let an edit go as another user. See [new-token-loses-race-to-old-tab](new-token-loses-race-to-old-tab.md) and [edit-sent-as-other-tabs-user](edit-sent-as-other-tabs-user.md).

@@ -12,3 +12,5 @@ affected.
 **Test.** "a download does not apply again what another connection has stored meanwhile" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** Three devices on connections that broke after a few messages, with a trimmed log, moves, erasures and relaunches, added to sums for 45 s. In four runs every addition counted once, and all copies agreed.

@@ -11,3 +11,5 @@ it again. Every copy of the device chooses the same number.
 `js/client/test/operations.test.ts`, and `TestAResentEditWhoseNumberWasSkippedGetsAnother` in `client/queue_test.go`.
 
 **Cost.** None.
+
+**Review.** Edits were made before and after a resent one, and two were resent in the opposite order. All three cases failed. See [resent-edit-falls-behind](resent-edit-falls-behind.md).

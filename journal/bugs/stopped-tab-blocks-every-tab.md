@@ -14,3 +14,5 @@ and `checkCommits` in `js/client/test/engines/program.ts`, which `make test-brow
 
 **Cost.** Format: IndexedDB keeps one more key for every 256 commits. An older SDK adds no such keys, so it must not share a store
 with this one while both are open.
+
+**Review.** The guards do not stop a tab with the older SDK, which adds none. See [older-sdk-wipes-newer-store](older-sdk-wipes-newer-store.md).

@@ -11,3 +11,5 @@ have got there. The server says if a move is under way, since that position woul
 `TestSyncEndsAtTheFirstHeadThatItHeardOf` in `client/session/session_test.go`.
 
 **Cost.** Protocol: an optional flag in Behind and CaughtUp.
+
+**Review.** The new way for `synced()` to end skipped the questions about erasures. See [synced-before-erasures-on-short-connections](synced-before-erasures-on-short-connections.md).

@@ -13,3 +13,5 @@ download then ends whenever the link is faster than the writers.
 
 **Cost.** Protocol: an optional field of a Snapshot. A download starts again if it moves to a replica that has not folded as far
 as the log that has been sent.
+
+**Review.** `TestADownloadIsRightWhateverItsConnectionsBring` sends each connection to either of two replicas that fold and trim at different times, sliced or not, and breaks it at any frame. Every copy came out right. So did those of the SDK on breaking connections, with erasures.

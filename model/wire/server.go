@@ -294,18 +294,26 @@ type Erased struct {
 	// Since has, in an answer, a position for each record's key. A key comes once for each position of its [Spared], or
 	// else once with 0.
 	Since []uint64
+	// Last is, in an answer to one who may read the space, the position of its last erasure. A device whose copy
+	// is from before that follows the space until it is not.
+	Last uint64
 }
 
 func (*Erased) kind() byte { return kindErased }
 
 func (f *Erased) append(b []byte) []byte {
 	b = AppendList(AppendString(AppendUint(b, f.ID), f.Space), f.Keys, (*Key).Append)
-	return AppendList(b, f.Since, func(n *uint64, b []byte) []byte { return AppendUint(b, *n) })
+	if b = AppendList(b, f.Since, func(n *uint64, b []byte) []byte { return AppendUint(b, *n) }); f.Last != 0 {
+		b = AppendUint(b, f.Last)
+	}
+	return b
 }
 
 func (f *Erased) read(r *Reader) {
 	f.ID, f.Space, f.Keys = r.Uint(), r.Text(), ReadList(r, func(k *Key, r *Reader) { *k = ReadKey(r) })
-	f.Since = ReadList(r, func(n *uint64, r *Reader) { *n = r.Uint() })
+	if f.Since = ReadList(r, func(n *uint64, r *Reader) { *n = r.Uint() }); r.More() {
+		f.Last = r.Uint()
+	}
 }
 
 // Spared says which edits to an erased id are for other records that have had it, and so keep their values. It is

@@ -422,6 +422,9 @@ var ReadErased = Read[ErasedQuestion, wire.Erased]{Name: "erased", Run: func(r *
 	if !q.Reads && !v.hasWritten(q.Subject, q.Author) {
 		return a, nil
 	}
+	if q.Reads {
+		a.Last = v.erasures().announced
+	}
 	for _, record := range q.Records {
 		if v.IsErased(record) {
 			times := v.spared(record)

@@ -212,3 +212,18 @@ test("a device that has left a space forgets what is erased there", async () => 
   await ana.db.synced();
   expect([ana.db.rejected.length, ana.marks()]).toEqual([40, ["kept-note"]]);
 });
+
+test("a device forgets what is erased in a space that it keeps and does not follow", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const before = await device(1);
+  for (const id of ["gone", "kept"]) await before.inspections.create({ id, title: `${id}-name` });
+  await before.db.synced();
+  await before.db.close();
+  await erase("record", SPACE, "inspections", "gone", "--version", "1");
+  const storage = sqlite(join(before.dir, "device.db"));
+  const { db } = await launch(1, { url: cluster.url, storage, spaces: ["north:other"] });
+  const { inspections } = db.space(SPACE);
+  await new Promise((resolve) => inspections.watchOne("gone", (job) => job ?? resolve(job)));
+  await db.synced();
+  expect([inspections.count(), before.marks()]).toEqual([1, ["kept-name"]]);
+});

@@ -25,6 +25,7 @@ import type { Inbox } from "./inbox.js";
 import { applyChanges, changesAt, applyStep, type Speaker } from "./intake.js";
 import type { Download } from "./progress.js";
 import { applyOutcome, type Pushes } from "./push.js";
+import { Visits } from "./visits.js";
 
 /** What one tab asks of the connection. */
 export interface Want {
@@ -83,6 +84,9 @@ export class Session {
   private told: Barriers = {};
   private questions: Erased[] = [];
   private questioning = false;
+  /** The question that has no answer yet is one of these, for which no tab waits. */
+  private visiting = false;
+  private readonly visits: Visits;
   private hasAsked = false;
   private blocked = false;
   private toldCursors = false;
@@ -99,6 +103,7 @@ export class Session {
     const { user } = carried.pushes;
     this.speaker = { user, subject: user };
     this.restores = device(rows).restores;
+    this.visits = new Visits(rows, user);
   }
 
   hello(token: string, home: string): Hello {
@@ -142,7 +147,11 @@ export class Session {
   /** Returns the frames that should be sent now, given what each tab wants. */
   plan(wants: ReadonlyMap<string, Want>): DeviceFrame[] {
     this.checkEpoch(this.rows);
-    const wanted = (this.wanted = new Set([...wants.values()].flatMap((want) => want.spaces)));
+    this.wanted = new Set([...wants.values()].flatMap((want) => want.spaces));
+    const wanted = new Set([
+      ...this.wanted,
+      ...this.visits.next((space) => this.denied.has(space)),
+    ]);
     if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
     const { inbox, pushes, goals } = this.carried;
@@ -150,8 +159,7 @@ export class Session {
     if (!this.toldCursors) goals.begin(this.rows, barriers());
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
     if (this.welcomed) this.checkGoals();
-    if (this.questions.length > 0 && !this.questioning) frames.push(this.questions.pop()!);
-    this.questioning ||= frames.at(-1)?.kind === "erased";
+    frames.push(...this.planQuestion());
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
     if (!this.waiting) inbox.settled();
     if (this.blocked && undecided(this.rows, pushes.user)[Symbol.iterator]().next().done)
@@ -263,6 +271,7 @@ export class Session {
         return;
       case "erased":
         this.questioning = false;
+        this.visits.hear(frame);
         return this.tell();
       case "synced":
         if (this.moves && this.moves.id <= frame.id) this.moves = undefined;
@@ -272,17 +281,31 @@ export class Session {
     }
   }
 
+  /** A server takes one question at a time. */
+  private planQuestion(): DeviceFrame[] {
+    if (this.questioning) return [];
+    this.visiting = this.questions.length === 0;
+    const question = this.questions.pop() ?? this.visits.question((space) => this.feeds.has(space));
+    this.questioning = !!question;
+    return question ? [question] : [];
+  }
+
+  private get hasAnswers(): boolean {
+    return this.questions.length === 0 && (!this.questioning || this.visiting);
+  }
+
   private checkGoals(): void {
     const { goals } = this.carried;
     const spaces = [...this.wanted].filter((space) => !this.denied.has(space));
     if (!goals.areMet(this.rows, spaces)) return;
     if (!this.hasAsked) this.askOfErasures();
-    if (!this.questioning && this.questions.length === 0) goals.reach();
+    if (this.hasAnswers) goals.reach();
   }
 
   private askOfErasures(): void {
     this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
     this.hasAsked = true;
+    this.visits.renew();
   }
 
   private notePassed(barriers?: Barriers): void {
@@ -293,7 +316,7 @@ export class Session {
   }
 
   private tell(): void {
-    if (!this.passed || this.questioning || this.questions.length > 0) return;
+    if (!this.passed || !this.hasAnswers) return;
     this.told = this.passed;
     this.carried.goals.drop();
   }

@@ -83,6 +83,8 @@ export interface Erased {
   keys: Key[];
   /** In an answer, for each record, where an earlier one with its id left the space, or 0. */
   since: number[];
+  /** In an answer, the position of the space's last erasure. */
+  last?: number;
 }
 
 export type DeviceFrame =
@@ -353,6 +355,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     space: r.text(),
     keys: r.list(readKey),
     since: r.list(() => r.number()),
+    last: r.more ? r.number() : undefined,
   }),
   65: (r) => ({
     kind: "welcome",

@@ -78,6 +78,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
         .text(f.space)
         .list(f.keys, (_, { table, id }) => w.number(table).text(id))
         .list(f.since, (_, position) => w.number(position));
+      if (f.last) w.number(f.last);
       return 37;
     case "verdicts":
       writePacked(w, pack(new Writer().list(f.outcomes, writeOutcome).finish())).number(f.wait);
