@@ -95,8 +95,17 @@ func (t *Translator) Join(cells []Cell, op *Op, from *Origin) []Cell {
 // Tracked reports whether c is a tracked cell.
 func Tracked(c *Cell) bool { return c.tracked() }
 
-// FeedsItems reports whether a slot holds no items, but a write to it goes through a lens over items that reads a memory.
-func (t *Translator) FeedsItems(id schema.Slot) bool {
-	s := t.slot(id)
-	return s.def.Type.Of == nil && slices.ContainsFunc(s.route, (*hop).remembers)
+// BeyondMemories returns the slots whose values, after some sets, depend on a memory that a contested one of them has read.
+func (t *Translator) BeyondMemories(sets []Set, contested func(schema.Slot) bool) map[schema.Slot]bool {
+	beyond := map[schema.Slot]bool{}
+	for _, set := range sets {
+		delete(beyond, set.Slot)
+		for _, h := range t.slot(set.Slot).route {
+			depends := h.remembers() && contested(set.Slot) || slices.ContainsFunc(h.from, func(s *slot) bool { return beyond[s.id] })
+			for _, s := range h.to {
+				beyond[s.id] = depends
+			}
+		}
+	}
+	return beyond
 }

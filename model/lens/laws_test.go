@@ -296,13 +296,14 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 			}
 		}
 	}
-	// In a contest a lens over items reads its other side in place of its memory, so what lies beyond such a lens may differ.
-	for _, c := range onTop.Cells {
-		if c.Position == step.Position && c.Merge != nil && w.translator().FeedsItems(c.Slot) {
-			slots = []schema.Slot{c.Slot}
-		}
-	}
-	if slots != nil { // a list may have no fields
+	// In a contest a lens over items reads its other side in place of its memory, so what lies beyond such a lens may differ. For a
+	// write of the items themselves, a real lens must still agree, since its memory is a copy of that side. A hash is no copy.
+	beyond := w.translator().BeyondMemories(op.Sets, func(slot schema.Slot) bool {
+		return (w.arbitrary || w.model.catalog.Slot(slot).Type.Of == nil) &&
+			slices.ContainsFunc(onTop.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == slot && c.Base != "" })
+	})
+	slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool { return beyond[slot] })
+	if len(slots) > 0 { // a list may have no fields
 		w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
 	}
 }

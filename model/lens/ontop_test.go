@@ -98,3 +98,27 @@ func TestAnEditOnTopTakesNothingBackThatItsAuthorHasSeenMerged(t *testing.T) {
 		t.Errorf("the set is %s", got)
 	}
 }
+
+// Nobody has written the array, so a lens makes it from a default. A write on top is then contested, and reads no memory.
+func TestAnEditOnTopOfADefaultArrayReadsAsAPlainOneDoes(t *testing.T) {
+	for _, step := range []string{
+		"{remove: c.parts.note}",
+		"{add: c.parts.finding, type: string, default: none}",
+		"{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}",
+	} {
+		var views []string
+		for _, follows := range []lens.Follows{"", lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})} {
+			c := newCrew(nil, `{create: c, fields: {parts: {type: array, of: {name: string, qty: string, note: string}, merge: set,
+				default: [{name: seal, qty: "02", note: worn}, {name: bolt, qty: "08", note: loose}]}}}`, step)
+			base := c.tablet("ana", 2).read()
+			named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"parts": base["parts"].([]any)[1:]}, Base: base}
+			ops := must.Get(c.Translator().Resolve(2, []lens.NamedOp{named}))
+			ops[0].Follows = follows
+			must.Get(c.Edit(ops, &lens.Origin{Stamp: lens.Stamp{Position: 2, Version: 2, Author: "ana", Launch: 1}, Seen: 1, Revision: c.Translator().Catalog().Revision()}))
+			views = append(views, fmt.Sprint(c.tablet("", 1).read()["parts"]))
+		}
+		if want := "[map[name:bolt note:loose qty:08]]"; views[0] != want || views[1] != want {
+			t.Errorf("after %s, version 1 reads %s of a plain write and %s of one on top, want %s", step, views[0], views[1], want)
+		}
+	}
+}
