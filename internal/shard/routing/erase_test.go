@@ -211,3 +211,17 @@ func TestAnErasureOfVeryManyChildrenGoesInRounds(t *testing.T) {
 		t.Errorf("%d photos are erased", len(erased.Keys))
 	}
 }
+
+// A leader that carries on with the erasure in b goes to each space from which anything has come to b, and that can be c.
+// If it took over the erasure there, it would close that before a was done, and a caller who asked again would be told that all was.
+func TestAnErasureIsNotTakenOverFromAnEarlierSpace(t *testing.T) {
+	j := start(t, 1)[0].beginJourney("onward")
+	j.check(j.addPhoto())
+	j.move("bc")
+	j.erase('c', func(space.ErasurePlan) {
+		q := space.ErasureQuestion{Space: j.space('c'), Root: j.photo, Next: j.space('b'), Records: []wire.Key{j.photo}}
+		if plan := must.Get(routing.AskAbout(t.Context(), j.Client, q.Space, space.PlanErasure, q)); !plan.Open.IsEmpty() {
+			t.Errorf("an erasure that comes from b is to carry on with that in c: %+v", plan.Open)
+		}
+	})
+}

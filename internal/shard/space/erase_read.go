@@ -72,6 +72,11 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		// A record that has arrived there stays here too until its move is finished, and the move may be its parent's.
 		isHere := func(record wire.Key) bool { return v.Record(record.Table, record.ID) != nil }
 		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, isHere)
+		wentThere := func(record wire.Key) bool { _, found := r.get(v.goneKey(q.Next, record)); return found }
+		if !slices.ContainsFunc(q.Records, wentThere) {
+			// An erasure that is under way here may be waiting for the one that asks, which must not close it.
+			return ErasurePlan{Head: p.Head, Absent: p.Absent, Known: p.Known, Busy: p.Busy}, nil
+		}
 		all.Records = union(all.Records, v.leftFor(&q))
 	case q.Resume:
 	case (p.Absent || q.After != 0) && v.isForwardingCreate(q.Root):
