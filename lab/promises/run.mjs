@@ -425,12 +425,16 @@ async function follower(space) {
     token = w.token("reader"),
     positions = [];
   let after;
-  const once = (more) =>
-    stream(
-      `${r.pick(c.nodes).url}/v1/spaces/${space}/changes?version=2${after ? `&after=${after}` : ""}${more}`,
-      { token, ms: more ? 30000 : 4000 },
-      (x) => (positions.push(x.position), (after = x.cursor)),
-    );
+  async function once(more) {
+    const t0 = now(),
+      status = await stream(
+        `${r.pick(c.nodes).url}/v1/spaces/${space}/changes?version=2${after ? `&after=${after}` : ""}${more}`,
+        { token, ms: more ? 30000 : 4000 },
+        (x) => (positions.push(x.position), (after = x.cursor)),
+      );
+    log("followed", { space, t0, last: !!more, status, through: positions.at(-1) });
+    return status;
+  }
   while (following) {
     const status = await once("");
     if (status !== 200) await sleep(200);

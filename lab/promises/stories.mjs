@@ -532,6 +532,25 @@ const stories = {
     same((await get(one, S, "j", 3)).level, 8);
     await one.destroy();
   },
+  async "D22 D25"(S) {
+    // A form is opened while an edit of the last launch is pending, and saved once that has merged with a colleague's.
+    let db = await app(c, "ana", S, { file: "form.db" });
+    await post(c, S, { op: "create", set: { count: 0 } });
+    await db.synced();
+    db.disconnect();
+    await db.space(S).jobs.update("j", { count: 1, note: "one" });
+    await db.close();
+    await post(c, S, { op: "update", set: { count: 10 }, base: { count: 0 } });
+    db = await app(c, "ana", S, { file: "form.db", connect: false });
+    const shown = db.space(S).jobs.get("j");
+    db.connect();
+    await db.synced();
+    await db.space(S).jobs.update(shown, { ...shown, count: 2, note: "two" });
+    await db.synced();
+    await db.close();
+    const { count, note } = await get(c, S);
+    same([count, note, await c.all(S, "conflicts?version=1", "conflicts")], [12, "two", []]);
+  },
   async D30(S) {
     const [a, b] = [await app(c, "ana", S), await app(c, "bo", S, { v: 2 })],
       { jobs } = a.space(S),
