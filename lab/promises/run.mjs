@@ -440,7 +440,8 @@ async function follower(space) {
     if (status !== 200) await sleep(200);
     if (![0, 200, 429, 503].includes(status)) odd("a stream of changes", { status, body: after });
   }
-  await once("&follow=false");
+  // 429 and 503 are delays. Any other answer must bring all the rest.
+  await until(30000, async () => ![429, 503].includes(await once("&follow=false")), 1000);
   log("stream", { space, positions });
 }
 let reshaped = 0; // This counts amendments and rollbacks, which change views without any edit.
