@@ -9,3 +9,5 @@
 **Test.** `TestTheCountOfAppliedEditsNeverUnderflows` in `internal/edge/gateway/metrics_test.go`.
 
 **Cost.** None.
+
+**Review.** The test was seen to fail when the rejections of an undecided run are counted.

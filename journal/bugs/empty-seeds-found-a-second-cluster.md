@@ -9,3 +9,5 @@
 **Test.** `TestSeedsThatAllLoseTheirDisksRejoinTheirCluster` in `internal/replication/cluster/history_test.go`.
 
 **Cost.** Founding a cluster takes two seconds longer. A single node does not wait.
+
+**Review.** Seeds that are cut off from the other zones as they start were seen to found a second cluster still.

@@ -9,3 +9,5 @@
 **Test.** The story `lab/sim/testdata/silent_voter.txt`, and `loseAMinorityAndRestartAnother` in `lab/sim/ordeals.go`.
 
 **Cost.** If a third node of five fails before either of two silent ones has rejoined, the shard waits for it or for `cluster destroyed`, as a shard of three does.
+
+**Review.** The simulator now also runs six and seven replicas, from seed 3,000,000 on. In 500 seeds with five to seven, nothing failed. The story fails when vacancies are not counted.

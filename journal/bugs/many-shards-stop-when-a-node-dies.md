@@ -9,3 +9,5 @@
 **Test.** `TestDeputiesAreWorkedOutOnceForEachMap` in `internal/replication/placement/leaders_test.go`.
 
 **Cost.** None.
+
+**Review.** The test was seen to fail when deputies are worked out at each call.

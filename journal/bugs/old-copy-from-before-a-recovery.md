@@ -9,3 +9,5 @@
 **Test.** `TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/before_a_recovery.txt`.
 
 **Cost.** Every shard holds one election at a recovery. After one, a term takes seven bytes in the log and between nodes.
+
+**Review.** A disk with a split that the recovery gave up had no test. Its node stops and says why, and the others go on: `TestADiskWithASplitThatARecoveryGaveUpStopsOnlyItsOwnNode`. If two recoveries know nothing of each other and the later one has the lower id, as with a clock that is behind, a disk from between them still overrules the others.

@@ -9,3 +9,5 @@
 **Test.** `TestANodeThatListsOnlyItselfKnowsThatOthersHaveCopies` in `internal/replication/cluster/history_test.go`.
 
 **Cost.** The `NODE` file has one more field.
+
+**Review.** The test was seen to fail when the node goes by its flags.

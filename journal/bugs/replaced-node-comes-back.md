@@ -9,3 +9,5 @@
 **Test.** `TestAReplacedProcessThatWakesIsNeverHeardAgain` and `TestANodeThatAnswersAtAnothersAddressIsOnlyAGuestThere` in `internal/replication/peer/peer_test.go`.
 
 **Cost.** One more handshake after a restart. Each node must be able to dial every node that dials it. The hello is up to 2 KB longer.
+
+**Review.** The tests were seen to fail with succession, the lists in the hellos and the check of the dialled address each taken out. The case that is left was reproduced.

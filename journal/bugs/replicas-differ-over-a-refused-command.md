@@ -15,3 +15,5 @@ apply the command, and waits until all have stored that. A replica no longer giv
 **Cost.** Availability, and only after a bug in Apply. While a replica is down, the shard stops at such a command until it is back or the bug is fixed. If a replica
 needs a copy of the shard, only the fix ends that wait, since the others send none meanwhile. If a replica is lost between the two phases, the fix does not end the wait: the replica must return or leave the shard. Each refusal
 flushes the store twice. There is one new row.
+
+**Review.** The tests fail if the second phase, the stored promise, the wait for a silent replica or the comparison of stages is taken out. One case is left: the promise is lost with a disk that is put back to before the command. On a release that can apply the command, that replica then does so, and differs from the others.

@@ -9,3 +9,5 @@
 **Test.** `TestALeaderWhoseStateIsStuckTransfersLeadership` in `internal/replication/cluster/history_test.go`, `TestADiskThatStopsWorkingStopsTheNode` in `internal/node/watched_test.go`, and `TestAReadTakesAnUnreadableSectorForDamage` in `internal/shard/space/damage_test.go`.
 
 **Cost.** Two atomic additions for each call of the disk.
+
+**Review.** Each of the three tests was seen to fail with its part of the fix taken out. The places that make files on the watched disk were read for an error that a client could cause, and none was found.

@@ -26,6 +26,8 @@ const (
 	firstBusySeed = 1_000_000
 	// From firstOrdealSeed on, some clusters are in zones, storms destroy disks, and the ordeals follow them.
 	firstOrdealSeed = 2_000_000
+	// From firstWideSeed on, there are five to seven replicas, and several disks are destroyed at once.
+	firstWideSeed = 3_000_000
 )
 
 // A Result is what came of one run.
@@ -44,6 +46,9 @@ func Run(seed uint64, real bool, trace io.Writer) (result Result) {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	config := Config{Seed: seed, Real: real, Trace: trace, Shards: 1 + dice.IntN(2), KeepBytes: 1 << (9 + dice.IntN(8))}
 	config.Replicas = []int{3, 3, 3, 3, 3, 4, 5, 5}[dice.IntN(8)]
+	if seed >= firstWideSeed {
+		config.Replicas = []int{5, 5, 6, 7, 7}[dice.IntN(5)]
+	}
 	config.Nodes = config.Replicas + dice.IntN(3)
 	config.Founders = config.Replicas + dice.IntN(config.Nodes-config.Replicas+1)
 	config.DeadAfter = []time.Duration{3 * time.Second, 6 * time.Second, time.Hour}[dice.IntN(3)]

@@ -19,6 +19,9 @@ func (w *world) ordeals() {
 	if w.Zones {
 		all = append(all, w.loseAZone, w.loseAZone)
 	}
+	if w.Seed >= firstWideSeed {
+		all = append(all, w.loseVotersWhileOthersAreAway, w.loseVotersWhileOthersAreAway, w.loseVotersWhileOthersAreAway)
+	}
 	for _, i := range w.random.Perm(len(all))[:2] {
 		all[i]()
 		w.recoverFully()
@@ -85,6 +88,53 @@ func (w *world) loseAVoterWhileAnotherIsAway() {
 	away.start()
 	w.tell(replica.Conditions{Destroyed: []string{lost.address}})
 	w.mustServe(time.Second, lost.address+" is destroyed, and "+away.address+" is back")
+}
+
+// loseVotersWhileOthersAreAway destroys as many nodes as the replicas allow, while the members are changing. The rest then get
+// the operator's word at different moments, and restart or lose touch while they act on it.
+func (w *world) loseVotersWhileOthersAreAway() {
+	nodes, most := w.shuffledNodes(), (w.Replicas-1)/2
+	lost, rest := nodes[:most], nodes[most:]
+	away := rest[:1+w.random.IntN(most)]
+	for _, n := range away {
+		n.crash(w.oneIn(2))
+	}
+	if w.oneIn(2) {
+		w.run(4 * time.Second)
+		for _, n := range away {
+			n.start()
+		}
+	}
+	w.onChange = func(*node, uint64) { w.interrupted = w.interrupted || w.oneIn(8) }
+	w.run(w.between(0, 5*time.Second))
+	w.onChange = nil
+	var word replica.Conditions
+	for _, n := range lost {
+		w.run(w.between(0, 2*time.Millisecond))
+		n.crash(w.oneIn(2))
+		n.disk, n.badLog, n.badState = vfs.NewCrashableMem(), true, true
+		word.Destroyed = append(word.Destroyed, n.address)
+	}
+	for _, n := range away {
+		n.start()
+	}
+	for range 20 {
+		n := rest[w.random.IntN(len(rest))]
+		n.conditions = word
+		switch w.random.IntN(6) {
+		case 0:
+			n.crash(w.oneIn(2))
+			n.start()
+		case 1:
+			w.link(n, rest[w.random.IntN(len(rest))]).cut = true
+		case 2:
+			w.heal()
+		}
+		w.run(w.between(0, 400*time.Millisecond))
+	}
+	w.heal()
+	w.tell(word)
+	w.mustServe(time.Second, "several disks are destroyed")
 }
 
 // loseAMinorityAndRestartAnother is P14 for as many dead nodes as the replicas allow.

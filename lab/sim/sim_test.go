@@ -8,13 +8,16 @@ import (
 // A failure prints its seed, and `go run ./lab/sim/simulate -seed N -trace` shows all that led to it.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	// Each of these once found a bug. journal/core.md says which.
-	seeds := []uint64{784, 1038, 1194, 2324, 4183, 101033, 101225, 119736, 131107, 134343, 139397, 150070, 151295, 170269, 185829}
+	// Each of these once found a bug. The journal says which.
+	seeds := []uint64{784, 1038, 1194, 2324, 4183, 101033, 101225, 119736, 131107, 134343, 139397, 150070, 151295, 170269, 185829, 2500574}
 	for seed := uint64(1); seed <= 200; seed++ {
 		seeds = append(seeds, seed)
 	}
 	for seed := range uint64(50) {
 		seeds = append(seeds, firstBusySeed+seed, firstOrdealSeed+seed)
+	}
+	for seed := range uint64(10) {
+		seeds = append(seeds, firstWideSeed+seed)
 	}
 	for _, seed := range seeds {
 		if result := Run(seed, false, nil); result.Err != nil {

@@ -2,7 +2,9 @@ package cluster_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -101,4 +103,45 @@ func TestALeaderWhoseStateIsStuckTransfersLeadership(t *testing.T) {
 	if f.node(leader).Leads(0) {
 		t.Error("it still leads")
 	}
+}
+
+// A shard was split in the history that was given up, so one disk has a replica that the cluster knows nothing of.
+func TestADiskWithASplitThatARecoveryGaveUpStopsOnlyItsOwnNode(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.write(0, 2)
+	monday := []*disk{f.disks[0].synced(), f.disks[1].synced(), f.disks[2].synced()}
+	must.Do(t, f.node(0).BeginSplit(f.context(), 0))
+	f.crash(0, 1, 2)
+	friday := f.disks[0]
+	for i := range 3 {
+		f.disks[i] = monday[i]
+	}
+	f.start(0, 1, 2)
+	f.settle()
+	must.Do(t, f.node(1).Abandon(f.context(), nil))
+	f.eventually(func() error {
+		if f.node(1).Recovering() || f.node(2).Recovering() {
+			return errors.New("the recovery is not over")
+		}
+		return nil
+	})
+	f.write(1, 1)
+
+	f.crash(0)
+	f.disks[0] = friday
+	f.start(0)
+	f.eventually(func() error {
+		if err := f.node(0).Err(); err == nil || !strings.Contains(err.Error(), "from before an unsafe recovery") {
+			return fmt.Errorf("the node with the old disk has the error %v", err)
+		}
+		return nil
+	})
+	f.crash(0)
+	f.write(1, 1)
+	f.verify()
+
+	f.disks[0] = emptyDisk()
+	f.start(0)
+	f.settle()
+	f.verifyReplicas()
 }

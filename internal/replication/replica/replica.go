@@ -115,7 +115,8 @@ type Status struct {
 	// Current says that it is sound, knows a leader and keeps up with it.
 	Current bool
 	// Voters are the members that have votes, by what it knows to be committed. One that is being demoted is listed
-	// for as long as the fence would wait for it. Changing says that a change of members is not yet committed.
+	// for as long as the fence would wait for it. Changing says that a change of members is not yet committed, or that a
+	// member is halfway to gaining or losing its vote.
 	Voters   []uint64
 	Changing bool
 	// Waiting says what a replica that is not current is waiting for.
@@ -142,6 +143,7 @@ func (r *Replica) Status() Status {
 		Silence: r.core.now - r.inTouchAt, Trimmed: r.log.base.Index, Last: r.log.last.Index, Applied: r.applied,
 	}
 	for _, member := range r.settled().List {
+		s.Changing = s.Changing || member.Role == Interim
 		if member.Role == Voter || member.Role == Interim && r.latest().role(member.ID) != Voter {
 			s.Voters = append(s.Voters, member.ID)
 		}

@@ -131,11 +131,14 @@ func TestADraftWithAHostOfIDsIsNotSearchedForErasedRecords(t *testing.T) {
 		}
 		for _, draft := range []Draft{{JSON: string(must.Get(json.Marshal(named)))}, {Body: bodyOf(0, ops...)}} {
 			b := r.refused(Writer{"mallory", fmt.Sprint(count, len(draft.Body)), 1}, lens.TooLarge, draft)
-			r.search(&b)
-			r.rows = rows{}
-			r.bytesWritten(b)
-			if looked := r.rows.values.places.count; looked > 9*lens.MaxOps {
-				t.Errorf("an edit with %d ids has made the shard look for %d rows", count, looked)
+			searched := b
+			r.search(&searched)
+			for _, b := range []Batch{b, searched} {
+				r.rows = rows{}
+				r.bytesWritten(b)
+				if looked := r.rows.values.places.count; looked > 9*lens.MaxOps {
+					t.Errorf("an edit with %d ids has made the shard look for %d rows", count, looked)
+				}
 			}
 		}
 	}
