@@ -218,9 +218,11 @@ Some of these were there already, and some were caused by a fix.
 - [A job that moved at the moment of an edit was shown in its new space without the edit](edit-saved-as-its-record-moves.md)
 - [An edit made while a new token was being fetched was sent in the last user's name](edit-sent-as-other-tabs-user.md)
 - [An encrypted SQLite file lost its pending edits to 16 damaged bytes](encrypted-store-loses-edits-to-damage.md)
+- [An erased record stayed on a tablet that had stopped following its space](erased-record-stays-in-kept-space.md)
 - [To erase a job took the edits of another that had had its id](erasing-a-namesake-that-moved-in.md)
 - [An erasure left a photo that its record had once named by a bare hash](erasure-misses-a-file-once-named-by-its-hash.md)
 - [The erasure of a record with very many children took ever longer, and held up its shard](erasure-of-many-children-crawls.md)
+- [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
 - [A held edit undid part of what its own device had written since](held-write-overwrites-later-part.md)
@@ -233,6 +235,7 @@ Some of these were there already, and some were caused by a fix.
 - [An addition overwrote a sum, because the same edit had rewritten a long text](large-queued-edit-loses-all-bases.md)
 - [A large rejected edit was not kept once anything had been erased](large-rejected-edit-is-not-kept.md)
 - [An edit that came after 90 days changed a different job](late-edit-reaches-namesake-after-retention.md)
+- [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
 - [One key of a map made its record unreadable over HTTP](map-key-spoils-a-header.md)
 - [A member that was put back into a set was missing, in silence](member-put-back-is-lost.md)
@@ -265,4 +268,5 @@ Some of these were there already, and some were caused by a fix.
 - [An undo had no effect if it put back only a part of one word, number or choice](undo-inside-a-word.md)
 - [Additions that cancelled out left a sum empty, although they had beaten the write that cleared it](undo-over-a-cleared-sum.md)
 - [An old app's undo removed a colleague's addition, where only the new version merges the field](undo-through-a-lens-removes-addition.md)
+- [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [A writer could have a photo that had moved away counted as erased, which emptied others' edits to it](writer-erases-a-moved-child.md)
