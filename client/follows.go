@@ -21,7 +21,6 @@ type pendingWrites struct {
 type pendingWrite struct {
 	slot schema.Slot
 	edit lens.Followed
-	late bool // it was sent to another space, which alone can tell whether it is rejected
 }
 
 // isWith reports whether two edits are numbered together: by one launch, for one space.
@@ -29,14 +28,14 @@ func isWith(a, b lens.Followed) bool {
 	return a.Launch == b.Launch && a.Seq-lens.Untag(a.Launch, a.Seq) == b.Seq-lens.Untag(b.Launch, b.Seq)
 }
 
-func (p *pendingWrites) add(e *Edit, late bool) {
+func (p *pendingWrites) add(e *Edit) {
 	if e.entry.Resent { // it may yet get another launch
-		p.addAs(lens.Followed{Launch: nextLaunch(e.entry.Launch), Seq: e.entry.Seq}, e, late)
+		p.addAs(lens.Followed{Launch: nextLaunch(e.entry.Launch), Seq: e.entry.Seq}, e)
 	}
-	p.addAs(lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}, e, late)
+	p.addAs(lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}, e)
 }
 
-func (p *pendingWrites) addAs(edit lens.Followed, e *Edit, late bool) {
+func (p *pendingWrites) addAs(edit lens.Followed, e *Edit) {
 	if p.byRecord == nil {
 		p.byRecord = map[replica.Key][]pendingWrite{}
 	}
@@ -47,7 +46,7 @@ func (p *pendingWrites) addAs(edit lens.Followed, e *Edit, late bool) {
 			others := slices.DeleteFunc(p.byRecord[key], func(w pendingWrite) bool {
 				return w.slot == set.Slot && isWith(w.edit, edit)
 			})
-			p.byRecord[key] = append(others, pendingWrite{set.Slot, edit, late})
+			p.byRecord[key] = append(others, pendingWrite{set.Slot, edit})
 		}
 	}
 }
@@ -61,7 +60,7 @@ func (p *pendingWrites) follows(t *lens.Translator, op *lens.Op, launch uint64) 
 	writes := p.byRecord[replica.Key{Table: op.Table, ID: op.ID}]
 	for i, w := range writes {
 		if slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return t.Moves(set.Slot, w.slot) }) {
-			w.edit.Shown = !w.late && !slices.ContainsFunc(writes[i+1:], func(later pendingWrite) bool { return later.slot == w.slot })
+			w.edit.Shown = !slices.ContainsFunc(writes[i+1:], func(later pendingWrite) bool { return later.slot == w.slot })
 			followed = append(followed, w.edit)
 		}
 	}

@@ -197,3 +197,52 @@ func TestAPendingEditShowsInItsNewSpaceAsItWillBeApplied(t *testing.T) {
 		w.shows(ana.Space(end), "x", "m", 11.0)
 	}
 }
+
+// Ana adds 50 in a job's old space, and 25 on top of that in its new one. The first is rejected, so it must not count.
+func TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace(t *testing.T) {
+	t.Parallel()
+	const north, south, blocked = "north:crew", "south:crew", "north:blocked"
+	dir := t.TempDir()
+	for name, source := range map[string]string{
+		"1.yaml": "{version: 1, steps: [{create: inspections, fields: {title: string, n: {type: number, merge: sum}}}]}",
+		"2.yaml": "{version: 2, steps: [{convert: inspections, from: [n], to: {m: {type: number, merge: sum}}, up: {m: n * 100.0}, down: {n: m / 100.0}}]}",
+	} {
+		must.Do(t, os.WriteFile(filepath.Join(dir, name), []byte(source), 0o600))
+	}
+	w := &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], north}
+	open := func(version uint32) (*client.Client, *client.Space) {
+		config := w.config(1, client.NewMemory())
+		config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(version), []string{north, south}
+		return w.open(config)
+	}
+	ana, here := open(2)
+	office, dispatcher := open(1)
+	operator, there := admin.New(w.url, ""), ana.Space(south)
+	must.Get(dispatcher.Create(inspections, "x", fields{"title": "Pump", "n": 1}))
+	must.Get(office.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	w.sync(office, ana)
+	must.Get(operator.Quarantine(w.ctx, blocked, true)) // so that the edits behind this one stay pending
+	must.Get(ana.Space(blocked).Delete(inspections, "z"))
+	first := must.Get(here.Update(inspections, "x", fields{"m": 150}))
+	office.Connect()
+	must.Do(t, dispatcher.Move(w.ctx, inspections, "x", south))
+	ana.Connect()
+	for changed := ana.Changed(); ; changed = ana.Changed() {
+		if doc, _ := there.Get(inspections, "x"); doc != nil {
+			break
+		}
+		<-changed
+	}
+	must.Get(there.Edit(lens.NamedOp{Op: "restore", Collection: inspections, ID: "x"},
+		lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"m": 175}}))
+	w.sync(office)
+	must.Get(office.Space(south).Delete(inspections, "x"))
+	w.sync(office)
+
+	must.Get(operator.Quarantine(w.ctx, blocked, false))
+	w.sync(ana)
+	if verdict := must.Get(first.Wait(w.ctx)); verdict.Code != lens.RecordDeleted {
+		t.Fatalf("the first edit has the verdict %+v", verdict)
+	}
+	w.shows(there, "x", "m", 125.0)
+}

@@ -258,7 +258,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	}
 	c.lastID, s.seq, c.queue = e.id, e.entry.Seq, append(c.queue, e)
 	if s.overlay != nil {
-		s.overlay.apply(e, false)
+		s.overlay.apply(e)
 	}
 	return e, nil
 }

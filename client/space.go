@@ -119,9 +119,9 @@ func (s *Space) view() *overlay {
 			switch {
 			case !c.own(e) || e.entry.Aside || !c.canRead(e):
 			case e.Space == s.name && !e.entry.Logged:
-				s.overlay.apply(e.unerased(), false)
+				s.overlay.apply(e.unerased())
 			case e.entry.Over[s.name] != nil:
-				s.overlay.apply(e.over(s.name).unerased(), true)
+				s.overlay.apply(e.over(s.name).unerased())
 			}
 		}
 	}
@@ -150,9 +150,9 @@ type overlay struct {
 // left from before a restore, when the cursor is 0.
 const pendingBase = 1 << 40
 
-// apply shows an edit. One that is late is on its way here from the space that it was sent to.
-func (o *overlay) apply(e *Edit, late bool) {
-	o.pending.add(e, late)
+// apply shows an edit, which may be on its way here from the space that it was sent to.
+func (o *overlay) apply(e *Edit) {
+	o.pending.add(e)
 	for _, op := range e.ops {
 		if o.Top.Record(op.Table, op.ID) == nil {
 			o.Top.Put(op.Table, op.ID, o.Under.Record(op.Table, op.ID).Clone())

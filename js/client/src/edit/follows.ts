@@ -61,16 +61,16 @@ export class PendingWrites {
       const followed = new Map(found[i]);
       const follow = (e: Numbered, shown: boolean) => followed.set(e, followed.get(e) || shown);
       for (const [space, launches] of this.launches) {
-        // An edit to another space counts only if it is shown here, and that space alone can tell if it is rejected.
+        // An edit to another space counts only if it is shown here.
         const isHome = space === edit.space;
         // A delete hides the records below its own as well, so it follows all that is pending.
         if (op.kind === DELETE && isHome) for (const e of latest(rows, launches)) follow(e, false);
         for (const [slot, writers] of this.writers.get(`${space} ${op.table} ${op.id}`) ?? []) {
           const replacing = op.sets.filter((set) => reader.marks(set.slot, slot));
           const edits = replacing.length > 0 ? latest(rows, writers) : [];
-          const lastIsShown = isHome && replacing.some((set) => set.base);
-          for (const e of edits.filter((e) => isHome || e.over?.[edit.space]))
-            follow(e, lastIsShown && e === edits.at(-1));
+          const lastIsShown = replacing.some((set) => set.base);
+          const shown = edits.filter((e) => isHome || e.over?.[edit.space]);
+          for (const e of shown) follow(e, lastIsShown && e === shown.at(-1));
         }
       }
       if (op.kind === DELETE) for (const e of this.arrivedIn(rows, edit.space)) follow(e, false);
