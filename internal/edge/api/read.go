@@ -102,6 +102,7 @@ func askSpace[T any](
 	if q.Payer = c.grant.Payer(); c.grant.CanWrite(q.Space) && !c.grant.Admin {
 		q.Writer = c.grant.Subject
 	}
+	q.Wait = s.Wait
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
 	ask := func() error {

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"time"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -22,10 +24,12 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		problem.Oldest = s.cursor(s.Floor())
 		return stretch, problem
 	}
+	began := time.Now()
 	edits, records := s.pastsFor(s.nextEdits())
+	late := s.timer(changesShare, time.Since(began))
 	room, dependencies := s.budget(), s.t.Dependencies(s.Version)
 	for _, edit := range edits {
-		if room.spent() {
+		if room.spent() || room.took && late() {
 			break // a small edit can be a large change
 		}
 		stretch.Through = edit.position()

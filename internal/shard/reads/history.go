@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -86,7 +87,9 @@ func (s *scene) events(page *model.History, records map[recordKey]*past) (arriva
 		from, keys = min(from, bornAt(p.now)-1), append(keys, wire.Key{Table: key.table, ID: key.id})
 	}
 	from = max(from, s.After, s.Floor())
+	began := time.Now()
 	s.replay(records, from)
+	late := s.timer(historyShare, time.Since(began))
 
 	page.History = []model.Event{}
 	room := s.budget()
@@ -98,7 +101,7 @@ func (s *scene) events(page *model.History, records map[recordKey]*past) (arriva
 			if p == nil || op.Kind >= lens.Forward {
 				continue
 			}
-			if room.spent() && at.position() > through {
+			if (room.spent() || room.took && late()) && at.position() > through {
 				return arrivals, through
 			}
 			if op.Kind == lens.Arrive {

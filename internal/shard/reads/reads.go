@@ -14,6 +14,7 @@ import (
 	"cmp"
 	standard "encoding/json"
 	"strings"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 
@@ -48,6 +49,8 @@ type Question struct {
 	After    uint64
 	AfterKey string
 	Limit    int
+	// Wait is how long the asker waits for the answer, or 0 if it does not say. A slow page ends well within that.
+	Wait time.Duration `json:",omitempty"`
 	// AfterTime is the time that the cursor gave for the change at After, or 0.
 	AfterTime uint64
 	// AfterBare says that the cursor named no epoch, and that the asker would miss edits if it were of an earlier one.
