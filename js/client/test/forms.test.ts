@@ -126,3 +126,54 @@ test("a form does not conflict with the edit of an earlier launch that it showed
   await db.synced();
   expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(["Theirs"]);
 });
+
+/** Ana's form shows her pending notes, which are then rejected. An earlier launch had written others. */
+async function formOnRejected(space: string, first: "logged" | "pending") {
+  const options = { url: cluster.url, spaces: [space], storage: memory() };
+  const office = await launch(1, { url: cluster.url, spaces: [space] });
+  const before = await launch(1, options);
+  for (const id of ["x", "gone"]) await before.inspections.create({ id, title: "Pump" });
+  await before.db.synced();
+  if (first === "pending") before.db.disconnect();
+  await before.inspections.update("x", { notes: "First" });
+  if (first === "logged") await before.db.synced();
+  await before.db.close();
+  await office.db.synced();
+  await office.inspections.delete("gone");
+  await office.db.synced();
+  const ana = await launch(1, { ...options, connect: false });
+  await ana.db.transact(space, ({ inspections }) => {
+    for (const id of ["x", "gone"]) inspections.update(id, { notes: "Rejected" });
+  });
+  const shown = ana.inspections.get("x");
+  ana.db.connect();
+  await ana.db.synced();
+  expect([ana.db.rejected.length, ana.inspections.get("x").notes]).toEqual([1, "First"]);
+  const save = async () => {
+    await ana.inspections.update(shown, { ...shown, notes: "Second" });
+    await ana.db.synced();
+    return ana.db.conflicts.filter(({ id }) => id === "x").map(({ lost }) => lost.value);
+  };
+  return { ana, office, options, save };
+}
+
+test.each(["logged", "pending"] as const)(
+  "a form that showed a rejected write does not conflict with the %s one that it covered",
+  async (first) => {
+    const { save } = await formOnRejected(`north:covered-${first}`, first);
+    expect(await save()).toEqual([]);
+  },
+);
+
+test.each(["a colleague", "another tab"])(
+  "a form that showed a rejected write still conflicts with what %s has written since",
+  async (who) => {
+    const space = `north:since-${who.at(-1)}`;
+    const { ana, office, options, save } = await formOnRejected(space, "logged");
+    const other = who === "a colleague" ? office : await launch(1, options);
+    await other.db.synced();
+    await other.inspections.update("x", { notes: "Theirs" });
+    for (const { db } of [other, ana]) await db.synced();
+    expect(await save()).toEqual(["Theirs"]);
+  },
+);

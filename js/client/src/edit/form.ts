@@ -15,7 +15,8 @@
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";
 import { items, MAX_OPS, put } from "../lens/index.js";
-import type { Fields, Shape, ShapeField, Value } from "../lens/index.js";
+import type { Fields, Shape, ShapeField, Stamp, Value } from "../lens/index.js";
+import { device, REJECTED } from "../store/layout.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
 import { detach } from "./draft.js";
 import { match } from "./match.js";
@@ -143,8 +144,9 @@ export class Form {
    * Takes back the writes to a field, newest first, until it reads as it was shown. The user had not
    * seen those. If the shown value's own write has been pruned, all but the create count as unseen.
    */
-  private lowerSeen(shape: Shape, id: string, { slot, keys }: ShapeField, shown: unknown): void {
+  private lowerSeen(shape: Shape, id: string, field: ShapeField, shown: unknown): void {
     if (shown === undefined) return;
+    const { slot, keys } = field;
     const { reader } = this.view.lenses;
     const { born, cells } = this.view.record(shape.slot, id);
     const created = Math.floor(born / MAX_OPS);
@@ -155,10 +157,33 @@ export class Form {
         equal(shown, valueAt(reader.view(shape, id, cells.slice(0, end), this.view).fields, keys))
       )
         return;
+      if (this.wasCovered(cells[end - 1], id, field, shown)) return;
       // A pending write may have been merged with somebody else's, whose cell has then gone.
       const logged = position < FIRST_PENDING_POSITION ? position : (merged?.position ?? Infinity);
       if (logged < FIRST_PENDING_POSITION) this.miss(logged);
     }
+  }
+
+  /**
+   * Reports whether the shown value is that of a rejected edit which was made on top of a write. The user had then
+   * seen the write. A field that merges must meet it all the same, or the rejected change would be saved after all.
+   */
+  private wasCovered(write: Stamp, id: string, field: ShapeField, shown: unknown): boolean {
+    const { rows, name, lenses } = this.view;
+    if (lenses.reader.mayMerge(field.node)) return false;
+    const isOwn = write.author === device(rows).author;
+    for (const { space, seen, time, ops } of rows.all(REJECTED).values()) {
+      for (const op of space === name ? ops : []) {
+        if (op.id !== id) continue;
+        if (!op.sets.some(({ slot, value }) => slot === field.slot && equal(value, shown)))
+          continue;
+        // A rejected edit does not keep its launch, which it calls 0.
+        const isOf = (launch: number) => (launch ? launch === write.launch : write.time <= time);
+        const followed = op.follows?.some(([launch, seq]) => seq === write.seq && isOf(launch));
+        if (write.position <= seen || (isOwn && followed)) return true;
+      }
+    }
+    return false;
   }
 }
 

@@ -118,6 +118,11 @@ export class Translator {
     return fields ? this.nearestRule(node, fields) : LAST;
   }
 
+  /** Reports whether a write to a slot may ever be merged with another, by a rule or through a lens. */
+  mayMerge({ origin, route }: SlotNode): boolean {
+    return this.ruled.has(origin) || route.length > 0;
+  }
+
   /**
    * Each side of a partition can have a form of one field, so the nearest decides, and there is no
    * rule if the nearest disagree.

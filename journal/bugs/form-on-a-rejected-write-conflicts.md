@@ -1,0 +1,15 @@
+# A form that showed a rejected write conflicted with its author's earlier one
+
+**How it showed.** Ana wrote a note. After a relaunch she wrote another, and opened a form that showed it. That edit was rejected. She
+saved the form with a third note, and was told of a conflict with her first. The promise check met such a conflict once (P12, seed 31). Its
+record was not kept, so it is not certain that this was the cause.
+
+**Cause.** A form takes back the writes to a field until it reads as it was shown. A rejected value is in no write, so all of them
+counted as unseen.
+
+**Fix.** The form stops at a write which a rejected edit with the shown value had seen or followed. This needs the rejected edit, so
+the conflict is still reported if the app has dismissed that. It is also reported for a field that a lens introduces or that has a merge rule, if the writes do not merge.
+
+**Test.** "a form that showed a rejected write does not conflict with the … one that it covered" in `js/client/test/forms.test.ts`.
+
+**Cost.** None.
