@@ -676,6 +676,48 @@ const stories = {
     same((await one.all(S, "rejections", "rejections")).length, 2);
     await one.destroy();
   },
+  async D88(S) {
+    const one = await found(1, ["--shards", "1"]),
+      db = await app(one, "ana", S);
+    await db.space(S).jobs.create({ id: "j" });
+    await db.synced();
+    await one.cli("space", "quarantine", S);
+    const edit = await db.space(S).jobs.update("j", { note: "waited" });
+    same(
+      (await post(one, "other:d88", { op: "create", set: {} })).body.verdicts[0].status,
+      "applied",
+    );
+    same([await within(2000, edit.verdict), (await get(one, S)).note], [false, null]);
+    await one.cli("space", "release", S);
+    same([(await edit.verdict).status, (await get(one, S)).note], ["applied", "waited"]);
+    await db.close();
+    await one.destroy();
+  },
+  async D35(S) {
+    // One record's row is damaged, and then, in a second round, the file's header.
+    const file = `${w.dir}/damaged.db`;
+    await post(c, S, { op: "create", id: "k", set: { note: "DAMAGE-ME" } });
+    for (const round of ["row", "header"]) {
+      let db = await app(c, "ana", S, { file: "damaged.db" });
+      await db.synced();
+      db.disconnect();
+      await db.space(S).jobs.create({ id: round, note: "pending" });
+      await db.close();
+      const bytes = fs.readFileSync(file);
+      assert.ok(bytes.includes("DAMAGE-ME"), "the story can find the row");
+      if (round === "header") bytes.fill(0, 0, 100);
+      else for (let at; (at = bytes.indexOf("DAMAGE-ME")) >= 0;) bytes[at] ^= 1;
+      fs.writeFileSync(file, bytes);
+      db = await app(c, "ana", S, { file: "damaged.db" });
+      await db.synced();
+      await soon(
+        "the record is downloaded again",
+        () => db.space(S).jobs.get("k")?.note === "DAMAGE-ME",
+      );
+      same((await get(c, S, round)).note, "pending");
+      await db.close();
+    }
+  },
 };
 const wanted = process.argv.slice(2),
   broken = [];
