@@ -1,8 +1,7 @@
 # A form that showed a rejected write conflicted with its author's earlier one
 
 **How it showed.** Ana wrote a note. After a relaunch she wrote another, and opened a form that showed it. That edit was rejected. She
-saved the form with a third note, and was told of a conflict with her first. The promise check met such a conflict once (P12, seed 31). Its
-record was not kept, so it is not certain that this was the cause.
+saved the form with a third note, and was told of a conflict with her first.
 
 **Cause.** A form takes back the writes to a field until it reads as it was shown. A rejected value is in no write, so all of them
 counted as unseen.

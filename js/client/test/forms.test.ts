@@ -1,12 +1,14 @@
 // Saving a form that was open while a colleague's changes arrived.
 
 import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import fc from "fast-check";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch } from "./support/device.js";
-import { jobs, MIGRATIONS } from "./support/schemas.js";
+import { launch, scratchDir } from "./support/device.js";
+import { generate, jobs, MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
 beforeAll(async () => void (cluster = await startCluster("--migrations", MIGRATIONS)));
@@ -126,6 +128,56 @@ test("a form does not conflict with the edit of an earlier launch that it showed
   await db.synced();
   expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(["Theirs"]);
 });
+
+/** Ana has a form that shows her pending edit, which has since been merged with Bo's. */
+async function formOnMerged(relaunch: boolean) {
+  const dir = scratchDir();
+  const fields = "{note: string, hours: {type: int, merge: sum}, log: {type: string, merge: text}}";
+  writeFileSync(join(dir, "001.yaml"), `{version: 1, steps: [{create: jobs, fields: ${fields}}]}`);
+  const node = await startCluster("--migrations", dir);
+  onTestFinished(() => node.stop());
+  const online = { url: node.url, schema: generate(1, dir) };
+  const options = { ...online, storage: memory() };
+  let ana = await launch(1, options);
+  const bo = await launch(1, online);
+  await ana.jobs.create({ id: "j", hours: 0, log: "pump is old and valve is dry" });
+  for (const { db } of [ana, bo]) await db.synced();
+  ana.db.disconnect();
+  await ana.jobs.update("j", { hours: 1, note: "One", log: "pump is new and valve is dry" });
+  await bo.jobs.update("j", { hours: 10, log: "pump is old and valve is wet" });
+  await bo.db.synced();
+  if (relaunch) {
+    await ana.db.close();
+    ana = await launch(1, { ...options, connect: false });
+  }
+  const shown = ana.jobs.get("j");
+  ana.db.connect();
+  await ana.db.synced();
+  expect([ana.jobs.get("j").log, ana.db.conflicts]).toEqual(["pump is new and valve is wet", []]);
+  return { ...ana, shown };
+}
+
+test.each([true, false])(
+  "a form does not conflict with its author's edit that has been merged (relaunch: %s)",
+  async (relaunch) => {
+    const { db, jobs, shown } = await formOnMerged(relaunch);
+    const log = "pump is fine and valve is dry";
+    await jobs.update(shown, { ...shown, hours: 2, note: "Two", log });
+    await db.synced();
+    const saved = { hours: 12, note: "Two", log: "pump is fine and valve is wet" };
+    expect([jobs.get("j"), db.conflicts]).toMatchObject([saved, []]);
+  },
+);
+
+test.each([true, false])(
+  "a form keeps a colleague's word inside its author's merged edit (relaunch: %s)",
+  async (relaunch) => {
+    const { db, jobs, shown } = await formOnMerged(relaunch);
+    await jobs.update(shown, { ...shown, log: "pump is new and valve is shut" });
+    await db.synced();
+    expect(jobs.get("j").log).toMatch(/^pump is new and valve is (wet shut|shut wet)$/);
+  },
+);
 
 /** Ana's form shows her pending notes, which are then rejected. An earlier launch had written others. */
 async function formOnRejected(space: string, first: "logged" | "pending") {

@@ -151,15 +151,17 @@ export class Form {
     const { born, cells } = this.view.record(shape.slot, id);
     const created = Math.floor(born / MAX_OPS);
     for (let end = cells.length; end > 0 && cells[end - 1].position > created; end--) {
-      const { position, slot: written, with: merged } = cells[end - 1];
+      const { position, author, slot: written, with: merged } = cells[end - 1];
       if (!reader.marks(written, slot)) continue;
       if (
         equal(shown, valueAt(reader.view(shape, id, cells.slice(0, end), this.view).fields, keys))
       )
         return;
       if (this.wasCovered(cells[end - 1], id, field, shown)) return;
-      // A pending write may have been merged with somebody else's, whose cell has then gone.
-      const logged = position < FIRST_PENDING_POSITION ? position : (merged?.position ?? Infinity);
+      // The device's own write may have been merged with somebody else's, whose cell has then gone. That is the
+      // one that was missed, whether the merge was made here or, since the form was opened, by the server.
+      const isOwn = position >= FIRST_PENDING_POSITION || author === device(this.view.rows).author;
+      const logged = isOwn && merged ? merged.position : position;
       if (logged < FIRST_PENDING_POSITION) this.miss(logged);
     }
   }
