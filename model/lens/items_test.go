@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -194,5 +195,25 @@ func TestNestedItemsKeepTheirFieldsOrAreInDoubt(t *testing.T) {
 	}
 	if clean < histories/2 {
 		t.Errorf("only %d of %d histories had no conflict", clean, histories)
+	}
+}
+
+// Ana's write rests on an edit that was rejected, so it also gives a part the name that she had entered there.
+func TestALaterConvertChangesNothingThatAnEarlierWriteLeft(t *testing.T) {
+	steps := []string{"{create: c, fields: {parts: {type: array, of: {name: string, qty: string}}}}", "{add: c.parts.finding, type: string}",
+		"{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}"}
+	parts := func(name, qty string) map[string]any {
+		return map[string]any{"parts": []any{map[string]any{"name": name, "qty": qty}}}
+	}
+	c := newCrew(parts("seal", "1"), steps...)
+	write := func(position uint64, version uint32, revision uint64, base, set map[string]any) {
+		ops := must.Get(c.Translator().Resolve(version, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: set, Base: base}}))
+		must.Get(c.Edit(ops, &lens.Origin{Stamp: lens.Stamp{Position: position, Version: version, Author: "ana", Launch: 1}, Seen: position - 1, Revision: revision}))
+	}
+	write(2, 2, 2, parts("seal", "1"), parts("seal", "2"))
+	write(3, 1, 2, parts("gasket", "2"), parts("gasket", "3"))
+	write(4, 1, 3, c.tablet("", 1).read(), parts("gasket", "4"))
+	if got := fmt.Sprint(c.tablet("", 1).read()["parts"]); got != "[map[name:gasket qty:4]]" {
+		t.Errorf("version 1 reads %s", got)
 	}
 }

@@ -270,7 +270,7 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	// An addition over finer units keeps its base, so that their remainder stays. Its author must still read what it wrote.
 	for i, set := range op.Sets {
 		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
-			w.expect(aloneIsPlain, w.translator().Values(op.ID, with, nil, []schema.Slot{set.Slot}), []any{set.Value.Decode()}, step.Position)
+			w.expect(aloneIsPlain, w.readAddition(op.ID, before, with, set), set.Value.Decode(), step.Position)
 		} else {
 			op.Sets[i].Base = ""
 		}
@@ -306,6 +306,24 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	if len(slots) > 0 { // a list may have no fields
 		w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
 	}
+}
+
+// readAddition returns what the author of an addition reads. If its cell has absorbed one that raced, it reads the two kept apart.
+// To add them up is only sound if the lens is additive and the sum does not overflow, which is a known issue. intent_rules_test.go has such sums.
+func (w *world) readAddition(id string, before, after *lens.Record, set lens.Set) any {
+	read := func(cells ...lens.Cell) any {
+		return w.translator().Values(id, &lens.Record{Cells: cells}, nil, []schema.Slot{set.Slot})[0]
+	}
+	i := len(after.Cells) - 1
+	for after.Cells[i].Slot != set.Slot {
+		i--
+	}
+	c := after.Cells[i]
+	if c.Value == set.Value && read(after.Cells[:i]...) == c.Base.Apply(c.Value).Decode() {
+		return read(after.Cells...)
+	}
+	c.Set = set
+	return read(append(slices.Clone(before.Cells), c)...)
 }
 
 func mayRound(figures ...any) bool {

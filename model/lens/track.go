@@ -72,12 +72,16 @@ func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {
 	if i < 0 || cells[i].Slot != c.Slot || !cells[i].tracked() {
 		return append(cells, c)
 	}
+	converts := s.converts(c.Merge.Horizon)
+	if converts != s.converts(cells[i].Merge.Horizon) {
+		return append(cells, c) // the earlier change was not rebased, and now would be
+	}
 	rawFirst := cells[i].Base.Apply(cells[i].Value)
 	if len(rawFirst) > mergeSlackBytes+2*len(c.Value) {
 		return append(cells, c)
 	}
 	middle := c.Base.Apply(c.Value).Decode()
-	if !same(cells[i].Value.Decode(), middle) || !composes(rawFirst.Decode(), middle, c.Value.Decode(), s.converts(c.Merge.Horizon), s.named(c.Merge.Horizon)) {
+	if !same(cells[i].Value.Decode(), middle) || !composes(rawFirst.Decode(), middle, c.Value.Decode(), converts, s.named(c.Merge.Horizon)) {
 		return append(cells, c)
 	}
 	c.Base = value.MakeDiff(rawFirst, c.Value)

@@ -43,7 +43,8 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 	}
 	c.base, c.contested, c.horizon = *base, map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
 	m.doubts = cmp.Or(t.doubts(c, met), m.doubts)
-	if last.slot != c.slot || !last.tracked() || !reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1, t.names(c.slot, horizon)) {
+	if last.slot != c.slot || !last.tracked() || t.memories(c.slot, last.horizon) != memories ||
+		!reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1, t.names(c.slot, horizon)) {
 		return nil
 	}
 	c.base = last.base

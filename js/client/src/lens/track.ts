@@ -51,11 +51,14 @@ export function pushTracked(node: SlotNode, cells: Cell[], cell: Cell): void {
   const earlier = cells.filter(({ slot }) => node.marks.has(slot)).at(-1);
   cells.push(cell);
   if (earlier?.slot !== cell.slot || !isTracked(earlier)) return;
+  // If the earlier change was not rebased, it must not become so.
+  const rebases = converts(node, cell.horizon!);
+  if (rebases !== converts(node, earlier.horizon!)) return;
   const [first, middle] = [earlier, cell].map((c) => applyDiff(c.base!, c.value));
   if (!affordable(first, cell.value) || !equal(earlier.value, middle)) return;
   const givesIds = (hop: Hop) => remembers(hop, cell.horizon!) && hop.to[0].def.type.keyed;
   const names = !node.def.type.keyed && node.route.some(givesIds);
-  if (!composes([first, middle, cell.value], converts(node, cell.horizon!), names)) return;
+  if (!composes([first, middle, cell.value], rebases, names)) return;
   cells[cells.length - 1] = { ...cell, base: makeDiff(first, cell.value) };
   cells.splice(cells.indexOf(earlier), 1);
 }
