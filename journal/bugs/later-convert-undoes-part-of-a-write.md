@@ -7,6 +7,6 @@ The item's name went back to what it had been before the first write. `TestLaws`
 
 **Fix.** A tracked cell takes the place of an earlier one only if both convert, or neither does.
 
-**Test.** `TestALaterConvertChangesNothingThatAnEarlierWriteLeft` in `model/lens/items_test.go`.
+**Test.** `TestALaterConvertChangesNothingThatAnEarlierWriteLeft` in `model/lens/items_test.go`, and the vector "a convert is published between two of an old app's writes" in `spec/vectors/lenses/items.yaml`.
 
 **Cost.** One more cell for such an array, once.

@@ -537,3 +537,17 @@ vectors:
   an ordinary edit is none:
     - v1 updates: {parts: [{kind: elbow, size: 4, note: bent}, {kind: tee}]}
     - conflicts: []
+---
+about: a convert is published between two of an old app's writes
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {name: string, qty: string}}}}]}
+  - {version: 2, steps: [{add: c.parts.finding, type: string}]}
+vectors:
+  the later write does not take the place of the earlier:
+    - v2 creates: {parts: [{name: seal, qty: "1"}]}
+    - v1 updates: {parts: [{name: gasket, qty: "2"}]}
+    - publish: {version: 3, steps: [{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}]}
+    - v1 updates: {parts: [{name: gasket, qty: "3"}]}
+    - v1 keeps: [v2 parts, v1 parts, v1 parts]
+    - v3 reads: {parts: [{name: gasket, qty: 3}]}
