@@ -207,6 +207,7 @@ Some of these were there already, and some were caused by a fix.
 - [A follower of `changes` had an empty list for a record whose items came first](changes-miss-items-older-than-their-record.md)
 - [`changes` gave a value that the record never had](changes-show-a-wrong-merge.md)
 - [`changes` showed a merged field as it was written, if its edit had a second op on the record](changes-show-an-unmerged-value.md)
+- [A follower of `changes` got no further on a record with a long chain of merges](changes-stall-on-a-long-chain.md)
 - [Two different changes that a newer version cannot tell apart lost one in silence](changes-that-look-the-same.md)
 - [A caption was replaced, and its conflict did not have it](clash-omits-replaced-item.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
@@ -224,6 +225,8 @@ Some of these were there already, and some were caused by a fix.
 - [The erasure of a record with very many children took ever longer, and held up its shard](erasure-of-many-children-crawls.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
+- [A form conflicted with its author's edit that had been merged](form-on-a-merged-write-conflicts.md)
+- [A form that showed a rejected write conflicted with its author's earlier one](form-on-a-rejected-write-conflicts.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
 - [A held edit undid part of what its own device had written since](held-write-overwrites-later-part.md)
 - [A paged history repeated the writes that a record had brought from another space](history-repeats-what-a-record-brought.md)
@@ -235,9 +238,11 @@ Some of these were there already, and some were caused by a fix.
 - [An addition overwrote a sum, because the same edit had rewritten a long text](large-queued-edit-loses-all-bases.md)
 - [A large rejected edit was not kept once anything had been erased](large-rejected-edit-is-not-kept.md)
 - [An edit that came after 90 days changed a different job](late-edit-reaches-namesake-after-retention.md)
+- [After a migration, an old app's edit of one field of an item put back an earlier value of another](later-convert-undoes-part-of-a-write.md)
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
 - [One key of a map made its record unreadable over HTTP](map-key-spoils-a-header.md)
+- [After a file had been erased, a busy space took no more edits](measuring-after-an-erased-file.md)
 - [A member that was put back into a set was missing, in silence](member-put-back-is-lost.md)
 - [A device showed a wrong sum while its edit followed a record to another space](moved-pending-edit-reads-wrongly.md)
 - [In a map or a nested array, a new item took a removed one's hidden field](nested-item-field-strays.md)
@@ -249,6 +254,7 @@ Some of these were there already, and some were caused by a fix.
 - [A device that never stopped editing uploaded no photos](photos-wait-behind-endless-edits.md)
 - [To reorder a list next to an erased item rejected the whole edit](placing-an-erased-item-rejects-the-edit.md)
 - [A record whose id is `/` could not be read, moved or erased over HTTP](record-named-slash-is-out-of-reach.md)
+- [A rejected addition still counted, after its record had moved](rejected-addition-counts-after-move.md)
 - [People were told that they had lost a part which nobody had fought over](replaced-write-shown-as-lost.md)
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)

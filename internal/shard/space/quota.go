@@ -345,6 +345,9 @@ func (v *View) suspects(last *Measurement, least uint64) (roots, contested []Ful
 		for _, edit := range v.edits(change) {
 			for i := range edit.Ops {
 				op := &edit.Ops[i]
+				if op.Kind == lens.Erase { // it adds nothing, and may name a field or a file in place of a record
+					continue
+				}
 				root := rootOf(catalog, op, parentOf)
 				var bytes uint64
 				for _, set := range op.Sets {

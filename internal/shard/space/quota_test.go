@@ -90,6 +90,18 @@ func TestARecordIsLimitedWithItsLists(t *testing.T) {
 	w.gets("applied", note("a", "there is room again"))
 }
 
+// The log tells of an erased file by an op that has no table.
+func TestASpaceIsMeasuredAfterAFileHasBeenErased(t *testing.T) {
+	w := &limitedWriter{rig: newRig(t, fernhollow(), Config{Reads: []Runner{Measure, PlanErasure}}), Writer: tablet, quotas: Quotas{Record: 100_000}}
+	t.Cleanup(w.close)
+	w.send(create("a"), create("gone"), op("create", "inspections", "b", map[string]any{"title": noise(1, 200_000)}))
+	w.send(note("gone", fileRef("a")))
+	w.erase(wire.Key{Table: w.catalog().Version(1).Table("inspections").Slot, ID: "gone"})
+	if photos := w.fill(func(i int) lens.NamedOp { return photo("a", i) }); photos < 95 || photos > 150 {
+		t.Errorf("a quota of 100 kB took %d photos of 1 kB", photos)
+	}
+}
+
 func TestOverwritingIsNotGrowing(t *testing.T) {
 	w := &limitedWriter{rig: startRig(t, fernhollow()), Writer: tablet, quotas: Quotas{Record: 100_000}}
 	w.send(create("a"))
