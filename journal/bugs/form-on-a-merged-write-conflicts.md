@@ -6,8 +6,8 @@ colleague's. She saved the form with new hours and a new note, and the note conf
 **Cause.** The merged hours were not those that the form had shown, so the form counted her own edit as unseen, note and all.
 
 **Fix.** When the device's own write has been merged, the form counts the write that it was merged with as unseen, as it already did
-for a pending one. A write that is merged through a lens, when the record is read, is not covered.
+for a pending one. A write that is merged through a lens keeps its value, and counts as shown if that is the form's.
 
-**Test.** "a form does not conflict with its author's edit that has been merged" in `js/client/test/forms.test.ts`.
+**Test.** "a form does not conflict with its author's edit that has been merged", and "… through a lens", in `js/client/test/forms.test.ts`.
 
 **Cost.** None.

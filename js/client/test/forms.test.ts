@@ -179,6 +179,26 @@ test.each([true, false])(
   },
 );
 
+test("a form does not conflict with its author's edit that has been merged through a lens", async () => {
+  const online = { url: cluster.url, spaces: ["north:merged"] };
+  const options = { ...online, storage: memory() };
+  const [before, bo] = [await launch(1, options), await launch(5, online)];
+  await before.inspections.create({ id: "x", title: "Pump", address: "1 Elm, York, YO1" });
+  for (const { db } of [before, bo]) await db.synced();
+  before.db.disconnect();
+  await before.inspections.update("x", { address: "2 Oak, York, YO1", notes: "First" });
+  await before.db.close();
+  await bo.inspections.update("x", (draft) => void (draft.site.city = "Hull"));
+  await bo.db.synced();
+  const { db, inspections } = await launch(1, { ...options, connect: false });
+  const shown = inspections.get("x");
+  db.connect();
+  await db.synced();
+  await inspections.update(shown, { ...shown, address: "3 Ash, York, YO1", notes: "Second" });
+  await db.synced();
+  expect([inspections.get("x").address, db.conflicts]).toEqual(["3 Ash, Hull, YO1", []]);
+});
+
 /** Ana's form shows her pending notes, which are then rejected. An earlier launch had written others. */
 async function formOnRejected(space: string, first: "logged" | "pending") {
   const options = { url: cluster.url, spaces: [space], storage: memory() };

@@ -151,7 +151,7 @@ export class Form {
     const { born, cells } = this.view.record(shape.slot, id);
     const created = Math.floor(born / MAX_OPS);
     for (let end = cells.length; end > 0 && cells[end - 1].position > created; end--) {
-      const { position, author, slot: written, with: merged } = cells[end - 1];
+      const { position, author, slot: written, value, with: merged } = cells[end - 1];
       if (!reader.marks(written, slot)) continue;
       if (
         equal(shown, valueAt(reader.view(shape, id, cells.slice(0, end), this.view).fields, keys))
@@ -162,7 +162,11 @@ export class Form {
       // one that was missed, whether the merge was made here or, since the form was opened, by the server.
       const isOwn = position >= FIRST_PENDING_POSITION || author === device(this.view.rows).author;
       const logged = isOwn && merged ? merged.position : position;
-      if (logged < FIRST_PENDING_POSITION) this.miss(logged);
+      if (logged >= FIRST_PENDING_POSITION) continue;
+      // A write that is merged through a lens keeps its value, which tells that the form showed it before the merge.
+      const wasShown = isOwn && !merged && written === slot && equal(value, shown);
+      if (wasShown) this.seen = Math.min(this.seen, position - 1);
+      else this.miss(logged);
     }
   }
 
