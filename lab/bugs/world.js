@@ -138,9 +138,9 @@ export class World {
 
   /** Starts a device, and lets it sync. */
   async device(version, spaces = [SPACE]) {
-    const device = new Device();
-    const options = { url: this.url, schema: await this.schema(version), spaces };
-    device.db = await open({ ...options, storage: memory(), WebSocket: device.socketClass() });
+    const schema = await this.schema(version);
+    const device = new Device({ url: this.url, schema, spaces, storage: memory() });
+    await device.launch();
     this.devices.push(device);
     await device.sync();
     return device;
@@ -163,6 +163,16 @@ export class World {
 class Device {
   online = true;
   sockets = new Set();
+
+  constructor(options) {
+    this.options = options;
+  }
+
+  /** Closes the app if it runs, and starts it on the same storage. */
+  async launch() {
+    await this.db?.close();
+    this.db = await open({ ...this.options, WebSocket: this.socketClass() });
+  }
 
   socketClass() {
     const connect = (url) => {
