@@ -396,7 +396,7 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	}
 	continued = continued && (c.ownRule() != Last || !slices.ContainsFunc(c.Merge.Contested, isNew))
 	// One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
-	continued = continued && (c.ownRule() == Last || len(c.Merge.Contested) > 1 || len(earlier.Merge.Contested) == 1)
+	continued = continued && (c.ownRule() == Last || len(c.Merge.Contested) > 1 || len(earlier.Merge.Contested) == 1 && earlier.ownRule() != Last)
 	ok := continued
 	if !continued && c.sums() && earlier.sums() {
 		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours)

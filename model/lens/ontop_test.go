@@ -122,3 +122,27 @@ func TestAnEditOnTopOfADefaultArrayReadsAsAPlainOneDoes(t *testing.T) {
 		}
 	}
 }
+
+// Ana's 4 replaced an unseen 5 when the field had no rule. It has since become a sum, and she has seen everything.
+func TestAnEditOnTopDoesNotAddUpAWriteFromBeforeTheRule(t *testing.T) {
+	c := newCrew(map[string]any{"a": 3, "b": 1}, "{create: c, fields: {a: {type: int, merge: sum}, b: int}}",
+		`{convert: c, from: [a, b], to: {s: string}, up: 'string(a) + "/" + string(b)', down: {a: 'int(s.split("/")[0])', b: 'int(s.split("/")[1])'}}`)
+	translator := c.Translator()
+	update := func(version uint32, field string, base, v any) lens.Op {
+		named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{field: v}, Base: map[string]any{field: base}}
+		return must.Get(translator.Resolve(version, []lens.NamedOp{named}))[0]
+	}
+	stamp := func(position uint64, version uint32, author string) lens.Stamp {
+		return lens.Stamp{Position: position, Version: version, Author: author, Launch: 1}
+	}
+	bos, anas, onTop := update(2, "s", "3/1", "5/1"), update(1, "a", 3, 4), update(1, "a", 4, 6)
+	r := &lens.Record{Born: 1, Cells: []lens.Cell{
+		{Stamp: stamp(2, 2, "bo"), Set: lens.Set{Slot: bos.Sets[0].Slot, Value: bos.Sets[0].Value}},
+		{Stamp: stamp(3, 1, "ana"), Set: anas.Sets[0], Merge: &lens.Merge{Contested: []lens.Contest{{Slot: bos.Sets[0].Slot, Rule: lens.Last}}, Horizon: 2}},
+	}}
+	onTop.Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	translator.Apply(r, &onTop, 0, &lens.Origin{Stamp: stamp(4, 1, "ana"), Seen: 3, Revision: translator.Catalog().Revision()}, nil)
+	if fields, _ := translator.View(1, onTop.Table, "r", r, nil); fields["a"] != 6.0 {
+		t.Errorf("Ana wrote 6, and reads %v", fields["a"])
+	}
+}

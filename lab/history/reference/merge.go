@@ -458,7 +458,7 @@ func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
 			return nil
 		}
 	}
-	knows := c.contested[c.slot] != "" && len(c.contested) == 1 && len(earlier.contested) > 1
+	knows := c.contested[c.slot] != "" && len(c.contested) == 1 && (len(earlier.contested) > 1 || earlier.contested[c.slot] == "")
 	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
 	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
 		sum, ok := any(nil), sums(c) && sums(earlier)

@@ -520,7 +520,8 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   const known = new Map(earlier.contested);
   const isAlike = ownRuleOf(cell) !== LAST || cell.contested.every(([slot]) => known.has(slot));
   // One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
-  const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && known.size > 1;
+  const raced = known.size > 1 || ownRuleOf(earlier) === LAST;
+  const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && raced;
   const follows = own && i === last && isAlike && !knows && equal(earlier.value, base);
   const continued = follows && !takesBack(nodes, cell, first, base);
   const adds = !continued && sums(cell) && sums(earlier);
