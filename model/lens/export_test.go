@@ -109,3 +109,11 @@ func (t *Translator) BeyondMemories(sets []Set, contested func(schema.Slot) bool
 	}
 	return beyond
 }
+
+// IsUntranslated reports whether a lens failed on the way to a slot's value.
+func (t *Translator) IsUntranslated(id schema.Slot, cells []Cell) bool {
+	s := t.slot(id)
+	f := t.foldSlots([]*slot{s}, cells)
+	defer f.release()
+	return f.states[s.index].untranslated
+}

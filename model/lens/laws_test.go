@@ -270,7 +270,10 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	// An addition over finer units keeps its base, so that their remainder stays. Its author must still read what it wrote.
 	for i, set := range op.Sets {
 		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
-			w.expect(aloneIsPlain, w.readAddition(op.ID, before, with, set), set.Value.Decode(), step.Position)
+			// One who saw only a stand-in for the sum adds to a figure that it did not know.
+			if !w.translator().IsUntranslated(set.Slot, before.Cells) {
+				w.expect(aloneIsPlain, w.readAddition(op.ID, before, with, set), set.Value.Decode(), step.Position)
+			}
 		} else {
 			op.Sets[i].Base = ""
 		}
@@ -319,7 +322,7 @@ func (w *world) readAddition(id string, before, after *lens.Record, set lens.Set
 		i--
 	}
 	c := after.Cells[i]
-	if c.Value == set.Value && read(after.Cells[:i]...) == c.Base.Apply(c.Value).Decode() {
+	if c.Base == "" || c.Value == set.Value && read(after.Cells[:i]...) == c.Base.Apply(c.Value).Decode() {
 		return read(after.Cells...)
 	}
 	c.Set = set
