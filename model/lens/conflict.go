@@ -155,7 +155,7 @@ func (w *write) findConflicts(cells []Cell, written, index int, list listing, co
 
 // listOverwrites appends a conflict for each loser, and reports whether the allowance was enough.
 func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, conflicts []Conflict) (_ []Conflict, fits bool) {
-	before, beforeBytes := w.context(cells)
+	before, beforeBytes := w.context(cells, losers)
 	if len(before) > listedCells || beforeBytes > allowance {
 		return nil, false
 	}
@@ -278,12 +278,22 @@ func (w *write) losers(cells []Cell) (found []int) {
 
 // context returns the cells that the fold reads to merge the write, or the last of them if there are too many to list, and
 // about how many bytes a conflict needs to hold them and the write's base. It returns nil unless the write is contested.
-func (w *write) context(cells []Cell) (before []Cell, bytes int) {
+//
+// The losers are among them even if the fold does not read them, since only its cell can show that a loser's change stands.
+func (w *write) context(cells []Cell, losers []int) (before []Cell, bytes int) {
 	if !w.cell.contested() {
 		return nil, 0
 	}
 	k := w.Translator.contest(w.slot, w.cell.Merge)
 	before, bytes = w.lastDependencies(k.from, cells, listedCells+1), len(w.cell.Base)
+	if read := before; len(read) <= listedCells && slices.ContainsFunc(losers, func(i int) bool { return !slices.Contains(read, cells[i]) }) {
+		before = nil
+		for i := range cells {
+			if slices.Contains(losers, i) || slices.Contains(read, cells[i]) {
+				before = append(before, cells[i])
+			}
+		}
+	}
 	for i := range before {
 		bytes += before[i].bytes()
 	}

@@ -198,3 +198,25 @@ func TestASummarizedRecordShowsTheSameSidesOfAConflict(t *testing.T) {
 		}
 	}
 }
+
+// Only the street still depends on Ana's postcode. Di's edit replaces the street first, so its district does not read her cell.
+func TestAChangeStandsAlthoughTheWriteDoesNotReadItsCell(t *testing.T) {
+	c := newCrew(map[string]any{"address": "s,c,d-1"}, "{create: c, fields: {address: string}}",
+		`{split: c.address, into: [street, city, postcode], separator: ","}`, `{split: c.postcode, into: [district, sector], separator: "-"}`)
+	ana, bo, di := c.tablet("ana", 2), c.tablet("bo", 1), c.tablet("di", 3)
+	c.write(c.tablet("office", 1), "update", map[string]any{"address": "s,town,d-1"})
+	c.write(ana, "update", map[string]any{"postcode": "d-2"})
+	c.write(bo, "update", map[string]any{"address": "road,c,d-1"})
+	c.write(c.tablet("cy", 3), "update", map[string]any{"city": "village", "district": "e", "sector": "2"})
+
+	ops := must.Get(c.Translator().Resolve(3, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r",
+		Set: map[string]any{"street": "lane", "district": "f"}, Base: map[string]any{"district": "d"}}}))
+	from := &lens.Origin{Revision: 3, Seen: 1, Stamp: lens.Stamp{Position: c.position + 1, Version: 3, Author: di.name, Launch: 1}}
+	var told []string
+	for _, conflict := range c.Translator().Unmerged(must.Get(c.Edit(ops, from))...) {
+		told = append(told, conflict.Lost.Author)
+	}
+	if slices.Contains(told, "ana") || !slices.Contains(told, "cy") {
+		t.Errorf("Di has replaced Cy's district and left Ana's sector, but the losers are %q", told)
+	}
+}

@@ -2,6 +2,7 @@
 
 import { expect, test } from "vitest";
 import { Pass } from "../src/lens/chain.js";
+import { losses } from "../src/lens/conflict.js";
 import { Deletions } from "../src/lens/deletion.js";
 import {
   CREATE,
@@ -121,6 +122,34 @@ test("a read after one more write runs the lenses of a few cells, and not of the
   record.cells[0] = { ...record.cells[0], value: "0, York, 0" };
   record.cells.pop();
   expect(read()).toBe("200, York, 200");
+});
+
+test("a change stands although the write does not read its cell", () => {
+  const device = new Device();
+  const record = device.write("office", 0, "i", "address", ["s, c, 1"]);
+  device.write("office", 1, "i", "address", ["road, c, 1"]);
+  device.write("ana", 1, "i", "postcode", ["2"], "1");
+  device.write("bo", 1, "i", "city", ["Ely"], "c");
+  device.write("cy", 4, "i", "street", ["lane"]);
+  device.write("cy", 5, "i", "postcode", ["3"]);
+
+  // Only the city still depends on Ana's cell, and Di replaces that first.
+  const sets = [
+    { slot: device.slot("city"), value: "York" },
+    { slot: device.slot("postcode"), value: "2", base: makeDiff("1", "2") },
+  ];
+  const from = { ...NOBODY, position: 7, version: 2, author: "di", launch: 1, seen: 1 };
+  const found: Conflict[] = [];
+  device.translator.apply(
+    record,
+    { kind: UPDATE, table: device.table, id: "i", sets },
+    0,
+    from,
+    found,
+  );
+  const shown = found.flatMap(losses).filter((c) => !merged(device.translator.nodes, c));
+  expect(shown.map(({ lost }) => lost.value)).toContain("3");
+  expect(shown.map(({ lost }) => lost.author)).not.toContain("ana");
 });
 
 test("writes that have merged never take the place of a real conflict", () => {

@@ -387,7 +387,13 @@ class Write {
     const bytes = (c: Cell) => cellBytes(c, limit);
     // The cells that the fold reads to merge the write.
     const reads = cell.contested && new Contest(rules.nodes, cell).from;
-    const before = reads ? dependencies(rules.nodes, reads, cells, LISTED_CELLS + 1) : [];
+    const read = reads ? dependencies(rules.nodes, reads, cells, LISTED_CELLS + 1) : [];
+    if (read.length > LISTED_CELLS) return undefined;
+    // A loser is held even if the fold does not read it, since only its cell can show that its change stands.
+    const before =
+      reads && losers.some((i) => !read.includes(cells[i]))
+        ? cells.filter((c, i) => losers.includes(i) || read.includes(c))
+        : read;
     if (before.length > LISTED_CELLS) return undefined;
     const beforeBytes = before.reduce((sum, c) => sum + bytes(c), diffSize(cell.base));
     const listed: Conflict[] = [];
