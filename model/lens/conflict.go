@@ -279,17 +279,22 @@ func (w *write) losers(cells []Cell) (found []int) {
 // context returns the cells that the fold reads to merge the write, or the last of them if there are too many to list, and
 // about how many bytes a conflict needs to hold them and the write's base. It returns nil unless the write is contested.
 //
-// The losers are among them even if the fold does not read them, since only its cell can show that a loser's change stands.
+// Some cells are among them even if the fold does not read them. Only its cell can show that a loser's change stands.
+// And without its last reader, the write could seem to have absorbed a cell which it has not.
 func (w *write) context(cells []Cell, losers []int) (before []Cell, bytes int) {
 	if !w.cell.contested() {
 		return nil, 0
 	}
 	k := w.Translator.contest(w.slot, w.cell.Merge)
 	before, bytes = w.lastDependencies(k.from, cells, listedCells+1), len(w.cell.Base)
-	if read := before; len(read) <= listedCells && slices.ContainsFunc(losers, func(i int) bool { return !slices.Contains(read, cells[i]) }) {
+	if len(before) > listedCells {
+		return before, bytes
+	}
+	read, held := before, slices.Concat(losers, w.lastReader(cells))
+	if slices.ContainsFunc(held, func(i int) bool { return !slices.Contains(read, cells[i]) }) {
 		before = nil
 		for i := range cells {
-			if slices.Contains(losers, i) || slices.Contains(read, cells[i]) {
+			if slices.Contains(held, i) || slices.Contains(read, cells[i]) {
 				before = append(before, cells[i])
 			}
 		}
@@ -298,6 +303,20 @@ func (w *write) context(cells []Cell, losers []int) (before []Cell, bytes int) {
 		bytes += before[i].bytes()
 	}
 	return before, bytes
+}
+
+// lastReader returns the index of the last cell that keeps the write from absorbing the last cell of its slot, if any does.
+func (w *write) lastReader(cells []Cell) []int {
+	own := len(cells) - 1
+	for own >= 0 && cells[own].Slot != w.slot.id {
+		own--
+	}
+	for i := len(cells) - 1; own >= 0 && cells[own].contested() && i > own; i-- {
+		if w.isRead(w.slot, cells[i:i+1]) {
+			return []int{i}
+		}
+	}
+	return nil
 }
 
 // Unmerged returns the overwrites that a sequence of conflicts stands for and that have not merged, and its other conflicts.

@@ -44,3 +44,17 @@ func TestTheReferenceAgreesOnTheConflictsOfLongChains(t *testing.T) {
 		t.Errorf("there were %d chained conflicts, of at most %d cells", chained, longest)
 	}
 }
+
+// A bool is converted, with two other fields, into a sum. The edit at 30 adds to the sum. It cannot absorb the addition at 25,
+// because the cell at 28 has read that one. Had it done so, it would have overwritten the write to the bool at 20.
+func TestNoConflictIsShownThatTheReferenceRulesOut(t *testing.T) {
+	w := newWorld(t)
+	w.applied = func(step story.Step, possible []reference.Conflict) {
+		for _, c := range w.player.State.Translator().Unmerged(w.player.Conflicts...) {
+			if !slices.ContainsFunc(possible, func(p reference.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
+				t.Errorf("the write at %d has not lost to that at %d", c.Lost.Position, step.Position)
+			}
+		}
+	}
+	w.play(lenstest.CrowdedHistory(rand.New(rand.NewPCG(76, 1)).IntN, 150)[:50])
+}

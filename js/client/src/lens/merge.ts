@@ -389,11 +389,12 @@ class Write {
     const reads = cell.contested && new Contest(rules.nodes, cell).from;
     const read = reads ? dependencies(rules.nodes, reads, cells, LISTED_CELLS + 1) : [];
     if (read.length > LISTED_CELLS) return undefined;
-    // A loser is held even if the fold does not read it, since only its cell can show that its change stands.
-    const before =
-      reads && losers.some((i) => !read.includes(cells[i]))
-        ? cells.filter((c, i) => losers.includes(i) || read.includes(c))
-        : read;
+    // Some cells are held even if the fold does not read them. Only its cell can show that a loser's change
+    // stands. And without its last reader, the write could seem to have absorbed a cell which it has not.
+    const needed = reads ? [...losers, ...this.lastReader()] : [];
+    const before = needed.some((i) => !read.includes(cells[i]))
+      ? cells.filter((c, i) => needed.includes(i) || read.includes(c))
+      : read;
     if (before.length > LISTED_CELLS) return undefined;
     const beforeBytes = before.reduce((sum, c) => sum + bytes(c), diffSize(cell.base));
     const listed: Conflict[] = [];
@@ -413,6 +414,17 @@ class Write {
       }
     }
     return listed;
+  }
+
+  /** Returns the index of the last cell that keeps the write from absorbing the last cell of its slot, if any does. */
+  private lastReader(): number[] {
+    const { rules, cells, node } = this;
+    let own = cells.length - 1;
+    while (own >= 0 && cells[own].slot !== node.slot) own--;
+    for (let i = cells.length - 1; cells[own]?.contested && i > own; i--) {
+      if (isReadBy(rules.nodes, node, cells[i])) return [i];
+    }
+    return [];
   }
 
   /** Returns a conflict for each loser of a write that was merged at once. */
@@ -517,9 +529,7 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   const earlier = cells[i];
   if (earlier?.slot !== cell.slot || !earlier.contested || isTracked(earlier)) return false;
   // To take a cell away from under a contest that has read it would change how that merged.
-  const reads = (c: Cell) => new Contest(nodes, c).from.some(({ slot }) => node.marks.has(slot));
-  const later = cells.slice(i + 1, -1);
-  if (later.some((c) => c.contested && nodes.has(c.slot) && !sums(c) && reads(c))) return false;
+  if (cells.slice(i + 1, -1).some((c) => isReadBy(nodes, node, c))) return false;
   const [base, first] = [cell, earlier].map((c) => applyDiff(c.base!, c.value));
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   // A split that was published in between would bring back parts that the earlier write has replaced.
@@ -545,6 +555,12 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   };
   cells.splice(i, 1);
   return continued;
+}
+
+/** Reports whether the contest of a cell, other than a sum, reads what a write to a slot sets. */
+function isReadBy(nodes: Nodes, node: SlotNode, cell: Cell): boolean {
+  if (!cell.contested || !nodes.has(cell.slot) || sums(cell)) return false;
+  return new Contest(nodes, cell).from.some(({ slot }) => node.marks.has(slot));
 }
 
 /**

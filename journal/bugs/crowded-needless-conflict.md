@@ -1,0 +1,13 @@
+# An addition to a sum was said to have overwritten a write that it had kept
+
+**How it showed.** In a random history with many races (seed 76), Go showed one conflict that the reference ruled out. Every value was right.
+
+**Cause.** To tell whether a write has merged, it is appended once more to the context of its conflict. In the record, a contested cell had read an
+earlier addition, and so kept the write from absorbing that. The write did not depend on that cell, so the context lacked it. There the write
+did absorb the addition, and was judged as another merge than the one that had been made.
+
+**Fix.** The context also holds the last such reader, in Go, in TypeScript and in section 7.1 of the specification.
+
+**Test.** `TestNoConflictIsShownThatTheReferenceRulesOut` in `lab/history/reference/chains_test.go`.
+
+**Cost.** None. Conflicts that are stored already are shown as before.
