@@ -272,7 +272,8 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
 			// One who saw only a stand-in for the sum adds to a figure that it did not know.
 			if !w.translator().IsUntranslated(set.Slot, before.Cells) {
-				w.expect(aloneIsPlain, w.readAddition(op.ID, before, with, set), set.Value.Decode(), step.Position)
+				got, want := w.readAddition(op.ID, before, with, set), set.Value.Decode()
+				w.expect(aloneIsPlain, got == want || truncatesAcrossZero(set.Base.Apply(set.Value).Decode(), want, got), true, step.Position, got, want)
 			}
 		} else {
 			op.Sets[i].Base = ""
@@ -327,6 +328,13 @@ func (w *world) readAddition(id string, before, after *lens.Record, set lens.Set
 	}
 	c.Set = set
 	return read(append(slices.Clone(before.Cells), c)...)
+}
+
+// truncatesAcrossZero reports whether a kept fraction explains a reading. Of 2.3 an app sees 2, and if it writes -7, the sum is -6.7, which it reads as -6.
+func truncatesAcrossZero(seen, written, read any) bool {
+	was, _ := seen.(float64)
+	is, _ := written.(float64)
+	return is != 0 && was*is <= 0 && read == is-math.Copysign(1, is)
 }
 
 func mayRound(figures ...any) bool {
