@@ -294,8 +294,10 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	// To add it to an earlier sum may round it, unless all the figures are small whole numbers.
 	for _, set := range op.Sets {
 		for _, c := range lacking(before.Cells, onTop.Cells) {
+			at := slices.IndexFunc(before.Cells, func(other lens.Cell) bool { return sameWrite(c, other) })
+			under := w.translator().Values(op.ID, &lens.Record{Cells: before.Cells[:at]}, nil, []schema.Slot{set.Slot})[0]
 			if c.Slot == set.Slot && c.Merge != nil && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
-				mayRound(c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), w.translator().Values(op.ID, before, nil, []schema.Slot{set.Slot})[0]) {
+				mayRound(under, c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), w.translator().Values(op.ID, before, nil, []schema.Slot{set.Slot})[0]) {
 				return
 			}
 		}
