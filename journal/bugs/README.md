@@ -210,10 +210,12 @@ Some of these were there already, and some were caused by a fix.
 - [A follower of `changes` got no further on a record with a long chain of merges](changes-stall-on-a-long-chain.md)
 - [Two different changes that a newer version cannot tell apart lost one in silence](changes-that-look-the-same.md)
 - [A caption was replaced, and its conflict did not have it](clash-omits-replaced-item.md)
+- [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
 - [After two moves and a download, a device showed an older copy of a record](download-forgets-moved-record.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
+- [After a field became a sum, an edit brought back a value that had lost a conflict](edit-on-top-adds-up-a-replaced-value.md)
 - [To remove a member from a set had no effect if the device had another edit on its way](edit-on-top-joins-old-cell.md)
 - [An addition gave another result if its device had an edit on its way](edit-on-top-merges-another-field.md)
 - [A job that moved at the moment of an edit was shown in its new space without the edit](edit-saved-as-its-record-moves.md)
@@ -266,6 +268,7 @@ Some of these were there already, and some were caused by a fix.
 - [On a busy record, a part was replaced unseen and nobody was told](same-change-hides-loss-in-chain.md)
 - [A merge of text dropped or moved words where two sentences end alike, in silence](sentences-that-end-alike.md)
 - [Erased values stayed in PostgreSQL while something near them was too large to read](sink-keeps-erased-values-in-a-gap.md)
+- [A technician was told of a conflict with an edit that had left her change alone](standing-change-shown-as-lost.md)
 - [A sum in three units lost its remainder if an addition happened to fill the largest](sum-in-three-units.md)
 - [On a link that kept dropping, `synced()` resolved while the device still held erased values](synced-before-erasures-on-short-connections.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
