@@ -123,6 +123,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The second audit](second-audit.md) | Do they hold when moves, files, merging and erasure are used together? |
 | [The third audit](third-audit.md) | Do they hold in the newest parts: the packed index, late edits, tickets, and fields that are recomputed? |
 | [Mutants](mutants.md) | Which wrong code would the tests let through? |
+| [What was suspected](suspicions.md) | Which of the faults that were only reasoned turned out to be real? |
 | [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |
 | [Packets](packets.md) | At full size the server was half idle and acks were slow. Where did the time go? *Partly replaced.* |
 | [Twelve nodes](twelve-nodes.md) | What did it take to serve the whole fleet from 12 machines, and what is still missed? |
