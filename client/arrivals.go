@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
@@ -26,8 +27,11 @@ import (
 //   - an edit that the log of its own space does not have yet is not in the new copy, and is shown on top of it.
 //
 // Any other edit is on its way between two spaces. The copy is then withheld until its verdict, and another barrier.
-// A record of which the device has no other copy, and to which it has no edits, shows at once. So does one that has
-// arrived just as its old copy left, since a barrier may be long in coming.
+// A record of which the device has no other copy, and to which it has no edits, shows at once.
+//
+// A barrier may be long in coming. So the device asks for an early answer, for only the spaces that have a copy or an
+// edit. And it needs none for a record that has arrived just as its old copy left. That shows the edits which the old
+// copy showed, less those that the new space's log has brought since.
 //
 // The TypeScript SDK has the same rules, in sync/arrivals.ts. journal/one-copy.md has the alternatives.
 
@@ -40,6 +44,8 @@ type arrival struct {
 	Left bool `json:"left,omitempty"`
 	// Digest stands for what the records held as they arrived, or as they left. It is 0 if that is not known.
 	Digest uint64 `json:"digest,omitempty"`
+	// Exact says that the log has told of the step, and that Ended says which queued edits the records have taken in.
+	Exact bool `json:"exact,omitempty"`
 }
 
 func (a *arrival) key() string { return fmt.Sprintf("%s/%s/%016x", kindArrival, a.Space, a.Position) }
@@ -54,6 +60,14 @@ type journey struct {
 	Passed bool `json:"passed,omitempty"`
 	// Over has, by space, the indexes of the ops that are shown on records which have arrived there.
 	Over map[string][]int `json:"over,omitempty"`
+	// Ended has the moving records whose cells are known to hold its ops.
+	Ended []replica.Key `json:"ended,omitempty"`
+}
+
+func (j *journey) end(key replica.Key) {
+	if !slices.Contains(j.Ended, key) {
+		j.Ended = append(j.Ended, key)
+	}
 }
 
 func keyOf(op *lens.Op) replica.Key { return replica.Key{Table: op.Table, ID: op.ID} }
@@ -114,8 +128,8 @@ func (s *Space) digest(keys []replica.Key) (sum uint64) {
 }
 
 // showUnchanged follows a move's change, which has taken away the records in gone if any. It shows the records that
-// have arrived just as they were when they left, if the device has no other copy and no edits to them. Nothing that
-// the device has shown can then be newer.
+// have arrived just as they were when they left, if the device has no other copy, and knows which of its edits they
+// hold. Nothing that the device has shown can then be newer.
 func (c *Client) showUnchanged(gone *arrival) {
 	for key, a := range c.arrivals {
 		if a.Left || a.Digest == 0 {
@@ -125,8 +139,16 @@ func (c *Client) showUnchanged(gone *arrival) {
 			return !other.Left || other.Space == a.Space || !slices.ContainsFunc(other.Keys, func(k replica.Key) bool { return slices.Contains(a.Keys, k) })
 		})
 		differs := func(other *arrival) bool { return other.Digest != a.Digest }
-		if len(departures) == 0 || slices.ContainsFunc(departures, differs) || c.holdsElsewhere(a) || len(c.editsTo(new(*a), nil)) > 0 {
+		if len(departures) == 0 || slices.ContainsFunc(departures, differs) || c.holdsElsewhere(a) {
 			continue
+		}
+		edits := c.editsTo(new(*a), nil)
+		if len(edits) > 0 && !(a.Exact && slices.ContainsFunc(departures, func(other *arrival) bool { return other.Exact })) {
+			continue
+		}
+		for _, on := range edits {
+			on.indexes = slices.DeleteFunc(on.indexes, func(i int) bool { return slices.Contains(on.entry.Ended, keyOf(&on.ops[i])) })
+			c.addOver(on, a.Space)
 		}
 		for _, other := range departures {
 			c.setArrival(other.key(), nil)
@@ -174,20 +196,35 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 			}
 		}
 	}
+	left.Exact = true
+	for key := range s.withheld {
+		left.Exact = left.Exact && !slices.Contains(all, key)
+	}
 	for _, on := range c.editsTo(&arrival{Space: s.name, Position: change.Position, Keys: all}, nil) {
-		on.entry.Left = true
+		for _, i := range on.indexes {
+			if isShown := on.Space == s.name && !on.entry.Logged || slices.Contains(on.entry.Over[s.name], i); left.Exact && !isShown {
+				on.entry.end(keyOf(&on.ops[i]))
+			}
+		}
+		on.entry.Left, left.Keys = true, all
 		c.saveEdit(on.Edit)
 	}
 	if left.Digest = s.digest(all); len(left.Keys) > 0 && len(c.spaces) > 1 {
 		c.setArrival(left.key(), left)
 	}
-	return &arrival{Space: s.name, Position: change.Position, Keys: all, Left: true, Digest: left.Digest}
+	return &arrival{Space: s.name, Position: change.Position, Keys: all, Left: true, Digest: left.Digest, Exact: left.Exact}
 }
 
 // noteArrivals withholds those of some records that the device may know from elsewhere. The ones that arrived at or
 // before a position have been looked at already. They are withheld again only if edits are shown on them, since a
 // download does not say whether it holds those.
-func (c *Client) noteArrivals(s *Space, keys []replica.Key, known uint64) {
+func (c *Client) noteArrivals(s *Space, keys []replica.Key, known uint64, fromLog bool) {
+	for key, a := range c.arrivals {
+		if !fromLog && a.Space == s.name && !a.Left {
+			a.Exact = false
+			c.setArrival(key, a)
+		}
+	}
 	moves := map[uint64][]replica.Key{}
 	for _, key := range keys {
 		if record := s.stored(key); record != nil && record.Arrived != 0 {
@@ -195,7 +232,7 @@ func (c *Client) noteArrivals(s *Space, keys []replica.Key, known uint64) {
 		}
 	}
 	for position, keys := range moves {
-		a := &arrival{Space: s.name, Position: position, Keys: keys, Digest: s.digest(keys)}
+		a := &arrival{Space: s.name, Position: position, Keys: keys, Digest: s.digest(keys), Exact: fromLog}
 		edits := c.editsTo(a, nil)
 		isUnsure := func(on editOn) bool { return position > known || on.entry.Over[s.name] != nil }
 		if c.arrivals[a.key()] != nil || !slices.ContainsFunc(edits, isUnsure) && (position <= known || !c.knowsElsewhere(a)) {
@@ -296,9 +333,15 @@ func (c *Client) noteForwarded(s *Space, change *wire.Change) {
 		var logged wire.Edit
 		body := bodies[e.entry.Seq-first]
 		isRejected := wire.Rejected(body) || logged.Decode(body) != nil
-		c.showOver(e, s.name, slices.DeleteFunc(slices.Clone(e.entry.Over[s.name]), func(i int) bool {
+		endsHere := func(i int) bool {
 			return isRejected || slices.ContainsFunc(logged.Ops, func(op lens.Op) bool { return op.Kind != lens.Forward && keyOf(&op) == keyOf(&e.ops[i]) })
-		}))
+		}
+		c.showOver(e, s.name, slices.DeleteFunc(slices.Clone(e.entry.Over[s.name]), endsHere))
+		for i := range e.ops {
+			if endsHere(i) {
+				e.entry.end(keyOf(&e.ops[i]))
+			}
+		}
 		e.entry.Away, e.entry.Passed = true, true
 		c.saveEdit(e)
 	}
@@ -312,6 +355,15 @@ func (c *Client) showOver(e *Edit, space string, indexes []int) {
 	} else {
 		e.entry.Over[space] = indexes
 	}
+}
+
+// addOver shows some more of an edit's ops on records that have arrived in a space.
+func (c *Client) addOver(on editOn, space string) {
+	indexes := slices.Concat(on.entry.Over[space], on.indexes)
+	slices.Sort(indexes)
+	c.showOver(on.Edit, space, slices.Compact(indexes))
+	on.entry.Away = true
+	c.saveEdit(on.Edit)
 }
 
 // expireOver drops the views of other spaces that an edit is part of.
@@ -347,6 +399,8 @@ type barrier struct {
 	decided  map[*Edit]bool
 	arrivals []string
 	installs uint64
+	// If it is the early answer to a Sync, these are the spaces that it lists, and the others that are followed.
+	early, rest []string
 }
 
 func (c *Client) newBarrier() *barrier {
@@ -363,6 +417,42 @@ func (c *Client) newBarrier() *barrier {
 		}
 	}
 	return b
+}
+
+// earlyBarriers returns barriers over only some of the spaces that are followed, each of which would let the device
+// show a record. They are named by those spaces.
+func (c *Client) earlyBarriers() map[string]*barrier {
+	barriers := map[string]*barrier{}
+	for key, a := range c.arrivals {
+		if a.Left {
+			continue
+		}
+		b, concerned := c.newBarrier(), c.concerned(a)
+		for _, name := range slices.Sorted(maps.Keys(b.level)) {
+			if b.level[name] && concerned(name) {
+				b.early = append(b.early, name)
+			} else if b.level[name] {
+				b.rest, b.level[name] = append(b.rest, name), false
+			}
+		}
+		if _, _, ok := c.release(key, b); ok && b.level[a.Space] && b.rest != nil {
+			name := strings.Join(b.early, " ")
+			if barriers[name] == nil {
+				barriers[name], b.arrivals = b, nil
+			}
+			barriers[name].arrivals = append(barriers[name].arrivals, key)
+		}
+	}
+	return barriers
+}
+
+// concerned returns a test of whether a space has a copy of an arrival's records, or was sent an edit to them.
+func (c *Client) concerned(a *arrival) func(space string) bool {
+	edits := c.editsTo(new(*a), nil)
+	return func(space string) bool {
+		return space == a.Space || slices.ContainsFunc(edits, func(on editOn) bool { return on.Space == space }) ||
+			slices.ContainsFunc(a.Keys, func(key replica.Key) bool { return c.space(space).stored(key) != nil })
+	}
 }
 
 // release returns an arrival with the children that edits have given it, and the edits to show on it after the barrier.
@@ -397,11 +487,13 @@ func (c *Client) needsBarrier() bool {
 }
 
 // passBarrier waits until the device holds all that was acknowledged in its spaces before the call, and then shows what it can.
-func (c *Client) passBarrier(ctx context.Context) error {
-	c.mu.Lock()
-	b := c.newBarrier()
-	c.mu.Unlock()
-	if err := c.session.Sync(ctx); err != nil {
+func (c *Client) passBarrier(ctx context.Context, b *barrier) (err error) {
+	if b.early != nil {
+		err = c.session.SyncSpaces(ctx, b.early)
+	} else {
+		err = c.session.Sync(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	return c.update(func() error {
@@ -413,7 +505,7 @@ func (c *Client) passBarrier(ctx context.Context) error {
 		}
 		before := maps.Clone(c.arrivals)
 		for _, key := range b.arrivals {
-			if c.arrivals[key] == nil {
+			if c.arrivals[key] == nil || b.rest != nil && slices.ContainsFunc(b.rest, c.concerned(c.arrivals[key])) {
 				continue
 			}
 			a, edits, ok := c.release(key, b)
@@ -422,19 +514,15 @@ func (c *Client) passBarrier(ctx context.Context) error {
 				continue
 			}
 			for _, on := range edits {
-				indexes := slices.Concat(on.entry.Over[a.Space], on.indexes)
-				slices.Sort(indexes)
-				c.showOver(on.Edit, a.Space, slices.Compact(indexes))
-				on.entry.Away = true
-				c.saveEdit(on.Edit)
+				c.addOver(on, a.Space)
 			}
 			c.setArrival(key, nil)
 		}
 		homes := map[*Space]bool{}
 		for _, e := range c.front() {
-			if b.decided[e] && e.entry.Away {
+			if b.decided[e] && e.entry.Away && b.early == nil {
 				c.expireOver(e)
-				e.entry.journey, homes[c.space(e.Space)] = journey{}, true
+				e.entry.journey, homes[c.space(e.Space)] = journey{Ended: e.entry.Ended}, true
 				c.saveEdit(e)
 			}
 		}
@@ -455,18 +543,58 @@ func (c *Client) passBarrier(ctx context.Context) error {
 func (c *Client) passBarriers(ctx context.Context) {
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		changed, needed := c.changed, c.needsBarrier()
+		var b *barrier
+		changed := c.changed
+		if c.needsBarrier() {
+			b = c.newBarrier()
+		}
 		c.mu.Unlock()
-		if !needed {
+		if b == nil {
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
-		} else if c.passBarrier(ctx) != nil {
-			select {
-			case <-time.After(movePause): // the storage is failing
-			case <-ctx.Done():
+		} else {
+			c.tryBarrier(ctx, b)
+		}
+	}
+}
+
+// passEarlyBarriers does the same for early ones. It waits for one at a time over each set of spaces.
+func (c *Client) passEarlyBarriers(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	awaited := map[string]bool{} // guarded by c.mu
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		changed := c.changed
+		for name, b := range c.earlyBarriers() {
+			if awaited[name] {
+				continue
 			}
+			awaited[name] = true
+			all.Go(func() {
+				c.tryBarrier(ctx, b)
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				delete(awaited, name)
+				c.notify()
+			})
+		}
+		c.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// tryBarrier pauses after a failure, which is that of the storage unless ctx has ended.
+func (c *Client) tryBarrier(ctx context.Context, b *barrier) {
+	if c.passBarrier(ctx, b) != nil {
+		select {
+		case <-time.After(movePause):
+		case <-ctx.Done():
 		}
 	}
 }

@@ -131,6 +131,7 @@ func (c *Client) Connect() {
 		ctx, cancel := context.WithCancel(c.closed)
 		var barriers sync.WaitGroup
 		barriers.Go(func() { c.passBarriers(ctx) })
+		barriers.Go(func() { c.passEarlyBarriers(ctx) })
 		stop := c.session.Start(c.closed)
 		c.stop = func() {
 			stop()

@@ -141,7 +141,7 @@ func (d *device) Change(change *wire.Change) error {
 		c.keepConflicts(s.name, conflicts)
 		switch {
 		case change.IsMove():
-			c.noteArrivals(s, touched, change.Position-1)
+			c.noteArrivals(s, touched, change.Position-1, true)
 			c.showUnchanged(gone)
 		case change.Author != c.identity.Author:
 		case change.Via != "":
@@ -168,6 +168,9 @@ func (c *Client) recognise(change *wire.Change) {
 		if !forwarded[i] {
 			c.expireOver(e)
 			e.entry.journey = journey{}
+			for j := 0; j < len(e.ops) && !applied[i]; j++ { // no copy of a record that has moved is to show it
+				e.entry.end(keyOf(&e.ops[j]))
+			}
 		}
 		e.entry.Logged, e.entry.Away = true, forwarded[i]
 		c.saveEdit(e)
@@ -200,7 +203,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 			return err
 		}
 		c.noteRemoved(s, had)
-		c.noteArrivals(s, s.arrived(), known)
+		c.noteArrivals(s, s.arrived(), known, false)
 		for _, mark := range step.Marks {
 			c.absorb(s, c.identity.Subjects[c.config.User], mark)
 		}

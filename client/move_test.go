@@ -246,3 +246,54 @@ func TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace(t *testin
 	}
 	w.shows(there, "x", "m", 125.0)
 }
+
+// Ana follows two crews and a space that is quarantined. That holds up her queue, and any barrier over all three.
+func TestAMovedRecordShowsWithItsUnsentEdit(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"directly", "changed on the way", "from a space that then falls silent"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			const west, south, blocked = "west:crew", "south:crew", "north:blocked"
+			w := &world{t, t.Context(), startNode(t), "north:crew"}
+			config := w.config(1, client.NewMemory())
+			config.Spaces = append(config.Spaces, south, blocked)
+			ana, here := w.open(config)
+			office, dispatcher := w.open(w.config(1, client.NewMemory()))
+			quarantine := func(space string, on bool) { must.Get(admin.New(w.url, "").Quarantine(w.ctx, space, on)) }
+			await := func(s *client.Space, shown bool) {
+				for changed := ana.Changed(); ; changed = ana.Changed() {
+					if doc, _ := s.Get(inspections, "x"); (doc != nil) == shown {
+						return
+					}
+					<-changed
+				}
+			}
+			must.Get(dispatcher.Create(inspections, "x", fields{"title": "Pump"}))
+			must.Get(office.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+			w.sync(office, ana)
+			quarantine(blocked, true)
+			must.Get(ana.Space(blocked).Delete(inspections, "z"))
+			must.Get(here.Update(inspections, "x", fields{"notes": "Leaks"}))
+
+			if office.Connect(); how == "changed on the way" {
+				must.Do(t, dispatcher.Move(w.ctx, inspections, "x", west))
+				dispatcher = office.Space(west)
+				must.Get(dispatcher.Update(inspections, "x", fields{"title": "Moved"}))
+			}
+			must.Do(t, dispatcher.Move(w.ctx, inspections, "x", south))
+			silent := strings.HasSuffix(how, "silent")
+			quarantine(south, silent)
+			ana.Connect()
+			await(here, false)
+			quarantine(w.space, silent)
+			quarantine(south, false)
+			await(ana.Space(south), true)
+			w.shows(ana.Space(south), "x", "notes", "Leaks")
+
+			quarantine(w.space, false)
+			quarantine(blocked, false)
+			w.sync(ana)
+			w.shows(ana.Space(south), "x", "notes", "Leaks")
+		})
+	}
+}

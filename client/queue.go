@@ -305,7 +305,7 @@ func (c *Client) renumber(e *Edit) {
 		}
 		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Fitted(c.translator)
 	}
-	e.entry.Launch, e.entry.Logged = nextLaunch(e.entry.Launch), false
+	e.entry.Launch, e.entry.Logged, e.entry.Ended = nextLaunch(e.entry.Launch), false, nil
 	c.space(e.Space).overlay = nil
 	c.saveEdit(e)
 }

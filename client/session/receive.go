@@ -130,7 +130,7 @@ func (c *connection) handle(f wire.Frame) error {
 	case *wire.Catalog:
 		return c.device.Catalog(f.Entry)
 	case *wire.Synced:
-		c.synced(f.ID)
+		c.synced(f)
 		return nil
 	case *wire.Close:
 		return f
@@ -361,10 +361,20 @@ func (c *connection) erased(f *wire.Erased) {
 	c.Wake()
 }
 
-func (c *connection) synced(id uint64) {
+func (c *connection) synced(f *wire.Synced) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.syncAnswered = id; id >= c.coverID && c.covered > c.answered {
+	c.early = slices.DeleteFunc(c.early, func(call *earlySync) bool {
+		passed := call.id == f.ID || !f.Early && call.id != 0 && call.id < f.ID
+		if passed {
+			close(call.done)
+		}
+		return passed
+	})
+	if f.Early {
+		return
+	}
+	if c.syncAnswered = f.ID; f.ID >= c.coverID && c.covered > c.answered {
 		c.answer(c.covered)
 	}
 	c.Wake()

@@ -179,6 +179,14 @@ func (c *connection) planFeeds() {
 	if cover {
 		c.coverID, c.covered = c.syncSent, c.asked
 	}
+	for _, call := range c.early {
+		isWaiting := func(f *feed) bool { return f.wanted && !f.open && !f.denied && slices.Contains(call.spaces, f.space) }
+		if call.id == 0 && !slices.ContainsFunc(c.feeds, isWaiting) {
+			c.syncSent++
+			call.id = c.syncSent
+			c.queue(&wire.Sync{ID: call.id, Spaces: call.spaces})
+		}
+	}
 }
 
 // planPing pings a server that owes an answer and has been quiet for a while, and gives up on one that has

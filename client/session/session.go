@@ -109,6 +109,8 @@ type Session struct {
 	// is at the end of the log as it then is, which short connections may never reach.
 	goalsFor uint64
 
+	early []*earlySync
+
 	asking   sync.Mutex // is held throughout a call of Erased
 	question *question
 }
@@ -199,6 +201,31 @@ func (s *Session) Sync(ctx context.Context) error {
 	return nil
 }
 
+// An earlySync is a call of SyncSpaces that has no answer yet.
+type earlySync struct {
+	spaces []string
+	id     uint64 // of its Sync on this connection, or 0
+	done   chan struct{}
+}
+
+// SyncSpaces is Sync for only some of the spaces, so that no other can hold it up.
+func (s *Session) SyncSpaces(ctx context.Context, spaces []string) error {
+	call := &earlySync{spaces: spaces, done: make(chan struct{})}
+	s.mu.Lock()
+	s.early = append(s.early, call)
+	s.Wake()
+	s.mu.Unlock()
+	select {
+	case <-call.done:
+		return nil
+	case <-ctx.Done():
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.early = slices.DeleteFunc(s.early, func(other *earlySync) bool { return other == call })
+		return context.Cause(ctx)
+	}
+}
+
 // A question is an [wire.Erased] that waits for its answer.
 type question struct {
 	*wire.Erased
@@ -265,6 +292,9 @@ func (s *Session) reconnect(brief bool) []wire.Frame {
 	s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return !f.wanted })
 	for _, f := range s.feeds {
 		*f = feed{space: f.space, wanted: true, goal: f.goal, behind: f.behind}
+	}
+	for _, call := range s.early {
+		call.id = 0
 	}
 	s.pushes.reconnect()
 	return s.inbox.Reconnect(brief)

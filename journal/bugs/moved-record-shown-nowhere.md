@@ -13,4 +13,4 @@ whether the new copy holds that edit.
 
 **Cost.** None.
 
-**Review.** An edit that was being saved as its record left was missing from the new copy. See [edit-saved-as-its-record-moves](edit-saved-as-its-record-moves.md). In 320 moves back and forth, followed on breaking connections, no device was seen to show a record twice. A record with a queued edit still shows in neither space until a barrier.
+**Review.** An edit that was being saved as its record left was missing from the new copy. See [edit-saved-as-its-record-moves](edit-saved-as-its-record-moves.md). In 320 moves back and forth, followed on breaking connections, no device was seen to show a record twice. A record with a queued edit still showed in neither space: see [moved-record-with-queued-edit](moved-record-with-queued-edit.md).

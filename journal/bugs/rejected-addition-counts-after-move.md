@@ -7,6 +7,9 @@ The first edit was rejected, and the second wrote a value that included it.
 
 **Fix.** Both clients say so for every pending edit that they show, wherever it was sent.
 
-**Test.** `TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace` in `client/move_test.go`.
+**Test.** `TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace` in `client/move_test.go`, and "a rejected addition is left out of
+one that was made on top of it in another space" in `js/client/test/moves.test.ts`.
 
 **Cost.** None.
+
+**Review.** The SDK had no test, and still had the bug: it worked out that the edit was on show, and dropped that when it wrote the op. That is now fixed.

@@ -226,8 +226,23 @@ func (f *Token) read(r *Reader)         { f.Token = r.Text() }
 
 // Sync asks for [Synced] once the device has been sent all that was acknowledged, to anyone, in the
 // spaces that it follows before this frame arrived. IDs ascend, and an answer covers earlier ones.
-type Sync struct{ ID uint64 }
+type Sync struct {
+	ID uint64
+	// Spaces, if there are any, asks for an early answer too, as soon as none of these holds the Sync up.
+	Spaces []string
+}
 
-func (*Sync) kind() byte               { return kindSync }
-func (f *Sync) append(b []byte) []byte { return AppendUint(b, f.ID) }
-func (f *Sync) read(r *Reader)         { f.ID = r.Uint() }
+func (*Sync) kind() byte { return kindSync }
+
+func (f *Sync) append(b []byte) []byte {
+	if b = AppendUint(b, f.ID); len(f.Spaces) == 0 {
+		return b
+	}
+	return AppendList(b, f.Spaces, func(space *string, b []byte) []byte { return AppendString(b, *space) })
+}
+
+func (f *Sync) read(r *Reader) {
+	if f.ID = r.Uint(); r.More() {
+		f.Spaces = ReadList(r, func(space *string, r *Reader) { *space = r.Text() })
+	}
+}

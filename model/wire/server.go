@@ -488,11 +488,25 @@ func (f *Denied) append(b []byte) []byte { return AppendString(AppendString(b, f
 func (f *Denied) read(r *Reader)         { f.Space, f.Reason = r.Text(), r.Text() }
 
 // Synced answers [Sync].
-type Synced struct{ ID uint64 }
+type Synced struct {
+	ID uint64
+	// Early says that it answers this one Sync alone, and only for the spaces that the Sync listed.
+	Early bool
+}
 
-func (*Synced) kind() byte               { return kindSynced }
-func (f *Synced) append(b []byte) []byte { return AppendUint(b, f.ID) }
-func (f *Synced) read(r *Reader)         { f.ID = r.Uint() }
+func (*Synced) kind() byte { return kindSynced }
+
+func (f *Synced) append(b []byte) []byte {
+	if b = AppendUint(b, f.ID); f.Early {
+		b = AppendBool(b, true)
+	}
+	return b
+}
+
+func (f *Synced) read(r *Reader) {
+	f.ID = r.Uint()
+	f.Early = r.More() && r.Bool()
+}
 
 // Cause says why a server is closing a connection. None of them is a verdict.
 type Cause string

@@ -213,7 +213,7 @@ func (c *conn) handle(frame wire.Frame) error {
 	case *wire.Leave:
 		c.leave(frame.Space)
 	case *wire.Sync:
-		return c.sync(frame.ID)
+		return c.sync(frame)
 	case *wire.Token:
 		return c.renew(frame.Token)
 	case *wire.Rewind:

@@ -27,6 +27,8 @@ const (
 	slicedBytes = 128 << 10
 	// maxResumeBytes is more than any token that a shard gives out.
 	maxResumeBytes = 1024
+	// maxEarlySyncs is how many Syncs may wait for an early answer. Any more get only the ordinary one.
+	maxEarlySyncs = 64
 )
 
 // feeds is the spaces that a device follows. It is guarded by conn.mu.
@@ -39,6 +41,13 @@ type feeds struct {
 	// The ids of the last Sync that arrived, and of the last that was answered.
 	syncAsked, syncAnswered uint64
 	asking                  bool // a [wire.Erased] has no answer yet
+	early                   []earlySync
+}
+
+// An earlySync is a Sync that gets an early answer once some of the feeds no longer hold it up.
+type earlySync struct {
+	id      uint64
+	follows []*follow
 }
 
 // A follow is one device's feed of one space. While the device is level with the log, changes go
@@ -147,17 +156,28 @@ func (c *conn) followed() []string {
 }
 
 // sync makes every feed check with its shard, after which the last of them answers.
-func (c *conn) sync(id uint64) error {
+func (c *conn) sync(frame *wire.Sync) error {
 	// With no feed to bring the catalog, it has to be fetched.
 	if len(c.followed()) == 0 && c.learnCatalog() != nil {
 		return busy("the catalog cannot be read just now")
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if id <= c.syncAsked {
+	if frame.ID <= c.syncAsked {
 		return malformed("the ids of Sync must ascend from 1")
 	}
-	c.syncAsked = id
+	if len(frame.Spaces) > wire.MaxFollows {
+		return malformed("a Sync may list at most %d spaces", wire.MaxFollows)
+	}
+	if c.syncAsked = frame.ID; len(frame.Spaces) > 0 && len(c.early) < maxEarlySyncs {
+		early := earlySync{id: frame.ID}
+		for _, space := range frame.Spaces {
+			if f := c.follows[space]; f != nil {
+				early.follows = append(early.follows, f)
+			}
+		}
+		c.early = append(c.early, early)
+	}
 	for _, f := range c.follows {
 		f.startPulling()
 	}
@@ -179,6 +199,15 @@ func (c *conn) answerSync() {
 		c.syncAnswered = id
 		c.enqueueBulk(encode(&wire.Synced{ID: id}))
 	}
+	c.early = slices.DeleteFunc(c.early, func(early earlySync) bool {
+		if slices.ContainsFunc(early.follows, func(f *follow) bool { return !f.left && f.synced < early.id }) {
+			return false
+		}
+		if early.id > c.syncAnswered {
+			c.enqueueBulk(encode(&wire.Synced{ID: early.id, Early: true}))
+		}
+		return true
+	})
 }
 
 // Prefetch implements [feed.Prefetcher].

@@ -299,3 +299,102 @@ test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
     expect(jobs.get("x").m).toBe(11);
   },
 );
+
+/** Ana follows two crews and a space that is quarantined. That holds up her queue, which has an edit to the job x. */
+async function heldUp(name: string) {
+  const [north, south, blocked] = ["north", "south", "east"].map((group) => `${group}:${name}`);
+  const [ana, office] = [await device(1, north, south, blocked), await device(1, north)];
+  await office.inspections.create({ id: "x", title: "Pump" });
+  for (const space of [south, blocked])
+    await office.db.space(space).inspections.create({ title: "Other" });
+  for (const { db } of [office, ana]) await db.synced();
+  ana.db.disconnect();
+  await quarantine(blocked, true);
+  await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
+  await ana.inspections.update("x", { notes: "Leaks", photos: [{ url: "1" }] });
+  const there = ana.db.space(south).inspections;
+  const [left, arrived] = [ana.inspections, there].map(
+    (jobs) => () =>
+      new Promise<void>((resolve) =>
+        jobs.watchOne("x", (job) => !job === (jobs !== there) && resolve()),
+      ),
+  );
+  const finish = async () => {
+    const shown = there.get("x");
+    expect([shown, ana.inspections.get("x")]).toMatchObject([
+      { notes: "Leaks", photos: [{ url: "1" }] },
+      undefined,
+    ]);
+    for (const space of [north, blocked]) await quarantine(space, false);
+    ana.db.reconnect();
+    await ana.db.synced();
+    expect([there.get("x"), ana.db.conflicts]).toEqual([shown, []]);
+  };
+  return { north, south, ana, office, left, arrived, finish };
+}
+
+test.each(["directly", "changed"])(
+  "a job that arrives %s shows with its unsent edit, though another space cannot answer",
+  async (way) => {
+    const { south, ana, office, arrived, finish } = await heldUp(way);
+    if (way === "directly") {
+      await office.inspections.move("x", south);
+    } else {
+      await office.db.follow("west:changed");
+      await office.inspections.move("x", "west:changed");
+      await office.db.space("west:changed").inspections.update("x", { title: "Moved" });
+      await office.db.space("west:changed").inspections.move("x", south);
+    }
+    ana.db.connect();
+    await arrived();
+    await finish();
+  },
+);
+
+test("a job shows with its unsent edit, though the space that it has left can no longer answer", async () => {
+  const { north, south, ana, office, left, arrived, finish } = await heldUp("silent");
+  await office.inspections.move("x", south);
+  await quarantine(south, true);
+  ana.db.connect();
+  await left();
+  await quarantine(north, true);
+  await quarantine(south, false);
+  await arrived();
+  await finish();
+});
+
+test("a rejected addition is left out of one that was made on top of it in another space", async () => {
+  const dir = scratchDir();
+  const first = "{create: jobs, fields: {title: string, n: {type: number, merge: sum}}}";
+  const second = `{convert: jobs, from: [n], to: {m: {type: number, merge: sum}}, up: {m: n * 100.0}, down: {n: m / 100.0}}`;
+  for (const [i, step] of [first, second].entries())
+    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
+  const own = await startCluster("--migrations", dir);
+  onTestFinished(() => own.stop());
+  const [spaces, blocked] = [["north:crew", "south:crew"], "north:blocked"];
+  const open = (v: number) => launch(v, { url: own.url, spaces, schema: generate(v, dir) });
+  const [office, ana] = [await open(1), await open(2)];
+  for (const id of ["x", "gone"]) await office.jobs.create({ id, title: "Pump", n: 1 });
+  await office.db.space(blocked).jobs.create({ title: "Other" });
+  for (const { db } of [office, ana]) await db.synced();
+  ana.db.disconnect();
+  await quarantine(blocked, true, own);
+  await ana.db.space(blocked).jobs.create({ title: "Blocks the queue" });
+  const rejected = await ana.db.transact(spaces[0], ({ jobs }) => {
+    for (const id of ["x", "gone"]) jobs.update(id, { m: 150 });
+  });
+  await office.jobs.delete("gone");
+  await office.jobs.move("x", spaces[1]);
+  const { jobs } = ana.db.space(spaces[1]);
+  ana.db.connect();
+  await new Promise((moved) => jobs.watchOne("x", (job) => job && moved(job)));
+  await jobs.update("x", { m: 175 });
+
+  await quarantine(blocked, false, own);
+  ana.db.reconnect();
+  await ana.db.synced();
+  expect([await rejected.verdict, jobs.get("x").m]).toMatchObject([
+    { code: "record_deleted" },
+    125,
+  ]);
+});

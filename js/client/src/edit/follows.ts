@@ -145,7 +145,7 @@ export function following(edit: WrittenEdit, launch: number, followed: Followed)
       .map((e) => [{ ...e, launch: nextLaunch(e.launch) }, false] as const);
     const follows = [...renumbered, ...followed[i]]
       .flatMap(([e, shown]): Follows => {
-        if (e.space !== edit.space) return [[e.launch, e.seq + tagOf(e.space) * SEQ_SPAN, false]];
+        if (e.space !== edit.space) return [[e.launch, e.seq + tagOf(e.space) * SEQ_SPAN, shown]];
         if (e.launch !== launch || e.seq >= SEQ_SPAN) return [[e.launch, e.seq, shown]];
         return shown ? [[0, e.seq, shown]] : [];
       })

@@ -67,6 +67,8 @@ export interface QueuedEdit extends WrittenEdit {
   left?: boolean;
   /** Some log has had it as an edit that was forwarded there. */
   passed?: boolean;
+  /** Names the moving records whose cells are known to hold its ops. */
+  ended?: string[];
   /** The indexes of the ops whose records have been erased. They are still sent, but shown nowhere. */
   erased?: number[];
   /** It was set aside and has been sent again, so the server may have skipped its number. */
@@ -84,6 +86,8 @@ export interface Arrival {
   left?: boolean;
   /** Stands for what the records held as they arrived, or as they left. */
   digest?: number;
+  /** The log has told of the step, and `ended` says which queued edits the records have taken in. */
+  exact?: boolean;
 }
 
 export interface Grounds {

@@ -11,8 +11,11 @@
 // - an edit that the log of its own space does not have yet is not in the new copy, and is shown on top of it.
 //
 // Any other edit is on its way between two spaces. The copy is then withheld until its verdict, and another
-// barrier. A record of which the device has no other copy, and to which it has no edits, shows at once. So
-// does one that has arrived just as its old copy left, since a barrier may be long in coming.
+// barrier. A record of which the device has no other copy, and to which it has no edits, shows at once.
+//
+// A barrier may be long in coming. So the device asks for an early answer, for only the spaces that have a copy or
+// an edit. And it needs none for a record that has arrived just as its old copy left. That shows the edits which
+// the old copy showed, less those that the new space's log has brought since.
 //
 // The Go client has the same rules, in arrivals.go. journal/one-copy.md has the alternatives.
 
@@ -39,16 +42,39 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): A
   const digest = ops.reduce((sum, { table, id, carried }) => {
     return (sum + digestOf(id, carried ?? decodeRecord(tx.records.get(space, table, id)))) | 0;
   }, 0);
-  const arrival = { space, position: change.position + edits.length - 1, keys, digest };
+  const arrival = {
+    space,
+    position: change.position + edits.length - 1,
+    keys,
+    digest,
+    exact: true,
+  };
   if (ops[0].kind === ARRIVE) {
     withhold(tx, arrival, 0, reader);
     return arrival;
   }
-  for (const [key, edit] of editsTo(tx, { ...arrival }, reader, []))
-    tx.put(QUEUE, key, { ...edit, left: true });
-  if (tx.records.arrived(space, ops[0]) && tx.before.all(SPACES).size > 1)
-    tx.put(ARRIVALS, `${space} ${arrival.position}`, { ...arrival, left: true });
-  return { ...arrival, left: true };
+  const exact = !related(tx, arrival).some(([, other]) => !other.left && other.space === space);
+  const [departure, own] = [
+    { ...arrival, left: true, exact },
+    editsTo(tx, { ...arrival }, reader, []),
+  ];
+  for (const [key, edit, indexes] of own) {
+    const isShown = (i: number) =>
+      (edit.space === space && !edit.absorbed) || edit.over?.[space]?.includes(i);
+    const held = indexes.filter((i) => exact && !isShown(i)).map((i) => nameOf(edit.ops[i]));
+    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held) });
+  }
+  if ((own.length > 0 || tx.records.arrived(space, ops[0])) && tx.before.all(SPACES).size > 1)
+    tx.put(ARRIVALS, `${space} ${arrival.position}`, departure);
+  return departure;
+}
+
+const union = <T>(a: readonly T[] = [], b: Iterable<T>) => [...new Set([...a, ...b])];
+
+/** Returns the arrivals and departures that share a record with a step. */
+function related(tx: Transaction, { keys }: Arrival) {
+  const names = new Set(keys.map(nameOf));
+  return [...tx.all(ARRIVALS)].filter(([, other]) => other.keys.some((k) => names.has(nameOf(k))));
 }
 
 /** It leaves out the positions and numbers that a move changes. */
@@ -59,23 +85,32 @@ function digestOf(id: string, { deleted, cells }: StoredRecord): number {
 
 /**
  * Follows a step of a move. It shows the records that have arrived just as they were when they left, if the device
- * has no other copy and no edits to them. Nothing that the device has shown can then be newer.
+ * has no other copy, and knows which of its edits they hold. Nothing that the device has shown can then be newer.
  */
 export function showUnchanged(tx: Transaction, step: Arrival, reader: Translator): void {
-  const names = new Set(step.keys.map(nameOf));
-  const related = [...tx.all(ARRIVALS)].filter(([, { keys }]) =>
-    keys.some((k) => names.has(nameOf(k))),
-  );
-  for (const [key, arrival] of related.filter(([, { left }]) => !left)) {
-    const departures = related.filter(([, { left, space }]) => left && space !== arrival.space);
-    const digests = [...departures.map(([, each]) => each), ...(step.left ? [step] : [])]
-      .filter(({ space }) => space !== arrival.space)
-      .map(({ digest }) => digest);
-    const isUnchanged = digests.length > 0 && digests.every((each) => each === arrival.digest);
+  const steps = related(tx, step);
+  for (const [key, arrival] of steps.filter(([, { left }]) => !left)) {
+    const departures = steps.filter(([, { left, space }]) => left && space !== arrival.space);
+    const old = [...departures.map(([, each]) => each), ...(step.left ? [step] : [])].filter(
+      ({ space }) => space !== arrival.space,
+    );
+    const isUnchanged = old.length > 0 && old.every(({ digest }) => digest === arrival.digest);
     if (!isUnchanged || arrival.digest === undefined || isElsewhere(tx, arrival)) continue;
-    if (editsTo(tx, { ...arrival }, reader, []).length > 0) continue;
+    const edits = editsTo(tx, { ...arrival }, reader, []);
+    if (edits.length > 0 && !(arrival.exact && old.some(({ exact }) => exact))) continue;
+    for (const [key, edit, indexes] of edits) {
+      const ahead = indexes.filter((i) => !edit.ended?.includes(nameOf(edit.ops[i])));
+      if (ahead.length > 0) showOver(tx, key, arrival.space, ahead);
+    }
     for (const done of [key, ...departures.map(([key]) => key)]) tx.delete(ARRIVALS, done);
   }
+}
+
+/** Shows some of an edit's ops on records that have arrived in a space. */
+function showOver(tx: Transaction, key: string, space: string, indexes: number[]): void {
+  const edit = tx.get(QUEUE, key)!;
+  const over = { ...edit.over, [space]: union(edit.over?.[space], indexes).sort((a, b) => a - b) };
+  tx.put(QUEUE, key, { ...edit, away: true, over });
 }
 
 /** Returns the records that an edit changes, or gives a child, and that its space holds. With one space, none can move into view. */
@@ -126,6 +161,9 @@ export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]
 
 /** Takes in a download that has been installed, in place of a copy that was as of `known`. */
 export function noteDownload(tx: Transaction, space: string, known: number, reader: Translator) {
+  for (const [key, arrival] of tx.all(ARRIVALS))
+    if (arrival.space === space && !arrival.left)
+      tx.put(ARRIVALS, key, { ...arrival, exact: false });
   const moves = new Map<number, Key[]>();
   for (const [key, position] of tx.records.arrivals(space))
     entry(moves, position, () => []).push(key);
@@ -191,7 +229,12 @@ export function forwarded(edit: QueuedEdit, space: string, body: Uint8Array): Qu
   const { [space]: shown = [], ...others } = edit.over ?? {};
   const rest = shown.filter((i) => !names.has(nameOf(edit.ops[i])));
   const over = rest.length > 0 ? { ...others, [space]: rest } : others;
-  return { ...edit, away: true, passed: true, over };
+  return { ...edit, away: true, passed: true, over, ended: union(edit.ended, names) };
+}
+
+/** Returns an edit that its own space has rejected, which no copy of its records is to show. */
+export function refused(edit: QueuedEdit): QueuedEdit {
+  return { ...edit, absorbed: true, away: false, over: {}, ended: edit.ops.map(nameOf) };
 }
 
 /** Reports whether an edit that a download holds may have been forwarded, which a download does not say. */
@@ -204,27 +247,66 @@ export interface Barrier {
   user: string;
   /** The spaces that it covers. */
   level: string[];
+  /** The other spaces that are followed, if it is the early answer to a Sync. */
+  rest?: string[];
   /** The keys of the edits that had their verdicts, and of the arrivals. */
   decided: Set<string>;
   arrivals: string[];
 }
 
+function decidedEdits(tx: Transaction): Set<string> {
+  const decided = new Set<string>();
+  for (const [key, { through }] of tx.all(QUEUE)) {
+    if (key > device(tx).lastDecided) break;
+    if (through !== undefined) decided.add(key);
+  }
+  return decided;
+}
+
 /** Returns a barrier to ask for, if one would let the device show a record, or let go of an edit. */
 export function neededBarrier(tx: Transaction, user: string, level: string[], reader: Translator) {
-  const barrier: Barrier = { user, level, decided: new Set(), arrivals: [] };
-  let needed = false;
-  for (const [key, { through, away }] of tx.all(QUEUE)) {
-    if (key > device(tx).lastDecided) break;
-    if (through === undefined) continue;
-    barrier.decided.add(key);
-    needed ||= !!away;
-  }
+  const barrier: Barrier = { user, level, decided: decidedEdits(tx), arrivals: [] };
+  let needed = [...barrier.decided].some((key) => tx.get(QUEUE, key)!.away);
   for (const [key, arrival] of tx.all(ARRIVALS)) {
     if (!arrival.left && !level.includes(arrival.space)) continue;
     barrier.arrivals.push(key);
     needed ||= !!toShow(tx, { ...arrival }, barrier, reader);
   }
   return needed ? barrier : undefined;
+}
+
+/** Returns barriers over only some of the spaces that are followed, each of which would let the device show a record. */
+export function earlyBarriers(
+  tx: Transaction,
+  user: string,
+  followed: string[],
+  reader: Translator,
+) {
+  const barriers = new Map<string, Barrier>();
+  let decided: Set<string> | undefined;
+  for (const [key, arrival] of tx.all(ARRIVALS)) {
+    if (arrival.left || !followed.includes(arrival.space)) continue;
+    const level = concerned(tx, arrival, followed, reader);
+    const rest = followed.filter((space) => !level.includes(space));
+    const barrier: Barrier = {
+      user,
+      level,
+      rest,
+      decided: (decided ??= decidedEdits(tx)),
+      arrivals: [],
+    };
+    if (rest.length > 0 && toShow(tx, { ...arrival }, barrier, reader))
+      entry(barriers, level.join(), () => barrier).arrivals.push(key);
+  }
+  return barriers;
+}
+
+/** Returns those of some spaces that have a copy of an arrival's records, or to which an edit to them was sent. */
+function concerned(tx: Transaction, arrival: Arrival, spaces: string[], reader: Translator) {
+  const homes = new Set(editsTo(tx, { ...arrival }, reader, []).map(([, { space }]) => space));
+  const holds = (space: string) =>
+    arrival.keys.some((k) => tx.records.arrived(space, k) !== undefined);
+  return spaces.filter((space) => space === arrival.space || homes.has(space) || holds(space));
 }
 
 /** Returns the edits to show on an arrival after a barrier, unless the device cannot tell whether it holds some. */
@@ -242,18 +324,15 @@ function toShow(tx: Transaction, arrival: Arrival, barrier: Barrier, reader: Tra
 export function passBarrier(tx: Transaction, barrier: Barrier, reader: Translator): void {
   for (const key of barrier.arrivals) {
     const stored = tx.get(ARRIVALS, key);
-    if (!stored) continue;
+    if (!stored || (barrier.rest && concerned(tx, stored, barrier.rest, reader).length > 0))
+      continue;
     const arrival = { ...stored };
     const edits = toShow(tx, arrival, barrier, reader);
     tx.put(ARRIVALS, key, edits ? undefined : arrival);
     if (edits && !arrival.left) hideOthers(tx, arrival, barrier.level);
-    for (const [key, edit, indexes] of edits ?? []) {
-      const all = new Set([...(edit.over?.[arrival.space] ?? []), ...indexes]);
-      const over = { ...edit.over, [arrival.space]: [...all].sort((a, b) => a - b) };
-      tx.put(QUEUE, key, { ...edit, away: true, over });
-    }
+    for (const [key, , indexes] of edits ?? []) showOver(tx, key, arrival.space, indexes);
   }
-  for (const key of barrier.decided) {
+  for (const key of barrier.rest ? [] : barrier.decided) {
     const { away, over: _, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
     if (away) tx.put(QUEUE, key, edit);
   }

@@ -23,6 +23,7 @@ import {
   noteDownload,
   noteMove,
   noteRemoved,
+  refused,
   showUnchanged,
 } from "./arrivals.js";
 
@@ -153,7 +154,7 @@ function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
     const kind = firstKind(body);
     if (via) tx.put(QUEUE, key, forwarded(edit, space, body));
     else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(edit, true));
-    else tx.put(QUEUE, key, kind === REFUSE ? absorbed({ ...edit, over: {} }, false) : undefined);
+    else tx.put(QUEUE, key, kind === REFUSE ? refused(edit) : undefined);
   }
 }
 

@@ -19,7 +19,7 @@ import { Transaction, type Rows } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, GAP, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, Erased, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
-import { neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
+import { earlyBarriers, neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
 import type { Barriers, Goals } from "./goals.js";
 import type { Inbox } from "./inbox.js";
 import { applyChanges, changesAt, applyStep, type Speaker } from "./intake.js";
@@ -78,6 +78,8 @@ export class Session {
   private lastSync = 0;
   /** What the answer to one Sync will settle about records that have moved. */
   private moves?: Barrier & { id: number };
+  /** The same for Syncs that wait for an early answer, by the spaces that each has listed. */
+  private readonly early = new Map<string, Barrier & { id: number }>();
   private asked: Record<string, number> = {};
   private passed?: Barriers;
   /** What the tabs have been told of that. First the device asks what has been erased where it has no feed. */
@@ -169,22 +171,40 @@ export class Session {
     const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));
     const due = allFollowed && [...wants].some(([tab, want]) => want.barrier !== this.asked[tab]);
     if (due) this.asked = barriers();
-    if (leaves.length > 0) this.moves = undefined;
-    const moves =
-      allFollowed &&
-      !this.moves &&
-      neededBarrier(
-        new Transaction(this.rows),
-        pushes.user,
-        [...this.feeds.keys()],
-        this.lenses().reader,
-      );
+    if (leaves.length > 0) this.forgetBarriers();
+    const syncs = allFollowed ? this.planMoves() : [];
+    if (syncs.length === 0 && (due || leaves.length > 0)) syncs.push(this.nextSync());
+    return [...frames, ...syncs];
+  }
+
+  /** Returns the Syncs that would let the device show records which have moved. */
+  private planMoves(): DeviceFrame[] {
+    const [tx, followed] = [new Transaction(this.rows), [...this.feeds.keys()]];
+    const [{ user }, { reader }] = [this.speaker, this.lenses()];
+    const moves = !this.moves && neededBarrier(tx, user, followed, reader);
     if (moves) this.moves = { ...moves, id: this.lastSync + 1 };
-    if (due || moves || leaves.length > 0) {
-      this.syncs.set(++this.lastSync, this.asked);
-      frames.push({ kind: "sync", id: this.lastSync });
+    const syncs: DeviceFrame[] = [];
+    for (const [name, barrier] of earlyBarriers(tx, user, followed, reader)) {
+      if (this.early.has(name)) continue;
+      syncs.push(this.nextSync(barrier.level));
+      this.early.set(name, { ...barrier, id: this.lastSync });
     }
-    return frames;
+    return moves && syncs.length === 0 ? [this.nextSync()] : syncs;
+  }
+
+  private nextSync(spaces?: string[]): DeviceFrame {
+    this.syncs.set(++this.lastSync, this.asked);
+    return { kind: "sync", id: this.lastSync, ...(spaces && { spaces }) };
+  }
+
+  private forgetBarriers(): void {
+    this.moves = undefined;
+    this.early.clear();
+  }
+
+  /** Returns the early barriers that an answer settles. */
+  private passedEarly({ id, early }: { id: number; early?: boolean }) {
+    return [...this.early].filter(([, each]) => (early ? each.id === id : each.id <= id));
   }
 
   /**
@@ -227,7 +247,8 @@ export class Session {
     if (!this.frugal) return (this.frugal = true);
     if (this.starved || frame.kind === "verdicts") return false;
     this.syncs.clear();
-    this.moves = this.passed = undefined;
+    this.forgetBarriers();
+    this.passed = undefined;
     return (this.starved = true);
   }
 
@@ -253,7 +274,7 @@ export class Session {
         return;
       case "snapshot":
         if (feed) feed.resume = frame.resume;
-        if (!frame.resume) this.moves = undefined; // it may hold edits that were decided after the barrier
+        if (!frame.resume) this.forgetBarriers(); // it may hold edits that were decided after the barrier
         return;
       case "caughtUp":
         if (feed) feed.caughtUp = true;
@@ -261,8 +282,7 @@ export class Session {
         return;
       case "denied":
         if (this.feeds.delete(frame.space)) this.denied.set(frame.space, frame.reason);
-        this.moves = undefined;
-        return;
+        return this.forgetBarriers();
       case "verdicts":
         return this.noteVerdicts(frame.outcomes, frame.wait);
       case "behind":
@@ -274,6 +294,8 @@ export class Session {
         this.visits.hear(frame);
         return this.tell();
       case "synced":
+        for (const [name] of this.passedEarly(frame)) this.early.delete(name);
+        if (frame.early) return;
         if (this.moves && this.moves.id <= frame.id) this.moves = undefined;
         this.notePassed(this.syncs.get(frame.id));
         for (const id of this.syncs.keys()) if (id <= frame.id) this.syncs.delete(id);
@@ -336,7 +358,9 @@ export class Session {
         if (frame.position <= cursorOf(tx, frame.space)) return;
         throw new ProtocolError(`the run at ${frame.position} of ${frame.space} is no longer kept`);
       case "synced":
-        if (this.moves && this.moves.id <= frame.id)
+        for (const [, barrier] of this.passedEarly(frame))
+          passBarrier(tx, barrier, this.lenses().reader);
+        if (!frame.early && this.moves && this.moves.id <= frame.id)
           passBarrier(tx, this.moves, this.lenses().reader);
         return;
       case "close":

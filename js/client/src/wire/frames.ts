@@ -96,7 +96,7 @@ export type DeviceFrame =
   | { kind: "leave"; space: string }
   | { kind: "push"; runs: Run[] }
   | { kind: "token"; token: string }
-  | { kind: "sync"; id: number }
+  | { kind: "sync"; id: number; spaces?: readonly string[] }
   | { kind: "brief"; ticket: boolean }
   | { kind: "rewind"; skip: boolean }
   | { kind: "drop"; name: string }
@@ -221,7 +221,7 @@ export type ServerFrame =
   | { kind: "caughtUp"; space: string; cursor: number; moving?: boolean }
   | { kind: "verdicts"; outcomes: Outcome[]; wait: number }
   | { kind: "denied"; space: string; reason: string }
-  | { kind: "synced"; id: number }
+  | { kind: "synced"; id: number; early?: boolean }
   | { kind: "behind"; space: string; head: number; moving?: boolean }
   | Close;
 
@@ -299,7 +299,8 @@ function writeFields(w: Writer, f: DeviceFrame): Writer {
     case "token":
       return w.text(f.token);
     case "sync":
-      return w.number(f.id);
+      w.number(f.id);
+      return f.spaces ? w.list(f.spaces, (_, space) => w.text(space)) : w;
     case "brief":
       return w.flag(f.ticket);
     case "rewind":
@@ -411,7 +412,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     return { kind: "verdicts", outcomes, wait };
   },
   71: (r) => ({ kind: "denied", space: r.text(), reason: r.text() }),
-  72: (r) => ({ kind: "synced", id: r.number() }),
+  72: (r) => ({ kind: "synced", id: r.number(), ...(r.more && { early: r.flag() }) }),
   73: (r) => ({ kind: "behind", space: r.text(), head: r.number(), ...readMoving(r) }),
   74: (r) => ({
     kind: "close",

@@ -88,6 +88,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       return 71;
     case "synced":
       w.number(f.id);
+      if (f.early) w.flag(true);
       return 72;
     case "behind":
       w.text(f.space).number(f.head);
@@ -137,7 +138,7 @@ const READERS: ((r: Reader) => DeviceFrame)[] = [
   (r) => ({ kind: "leave", space: r.text() }),
   (r) => ({ kind: "push", runs: r.list(readRun) }),
   (r) => ({ kind: "token", token: r.text() }),
-  (r) => ({ kind: "sync", id: r.number() }),
+  (r) => ({ kind: "sync", id: r.number(), ...(r.more && { spaces: r.list(() => r.text()) }) }),
   (r) => ({ kind: "rewind", skip: r.flag() }),
   (r) => ({ kind: "drop", name: r.opaque() }),
   (r) => ({ kind: "kept", digests: r.list(() => r.number()) }),
