@@ -29,7 +29,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
-.PHONY: promises promises-stories promises-3 promises-5
+.PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5 godevice
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -150,16 +150,27 @@ THIRD = chains chase churn erased-files merges new-rules one-copy queries races 
 audit-third: build $(SDK) $(SQLITE)
 	cd lab/audit/second && AUDIT_SEED=$(SEED) node --test --test-reporter=spec --test-concurrency=3 $(THIRD:%=probes/%.test.js)
 
-# Real nodes and devices under faults, held to lab/promises/PROMISES.md. All three parts run even if one fails.
-# It takes up to 15 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
+# Real nodes and devices under faults, held to lab/promises/PROMISES.md. Every part runs even if one fails.
+# It takes up to 30 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
 promises:
-	@$(MAKE) --keep-going --no-print-directory promises-stories promises-3 promises-5
+	@$(MAKE) --keep-going --no-print-directory promises-stories promises-3 promises-5 \
+		promises-hardware promises-clashes-3 promises-clashes-5
 
 promises-stories: build $(SDK) $(SQLITE)
 	node lab/promises/stories.mjs
 
 promises-3 promises-5: promises-%: build $(SDK) $(SQLITE)
 	node lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+
+promises-hardware: build faultnode $(SDK) $(SQLITE)
+	node lab/promises/run.mjs --seed $(SEED) --seconds 100 --nodes 3 --hardware --skip load --tamper $(FLAGS)
+
+promises-clashes-3 promises-clashes-5: promises-clashes-%: build faultnode godevice $(SDK) $(SQLITE)
+	node lab/promises/clashes/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+
+# The promise check's device with the Go client.
+godevice:
+	go build -o bin/godevice ./lab/promises/godevice
 
 # The node that the fault suite breaks: the same server, on a faulty disk, network and clock.
 faultnode:

@@ -1,5 +1,5 @@
 // Records what clients send and get back while nodes fail under load, and then has check.mjs judge the record.
-//   node lab/promises/run.mjs --seed N --seconds N --nodes 3|5 [--faults a,b] [--skip load,backup,disks] [--keep] [--tamper]
+//   node lab/promises/run.mjs --seed N --seconds N --nodes 3|5 [--faults a,b] [--skip load,backup,disks] [--hardware] [--keep] [--tamper]
 // Run it from the root of a built checkout. It exits 1 on any violation, and 2 if it could not finish.
 import crypto from "node:crypto";
 import fs from "node:fs";
@@ -7,6 +7,7 @@ import net from "node:net";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { check, load, report, tamper } from "./check.mjs";
+import { hardwareFaults, rig, setClock } from "./hardware.mjs";
 import {
   Cluster,
   freePort,
@@ -47,6 +48,7 @@ const { values: opt } = parseArgs({
     nodes: text("3"),
     faults: text(""),
     skip: text(""),
+    hardware: { type: "boolean" },
     keep: { type: "boolean" },
     tamper: { type: "boolean" },
   },
@@ -73,6 +75,7 @@ for (const e of ["uncaughtException", "unhandledRejection"])
   });
 log("run", { seed, seconds, nodes: +opt.nodes });
 
+if (opt.hardware) rig(w);
 const c = await Cluster.found(w, +opt.nodes, [
   "--shards",
   "4",
@@ -518,7 +521,8 @@ async function feeder() {
           for (const rec of ch.records ?? []) m.set(rec.id, rec);
         }
         if (x.cursor) cursors[x.space] = x.cursor;
-        if (x.progress?.asOf && (final || now() - lastAt > 1000))
+        // `asOf` is by a node's clock, so it says nothing while those may be wrong.
+        if (x.progress?.asOf && (final || (!opt.hardware && now() - lastAt > 1000)))
           for (const space of ((lastAt = now()), SPACES))
             log("http", {
               a: "feed",
@@ -846,9 +850,11 @@ async function faults() {
       }
     },
   };
-  const names = opt.faults
-    ? opt.faults.split(",").filter((k) => k !== "none")
-    : [...Object.keys(kinds), "split"];
+  const hardware = opt.hardware && hardwareFaults(c, r, served),
+    names = opt.faults
+      ? opt.faults.split(",").filter((k) => k !== "none")
+      : [...Object.keys(hardware || kinds), "split"];
+  Object.assign(kinds, hardware);
   for (let queue = []; now() < end && names.length; await sleep(r.int(300, 1500))) {
     const name = (queue = queue.length ? queue : r.shuffle(names)).pop(),
       t0 = now();
@@ -884,6 +890,7 @@ const work = [
 ];
 await faults();
 await at(1);
+if (opt.hardware) for (const x of c.nodes) setClock(x, 0);
 running = false;
 tellAll({ writing: false, storm: null });
 await Promise.all(work);
