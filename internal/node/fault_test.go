@@ -4,12 +4,20 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -80,5 +88,31 @@ func TestNodesThatWaitForAMissingReplicaRefuseNothingAndCanStop(t *testing.T) {
 	must.Do(t, nodes[2].Cluster.Close())
 	if result := proposeCreate(ctx, nodes[0], 1); result.Refusal != space.NotRefused {
 		t.Errorf("the result is %+v", result)
+	}
+}
+
+func TestANodeWhoseStoreCannotBeWrittenStops(t *testing.T) {
+	t.Parallel()
+	var broken atomic.Bool
+	n := must.Get(node.Start(node.Config{Verifier: auth.Open{}, Migrations: must.Get(migration.Load(fernhollowMigrations)), Cluster: cluster.Config{
+		Dir: t.TempDir(), Shards: 1, TrimBytes: 1 << 10, // so that the store is soon flushed
+		FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if broken.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+				return syscall.EIO
+			}
+			return nil
+		})),
+	}}))
+	defer n.Close()
+	defer broken.Store(false)
+	proposeCreate(t.Context(), nodetest.Node{Node: n}, 0)
+	broken.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for ctx.Err() == nil && n.Cluster.Err() == nil {
+		_, _ = n.Cluster.Propose(ctx, 0, (&space.Batch{Author: "tablet", Caller: 1}).Command())
+	}
+	if err := n.Cluster.Err(); err == nil || !strings.Contains(err.Error(), "the disk has failed") {
+		t.Errorf("the node has the error %v", err)
 	}
 }

@@ -4,10 +4,10 @@
 
 **Cause.** The handshake took any process other than the last one for the newer, and believed whichever address a caller claimed.
 
-**Fix.** The process at an address is the one that answers there, so a new caller is checked by dialling back. The process before it is never heard again, and is told to stop. Hellos pass the superseded processes on, so a peer that restarts learns of them again. A link that reaches another node than the one dialled carries no replication. What is left needs one address to lead to two running machines at once, and every node that knew of it to restart.
+**Fix.** The process at an address is the one that answers there, so a new caller is checked by dialling back. The process before it is never heard again, and is told to stop. Hellos pass the superseded processes on, so a peer that restarts learns of them again. A link that reaches another node than the one dialled carries no replication. Nodes [also store them](replaced-node-heard-after-restarts.md).
 
 **Test.** `TestAReplacedProcessThatWakesIsNeverHeardAgain` and `TestANodeThatAnswersAtAnothersAddressIsOnlyAGuestThere` in `internal/replication/peer/peer_test.go`.
 
 **Cost.** One more handshake after a restart. Each node must be able to dial every node that dials it. The hello is up to 2 KB longer.
 
-**Review.** The tests were seen to fail with succession, the lists in the hellos and the check of the dialled address each taken out. The case that is left was reproduced.
+**Review.** The tests were seen to fail with succession, the lists in the hellos and the check of the dialled address each taken out.

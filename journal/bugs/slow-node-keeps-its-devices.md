@@ -7,10 +7,11 @@ after the last had arrived. With the same node killed, every device synced.
 sent away a device that had a push waiting.
 
 **Fix.** While a node is marked as slow and another is not, it sends away each device whose push has waited for 3 s. A device that
-comes back may wait twice as long each time, so one that knows no other node still has its turn. With `--steer false` no node is
-ever marked, and devices stay where they are, as that setting asks.
+comes back may wait twice as long each time, so one that knows no other node still has its turn. With `--steer false` no node was
+marked at first. Now one is, and gives up its shards too. Its devices are told to connect again, and are given no URL.
 
-**Test.** `TestADeviceThatWaitsAtASlowNodeIsSentToTheOthers` in `internal/edge/gateway/shed_test.go`.
+**Test.** `TestADeviceThatWaitsAtASlowNodeIsSentToTheOthers` in `internal/edge/gateway/shed_test.go`, and
+`TestASlowNodeIsMarkedAlthoughDevicesAreNotSteered` in `internal/replication/cluster/disks_test.go`.
 
 **Cost.** A device that can reach only the slow node loses its place in the queue a few times.
 

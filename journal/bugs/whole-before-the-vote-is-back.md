@@ -4,7 +4,7 @@
 
 **Cause.** The ordeal is meant to begin on a whole cluster. A replica's status listed a member that was halfway to its vote among the voters, and said that nothing was changing. So the fault came a millisecond before the promotion, and was in fact a second one.
 
-**Fix.** The status says that the members are changing while any is halfway. Only the simulator reads that, and it now asks more of a cluster that has recovered. A shard that loses a voter before another is promoted [still waits](demoted-node-returns.md).
+**Fix.** The status says that the members are changing while any is halfway. The simulator therefore asks more of a cluster that has recovered. A shard that loses a voter before another is promoted [still waits](demoted-node-returns.md).
 
 **Test.** Seed 2500574 of `TestRandomFaults` in `lab/sim/sim_test.go`.
 

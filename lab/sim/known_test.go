@@ -23,31 +23,6 @@ func TestTwoNodesOfThreeServeAlthoughOneHadLostItsVote(t *testing.T) {
 	}
 }
 
-// An operator runs `cluster abandon`. Later every disk is put back to before that, and it is run again, on a node whose clock is behind.
-// If a disk from between the two turns up, its history outranks the chosen one, and edits that were acknowledged since are lost.
-func TestALaterRecoveryOutranksOneThatItKnowsNothingOf(t *testing.T) {
-	var s story
-	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
-	play := func(script string) {
-		for action := range strings.SplitSeq(script, ";") {
-			if err := s.guard(func() { s.act(strings.Fields(action)) }); err != nil {
-				must.KnownBug(t, "%s: %v", action, err)
-			}
-		}
-	}
-	play("write 5; copy-disk A B C")
-	s.leastTerm = 10 << 28 // the clock's part of the id
-	play("abandon; write 20; crash A B C; swap-disk A B C; forget-writes 5")
-	first := s.leastTerm
-	s.leastTerm = 0
-	play("start A B C; wait 4s; abandon; write 2; crash A; swap-disk A")
-	s.leastTerm = max(s.leastTerm, first) // that disk tells the others of the first recovery
-	play("start A; wait 10s; write 1")
-	if !strings.HasSuffix(s.said.String(), "1 of 1 writes acknowledged\n") {
-		must.KnownBug(t, "the shard takes no write:\n%s", s.describeReplicas())
-	}
-}
-
 // A cluster begins on A, B and C, and grows to S and T. The first three are put back to copies from before that, and start while they
 // cannot hear S or T. They take themselves for the whole cluster, and acknowledge edits on top of old data.
 func TestFoundersThatArePutBackWhileCutOffAcknowledgeNothing(t *testing.T) {

@@ -63,7 +63,7 @@ type Config struct {
 	// LogAge, unless it is 0, bounds the log in time too: an entry is kept for between one and two of these.
 	LogAge time.Duration
 	// Steered says that devices follow their shard's leader, so that moving a leader moves load.
-	// Leaders are then spread by traffic, and a slow one transfers its leadership to a follower that is far quicker.
+	// Leaders are then spread by traffic.
 	Steered bool
 
 	// IsHeavy, if set, picks out the commands that take long to apply, however short. A leader treats them as large.

@@ -190,17 +190,17 @@ func (c *coordinator) survey(m *placement.Map, term uint64, config *Config) plac
 		}
 	}
 	c.publish(leaders, silent)
+	strains := c.strains(view)
 	if config.Steered {
-		strains := c.strains(view)
 		if placement.Overloaded(strains) {
 			c.meter.skip()
 		} else {
 			view.Measured = c.meter.step(applied)
 		}
 		view.Traffic = c.meter.traffic
-		if c.steps++; c.steps%int(reviewInterval/planInterval) == 0 {
-			view.Strains = strains
-		}
+	}
+	if c.steps++; c.steps%int(reviewInterval/planInterval) == 0 {
+		view.Strains = strains
 	}
 	return view
 }

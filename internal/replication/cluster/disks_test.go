@@ -263,6 +263,14 @@ func TestALeaderWithASlowDiskTransfersLeadershipAndIsNotGivenItsShardBack(t *tes
 	f.verifyReplicas()
 }
 
+// The gateway sends devices away only from a node that is marked, and only from one that does not lead are they better off elsewhere.
+func TestASlowNodeIsMarkedAlthoughDevicesAreNotSteered(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	starved, _, _ := f.roles(0)
+	f.starved.Store(address(starved), true)
+	f.awaitStatus("the node to be marked", func(s cluster.Status) bool { return s.Nodes[starved].Slow && s.Nodes[starved].Leaders == 0 })
+}
+
 func TestALeaderWhoseHostStealsItsTimeTransfersLeadershipWhileOthersHaveRoom(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 1, Steered: true})
 	starved, second, third := f.roles(0)

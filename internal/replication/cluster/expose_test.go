@@ -24,6 +24,11 @@ func (n *Node) HearDirective(id uint64, age time.Duration) (held uint64, until t
 	return w.Recovery, w.until
 }
 
+// AbandonWithID is Abandon on a node whose clock gives the recovery this id.
+func (n *Node) AbandonWithID(id uint64) error {
+	return n.announce(n.ctx, directive{Recovery: id, Earlier: n.recovered()})
+}
+
 // Recovering reports whether an unsafe recovery is in force, or the map has yet to leap to the last.
 func (n *Node) Recovering() bool {
 	return n.directive.Load().conditions().UnsafeRecovery || n.layout.Load().Revision < n.recovered().latest()

@@ -68,7 +68,7 @@ type greeting struct {
 
 func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
 	if m := n.layout.Load(); m != nil && m.Epoch == h.Epoch {
-		n.learn(h.Recoveries)
+		_ = n.learn(h.Recoveries) // the asker makes the same comparison
 	}
 	f := &n.founding
 	f.mu.Lock()
@@ -252,6 +252,9 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 		}
 	}
 	if newest != nil {
+		if _, estranged := recoveriesAmong(greetings, newest.Epoch); estranged {
+			return nil, false, "the seeds to agree: they have been through different unsafe recoveries"
+		}
 		return newest, false, ""
 	}
 	if silent := missing(n.config.Seeds, greetings); len(silent) > 0 {

@@ -44,6 +44,7 @@ type replicaState struct {
 	Waiting                          string `json:",omitempty"`
 	// Only a leader gives these.
 	Voters, Removed []uint64 `json:",omitempty"`
+	Changing        bool     `json:",omitempty"`
 }
 
 type heartbeatReply struct {
@@ -78,7 +79,7 @@ func (n *Node) state() state {
 			Running: v.Running, Damaged: v.Damage != nil, Waiting: v.Waiting, Removed: v.Removed,
 		}
 		if r.Leads {
-			r.Voters = v.Voters
+			r.Voters, r.Changing = v.Voters, v.Changing
 		}
 		s.Replicas = append(s.Replicas, r)
 	}

@@ -1,10 +1,14 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -62,12 +66,7 @@ func TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers(t *testing.T) {
 	f.start(0, 1, 2)
 	f.settle()
 	must.Do(t, f.node(1).Abandon(f.context(), nil))
-	f.eventually(func() error { // until the recovery has lapsed, and the map has leapt
-		if f.node(1).Recovering() || f.node(2).Recovering() {
-			return errors.New("the recovery is not over")
-		}
-		return nil
-	})
+	f.awaitRecovery()
 	f.write(1, 1)
 
 	f.crash(0)
@@ -119,12 +118,7 @@ func TestADiskWithASplitThatARecoveryGaveUpStopsOnlyItsOwnNode(t *testing.T) {
 	f.start(0, 1, 2)
 	f.settle()
 	must.Do(t, f.node(1).Abandon(f.context(), nil))
-	f.eventually(func() error {
-		if f.node(1).Recovering() || f.node(2).Recovering() {
-			return errors.New("the recovery is not over")
-		}
-		return nil
-	})
+	f.awaitRecovery()
 	f.write(1, 1)
 
 	f.crash(0)
@@ -142,6 +136,119 @@ func TestADiskWithASplitThatARecoveryGaveUpStopsOnlyItsOwnNode(t *testing.T) {
 
 	f.disks[0] = emptyDisk()
 	f.start(0)
+	f.settle()
+	f.verifyReplicas()
+}
+
+// A machine hangs and is replaced. The other nodes restart both before and after that, and its address then leads to it again.
+func TestAReplacedNodeIsToldToStopAlthoughEveryOtherHasRestarted(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.crash(2)
+	config := f.config(2)
+	port := f.wires.listen("hung")
+	var awake atomic.Bool
+	config.Listener, config.Dial = port, func(ctx context.Context, to string) (net.Conn, error) {
+		if !awake.Load() {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return f.wires.dialer(address(2))(ctx, to)
+	}
+	wake := func(up bool) {
+		awake.Store(up)
+		f.wires.mu.Lock()
+		defer f.wires.mu.Unlock()
+		if delete(f.wires.listeners, address(2)); up {
+			f.wires.listeners[address(2)] = port.(*socket)
+		}
+	}
+	old := must.Get(cluster.Start(config, &toys{files: f.disks[2]}))
+	defer old.Close()
+	wake(true)
+	f.eventually(old.Ready)
+	f.settle()
+
+	wake(false)
+	f.crash(0, 1)
+	f.disks[2] = emptyDisk()
+	f.start(0, 1, 2)
+	f.settle()
+	f.write(0, 3)
+
+	f.crash(0, 1, 2)
+	wake(true)
+	f.start(0, 1)
+	f.eventually(func() error {
+		if err := old.Err(); err == nil || !strings.Contains(err.Error(), "another process has taken the address") {
+			return fmt.Errorf("the replaced node has the error %v", err)
+		}
+		return nil
+	})
+	f.start(2)
+	f.settle()
+	f.verifyReplicas()
+}
+
+func (f *fleet) awaitRecovery() {
+	f.t.Helper()
+	f.eventually(func() error { // until it has lapsed, and the map has leapt
+		if slices.ContainsFunc(f.running(), func(i int) bool { return f.node(i).Recovering() }) {
+			return errors.New("the recovery is not over")
+		}
+		return nil
+	})
+}
+
+// Every disk is put back to before one recovery, and another is ordered on a node whose clock is behind. Then a disk from between the two turns up.
+func TestADiskFromARecoveryThatTheOthersKnowNothingOfIsKeptApart(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 2})
+	f.write(0, 2)
+	monday := []*disk{f.disks[0].synced(), f.disks[1].synced(), f.disks[2].synced()}
+	must.Do(t, f.node(0).AbandonWithID(10<<28))
+	f.write(0, 10)
+	f.awaitRecovery()
+	f.crash(0, 1, 2)
+	friday := f.disks[0]
+	for i := range 3 {
+		f.disks[i] = monday[i]
+	}
+	clear(f.acked)
+	f.start(0, 1, 2)
+	f.settle()
+	must.Do(t, f.node(1).AbandonWithID(1<<28))
+	f.awaitRecovery()
+	f.write(1, 2)
+	was := f.node(1).Identity()
+
+	f.crash(0)
+	f.disks[0] = friday
+	f.start(0)
+	f.eventually(func() error {
+		if now := f.node(1).Identity(); now != was {
+			t.Fatalf("the cluster was %+v, and is now %+v", was, now)
+		} else if err := f.node(0).Ready(); err == nil || !strings.Contains(err.Error(), "that the other knows nothing of") {
+			return fmt.Errorf("the node with the old disk says %v", err)
+		}
+		return nil
+	})
+	f.write(1, 2)
+	f.crash(0)
+	f.verify()
+	f.disks[0] = emptyDisk()
+	f.start(0)
+	f.settle()
+	f.verifyReplicas()
+}
+
+func TestAFurtherRecoveryJoinsNodesThatAreEstranged(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	f.write(0, 2)
+	f.wires.isolate(address(0), true)
+	must.Do(t, f.node(0).AbandonWithID(10<<28))
+	must.Do(t, f.node(1).AbandonWithID(1<<28))
+	f.crash(0, 1, 2) // which ends both
+	f.start(0, 1, 2)
+	f.awaitUnready(0, "that the other knows nothing of")
+	must.Do(t, f.node(1).Abandon(f.context(), nil))
 	f.settle()
 	f.verifyReplicas()
 }

@@ -106,8 +106,7 @@ func (n *Node) pullMap(ctx context.Context, addrs ...string) {
 func (n *Node) pullMapSince(ctx context.Context, revision uint64, addrs ...string) {
 	h := hello{Epoch: n.layout.Load().Epoch, Revision: revision, WantsMap: true, Recoveries: n.recovered()}
 	for addr, g := range callAll[greeting](ctx, n.peers, addrs, methodHello, h) {
-		if g.Epoch == h.Epoch {
-			n.learn(g.Recoveries)
+		if g.Epoch == h.Epoch && n.learn(g.Recoveries) == nil {
 			n.adoptChange(g.Map, addr)
 		}
 	}

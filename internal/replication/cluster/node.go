@@ -22,7 +22,8 @@
 // A guide to the files: form.go founds, joins or widens a cluster, and maps.go keeps its map; loop.go, storage.go and worker.go are those
 // goroutines; applier.go runs a Machine, and copy.go carries its state to another node; routes.go, request.go and relay.go
 // carry a request to a leader; heartbeat.go, coordinator.go and traffic.go feed package placement; reach.go and
-// status.go say how things stand; recovery.go is for when disks are gone for good.
+// status.go say how things stand; succession.go remembers which processes have been replaced; recovery.go is for when
+// disks are gone for good.
 package cluster
 
 import (
@@ -90,7 +91,9 @@ type Node struct {
 	room        atomic.Int32 // on the disk: roomy, low or full
 	draining    atomic.Bool
 	directive   atomic.Pointer[directive]
+	directing   sync.Mutex // held to replace the directive
 	recoveries  atomic.Pointer[recoveries]
+	estranged   atomic.Bool // it has met a node whose recoveries it cannot take
 }
 
 // group is what a node has for each Raft group, whether or not it holds a replica.
@@ -118,10 +121,12 @@ func Start(config Config, machines Machines) (*Node, error) {
 	if n.lock, err = lockDirectory(config); err != nil {
 		return nil, err
 	}
-	if n.peers, err = peer.Listen(config.network()); err != nil {
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	network := config.network()
+	network.Store = n.storeSuccession
+	if n.peers, err = peer.Listen(network); err != nil {
 		return nil, errors.Join(err, n.lock.Close())
 	}
-	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.metrics = newMetrics(n)
 	n.peers.SetCluster(label.Epoch)
 	n.peers.HandleGuest(methodHello, serveJSON(n.answerHello))
@@ -147,10 +152,14 @@ func (n *Node) run() error {
 	if err := log.Write(nil); err != nil {
 		return err
 	}
+	if err := n.recallSuccession(); err != nil {
+		return err
+	}
 	n.workers.Go(n.storage.run)
 	n.workers.Go(n.storage.watch)
 	n.workers.Go(n.storage.age)
 	close(n.opened)
+	n.storeSuccession() // of the peers that were met meanwhile
 	if err := n.form(); err != nil {
 		return err
 	}
@@ -195,15 +204,6 @@ func (n *Node) serve() {
 	n.peers.Handle(methodHeartbeat, serveJSON(n.answerHeartbeat))
 	n.peers.Handle(methodState, serveJSON(n.answerState))
 	n.peers.HandleGuest(methodDirective, serveJSON(n.answerDirective))
-}
-
-// watchAddress stops the node if another has been started in its place.
-func (n *Node) watchAddress() {
-	select {
-	case <-n.peers.Superseded():
-		n.fail(fmt.Errorf("another process has taken the address %s, and the cluster no longer listens to this one", n.config.Advertise))
-	case <-n.ctx.Done():
-	}
 }
 
 // Fail stops the node for a reason that its owner has found, such as a disk that no longer works.

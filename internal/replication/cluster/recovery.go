@@ -21,9 +21,9 @@ import (
 // knew before it may be false after it, so each recovery changes the epoch:
 //
 //  1. A node stores the set of recoveries that it knows of, and its epoch is a function of that set.
-//     Sets only grow, and merge by union, so they need neither the directory nor a quorum.
+//     A node takes any set that includes its own, which needs neither the directory nor a quorum.
 //  2. A node stores a recovery before it relaxes its fence.
-//  3. Nodes whose sets differ can do nothing together but merge them (peer.Network.SetEra).
+//  3. Nodes whose sets differ can do nothing together but compare them (peer.Network.SetEra).
 //
 // So whatever follows from a relaxed fence reaches only nodes that already have the new epoch. A
 // caller that finds the epoch unchanged after it has got an answer has seen nothing of it.
@@ -31,6 +31,11 @@ import (
 // A disk from before a recovery may turn up later, with a history that was given up. It must lose to the one that was
 // chosen, although it may be longer. So a recovery's id is also a number that is far above every earlier term and
 // revision, and both the replicas' terms and the map's revision leap to it.
+//
+// That orders a recovery only after those that it knew of. Say that every disk is put back to before one recovery, the operator
+// orders another, and a disk from between the two turns up. Each set then has a recovery that the other lacks, and nothing but
+// a clock could say which came later. So such nodes are estranged: they keep their sets, and stay apart. The odd disk is then
+// a silent node like any other, and cannot pass the fence. Only a further recovery, which knows of both, joins the two sets.
 
 const (
 	// recoveriesValue names the set in the log. Stored there, it is lost only with the logs.
@@ -45,6 +50,9 @@ const (
 
 // errNewEpoch ends a proposal that was made in ignorance of a recovery.
 var errNewEpoch = errors.New("the cluster's epoch changed while the request waited")
+
+var errEstranged = errors.New("this node and another have each been through an unsafe recovery that the other knows nothing of: " +
+	"start whichever has the history that was given up with an empty directory")
 
 // recoveries has the nodes that each recovery abandoned, by its id. Once shared, it is
 // never changed.
@@ -66,8 +74,10 @@ func (set recoveries) latest() (latest uint64) {
 	return latest
 }
 
-// nextID returns the id of a new recovery. The disks may have been put back to before earlier recoveries, so it also rises
-// with the clock. A wrong clock only forfeits that.
+func (set recoveries) includes(other recoveries) bool { return len(union(set, other)) == len(set) }
+
+// nextID returns the id of a new recovery. It also rises with the clock, so that a recovery which joins estranged nodes
+// is likely to keep the later of their histories.
 func (set recoveries) nextID() uint64 {
 	const stride, lastMinute = 1 << 28, 1 << 24 // so that terms stay below 2^53
 	minute := min(max(time.Since(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))/time.Minute, 0), lastMinute)
@@ -79,6 +89,8 @@ type directive struct {
 	// Recovery is zero if it only says that disks are destroyed, which needs no new epoch.
 	Recovery           uint64
 	Excused, Destroyed []string
+	// Earlier are the recoveries that this one knows of, and so outranks.
+	Earlier recoveries
 	// Age is how long ago it was given, so that it ends at about the same time on a node that hears it late.
 	Age   time.Duration
 	until time.Time
@@ -144,11 +156,15 @@ func (n *Node) Abandon(ctx context.Context, addrs []string) error {
 	if err != nil {
 		return err
 	}
-	w := directive{Recovery: n.recovered().nextID()}
+	others := slices.DeleteFunc(n.addresses(), func(addr string) bool { return slices.Contains(silent, addr) })
+	theirs, _ := recoveriesAmong(callAll[greeting](ctx, n.peers, others, methodHello, hello{}), n.layout.Load().Epoch)
+	w := directive{Earlier: union(theirs, n.recovered())}
+	w.Recovery = w.Earlier.nextID()
 	if n.Identity().Replicas > 1 { // otherwise no replica waits for another, or can differ from one
 		w.Excused = silent
 	}
-	if last := n.directive.Load(); last.conditions().UnsafeRecovery && slices.Equal(last.Excused, w.Excused) {
+	if last := n.directive.Load(); last.conditions().UnsafeRecovery && slices.Equal(last.Excused, w.Excused) &&
+		last.Recovery == w.Earlier.latest() && n.recovered().includes(w.Earlier) {
 		w.Recovery = last.Recovery
 	}
 	return n.announce(ctx, w)
@@ -184,57 +200,77 @@ func (n *Node) announce(ctx context.Context, w directive) error {
 }
 
 func (n *Node) answerDirective(_ context.Context, w directive) (struct{}, error) {
+	n.directing.Lock()
+	defer n.directing.Unlock()
 	if w.Recovery == 0 {
 		n.logger.Warn("the operator says that disks are destroyed", "nodes", w.Destroyed)
-	} else if n.learn(recoveries{w.Recovery: w.Excused}); n.Err() != nil {
-		return struct{}{}, n.Err()
 	} else {
+		set := union(w.Earlier, recoveries{w.Recovery: w.Excused})
+		if n.directive.Load().conditions().UnsafeRecovery { // two were ordered at once
+			set = union(set, n.recovered())
+		}
+		if err := n.learn(set); err != nil {
+			return struct{}{}, err
+		}
 		n.logger.Warn("the operator has begun an unsafe recovery: acknowledged writes may be lost", "abandoned", w.Excused)
 	}
 	w.until = time.Now().Add(DirectiveLifetime - w.Age)
-	for { // one that is repeated must not replace a newer
-		last := n.directive.Load()
-		if last != nil && last.until.After(w.until) || n.directive.CompareAndSwap(last, &w) {
-			return struct{}{}, nil
-		}
+	if last := n.directive.Load(); last == nil || !last.until.After(w.until) { // one that is repeated must not replace a newer
+		n.directive.Store(&w)
 	}
+	return struct{}{}, nil
 }
 
-// learn merges recoveries into the node's own. If it cannot, or a new one abandons it, the node stops.
-func (n *Node) learn(theirs recoveries) {
-	if len(theirs) == 0 {
-		return
+// learn takes another node's recoveries, unless the two are estranged. If it cannot store them, or a new one abandons it, the node stops.
+func (n *Node) learn(theirs recoveries) error {
+	if n.recovered().includes(theirs) {
+		return nil
 	}
 	n.adopting.Lock()
 	defer n.adopting.Unlock()
 	ours := n.recovered()
+	if ours.includes(theirs) {
+		return nil
+	} else if !theirs.includes(ours) {
+		if !n.estranged.Swap(true) {
+			n.logger.Error("another node is kept apart", "reason", errEstranged)
+		}
+		return errEstranged
+	}
 	for id, abandoned := range theirs {
 		if _, known := ours[id]; !known && slices.Contains(abandoned, n.config.Advertise) {
 			n.fail(fmt.Errorf("the cluster was told to abandon this node, and has gone on without what %s holds: "+
 				"move that aside, and start the node with an empty directory", n.config.Dir))
 		}
 	}
-	if merged := union(ours, theirs); len(merged) > len(ours) && n.ctx.Err() == nil {
-		if err := n.storeRecoveries(merged); err != nil {
+	if n.ctx.Err() == nil {
+		if err := n.storeRecoveries(theirs); err != nil {
 			n.fail(err)
-			return
+			return err
 		}
+		n.estranged.Store(false)
 		n.logger.Warn("a recovery has begun a new epoch", "epoch", n.Identity().Epoch)
 	}
+	return n.Err()
+}
+
+// recoveriesAmong returns the recoveries of the nodes of an epoch, and whether any two of those are estranged.
+func recoveriesAmong(greetings map[string]greeting, epoch uint64) (set recoveries, estranged bool) {
+	largest := 0
+	for _, g := range greetings {
+		if g.Epoch == epoch {
+			set, largest = union(set, g.Recoveries), max(largest, len(g.Recoveries))
+		}
+	}
+	return set, len(set) > largest
 }
 
 // inheritRecoveries takes the seeds' recoveries for a node that has no logs, which none can abandon.
 func (n *Node) inheritRecoveries(m *placement.Map, greetings map[string]greeting) error {
-	var set recoveries
-	for _, g := range greetings {
-		if g.Epoch == m.Epoch {
-			set = union(set, g.Recoveries)
-		}
+	if set, _ := recoveriesAmong(greetings, m.Epoch); len(set) > 0 {
+		return n.storeRecoveries(set)
 	}
-	if len(set) == 0 {
-		return nil
-	}
-	return n.storeRecoveries(set)
+	return nil
 }
 
 func union(a, b recoveries) recoveries {

@@ -116,7 +116,9 @@ func (n *Node) Ready() error {
 		return errors.New("waiting for the directory to admit this node")
 	}
 	health := n.loop.health.Load()
-	if err := n.Serving(); err != nil && health.blocked != nil {
+	if err := n.Serving(); err != nil && n.estranged.Load() {
+		return fmt.Errorf("%w: %w", err, errEstranged)
+	} else if err != nil && health.blocked != nil {
 		return fmt.Errorf("%w: %w", err, health.blocked)
 	} else if err != nil {
 		return err
@@ -139,9 +141,8 @@ func (n *Node) Status(ctx context.Context) (Status, error) {
 	status := Status{Identity: n.Identity(), Protocol: m.Protocol, Settled: !m.Splitting()}
 	replicas, leaders, deputies := map[string]int{}, map[string]int{}, m.Deputies()
 	for i, g := range m.Groups {
-		shard := describeGroup(uint64(i), g, states)
-		behind := slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Current || !r.Voter })
-		status.Settled = status.Settled && !behind && !g.Moving() && shard.Leader == g.Leader
+		shard, settled := describeGroup(uint64(i), g, states)
+		status.Settled = status.Settled && settled
 		if i == placement.Directory {
 			status.Directory = shard
 			continue
@@ -185,7 +186,7 @@ func (s state) problem(node placement.Node) string {
 	return ""
 }
 
-func describeGroup(group uint64, g placement.Group, states map[string]state) (shard ShardStatus) {
+func describeGroup(group uint64, g placement.Group, states map[string]state) (shard ShardStatus, settled bool) {
 	var leader replicaState
 	for _, member := range g.Members {
 		r := replicaState{Waiting: "its node"}
@@ -207,5 +208,6 @@ func describeGroup(group uint64, g placement.Group, states map[string]state) (sh
 			shard.Replicas[i].Voter = false // it has been demoted, or is yet to be promoted
 		}
 	}
-	return shard
+	behind := slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return !r.Current || !r.Voter })
+	return shard, !behind && !leader.Changing && !g.Moving() && shard.Leader == g.Leader
 }

@@ -31,6 +31,8 @@ type storage struct {
 	// stuckSeconds is 1 when a sync begins, and is counted up until it ends. Between syncs it is 0.
 	stuckSeconds atomic.Int32
 	timer        syncTimer
+	// succession is the version of [peer.Network.Succession] that is on the disk.
+	succession atomic.Uint64
 
 	mu   sync.Mutex
 	next pendingWrite
@@ -58,8 +60,8 @@ func (s *storage) append(records []replica.Record, batch uint64) {
 	s.wake.raise()
 }
 
-// store returns once records and values, and all that was queued before them, are synced.
-func (s *storage) store(records []replica.Record, values ...wal.Value) error {
+// enqueue returns a channel that is closed once records and values, and all that was queued before them, are synced.
+func (s *storage) enqueue(records []replica.Record, values ...wal.Value) <-chan struct{} {
 	s.mu.Lock()
 	if s.next.done == nil {
 		s.next.done = make(chan struct{})
@@ -68,8 +70,13 @@ func (s *storage) store(records []replica.Record, values ...wal.Value) error {
 	done := s.next.done
 	s.mu.Unlock()
 	s.wake.raise()
+	return done
+}
+
+// store is enqueue, and waits.
+func (s *storage) store(records []replica.Record, values ...wal.Value) error {
 	select {
-	case <-done:
+	case <-s.enqueue(records, values...):
 		return nil
 	case <-s.node.ctx.Done():
 		return ErrClosed
@@ -97,10 +104,12 @@ func (s *storage) run() {
 		if pace.interval = syncInterval; slices.ContainsFunc(w.records, s.hasLargeCommand) {
 			pace.interval = largeSyncInterval
 		}
+		succession := s.addSuccession(&w)
 		if err := s.write(&w); err != nil {
 			s.node.fail(err)
 			return
 		}
+		s.succession.Store(succession)
 		if batch := w.batch; batch != 0 {
 			s.node.loop.soon(func() { s.node.loop.core.Synced(batch) })
 		}

@@ -106,19 +106,21 @@ func (n *Network) Call(ctx context.Context, addr, method string, req []byte) ([]
 	return l.call(ctx, method, req)
 }
 
-// answer runs the handler of a call. A mistake such as a nil pointer fails that call, and does not stop the node. Any
-// other panic was meant to.
+// contain is deferred around a handler. A mistake such as a nil pointer then fails one call or stream, and does not stop
+// the node. Any other panic was meant to.
+func (n *Network) contain(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case runtime.Error:
+		n.config.Logger.Error("a panic was contained", "panic", cause, "stack", string(debug.Stack()))
+		*err = cause
+	default:
+		panic(cause)
+	}
+}
+
 func (n *Network) answer(ctx context.Context, h handler, req []byte) (_ []byte, err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case runtime.Error:
-			n.config.Logger.Error("a panic was contained", "panic", cause, "stack", string(debug.Stack()))
-			err = cause
-		default:
-			panic(cause)
-		}
-	}()
+	defer n.contain(&err)
 	return h.call(ctx, req)
 }
 

@@ -222,6 +222,9 @@ func (l *link) establish(theirs hello) error {
 	for _, other := range stale {
 		other.close(errRestarted)
 	}
+	if err == nil && !l.guest && !l.probes && n.config.Store != nil {
+		n.config.Store()
+	}
 	return err
 }
 
@@ -237,6 +240,7 @@ func (l *link) fileLocked(theirs hello) error {
 	default:
 		n.supersedeLocked(r.process)
 		n.clock++
+		n.successions++
 		r.process, r.since = theirs.process, n.clock
 	}
 	l.process = theirs.process

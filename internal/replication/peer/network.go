@@ -82,6 +82,8 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Protocols are ThisRelease unless a test plays another.
 	Protocols Protocols
+	// Store, if set, is called before a peer is listened to. It returns once [Network.Succession] is on the disk.
+	Store func()
 	// Pace is the least average time between two writes to a busy link. The default is 2 ms.
 	Pace   time.Duration
 	Logger *slog.Logger
@@ -99,6 +101,7 @@ type Network struct {
 	// These log the callers of another protocol, and those that are not at their addresses. Both dial again and again.
 	refusals, strangers rate.Sometimes
 	replaced            chan struct{} // closed once this process is known to be superseded
+	replacedOnce        sync.Once
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -109,9 +112,10 @@ type Network struct {
 	remotes map[string]*remote
 	links   map[*link]struct{}
 	callers map[string]bool
-	// superseded are the processes that have lost their addresses, and lastSuperseded the latest of them, oldest first.
-	superseded     map[uint64]bool
-	lastSuperseded []uint64
+	// superseded are the processes that have lost their addresses.
+	superseded        map[uint64]bool
+	supersededInOrder []uint64
+	successions       uint64 // counts the changes to those, and to the process of any remote
 }
 
 // remote is what is known of one address. Network.mu guards it.

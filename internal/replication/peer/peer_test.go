@@ -119,6 +119,20 @@ func TestAHandlerThatPanicsFailsOnlyItsCall(t *testing.T) {
 	})
 }
 
+func TestAHandlerThatPanicsBreaksOnlyItsStream(t *testing.T) {
+	eachWay(t, func(t *testing.T, from, to *Network) {
+		to.HandleStream("first", func(_ context.Context, s *Stream) { _ = s.Send(s.unread[:1][0]) })
+		s, err := from.Open(testContext(t), to.Address(), "first")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.Recv(testContext(t)); err == nil || errors.Is(err, io.EOF) {
+			t.Errorf("the stream has ended with %v", err)
+		}
+		callUntilAnswered(t, from, to)
+	})
+}
+
 func TestStreamKeepsOrderAndEndsCleanly(t *testing.T) {
 	eachWay(t, func(t *testing.T, from, to *Network) {
 		ctx := testContext(t)
@@ -302,6 +316,34 @@ func TestAReplacedProcessThatWakesIsNeverHeardAgain(t *testing.T) {
 	restarted := start(t, 1, Config{Dial: stale.dial})
 	callUntilAnswered(t, restarted, witness)
 	refused("to the replaced process", restarted, replaced)
+}
+
+func TestAReplacedProcessIsNotHeardAfterItsWitnessRestarts(t *testing.T) {
+	var at movingAddress
+	witness := start(t, 1, Config{Dial: at.dial})
+	restart := func(dial *movingAddress) (recall func()) {
+		stored, _ := witness.Succession(0)
+		witness.Close()
+		witness = start(t, 1, Config{Dial: dial.dial})
+		return func() { witness.Recall(*stored) }
+	}
+	replaced := at.start(t)
+	callUntilAnswered(t, replaced, witness)
+	restart(&at)() // so it never hears both in one life
+	replacement := at.start(t)
+	callUntilAnswered(t, replacement, witness)
+
+	var stale movingAddress
+	stale.holder.Store(replaced)
+	recall := restart(&stale)
+	callUntilAnswered(t, replaced, witness) // while the witness reads its disk
+	recall()
+	for range 3 {
+		if _, err := replaced.Call(testContext(t), witness.Address(), "echo", nil); err == nil {
+			t.Fatal("the replaced process has been heard")
+		}
+	}
+	callUntilAnswered(t, replacement, witness)
 }
 
 func TestANodeThatAnswersAtAnothersAddressIsOnlyAGuestThere(t *testing.T) {

@@ -77,7 +77,7 @@ func (n *Network) openSelf(method string) (*Stream, error) {
 	}
 	near, far := newStream(n.ctx, nil, 0), newStream(n.ctx, nil, 0)
 	near.twin, far.twin = far, near
-	go far.run(h)
+	go far.run(n, h)
 	return near, nil
 }
 
@@ -91,11 +91,14 @@ func (l *link) serveStream(m message) {
 	}
 	s := newStream(l.ctx, l, m.id)
 	l.streams[s.id] = s
-	go s.run(h)
+	go s.run(l.network, h)
 }
 
-func (s *Stream) run(h handler) {
-	defer s.Close()
+// run serves the stream. After a panic it breaks, so that what was sent is not taken for the whole.
+func (s *Stream) run(n *Network, h handler) {
+	why := ErrClosed
+	defer func() { s.end(why) }()
+	defer n.contain(&why)
 	h.stream(s.ctx, s)
 }
 

@@ -16,6 +16,8 @@ import (
 //  2. When another process answers, the one before is superseded, and is never heard again.
 //  3. Each hello lists the processes that were superseded last. So a node that restarts learns of them again, from the
 //     very peers that its fence must hear, and a process that has been superseded learns that it must stop.
+//  4. A node keeps what it knows on its disk, and stores a new process before it listens to it. So that outlasts a restart
+//     of every node, even one that comes between the end of a process and the start of its replacement.
 
 // maxToldSuperseded is how many superseded processes a hello lists.
 const maxToldSuperseded = 256
@@ -28,6 +30,63 @@ var (
 // Superseded is closed when a peer says that another process has taken this one's address. The node should then stop.
 func (n *Network) Superseded() <-chan struct{} { return n.replaced }
 
+// A Succession is what a node knows of the processes of the others.
+type Succession struct {
+	// Current has the last process that answered at each address.
+	Current map[string]uint64
+	// Superseded are those that have lost their addresses, oldest first.
+	Superseded []uint64
+}
+
+// Succession returns what is to be stored, and a number that rises whenever that changes. It returns nil if the number
+// is still the one given.
+func (n *Network) Succession(stored uint64) (_ *Succession, version uint64) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.successions == stored {
+		return nil, stored
+	}
+	s := &Succession{Current: map[string]uint64{}, Superseded: slices.Clone(n.supersededInOrder)}
+	for addr, r := range n.remotes {
+		if r.process != 0 {
+			s.Current[addr] = r.process
+		}
+	}
+	return s, n.successions
+}
+
+// Recall takes what an earlier process of this node has stored. It must come before any handler that is not for guests.
+func (n *Network) Recall(s Succession) {
+	n.mu.Lock()
+	since := n.supersededInOrder
+	n.supersededInOrder = nil
+	clear(n.superseded)
+	for _, process := range slices.Concat(s.Superseded, since) {
+		n.supersedeLocked(process)
+	}
+	for addr, process := range s.Current {
+		if r := n.remoteLocked(addr); r.process == 0 || n.superseded[r.process] {
+			r.process = process
+		} else if r.process != process {
+			n.supersedeLocked(process)
+		}
+	}
+	n.mu.Unlock()
+	n.closeStaleLinks()
+}
+
+// closeStaleLinks ends the links of every process that is superseded, and waits until they can deliver no more.
+func (n *Network) closeStaleLinks() {
+	for _, l := range n.allLinks() {
+		n.mu.RLock()
+		stale := n.superseded[l.process]
+		n.mu.RUnlock()
+		if stale {
+			l.close(errRestarted)
+		}
+	}
+}
+
 // Callers returns the addresses of the nodes that have called this one as members of some cluster.
 func (n *Network) Callers() []string {
 	n.mu.RLock()
@@ -39,7 +98,7 @@ func (n *Network) Callers() []string {
 func (n *Network) supersededFor(process uint64) []uint64 {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	told := slices.Clone(n.lastSuperseded)
+	told := slices.Clone(n.supersededInOrder[max(len(n.supersededInOrder)-maxToldSuperseded, 0):])
 	if n.superseded[process] {
 		told = append(told, process)
 	}
@@ -51,9 +110,9 @@ func (n *Network) supersedeLocked(process uint64) {
 		return
 	}
 	n.superseded[process] = true
-	n.lastSuperseded = append(n.lastSuperseded[max(len(n.lastSuperseded)+1-maxToldSuperseded, 0):], process)
-	if process == n.process {
-		close(n.replaced)
+	n.supersededInOrder = append(n.supersededInOrder, process)
+	if n.successions++; process == n.process {
+		n.replacedOnce.Do(func() { close(n.replaced) })
 	}
 }
 
