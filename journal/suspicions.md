@@ -18,3 +18,18 @@ This page says what became of each.
 ## HTTP, feeds, backups and hostile input
 
 ## What the checkers excused
+
+The review listed twelve things that a checker let pass, C1 to C12.
+
+| | The excuse | Now |
+|---|---|---|
+| C1 | The second audit did not compare the merged fields of a ticket with a rejection | It compares them |
+| C2, C8 | The reference allowed any conflict on a crowded record, and did not look for a value that a conflict omits | Both are removed |
+| C4 | The second audit allowed a missing file if its device was ever put back to an old copy | The file must have been added after that copy was taken, and never confirmed. Only that device then had it |
+| C5 | It did not check the feed of a trimmed log | The feed must match what is left of the log, and have each applied edit once |
+| C5 | It took a device's word that an edit in a trimmed log was applied | That stays, since it asks for more: each such edit must be in the final records, and now in the feed |
+| C5 | One write on top of a rejected one excused every quiet overwrite on its ticket | Such a write excuses only the value that the rejected write's author saw |
+| C5 | It skipped the reads and the rejected edits of a device that had been put back | Both are checked. The device may lack only the edits that it made after the copy was taken |
+| C5 | A ticket that is sometimes deleted could be absent from any read | It needs a delete that no read has shown to be undone |
+| C7 | The second audit trusted what a client said that it had seen | It goes by the value that the app displayed, now without exception |
+| C9 | No stall failed a run | A shard with a healthy quorum that gives no verdict for 30 s fails the fault suite and the second audit |

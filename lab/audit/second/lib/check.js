@@ -91,6 +91,9 @@ function nearest(field, view, wanted, open) {
 const UNMERGED = ["secret", "gauge", "photo", "steps"];
 const MERGED = ["notes", "used", "crew", "place", "parts"];
 
+/** How long an edit may wait for its verdict while one node is out. */
+const STALL_SECONDS = 30;
+
 class Check {
   violations = [];
   fallen = new Set();
@@ -124,6 +127,7 @@ class Check {
     this.order();
     this.finalState();
     this.reads();
+    this.absences();
     this.devicesNeverGoBack();
     this.convergence();
     this.overwrites();
@@ -131,6 +135,9 @@ class Check {
     this.feeds();
     this.window();
     this.erasure();
+    for (const [fault, seconds] of Object.entries(this.waits())) {
+      this.expect(seconds < STALL_SECONDS, "P14", `an edit waited ${seconds} s for a ${fault}`);
+    }
     return this;
   }
 
@@ -151,19 +158,18 @@ class Check {
       const fates = new Set(verdicts.map(({ status, code }) => `${status} ${code}`));
       this.expect(fates.size <= 1, "P3", says(`its verdicts are ${[...fates]}`));
       this.expect(logged.length + kept.length <= 1, "P3", says(`decided twice, ${show(logged)}`));
-      const mayBeLost = restores.some(({ w, at }) => w === edit.w && at > edit.at) && !verdict;
+      // Its device was put back to a copy from before it.
+      edit.forgotten = restores.find(
+        ({ w, copiedAt, at }) => w === edit.w && copiedAt < edit.at && edit.at < at,
+      );
+      const mayBeLost = edit.forgotten && !verdict;
       const mustArrive = edit.saved && !mayBeLost;
       edit.rejected = kept.length > 0 || verdict?.status === "rejected";
       edit.applied = this.options.trim ? edit.saved && !edit.rejected : logged.length > 0;
       edit.unsure = this.options.trim && !edit.saved && !edit.refused && !edit.rejected;
       // The older copy that replaced its device knew nothing of it, so it may land after that copy's edits.
       edit.orphaned =
-        mayBeLost &&
-        logged.some(({ time }) =>
-          restores.some(
-            (each) => each.w === edit.w && each.at > edit.at && Date.parse(time) >= each.date,
-          ),
-        );
+        mayBeLost && logged.some(({ time }) => Date.parse(time) >= edit.forgotten.date);
       edit.unsure ||= edit.orphaned;
       edit.ackedAt = verdict?.status === "applied" ? verdict.at : Infinity;
       this.expect(!mustArrive || edit.applied || edit.rejected, "P3", says("silently dropped"));
@@ -183,9 +189,8 @@ class Check {
     }
     for (const { w, rejected } of this.of("drained")) {
       const held = new Set(rejected.map(([stamp]) => stamp));
-      if (restores.some((restore) => restore.w === w)) continue;
       for (const [stamp, edit] of this.edits) {
-        if (edit.w !== w) continue;
+        if (edit.w !== w || (edit.forgotten && !held.has(stamp))) continue;
         this.expect(held.has(stamp) === edit.rejected, "P3", `db.rejected is wrong on ${stamp}`);
       }
     }
@@ -236,13 +241,14 @@ class Check {
   /**
    * Compares a view with what its stamps call for. Text that is written on top of a rejected edit need not
    * merge, so the notes of a rough ticket are left to `overwrites`. The stamps do not say whether a
-   * view has an edit of a killed launch, or its reader's own that came to nothing. It may, but must have all the others.
+   * view has an edit of a killed launch, or its reader's own that came to nothing, or that `mayLack` names.
+   * It may, but must have all the others.
    */
-  compare({ id, view, version }, promise, where, device) {
+  compare({ id, view, version }, promise, where, device, mayLack = () => false) {
     const isCovered = ({ w, n }) => n <= view.stamps[w];
     const mayShow = (edit) =>
       isCovered(edit)
-        ? edit.unsure || (edit.w === device && !edit.applied && !edit.refused)
+        ? edit.unsure || mayLack(edit) || (edit.w === device && !edit.applied && !edit.refused)
         : !this.lacks({ id, view }, edit);
     const open = this.editsTo(id).filter(mayShow);
     view.stamps.forEach((n, w) => {
@@ -291,7 +297,6 @@ class Check {
   reads() {
     const amendedAt = this.of("shipped").find(({ command }) => command === "amend")?.at;
     const syncedAt = new Map();
-    const restores = this.of("restored");
     const httpReads = new Map(TICKETS.map((id) => [id, []]));
     const appliedBy = groupBy(
       this.edits.values(),
@@ -304,9 +309,10 @@ class Check {
       if (began) syncedAt.set(w, began);
       // A device that was put back to an older copy lacks its own later edits until it has synced.
       const since = syncedAt.get(w) ?? 0;
-      if (restores.some((each) => each.w === w && each.at < read.at && each.at > since)) continue;
+      const mayLack = (edit) =>
+        edit.w === w && edit.forgotten?.at < read.at && edit.forgotten.at > since;
       const promise = w === undefined ? "P2" : "P2 device";
-      const wanted = this.compare(read, promise, where, w);
+      const wanted = this.compare(read, promise, where, w, mayLack);
       if (began === undefined) continue;
       const pending = (writer) => writer === w;
       for (const edit of this.editsTo(id)) {
@@ -340,8 +346,17 @@ class Check {
         }
       }
     }
-    for (const { id, space, json } of this.of("absent")) {
-      this.expect(isRough(id), "P2", `${id} was not found in ${space}: ${show(json)}`);
+  }
+
+  /** A ticket may be absent only after a delete, unless a read has found it since that delete's verdict. */
+  absences() {
+    const deletesOf = groupBy(this.of("deleting"), (event) => event.id).get;
+    const decided = new Map(this.of("delete-decided").map(({ key, at }) => [key, at]));
+    const readsOf = groupBy(this.of("read"), ({ w, id }) => w === undefined && id).get;
+    for (const { id, space, json, began, at } of this.of("absent")) {
+      const foundAt = readsOf(id).findLast((read) => read.at < began)?.began ?? 0;
+      const deleted = deletesOf(id).some((d) => d.at < at && !(decided.get(d.key) < foundAt));
+      this.expect(deleted, "P2 absent", `${id} was not found in ${space} at ${at}: ${show(json)}`);
     }
   }
 
@@ -403,16 +418,19 @@ class Check {
       const conflicts = this.conflictsOf(id).filter(({ kind }) => kind === "overwrite");
       const writes = this.editsTo(id).filter((edit) => edit.reading && !edit.refused);
       const applied = writes.filter((edit) => edit.applied || edit.unsure);
-      // A writer whose own edit hid the field, and was then rejected, may have had any value.
-      const blind = applied.some(({ saw }) => writes.some((e) => e.reading === saw && !e.applied));
+      // A write on top of one that came to nothing replaces what that one's author saw.
+      const replaced = ({ saw }) => {
+        const beneath = writes.find((e) => e.reading === saw && !e.applied);
+        return beneath ? [saw, ...replaced(beneath)] : [saw];
+      };
       for (const edit of applied.filter((each) => each.applied)) {
         const lost = conflicts.filter(
           (c) => c.lost.value === edit.reading && c.lost.field === "reading",
         );
         const known = applied.some(
-          (e) => e.saw === edit.reading || (e.w === edit.w && e.n > edit.n),
+          (e) => replaced(e).includes(edit.reading) || (e.w === edit.w && e.n > edit.n),
         );
-        const told = view.reading === edit.reading || lost.length > 0 || known || blind;
+        const told = view.reading === edit.reading || lost.length > 0 || known;
         this.expect(told, "P12", `${id}: the reading ${edit.reading} was quietly overwritten`);
         for (const conflict of lost) {
           const named = conflict.lost.subject === `user${edit.w}`;
@@ -464,11 +482,11 @@ class Check {
   }
 
   files() {
-    const restored = this.of("restored");
+    const wasConfirmed = (ref) => this.of("confirmed").some((each) => each.ref.includes(ref));
     for (const { space, ref, status, hash } of this.of("file")) {
       const owner = [...this.edits.values()].find((e) => `${e.photo}${e.scan}`.includes(ref));
-      // A device that is put back to an older copy loses the files that it had not sent.
-      if (status === 404 && restored.some(({ w, at }) => w === owner.w && at > owner.at)) continue;
+      // A device that is put back to an older copy loses the files that it had added since, and not sent.
+      if (status === 404 && owner.forgotten && !wasConfirmed(ref)) continue;
       const what = () => `${ref} of ${stampOf(owner)} (${owner.id} via ${owner.space}) in ${space}`;
       this.expect(status === 200 && ref.endsWith(hash), "P16 files", () => `${what()}: ${status}`);
     }
@@ -478,16 +496,33 @@ class Check {
   }
 
   feeds() {
-    if (this.options.trim) return;
-    for (const ended of this.of("feed-ended")) this.expect(false, "feed", show(ended));
+    const ended = this.of("feed-ended");
+    for (const end of ended) {
+      this.expect(this.options.trim && end.status === 410, "feed", show(end));
+    }
     for (const space of SPACES) {
       const { log } = this.of("space").find((each) => each.space === space);
       const changes = this.of("change").filter((each) => each.space === space && each.stamp);
+      // A trimmed log lacks the first of the changes, and a feed that it overtook lacks the last.
+      const first = this.options.trim ? (log[0]?.position ?? Infinity) : 0;
+      const last = ended.some((end) => end.space === space)
+        ? (changes.at(-1)?.position ?? 0)
+        : Infinity;
       const [fed, logged] = [changes, log].map((list) =>
-        list.map((e) => `${e.position} ${e.stamp}`),
+        list
+          .filter(({ position }) => position >= first && position <= last)
+          .map((e) => `${e.position} ${e.stamp}`),
       );
       const wrong = difference("changes", { changes: fed }, { changes: logged });
       this.expect(!wrong, "feed", `${space}: ${wrong}`);
+    }
+    if (!this.options.trim) return;
+    const fed = groupBy(this.of("change"), (change) => change.stamp).get;
+    for (const [stamp, edit] of this.edits) {
+      if (edit.unsure) continue;
+      const [times, due] = [fed(stamp).length, edit.applied ? 1 : 0];
+      const isRight = ended.length > 0 ? times <= due : times === due;
+      this.expect(isRight, "feed", `${stamp} came ${times} times`);
     }
   }
 

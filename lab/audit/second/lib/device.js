@@ -49,6 +49,23 @@ const lasting = (space) => db.space(space).tickets.list({ where: ({ id }) => !is
 
 const addFile = () => db.files.add(randomBytes(1 + random.below(60_000)), { type: "image/png" });
 
+/** The files of this launch's edits that the server has not yet confirmed. */
+const unconfirmed = new Set();
+
+async function noteConfirmed() {
+  const left = (await db.files.uploads()).map(({ ref }) => ref);
+  for (const ref of unconfirmed) {
+    if (!left.includes(ref) && unconfirmed.delete(ref)) record("confirmed", { ref });
+  }
+}
+
+async function bury(tickets, id) {
+  const key = `${w}/${launch}/${now()}`;
+  record("deleting", { id, key });
+  const { verdict } = await tickets.delete(id);
+  verdict.then(() => record("delete-decided", { key }));
+}
+
 /** Saves a form, which showed the ticket as `shown`. */
 async function save(space, shown) {
   const { id } = shown;
@@ -68,6 +85,7 @@ async function save(space, shown) {
     });
     record("saved", { n: edit.n });
     watchVerdict(edit.n, saved);
+    for (const ref of [edit.photo, edit.scan]) if (ref) unconfirmed.add(ref);
   } catch (error) {
     record("refused", { n: edit.n, code: error.code, error: error.message });
   }
@@ -131,6 +149,7 @@ for (let backAt = 0; !told.stop; await sleep(random.below(2 * pauseMs))) {
     backAt = now() + random.below(10_000);
     db.disconnect();
   }
+  await noteConfirmed();
   const space = random.pick(spaces);
   const { tickets } = db.space(space);
   const buried = random.pick(tickets.list({ deleted: true }));
@@ -144,7 +163,7 @@ for (let backAt = 0; !told.stop; await sleep(random.below(2 * pauseMs))) {
   }
   const shown = view(space, ticket);
   record("read", shown);
-  if (isRough(ticket.id) && random.chance(0.03)) await tickets.delete(ticket.id);
+  if (isRough(ticket.id) && random.chance(0.03)) await bury(tickets, ticket.id);
   else if (random.chance(0.03)) move(space, ticket.id);
   else if (!form && random.chance(0.2)) form = { space, ticket };
   else if (form?.ticket.id !== ticket.id) await save(space, ticket);

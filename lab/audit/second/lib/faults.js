@@ -1,7 +1,7 @@
 // The faults. Each returns once it has been undone, and at most one disk is bad at a time.
 
 import fs from "node:fs";
-import { sleep } from "./util.js";
+import { now, sleep } from "./util.js";
 import { SPACES } from "./workload.js";
 
 const remove = (path) => fs.rmSync(path, { recursive: true, force: true });
@@ -91,6 +91,7 @@ export function deviceFaults(fleet, cluster, random, { restores, record }) {
       fleet.relaunch(device, () => {
         if (!fs.existsSync(`${storage(device)}.old`)) {
           replace(`${storage(device)}.old`, storage(device));
+          device.copiedAt = now();
         }
       }),
     // The first two devices stay on version 1 until it is retired.
@@ -103,7 +104,7 @@ export function deviceFaults(fleet, cluster, random, { restores, record }) {
       await fleet.relaunch(device, () => {
         replace(storage(device), `${storage(device)}.old`);
         remove(`${storage(device)}.old`);
-        record("restored", { w: device.w, date: Date.now() });
+        record("restored", { w: device.w, date: Date.now(), copiedAt: device.copiedAt });
       });
     },
     revoke: (device = pick()) => cluster.run("token", "revoke", `user${device.w}`),

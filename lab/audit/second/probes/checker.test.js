@@ -45,11 +45,86 @@ const falsehoods = {
   moves: (events) => events.push(last(events, "state", (state) => state.version === 2)),
 };
 
+/** Says that a device was put back at `at`, to a copy from `copiedAt`. */
+const restore = (events, w, copiedAt, at) =>
+  events.push({ type: "restored", w, copiedAt, at, date: Infinity });
+const ownerOf = (events, { ref }) =>
+  events.find((event) => event.type === "edit" && `${event.photo}${event.scan}`.includes(ref));
+const end = recording.find((event) => event.type === "complete").at;
+
+// Each of these was once excused.
+const subtler = [
+  [
+    "P16 files",
+    "a confirmed file is lost, and its device is later put back",
+    (events) => {
+      const confirmed = events.filter((event) => event.type === "confirmed");
+      const file = last(events, "file", ({ ref }) => confirmed.some((c) => c.ref.includes(ref)));
+      restore(events, ownerOf(events, file).w, 0, end);
+      file.status = 404;
+    },
+  ],
+  [
+    "P2 absent",
+    "a rough ticket is absent before anybody has deleted it",
+    (events) => events.push({ type: "absent", id: "t6", began: 0, at: 1 }),
+  ],
+  [
+    "P2 device notes",
+    "a device that has just been put back shows a word that nobody wrote",
+    (events) => {
+      const read = last(events, "read", ({ w, began }) => w !== undefined && !began);
+      restore(events, read.w, read.at - 0.002, read.at - 0.001);
+      read.view.notes.push("stranger");
+    },
+  ],
+  [
+    "P3",
+    "a device that was put back has dropped a rejected edit that its copy had",
+    (events) => {
+      const drained = last(events, "drained", ({ rejected }) => rejected.some(([stamp]) => stamp));
+      restore(events, drained.w, end - 1, end);
+      drained.rejected = [];
+    },
+  ],
+  [
+    "P12",
+    "a value is overwritten quietly on a ticket that has a write on top of a rejected one",
+    (events) => {
+      const { id, space } = last(events, "state");
+      const write = (w, n, more) => events.push({ type: "edit", at: 0, w, n, id, space, ...more });
+      write(0, 0.25, { reading: "rejected" });
+      write(0, 0.5, { reading: "on top", saw: "rejected" });
+      write(99, 1, { reading: "unseen" });
+      last(events, "space").log.push({ stamp: "0/0.5" }, { stamp: "99/1" });
+    },
+  ],
+  [
+    "feed",
+    "a feed of a trimmed log has an edit twice",
+    (events) => {
+      last(events, "options").trim = true;
+      events.push(last(events, "change", ({ stamp }) => stamp));
+    },
+  ],
+  [
+    "P14",
+    "an edit waits a minute for a paused node",
+    (events) => {
+      const batch = last(events, "bulk");
+      events.push({ type: "fault", name: "pause", began: batch.began - 1, at: batch.at });
+      batch.at += 60_000;
+    },
+  ],
+];
+
 const count = (events, promise) =>
   check(events).violations.filter((v) => v.promise === promise).length;
 
-for (const [promise, falsify] of Object.entries(falsehoods)) {
-  test(`the checker notices a breach of ${promise}`, () => {
+const plain = Object.entries(falsehoods).map(([promise, falsify]) => [promise, "", falsify]);
+
+for (const [promise, how, falsify] of [...plain, ...subtler]) {
+  test(`the checker notices a breach of ${promise}${how && `: ${how}`}`, () => {
     const events = structuredClone(recording);
     falsify(events);
     assert.ok(count(events, promise) > count(recording, promise));

@@ -1,0 +1,20 @@
+package reads
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scene{Question: Question{Wait: 10 * time.Second}}
+		late := s.timer(4, time.Minute)
+		if time.Sleep(5 * time.Second); late() {
+			t.Error("the page ended so soon that most of the next would go on preparing again")
+		}
+		if time.Sleep(6 * time.Second); !late() {
+			t.Error("the page goes on after its asker has given up")
+		}
+	})
+}

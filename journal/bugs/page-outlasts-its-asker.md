@@ -1,0 +1,11 @@
+# A page that was slow to prepare could go on after its asker had given up
+
+**How it showed.** `TestASlowPageEndsEarlyAndStillAdvances` failed now and then on a busy machine.
+
+**Cause.** [A page's time limit](changes-stall-on-a-long-chain.md) allowed it at least as long as it had taken to prepare, however long that was.
+
+**Fix.** It is never allowed more than the asker's whole wait.
+
+**Test.** `TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait` in `internal/shard/reads/budget_test.go`.
+
+**Cost.** None.
