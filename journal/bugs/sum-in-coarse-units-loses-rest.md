@@ -4,7 +4,7 @@
 
 **Cause.** A write that met no unseen one was plain, so 3 boxes became exactly 36 units.
 
-**Fix.** An addition in whole numbers stays a difference if the last write was to a newer slot of the field, or to one with fractions. Such cells absorb each other, and a write in the finer units ends the chain. Applying an edit runs no lens, so it cannot tell when a newer int is the coarser one. A write to that still replaces the remainder, which only older apps show.
+**Fix.** An addition in whole numbers stays a difference if the last write was to a newer slot of the field, or to one with fractions. Such cells absorb each other, and a write in the finer units ends the chain. Applying an edit runs no lens, so it cannot tell when a newer int is the coarser one. That was [fixed later](sum-in-coarser-newer-units.md).
 
 **Test.** The stories "a sum in coarser units" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 

@@ -17,6 +17,7 @@ import (
 type contest struct {
 	hop       // from is every slot that the contest reads, and to those whose values it may change
 	horizon   uint32
+	present   era // the latest, whose lenses the fold runs
 	contested []Contest
 	own       *slot
 	ownRule   Rule
@@ -55,7 +56,7 @@ func (t *Translator) contest(s *slot, m *Merge) *contest {
 }
 
 func (t *Translator) compileContest(s *slot, m *Merge) *contest {
-	k := &contest{horizon: m.Horizon, contested: slices.Clone(m.Contested), own: s}
+	k := &contest{horizon: m.Horizon, present: t.eras[len(t.eras)-1], contested: slices.Clone(m.Contested), own: s}
 	k.hop.contest, k.items = k, k.family()
 	var later []*hop
 	reads, writes := s.graph.newSet(), s.graph.newSet()
@@ -216,12 +217,6 @@ func (s *slot) computed() []*slot {
 		}
 	}
 	return all
-}
-
-// hidesAddition reports whether an author who added to a sum as it stood would read another value than it wrote, because of a newer slot.
-func (t *trial) hidesAddition(o outcome) bool {
-	return t.ownRule == Sum && slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id }) &&
-		same(t.at(t.before, t.own), t.at(t.base, t.own)) && !same(t.at(o.after, t.own), t.at(t.ours, t.own))
 }
 
 // mergeOwn merges by the rule of the cell's own slot.

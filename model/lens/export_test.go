@@ -27,6 +27,12 @@ func Functions(c *schema.Catalog, l *schema.Lens) (up, down func(in, out []any))
 
 // ReplaceFunctions makes every lens of t compute each output with f.
 func (t *Translator) ReplaceFunctions(f func(in []any, out schema.Slot) any) {
+	for _, e := range t.eras {
+		for id, units := range e.units {
+			units.Scale = 0 // f does not merely multiply
+			e.units[id] = units
+		}
+	}
 	for g := range t.graphs() {
 		for _, l := range g.lenses {
 			for _, h := range []*hop{l.up, l.down} {

@@ -9,20 +9,6 @@ import (
 
 // These tests show bugs that are still open. See the known issues in the README.
 
-// Two additions race through a lens, and their total is too large for an int, so the later one stands and both writers are told. An
-// old app that has seen all this then writes 1, but reads a huge number: its write was joined with the earlier one, whose merge now fits.
-// A sum behind a lens that is not additive can be misread in the same way.
-func TestAnAdditionAfterARacedSumReadsAsWritten(t *testing.T) {
-	c := newCrew(map[string]any{"n": 3}, "{create: c, fields: {n: {type: int, merge: sum}}}", "{convert: c.n, to: {m: int}, up: -n, down: -m}")
-	ana := c.tablet("ana", 1)
-	c.write(c.tablet("bo", 2), "update", map[string]any{"m": -(1<<53 - 1)})
-	c.write(ana, "update", map[string]any{"n": 5})
-	c.write(c.tablet("cy", 1), "update", map[string]any{"n": 1})
-	if got := c.tablet("", 1).read()["n"]; got != 1.0 {
-		must.KnownBug(t, "the sum is %v", got)
-	}
-}
-
 // Bo sets a floor to 5. An old app, unaware, makes it "roof", which Bo's version cannot read, and Bo is told that he lost. Then another
 // old app changes only the name. It loses nothing, yet Bo is told of the same loss again. Nothing is lost: the conflict is needless.
 func TestALoserIsToldOnceWhileAPartCannotBeRead(t *testing.T) {

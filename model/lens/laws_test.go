@@ -272,8 +272,8 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
 			// One who saw only a stand-in for the sum adds to a figure that it did not know.
 			if !w.translator().IsUntranslated(set.Slot, before.Cells) {
-				got, want := w.readAddition(op.ID, before, with, set), set.Value.Decode()
-				w.expect(aloneIsPlain, got == want || truncatesAcrossZero(set.Base.Apply(set.Value).Decode(), want, got), true, step.Position, got, want)
+				got, want := w.translator().Values(op.ID, with, nil, []schema.Slot{set.Slot})[0], set.Value.Decode()
+				w.expect(aloneIsPlain, got == want || !w.arbitrary && truncatesAcrossZero(set.Base.Apply(set.Value).Decode(), want, got), true, step.Position, got, want)
 			}
 		} else {
 			op.Sets[i].Base = ""
@@ -291,12 +291,15 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 			}
 		}
 	}
-	// To add it to an earlier sum may round it, unless all the figures are small whole numbers.
+	// To add it to an earlier sum may round it, unless all the figures are whole. And a hash can make a huge figure of a small one, as no
+	// change of units does, so that an addition on top of a rejected edit overflows.
 	for _, set := range op.Sets {
 		for _, c := range lacking(before.Cells, onTop.Cells) {
 			at := slices.IndexFunc(before.Cells, func(other lens.Cell) bool { return sameWrite(c, other) })
 			under := w.translator().Values(op.ID, &lens.Record{Cells: before.Cells[:at]}, nil, []schema.Slot{set.Slot})[0]
-			if c.Slot == set.Slot && c.Merge != nil && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
+			if c.Slot != set.Slot || c.Merge == nil || !slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) {
+				continue
+			} else if n, _ := under.(float64); w.arbitrary && len(c.Merge.Contested) == 1 && math.Abs(n) > 1<<50 ||
 				mayRound(under, c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), w.translator().Values(op.ID, before, nil, []schema.Slot{set.Slot})[0]) {
 				return
 			}
@@ -314,24 +317,6 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	}
 }
 
-// readAddition returns what the author of an addition reads. If its cell has absorbed one that raced, it reads the two kept apart.
-// To add them up is only sound if the lens is additive and the sum does not overflow, which is a known issue. intent_rules_test.go has such sums.
-func (w *world) readAddition(id string, before, after *lens.Record, set lens.Set) any {
-	read := func(cells ...lens.Cell) any {
-		return w.translator().Values(id, &lens.Record{Cells: cells}, nil, []schema.Slot{set.Slot})[0]
-	}
-	i := len(after.Cells) - 1
-	for after.Cells[i].Slot != set.Slot {
-		i--
-	}
-	c := after.Cells[i]
-	if c.Base == "" || c.Value == set.Value && read(after.Cells[:i]...) == c.Base.Apply(c.Value).Decode() {
-		return read(after.Cells...)
-	}
-	c.Set = set
-	return read(append(slices.Clone(before.Cells), c)...)
-}
-
 // truncatesAcrossZero reports whether a kept fraction explains a reading. Of 2.3 an app sees 2, and if it writes -7, the sum is -6.7, which it reads as -6.
 func truncatesAcrossZero(seen, written, read any) bool {
 	was, _ := seen.(float64)
@@ -340,14 +325,22 @@ func truncatesAcrossZero(seen, written, read any) bool {
 }
 
 func mayRound(figures ...any) bool {
-	return slices.ContainsFunc(figures, func(v any) bool { n, _ := v.(float64); return n != math.Trunc(n) || math.Abs(n) > 1<<50 })
+	return slices.ContainsFunc(figures, func(v any) bool { n, _ := v.(float64); return n != math.Trunc(n) })
 }
 
-// addsOverFiner reports whether a cell adds whole numbers to a sum that is also held in a newer slot, or in one with fractions.
+// addsOverFiner reports whether a cell adds whole numbers to a sum that is also held in a slot with fractions, or beyond a lens that rounds.
 func (w *world) addsOverFiner(c lens.Cell) bool {
 	kind := func(slot schema.Slot) schema.Kind { return w.model.catalog.Slot(slot).Type.Kind }
+	rounds := func(l schema.Lens) bool {
+		return len(l.Consumes) == 1 && len(l.Introduces) == 1 && (kind(l.Consumes[0]) == schema.Int) != (kind(l.Introduces[0]) == schema.Int) ||
+			l.Units != nil && (l.Units.RoundsUp || l.Units.RoundsDown)
+	}
 	isFiner := func(k lens.Contest) bool {
-		return k.Rule == lens.Sum && (k.Slot > c.Slot || kind(k.Slot) == schema.Number)
+		return k.Rule == lens.Sum && k.Slot != c.Slot && slices.ContainsFunc(w.model.catalog.Versions(), func(v *schema.Version) bool {
+			return slices.ContainsFunc(v.Lenses, func(l schema.Lens) bool {
+				return rounds(l) && w.translator().Moves(c.Slot, l.Consumes[0])
+			})
+		})
 	}
 	return c.Merge != nil && kind(c.Slot) == schema.Int && slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) &&
 		slices.ContainsFunc(c.Merge.Contested, isFiner)

@@ -27,6 +27,8 @@ type Merge struct {
 	Horizon uint32
 	// With, if its position is not 0, is the last write by somebody else that the value includes.
 	With Stamp
+	// Current says that the cell adds to a sum, and that its base is what the record held.
+	Current bool
 
 	// states is set only while conflicts are read, in a cell that stands for all those before it: see [point.cell].
 	states []state
@@ -39,7 +41,10 @@ type Contest struct {
 }
 
 // An era is the catalog as it stood at some revision.
-type era struct{ head, latest uint32 }
+type era struct {
+	head, latest uint32
+	units        map[schema.Slot]schema.Units // by the slot that each lens introduces
+}
 
 func erasOf(c *schema.Catalog) []era {
 	eras, live := []era{{}}, []uint32{}
@@ -50,6 +55,9 @@ func erasOf(c *schema.Catalog) []era {
 			live, now.latest = append(live, e.Number), e.Number
 		case schema.Rollback:
 			live = slices.DeleteFunc(live, func(n uint32) bool { return c.IsAncestor(e.Number, n) })
+		}
+		if e.Version != nil {
+			now.units = withUnits(now.units, e.Version)
 		}
 		now.head = live[len(live)-1] // the root cannot be rolled back
 		eras = append(eras, now)
@@ -172,6 +180,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	if mayMerge || len(conflicts) == earlier && (w.cell.tracked() || set.Base == "") {
 		conflicts = w.findDoubt(cells, conflicts)
 	}
+	if w.cell.sums() {
+		return w.pushSum(cells, meetsUnseen), conflicts
+	}
 	cells, _ = t.push(cells, w.cell)
 	return cells, conflicts
 }
@@ -188,28 +199,6 @@ func (w *write) saw(s *Stamp) bool { return w.from.saw(s, w.op.Follows) }
 func (w *write) rivals(c *Cell) bool {
 	return c.Position > w.from.Seen && w.overwrites(c) &&
 		(c.Merge != nil && !c.tracked() || !w.saw(&c.Stamp) || w.op.Repeats() != 0 || w.from.Launch == 0 && c.Slot != w.slot.id)
-}
-
-// finerSum returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that cell may hold
-// in finer units. Of 29 units an old app sees 2 boxes of 12, and its third box must make 41, and not 36.
-//
-// Only a lens could tell which units are finer. So a slot is taken to be if it has fractions, or is newer. A write to it is plain, and ends the chain.
-func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
-	s := w.slot
-	if len(s.route) == 0 || s.def.Type.Kind != schema.Int || w.rule(s, &w.from) != Sum || w.cell.Value == value.Null || base.Apply(w.cell.Value) == value.Null {
-		return nil
-	}
-	isFiner := func(id schema.Slot) bool {
-		other := w.Translator.slot(id)
-		return other != nil && other.origin == s.origin && (id > s.id || other.def.Type.Kind == schema.Number) && w.rule(other, &w.from) == Sum
-	}
-	if i := w.lastOverwritten(cells, s); i >= 0 {
-		last := &cells[i]
-		if isFiner(last.Slot) || last.sums() && slices.ContainsFunc(last.Merge.Contested, func(k Contest) bool { return isFiner(k.Slot) }) {
-			return last
-		}
-	}
-	return nil
 }
 
 func (w *write) meetsUnseen(cells []Cell) bool {
@@ -286,6 +275,9 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 	s, era, ground := w.slot, w.era(&w.from), w.groundOf(cells, diff)
 	// A slot is true here if a rival shows that its rule is meant for this record.
 	contested := map[*slot]bool{}
+	if ground != nil {
+		contested[w.Translator.slot(ground.Slot)] = true
+	}
 	var kinds []*Cell // a chain has few
 	for i := range cells {
 		c := &cells[i]
@@ -327,14 +319,14 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		merge.Contested = append(merge.Contested, Contest{other.id, rule})
 		merge.Horizon, hasParts = max(merge.Horizon, other.id.Version()), hasParts || rule != Last || other.origin != s.origin
 	}
-	last := &cells[w.lastOverwritten(cells, s)]
-	if ownRule != Last && (len(merge.Contested) > 0 || last.contested() || w.deferred) {
+	if ownRule != Last && (len(merge.Contested) > 0 || cells[w.lastOverwritten(cells, s)].contested() || w.deferred) {
 		merge.Contested = append(merge.Contested, Contest{s.id, ownRule})
 	}
 	if ground != nil && !s.def.Type.Keyed && !w.meetsUnseen(cells) && w.finerSum(cells, diff) == nil {
 		// It is only on top, so what the other slots hold is no unseen change, even if a lens makes it look like one.
 		merge.Contested = slices.DeleteFunc(merge.Contested, func(k Contest) bool { return k.Slot != s.id })
 	}
+	merge.Current = ownRule == Sum && !w.isOnTop() && !w.meetsUnseen(cells)
 	if _, ok := w.baseOf(diff); ok && hasParts && len(merge.Contested) > 0 {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
@@ -378,18 +370,14 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	}
 	s := t.slot(c.Slot)
 	base, ours := c.Base.Apply(c.Value).Decode(), c.Value.Decode()
-	// Differences can be added in any order, so a sum looks past the other sums under it.
-	i, passed := t.lastOverwritten(cells, s), false
-	for i >= 0 && c.sums() && cells[i].sums() && cells[i].Slot != c.Slot {
-		i, passed = t.lastOverwritten(cells[:i], s), true
-	}
+	i := t.lastOverwritten(cells, s)
 	if i < 0 || cells[i].Slot != c.Slot || !cells[i].contested() || cells[i].tracked() || t.isRead(s, cells[i+1:]) {
 		return append(cells, c), false
 	}
 	earlier := cells[i]
 	own := earlier.Subject == c.Subject && earlier.Author == c.Author
 	first := earlier.Base.Apply(earlier.Value)
-	continued = own && !passed && same(earlier.Value.Decode(), base) && !t.takesBack(&c, first.Decode(), base, ours)
+	continued = own && same(earlier.Value.Decode(), base) && !t.takesBack(&c, first.Decode(), base, ours)
 	// A split that was published in between would bring back parts that the earlier write has replaced.
 	isNew := func(k Contest) bool {
 		return !slices.ContainsFunc(earlier.Merge.Contested, func(old Contest) bool { return old.Slot == k.Slot })
@@ -397,23 +385,25 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	continued = continued && (c.ownRule() != Last || !slices.ContainsFunc(c.Merge.Contested, isNew))
 	// One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
 	continued = continued && (c.ownRule() == Last || len(c.Merge.Contested) > 1 || len(earlier.Merge.Contested) == 1 && earlier.ownRule() != Last)
-	ok := continued
-	if !continued && c.sums() && earlier.sums() {
-		ours, _, ok = Sum.merge(s, base, earlier.Value.Decode(), ours)
-	}
-	if !ok || !affordable(first.Decode(), ours) {
+	if !continued || !affordable(first.Decode(), ours) {
 		return append(cells, c), false
 	}
-	merge := &Merge{Horizon: max(c.Merge.Horizon, earlier.Merge.Horizon), With: earlier.Merge.With}
-	if !own {
+	return absorb(cells, i, c, ours, true), true
+}
+
+// absorb appends a cell in place of the one at index i, with that one's base and a new value. isLast says that no cell between them sets its slot.
+func absorb(cells []Cell, i int, c Cell, ours any, isLast bool) []Cell {
+	earlier := cells[i]
+	merge := &Merge{Horizon: max(c.Merge.Horizon, earlier.Merge.Horizon), With: earlier.Merge.With, Current: isLast && earlier.Merge.Current}
+	if earlier.Subject != c.Subject || earlier.Author != c.Author {
 		merge.With = earlier.Stamp
 	}
 	merge.Contested = slices.Concat(c.Merge.Contested, earlier.Merge.Contested)
 	slices.SortStableFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 	merge.Contested = slices.CompactFunc(merge.Contested, func(a, b Contest) bool { return a.Slot == b.Slot })
 	c.Value, _ = value.Encode(ours) // it fits the slot
-	c.Base, c.Merge = value.MakeDiff(first, c.Value), merge
-	return append(slices.Delete(cells, i, i+1), c), continued
+	c.Base, c.Merge = value.MakeDiff(earlier.Base.Apply(earlier.Value), c.Value), merge
+	return append(slices.Delete(cells, i, i+1), c)
 }
 
 // isRead reports whether the contest of one of some cells, other than a sum, reads what a write to s sets. To take
@@ -424,9 +414,6 @@ func (t *Translator) isRead(s *slot, cells []Cell) bool {
 		return other != nil && c.contested() && !c.sums() && slices.ContainsFunc(t.contest(other, c.Merge).from, s.sets)
 	})
 }
-
-// sums reports whether the fold adds c to the value of its slot.
-func (c *Cell) sums() bool { return c.ownRule() == Sum }
 
 // ownRule returns the rule by which the fold merges c in its own slot.
 func (c *Cell) ownRule() Rule {

@@ -29,12 +29,10 @@ func (op *Op) followsPending() bool {
 
 // groundOf returns the last cell that the write overwrites, if the write must merge with it even though its author had seen it.
 func (w *write) groundOf(cells []Cell, base value.Diff) *Cell {
-	if !w.isOnTop() {
-		return w.finerSum(cells, base)
-	} else if i := w.lastOverwritten(cells, w.slot); i >= 0 {
+	if i := w.lastOverwritten(cells, w.slot); i >= 0 && w.isOnTop() {
 		return &cells[i]
 	}
-	return nil
+	return w.finerSum(cells, base)
 }
 
 // mergeOntoNothing merges a write that is on top with a slot that has no value, if that is known without a lens. It
@@ -67,7 +65,7 @@ func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
 // then holds. An amendment may change that, so the fold merges the write with it. It reports whether the cell is now contested.
 func (w *write) contestNothing(cells []Cell, diff value.Diff) bool {
 	s := w.slot
-	if !w.isOnTop() || s.def.Type.Keyed {
+	if !w.isOnTop() || s.def.Type.Keyed || w.finerSum(cells, diff) != nil && w.lastOverwritten(cells, s) < 0 {
 		return false
 	} else if i := w.lastOverwritten(cells, s); i >= 0 && (cells[i].Value != value.Null || cells[i].Merge != nil || cells[i].Slot == s.id) {
 		return false

@@ -316,6 +316,18 @@ type Lens struct {
 	Down []*expr.Node `json:"down,omitempty"`
 	// Older is what an alter gives older versions in place of null.
 	Older any `json:"older,omitempty"`
+	// Units is set if a convert turns one number into another.
+	Units *Units `json:"units,omitempty"`
+}
+
+// Units says what a lens between two numbers does to a sum. It follows from the lens's functions, but a write
+// has to know it without calling them.
+type Units struct {
+	// RoundsUp says that the newer of two ints is the coarser, so that up drops a remainder. RoundsDown says so of the older.
+	RoundsUp   bool `json:"rounds_up,omitempty"`
+	RoundsDown bool `json:"rounds_down,omitempty"`
+	// Scale is how many of the smaller unit make the larger, if the lens only multiplies and rounds. Otherwise it is 0.
+	Scale float64 `json:"scale,omitempty"`
 }
 
 // An ItemsLens changes some fields of each object inside an array or a map. If only the newer array is keyed, it gives

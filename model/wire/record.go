@@ -60,6 +60,8 @@ const (
 	cellBase     // a base follows the value
 	cellContests // then its contested slots
 	cellWith     // then the stamp of a write that its value includes
+	_
+	cellCurrent // see [lens.Merge]
 	cellFlags
 )
 
@@ -78,7 +80,9 @@ func appendCell(c *lens.Cell, b []byte) []byte {
 		b[flags] |= cellBase
 	}
 	if c.Merge != nil && len(c.Merge.Contested) > 0 {
-		b[flags] |= cellContests
+		if b[flags] |= cellContests; c.Merge.Current {
+			b[flags] |= cellCurrent
+		}
 		b = AppendList(AppendUint(b, c.Merge.Horizon), c.Merge.Contested, func(k *lens.Contest, b []byte) []byte {
 			return AppendUint(AppendUint(b, k.Slot), k.Rule)
 		})
@@ -109,7 +113,7 @@ func readCell(c *lens.Cell, r *Reader) {
 		c.Merge = new(lens.Merge)
 	}
 	if flags&cellContests != 0 {
-		c.Merge.Horizon = r.Uint32()
+		c.Merge.Horizon, c.Merge.Current = r.Uint32(), flags&cellCurrent != 0
 		c.Merge.Contested = ReadList(r, func(k *lens.Contest, r *Reader) { k.Slot, k.Rule = readSlot(r), lens.Rule(r.Uint()) })
 	}
 	if flags&cellWith != 0 {

@@ -233,12 +233,14 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 	} else if set.Base != nil && onTop && t.mergeOntoNothing(c, table, *set.Base, met, from) {
 		m.rivals = nil
+	} else if set.Base != nil && len(met) == 0 && t.finerSum(c, *set.Base, met, from) != nil {
+		t.contest(c, *set.Base, met, []*cell{t.finerSum(c, *set.Base, met, from)}, from)
 	} else if set.Base != nil && onTop && len(m.rivals) == 0 && t.meetsNothing(c, *set.Base, met) {
 		c.base, c.horizon = *set.Base, max(from.Latest, from.Version)
 		c.contested = map[schema.Slot]schema.MergeRule{c.slot: t.rule(c.slot, from)}
-	} else if set.Base != nil && len(met) > 0 && (onTop || t.addsToFiner(c, *set.Base, met[len(met)-1], from)) {
+	} else if set.Base != nil && len(met) > 0 && (onTop || t.finerSum(c, *set.Base, met, from) != nil) {
 		t.contest(c, *set.Base, met, append(slices.Clip(m.rivals), met[len(met)-1]), from)
-		if len(m.rivals) == 0 && !t.slot(c.slot).Type.Keyed && !t.addsToFiner(c, *set.Base, met[len(met)-1], from) {
+		if len(m.rivals) == 0 && !t.slot(c.slot).Type.Keyed && t.finerSum(c, *set.Base, met, from) == nil {
 			maps.DeleteFunc(c.contested, func(slot schema.Slot, _ schema.MergeRule) bool { return slot != c.slot })
 		}
 	} else if set.Base != nil && len(m.rivals) > 0 {
@@ -247,7 +249,8 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if c.contested != nil {
 		m.doubts = t.doubts(c, met)
 		base := c.base
-		if earlier := t.absorb(c, met, r.alive); earlier != nil {
+		c.current = c.sums() && len(m.rivals) == 0 && !onTop
+		if earlier := t.absorb(c, met, r.alive, len(m.rivals) > 0); earlier != nil {
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
 			}
@@ -358,19 +361,6 @@ func (t *Translator) meetsNothing(c *cell, base any, met []*cell) bool {
 	return last.slot != c.slot && last.value == nil && last.contested == nil && last.with == nil
 }
 
-// addsToFiner reports whether a write adds whole numbers to a sum that the last cell may hold in finer units.
-func (t *Translator) addsToFiner(c *cell, base any, last *cell, from *Origin) bool {
-	slots := []schema.Slot{last.slot}
-	if last.contested[last.slot] == schema.MergeSum {
-		slots = last.starts()
-	}
-	return t.slot(c.slot).Type.Kind == schema.Int && t.rule(c.slot, from) == schema.MergeSum && c.value != nil && base != nil &&
-		slices.ContainsFunc(slots, func(slot schema.Slot) bool {
-			mayBeFiner := slot > c.slot || t.slot(slot).Type.Kind == schema.Number
-			return mayBeFiner && t.origin(slot) == t.origin(c.slot) && t.rule(slot, from) == schema.MergeSum
-		})
-}
-
 // agree notes what both sides of a merge added, and reports whether the write removed something that an earlier merge had noted.
 func (t *Translator) agree(c, last *cell, base, ours any, from *Origin) (undoes bool) {
 	if rule := t.rule(c.slot, from); c.with == nil || rule != schema.MergeText && rule != schema.MergeSet || t.slot(c.slot).Type.Keyed {
@@ -438,21 +428,21 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 }
 
 // absorb makes c stand for the earlier cell that it continues, and returns that cell, or nil.
-func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
-	sums := func(c *cell) bool { return c.contested[c.slot] == schema.MergeSum }
-	i := len(met) - 1
-	for i > 0 && sums(c) && sums(met[i]) && met[i].slot != c.slot {
-		i--
-	}
-	if i < 0 {
+func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool) *cell {
+	if len(met) == 0 {
 		return nil
 	}
-	earlier := met[i]
+	earlier, sum := met[len(met)-1], any(nil)
+	if addend := t.addend(c, met, raced); addend != nil {
+		if total, ok := t.merge(schema.MergeSum, c.slot, c.base, addend.value, c.value); ok {
+			earlier, sum = addend, total
+		}
+	}
 	if earlier.slot != c.slot || earlier.contested == nil || earlier.tracked() {
 		return nil
 	}
 	for _, later := range alive[slices.Index(alive, earlier)+1:] {
-		if later.contested == nil || sums(later) {
+		if later.contested == nil || later.sums() {
 			continue
 		} else if reads, _ := t.reach(later); slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return slices.Contains(reads, s) }) {
 			return nil
@@ -460,16 +450,12 @@ func (t *Translator) absorb(c *cell, met, alive []*cell) *cell {
 	}
 	knows := c.contested[c.slot] != "" && len(c.contested) == 1 && (len(earlier.contested) > 1 || earlier.contested[c.slot] == "")
 	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
-	if earlier.Author != c.Author || i < len(met)-1 || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
-		sum, ok := any(nil), sums(c) && sums(earlier)
-		if ok {
-			sum, ok = t.merge(schema.MergeSum, c.slot, c.base, earlier.value, c.value)
-		}
-		if !ok {
-			return nil
-		}
+	if sum != nil {
 		c.value = sum
+	} else if earlier.Author != c.Author || c.sums() && !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
+		return nil
 	}
+	c.current = earlier.current && earlier == met[len(met)-1]
 	contested := maps.Clone(earlier.contested)
 	maps.Copy(contested, c.contested)
 	c.base, c.contested, c.horizon, c.with = earlier.base, contested, max(c.horizon, earlier.horizon), earlier.with
@@ -624,7 +610,10 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		if t.clashes(c.contested[own], own, c.base, before[own].value, c.value) {
 			ownTheirs = write(base, own, c.base)
 		}
-		hidden := c.contested[own] == schema.MergeSum && slices.Max(c.starts()) > own && same(before[own], base[own]) && !same(after[own], ours[own])
+		was, _ := c.base.(float64)
+		is, _ := c.value.(float64)
+		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || t.scale(c) == 0) &&
+			slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return slot > own || t.finer(slot, own) })
 		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
 			after, theirs = write(before, own, merged), ownTheirs
 		}

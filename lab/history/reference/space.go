@@ -34,6 +34,7 @@ type cell struct {
 	base      any
 	contested map[schema.Slot]schema.MergeRule
 	horizon   uint32
+	current   bool // it adds to a sum, and its base is what the record held
 	with      *Stamp
 	agreed    []any // the words or members that two merged writes both added
 	kept      bool  // it kept the earlier value of its own slot

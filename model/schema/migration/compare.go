@@ -32,6 +32,7 @@ func meaning(l schema.Lens) string {
 		}
 		l.Enum = &schema.EnumLens{Loose: l.Enum.Loose, Fallback: l.Enum.Fallback}
 	}
+	l.Units = nil // which follow from the rest
 	return asJSON([]any{l, up, down})
 }
 

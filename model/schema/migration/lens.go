@@ -58,6 +58,7 @@ func (c *compiler) introduce(step *node, p place, def schema.SlotDef) schema.Slo
 }
 
 func (c *compiler) addLens(l schema.Lens) {
+	l.Units = c.measure(&l)
 	c.version.Lenses = append(c.version.Lenses, l)
 	c.carryRule(l)
 }

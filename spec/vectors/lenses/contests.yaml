@@ -287,6 +287,95 @@ vectors:
     - ana v1 writes: {n: 1}
     - v1 reads: {n: 1}
 ---
+about: a sum whose newer units are the coarser
+migrations:
+  - {version: 1, steps: [{create: c, fields: {units: {type: int, merge: sum}, spare: {type: int, merge: sum, default: 29}}}]}
+  - version: 2
+    steps:
+      - {convert: c.units, to: {boxes: int}, up: units / 12, down: boxes * 12}
+      - {convert: c.spare, to: {packs: int}, up: spare / 12, down: packs * 12}
+bases: true
+given:
+  - v1 creates: {units: 29}
+vectors:
+  a new app's box is twelve more units:
+    - ana v2 writes: {boxes: 3}
+    - v1 reads: {units: 41}
+    - bo v2 writes: {boxes: 5}
+    - v1 reads: {units: 65}
+    - v1 keeps: [v1 units, v2 boxes]
+    - cy v1 writes: {units: 66}
+    - v1 keeps: [v1 units]
+  new apps that race keep the loose units, in one cell:
+    - ana goes offline
+    - bo v2 writes: {boxes: 3}
+    - ana v2 writes: {boxes: 4}
+    - conflicts: []
+    - bo v2 writes: {boxes: 6}
+    - v1 reads: {units: 77}
+    - v1 keeps: [v1 units, v2 boxes]
+  the loose units of a default stay:
+    - ana v2 writes: {packs: 3}
+    - v1 reads: {spare: 41}
+  the loose units stay when the sum goes below zero:
+    - ana v2 writes: {boxes: -1}
+    - v1 reads: {units: -7}
+  an amendment decides which units are finer from then on:
+    - amend:
+        version: 2
+        steps:
+          - {convert: c.units, to: {boxes: int}, up: units * 12, down: boxes / 12}
+          - {convert: c.spare, to: {packs: int}, up: spare / 12, down: packs * 12}
+    - ana v2 writes: {boxes: 353}
+    - v1 keeps: [v2 boxes]
+    - bo v1 writes: {units: 30}
+    - v2 reads: {boxes: 365}
+---
+about: additions that are not kept as one
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}, stock: {type: int, merge: sum}}}]}
+  - version: 2
+    steps:
+      - {convert: c.n, to: {m: int}, up: n * 2, down: m / 2}
+      - {convert: c.stock, to: {boxes: int}, up: "stock < 0 ? 0 : stock / 12", down: boxes * 12}
+bases: true
+given:
+  - v1 creates: {n: 3, stock: 29}
+  - ana goes offline
+vectors:
+  an addition after a race that overflowed:
+    - bo v2 writes: {m: 9007199254740990}
+    - ana v2 writes: {m: 10}
+    - conflicts: [v2 m over v2 m]
+    - cy v2 writes: {m: 2}
+    - v2 reads: {m: 2}
+  an addition that replaced a clearing stays the first:
+    - bo v1 writes: {n: null}
+    - ana v2 writes: {m: 9}
+    - ana comes back
+    - ana goes offline
+    - cy v1 writes: {n: 5}
+    - ana v2 writes: {m: 10}
+    - v2 reads: {m: 12}
+  a clearing that raced is not undone by the next addition:
+    - bo v2 writes: {m: 20}
+    - ana v1 writes: {n: null}
+    - dee goes offline
+    - cy v1 writes: {n: 2}
+    - dee v1 writes: {n: 1}
+    - v1 reads: {n: 3}
+  behind a lens that clamps, additions that met nothing keep the remainder in one cell:
+    - bo v2 writes: {boxes: 3}
+    - cy v2 writes: {boxes: 4}
+    - bo v2 writes: {boxes: 5}
+    - v1 reads: {stock: 65}
+    - v1 keeps: [v1 n, v1 stock, v2 boxes]
+  behind a lens that clamps, an addition after a race reads as it was written:
+    - bo v1 writes: {stock: -100}
+    - ana v2 writes: {boxes: 3}
+    - cy v2 writes: {boxes: 4}
+    - v2 reads: {boxes: 4}
+---
 about: a default that a create took
 migrations:
   - {version: 1, steps: [{create: c, fields: {priority: {type: int, default: 2}}}]}

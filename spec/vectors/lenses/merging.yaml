@@ -348,12 +348,12 @@ vectors:
     - ana v1 writes: {n: null}
     - conflicts: [v1 n over v1 n]
     - v1 reads: {n: null}
-  a backlog tells only once of a clearing that it has absorbed:
+  an addition to a sum that its author saw empty loses nothing of a second clearing:
     - bo v2 writes: {m: null}
     - eve goes offline
     - ana v1 writes: {cm: null}
     - eve v1 writes: {cm: 5}
-    - conflicts: [v1 cm over v1 cm]
+    - conflicts: []
     - eve v1 writes: {cm: 7}
     - conflicts: []
     - v1 reads: {cm: 7}

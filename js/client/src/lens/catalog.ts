@@ -152,6 +152,18 @@ export interface Lens {
   down?: Node[];
   /** What an alter gives older versions in place of null. */
   older?: Value;
+  /** Is set if a convert turns one number into another. */
+  units?: Units;
+}
+
+/** What a lens between two numbers does to a sum. A write has to know that without calling it. */
+export interface Units {
+  /** The newer of two ints is the coarser, so that up drops a remainder. */
+  rounds_up?: boolean;
+  /** The older one is. */
+  rounds_down?: boolean;
+  /** How many of the smaller unit make the larger, if the lens only multiplies and rounds. */
+  scale?: number;
 }
 
 /** Says what a slot holds until it is first written. */
@@ -229,6 +241,8 @@ export interface Era {
   head: number;
   /** The highest that was published. */
   latest: number;
+  /** Of the lenses between numbers, by the slot that each introduces. */
+  units?: Record<Slot, Units>;
 }
 
 /**
@@ -259,13 +273,16 @@ export class Catalog {
         this.versions.set(number, published ? { ...published, ...functionsOf(version) } : version);
       }
       if (kind === "retire") this.retired.add(number);
-      let { head, latest } = this.eras.at(-1)!;
+      let { head, latest, units } = this.eras.at(-1)!;
+      for (const lens of version?.lenses ?? []) {
+        if (lens.units) units = { ...units, [lens.introduces[0]]: lens.units };
+      }
       if (kind === "publish") head = latest = number;
       for (const v of kind === "rollback" ? this.versions.values() : []) {
         if (v.number === number || this.withdrawn.has(v.parent)) this.withdrawn.add(v.number);
         if (!this.withdrawn.has(v.number)) head = v.number;
       }
-      this.eras.push({ head, latest });
+      this.eras.push({ head, latest, units });
     }
   }
 

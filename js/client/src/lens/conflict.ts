@@ -117,7 +117,7 @@ export function contestsLike({ slot, contested: a }: Cell, { slot: other, contes
 export const stampsOf = (cell: Cell): Stamp[] => (cell.with ? [cell.with, cell] : [cell]);
 
 export const unmarked = (cells: Cell[]): Cell[] =>
-  cells.map(({ with: _with, reported: _reported, ...cell }) => cell);
+  cells.map(({ with: _with, reported: _reported, current: _current, ...cell }) => cell);
 
 export function stampOf({ position, version, subject, author, launch, seq, time }: Stamp): Stamp {
   return { position, version, subject, author, launch, seq, time };

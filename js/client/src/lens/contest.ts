@@ -13,6 +13,7 @@ import { applyDiff } from "./diff.js";
 import type { Cell } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
+import { isFiner, scaleOf } from "./sums.js";
 import { sure } from "./sure.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
 
@@ -270,13 +271,19 @@ export class Contest {
 
   /**
    * Reports whether an author who added to a sum as it stood would read another value than it wrote,
-   * because of a newer slot.
+   * because of a newer or a finer slot. A remainder may rightly do that where the sum reaches zero: 5
+   * units less a box of 12 are -7 units, and still no whole box.
    */
   private hidesAddition({ after }: Outcome): boolean {
-    const [base, before, ours] = this.sides(this.own);
-    const hasNewer = [...this.others.keys()].some(({ slot }) => slot > this.own.slot);
-    const hidden = equal(before, base) && !equal(after.get(this.own), ours);
-    return this.ownRule === SUM && hasNewer && hidden;
+    const { own, cell } = this;
+    const [base, before, ours] = this.sides(own);
+    if (this.ownRule !== SUM || !equal(before, base) || equal(after.get(own), ours)) return false;
+    const present = (node: SlotNode) => node.units;
+    const keepsSign = Number(base.value) * Number(ours.value) > 0;
+    return (
+      (keepsSign || scaleOf(present, own, cell.horizon!) === 0) &&
+      [...this.others.keys()].some((other) => other.slot > own.slot || isFiner(present, other, own))
+    );
   }
 
   /** Merges by the rule of the cell's own slot. */

@@ -21,6 +21,7 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
+import { adds, addsUp, figure, isFiner, sums } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
 import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
 import { takesBack } from "./undo.js";
@@ -86,7 +87,8 @@ export function join(
   if (conflicts && horizon && !isTold && (kept.contested || !set.base)) {
     conflicts.push(...doubt(rules.nodes, cells, kept, kept.horizon ?? horizon, op));
   }
-  push(rules.nodes, cells, kept);
+  if (write && sums(kept)) write.pushSum();
+  else push(rules.nodes, cells, kept);
 }
 
 /**
@@ -136,6 +138,10 @@ class Write {
   private clashed = false;
   /** It would have been merged at once, but for the size of what it met. */
   private deferred = false;
+  /** It has a rival. */
+  private raced = false;
+  /** The units of the lenses at the edit's place in the log. */
+  private readonly measured = ({ slot }: SlotNode) => this.rules.era(this.from).units?.[slot];
 
   constructor(
     private readonly rules: Rules,
@@ -156,6 +162,7 @@ class Write {
       while (i > 0 && !contestsLike(rivals[i - 1], cell)) i--;
       if (i === 0 && this.rivals(cell)) rivals.push(cell);
     }
+    this.raced = rivals.length > 0;
     if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
@@ -182,22 +189,51 @@ class Write {
 
   /**
    * Returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that
-   * cell may hold in finer units. Of 29 units an old app sees 2 boxes of 12, and its third box must make
-   * 41, and not 36. Only a lens could tell which units are finer. So a slot is taken to be if it has
-   * fractions, or is newer. A write to it is plain, and ends the chain.
+   * cell may hold in finer units. Of 29 units an app sees 2 boxes of 12, and its third box must make 41,
+   * and not 36. A write in the finest units is plain, and ends the chain. If there is no such cell, a
+   * default may stand for one.
    */
   private finerSum(base: Diff): Cell[] {
     const { rules, cells, cell, node, from } = this;
     if (node.def.type.kind !== "int" || rules.rule(node.slot, from) !== SUM) return [];
+    if (cell.value === null || applyDiff(base, cell.value) === null) return [];
+    const finer = (slot: Slot) =>
+      isFiner(this.measured, rules.nodes.get(slot), node) && rules.rule(slot, from) === SUM;
     const last = cells[lastOverwritten(cells, node)];
-    if (!last || cell.value === null || applyDiff(base, cell.value) === null) return [];
-    const isFiner = (slot: Slot) => {
-      const other = rules.nodes.get(slot);
-      const mayBe = slot > node.slot || other?.def.type.kind === "number";
-      return other?.origin === node.origin && mayBe && rules.rule(slot, from) === SUM;
-    };
-    const holdsFiner = sums(last) && last.contested!.some(([slot]) => isFiner(slot));
-    return holdsFiner || isFiner(last.slot) ? [last] : [];
+    const holdsFiner = sums(last) && last.contested!.some(([slot]) => finer(slot));
+    if (last) return holdsFiner || finer(last.slot) ? [last] : [];
+    let start: Cell[] = [];
+    for (let older = node.source; older; older = older.source) {
+      const { slot, def } = older;
+      if (figure(def.default) && finer(slot)) start = [makeCell(NOBODY, slot, def.default!)];
+    }
+    return start;
+  }
+
+  /**
+   * Appends the cell of an addition. That takes the place of an earlier one of its slot only if the two
+   * together give what they would apart. They need not if a lens clamps the sum, or if it overflows: the
+   * earlier one may then have replaced the value that it met, and the two together may not.
+   */
+  pushSum(): void {
+    const { rules, cells, cell, node, raced } = this;
+    const met = cells.filter(({ slot }) => node.marks.has(slot));
+    let at = met.length - 1;
+    while (adds(met[at]) && met[at].slot !== cell.slot) at--;
+    const [earlier, isLast, i] = [met[at], at === met.length - 1, cells.lastIndexOf(met[at])];
+    const isRead = () => cells.slice(i + 1).some((c) => isReadBy(rules.nodes, node, c));
+    if (adds(earlier) && adds(cell) && !isRead()) {
+      const base = applyDiff(cell.base!, cell.value);
+      const extend = !raced && isLast && earlier.current && equal(earlier.value, base);
+      const total = merge(SUM, node.def.type, base, earlier.value, cell.value);
+      if (total && (extend || addsUp(this.measured, node, cell, earlier, met))) {
+        cells.push(cell);
+        return absorb(cells, i, total[0], isLast);
+      }
+    }
+    // With no rival, its author knows how the earlier one merged.
+    if (raced) push(rules.nodes, cells, cell);
+    else cells.push(cell);
   }
 
   /**
@@ -213,9 +249,8 @@ class Write {
 
   /** Returns the last cell that the write overwrites, if it must merge with that even though its author had seen it. */
   private ground(base: Diff): Cell[] {
-    if (!this.isOnTop()) return this.finerSum(base);
-    const last = this.cells[lastOverwritten(this.cells, this.node)];
-    return last ? [last] : [];
+    const last = this.isOnTop() && this.cells[lastOverwritten(this.cells, this.node)];
+    return last ? [last] : this.finerSum(base);
   }
 
   /** Merges a write that is on top with a slot that has no value, if that is known without a lens. */
@@ -246,7 +281,7 @@ class Write {
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff) ?? null];
     if (last && (last.value !== null || last.contested || last.with || last.slot === node.slot))
       return false;
-    if (!last && !node.altered && !node.amendable) return false;
+    if (!last && ((!node.altered && !node.amendable) || this.finerSum(diff)[0])) return false;
     if (base === null || cell.value === null || equal(base, cell.value)) return false;
     cell.base = diff;
     cell.contested = [[node.slot, rules.rule(node.slot, from)]];
@@ -335,8 +370,9 @@ class Write {
     cell.contested = contested.sort((a, b) => a - b).map((slot) => [slot, ruleOf(slot)]);
     cell.horizon = Math.max(latest, from.version, Math.floor(contested.at(-1)! / MAX_SLOTS));
     // If it is only on top, what the other slots hold is no unseen change, even if a lens makes it look like one.
-    const isAlone = !node.def.type.keyed && !rivals.some((c) => this.rivals(c));
+    const isAlone = !node.def.type.keyed && !this.raced;
     if (isAlone && this.finerSum(diff).length === 0) cell.contested = [[node.slot, ownRule]];
+    if (ownRule === SUM && !this.raced && !this.isOnTop()) cell.current = true;
   }
 
   /**
@@ -504,9 +540,6 @@ export function lastOverwritten(
 /** Returns the rule by which the fold merges a cell in its own slot. */
 const ownRuleOf = (cell: Cell) => cell.contested?.find(([s]) => s === cell.slot)?.[1] ?? LAST;
 
-/** Reports whether the fold adds a cell to the value of its slot. */
-const sums = (cell: Cell) => ownRuleOf(cell) === SUM;
-
 /**
  * Appends a cell. A contested one takes the place of an earlier one that it continues, so that a
  * backlog of writes over one unseen cell keeps two cells, and not one for each write. It reports
@@ -520,12 +553,7 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   cells.push(cell);
   if (!cell.contested) return false;
   const node = nodes.get(cell.slot)!;
-  const last = lastOverwritten(cells, node, cells.length - 1);
-  let i = last;
-  // Differences can be added in any order, so a sum looks past the other sums under it.
-  while (i >= 0 && sums(cell) && sums(cells[i]) && cells[i].slot !== cell.slot) {
-    i = lastOverwritten(cells, node, i);
-  }
+  const i = lastOverwritten(cells, node, cells.length - 1);
   const earlier = cells[i];
   if (earlier?.slot !== cell.slot || !earlier.contested || isTracked(earlier)) return false;
   // To take a cell away from under a contest that has read it would change how that merged.
@@ -538,23 +566,31 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   // One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
   const raced = known.size > 1 || ownRuleOf(earlier) === LAST;
   const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && raced;
-  const follows = own && i === last && isAlike && !knows && equal(earlier.value, base);
-  const continued = follows && !takesBack(nodes, cell, first, base);
-  const adds = !continued && sums(cell) && sums(earlier);
-  const value = adds ? merge(SUM, node.def.type, base, earlier.value, cell.value)?.[0] : cell.value;
-  if (value === undefined || !(continued || adds) || !affordable(first, value)) return false;
+  const follows = own && isAlike && !knows && equal(earlier.value, base);
+  const continued =
+    follows && !takesBack(nodes, cell, first, base) && affordable(first, cell.value);
+  if (continued) absorb(cells, i, cell.value, true);
+  return continued;
+}
 
-  const contested = [...new Map([...earlier.contested, ...cell.contested])];
+/**
+ * Has the last cell take the place of the one at an index, with that one's base and a new value. `isLast`
+ * says that no cell between them sets its slot.
+ */
+function absorb(cells: Cell[], i: number, value: Value, isLast: boolean): void {
+  const [earlier, cell] = [cells[i], cells.at(-1)!];
+  const own = earlier.subject === cell.subject && earlier.author === cell.author;
+  const contested = [...new Map([...earlier.contested!, ...cell.contested!])];
   const included = own ? earlier.with : stampOf(earlier);
   cells[cells.length - 1] = {
     ...makeCell(cell, cell.slot, value),
-    base: makeDiff(first, value),
+    base: makeDiff(applyDiff(earlier.base!, earlier.value), value),
     contested: contested.sort(([a], [b]) => a - b),
     horizon: Math.max(cell.horizon!, earlier.horizon!),
+    ...(isLast && earlier.current && { current: true }),
     ...(included && { with: included }),
   };
   cells.splice(i, 1);
-  return continued;
 }
 
 /** Reports whether the contest of a cell, other than a sum, reads what a write to a slot sets. */

@@ -136,6 +136,8 @@ export interface Cell extends Stamp, SlotValue {
   contested?: readonly (readonly [slot: Slot, rule: number])[];
   /** If any slot is contested, the latest version at the cell's place in the log. */
   horizon?: number;
+  /** It adds to a sum, and its base is what the record held. */
+  current?: boolean;
   /** The last write by somebody else that the value includes. */
   with?: Stamp;
   /** Makes it a summary, which stands in a fold for all the cells before it. No record has one. */

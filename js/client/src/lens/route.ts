@@ -1,6 +1,13 @@
 // Slots, the lenses between them, and the route that a write to each slot takes.
 
-import { MAX_SLOTS, type Slot, type SlotDef, type Value, type Version } from "./catalog.js";
+import {
+  MAX_SLOTS,
+  type Slot,
+  type SlotDef,
+  type Units,
+  type Value,
+  type Version,
+} from "./catalog.js";
 import { equal } from "../data.js";
 import type { Node } from "../expr/index.js";
 import { FellBack, functions, type LensFunction } from "./functions.js";
@@ -26,6 +33,8 @@ export interface SlotNode {
   origin: Slot;
   /** The next slot on the way to the origin. */
   source?: SlotNode;
+  /** Those of the lens that introduces it, as that now stands. */
+  units?: Units;
   /** Empty for most slots. */
   readonly route: Hop[];
   /** This slot, and all that its route sets. */
@@ -74,6 +83,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
       const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
       const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
       newer[0].altered = lens.kind === "alter";
+      newer[0].units = lens.units;
       for (const node of newer) node.amendable = !node.altered || older[0].amendable;
       if (older.length === 1 && newer.length === 1)
         [newer[0].origin, newer[0].source] = [older[0].origin, older[0]];
@@ -114,6 +124,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     shown: false,
     origin: slot,
     source: undefined,
+    units: undefined,
     route: [],
     marks,
     approaches: undefined,

@@ -223,10 +223,12 @@ function readBase(r: Reader): Diff | undefined {
 
 /** The flags of a cell. Most cells have none. What the last three announce follows the value. */
 const [REPORTED, OMITTED, BASE, CONTESTED, WITH] = [1, 2, 4, 8, 16];
+const CURRENT = 64;
 
 function writeCell(w: Writer, cell: Cell): void {
   const { slot, value, reported, omitted, base, contested } = cell;
-  const flags = (reported ? REPORTED : 0) | (omitted ? OMITTED : 0) | (base ? BASE : 0);
+  let flags = (reported ? REPORTED : 0) | (omitted ? OMITTED : 0) | (base ? BASE : 0);
+  if (cell.current) flags |= CURRENT;
   w.number(slot).number(flags | (contested ? CONTESTED : 0) | (cell.with ? WITH : 0));
   if (!omitted) w.value(value);
   if (base) writeBase(w, base);
@@ -264,6 +266,7 @@ function readCell(r: Reader, stamp: Stamp): Cell {
 function readMarks(r: Reader, flags: number, cell: Cell): void {
   if (flags & REPORTED) cell.reported = true;
   if (flags & OMITTED) cell.omitted = true;
+  if (flags & CURRENT) cell.current = true;
   if (flags & BASE) cell.base = readBase(r);
   if (flags & CONTESTED) {
     cell.horizon = r.number();

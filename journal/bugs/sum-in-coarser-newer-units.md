@@ -1,0 +1,13 @@
+# A new app added a box of 12 to 29 items, and the old app read 36
+
+**How it showed.** Version 2 converted a sum from units to boxes. A new app that had seen everything added one box, and the five loose items were gone. The same befell the loose items of a default, and those of a sum that went below zero.
+
+**Cause.** Applying an edit runs no lens, so it guessed that the newer of two ints is the finer. [An earlier fix](sum-in-coarse-units-loses-rest.md) took every other slot to be finer, and was undone because no write then ended a chain.
+
+**Fix.** The compiler tries each lens between two numbers on a range of figures, and the catalog says which direction rounds. An addition keeps its base if some lens rounds on the way to its slot. It goes by the catalog at the edit's place in the log, so an amendment takes effect from there on. A lens that only clamps does not round, so writes through it are plain.
+
+If a third version makes boxes into single items again, it never sees the first version's loose ones. A count of its own that is not in whole boxes replaces them, since the two cannot both be right.
+
+**Test.** The stories "a sum whose newer units are the coarser" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and `TestEveryAdditionInPacksKeepsTheLooseItems` in `model/lens/sums_test.go`.
+
+**Cost.** A lens has one more optional member. Such a field keeps two cells, and is merged when it is read, until somebody writes the finer units.

@@ -1,0 +1,99 @@
+package reference
+
+import (
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// This file has what section 8.2 of the spec says of sums.
+
+func (l lens) units() schema.Units {
+	if l.Kind == schema.Alter {
+		return schema.Units{Scale: 1}
+	} else if l.Units == nil {
+		return schema.Units{RoundsDown: true}
+	}
+	return *l.Units
+}
+
+// finer reports whether some lens rounds on the way from another slot of the same field to an int.
+func (t *Translator) finer(other, slot schema.Slot) bool {
+	isInt := func(s schema.Slot) bool { return t.slot(s).Type.Kind == schema.Int }
+	theirs, ours := t.lineage(other), t.lineage(slot)
+	return isInt(slot) && t.origin(other) == t.origin(slot) && slices.ContainsFunc(t.lenses, func(l lens) bool {
+		older, newer := l.Consumes[0], l.Introduces[0]
+		down, up := slices.Contains(theirs, newer) && newer != t.origin(slot), slices.Contains(ours, newer) && newer != t.origin(slot)
+		return down && !up && isInt(older) && (l.units().RoundsDown || !isInt(newer)) || up && !down && isInt(newer) && (l.units().RoundsUp || !isInt(older))
+	})
+}
+
+// scale multiplies the scales of the lenses on a cell's route, up to its horizon.
+func (t *Translator) scale(c *cell) float64 {
+	scale := 1.0
+	t.carry(c.slot, func(l lens, _ bool) {
+		if l.version <= c.horizon {
+			scale *= l.units().Scale
+		}
+	})
+	return scale
+}
+
+// finerSum returns the last cell, or a default in its place, if a write adds whole numbers to a sum which that may hold in finer units.
+func (t *Translator) finerSum(c *cell, base any, met []*cell, from *Origin) *cell {
+	isFiner := func(slot schema.Slot) bool { return t.finer(slot, c.slot) && t.rule(slot, from) == schema.MergeSum }
+	if t.rule(c.slot, from) != schema.MergeSum || c.value == nil || base == nil {
+		return nil
+	} else if len(met) > 0 {
+		if last := met[len(met)-1]; isFiner(last.slot) || last.sums() && slices.ContainsFunc(last.starts(), isFiner) {
+			return last
+		}
+		return nil
+	}
+	for _, slot := range slices.Backward(t.lineage(c.slot)) {
+		if figure(t.slot(slot).Default) != 0 && isFiner(slot) {
+			return &cell{slot: slot}
+		}
+	}
+	return nil
+}
+
+func (c *cell) sums() bool { return c.contested[c.slot] == schema.MergeSum }
+func (c *cell) adds() bool { return c.sums() && c.value != nil }
+
+func figure(v any) float64 {
+	n, _ := v.(float64)
+	return math.Abs(n)
+}
+
+// addend returns the earlier addition that a new one may be added to, or nil.
+func (t *Translator) addend(c *cell, met []*cell, raced bool) *cell {
+	first, total := len(met), figure(c.value)+figure(c.base)
+	var earlier *cell
+	for ; first > 0 && met[first-1].adds(); first-- {
+		if total += figure(met[first-1].value) + figure(met[first-1].base); earlier == nil && met[first-1].slot == c.slot {
+			earlier = met[first-1]
+		}
+	}
+	if earlier == nil || !c.adds() {
+		return nil
+	}
+	isLast, scale, under := earlier == met[len(met)-1], t.scale(c), t.slot(t.origin(c.slot)).Default
+	if isLast && !raced && earlier.current && reflect.DeepEqual(earlier.value, c.base) {
+		return earlier
+	}
+	alone := isLast && len(c.contested) == 1 && len(earlier.contested) == 1
+	if alone {
+		scale = max(scale, 1)
+	}
+	if first > 0 {
+		under = met[first-1].value
+	}
+	_, isNumber := under.(float64)
+	if scale > 0 && (total+figure(under))*scale <= 1<<52 && (alone || first > 0 && isNumber || earlier != met[first]) {
+		return earlier
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package lens
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A sum differs from the other rules in two ways. An addition in coarse units must keep the remainder that its author cannot
+// see, even if nobody else has written. And many people's additions can be kept as one cell. Applying an edit runs no
+// lens, so both go by what the catalog said of each lens at the edit's place in the log: see [schema.Units].
+
+// maxTotal bounds the additions that are kept as one cell, well within what an int holds.
+const maxTotal = 1 << 52
+
+// withUnits returns some units with those of a version that has been published or amended.
+func withUnits(earlier map[schema.Slot]schema.Units, v *schema.Version) map[schema.Slot]schema.Units {
+	all := map[schema.Slot]schema.Units{}
+	maps.Copy(all, earlier)
+	for _, l := range v.Lenses {
+		if l.Kind == schema.Alter {
+			all[l.Introduces[0]] = schema.Units{Scale: 1}
+		} else if l.Units != nil {
+			all[l.Introduces[0]] = *l.Units
+		}
+	}
+	return all
+}
+
+// unitsOf returns what an era knows of the lens that introduces s. One that nobody has measured may make the units finer.
+func (e era) unitsOf(s *slot) schema.Units {
+	if units, known := e.units[s.id]; known {
+		return units
+	}
+	return schema.Units{RoundsDown: true}
+}
+
+// isFiner reports whether another slot of the same field can hold a remainder that s does not show.
+func (e era) isFiner(other, s *slot) bool {
+	if other == nil || other.origin != s.origin || s.def.Type.Kind != schema.Int {
+		return false
+	}
+	rounds := func(from, to *slot, measured bool) bool {
+		return to.def.Type.Kind == schema.Int && (measured || from.def.Type.Kind != schema.Int)
+	}
+	for ; !s.comesFrom(other); other = other.source {
+		if rounds(other, other.source, e.unitsOf(other).RoundsDown) {
+			return true
+		}
+	}
+	for ; s != other; s = s.source {
+		if rounds(s.source, s, e.unitsOf(s).RoundsUp) {
+			return true
+		}
+	}
+	return false
+}
+
+// scale returns the most by which the lenses on the route of s, up to a horizon, multiply a figure. It is 0 if one of them does anything else.
+func (e era) scale(s *slot, horizon uint32) float64 {
+	scale := 1.0
+	for _, h := range s.route {
+		if newer := h.to[0]; h.version() <= horizon {
+			if newer.id < h.from[0].id {
+				newer = h.from[0]
+			}
+			scale *= e.unitsOf(newer).Scale
+		}
+	}
+	return scale
+}
+
+// finerSum returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that cell may hold in finer
+// units. Of 29 units an app sees 2 boxes of 12, and its third box must make 41, and not 36. A write in the finest units is plain, and ends the chain.
+// If there is no such cell, a default may stand for one.
+func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
+	s, era := w.slot, w.era(&w.from)
+	if len(s.route) == 0 || s.def.Type.Kind != schema.Int || w.rule(s, &w.from) != Sum || w.cell.Value == value.Null || base.Apply(w.cell.Value) == value.Null {
+		return nil
+	}
+	isFiner := func(id schema.Slot) bool {
+		other := w.Translator.slot(id)
+		return era.isFiner(other, s) && w.rule(other, &w.from) == Sum
+	}
+	i := w.lastOverwritten(cells, s)
+	if i >= 0 && (isFiner(cells[i].Slot) || cells[i].sums() && slices.ContainsFunc(cells[i].Merge.Contested, func(k Contest) bool { return isFiner(k.Slot) })) {
+		return &cells[i]
+	}
+	var start *Cell
+	for older := s.source; i < 0 && older != nil; older = older.source {
+		if figure(older.fallback) != 0 && isFiner(older.id) {
+			start = &Cell{Set: Set{Slot: older.id, Value: older.fallback}}
+		}
+	}
+	return start
+}
+
+// pushSum appends the cell of an addition. That takes the place of an earlier one of its slot only if the two together
+// give what they would apart. They need not if a lens clamps the sum, or if it overflows: the earlier one may then have replaced
+// the value that it met, and the two together may not.
+func (w *write) pushSum(cells []Cell, raced bool) []Cell {
+	s, c := w.slot, w.cell
+	last := w.lastOverwritten(cells, s)
+	i := last
+	for i >= 0 && cells[i].adds() && cells[i].Slot != c.Slot {
+		i = w.lastOverwritten(cells[:i], s)
+	}
+	if i >= 0 && cells[i].adds() && c.adds() && !w.isRead(s, cells[i+1:]) {
+		base, theirs := c.Base.Apply(c.Value).Decode(), cells[i].Value.Decode()
+		extends := !raced && i == last && cells[i].Merge.Current && same(theirs, base)
+		if total, _, ok := Sum.merge(s, base, theirs, c.Value.Decode()); ok && (extends || w.addsUp(cells, i, last)) {
+			return absorb(cells, i, c, total, i == last)
+		}
+	}
+	if !raced { // its author knows how the earlier one merged
+		return append(cells, c)
+	}
+	cells, _ = w.push(cells, c)
+	return cells
+}
+
+// addsUp reports whether the cell at index i, and the additions around it, surely give the same total in any order.
+func (w *write) addsUp(cells []Cell, i, last int) bool {
+	s, c := w.slot, &w.cell
+	// Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
+	alone := i == last && len(c.Merge.Contested) == 1 && len(cells[i].Merge.Contested) == 1
+	scale := w.era(&w.from).scale(s, c.Merge.Horizon)
+	if alone {
+		scale = max(scale, 1)
+	}
+	total, first, under := c.figures(), last, last
+	for ; scale > 0 && under >= 0 && cells[under].adds() && total*scale <= maxTotal; under = w.lastOverwritten(cells[:under], s) {
+		total, first = total+cells[under].figures(), under
+	}
+	// The first addition replaces an empty value, and so must stay the first.
+	isNumber := false
+	if under >= 0 {
+		_, isNumber = cells[under].Value.Decode().(float64)
+		total += figure(cells[under].Value)
+	} else {
+		total += figure(s.origin.fallback)
+	}
+	return scale > 0 && total*scale <= maxTotal && (alone || isNumber || first < i)
+}
+
+// sums reports whether the fold merges c as a sum in its own slot.
+func (c *Cell) sums() bool { return c.ownRule() == Sum }
+
+// adds reports whether c is a sum that does not clear its slot.
+func (c *Cell) adds() bool { return c.sums() && c.Value != value.Null }
+
+func (c *Cell) figures() float64 { return figure(c.Value) + figure(c.Base.Apply(c.Value)) }
+
+// figure returns the magnitude of a number, and 0 for any other value.
+func figure(v value.Raw) float64 {
+	n, _ := v.Decode().(float64)
+	return math.Abs(n)
+}
+
+// hidesAddition reports whether an author who added to a sum as it stood would read another value than it wrote, because of a newer
+// or a finer slot. A remainder may rightly do that where the sum reaches zero: 5 units less a box of 12 are -7 units, and still no whole box.
+func (t *trial) hidesAddition(o outcome) bool {
+	if t.ownRule != Sum || !same(t.at(t.before, t.own), t.at(t.base, t.own)) || same(t.at(o.after, t.own), t.at(t.ours, t.own)) {
+		return false
+	}
+	base, _ := t.at(t.base, t.own).value.(float64)
+	ours, _ := t.at(t.ours, t.own).value.(float64)
+	return (base*ours > 0 || t.present.scale(t.own, t.horizon) == 0) &&
+		slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id || t.present.isFiner(r.slot, t.own) })
+}
