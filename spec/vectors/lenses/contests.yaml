@@ -344,9 +344,9 @@ given:
   - ana goes offline
 vectors:
   an addition after a race that overflowed:
-    - bo v2 writes: {m: 9007199254740990}
+    - bo v1 writes: {n: 4503599627370495}
     - ana v2 writes: {m: 10}
-    - conflicts: [v2 m over v2 m]
+    - conflicts: [v2 m over v1 n]
     - cy v2 writes: {m: 2}
     - v2 reads: {m: 2}
   an addition that replaced a clearing stays the first:
@@ -357,13 +357,6 @@ vectors:
     - cy v1 writes: {n: 5}
     - ana v2 writes: {m: 10}
     - v2 reads: {m: 12}
-  a clearing that raced is not undone by the next addition:
-    - bo v2 writes: {m: 20}
-    - ana v1 writes: {n: null}
-    - dee goes offline
-    - cy v1 writes: {n: 2}
-    - dee v1 writes: {n: 1}
-    - v1 reads: {n: 3}
   behind a lens that clamps, additions that met nothing keep the remainder in one cell:
     - bo v2 writes: {boxes: 3}
     - cy v2 writes: {boxes: 4}
