@@ -147,8 +147,8 @@ func (c *Client) showUnchanged(gone *arrival) {
 			continue
 		}
 		for _, on := range edits {
-			on.indexes = slices.DeleteFunc(on.indexes, func(i int) bool { return slices.Contains(on.entry.Ended, keyOf(&on.ops[i])) })
-			c.addOver(on, a.Space)
+			on.ahead = slices.DeleteFunc(slices.Clone(on.indexes), func(i int) bool { return slices.Contains(on.entry.Ended, keyOf(&on.ops[i])) })
+			c.showAhead(on, a.Space)
 		}
 		for _, other := range departures {
 			c.setArrival(other.key(), nil)
@@ -270,6 +270,7 @@ func (c *Client) knowsElsewhere(a *arrival) bool {
 type editOn struct {
 	*Edit
 	indexes []int
+	ahead   []int // those of them that the records are known to lack
 }
 
 // editsTo returns the queued edits that were made to an arrival's records before it, and adds to those records the
@@ -357,12 +358,12 @@ func (c *Client) showOver(e *Edit, space string, indexes []int) {
 	}
 }
 
-// addOver shows some more of an edit's ops on records that have arrived in a space.
-func (c *Client) addOver(on editOn, space string) {
-	indexes := slices.Concat(on.entry.Over[space], on.indexes)
-	slices.Sort(indexes)
-	c.showOver(on.Edit, space, slices.Compact(indexes))
-	on.entry.Away = true
+// showAhead shows, on records that have arrived in a space, those of an edit's ops that they lack. The others may have
+// been on show during an earlier stay there.
+func (c *Client) showAhead(on editOn, space string) {
+	indexes := slices.DeleteFunc(slices.Clone(on.entry.Over[space]), func(i int) bool { return slices.Contains(on.indexes, i) })
+	c.showOver(on.Edit, space, slices.Sorted(slices.Values(append(indexes, on.ahead...))))
+	on.entry.Away = on.entry.Away || len(on.ahead) > 0
 	c.saveEdit(on.Edit)
 }
 
@@ -455,7 +456,7 @@ func (c *Client) concerned(a *arrival) func(space string) bool {
 	}
 }
 
-// release returns an arrival with the children that edits have given it, and the edits to show on it after the barrier.
+// release returns an arrival with the children that edits have given it, and the edits to it, with what to show after the barrier.
 // It is not ok if the device cannot tell whether the records hold some edit.
 func (c *Client) release(key string, b *barrier) (_ *arrival, edits []editOn, ok bool) {
 	a := new(*c.arrivals[key])
@@ -467,10 +468,11 @@ func (c *Client) release(key string, b *barrier) (_ *arrival, edits []editOn, ok
 		switch stored := &on.entry; {
 		case b.decided[on.Edit]:
 		case !stored.Logged && !stored.Passed && b.level[on.Space]:
-			edits = append(edits, on)
+			on.ahead = on.indexes
 		case c.own(on.Edit) && !stored.Aside:
 			ok = false
 		}
+		edits = append(edits, on)
 	}
 	return a, edits, ok
 }
@@ -514,7 +516,7 @@ func (c *Client) passBarrier(ctx context.Context, b *barrier) (err error) {
 				continue
 			}
 			for _, on := range edits {
-				c.addOver(on, a.Space)
+				c.showAhead(on, a.Space)
 			}
 			c.setArrival(key, nil)
 		}

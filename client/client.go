@@ -57,22 +57,24 @@ type Client struct {
 	control sync.Mutex // orders Connect and Disconnect, which wait and so cannot hold mu
 	stop    func()     // ends the session's run; nil while offline
 
-	mu         sync.Mutex
-	identity   identity
-	catalog    *schema.Catalog          // the server's entries
-	translator *lens.Translator         // those, and the bundles
-	bundles    map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
-	spaces     map[string]*Space
-	launch     uint64
-	queue      []*Edit // in the order made
-	rejected   []*Edit
-	lastID     uint64
-	decidedID  uint64              // no queued edit with a higher id has a verdict
-	restores   uint64              // how many this launch has been told of
-	installs   uint64              // how many times this launch has replaced or rewound the copy of a space
-	arrivals   map[string]*arrival // by their keys in storage
-	conflicts  map[string]conflict
-	status     session.Status
+	mu          sync.Mutex
+	identity    identity
+	catalog     *schema.Catalog          // the server's entries
+	translator  *lens.Translator         // those, and the bundles
+	bundles     map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
+	spaces      map[string]*Space
+	launch      uint64
+	queue       []*Edit // in the order made
+	rejected    []*Edit
+	lastID      uint64
+	decidedID   uint64              // no queued edit with a higher id has a verdict
+	restores    uint64              // how many this launch has been told of
+	installs    uint64              // how many times this launch has replaced or rewound the copy of a space
+	arrivals    map[string]*arrival // by their keys in storage
+	conflicts   map[string]conflict
+	settled     []string // the lasting names of the last conflicts to be dismissed
+	lastSettled uint64   // the number of the last of those
+	status      session.Status
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
 	pushed        bool // this launch has given the session edits, which it may send again

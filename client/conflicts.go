@@ -19,6 +19,43 @@ type Conflict struct {
 
 	key  string
 	part string // tells apart those that one chained conflict stands for
+	name string // by what no move changes, unless it is a delete that hid work
+	at   uint64 // the position of its later write
+}
+
+// maxSettled is how many dismissed conflicts are remembered. A record takes its conflicts along when it moves, so a
+// download of its new space brings them again.
+const maxSettled = 10_000
+
+// lastingName names a conflict by what no move changes. An HTTP writer's number is a position, so the values stand in for that.
+func lastingName(found *lens.Conflict) string {
+	name := fmt.Sprint(found.Kind, found.Table, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q", found.ID, found.Lost.Value, found.Won.Value)))
+	for _, write := range []*lens.Cell{&found.Lost, &found.Won} {
+		name += fmt.Sprint(" ", write.Launch, min(write.Launch, 1)*lens.Untag(write.Launch, write.Seq), write.Time, write.Slot)
+	}
+	return name
+}
+
+// withoutCopies leaves one copy of each conflict that has not been dismissed.
+func (c *Client) withoutCopies(all []Conflict) []Conflict {
+	kept := map[string]Conflict{}
+	for _, each := range all {
+		kept[each.name] = each
+	}
+	for _, name := range c.settled {
+		delete(kept, name)
+	}
+	return slices.DeleteFunc(all, func(each Conflict) bool {
+		return each.name != "" && (kept[each.name].Space != each.Space || kept[each.name].at != each.at)
+	})
+}
+
+func (c *Client) noteSettled(name string) {
+	key := func(number uint64) string { return fmt.Sprintf("%s/%016x", kindSettled, number) }
+	c.lastSettled++
+	if c.settled, c.unsaved[key(c.lastSettled)] = append(c.settled, name), []byte(name); len(c.settled) > maxSettled {
+		c.settled, c.unsaved[key(c.lastSettled-maxSettled)] = c.settled[1:], nil
+	}
 }
 
 // A conflict is a [Conflict] in slots, as the log had it.
@@ -55,7 +92,11 @@ func (c *Client) Conflicts() (all []Conflict) {
 			named, ok := c.translator.TranslateConflict(space.Record(each.Table, each.ID), each, c.version.Number)
 			part := fmt.Sprint(each.Lost.Position, each.Lost.Slot)
 			if ok && each.Concerns(c.identity.Author) && !slices.Contains(found.dismissed, part) {
-				all = append(all, Conflict{Space: found.space, NamedConflict: named, key: key, part: part})
+				shown := Conflict{Space: found.space, NamedConflict: named, key: key, part: part, at: each.Position()}
+				if found.Kind != lens.Deletion {
+					shown.name = lastingName(&each)
+				}
+				all = append(all, shown)
 			}
 		}
 	}
@@ -71,12 +112,15 @@ func (c *Client) Conflicts() (all []Conflict) {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Conflict) int { return cmp.Compare(a.key, b.key) })
-	return all
+	return c.withoutCopies(all)
 }
 
 // DismissConflict forgets a conflict, and any others that the same delete caused by hiding work.
 func (c *Client) DismissConflict(dismissed Conflict) error {
 	return c.update(func() error {
+		if dismissed.name != "" {
+			c.noteSettled(dismissed.name)
+		}
 		if found, ok := c.conflicts[dismissed.key]; found.Kind == lens.Chained {
 			found.dismissed = append(found.dismissed, dismissed.part)
 			c.putConflict(dismissed.key, found)

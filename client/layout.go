@@ -32,6 +32,7 @@ const (
 	kindStaged   = "staged"   // /space/number: a step of an unfinished snapshot, as on the wire
 	kindArrival  = "arrival"  // /space/position: an arrival, as JSON
 	kindConflict = "conflict" // /space/...: a conflict, as on the wire
+	kindSettled  = "settled"  // /number: the lasting name of a conflict that has been dismissed
 )
 
 // An identity is who the device is, and to whom.
@@ -225,6 +226,10 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 	case kindArrival:
 		c.arrivals[key] = new(arrival)
 		return json.Unmarshal(data, c.arrivals[key])
+	case kindSettled:
+		c.lastSettled, err = strconv.ParseUint(rest, 16, 64)
+		c.settled = append(c.settled, string(data))
+		return err
 	case kindConflict:
 		found, r := conflict{space: name}, wire.NewReader(string(data))
 		found.read(&r)

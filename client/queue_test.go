@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -176,4 +178,27 @@ func TestADownloadNotesTheMovedRecordsThatItRemoves(t *testing.T) {
 	if !c.knowsElsewhere(&arrival{Space: "a:c", Keys: []wire.Key{key}}) {
 		t.Error("an older copy would be shown at once")
 	}
+}
+
+func TestAConflictThatComesAgainWithItsMovedRecordIsListedOnce(t *testing.T) {
+	storage := NewMemory()
+	c := offline(t, storage, bundle(t, 1), "a:first", "a:second", "a:third")
+	table := c.version.Tables[0]
+	download := func(space string, position uint64, want int) { // a move gives the same writes new positions
+		t.Helper()
+		write := func(author string, i uint64) lens.Cell {
+			return lens.Cell{Stamp: lens.Stamp{Position: position + i, Version: 1, Author: author, Launch: 7 + i, Seq: 1},
+				Set: lens.Set{Slot: table.Fields[0].Slot, Value: must.Get(value.Encode(author))}}
+		}
+		found := lens.Conflict{Table: table.Slot, ID: "i1", Lost: write(c.Author(), 0), Won: write("office", 1)}
+		must.Do(t, (*device)(c).Snapshot(&wire.Snapshot{Space: space, First: true, Cursor: 99, Conflicts: []lens.Conflict{found}}))
+		if got := len(c.Conflicts()); got != want {
+			t.Fatalf("after a download of %s there are %d conflicts, want %d", space, got, want)
+		}
+	}
+	download("a:first", 1, 1)
+	download("a:second", 11, 1)
+	must.Do(t, c.DismissConflict(c.Conflicts()[0]))
+	c = offline(t, storage, bundle(t, 1))
+	download("a:third", 21, 0)
 }

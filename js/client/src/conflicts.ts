@@ -2,7 +2,8 @@
 //
 // The store holds more than is shown. An overwrite that merged stays hidden, unless an amendment undoes
 // the merge. A delete is stored as one row, which stands for each piece of unseen work that it hid,
-// and a chained conflict likewise stands for any number of overwrites.
+// and a chained conflict likewise stands for any number of overwrites. A record takes its conflicts along when
+// it moves, so a download of its new space brings them again. Only the last copy of each is shown.
 
 import { entry, equal, freeze } from "./data.js";
 import type { Editor } from "./edit/editor.js";
@@ -19,9 +20,17 @@ import {
   type Stamp,
 } from "./lens/index.js";
 import type { RowWrite } from "./storage/storage.js";
-import { byArrival, ChainedReader, partOf } from "./store/conflicts.js";
+import { byArrival, ChainedReader, lastingName, noteSettled, partOf } from "./store/conflicts.js";
 import { BUNDLES, CATALOG, CONFLICTS, cursorOf, DELETIONS, device } from "./store/layout.js";
-import { LAUNCHES, QUEUE, READERS, REJECTED, type StoredConflict } from "./store/layout.js";
+import {
+  LAUNCHES,
+  QUEUE,
+  READERS,
+  REJECTED,
+  SETTLED,
+  SPACES,
+  type StoredConflict,
+} from "./store/layout.js";
 import { dismiss } from "./store/queue.js";
 import { mayRead } from "./store/readers.js";
 import { changedCopy, type Transaction } from "./store/rows.js";
@@ -36,6 +45,8 @@ export class Conflicts {
   private items = new WeakMap<StoredConflict, Conflict[]>();
   /** The deletes that the list has looked at, with whether each stood at the time. */
   private deletes = new Map<StoredConflict, boolean>();
+  /** Of the items that a download may bring again. */
+  private readonly names = new WeakMap<Conflict, string>();
   private chained?: ChainedReader;
   private list: readonly Conflict[] = Object.freeze([]);
   private stale = true;
@@ -52,7 +63,7 @@ export class Conflicts {
     if (!this.stale) return this.list;
     [this.stale, this.deletes] = [false, new Map()];
     const { rows } = this.store;
-    const [list, others] = [[] as Conflict[], [] as string[]];
+    const [found, others] = [[] as Conflict[], [] as string[]];
     for (const [key, row] of [
       ...[...rows.all(CONFLICTS)].sort(byArrival),
       ...rows.all(DELETIONS),
@@ -60,7 +71,7 @@ export class Conflicts {
       if (!mayRead(rows, row.space, this.user)) continue;
       const stands = row.kind !== DELETION || this.stands(row);
       const items = stands ? entry(this.items, row, () => this.present(key, row)) : [];
-      for (const item of items) list.push(item);
+      for (const item of items) found.push(item);
       if (row.kind !== DELETION) continue;
       this.deletes.set(row, stands);
       // A pending restore may yet be rejected, and a download may yet bring the delete.
@@ -73,9 +84,19 @@ export class Conflicts {
         .transact((tx) => others.forEach((key) => tx.delete(DELETIONS, key)))
         .catch(() => {});
     }
-    list.sort((a, b) => positionOf(a) - positionOf(b));
+    const list = this.withoutCopies(found).sort((a, b) => positionOf(a) - positionOf(b));
     const same = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
     return same ? this.list : (this.list = Object.freeze(list));
+  }
+
+  private withoutCopies(items: Conflict[]): Conflict[] {
+    const settled = new Set([...this.store.rows.all(SETTLED).values()].map(({ name }) => name));
+    const placeOf = (item: Conflict) => `${item.space} ${positionOf(item)}`;
+    const places = new Map(items.map((item) => [this.names.get(item), placeOf(item)]));
+    return items.filter((item) => {
+      const name = this.names.get(item);
+      return !name || (!settled.has(name) && places.get(name) === placeOf(item));
+    });
   }
 
   /** Takes in writes that have reached the rows, and reports whether the list may have changed. */
@@ -86,7 +107,7 @@ export class Conflicts {
     const moved = () =>
       writes.some(([bucket, key]) => bucket === QUEUE || changedCopy(bucket, key)) &&
       [...this.deletes].some(([row, stood]) => this.stands(row) !== stood);
-    const changed = all || wrote(CONFLICTS, DELETIONS) || (!this.stale && moved());
+    const changed = all || wrote(CONFLICTS, DELETIONS, SETTLED) || (!this.stale && moved());
     this.stale ||= changed;
     return changed;
   }
@@ -125,7 +146,7 @@ export class Conflicts {
       const described = work?.flatMap((op) => {
         return reader.shape(lost.version, op.table) ? describe(reader, lost.version, op) : [];
       });
-      return {
+      const item: Conflict = {
         key: hasParts(row) ? `${key} ${partOf(found)}` : key,
         space,
         ...freeze({ ...named, ...(described && { work: described }) }),
@@ -139,6 +160,8 @@ export class Conflicts {
           return edit;
         },
       };
+      if (row.kind !== DELETION) this.names.set(item, lastingName(found));
+      return item;
     });
   }
 
@@ -153,9 +176,21 @@ export class Conflicts {
     return user === undefined ? 1 : user === this.user || user === "" ? 3 : 2;
   }
 
+  /** Returns the space that shows a conflict's record, which may have moved from the one where that came about. */
+  private whereIs(from: string, { table, id }: Found): string {
+    const shows = (space: string) => {
+      const view = this.views.space(space);
+      view.refresh();
+      const { born, arrived } = view.record(table, id);
+      return born && (arrived || space === from);
+    };
+    return [from, ...this.store.rows.all(SPACES).keys()].find(shows) ?? from;
+  }
+
   /** Makes one side's change again, in the version that made it, unless the record already shows it. */
-  private async writeAgain(space: string, found: Found, side: "lost" | "won"): Promise<Edit> {
+  private async writeAgain(from: string, found: Found, side: "lost" | "won"): Promise<Edit> {
     const [{ table, id }, { version, omitted }] = [found, found[side]];
+    const space = this.whereIs(from, found);
     const view = this.views.space(space);
     view.refresh();
     const record = view.record(table, id);
@@ -164,11 +199,15 @@ export class Conflicts {
     }
     if (omitted) throw invalid("the value was too large for the conflict to hold");
     const { reader } = view.lenses;
-    const sets = keeping(reader, record.cells, found, side).map(({ slot, value }) => {
-      return { slot, value, base: makeDiff(reader.slotValue(slot, record.cells), value) };
+    // If the record has left the device, the change is made to what the conflict holds, and merges with the rest.
+    const { lost, won, before } = found;
+    const cells = record.born ? record.cells : [...(before ?? [lost]), won];
+    const seen = record.born ? undefined : won.position - (before ? 1 : 0);
+    const sets = keeping(reader, cells, found, side).map(({ slot, value }) => {
+      return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };
     });
     if (sets.length === 0) return APPLIED;
-    return this.write(space, version, [{ kind: UPDATE, table, id, sets }]);
+    return this.write(space, version, [{ kind: UPDATE, table, id, sets }], seen);
   }
 
   /**
@@ -211,7 +250,7 @@ export class Conflicts {
     }
     await this.store.transact((tx) => {
       for (const key of repeated) dismiss(tx, key);
-      for (const [key] of related) tx.delete(CONFLICTS, key);
+      for (const [key, row] of related) dismissPart(tx, key, row, row);
     });
     const verdicts = Promise.all(made.map((edit) => edit.verdict));
     return { verdict: verdicts.then((all) => all.find((v) => v.status === "rejected") ?? all[0]) };
@@ -231,6 +270,7 @@ const bare = (kind: Op["kind"], { table, id }: Found): Op => ({ kind, table, id,
 const hasParts = ({ kind }: Found) => kind === DELETION || kind === CHAINED;
 
 function dismissPart(tx: Transaction, key: string, row: StoredConflict, part: Found): void {
+  if (row.kind !== DELETION) noteSettled(tx, part);
   if (!hasParts(row)) return tx.delete(CONFLICTS, key);
   const bucket = row.kind === DELETION ? DELETIONS : CONFLICTS;
   const now = tx.get(bucket, key);

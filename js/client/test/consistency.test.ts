@@ -16,6 +16,9 @@ import {
   ARRIVE,
   CREATE,
   ERASE,
+  makeCell,
+  NOBODY,
+  OVERWRITE,
   PURGE,
   UPDATE,
   type Bundle,
@@ -329,4 +332,28 @@ test("a brief connection lists only the newest unfinished frames", () => {
   const inbox = new Inbox();
   for (const name of "abcdefghijkl") inbox.begin({ kind: "begin", name, size: 100, offset: 0 });
   expect(inbox.reconnect(true)).toMatchObject([{ name: "k" }, { name: "l" }]);
+});
+
+test("a conflict that a download brings with its moved record is listed once, and stays dismissed", async () => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { db, line } = await connected(server, schema, memory());
+  const { table, sets } = job(schema, CREATE, "a", "status", "");
+  // A move gives the same writes new positions.
+  const download = async (space: string, position: number) => {
+    const [lost, won] = [db.author, "office"].map((author, i) =>
+      makeCell(
+        { ...NOBODY, position: position + i, version: 1, author, launch: 7 + i, seq: 1 },
+        sets[0].slot,
+        author,
+      ),
+    );
+    await db.follow(space);
+    await line.say(
+      step({ space, cursor: 99, conflicts: [{ kind: OVERWRITE, table, id: "a", lost, won }] }),
+    );
+    return db.conflicts.length;
+  };
+  expect([await download("north:first", 1), await download("south:second", 11)]).toEqual([1, 1]);
+  await db.conflicts[0].dismiss();
+  expect([db.conflicts.length, await download("east:third", 21)]).toEqual([0, 0]);
 });

@@ -398,3 +398,56 @@ test("a rejected addition is left out of one that was made on top of it in anoth
     125,
   ]);
 });
+
+test("an addition counts once in a job that comes back to a space where it was shown pending", async () => {
+  const dir = scratchDir();
+  const first = "{create: jobs, fields: {title: string, hours: {type: int, merge: sum}}}";
+  writeFileSync(join(dir, "001.yaml"), `{version: 1, steps: [${first}]}`);
+  const own = await startCluster("--migrations", dir);
+  onTestFinished(() => own.stop());
+  const [north, south, east, blocked] = ["north:crew", "south:crew", "east:crew", "north:blocked"];
+  const open = (...spaces: string[]) =>
+    launch(1, { url: own.url, spaces, schema: generate(1, dir) });
+  const [office, ana] = [await open(north), await open(north, south, east)];
+  await office.jobs.create({ id: "x", hours: 0 });
+  for (const space of [east, blocked]) await office.db.space(space).jobs.create({ title: "Other" });
+  for (const { db } of [office, ana]) await db.synced();
+  const shownIn = (space: string) =>
+    new Promise<any>((shown) => ana.db.space(space).jobs.watchOne("x", (job) => job && shown(job)));
+  for (const space of [east, blocked]) await quarantine(space, true, own); // no barrier lets go of the edit
+  await ana.db.space(blocked).jobs.create({ title: "Blocks the queue" });
+  const edit = await ana.jobs.update("x", { hours: 5 });
+  await office.jobs.move("x", south);
+  await shownIn(south);
+  await office.db.space(south).jobs.move("x", north);
+  await shownIn(north);
+  await quarantine(blocked, false, own);
+  await edit.verdict;
+  await office.jobs.move("x", south);
+  expect((await shownIn(south)).hours).toBe(5);
+});
+
+test.each([
+  ["lost", "follows", "2 Oak, York, YO2"],
+  ["lost", "does not follow", "2 Oak, York, YO2"],
+  ["won", "does not follow", "3 Ash, York, YO2"],
+] as const)(
+  "the side that %s can be kept once its job is in a space that the device %s",
+  async (side, follows, address) => {
+    const [north, south] = ["north", "south"].map((group) => `${group}:${side}-${follows.length}`);
+    const [ana, office] = [await device(1, north), await device(2, north, south)];
+    if (follows === "follows") await ana.db.follow(south);
+    await ana.inspections.create({ id: "x", title: "Pump", address: "1 Elm, York, YO1" });
+    for (const { db } of [ana, office]) await db.synced();
+    office.db.disconnect();
+    await ana.inspections.update("x", { address: "2 Oak, York, YO1" });
+    await ana.db.synced();
+    await office.inspections.update("x", { street: "3 Ash", postcode: "YO2" });
+    office.db.connect();
+    await office.inspections.move("x", south);
+    await ana.db.synced();
+    expect(await (await ana.db.conflicts[0].keep(side)).verdict).toEqual({ status: "applied" });
+    await ana.db.synced();
+    expect([await cluster.records(south, 1), ana.db.conflicts]).toMatchObject([[{ address }], []]);
+  },
+);

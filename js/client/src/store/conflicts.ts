@@ -5,10 +5,19 @@
 
 import { entry, equal } from "../data.js";
 import { Pass } from "../lens/chain.js";
-import { CHAINED, Chain, DELETION, losses, OVERWRITE } from "../lens/index.js";
+import { CHAINED, Chain, DELETION, losses, OVERWRITE, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Conflict, Translator } from "../lens/index.js";
 import { merged } from "../lens/merge.js";
-import { CONFLICTS, DELETIONS, device, numbered, type StoredConflict } from "./layout.js";
+import { hashText } from "./chunk.js";
+import {
+  CONFLICTS,
+  COUNTERS,
+  DELETIONS,
+  device,
+  numbered,
+  SETTLED,
+  type StoredConflict,
+} from "./layout.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** How many conflicts of each sort are kept for an app that never dismisses any. The server keeps its own. */
@@ -49,6 +58,25 @@ export const byArrival = ([, a]: Row, [, b]: Row) => (a.arrival ?? 0) - (b.arriv
 /** Tells apart the conflicts that one row stands for. */
 export const partOf = ({ lost, work }: Conflict) =>
   `${lost.position} ${work ? `${work[0].table} ${work[0].id}` : lost.slot}`;
+
+/** Names a conflict by what no move changes. An HTTP writer's number is a position, so the values stand in for that. */
+export function lastingName({ kind, table, id, lost, won }: Conflict): string {
+  const writes = [lost, won].map(({ launch, seq, time, slot }) => [
+    launch,
+    launch && seq % SEQ_SPAN,
+    time,
+    slot,
+  ]);
+  return [kind, table, writes, hashText(JSON.stringify([id, lost.value, won.value]))].join(" ");
+}
+
+/** Remembers that the app is done with a conflict, whichever space it comes from next. */
+export function noteSettled(tx: Transaction, conflict: Conflict): void {
+  const last = (tx.get(COUNTERS, "settled")?.last ?? 0) + 1;
+  tx.put(COUNTERS, "settled", { last });
+  tx.put(SETTLED, numbered(last), { name: lastingName(conflict) });
+  if (last > MAX_CONFLICTS) tx.delete(SETTLED, numbered(last - MAX_CONFLICTS));
+}
 
 /** Returns the chained rows of which one is the last, in order. */
 function sequenceTo(rows: Pick<Readable, "get">, last: string | undefined): StoredConflict[] {

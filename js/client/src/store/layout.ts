@@ -180,6 +180,8 @@ export const DISMISSED: Bucket<Grounds> = "dismissed";
 export const CONFLICTS: Bucket<StoredConflict> = "conflicts";
 /** Anybody's deletes, until it is known that they hid no work of this device's, nor by it. */
 export const DELETIONS: Bucket<StoredConflict> = "deletions";
+/** The last conflicts that the app was done with, in order. A download may bring one again once its record has moved. */
+export const SETTLED: Bucket<{ name: string }> = "settled";
 /** The device's latest launches, by their numbers, with who used each. */
 export const LAUNCHES: Bucket<{ user: string; edits: number }> = "launches";
 export const SPACES: Bucket<SpaceCopy> = "spaces";

@@ -100,17 +100,23 @@ export function showUnchanged(tx: Transaction, step: Arrival, reader: Translator
     if (edits.length > 0 && !(arrival.exact && old.some(({ exact }) => exact))) continue;
     for (const [key, edit, indexes] of edits) {
       const ahead = indexes.filter((i) => !edit.ended?.includes(nameOf(edit.ops[i])));
-      if (ahead.length > 0) showOver(tx, key, arrival.space, ahead);
+      showOver(tx, key, arrival.space, indexes, ahead);
     }
     for (const done of [key, ...departures.map(([key]) => key)]) tx.delete(ARRIVALS, done);
   }
 }
 
-/** Shows some of an edit's ops on records that have arrived in a space. */
-function showOver(tx: Transaction, key: string, space: string, indexes: number[]): void {
+/**
+ * Of an edit's ops on records that have arrived in a space, it shows those that are `ahead` of them. The others may
+ * have been on show during an earlier stay there.
+ */
+function showOver(tx: Transaction, key: string, space: string, ops: number[], ahead: number[]) {
   const edit = tx.get(QUEUE, key)!;
-  const over = { ...edit.over, [space]: union(edit.over?.[space], indexes).sort((a, b) => a - b) };
-  tx.put(QUEUE, key, { ...edit, away: true, over });
+  const { [space]: before = [], ...others } = edit.over ?? {};
+  const shown = [...before.filter((i) => !ops.includes(i)), ...ahead].sort((a, b) => a - b);
+  if (shown.length > 0)
+    tx.put(QUEUE, key, { ...edit, away: true, over: { ...others, [space]: shown } });
+  else if (before.length > 0) tx.put(QUEUE, key, { ...edit, over: others });
 }
 
 /** Returns the records that an edit changes, or gives a child, and that its space holds. With one space, none can move into view. */
@@ -309,7 +315,7 @@ function concerned(tx: Transaction, arrival: Arrival, spaces: string[], reader: 
   return spaces.filter((space) => space === arrival.space || homes.has(space) || holds(space));
 }
 
-/** Returns the edits to show on an arrival after a barrier, unless the device cannot tell whether it holds some. */
+/** Returns the edits to an arrival, each with whether to show it after a barrier, unless the device cannot tell. */
 function toShow(tx: Transaction, arrival: Arrival, barrier: Barrier, reader: Translator) {
   const { user, level, decided } = barrier;
   const edits = arrival.left ? [] : editsTo(tx, arrival, reader, level);
@@ -317,7 +323,7 @@ function toShow(tx: Transaction, arrival: Arrival, barrier: Barrier, reader: Tra
   const isAhead = ({ absorbed, passed, space }: QueuedEdit) =>
     !absorbed && !passed && level.includes(space);
   if (open.some(([, edit]) => !isAhead(edit) && isOwn(edit, user) && !edit.aside)) return;
-  return open.filter(([, edit]) => isAhead(edit));
+  return edits.map(([key, edit, ops]) => ({ key, ops, shown: !decided.has(key) && isAhead(edit) }));
 }
 
 /** Shows what can be shown, now that a barrier has been passed. */
@@ -330,7 +336,8 @@ export function passBarrier(tx: Transaction, barrier: Barrier, reader: Translato
     const edits = toShow(tx, arrival, barrier, reader);
     tx.put(ARRIVALS, key, edits ? undefined : arrival);
     if (edits && !arrival.left) hideOthers(tx, arrival, barrier.level);
-    for (const [key, , indexes] of edits ?? []) showOver(tx, key, arrival.space, indexes);
+    for (const { key, ops, shown } of edits ?? [])
+      showOver(tx, key, arrival.space, ops, shown ? ops : []);
   }
   for (const key of barrier.rest ? [] : barrier.decided) {
     const { away, over: _, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
