@@ -26,6 +26,9 @@ const (
 	cursorTable = "_shapeshift_cursors"
 )
 
+// layout numbers the way in which collections are stored. In the first, each was one table with a primary key.
+const layout = 2
+
 // sessionSettings keep to the primary keys, however small the tables were when a statement was planned. They
 // also let the server notice within a minute that a sink's machine has gone, and so release its locks.
 const sessionSettings = `SET enable_seqscan = off; SET jit = off; SET client_encoding = 'UTF8'; SET lock_timeout = 0; SET statement_timeout = 0;
@@ -72,7 +75,7 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 			return nil, err
 		}
 	}
-	want := owner{fmt.Sprintf("%x", catalog.Cluster()), s.Version, version.Fingerprint, strings.Join(slices.Sorted(slices.Values(s.Spaces)), ",")}
+	want := owner{fmt.Sprintf("%x", catalog.Cluster()), s.Version, version.Fingerprint, strings.Join(slices.Sorted(slices.Values(s.Spaces)), ","), layout}
 	err = pgx.BeginFunc(ctx, db.conns[0], func(tx pgx.Tx) (err error) {
 		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", lockKey("", 0)); err != nil { // sinks that start together choose in turn
 			return err
@@ -82,7 +85,7 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 			return err
 		}
 		if db.tables = tablesOf(catalog, version, db.schema); found != nil {
-			return found.admits(want, db.schema)
+			return cmp.Or(found.admits(want, db.schema), db.checkLayout(found.layout))
 		}
 		return db.create(ctx, tx, want)
 	})
@@ -105,10 +108,25 @@ type owner struct {
 	version     uint32
 	fingerprint string
 	spaces      string
+	layout      int
+}
+
+const advice = "give another --schema, or drop its tables to copy again"
+
+// checkLayout refuses tables that were made in another layout, unless they would be the same in this one.
+func (db *database) checkLayout(found int) error {
+	if found > layout {
+		return refuse("a later release made the schema %s: %s", db.schema, advice)
+	}
+	for collection, t := range db.tables {
+		if found < layout && (t.longIDs || len(t.parts) > 1) {
+			return refuse("an earlier release made the schema %s, in which %s cannot hold every record: %s", db.schema, collection, advice)
+		}
+	}
+	return nil
 }
 
 func (o *owner) admits(want owner, schema string) error {
-	const advice = "give another --schema, or drop its tables to copy again"
 	switch {
 	case o.cluster != want.cluster:
 		return refuse("the schema %s is a copy of another cluster: %s", schema, advice)
@@ -130,7 +148,8 @@ func ownerOf(ctx context.Context, tx pgx.Tx, schema string) (*owner, error) {
 		return nil, err
 	}
 	o, name := new(owner), pgx.Identifier{schema, stateTable}.Sanitize()
-	err := tx.QueryRow(ctx, "SELECT cluster, version, fingerprint, spaces FROM "+name).Scan(&o.cluster, &o.version, &o.fingerprint, &o.spaces)
+	err := tx.QueryRow(ctx, "SELECT cluster, version, fingerprint, spaces, coalesce((to_jsonb(s) -> 'layout')::integer, 1) FROM "+name+" s").
+		Scan(&o.cluster, &o.version, &o.fingerprint, &o.spaces, &o.layout)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = refuse("%s has been emptied: drop the sink's tables to copy again", name)
 	}
@@ -159,7 +178,7 @@ func (db *database) create(ctx context.Context, tx pgx.Tx, o owner) error {
 	err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)", db.schema).Scan(&exists)
 	statements := []string{
 		"CREATE TABLE " + db.name(stateTable) +
-			" (cluster text NOT NULL, version integer NOT NULL, fingerprint text NOT NULL, spaces text NOT NULL, as_of timestamptz)",
+			" (cluster text NOT NULL, version integer NOT NULL, fingerprint text NOT NULL, spaces text NOT NULL, layout integer NOT NULL, as_of timestamptz)",
 		"CREATE TABLE " + db.name(cursorTable) + ` (space text COLLATE "C" PRIMARY KEY, cursor text NOT NULL) WITH (fillfactor = 50)`,
 	}
 	if !exists {
@@ -172,7 +191,7 @@ func (db *database) create(ctx context.Context, tx pgx.Tx, o owner) error {
 		_, err = tx.Exec(ctx, strings.Join(statements, "; "))
 	}
 	if err == nil {
-		_, err = tx.Exec(ctx, "INSERT INTO "+db.name(stateTable)+" VALUES ($1, $2, $3, $4)", o.cluster, o.version, o.fingerprint, o.spaces)
+		_, err = tx.Exec(ctx, "INSERT INTO "+db.name(stateTable)+" VALUES ($1, $2, $3, $4, $5)", o.cluster, o.version, o.fingerprint, o.spaces, o.layout)
 	}
 	return err
 }

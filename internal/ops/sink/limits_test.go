@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // newOfficeWith returns an office with a version for each list of steps.
@@ -64,17 +65,77 @@ const (
 	customerIDs = "SELECT string_agg(id, ' ' ORDER BY id) FROM v2.customers"
 )
 
+func (o *office) execute(statement string) {
+	conn := must.Get(pgx.Connect(o.Context(), o.url))
+	defer conn.Close(context.Background())
+	must.Get(conn.Exec(o.Context(), statement))
+}
+
+// noise returns 10 KB of text that does not compress.
+func noise() (text string) {
+	for range 400 {
+		text += rand.Text()
+	}
+	return text
+}
+
+func TestARecordWithALongIDHasARow(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
+	o.follow(o.sink(2))
+	long := noise()
+	for i, name := range []string{long, long + "a", long + `\141`, long + "\x00", "Wile"} {
+		o.write("north:a", 1, create("orders", fmt.Sprint(i), fields{"customer": name}))
+	}
+	o.write("south:a", 1, create("orders", "0", fields{"customer": long}))
+	o.agree("", 2)
+	if got := o.selects("SELECT count(*) FROM v2.orders o JOIN v2.customers c ON (c.space, c.id) = (o.space, o.customer_id) WHERE o.id <> '3'"); got != "5" {
+		t.Errorf("%s orders are joined to their customers", got)
+	}
+	o.write("north:a", 1, lens.NamedOp{Op: "delete", Collection: "orders", ID: "0"})
+	o.agree("", 2)
+}
+
+// A value of 23 bytes is the longest that PostgreSQL will not store outside its row.
+func TestARecordWithManyFieldsHasARow(t *testing.T) {
+	t.Parallel()
+	questions, answers := "", fields{}
+	for i := range schema.MaxFields - 10 {
+		questions, answers[fmt.Sprint("q", i)] = questions+fmt.Sprintf(", q%d: string", i), rand.Text()[:23]
+	}
+	o := newOfficeWith(t, fmt.Sprintf(orders, questions), customers)
+	space := "north:" + strings.Repeat(rand.Text(), 4)
+	o.write(space, 1, create("orders", "full", answers), create("orders", "gone", answers), create("orders", "empty", nil))
+	o.copyOnce()
+	o.follow(o.sink(2))
+	o.agree("", 2)
+	o.write(space, 1, lens.NamedOp{Op: "update", Collection: "orders", ID: "full", Set: fields{"q0": nil, "q999": "Leaks"}})
+	must.Get(o.client.EraseRecord(t.Context(), space, "orders", "gone", 1, model.Erase{}))
+	o.agree("", 2)
+	if got := o.selects("SELECT count(*) FROM v2._shapeshift_orders_5"); got != "2" {
+		t.Errorf("the last part of the table has %s rows", got)
+	}
+}
+
+func TestTablesOfAnEarlierLayoutAreRefusedAndKept(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
+	o.write("north:a", 1, create("orders", "a", fields{"customer": "Wile"}))
+	o.copyOnce()
+	o.execute("ALTER TABLE v2._shapeshift DROP COLUMN layout")
+	if err := o.sink(2).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "earlier release") || o.selects(customerIDs) != "Wile" {
+		t.Errorf("got %v, and the customers are %q", err, o.selects(customerIDs))
+	}
+}
+
+// An index that the database's owner has added cannot hold a long value.
 func TestARecordThatPostgreSQLRefusesStopsNoOther(t *testing.T) {
 	t.Parallel()
-	long, wide, questions := "", fields{}, ""
-	for i := range 400 {
-		long, questions = long+rand.Text(), questions+fmt.Sprintf(", q%d: string", i)
-		wide[fmt.Sprint("q", i)] = "no defects were found."
-	}
-	for want, set := range map[string]fields{"north:a/a north:a/b north:a/c south:a/a": {"customer": long}, "north:a/a north:a/c south:a/a": wide} {
-		o := newOfficeWith(t, fmt.Sprintf(orders, questions), customers)
+	for want, set := range map[string]fields{"north:a/a north:a/b north:a/c south:a/a": {"customer": noise()}, "north:a/a north:a/c south:a/a": {"item": noise()}} {
+		o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
 		o.write("north:a", 1, create("orders", "b", nil))
 		o.copyOnce()
+		o.execute("CREATE INDEX ON v2.orders (item); CREATE INDEX ON v2.customers (id)")
 		o.write("north:a", 1, create("orders", "a", nil), create("orders", "b", set), create("orders", "c", nil))
 		o.write("south:a", 1, create("orders", "a", nil))
 		o.fallsShort()

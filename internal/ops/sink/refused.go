@@ -14,8 +14,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 )
 
-// A record may be more than PostgreSQL can store: its id may be too long for an index, or its row too wide for a page.
-// Any writer can make one, so it must stop nothing else. The sink finds such records by trial, and writes all the rest.
+// The sink's own tables can hold any record. But a value may be too long for an index that the database's owner has added.
+// Any writer can make such a record, so it must stop nothing else.
+// The sink finds such records by trial, and writes all the rest.
 // Each has no row until the feed sends it in a form that fits. Until then the sink names its space, holds as_of back,
 // and stores a cursor that copies the space again, so that the next run finds the record too.
 

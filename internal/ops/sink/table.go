@@ -21,6 +21,13 @@ import (
 // maxNameBytes is PostgreSQL's limit, past which it cuts a name short.
 const maxNameBytes = 63
 
+// maxPartColumns is how many columns always fit in a row, which has 8 KB. Each takes up to 27 bytes there, since
+// PostgreSQL stores a longer value elsewhere. That leaves room for the key, and for columns that the owner adds.
+const maxPartColumns = 250
+
+// hashedKey stands for the key where an id may be too long for an index. To cast text to bytes would read its backslashes as escapes.
+const hashedKey = `space, sha256(replace(id, E'\\', E'\\\\')::bytea)`
+
 // sqlTypes has the kinds that are not text.
 var sqlTypes = map[schema.Kind]string{
 	schema.Int: "bigint", schema.Number: "double precision", schema.Bool: "boolean", schema.Decimal: "numeric",
@@ -31,10 +38,18 @@ var sqlTypes = map[schema.Kind]string{
 // systemColumns are names that a table cannot give to a field.
 var systemColumns = []string{"space", "id", "tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"}
 
-// A table holds one collection, and has the statements that write it.
+// A table holds one collection. If that has too many columns for one row, they are stored in several parts, which a view joins.
 type table struct {
-	types  []string // of the columns after the space and the id
-	fields *object
+	names, types []string // of the columns after the space and the id
+	fields       *object
+	longIDs      bool // its ids come from values, so they may be of any length
+	parts        []part
+	create       string
+}
+
+// A part stores some of the columns of a table, and has the statements that write them.
+type part struct {
+	from, to int
 
 	create, upsert, remove, clear, clearThrough string
 }
@@ -47,9 +62,12 @@ type object struct {
 
 func tablesOf(catalog *schema.Catalog, version *schema.Version, within string) map[string]*table {
 	tables, taken := map[string]*table{}, []string{stateTable, cursorTable}
+	qualified := func(name string) string { return pgx.Identifier{within, claim(&taken, name)}.Sanitize() }
 	for _, collection := range version.Collections() {
-		name := pgx.Identifier{within, claim(&taken, collection)}.Sanitize()
-		tables[collection] = newTable(name, catalog.Columns(version, collection))
+		t, sources := newTable(catalog.Columns(version, collection)), version.Sources(collection)
+		t.longIDs = len(sources) > 0 && sources[0].Source.Kind != schema.Union
+		t.layOut(qualified(collection), func(number int) string { return qualified(fmt.Sprint(stateTable, "_", collection, "_", number)) })
+		tables[collection] = t
 	}
 	return tables
 }
@@ -68,17 +86,15 @@ func claim(taken *[]string, name string) string {
 	}
 }
 
-func newTable(name string, columns []schema.Column) *table {
-	t := &table{fields: &object{keys: map[string]*object{}}}
-	names, taken := make([]string, len(columns)), slices.Clone(systemColumns)
+func newTable(columns []schema.Column) *table {
+	t, taken := &table{names: make([]string, len(columns)), fields: &object{keys: map[string]*object{}}}, slices.Clone(systemColumns)
 	for _, nested := range []bool{false, true} { // a field named site_city keeps its name, and site.city gives way
 		for i, c := range columns {
 			if strings.Contains(c.Path, ".") == nested {
-				names[i] = pgx.Identifier{claim(&taken, c.FlatName())}.Sanitize()
+				t.names[i] = pgx.Identifier{claim(&taken, c.FlatName())}.Sanitize()
 			}
 		}
 	}
-	var definitions, arrays, aliases, values, sets, olds, news string
 	for i, c := range columns {
 		at := t.fields
 		for key := range strings.SplitSeq(c.Path, ".") {
@@ -88,29 +104,62 @@ func newTable(name string, columns []schema.Column) *table {
 			at.keys[key] = cmp.Or(at.keys[key], new(object))
 			at = at.keys[key]
 		}
-		sqlType := cmp.Or(sqlTypes[c.Kind], "text")
-		at.column, t.types = i, append(t.types, sqlType)
+		at.column, t.types = i, append(t.types, cmp.Or(sqlTypes[c.Kind], "text"))
+	}
+	return t
+}
+
+// layOut divides the columns among parts.
+func (t *table) layOut(name string, partName func(number int) string) {
+	if len(t.names) <= maxPartColumns {
+		t.parts = []part{t.newPart(name, 0, len(t.names))}
+		t.create = t.parts[0].create
+		return
+	}
+	var joined string
+	for from := 0; from < len(t.names); from += maxPartColumns {
+		stored := partName(len(t.parts) + 1)
+		p := t.newPart(stored, from, min(from+maxPartColumns, len(t.names)))
+		if t.parts, t.create = append(t.parts, p), t.create+p.create+"; "; from == 0 {
+			joined = stored
+		} else {
+			joined += " LEFT JOIN " + stored + " USING (space, id)"
+		}
+	}
+	t.create += fmt.Sprintf("CREATE VIEW %s AS SELECT space, id, %s FROM %s", name, strings.Join(t.names, ", "), joined)
+}
+
+func (t *table) newPart(name string, from, to int) part {
+	p, names := part{from: from, to: to}, t.names[from:to]
+	var definitions, arrays, aliases, values, sets, olds, news string
+	for i, sqlType := range t.types[from:to] {
 		definitions += fmt.Sprintf(", %s %s", names[i], sqlType)
 		arrays, aliases = arrays+fmt.Sprintf(", unnest($%d::text[])", i+3), aliases+fmt.Sprintf(", c%d", i)
-		if c.Kind == schema.Bytes {
+		if sqlType == "bytea" {
 			values += fmt.Sprintf(", decode(c%d, 'base64')", i)
 		} else {
 			values += fmt.Sprintf(", c%d::%s", i, sqlType)
 		}
 		sets, olds, news = sets+fmt.Sprintf(", %s = excluded.%[1]s", names[i]), olds+", t."+names[i], news+", excluded."+names[i]
 	}
+	key, primary, indexes := "space, id", ", PRIMARY KEY (space, id)", ""
+	if t.longIDs { // the second index is for the owner's joins
+		key, primary = hashedKey, ""
+		indexes = fmt.Sprintf("; CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %[1]s USING hash (id); ALTER TABLE %[1]s REPLICA IDENTITY FULL", name, key)
+	}
 	// Ids sort by their bytes, as the feed's ranges do. The room left in each page lets most updates skip the index.
-	t.create = fmt.Sprintf(`CREATE TABLE %s (space text COLLATE "C", id text COLLATE "C"%s, PRIMARY KEY (space, id)) WITH (fillfactor = 80)`, name, definitions)
+	p.create = fmt.Sprintf(`CREATE TABLE %s (space text COLLATE "C" NOT NULL, id text COLLATE "C" NOT NULL%s%s) WITH (fillfactor = 80)%s`,
+		name, definitions, primary, indexes)
 	conflict := "NOTHING"
-	if len(columns) > 0 { // comparing images tells 1.5 from 1.50
+	if len(names) > 0 { // comparing images tells 1.5 from 1.50
 		conflict = fmt.Sprintf("UPDATE SET %s WHERE record_image_ne(ROW(%s), ROW(%s))", sets[2:], olds[2:], news[2:])
 	}
-	t.upsert = fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT space, id%s FROM (SELECT unnest($1::text[]), unnest($2::text[])%s) u (space, id%s) "+
-		"ON CONFLICT (space, id) DO %s", name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, arrays, aliases, conflict)
-	t.remove = "DELETE FROM " + name + " WHERE space = $1 AND id = ANY($2::text[])"
-	t.clear = "DELETE FROM " + name + " WHERE space = $1 AND id NOT IN (SELECT unnest($2::text[])) AND id > $3"
-	t.clearThrough = t.clear + " AND id <= $4"
-	return t
+	p.upsert = fmt.Sprintf("INSERT INTO %s AS t (%s) SELECT space, id%s FROM (SELECT unnest($1::text[]), unnest($2::text[])%s) u (space, id%s) "+
+		"ON CONFLICT (%s) DO %s", name, strings.Join(append([]string{"space", "id"}, names...), ", "), values, arrays, aliases, key, conflict)
+	p.remove = "DELETE FROM " + name + " WHERE space = $1 AND id = ANY($2::text[])"
+	p.clear = "DELETE FROM " + name + " WHERE space = $1 AND id NOT IN (SELECT unnest($2::text[])) AND id > $3"
+	p.clearThrough = p.clear + " AND id <= $4"
+	return p
 }
 
 // A row has the text of each column, or nil for null. A nil row has been removed.
@@ -143,10 +192,12 @@ func (r *rows) add(batch *pgx.Batch, space string, change model.FeedChange) erro
 	for _, id := range change.Removed {
 		byID[id] = nil
 	}
-	if span := change.Range; span != nil && span.Through != nil {
-		batch.Queue(r.clearThrough, space, kept, idText(span.After), idText(*span.Through))
-	} else if span != nil {
-		batch.Queue(r.clear, space, kept, idText(span.After))
+	for _, p := range r.parts {
+		if span := change.Range; span != nil && span.Through != nil {
+			batch.Queue(p.clearThrough, space, kept, idText(span.After), idText(*span.Through))
+		} else if span != nil {
+			batch.Queue(p.clear, space, kept, idText(span.After))
+		}
 	}
 	return nil
 }
@@ -166,16 +217,20 @@ func (r *rows) flush(batch *pgx.Batch) {
 				columns[2+i].add(text)
 			}
 		}
-		if removed != nil {
-			batch.Queue(r.remove, space, removed)
+		for _, p := range r.parts {
+			if removed != nil {
+				batch.Queue(p.remove, space, removed)
+			}
 		}
 	}
 	var arguments []any
 	for i := range columns {
 		arguments = append(arguments, pgtype.FlatArray[pgtype.Text](columns[i]))
 	}
-	if len(columns[0]) > 0 {
-		batch.Queue(r.upsert, arguments...)
+	for _, p := range r.parts {
+		if len(columns[0]) > 0 {
+			batch.Queue(p.upsert, slices.Concat(arguments[:2], arguments[2+p.from:2+p.to])...)
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func readTables(ctx context.Context, url, schema string) (map[rowKey]map[string]
 		return nil, err
 	}
 	defer conn.Close(ctx)
-	found, _ := conn.Query(ctx, "SELECT tablename FROM pg_tables WHERE schemaname = $1 AND NOT starts_with(tablename, '_shapeshift')", schema)
+	found, _ := conn.Query(ctx, "SELECT table_name::text FROM information_schema.tables WHERE table_schema = $1 AND NOT starts_with(table_name, '_shapeshift')", schema)
 	tables, err := pgx.CollectRows(found, pgx.RowTo[string])
 	all := map[rowKey]map[string]any{}
 	for i := 0; i < len(tables) && err == nil; i++ {
