@@ -41,6 +41,7 @@ type Row struct {
 
 	index int    // of an item
 	born  uint64 // of the stored record
+	bytes int    // roughly, in memory
 }
 
 func compileComposites(v *schema.Version, shapes map[schema.Slot]*shape) map[string]*composite {
@@ -72,14 +73,6 @@ func (t *Translator) composite(version uint32, name string) *composite {
 	return nil
 }
 
-// Rows returns the records of a composite, in order of id. It reads all of its sources.
-func (t *Translator) Rows(version uint32, collection string, src Space) []Row {
-	if c := t.composite(version, collection); c != nil {
-		return slices.SortedFunc(maps.Values(t.rows(c, src)), func(a, b Row) int { return cmp.Compare(a.ID, b.ID) })
-	}
-	return nil
-}
-
 // Row returns one record of a composite. Unless the id says where that is, it reads all of the sources.
 func (t *Translator) Row(version uint32, collection, id string, src Space) (Row, bool) {
 	if c := t.composite(version, collection); c != nil {
@@ -100,42 +93,8 @@ func (t *Translator) row(c *composite, id string, src Space) (Row, bool) {
 			}
 		}
 	}
-	row, ok := t.rows(c, src)[id]
+	row, ok := t.rows(c, src, &selection{wants: func(prefix string) bool { return strings.HasPrefix(id, prefix) }})[id]
 	return row, ok
-}
-
-// rows returns the records of a composite by id. If two sources use one id, the row of the older record keeps it, and each of
-// the others adds where it is: "7@relations". If two arrays do, all of their rows add that, since nothing says which had the id first.
-func (t *Translator) rows(c *composite, src Space) map[string]Row {
-	rows, rest, uses := map[string]Row{}, []Row{}, map[string]int{}
-	for _, sh := range c.sources {
-		for id, r := range src.Scan(sh.Slot, "") {
-			for _, row := range t.rowsOf(sh, subject{id, r, src}) {
-				if row.born = r.Born; row.derived() {
-					rows[row.ID] = row
-				} else {
-					rest = append(rest, row)
-					uses[row.ID]++
-				}
-			}
-		}
-	}
-	slices.SortStableFunc(rest, func(a, b Row) int { return cmp.Compare(a.born, b.born) })
-	for _, row := range rest {
-		if _, taken := rows[row.ID]; taken || c.kind == schema.Items && uses[row.ID] > 1 {
-			row.ID += "@" + row.place()
-			row.Document["id"] = row.ID
-		}
-		rows[row.ID] = row
-	}
-	for sh, fields := range c.referrers {
-		for id, r := range src.Scan(sh.Slot, "") {
-			for _, row := range t.implied(c, sh, fields, subject{id, r, src}) {
-				rows[row.ID] = row
-			}
-		}
-	}
-	return rows
 }
 
 // place names where a row is, among the places that its composite has rows from.

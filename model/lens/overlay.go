@@ -37,6 +37,21 @@ func (o Overlay) Scan(table schema.Slot, after string) iter.Seq2[string, *Record
 	return inOrder(records, after)
 }
 
+// Sweep implements [Sweeper].
+func (o Overlay) Sweep(table schema.Slot) iter.Seq2[string, *Record] {
+	return func(yield func(string, *Record) bool) {
+		for id, r := range sweep(o.Under, table) {
+			if o.Top.Record(table, id) == nil && !yield(id, r) {
+				return
+			}
+		}
+		o.Top.Scan(table, "")(yield)
+	}
+}
+
+// Keeping implements [Sweeper].
+func (o Overlay) Keeping(bytes int) { keeping(o.Under, bytes) }
+
 func inOrder(records map[string]*Record, after string) iter.Seq2[string, *Record] {
 	return func(yield func(string, *Record) bool) {
 		for _, id := range slices.Sorted(maps.Keys(records)) {

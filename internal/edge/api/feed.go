@@ -84,7 +84,7 @@ func (f *bigFeed) run() error {
 	workers := map[uint32]*feedWorker{}
 	for _, r := range ranges {
 		workers[r.Shard] = &feedWorker{bigFeed: f, shard: r, waiting: map[string]*waiting{}, behind: map[string]time.Time{}, question: reads.FeedQuestion{
-			Question: reads.Question{Version: f.in.Version, Fingerprint: f.in.Fingerprint, Epoch: epoch, End: r.End, Limit: reads.MaxPageItems},
+			Question: reads.Question{Version: f.in.Version, Fingerprint: f.in.Fingerprint, Epoch: epoch, End: r.End, Limit: reads.MaxPageItems, Wait: f.Wait},
 		}}
 	}
 	for name, place := range f.places { // a restore may have lost a space, and then no shard lists it

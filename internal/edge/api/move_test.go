@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -469,5 +470,34 @@ func TestAPagedHistoryHasTheWritesBeforeAnArrivalOnce(t *testing.T) {
 	}
 	if len(earlier) != 1 {
 		t.Errorf("got %+v", earlier)
+	}
+}
+
+// The photo stays behind with another record, so the history reaches back to before its own record left and returned.
+func TestAPagedHistorySaysWhatAnEarlierDepartureOverwrote(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	give := func(parent string) string {
+		return fmt.Sprintf(`{"op": "update", "collection": "inspections.photos", "id": "p", "parent": %q}`, parent)
+	}
+	s.write(1, "w", 1, create("i1", `{"title": "Valve"}`), create("i2", `{"title": "Pump"}`), photo("p", "i2", "a0"), update("i1", `{"notes": "Leaks"}`)).
+		verdicts("applied", "applied", "applied", "applied")
+	s.tour("i1", "north:crew", "south:crew", "north:crew")
+	s.write(1, "w", 5, give("i1")).verdicts("applied")
+	path := crew + "/records/inspections/i1/history?version=1"
+	var paged []model.Event
+	for after := "0"; ; {
+		page := decode[model.History](s.get(path + "&limit=1&after=" + after).body)
+		if paged = append(paged, page.History...); page.Next == nil {
+			break
+		}
+		after = page.Next.String()
+	}
+	whole := decode[model.History](s.get(path).body).History
+	if got, want := must.Get(json.Marshal(paged)), must.Get(json.Marshal(whole)); string(got) != string(want) {
+		t.Errorf("in pages:\n%s\nwhole:\n%s", got, want)
+	}
+	if !slices.ContainsFunc(whole, func(e model.Event) bool { return e.MovedTo != "" && len(e.Overwritten) == 2 }) {
+		t.Errorf("no departure took both writes: %+v", whole)
 	}
 }

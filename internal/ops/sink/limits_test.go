@@ -163,16 +163,29 @@ func TestARecordThatPostgreSQLRefusesStopsNoOther(t *testing.T) {
 	}
 }
 
-func TestACollectionThatIsTooLargeToReadStopsNoOther(t *testing.T) {
+func TestACollectionThatIsMadeFromManyLargeRecordsIsCopied(t *testing.T) {
 	t.Parallel()
 	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers)
+	for i := range 75 {
+		o.write("north:a", 1, create("orders", fmt.Sprint("bulk", i), fields{"item": strings.Repeat("x", 950_000), "customer": fmt.Sprint("c", i%2)}))
+	}
+	if o.copyOnce(); o.selects(customerIDs) != "c0 c1" {
+		t.Errorf("the customers are %q", o.selects(customerIDs))
+	}
+}
+
+func TestACollectionThatIsTooLargeToReadStopsNoOther(t *testing.T) {
+	t.Parallel()
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), customers+
+		", {add: customers.notes, type: list, of: {label: string}}, {add: customers.notes.summary, type: string, from: label}")
 	o.write("north:a", 1, create("orders", "erased", fields{"customer": "Wile"}))
 	o.copyOnce()
-	var deletes []lens.NamedOp
-	for i := range 75 {
-		id := fmt.Sprint("bulk", i)
-		o.write("north:a", 1, create("orders", id, fields{"item": strings.Repeat("x", 950_000)}))
-		deletes = append(deletes, lens.NamedOp{Op: "delete", Collection: "orders", ID: id})
+	o.write("north:a", 2, create("customers", "bulk", nil))
+	deletes := []lens.NamedOp{{Op: "delete", Collection: "customers", ID: "bulk"}}
+	for i := range 12 { // JSON takes six bytes for each of these, and shows them twice
+		note := create("customers.source.notes", fmt.Sprint(i), fields{"label": strings.Repeat("\x01", 950_000)})
+		note.Parent = "bulk"
+		o.write("north:a", 2, note)
 	}
 	if o.fallsShort(); o.selects(customerIDs) != "Wile" {
 		t.Errorf("with no erasure, the customers are %q", o.selects(customerIDs))
@@ -184,7 +197,7 @@ func TestACollectionThatIsTooLargeToReadStopsNoOther(t *testing.T) {
 	} else if o.selects(customerIDs) != "" {
 		t.Errorf("after the erasure, the customers are %q", o.selects(customerIDs))
 	}
-	o.write("north:a", 1, deletes...)
+	o.write("north:a", 2, deletes...)
 	o.follow(o.sink(2))
 	o.agree("", 2)
 }

@@ -21,6 +21,7 @@ const (
 	// changesShare is small, since a stream goes on by itself, and its reader hears nothing until a page is whole.
 	changesShare = 40
 	historyShare = 4
+	replayShare  = 4
 )
 
 // timer returns a function that reports whether a page has used one part in so many of the asker's wait. It allows at
@@ -56,7 +57,7 @@ func (r *pageRoom) full() bool { return r.items <= 0 || r.bytes <= 0 }
 // spent reports whether the page must end, for its size or for its cost. It always has room for one item.
 func (r *pageRoom) spent() bool {
 	s := r.scene
-	return r.full() || s != nil && (s.stopped != nil || r.took && s.worked > pageWork)
+	return r.full() || s != nil && (s.stopped != nil || r.took && s.worked+s.swept > pageWork)
 }
 
 // take counts one item of roughly this size.

@@ -26,6 +26,10 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 	}
 	began := time.Now()
 	edits, records := s.pastsFor(s.nextEdits())
+	if s.stopped == errReplaying { // a stream asks again by itself
+		s.stopped = nil
+		return stretch, nil
+	}
 	late := s.timer(changesShare, time.Since(began))
 	room, dependencies := s.budget(), s.t.Dependencies(s.Version)
 	for _, edit := range edits {

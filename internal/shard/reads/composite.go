@@ -1,8 +1,6 @@
 package reads
 
 import (
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -26,16 +24,27 @@ func (s *scene) compositeRecord() ([]lens.Untranslated, *model.Problem) {
 }
 
 func (s *scene) compositeRecords(page model.Records, room *pageRoom) model.Records {
-	rows := slices.DeleteFunc(s.t.Rows(s.Version, s.Collection, s), func(row lens.Row) bool { return row.ID <= s.AfterKey || !s.matches(row.Document) })
-	for i, row := range rows {
-		if i > 0 && room.full() {
-			if page.Next = keyBetween(rows[i-1].ID, row.ID); page.Next != nil {
-				break
-			}
+	last := ""
+	for after, again := &s.AfterKey, false; after != nil; again = true {
+		if again && len(*after) <= maxKeyBytes { // a search may have found nothing so far, so the page may be empty
+			page.Next = after
+			break
 		}
-		room.take(s.write(row.Document))
-		if len(row.Untranslated) > 0 {
-			page.Untranslated[row.ID] = row.Untranslated
+		var rows []lens.Row
+		rows, after = s.t.RowsAfter(s.Version, s.Collection, *after, 2*pageBytes, s)
+		for _, row := range rows {
+			shown := s.matches(row.Document)
+			if last != "" && (again || shown && room.full()) {
+				if page.Next = keyBetween(last, row.ID); page.Next != nil {
+					return page
+				}
+			}
+			if last = row.ID; shown {
+				room.take(s.write(row.Document))
+			}
+			if shown && len(row.Untranslated) > 0 {
+				page.Untranslated[row.ID] = row.Untranslated
+			}
 		}
 	}
 	return page

@@ -316,7 +316,7 @@ func (f *feeding) sendRecord(table *schema.Table, id string) {
 
 // scan sends the next page of the first collection in Scans, and reports whether the line may go on.
 func (f *feeding) scan() bool {
-	m, written, alone := &f.mark, len(f.lines), f.worked == 0
+	m, written, alone := &f.mark, len(f.lines), f.worked+f.swept == 0
 	f.Collection, f.AfterKey, f.table = m.Scans[0], m.After, f.t.Catalog().Version(f.Version).Table(m.Scans[0])
 	f.oversized = ""
 	page := f.records(f.room)

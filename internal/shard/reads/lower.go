@@ -116,6 +116,10 @@ func (l *lowering) Scan(table schema.Slot, after string) iter.Seq2[string, *lens
 	return concat(l.scene.Scan(table, after), l.fetched.Scan(table, after))
 }
 
+func (l *lowering) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
+	return concat(l.scene.Sweep(table), l.fetched.Scan(table, ""))
+}
+
 func concat(parts ...iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
 		for _, part := range parts {

@@ -3,6 +3,7 @@ package reads
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -28,9 +29,6 @@ const (
 func (s *scene) work(bytes int) {
 	if s.worked += bytes; s.worked > maxWork && s.stopped == nil {
 		s.stopped = model.TooLarge.With("a record takes more than %d MiB with its lists: delete some of its items", maxWork>>20)
-		if s.table == nil && s.Collection != "" {
-			s.stopped = model.TooLarge.With("%s is made from more than %d MiB of records in this space", s.Collection, maxWork>>20)
-		}
 	}
 	s.use(bytes)
 }
@@ -47,8 +45,9 @@ func (s *scene) tooLarge() bool { return s.stopped != nil && s.stopped.Code == m
 
 // use charges memory to the asker, and stops the read if there is none to spare.
 func (s *scene) use(bytes int) {
-	if s.stopped == nil {
-		if err := s.reader.Use(bytes); err != nil {
+	reused := min(bytes, s.spare)
+	if s.spare -= reused; s.stopped == nil {
+		if err := s.reader.Use(bytes - reused); err != nil {
 			s.stopped = model.RateLimited.With("%v", err)
 		}
 	}
@@ -74,6 +73,43 @@ func (s *scene) Children(table, link schema.Slot, parent string) iter.Seq2[strin
 // Scan is that of the view, and counts as work. It ends early if the read has stopped.
 func (s *scene) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
 	return s.counted(s.View.Scan(table, after))
+}
+
+// A sweeping is what a scene knows of its passes over the sources of composites.
+type sweeping struct {
+	sweepBegan time.Time
+	swept      int // bytes of records that they have loaded, and let go of
+	spare      int // bytes that were charged for those, and can be used again
+	kept       int // the most bytes that one has held in rows
+}
+
+// Sweep makes s a [lens.Sweeper]. It holds one record at a time, so it is bounded by the asker's wait, and not by size.
+func (s *scene) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
+	return func(yield func(string, *lens.Record) bool) {
+		if s.sweepBegan.IsZero() {
+			s.sweepBegan = time.Now()
+		}
+		before := s.worked
+		for id, record := range s.counted(s.View.Sweep(table)) {
+			more := yield(id, record)
+			s.swept, s.spare, s.worked = s.swept+s.worked-before, s.spare+s.worked-before, before
+			if s.swept > maxWork && s.stopped == nil && time.Since(s.sweepBegan) > s.Wait/2 {
+				s.stopped = model.TooLarge.With("the collection is made from more records than this node can read in %v", s.Wait/2)
+			}
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+// Keeping makes s a [lens.Sweeper].
+func (s *scene) Keeping(bytes int) {
+	if bytes > maxAnswerBytes && s.stopped == nil {
+		s.stopped = model.TooLarge.With("the records that were asked for take more than %d MiB", maxAnswerBytes>>20)
+	}
+	s.use(max(bytes-s.kept, 0))
+	s.kept = max(s.kept, bytes)
 }
 
 func (s *scene) counted(records iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {

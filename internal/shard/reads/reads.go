@@ -107,6 +107,7 @@ type scene struct {
 	stopped *model.Problem // why the read must give up
 	// oversized is the id of the record that a page could not begin with, if that is why.
 	oversized string
+	sweeping
 }
 
 // noteMove is for the reads that show records as they are now.

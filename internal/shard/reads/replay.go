@@ -64,12 +64,25 @@ func (p *past) rewind(position uint64) {
 	}
 }
 
+// errReplaying ends a read that has used its share of the asker's wait to replay. The next will go on from there.
+var errReplaying = model.Unavailable.With("the node is still working out what the records were at the cursor: ask again")
+
 // replay sets each record to what it was at a position, as far as the log can tell.
 func (s *scene) replay(records map[recordKey]*past, position uint64) {
+	late := s.timer(replayShare, 0)
 	for key, p := range records {
+		record := wire.Key{Table: key.table, ID: key.id}
 		from := min(position, max(bornAt(p.now), s.Floor()+1)-1)
-		if p.rewind(from); from < position && s.stopped == nil {
-			p.then = s.Replay(wire.Key{Table: key.table, ID: key.id}, p.then, from, position)
+		if bornAt(p.now) > position && s.Departure(record).Left > position { // it was here before, and has come back
+			from = min(position, s.Floor())
+		}
+		if p.rewind(from); from == position || s.stopped != nil {
+			continue
+		}
+		if then := s.Replay(record, p.then, from, position, late); then == nil {
+			s.stopped = errReplaying
+		} else {
+			p.then = then
 			p.correct(from)
 			s.use(p.then.Weight())
 		}

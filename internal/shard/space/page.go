@@ -96,7 +96,11 @@ func (v *View) pageOf(record wire.Key) *openPage {
 		if p.Count == 0 {
 			page = v.unpack(p)
 		} else if name := (cacheKey{position: p.AsOf, record: p.Through, checksum: p.checksum()}); v.isFirstUse(name) {
-			page = v.unpackInto(v.reader.memory(), p)
+			if v.sweeping {
+				page = v.unpack(p)
+			} else {
+				page = v.unpackInto(v.reader.memory(), p)
+			}
 		} else {
 			page = cached(v, name, func() (*openPage, int) {
 				return v.unpack(p), p.Records.Size + p.Count*int(unsafe.Sizeof(wire.KeyedRecord{}))

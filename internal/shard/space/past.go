@@ -35,16 +35,29 @@ type replayed struct {
 //
 // It also remembers the result. A reader that pages through the log asks about the same records at
 // later and later positions, and so has each op replayed once, and not once for every page.
-func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64) *lens.Record {
+//
+// Once late reports true it gives up, and returns nil. It has then made some progress, from which the same call will go on.
+func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64, late func() bool) *lens.Record {
 	name := v.cacheKey(cacheKey{record: record, replayed: true})
-	if last, ok := v.reader.machine.store.unpacked.get(name).(replayed); ok && from <= last.position && last.position <= to {
-		then, from = last.record, last.position
+	unfinished := name // apart from the other, which a reader at another position would replace
+	unfinished.position = to
+	for _, name := range []cacheKey{name, unfinished} {
+		if last, ok := v.reader.machine.store.unpacked.get(name).(replayed); ok && from <= last.position && last.position <= to {
+			then, from = last.record, last.position
+		}
 	}
-	then, mark, stretches := then.Clone(), fingerprint(record), v.historyAfter(from)
+	then, mark, stretches, reached := then.Clone(), fingerprint(record), v.historyAfter(from), from
 	for i := range stretches {
 		s := &stretches[i]
 		for _, t := range v.touchesIn(s, record, mark) {
-			if from < t.from.Position && t.from.Position <= to && v.reader.mayReplay(t) {
+			position := t.from.Position
+			if position <= from || position > to {
+				continue
+			} else if from < reached && reached < position && late() {
+				v.keepReplayed(unfinished, then, reached)
+				return nil
+			}
+			if reached = position; v.reader.mayReplay(t) {
 				v.reader.translator.Update(then, &t.op, t.index, t.from)
 			}
 		}
@@ -52,11 +65,15 @@ func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64) *lens
 			break
 		}
 	}
-	// A copy through its encoding pins none of the entries that its cells came from.
-	body, own := wire.Freeze(wire.AppendRecord(nil, then)), new(lens.Record)
-	v.reader.fail(wire.DecodeRecord(body, own))
-	v.keep(name, replayed{to, own}, len(body)+len(own.Cells)*int(unsafe.Sizeof(lens.Cell{})))
+	v.keepReplayed(name, then, to)
 	return then
+}
+
+// keepReplayed keeps a copy that is made through its encoding, and so pins none of the entries that its cells came from.
+func (v *View) keepReplayed(name cacheKey, record *lens.Record, position uint64) {
+	body, own := wire.Freeze(wire.AppendRecord(nil, record)), new(lens.Record)
+	v.reader.fail(wire.DecodeRecord(body, own))
+	v.keep(name, replayed{position, own}, len(body)+len(own.Cells)*int(unsafe.Sizeof(lens.Cell{})))
 }
 
 // LogAbout is [View.Log], but passes over most of the changes that touch none of some records.

@@ -24,7 +24,8 @@ type View struct {
 	edit        wire.Edit       // scratch too
 	found       []lens.Conflict // and so is this
 	// arena, if it is set, holds all that the view unpacks. Nothing that it returns can then be kept.
-	arena *wire.Arena
+	arena    *wire.Arena
+	sweeping bool // see [View.Sweep]
 
 	unindexed map[schema.Slot]map[string][]string // the children of each parent, by a link that has no index
 }
@@ -82,6 +83,12 @@ func (v *View) Record(table schema.Slot, id string) *lens.Record {
 // Scan ranges over the records of a table, deleted or not, whose ids follow after, in order of id.
 func (v *View) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
 	return v.recordsUnder(table, recordsOf(table), after)
+}
+
+// Sweep is [View.Scan] for a whole table, which may be larger than memory. From then on the view holds only its last few pages.
+func (v *View) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
+	v.sweeping = true
+	return v.Scan(table, "")
 }
 
 // recordsUnder ranges over the records whose ids follow a prefix in the index, after one of them.
