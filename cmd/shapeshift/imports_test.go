@@ -14,7 +14,7 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // layers is the design, from the bottom. A package may import only those of lower layers. One that
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
-	{"model/value", "js/console", "internal/must", "internal/pause", "internal/prefetch"},
+	{"model/value", "js/console", "internal/contain", "internal/must", "internal/pause", "internal/prefetch"},
 	{"model/expr", "internal/budget", "internal/edge/socket"},
 	{"model/schema"},
 	{"model/threeway"},

@@ -74,10 +74,10 @@ type Node struct {
 	Cluster *cluster.Node
 	Shards  *routing.Client
 	Files   *files.Service
+	Gateway *gateway.Gateway
 
 	disk    *patientDisk
 	store   *space.Store
-	gateway *gateway.Gateway
 	api     *api.Server
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -136,12 +136,12 @@ func Start(config Config) (*Node, error) {
 	sightings := presence.New(member)
 	revoked := revocation.Open(member, config.Cluster.Dir, config.Cluster.Logger)
 	verifier, audit := revoked.Guard(config.Verifier), trail.New(config.Cluster.Logger)
-	n.gateway = gateway.New(gateway.Config{
+	n.Gateway = gateway.New(gateway.Config{
 		Cluster: member, Shards: n.Shards, Hub: hub, Presence: sightings, Verifier: verifier, Budget: shared, Trail: audit,
 		Load: store.Load, MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
 		Logger: config.Cluster.Logger, Metrics: registry,
 	})
-	n.Files.Yield = n.gateway.Yield
+	n.Files.Yield = n.Gateway.Yield
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
 		Files: n.Files, Revocations: revoked, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
@@ -151,14 +151,14 @@ func Start(config Config) (*Node, error) {
 	backup.Serve(member.Peers(), store)
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
-	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.gateway))
+	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
 	mux.Handle("GET "+wire.FilesPath, n.api.FileSocket())
 	mux.Handle("/", n.api)
 	n.Handler = api.LimitUnreadBodies(mux)
 
 	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	n.run(
-		n.gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
 		func(ctx context.Context) { n.Shards.RetryHeld(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { n.Shards.PrepareRules(ctx, store.Load, config.Cluster.Logger) },
 		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier) },
@@ -227,7 +227,7 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 func (n *Node) Drain(ctx context.Context) error {
 	n.draining.Store(true)
 	n.api.Drain()
-	n.gateway.Drain()
+	n.Gateway.Drain()
 	return n.Cluster.Drain(ctx)
 }
 
@@ -235,7 +235,7 @@ func (n *Node) Drain(ctx context.Context) error {
 func (n *Node) Close() error {
 	n.disk.closing.Store(true)
 	n.api.Drain()
-	n.gateway.Drain()
+	n.Gateway.Drain()
 	n.stop()
 	n.workers.Wait()
 	return errors.Join(n.Cluster.Close(), n.store.Close())

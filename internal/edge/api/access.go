@@ -88,6 +88,8 @@ func (s *Server) audit(access access, c *call, refusal error) {
 func (c *call) stillAllowed() error {
 	if err := c.grant.Revoked(); err != nil {
 		return model.NeedsAuth.With("%v", err)
+	} else if expires := c.grant.Expires; !expires.IsZero() && time.Now().After(expires) {
+		return model.NeedsAuth.With("the token has expired")
 	}
 	return nil
 }

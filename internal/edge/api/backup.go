@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -80,19 +81,23 @@ func (s *Server) restorePart(c *call) error {
 	_ = http.NewResponseController(c.w).SetReadDeadline(time.Time{})
 	err = backup.Unpack(steadyBody{c}, func(r io.Reader) error { return s.Shards.RestorePart(c.ctx, id, part, r) })
 	if err != nil {
-		return restoreProblem(err)
+		return cmp.Or(c.stillAllowed(), restoreProblem(err))
 	}
 	return c.reply(struct{}{})
 }
 
-// A steadyBody is a body of any length, which must not stall.
+// A steadyBody is a body of any length, which must not stall. It ends when its token does.
 type steadyBody struct{ *call }
 
 func (b steadyBody) Read(p []byte) (int, error) {
 	control := http.NewResponseController(b.w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout))
 	defer control.SetReadDeadline(time.Time{})
-	return b.r.Body.Read(p)
+	n, err := b.r.Body.Read(p)
+	if refusal := b.stillAllowed(); refusal != nil && n > 0 {
+		return 0, refusal
+	}
+	return n, err
 }
 
 func (s *Server) finishRestore(c *call) error {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/contain"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
@@ -93,9 +94,9 @@ func (f *bigFeed) run() error {
 		workers[ranges.Of(uint64(space.Hash(name))).Shard].stir(model.Space{Name: name})
 	}
 	for _, w := range workers {
-		group.Go(func() error { return w.run(ctx) })
+		group.Go(func() error { return contain.Run(f.Logger, func() error { return w.run(ctx) }) })
 	}
-	group.Go(func() error {
+	report := func() error {
 		defer cancel()
 		for pause.For(ctx, feedRound) {
 			if !slices.Equal(ranges, f.Cluster.Ranges()) || epoch != f.Cluster.Identity().Epoch {
@@ -105,8 +106,15 @@ func (f *bigFeed) run() error {
 			}
 		}
 		return ctx.Err()
-	})
+	}
+	group.Go(func() error { return contain.Run(f.Logger, report) })
 	return group.Wait()
+}
+
+func (f *bigFeed) locked(work func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	work()
 }
 
 // report sends a line of progress, which also shows the reader that the stream is alive.
@@ -116,8 +124,8 @@ func (f *bigFeed) report(workers []*feedWorker) (done bool, _ error) {
 		return true, model.Unavailable.With("the node is stopping")
 	default:
 	}
-	if expires := f.call.grant.Expires; !expires.IsZero() && time.Now().After(expires) {
-		return true, model.NeedsAuth.With("the token has expired")
+	if err := f.call.stillAllowed(); err != nil {
+		return true, err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -194,9 +202,9 @@ func (w *feedWorker) run(ctx context.Context) error {
 				w.progress.AsOf = since
 			}
 		}
-		w.mu.Lock()
-		w.published, w.answered, w.wentRound = w.progress, !w.listed.IsZero(), wentRound
-		w.mu.Unlock()
+		w.locked(func() {
+			w.published, w.answered, w.wentRound = w.progress, !w.listed.IsZero(), wentRound
+		})
 		pause.For(ctx, time.Until(began.Add(feedRound)))
 	}
 	return nil
@@ -216,28 +224,28 @@ func (w *feedWorker) list(ctx context.Context) error {
 		} else if first == nil {
 			first = &page
 		}
-		w.mu.Lock()
-		for _, listed := range page.Spaces.Spaces {
-			if !w.wants(listed.Name) {
-				continue
+		w.locked(func() {
+			for _, listed := range page.Spaces.Spaces {
+				if !w.wants(listed.Name) {
+					continue
+				}
+				space, mark := w.stir(listed), w.places[listed.Name]
+				if space.uncopied == 0 && (mark.Outlook != page.Outlook || !mark.Checked && len(mark.Scans) > 0) {
+					space.uncopied, w.progress.ToCopy = listed.Records, w.progress.ToCopy+listed.Records
+				}
 			}
-			space, mark := w.stir(listed), w.places[listed.Name]
-			if space.uncopied == 0 && (mark.Outlook != page.Outlook || !mark.Checked && len(mark.Scans) > 0) {
-				space.uncopied, w.progress.ToCopy = listed.Records, w.progress.ToCopy+listed.Records
-			}
-		}
-		w.mu.Unlock()
+		})
 		after = page.Next
 	}
 	if time.Since(w.retried) > idleBeat {
-		w.mu.Lock()
-		for _, listed := range w.troubled {
-			place := w.places[listed.Name]
-			place.Retry = true
-			w.places[listed.Name] = place
-			w.stir(listed)
-		}
-		w.mu.Unlock()
+		w.locked(func() {
+			for _, listed := range w.troubled {
+				place := w.places[listed.Name]
+				place.Retry = true
+				w.places[listed.Name] = place
+				w.stir(listed)
+			}
+		})
 		w.troubled, w.retried = map[string]model.Space{}, began
 	}
 	w.listed, w.question.Applied, w.question.Outlook = began, first.Applied, first.Outlook
@@ -279,15 +287,15 @@ func (w *feedWorker) send(ctx context.Context, deadline time.Time) error {
 
 func (w *feedWorker) sendPage(ctx context.Context, pages chan struct{}) (moved bool, _ error) {
 	q := w.question
-	w.mu.Lock()
-	for i := 0; i < len(w.queue) && len(q.Places) < feedSpaces; i++ {
-		place := w.places[w.queue[i].name]
-		if scans := w.queue[i].uncopied > 0 || len(place.Scans) > 0; scans == (pages == w.copying) {
-			place.Space = w.queue[i].name
-			q.Places = append(q.Places, place)
+	w.locked(func() {
+		for i := 0; i < len(w.queue) && len(q.Places) < feedSpaces; i++ {
+			place := w.places[w.queue[i].name]
+			if scans := w.queue[i].uncopied > 0 || len(place.Scans) > 0; scans == (pages == w.copying) {
+				place.Space = w.queue[i].name
+				q.Places = append(q.Places, place)
+			}
 		}
-	}
-	w.mu.Unlock()
+	})
 	if len(q.Places) == 0 {
 		return false, nil
 	}

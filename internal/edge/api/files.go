@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -79,15 +80,13 @@ func (s *Server) uploadFile(c *call) error {
 	for err == nil {
 		var n int
 		if n, err = body.Read(step); n > 0 {
-			if err := c.stillAllowed(); err != nil {
-				return err
-			} else if err := upload.Write(c.ctx, step[:n]); err != nil {
+			if err := upload.Write(c.ctx, step[:n]); err != nil {
 				return err
 			}
 		}
 	}
 	if err != io.EOF {
-		return model.BadRequest.With("the body cannot be read: %v", err)
+		return cmp.Or(c.stillAllowed(), error(model.BadRequest.With("the body cannot be read: %v", err)))
 	} else if err := upload.Save(); err != nil {
 		return err
 	}
@@ -168,7 +167,7 @@ func (s *Server) restoreFile(c *call) error {
 	} else if badSize != nil {
 		return model.BadRequest.With("give the file's size")
 	} else if err := s.Files.PutStored(c.ctx, row, steadyBody{c}, int64(size)); err != nil {
-		return err
+		return cmp.Or(c.stillAllowed(), err)
 	}
 	return c.reply(struct{}{})
 }

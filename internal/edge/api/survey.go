@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/contain"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -32,18 +33,23 @@ func askEach[Q, A any](ctx context.Context, s *Server, shards []int, read space.
 	var asking errgroup.Group
 	asking.SetLimit(surveyAtOnce)
 	for _, shard := range shards {
-		asking.Go(func() error {
-			var answer A
-			err := ctx.Err()
-			if err == nil {
-				answer, err = routing.Ask(ctx, s.Shards, uint32(shard), read, question)
+		ask := func() error {
+			if err := ctx.Err(); err != nil {
+				return err
 			}
+			answer, err := routing.Ask(ctx, s.Shards, uint32(shard), read, question)
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
-				silent = append(silent, shard)
-			} else {
+			if err == nil {
 				take(answer)
+			}
+			return err
+		}
+		asking.Go(func() error {
+			if contain.Run(s.Logger, ask) != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				silent = append(silent, shard)
 			}
 			return nil
 		})

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/shapeshift-sync/shapeshift/internal/contain"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/socket"
 	"github.com/shapeshift-sync/shapeshift/internal/prefetch"
@@ -74,15 +75,39 @@ func newConn(g *Gateway, socket *socket.Conn) *conn {
 	return c
 }
 
+// guard runs some of the connection's work, on any goroutine. A bug in it ends the connection, and not the node. The device
+// keeps all that has no verdict, and connects again. The caller does not hold c.mu, and work unlocks that by a deferred call.
+func (c *conn) guard(work func()) (ok bool) {
+	if contain.Run(c.gateway.Logger, func() error { work(); return nil }) == nil {
+		return true
+	}
+	c.locked(func() { c.refused = true })
+	c.abort()
+	return false
+}
+
+func (c *conn) locked(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+}
+
+// unlocked runs f without c.mu, which the caller holds.
+func (c *conn) unlocked(f func()) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	f()
+}
+
 // serve goes on from what readFirst returned, and reads from the device until the connection ends.
 func (c *conn) serve(rest string, err error) {
-	err = c.readAll(rest, err)
+	c.guard(func() { err = c.readAll(rest, err) })
 	if refusal, ok := errors.AsType[*wire.Close](err); ok {
 		c.close(refusal)
 	} else if c.ctx.Err() == nil { // or else it is closing already, and the reason may be on its way
 		c.abort()
 	}
-	c.sightAgain(0)
+	c.guard(func() { c.sightAgain(0) })
 	c.leaveAll()
 	c.awaitPushes()
 	c.gateway.subjects.release(c.subject)

@@ -56,11 +56,12 @@ func (c *conn) checkCursors() error {
 	defer c.mu.Unlock()
 	for len(c.unchecked) > 0 && !c.lostHistory {
 		pull := c.unchecked[0]
-		c.mu.Unlock()
-		ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
-		page, err := c.fetch(ctx, pull)
-		cancel()
-		c.mu.Lock()
+		page, err := space.Pulled{}, error(nil)
+		c.unlocked(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
+			defer cancel()
+			page, err = c.fetch(ctx, pull)
+		})
 		switch {
 		case err != nil && strings.Contains(err.Error(), space.ErrQuarantined.Error()): // from another node, only text
 			c.checked(pull)

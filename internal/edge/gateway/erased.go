@@ -37,7 +37,7 @@ func (c *conn) erased(frame *wire.Erased) error {
 		}
 	}
 	c.asking = true
-	go c.answerErased(frame.ID, q)
+	go c.guard(func() { c.answerErased(frame.ID, q) })
 	return nil
 }
 

@@ -107,7 +107,7 @@ func (c *conn) follow(frame *wire.Follow) error {
 		return malformed("a device may follow at most %d spaces", wire.MaxFollows)
 	}
 	c.sight() // so that the space keeps the files that the device may name, even if this node dies
-	go f.catchUp()
+	go c.guard(f.catchUp)
 	return nil
 }
 
@@ -121,31 +121,27 @@ func (c *conn) newFollow() *follow {
 }
 
 func (c *conn) deny(space string) {
-	c.mu.Lock()
-	c.enqueue(encode(&wire.Denied{Space: space, Reason: "the token does not allow reading " + space}))
-	c.mu.Unlock()
+	denied := encode(&wire.Denied{Space: space, Reason: "the token does not allow reading " + space})
+	c.locked(func() { c.enqueue(denied) })
 	c.leave(space)
 }
 
 func (c *conn) leave(space string) {
 	c.mu.Lock()
-	f := c.follows[space]
-	if f != nil {
+	defer c.mu.Unlock()
+	if f := c.follows[space]; f != nil {
+		defer c.unlocked(f.cancel)
 		f.left = true
 		c.roomy.Broadcast() // its goroutine must not wait for a device that never reads
 		delete(c.follows, space)
 		c.out.ForgetKept()
 		c.answerSync()
 	}
-	c.mu.Unlock()
-	if f != nil {
-		f.cancel()
-	}
 }
 
 func (c *conn) leaveAll() {
 	for _, space := range c.followed() {
-		c.leave(space)
+		c.guard(func() { c.leave(space) })
 	}
 }
 
@@ -214,7 +210,9 @@ func (c *conn) answerSync() {
 func (f *follow) Prefetch() { f.conn.prefetch(unsafe.Offsetof(f.conn.out.Subject)) }
 
 // Changed implements [feed.Subscriber].
-func (f *follow) Changed(u feed.Update) {
+func (f *follow) Changed(u feed.Update) { f.conn.guard(func() { f.change(u) }) }
+
+func (f *follow) change(u feed.Update) {
 	c := f.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -236,7 +234,7 @@ func (f *follow) enqueue(frames string) { f.end = max(f.end, f.conn.enqueueBulk(
 func (f *follow) startPulling() {
 	if !f.pulling {
 		f.pulling = true
-		go f.catchUp()
+		go f.conn.guard(f.catchUp)
 	}
 }
 
@@ -260,9 +258,7 @@ func (f *follow) catchUp() {
 		// A record that is moving may be out of date here, so a Sync waits until it has left or has been
 		// refused. No edit that follows a later move was acknowledged before the Sync arrived (P2).
 		for now, wait := move, firstMoveWait; ok && move != 0 && now == move && f.synced < sync; wait = min(2*wait, pullRetry) {
-			c.mu.Unlock()
-			time.Sleep(wait)
-			c.mu.Lock()
+			c.unlocked(func() { time.Sleep(wait) })
 			now, ok = f.level()
 		}
 		if !ok {
@@ -305,9 +301,7 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		}
 		if err != nil {
 			// The pause is outside the limit, so that feeds whose shards work get their turn.
-			c.mu.Unlock()
-			time.Sleep(pullRetry)
-			c.mu.Lock()
+			c.unlocked(func() { time.Sleep(pullRetry) })
 		}
 		if err != nil || f.left {
 			continue
@@ -337,14 +331,17 @@ func (f *follow) fetchAfforded() (space.Pulled, error) {
 	c := f.conn
 	for wanted := 0; ; {
 		var page space.Pulled
-		c.mu.Unlock()
-		reserved, err := 0, c.subject.account.Buffer(c.ctx, wanted)
-		if err == nil {
-			reserved = wanted
-			page, err = c.fetch(c.ctx, &f.next)
-		}
-		c.mu.Lock()
-		if c.paid += reserved; err != nil || f.left || c.afford(len(page.Frames)) {
+		reserved, err := 0, error(nil)
+		func() {
+			defer func() { c.paid += reserved }()
+			c.unlocked(func() {
+				if err = c.subject.account.Buffer(c.ctx, wanted); err == nil {
+					reserved = wanted
+					page, err = c.fetch(c.ctx, &f.next)
+				}
+			})
+		}()
+		if err != nil || f.left || c.afford(len(page.Frames)) {
 			return page, err
 		}
 		c.settle()

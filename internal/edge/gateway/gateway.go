@@ -19,6 +19,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"runtime"
 	"slices"
@@ -135,7 +136,8 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// A new goroutine frees the request, and the stack that TLS and checking the token have grown.
-	rest, err := c.readFirst()
+	rest, err := "", error(net.ErrClosed)
+	c.guard(func() { rest, err = c.readFirst() })
 	go func() {
 		c.serve(rest, err)
 		g.remove(c)
@@ -195,7 +197,7 @@ func (g *Gateway) Run(ctx context.Context) {
 		case <-changed:
 			changed = g.Shards.Changed()
 			for _, c := range g.all() {
-				c.evolve()
+				c.guard(c.evolve)
 			}
 		case <-g.Cluster.CutOff():
 			g.sendAway(cutOffReason)
@@ -207,10 +209,12 @@ func (g *Gateway) Run(ctx context.Context) {
 			all := g.all()
 			for i, c := range all {
 				prefetch.Of(all[min(i+1, len(all)-1)])
-				c.checkTimeouts(now)
-				c.sightAgain(sightEvery)
-				c.steer(now, leaderURL)
-				c.shed(shedder, now, leaderURL)
+				c.guard(func() {
+					c.checkTimeouts(now)
+					c.sightAgain(sightEvery)
+					c.steer(now, leaderURL)
+					c.shed(shedder, now, leaderURL)
+				})
 			}
 		}
 	}

@@ -136,9 +136,7 @@ func (c *conn) renew(token string) error {
 	if grant.Subject != c.subject.name {
 		return &wire.Close{Cause: wire.NeedsAuth, Reason: "the new token is for another subject"}
 	}
-	c.mu.Lock()
-	c.welcome(grant)
-	c.mu.Unlock()
+	c.locked(func() { c.welcome(grant) })
 	for _, space := range c.followed() {
 		if !grant.CanRead(space) {
 			c.deny(space)

@@ -117,16 +117,14 @@ func (c *conn) steerLink(frame wire.Frame) error {
 // startWriting has another goroutine write, so that what the caller queues next can share the message.
 func (c *conn) startWriting() {
 	if c.claimWriting() {
-		go c.flush()
+		go c.guard(c.flush)
 	}
 }
 
 // writeNow saves that goroutine, for a caller that has nothing more to queue. It releases c.mu meanwhile.
 func (c *conn) writeNow() {
 	if c.claimWriting() {
-		c.mu.Unlock()
-		defer c.mu.Lock()
-		c.flush()
+		c.unlocked(c.flush)
 	}
 }
 
@@ -156,7 +154,7 @@ func (c *conn) flush() {
 		} else if left != nil {
 			go func() {
 				<-left
-				c.flush()
+				c.guard(c.flush)
 			}()
 			return
 		}

@@ -91,7 +91,7 @@ func (p *pacer) run(ctx context.Context) {
 	for {
 		c, more := p.next(time.Now())
 		for ; c != nil; c, more = p.next(time.Now()) {
-			c.takeTurn()
+			c.guard(c.takeTurn)
 		}
 		if !pause.For(ctx, paceTick) {
 			return

@@ -81,8 +81,8 @@ func TestAnIdlePacerWakesForTheFirstThatWaits(t *testing.T) {
 		go p.run(t.Context())
 		for round := range 3 {
 			time.Sleep(time.Minute)
-			c := &conn{outbox: outbox{lingering: true}}
-			p.join(new(conn))
+			c := &conn{gateway: new(Gateway), outbox: outbox{lingering: true}}
+			p.join(&conn{gateway: c.gateway})
 			p.join(c)
 			time.Sleep(time.Second/10 + 2*paceTick)
 			if synctest.Wait(); c.lingering {

@@ -125,7 +125,7 @@ func (c *conn) decideAll() {
 	defer c.mu.Unlock()
 	for more := true; more; {
 		p, done := c.pushes[0], 1
-		if c.refused || c.outdated() != nil || !c.answer(p) {
+		if c.refused || c.outdated() != nil || !c.answerGuarded(p) {
 			c.halted, done = true, len(c.pushes)
 		}
 		for _, p := range c.pushes[:done] {
@@ -134,7 +134,9 @@ func (c *conn) decideAll() {
 		c.gateway.metrics.undecided.Sub(float64(done))
 		c.pushes = slices.Delete(c.pushes, 0, done)
 		more = len(c.pushes) > 0 // if not, a push that arrives during the write starts a goroutine of its own
-		c.writeNow()
+		if c.claimWriting() {
+			c.unlocked(func() { c.guard(c.flush) })
+		}
 	}
 	c.roomy.Broadcast()
 }
@@ -174,13 +176,18 @@ func (d deciders) dismiss() {
 	}
 }
 
+// answerGuarded is [conn.answer] for a caller that holds c.mu, which is released meanwhile.
+func (c *conn) answerGuarded(p *push) (decided bool) {
+	c.unlocked(func() { c.guard(func() { decided = c.answer(p) }) })
+	return decided
+}
+
 // answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided.
-// The caller holds c.mu, which is released meanwhile.
 func (c *conn) answer(p *push) bool {
-	c.mu.Unlock()
 	verdicts := c.decide(p)
 	answer := encode(verdicts)
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if !c.afford(len(answer)) { // the device sends the runs again, and they get the same verdicts
 		verdicts = &wire.Verdicts{Wait: jitter(busyWait)}
 		answer = encode(verdicts)

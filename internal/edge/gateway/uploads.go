@@ -228,12 +228,12 @@ func (c *conn) begin(f *wire.Begin) error {
 		all, _ := us.write(u, 0, fetched[:min(len(fetched), u.size)]) // if this fails, so does the next
 		held = len(all)
 	}
-	c.mu.Lock()
-	// On a brief connection no Pong may come, so this is also how the device learns which node has its parts.
-	if c.arriving = (&arrival{u, int(f.Offset)}); held > int(f.Offset) || held == int(f.Offset) && c.out.IsBrief() {
-		c.enqueueControl(&wire.Holding{Name: f.Name, Bytes: uint64(held)})
-	}
-	c.mu.Unlock()
+	c.locked(func() {
+		// On a brief connection no Pong may come, so this is also how the device learns which node has its parts.
+		if c.arriving = (&arrival{u, int(f.Offset)}); held > int(f.Offset) || held == int(f.Offset) && c.out.IsBrief() {
+			c.enqueueControl(&wire.Holding{Name: f.Name, Bytes: uint64(held)})
+		}
+	})
 	return c.part("")
 }
 

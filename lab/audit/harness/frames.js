@@ -98,12 +98,19 @@ export async function bareSocket(t, url, options) {
   const socket = new WebSocket(`${url.replace("http", "ws")}/v1/sync`, options);
   t.after(() => socket.terminate());
   const [join, began] = [joiner(), Date.now()];
-  socket.on("message", (message) => {
+  const receive = (message) => {
     for (const { kind, fields } of join(message)) {
       if (kind === KINDS.ping) socket.send(frameOf(KINDS.pong, numberBytes(Date.now() - began)));
       socket.emit(`frame ${kind}`, fields);
     }
-  });
+  };
+  // A node that turns devices away says so with the upgrade, before the caller can listen.
+  let early = [];
+  socket.on("message", (message) => (early ? early.push(message) : receive(message)));
   await once(socket, "open");
+  setImmediate(() => {
+    early.forEach(receive);
+    early = undefined;
+  });
   return socket;
 }

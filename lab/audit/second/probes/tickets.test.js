@@ -29,7 +29,11 @@ async function greeter(s) {
     const [welcome, close] = [KINDS.welcome, KINDS.close].map((k) => once(socket, `frame ${k}`));
     socket.send(Buffer.concat([frameOf(KINDS.hello, Buffer.concat(fields)), brief]));
     const closed = close.then(([bytes]) => bytes.toString("latin1", 1, 1 + bytes[0]));
-    const got = await Promise.race([welcome.then(([bytes]) => `welcome ${bytes}`), closed]);
+    const dropped = once(socket, "close").then(async () => {
+      await sleep(1000); // its last frames come first
+      throw new Error("the node closed the connection, and did not say why");
+    });
+    const got = await Promise.race([welcome.then(([bytes]) => `welcome ${bytes}`), closed, dropped]);
     return { got, closed, socket };
   };
 }

@@ -1,0 +1,18 @@
+# A collection that is made from over 64 MiB of other records could not be read
+
+**How it showed.** A space had 70 MB of orders, so every read of its `customers` got 413, and the sink could not copy them. An HTTP write to an item
+of an extracted array failed in the same way.
+
+**Cause.** Such a collection has no index of its ids, so a read passes over all of its sources. It kept every record and every row until it ended, and
+so had to be bounded by their size.
+
+**Fix.** A pass now lets go of each record, and keeps only the rows that it wants: the next 8 MiB, or those with given ids, and any with which they
+may share an id. What bounds it is time. Past 64 MiB, a pass that takes over half of the request's wait of 10 s still gets 413, since nobody would
+receive its answer. To remove that would take a stored index for each version, which every amendment would have to rebuild.
+
+**Test.** `TestACollectionThatIsMadeFromManyLargeRecordsCanBeReadAndWritten` in `internal/edge/api/large_composite_test.go`,
+`TestACompositeIsTheSameInPartsAsWhole` in `model/lens/rows_test.go`, and `TestACollectionThatIsMadeFromManyLargeRecordsIsCopied` in
+`internal/ops/sink/limits_test.go`.
+
+**Cost.** Each page of such a collection still reads all of its sources, and may now take up to 5 s of its subject's time. A page of a search can be
+empty and have a `next`, as in other collections.
