@@ -33,7 +33,11 @@ async function greeter(s) {
       await sleep(1000); // its last frames come first
       throw new Error("the node closed the connection, and did not say why");
     });
-    const got = await Promise.race([welcome.then(([bytes]) => `welcome ${bytes}`), closed, dropped]);
+    const got = await Promise.race([
+      welcome.then(([bytes]) => `welcome ${bytes}`),
+      closed,
+      dropped,
+    ]);
     return { got, closed, socket };
   };
 }
