@@ -150,6 +150,8 @@ Our law for texts had missed it, because its tablets never received anything whi
 Words have surely moved if two of them moved together, or if one stayed within its clause. That is a judgement, as every comparison of texts is: "Seal not ok" and "Seal ok but pump not fine" would pass it.
 The rule also serves people who cut and paste. And it ends a second silent case: texts that differ by more than 512 words are not lined up at all, so a removal in the middle used to be undone.
 
+That judgement [dropped a new "not" in silence](bugs/moved-word-drops-not.md). So a change still follows the word, but that is now always a conflict.
+
 ## A word that was doubled
 
 In [the third audit](third-audit.md), 2 of 400 texts had a doubled word, or one that had been replaced, and no conflict. We suspected the new rule for moved words, but the cause was older.

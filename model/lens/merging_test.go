@@ -227,11 +227,17 @@ func TestTextAndSetsKeepEveryAdditionAndRemoval(t *testing.T) {
 }
 
 // A tablet that is online shows the server's text merged with its own edits that are still on their way. The server merges
-// those later, with a text that has changed again, so the two may put concurrent insertions in different orders.
+// those later, with a text that has changed again, so the two may put concurrent insertions in different orders. Only an edit
+// that removes a word, and that saw the words in another order than the server has, leaves a doubt. No other is a conflict.
 func TestTextKeepsEveryChangeThatIsMadeOnTopOfAnUnconfirmedMerge(t *testing.T) {
 	type edit struct {
-		ops  []lens.Op
-		from lens.Origin
+		ops     []lens.Op
+		from    lens.Origin
+		saw     []string
+		removes bool
+	}
+	among := func(words, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(words), func(w string) bool { return !slices.Contains(others, w) })
 	}
 	for seed := range uint64(300) {
 		random, want := rand.New(rand.NewPCG(seed, 4)), map[string]bool{}
@@ -240,7 +246,10 @@ func TestTextKeepsEveryChangeThatIsMadeOnTopOfAnUnconfirmedMerge(t *testing.T) {
 		send := func(who int) {
 			e := queues[who][0]
 			queues[who], c.position, e.from.Position = queues[who][1:], c.position+1, c.position+1
-			c.shown = append(c.shown, must.Get(c.Edit(e.ops, &e.from))...)
+			has := strings.Fields(c.tablet("", 1).read()["text"].(string))
+			if conflicts := must.Get(c.Edit(e.ops, &e.from)); !e.removes || slices.Equal(among(has, e.saw), among(e.saw, has)) {
+				c.shown = append(c.shown, conflicts...)
+			}
 		}
 		for n := range 60 {
 			who := random.IntN(len(queues))
@@ -256,7 +265,8 @@ func TestTextKeepsEveryChangeThatIsMadeOnTopOfAnUnconfirmedMerge(t *testing.T) {
 			// The edit removes a word, adds one, or does both.
 			words, kind := strings.Fields(tablet.read()["text"].(string)), random.IntN(5)
 			i := random.IntN(len(words) + 1)
-			if i < len(words) && kind < 2 {
+			saw, removes := slices.Clone(words), i < len(words) && kind < 2
+			if removes {
 				delete(want, words[i])
 				words = slices.Delete(words, i, i+1)
 			}
@@ -265,7 +275,7 @@ func TestTextKeepsEveryChangeThatIsMadeOnTopOfAnUnconfirmedMerge(t *testing.T) {
 			}
 			op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"text": strings.Join(words, " ")}, Base: tablet.read()}
 			from := lens.Origin{Seen: c.position, Revision: 1, Stamp: lens.Stamp{Version: 1, Author: tablet.name, Launch: 1}}
-			queues[who] = append(queues[who], edit{must.Get(c.Translator().Resolve(1, []lens.NamedOp{op})), from})
+			queues[who] = append(queues[who], edit{must.Get(c.Translator().Resolve(1, []lens.NamedOp{op})), from, saw, removes})
 		}
 		for who := range queues {
 			for len(queues[who]) > 0 {

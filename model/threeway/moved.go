@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// follow makes a change follow words that the other side has moved. Say that the base is "old seal ordered", theirs
+// follow makes our changes follow words that they seem to have moved. Say that the base is "old seal ordered", theirs
 // is "ordered old seal", and ours is "old seal". Both sides have removed "ordered" from the end, and theirs has added it
 // at the start. follow removes it there too.
 //
@@ -14,9 +14,11 @@ import (
 // with a text that has changed again. The two can put concurrent insertions in different orders, and the device's order
 // is the base of its next edit.
 //
-// A word that turns up in another clause may just as well be a new one: "Seal not ok. Pump ok." becomes "Seal ok. Pump not ok."
-// So it stays, but is in doubt. So is any other word that both sides removed from one place and that a side still adds. follow returns
+// But that is only a guess, for the word may just as well be a new one: "Seal not ok" becomes "Seal ok but pump not fine". So each word
+// that both sides removed from one place and that a side adds is in doubt, whether or not a change has followed it. follow returns
 // those words, each with the most times that a side adds it. They are a clash, unless both sides add them in the same places.
+//
+// The conflict then holds theirs and the result. So their changes never follow our words, which would be in neither.
 func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
 	m := moves{old: old, sides: sides, added: map[string]*[2]addition{}}
 	if m.findAdditions(); len(m.added) == 0 {
@@ -28,10 +30,8 @@ func follow(old []string, sides [2][]hunk) (doubts map[string]int) {
 			m.clause[i+1]++
 		}
 	}
-	for side, hunks := range sides {
-		for i := range hunks {
-			m.carry(&hunks[i], 1-side)
-		}
+	for i := range sides[1] {
+		m.carry(&sides[1][i])
 	}
 	for _, target := range m.targets {
 		slices.SortFunc(target.splices, func(a, b splice) int { return cmp.Compare(a.from, b.from) })
@@ -123,8 +123,8 @@ func (m *moves) findAdditions() {
 	}
 }
 
-// carry makes the change of h at the place to which the mover has taken all the words that h replaces, if there surely is one.
-func (m *moves) carry(h *hunk, mover int) {
+// carry makes our change h at the place to which they have taken all the words that h replaces, if there is a likely one.
+func (m *moves) carry(h *hunk) {
 	from, to := h.from, h.to
 	for from < to && isSpace(m.old[from][0]) {
 		from++
@@ -132,17 +132,17 @@ func (m *moves) carry(h *hunk, mover int) {
 	for from < to && isSpace(m.old[to-1][0]) {
 		to--
 	}
-	if m.targets[h] != nil || from == to || slices.Contains(m.removed[mover][from:to], false) {
+	if m.targets[h] != nil || from == to || slices.Contains(m.removed[0][from:to], false) {
 		return
 	}
 	added, phrase := m.added[m.old[from]], m.old[from:to]
-	if added == nil || added[mover].count != 1 || added[1-mover].count != 0 {
+	if added == nil || added[0].count != 1 || added[1].count != 0 {
 		return
 	}
-	a := added[mover]
+	a := added[0]
 	target, s := a.in, splice{a.at, a.at + len(strings.Join(phrase, "")), strings.Trim(h.text, spaces)}
 	overlaps := func(other splice) bool { return other.from < s.to && s.from < other.to }
-	if !hasAt(target.text, a.at, phrase...) || slices.ContainsFunc(target.splices, overlaps) || !m.surelyMoved(from, to, mover, a) {
+	if !hasAt(target.text, a.at, phrase...) || slices.ContainsFunc(target.splices, overlaps) || !m.seemsMoved(from, to, a) {
 		return
 	}
 	if s.text == "" && s.to < len(target.text) && target.text[s.to] == ' ' {
@@ -151,18 +151,13 @@ func (m *moves) carry(h *hunk, mover int) {
 		s.from--
 	}
 	target.splices, h.text = append(target.splices, s), ""
-	for _, word := range phrase {
-		if a := m.added[word]; a != nil {
-			a[mover].count--
-		}
-	}
 }
 
-// surelyMoved reports whether some words of the base, which the mover has removed, are the ones that it added.
-// They are if two content words have moved together, or if they have stayed within their clause.
-func (m *moves) surelyMoved(from, to, mover int, a addition) bool {
+// seemsMoved reports whether some words of the base, which they have removed, are likely to be the ones that they added.
+// That is so if two content words have moved together, or if they have stayed within their clause.
+func (m *moves) seemsMoved(from, to int, a addition) bool {
 	old, text := m.old, a.in.text
-	moved := func(i int) bool { return i >= 0 && i < len(old) && m.removed[mover][i] && isContent(old[i]) }
+	moved := func(i int) bool { return i >= 0 && i < len(old) && m.removed[0][i] && isContent(old[i]) }
 	return slices.ContainsFunc(old[from+1:to], isContent) ||
 		moved(from-2) && hasAt(text, a.at-len(old[from-2])-len(old[from-1]), old[from-2:from]...) ||
 		moved(to+1) && hasAt(text, a.at, old[from:to+2]...) ||

@@ -14,7 +14,7 @@ import (
 // kept. So where both changed the same word, both of the new ones appear, theirs first. A word is
 // never cut, since "12.5" changed to "13.5" and to "12.7" must not give "13.7".
 //
-// clashed says that the result may still have a word that one side removed, or have a word twice: see [follow].
+// clashed says that the result may have a word that one side removed, have a word twice, or lack one that they wrote anew: see [follow].
 //
 // Theirs may be far longer than the other two, which the writer has paid for. So it is only scanned, and never
 // cut into a list of words.

@@ -150,3 +150,84 @@ func TestSentencesThatEndAlikeKeepTheirOwnWords(t *testing.T) {
 		}
 	}
 }
+
+// Two people remove the same words, and one of them also writes those words elsewhere. No comparison of texts can tell that from a
+// move. So it is a clash, whose sides are theirs and the result, and one of those has the words as they were written.
+func TestWordsThatMayBeNewAreNeverDroppedInSilence(t *testing.T) {
+	for _, c := range []struct{ base, rewritten, corrected, written string }{
+		{"Seal not ok", "Seal ok but pump not fine", "Seal ok", "not fine"},
+		{"Seal not ok. Old pump in bay 4 fine.", "Seal fine. Old pump in bay 4 not ok.", "Seal fine. Old pump in bay 4 fine.", "4 not ok"},
+		{"Bolts 12 nuts 8 in stock", "Bolts 10 nuts 8 in stock washers 12", "Bolts 11 nuts 8 in stock", "washers 12"},
+	} {
+		if got, clashed, _ := Text(c.base, c.rewritten, c.corrected); !clashed {
+			t.Errorf("%q and then %q give %q, with no clash", c.rewritten, c.corrected, got)
+		}
+		if got, clashed, _ := Text(c.base, c.corrected, c.rewritten); !clashed || !strings.Contains(got.(string), c.written) {
+			t.Errorf("%q and then %q give %q, and clashed is %v", c.corrected, c.rewritten, got, clashed)
+		}
+	}
+}
+
+// Notes use a few words again and again. Two people change different sentences, each of which starts with a name of its own. Unless
+// the merge clashes, the result is exactly the text with both changes: every word as often as it should be, and in its order.
+func TestRepeatedWordsKeepTheirNumberAndOrder(t *testing.T) {
+	vocabulary, clashes := strings.Fields("not ok the seal is"), 0
+	const seeds = 20_000
+	for seed := range uint64(seeds) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		some := func(most int) (words []string) {
+			for range random.IntN(most + 1) {
+				words = append(words, vocabulary[random.IntN(len(vocabulary))])
+			}
+			return words
+		}
+		var base, theirs, ours, want string
+		for _, name := range []string{"Pump", "Valve", "Hose", "Tank"} {
+			old := some(4)
+			from := random.IntN(len(old) + 1)
+			changed := slices.Replace(slices.Clone(old), from, min(from+random.IntN(3), len(old)), some(2)...)
+			sentence := func(isChanged bool) string {
+				return strings.Join(append([]string{name}, map[bool][]string{false: old, true: changed}[isChanged]...), " ") + ". "
+			}
+			who := random.IntN(3)
+			base, theirs, ours, want = base+sentence(false), theirs+sentence(who == 1), ours+sentence(who == 2), want+sentence(who > 0)
+		}
+		if got, clashed, _ := Text(base, theirs, ours); clashed {
+			clashes++
+		} else if got != want {
+			t.Errorf("seed %d: from %q,\n%q and\n%q give\n%q, want\n%q", seed, base, theirs, ours, got, want)
+		}
+	}
+	if clashes > seeds/100 {
+		t.Errorf("%d merges of changes to different sentences clash", clashes)
+	}
+}
+
+// Two people change one sentence of repeated words, in places that do not touch. Which of two equal words each has changed may be
+// unclear. But unless the merge clashes, a word whose number only one of them has changed is there as often as that one meant.
+func TestRepeatedWordsInOneSentenceKeepTheirNumber(t *testing.T) {
+	vocabulary := strings.Fields("not ok the seal is")
+	for seed := range uint64(20_000) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		some := func(least, most int) (words []string) {
+			for range least + random.IntN(most-least+1) {
+				words = append(words, vocabulary[random.IntN(len(vocabulary))])
+			}
+			return words
+		}
+		change := func(old []string) []string {
+			from := random.IntN(len(old) + 1)
+			return slices.Replace(slices.Clone(old), from, min(from+random.IntN(3), len(old)), some(0, 2)...)
+		}
+		head, middle, tail := some(0, 3), some(1, 3), some(0, 3)
+		join := func(head, tail []string) string { return strings.Join(slices.Concat(head, middle, tail), " ") }
+		base, sides := join(head, tail), [2]string{join(change(head), tail), join(head, change(tail))}
+		got, clashed, _ := Text(base, sides[seed%2], sides[1-seed%2])
+		for _, word := range vocabulary {
+			gain := func(s string) int { return strings.Count(s, word) - strings.Count(base, word) }
+			if a, b := gain(sides[0]), gain(sides[1]); !clashed && a*b == 0 && gain(got.(string)) != a+b {
+				t.Errorf("seed %d: from %q, %q give %q", seed, base, sides, got)
+			}
+		}
+	}
+}

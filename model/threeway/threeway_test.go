@@ -22,7 +22,7 @@ func TestCorners(t *testing.T) {
 		"a field that we cleared is absent": {
 			Items, `[[{"id": "a", "n": 1}], [{"id": "a", "n": 1, "m": 1}], [{"id": "a"}], [{"id": "a", "m": 1}], false]`,
 		},
-		"a word has moved with the first word of the text": {Text, `["a b. c d e.", ". c d e. a b", "a x. c d e.", ". c d e. a x", false]`},
+		"a word has moved with the first word of the text": {Text, `["a b. c d e.", ". c d e. a b", "a x. c d e.", ". c d e. a x", true]`},
 		"only the start of a phrase has moved":             {Text, `["a b c d e", "c d e a x", "c d e", "c d e a x", true]`},
 	} {
 		var v []any

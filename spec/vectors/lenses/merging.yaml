@@ -256,22 +256,23 @@ vectors:
     - bo v1 writes: {t: 古い弁が漏れる}
     - dee v1 writes: {t: 弁が少し漏れる}
     - v1 reads: {t: 古い弁が少し漏れる}
-  a removal follows a word that has moved within its clause:
+  a removal follows a word that seems to have moved within its clause, and that guess is a conflict:
     - bo v1 writes: {t: valve The leaks.}
     - ana v1 writes: {t: valve leaks.}
-    - conflicts: []
+    - conflicts: [v1 t over v1 t]
     - v1 reads: {t: valve leaks.}
-  and so when the later writer moved it:
+    - v1 compares: [{lost: {t: valve The leaks.}, won: {t: valve leaks.}}]
+  if the later writer moved it, it stays:
     - bo v1 writes: {t: valve leaks.}
     - ana v1 writes: {t: valve leaks The.}
-    - conflicts: []
-    - v1 reads: {t: valve leaks.}
+    - conflicts: [v1 t over v1 t]
+    - v1 reads: {t: valve leaks The.}
   a keystroke follows a sentence that has moved:
     - cy v1 writes: {t: "Called Sam at noon. Seal ord"}
     - dee goes offline
     - bo v1 writes: {t: "Seal ord Called Sam at noon."}
     - dee v1 writes: {t: "Called Sam at noon. Seal orde"}
-    - conflicts: []
+    - conflicts: [v1 t over v1 t]
     - v1 reads: {t: "Seal orde Called Sam at noon."}
   a word that turns up in another clause may be a new one, so it stays and is a conflict:
     - cy v1 writes: {t: Seal not ok. Pump is ok.}

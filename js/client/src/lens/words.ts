@@ -99,10 +99,11 @@ function slide(old: string[], theirs: Hunk[], ours: Hunk[]): void {
 }
 
 /**
- * Makes a change follow words that the other side has moved. The base is "old seal ordered", theirs is
- * "ordered old seal" and ours is "old seal", so "ordered" is removed at its new place. A word that turns
- * up in another clause may be a new one, so it stays, but is in doubt. For each word that both sides removed
- * from one place, this returns where each side still adds it. That is a clash, unless they agree.
+ * Makes our changes follow words that they seem to have moved. The base is "old seal ordered", theirs is
+ * "ordered old seal" and ours is "old seal", so "ordered" is removed at its new place. That is only a guess,
+ * for the word may be a new one. For each word that both sides removed from one place, this returns where
+ * each side adds it. That is a clash, unless they agree. Its conflict holds theirs and the result, so their
+ * changes never follow our words, which would be in neither.
  */
 function follow(old: string[], sides: Hunk[][]): Map<string, unknown[][]> {
   const removed = sides.map((hunks) =>
@@ -127,39 +128,35 @@ function follow(old: string[], sides: Hunk[][]): Map<string, unknown[][]> {
   });
   let clauses = 0;
   const clause = ["", ...old].map((word) => (clauses += +ENDS_CLAUSE.test(word)));
-  sides.forEach((hunks, side) => {
-    const moved = removed[1 - side];
-    for (const h of hunks) {
-      let { from, to } = h;
-      while (from < to && SPACE.test(old[from])) from++;
-      while (from < to && SPACE.test(old[to - 1])) to--;
-      const [phrase, places] = [old.slice(from, to), added.get(old[from])];
-      if (targets.has(h) || from === to || places?.[1 - side].length !== 1 || places[side].length)
-        continue;
-      const [[target, at]] = places[1 - side];
-      const [run, result, end] = [target.words, targets.get(target)!, at + to - from];
-      const isThere = (i: number) => run[at + i - from] === old[i];
-      const neighbour = (i: number, between: number) =>
-        moved[i] && isContent(old[i]) && isThere(i) && isThere(between);
-      const surely =
-        phrase.slice(1).some(isContent) ||
-        neighbour(from - 2, from - 1) ||
-        neighbour(to + 1, to) ||
-        (clause[from] === clause[target.from] && !ENDS_CLAUSE.test(run.join("")));
-      if (
-        !surely ||
-        !phrase.every((word, n) => moved[from + n] && isThere(from + n) && result[at + n] === word)
-      )
-        continue;
-      result.fill("", at, end)[at] = h.words
-        .join("")
-        .replace(/^[\t-\r ]+|(?<![\t-\r ])[\t-\r ]+$/g, "");
-      h.words = [];
-      const space = [end, at - 1].find((i) => run[i] === " ");
-      if (!result[at] && space !== undefined) result[space] = "";
-      for (const word of phrase) added.get(word)?.[1 - side].pop();
-    }
-  });
+  const [moved] = removed;
+  for (const h of sides[1]) {
+    let { from, to } = h;
+    while (from < to && SPACE.test(old[from])) from++;
+    while (from < to && SPACE.test(old[to - 1])) to--;
+    const [phrase, places] = [old.slice(from, to), added.get(old[from])];
+    if (targets.has(h) || from === to || places?.[0].length !== 1 || places[1].length) continue;
+    const [[target, at]] = places[0];
+    const [run, result, end] = [target.words, targets.get(target)!, at + to - from];
+    const isThere = (i: number) => run[at + i - from] === old[i];
+    const neighbour = (i: number, between: number) =>
+      moved[i] && isContent(old[i]) && isThere(i) && isThere(between);
+    const isLikely =
+      phrase.slice(1).some(isContent) ||
+      neighbour(from - 2, from - 1) ||
+      neighbour(to + 1, to) ||
+      (clause[from] === clause[target.from] && !ENDS_CLAUSE.test(run.join("")));
+    if (
+      !isLikely ||
+      !phrase.every((word, n) => moved[from + n] && isThere(from + n) && result[at + n] === word)
+    )
+      continue;
+    result.fill("", at, end)[at] = h.words
+      .join("")
+      .replace(/^[\t-\r ]+|(?<![\t-\r ])[\t-\r ]+$/g, "");
+    h.words = [];
+    const space = [end, at - 1].find((i) => run[i] === " ");
+    if (!result[at] && space !== undefined) result[space] = "";
+  }
   for (const [target, result] of targets) target.words = recut(result);
   return added;
 }
