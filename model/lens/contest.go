@@ -153,7 +153,11 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 	kept := func(*slot) bool { return !clashed }
 	if !byItems {
 		best := t.choose()
-		after, kept = best.after, func(s *slot) bool { return t.keeps(best, s) }
+		// A slot that stays untranslated holds nobody's write. The one that made it so has answered for that.
+		after, kept = best.after, func(s *slot) bool {
+			was := t.at(t.before, s)
+			return t.keeps(best, s) || was.untranslated && same(was, t.at(best.theirs, s)) && same(was, t.at(best.after, s))
+		}
 	}
 	t.leave(after)
 	destroys := t.destroys()

@@ -329,9 +329,7 @@ func (o *office) judge(w *worker, fact, value string, before views, own *lens.St
 		}
 		o.changes = append(o.changes, change{other, w.name, w.version, o.position})
 	}
-	// While a version cannot read a part, it cannot show that an earlier write to it has been replaced already.
-	isUnreadable := fieldOf(fact) == "s" && strings.HasPrefix(before[1]["p2"], "about")
-	if isApart && !isUnreadable && len(told) > 0 && !o.hasClashed(w) {
+	if isApart && len(told) > 0 && !o.hasClashed(w) {
 		return fmt.Errorf("law 4: %v are told", told)
 	}
 	return nil

@@ -621,7 +621,10 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	if c.contested[own] == schema.MergeSum && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) {
 		after, theirs = ours, base
 	}
-	spared := func(slot schema.Slot) bool { return keeps(theirs, slot) }
+	spared := func(slot schema.Slot) bool {
+		stays := before[slot].untranslated && same(before[slot], theirs[slot]) && same(before[slot], after[slot])
+		return keeps(theirs, slot) || stays && !c.tracked() && slices.Contains(reads, slot)
+	}
 	if c.tracked() && t.memories(own, c.horizon) > 1 && !before[own].untranslated {
 		after = write(before, own, threeway.Rebase(c.base, before[own].value, c.value))
 	} else if c.tracked() {

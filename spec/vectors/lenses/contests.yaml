@@ -646,3 +646,21 @@ vectors:
     - conflicts: [v1 boxes over v2 units]
     - ana v1 writes: {boxes: 1}
     - v1 reads: {boxes: 1}
+---
+about: a part that has lost to a value which its version cannot read
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string}}]}
+  - {version: 2, steps: [{split: c.s, into: [name, floor], separator: ","}, {convert: c.floor, to: {level: int}, up: int(floor), down: string(level)}]}
+bases: true
+given:
+  - v1 creates: {s: "pump,1"}
+  - ana goes offline
+  - cy goes offline
+  - bo v2 writes: {level: 5}
+  - ana v1 writes: {s: "pump,roof"}
+  - conflicts: [v1 s over v2 level]
+vectors:
+  its author is not told again by a write to another part:
+    - cy v1 writes: {s: "valve,1"}
+    - conflicts: []
+    - v1 reads: {s: "valve,roof"}

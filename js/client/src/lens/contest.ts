@@ -104,8 +104,17 @@ export class Contest {
     const [merged, clashed] = this.mergeItems() ?? [];
     const best = merged ? undefined : this.choose();
     this.leave(merged ?? best!.after);
+    // A slot that stays untranslated holds nobody's write. The one that made it so has answered for that.
+    const kept = (outcome: Outcome, node: SlotNode) => {
+      const was = this.before.get(node)!;
+      const stays = (world: World) => equal(was, world.get(node));
+      return (
+        this.keeps(outcome, node) ||
+        (was.untranslated && stays(outcome.theirs) && stays(outcome.after))
+      );
+    };
     return (node) =>
-      this.before.has(node) && (best ? this.keeps(best, node) : !clashed) && !this.destroys(node);
+      this.before.has(node) && (best ? kept(best, node) : !clashed) && !this.destroys(node);
   }
 
   /** A sum is best added in the author's own units, unless those are too coarse for the other side's. */
