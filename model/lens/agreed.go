@@ -1,75 +1,223 @@
 package lens
 
 import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Ana and Bo each add the hazard "gas", and the merge keeps it once. If Bo then takes his back, unaware of hers, the only
-// copy goes. So a cell that was merged at once notes what both sides added, in place of a base, and a write that removes
-// any of that before it has seen both is a conflict.
+// copy goes. So the field remembers that each of them has a share in it, however many others write there meanwhile, and to
+// remove it without having seen a share is a conflict with whoever has that.
 
-// noteAgreed fills in the agreed additions of a write that has been merged with last, which its author had not wholly seen.
-func (w *write) noteAgreed(rule Rule, last *Cell, base, ours any) {
-	if rule != Text && rule != Members || w.slot.def.Type.Keyed {
-		return
-	} else if same(ours, base) {
-		w.cell.Base = last.Base // it has that cell's value too
-		return
+// A Share says that a write added some words or members which another added too, unaware of it.
+type Share struct {
+	Stamp
+	Slot schema.Slot
+	// Pieces is an array of those words or members. It is null if there was no room for them, and then stands for any.
+	Pieces value.Raw
+}
+
+// Shares are those of one field, the latest first. They pass from each of its cells to the next, and are never changed.
+type Shares []Share
+
+// All returns the shares. s may be nil.
+func (s *Shares) All() []Share {
+	if s == nil {
+		return nil
 	}
-	theirs := last.Value.Decode()
-	if last.Base == "" && same(theirs, base) {
-		return
+	return *s
+}
+
+const (
+	maxShares     = 64
+	maxShareBytes = 4 << 10 // for the pieces of all of them
+	// maxTakenShares is how many conflicts over shares one write can have. Each holds its base and its value.
+	maxTakenShares = 4
+)
+
+// newShares returns the shares that come of a write's meeting some cells, once it has been merged or contested. It compares
+// only as much as the write has paid for, and beyond that takes all that the write adds to be shared.
+func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
+	if !w.cell.merges() {
+		return nil
 	}
-	var noted any
-	if last.Base != "" {
-		noted = last.Base.Apply(last.Value).Decode()
+	s, rule := w.slot, w.rule(w.slot, &w.from)
+	if rule != Text && rule != Members || s.def.Type.Keyed {
+		return nil
 	}
-	merged := piecesOf(w.cell.Value.Decode())
-	b, t, o, m, earlier := count(piecesOf(base)), count(piecesOf(theirs)), count(piecesOf(ours)), count(merged), count(piecesOf(noted))
-	for key := range earlier {
-		w.clashed = w.clashed || m[key] < t[key]
-	}
-	var agreed []any
-	for _, p := range merged {
-		stays := earlier[p.key] > 0 && m[p.key] >= t[p.key]
-		addedOnce := min(t[p.key], o[p.key]) > b[p.key] && m[p.key] < t[p.key]+o[p.key]-b[p.key]
-		if stays || addedOnce {
-			agreed, earlier[p.key], o[p.key] = append(agreed, p.value), 0, 0
+	base, ours := set.Base.Apply(set.Value).Decode(), set.Value.Decode()
+	b, o := count(base), count(ours)
+	added := piecesOf(ours)
+	seen := map[any]bool{}
+	added = slices.DeleteFunc(added, func(p any) bool {
+		key := keyOf(p)
+		isOld := seen[key] || o[key] <= b[key]
+		seen[key] = true
+		return isOld
+	})
+	room := slackOf(index) + bulk(base) + 2*bulk(ours)
+	for i, met := len(cells)-1, 0; i >= 0 && len(added) > 0; i-- {
+		c := &cells[i]
+		if !w.overwrites(c) {
+			continue
+		}
+		if unseen := w.unseen(c); len(unseen) > 0 && w.Translator.slot(c.Slot).def.Type.Kind == w.slot.def.Type.Kind {
+			isShared := func(any) bool { return true }
+			if met, room = met+1, room-len(c.Value); met <= listedCells && room >= 0 {
+				theirs := c.Value.Decode()
+				t, m := count(theirs), sync.OnceValue(func() map[any]int {
+					merged, _, _ := rule.merge(s, base, theirs, ours)
+					return count(merged)
+				})
+				isShared = func(p any) bool { key := keyOf(p); return t[key] > b[key] && m()[key] < t[key]+o[key]-b[key] }
+			}
+			if both := slices.DeleteFunc(slices.Clone(added), func(p any) bool { return !isShared(p) }); len(both) > 0 {
+				raw, _ := value.Encode(both) // they are parts of a value
+				shares = append(shares, Share{w.cell.Stamp, w.slot.id, raw}, Share{unseen[len(unseen)-1], w.slot.id, raw})
+				added = slices.DeleteFunc(added, isShared)
+			}
+		}
+		if !c.contested() || c.Position <= w.from.Seen {
+			break
 		}
 	}
-	if agreed != nil {
-		raw, _ := value.Encode(agreed) // they are parts of a value
-		w.cell.Base = value.MakeDiff(raw, w.cell.Value)
+	return shares
+}
+
+// merges reports whether c has been merged with writes that its author had not seen, or will be in the fold.
+func (c *Cell) merges() bool { return c.Merge != nil && !c.tracked() }
+
+// takeShares removes from some cells the shares that pass to the write's, and returns them.
+func (w *write) takeShares(cells []Cell) (taken []Share) {
+	for i := len(cells) - 1; i >= 0; i-- {
+		c := &cells[i]
+		if c.Shares != nil && w.overwrites(c) {
+			var left []Share
+			for _, share := range *c.Shares {
+				if w.slot.sets(w.Translator.slot(share.Slot)) {
+					taken = append(taken, share)
+				} else {
+					left = append(left, share)
+				}
+			}
+			c.Shares = sharesOf(left)
+		}
+		if c.Slot == w.slot.id {
+			break // it has taken all the earlier ones
+		}
 	}
+	return taken
 }
 
-// A piece is a word of a text, or a member of a set. Equal ones have the same key.
-type piece struct {
-	key   any
-	value any
+func sharesOf(all []Share) *Shares {
+	if len(all) == 0 {
+		return nil
+	}
+	return new(Shares(all))
 }
 
-func piecesOf(v any) (pieces []piece) {
+// sharesLeft returns the shares of a write's cell: its new ones, and what is left of the old. set is as it was written.
+func sharesLeft(c *Cell, set *Set, fresh, old []Share) *Shares {
+	ended, has := map[any]bool{}, map[any]int(nil)
+	if c.merges() {
+		ended = removedBy(set)
+	} else {
+		has = count(c.Value.Decode())
+	}
+	for _, share := range fresh { // the last two who add a piece answer for the others
+		for key := range count(share.Pieces.Decode()) {
+			ended[key] = true
+		}
+	}
+	left := slices.Clone(fresh)
+	for _, share := range old {
+		pieces, isNamed := share.Pieces.Decode().([]any)
+		pieces = slices.DeleteFunc(pieces, func(p any) bool { return ended[keyOf(p)] || has != nil && share.Slot == c.Slot && has[keyOf(p)] == 0 })
+		if len(pieces) > 0 {
+			share.Pieces, _ = value.Encode(pieces)
+		}
+		if len(pieces) > 0 || !isNamed {
+			left = append(left, share)
+		}
+	}
+	if len(left) > maxShares {
+		left = left[:maxShares]
+		left[maxShares-2].Pieces, left[maxShares-1].Pieces = value.Null, value.Null // two, since one may be the remover's own
+	}
+	for i, room := 0, maxShareBytes; i < len(left); i++ {
+		if room -= len(left[i].Pieces); room < 0 {
+			left[i].Pieces = value.Null
+		}
+	}
+	return sharesOf(left)
+}
+
+// listTaken appends a conflict for each share that the write's author has removed unseen, unless one from the index first on
+// is sure to tell of that already. The lost side is the write's base, so to keep it puts back just what was removed.
+func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
+	if !c.merges() {
+		return conflicts
+	}
+	removed := removedBy(set)
+	if c.contested() { // a backlog that adds a piece and removes it again may have become one cell, which removes nothing
+		net := removedBy(&c.Set)
+		maps.DeleteFunc(removed, func(key any, _ bool) bool { return !net[key] })
+	}
+	most := len(conflicts) + maxTakenShares
+	for _, share := range shares {
+		pieces, isNamed := share.Pieces.Decode().([]any)
+		isTaken := !isNamed && len(removed) > 0 || slices.ContainsFunc(pieces, func(p any) bool { return removed[keyOf(p)] })
+		tells := func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() }
+		if isTaken && !w.saw(&share.Stamp) && len(conflicts) < most && !slices.ContainsFunc(conflicts[first:], tells) {
+			conflicts = append(conflicts, Conflict{
+				Table: w.op.Table, ID: w.op.ID,
+				Lost: Cell{Stamp: share.Stamp, Set: Set{Slot: set.Slot, Value: set.Base.Apply(set.Value)}},
+				Won:  Cell{Stamp: c.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}},
+			})
+		}
+	}
+	return conflicts
+}
+
+// removedBy returns the keys of the pieces that a value has less often than its base.
+func removedBy(set *Set) map[any]bool {
+	removed, has := map[any]bool{}, count(set.Value.Decode())
+	for key, had := range count(set.Base.Apply(set.Value).Decode()) {
+		if has[key] < had {
+			removed[key] = true
+		}
+	}
+	return removed
+}
+
+// piecesOf returns the words of a text, or the members of a set.
+func piecesOf(v any) (pieces []any) {
 	for word := range threeway.ContentWords(text(v)) {
-		pieces = append(pieces, piece{word, word})
+		pieces = append(pieces, word)
 	}
 	members, _ := v.([]any)
-	for _, member := range members {
-		if word, ok := member.(string); ok {
-			pieces = append(pieces, piece{word, word})
-		} else {
-			raw, _ := value.Encode(member) // it came from a cell
-			pieces = append(pieces, piece{raw, member})
-		}
-	}
-	return pieces
+	return append(pieces, members...)
 }
 
-func count(pieces []piece) map[any]int {
-	counts := make(map[any]int, len(pieces))
-	for _, p := range pieces {
-		counts[p.key]++
+// keyOf returns a key that equal pieces share.
+func keyOf(piece any) any {
+	if _, isText := piece.(string); isText {
+		return piece
+	}
+	raw, _ := value.Encode(piece) // it came from a cell
+	return raw
+}
+
+// count counts the pieces of a value, by their keys.
+func count(v any) map[any]int {
+	counts := map[any]int{}
+	for _, p := range piecesOf(v) {
+		counts[keyOf(p)]++
 	}
 	return counts
 }

@@ -114,7 +114,8 @@ func (c *Conflict) missed(write *Stamp) bool {
 // mayHaveLost reports whether the winner of a whole [Chained] conflict had not seen one of an author's cells.
 func (c *Conflict) mayHaveLost(author string) bool {
 	for i := len(c.Before) - 1; i >= 0 && c.Before[i].Position > c.Seen; i-- {
-		if cell := &c.Before[i]; cell.Author == author || cell.Merge != nil && cell.Merge.With.Author == author {
+		isAuthor := func(s Stamp) bool { return s.Author == author }
+		if cell := &c.Before[i]; cell.Author == author || cell.Merge != nil && (isAuthor(cell.Merge.With) || slices.ContainsFunc(cell.Merge.Earlier, isAuthor)) {
 			return true
 		}
 	}

@@ -30,8 +30,8 @@ type Conflict struct {
 	Kind  ConflictKind
 	Table schema.Slot
 	ID    string
-	// Lost and Won are the two writes. A delete, and work that was lost to one, have only a stamp. A
-	// large value is left empty if the two were merged at once and clashed, and the write was much smaller.
+	// Lost and Won are the two writes. A delete, and work that was lost to one, have only a stamp. In a
+	// doubt about items, a large lost value is left empty if the write was much smaller.
 	Lost, Won Cell
 	// Before is, for an overwrite that may have merged, the cells that the merge reads. Won may have overwritten those
 	// too, and one conflict then stands for all: see [Conflict.Losses].
@@ -103,7 +103,7 @@ func unmarked(cells []Cell) []Cell {
 	cells = slices.Clone(cells)
 	for i := range cells {
 		c := &cells[i]
-		if c.Reported = false; c.contested() {
+		if c.Reported, c.Shares = false, nil; c.contested() {
 			c.Merge = &Merge{Contested: c.Merge.Contested, Horizon: c.Merge.Horizon}
 		} else {
 			c.Merge = nil
@@ -122,22 +122,25 @@ const (
 	// listedCells is the most losers that the conflicts of a write name, and the most cells in their context.
 	listedCells = 32
 
-	// Both values of a merge that clashed are new, so no chain could share them. They are omitted if the allowance falls short.
+	// Both values of a merge that clashed are new, so no chain could share them. If the allowance falls short, the merge is deferred.
 	clashAllowanceBytes = 8 << 10 // for the first op of an edit, and half of that for the second, and so on
-	smallValueBytes     = 256     // are never omitted
+	smallValueBytes     = 256     // take nothing from it
 )
 
 // findConflicts appends the conflicts of a write with those that it overwrites unseen. written is the size
-// of its value before any merge, and index is the place of its op.
-func (w *write) findConflicts(cells []Cell, written, index int, list listing, conflicts []Conflict) []Conflict {
+// of its value before any merge.
+func (w *write) findConflicts(cells []Cell, written int, list listing, conflicts []Conflict) []Conflict {
 	losers := w.losers(cells)
 	if len(losers) == 0 {
 		return conflicts
 	}
 	listed, fits := conflicts, true
 	if w.clashed {
-		losers = losers[max(len(losers)-listedCells, 0):]
-		listed = w.listClashes(cells, losers, clashAllowance(index, written), conflicts)
+		for _, i := range losers {
+			for _, stamp := range w.unseen(&cells[i]) {
+				listed = append(listed, w.overwrite(&cells[i], stamp))
+			}
+		}
 		w.addBase(listed[max(len(listed)-2, len(conflicts)):], written)
 	} else if fits = len(losers) <= listedCells; fits {
 		listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts)
@@ -162,7 +165,8 @@ func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, confli
 	first := len(conflicts)
 	for _, i := range losers {
 		lost, at := &cells[i], slices.Index(before, cells[i])
-		for _, stamp := range w.unseen(lost) {
+		stamps := slices.DeleteFunc(lost.stampsLostTo(&w.cell), func(s Stamp) bool { return w.saw(&s) })
+		for n, stamp := range stamps {
 			if len(conflicts) > first && at >= 0 {
 				conflicts[first].Before[at].mark(lost, stamp)
 				continue
@@ -171,7 +175,7 @@ func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, confli
 			if allowance -= beforeBytes; before != nil {
 				c.Won, c.Before = w.cell, unmarked(before)
 			}
-			if lost.Reported {
+			if lost.Reported || n > 1 {
 				allowance -= c.Lost.bytes()
 			}
 			if len(conflicts) > first {
@@ -183,32 +187,18 @@ func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, confli
 	return conflicts, allowance >= 0
 }
 
-func clashAllowance(index, written int) int {
-	return clashAllowanceBytes/(index+1) + allowanceFactor*written
-}
-
-// wouldOmit reports whether the conflicts of a clash over items would have no room for its values. Such a clash replaces what the other
-// side wrote in an item, so its merge is left to the fold, whose conflicts omit nothing. Other clashes keep both sides' words or members.
-func (w *write) wouldOmit(last *Cell, merged any, index int) bool {
-	return w.slot.def.Type.Keyed && len(w.unseen(last))*(len(last.Value)+size(merged)) > clashAllowance(index, len(w.cell.Value))
-}
-
-// listClashes appends a conflict for each loser of a write that was merged at once.
-func (w *write) listClashes(cells []Cell, losers []int, allowance int, conflicts []Conflict) []Conflict {
+// isLargeClash reports whether the conflicts of a clash would have no room for its values. Its merge is then left to the fold,
+// whose conflicts hold the write as it was made, and share the rest.
+func (w *write) isLargeClash(cells []Cell, merged any, index int) bool {
+	losers, won, bytes := w.losers(cells), size(merged), 0
 	for _, i := range losers {
-		for _, stamp := range w.unseen(&cells[i]) {
-			c := w.overwrite(&cells[i], stamp)
-			for _, side := range []*Cell{&c.Lost, &c.Won} {
-				if size := len(side.Value); size > max(allowance, smallValueBytes) {
-					side.Value = ""
-				} else if size > smallValueBytes {
-					allowance -= size
-				}
+		for _, side := range [...]int{len(cells[i].Value), won} {
+			if side > smallValueBytes {
+				bytes += side * len(w.unseen(&cells[i]))
 			}
-			conflicts = append(conflicts, c)
 		}
 	}
-	return conflicts
+	return len(losers) > listedCells || bytes > clashAllowanceBytes/(index+1)+allowanceFactor*len(w.cell.Value)
 }
 
 // overwrite returns the conflict of the write with one that a cell includes.
@@ -228,6 +218,22 @@ func (c *Cell) stamps() []Stamp {
 	return []Stamp{c.Stamp}
 }
 
+// writers is stamps, with the earlier ones too.
+func (c *Cell) writers() []Stamp {
+	if c.Merge == nil {
+		return c.stamps()
+	}
+	return slices.Concat(c.Merge.Earlier, c.stamps())
+}
+
+// stampsLostTo returns the stamps of the writes in c that another cell may overwrite. A plain one leaves nothing of any of them.
+func (c *Cell) stampsLostTo(won *Cell) []Stamp {
+	if won.contested() {
+		return c.stamps()
+	}
+	return c.writers()
+}
+
 // unseen returns those of a cell's stamps that the write's author had not seen.
 func (w *write) unseen(c *Cell) []Stamp {
 	return slices.DeleteFunc(c.stamps(), func(s Stamp) bool { return w.saw(&s) })
@@ -243,7 +249,7 @@ func (w *write) addBase(clashes []Conflict, written int) {
 	set := w.op.Sets[slices.IndexFunc(w.op.Sets, func(set Set) bool { return set.Slot == w.slot.id })]
 	base := set.Base.Apply(set.Value)
 	for i := range clashes {
-		if won := &clashes[i].Won; w.slot.def.Type.Keyed && won.Value != "" && len(base) <= smallValueBytes+2*written {
+		if won := &clashes[i].Won; w.slot.def.Type.Keyed && len(base) <= smallValueBytes+2*written {
 			won.Base = value.MakeDiff(base, won.Value)
 		}
 	}
@@ -254,7 +260,7 @@ func (c *Cell) mark(lost *Cell, stamp Stamp) {
 	if stamp == lost.Stamp {
 		c.Reported = true
 	} else {
-		c.Merge = lost.Merge
+		c.Merge = &Merge{Contested: lost.Merge.Contested, Horizon: lost.Merge.Horizon, With: stamp}
 	}
 }
 

@@ -47,12 +47,13 @@ func (t *Translator) deletion(r *Record, op *Op, from *Origin, conflicts []Confl
 	})
 }
 
-// writesIn returns some cells in log order, together with a copy of each merged one under the stamp of the write that it includes.
+// writesIn returns some cells in log order, together with a copy of each merged one under the stamp of each write that it includes.
 func writesIn(cells []Cell) []Cell {
 	all := slices.Clip(cells)
 	for _, c := range cells {
-		if c.Merge != nil && c.Merge.With.Position != 0 {
-			all = append(all, Cell{Stamp: c.Merge.With, Set: c.Set})
+		writers := c.writers()
+		for _, stamp := range writers[:len(writers)-1] {
+			all = append(all, Cell{Stamp: stamp, Set: c.Set})
 		}
 	}
 	if len(all) > len(cells) {

@@ -174,7 +174,7 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 		if context[0] = (Cell{}); i < first && !c.Won.hasRules() {
 			context[0] = *lost
 		}
-		for _, stamp := range lost.stamps() {
+		for _, stamp := range lost.stampsLostTo(&c.Won) {
 			overwrite := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Before: context}
 			overwrite.Lost = Cell{Stamp: stamp, Set: Set{Slot: lost.Slot, Value: lost.Value}}
 			if won.sets(p.slot(lost.Slot)) && c.missed(&stamp) && !p.Merged(&overwrite) {

@@ -29,6 +29,8 @@ type Merge struct {
 	With Stamp
 	// Current says that the cell adds to a sum, and that its base is what the record held.
 	Current bool
+	// Earlier are the other such writes that the cell's author had not seen, in order: the last of each writer, up to [maxEarlier].
+	Earlier []Stamp
 
 	// states is set only while conflicts are read, in a cell that stands for all those before it: see [point.cell].
 	states []state
@@ -154,21 +156,20 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	}
+	first := len(conflicts)
 	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, index) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
 		if w.track(cells, ""); w.cell.tracked() {
 			conflicts = w.findDoubt(cells, conflicts)
 		}
-		cells, _ = t.push(cells, w.cell)
-		return cells, conflicts
+		return w.finish(cells, set, index, conflicts, first)
 	}
 	meetsUnseen := w.meetsUnseen(cells)
 	if set.Base != "" && !merged && (meetsUnseen || !w.contestNothing(cells, set.Base) && w.groundOf(cells, set.Base) != nil) {
 		w.contest(cells, set.Base)
 	}
-	earlier := len(conflicts)
 	if meetsUnseen {
-		conflicts = w.findConflicts(cells, len(set.Value), index, list, conflicts)
+		conflicts = w.findConflicts(cells, len(set.Value), list, conflicts)
 	}
 	if meetsUnseen || merged {
 		w.track(cells, "")
@@ -177,14 +178,53 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	}
 	// A conflict that no merge can hide says enough.
 	mayMerge := w.cell.contested() && !w.cell.tracked()
-	if mayMerge || len(conflicts) == earlier && (w.cell.tracked() || set.Base == "") {
+	if mayMerge || len(conflicts) == first && (w.cell.tracked() || set.Base == "") {
 		conflicts = w.findDoubt(cells, conflicts)
 	}
-	if w.cell.sums() {
-		return w.pushSum(cells, meetsUnseen), conflicts
+	return w.finish(cells, set, index, conflicts, first)
+}
+
+// finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
+func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
+	fresh, old := w.newShares(cells, set, index), w.takeShares(cells)
+	var replaced *Merge
+	for i := len(cells) - 1; w.cell.merges() && i >= 0; i-- {
+		if cells[i].Slot == w.slot.id {
+			replaced = cells[i].Merge
+			break
+		}
 	}
-	cells, _ = t.push(cells, w.cell)
+	if w.cell.sums() {
+		cells = w.pushSum(cells, w.meetsUnseen(cells))
+	} else {
+		cells, _ = w.push(cells, w.cell)
+	}
+	c := &cells[len(cells)-1]
+	if replaced != nil && c.Merge != nil && c.Merge.With.Position != 0 { // so it has taken the place of that cell
+		c.Merge = new(*c.Merge)
+		c.Merge.Earlier = w.earlier(replaced, &c.Merge.With)
+	}
+	if old != nil {
+		conflicts = w.listTaken(c, set, old, conflicts, first)
+	}
+	if fresh != nil || old != nil {
+		c.Shares = sharesLeft(c, set, fresh, old)
+	}
 	return cells, conflicts
+}
+
+// maxEarlier bounds what a cell spends on naming its writers. A counter may have thousands that have all missed each other.
+const maxEarlier = 256
+
+// earlier returns the writes, other than with, that the write's cell includes because it has taken the place of a merged one.
+func (w *write) earlier(replaced *Merge, with *Stamp) []Stamp {
+	all := slices.DeleteFunc(append(slices.Clone(replaced.Earlier), replaced.With), func(s Stamp) bool {
+		return w.saw(&s) || s.Subject == with.Subject && s.Author == with.Author
+	})
+	if len(all) == 0 {
+		return nil
+	}
+	return all[max(len(all)-maxEarlier, 0):]
 }
 
 // overwrites reports whether the write sets the slot of c, directly or through lenses.
@@ -252,7 +292,7 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, index int) bool {
 		return false
 	} else if merged, clashed, ok := rule.merge(w.slot, base, theirs, ours); !ok {
 		return false
-	} else if w.deferred = size(merged) > maxMergedBytes || clashed && w.wouldOmit(last, merged, index); w.deferred {
+	} else if w.deferred = size(merged) > maxMergedBytes || clashed && w.isLargeClash(cells, merged, index); w.deferred {
 		return false
 	} else {
 		w.cell.Value, _ = value.Encode(merged) // it fits the slot
@@ -263,9 +303,6 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, index int) bool {
 		w.cell.Merge = &Merge{With: last.Stamp}
 	} else if last.Merge != nil && !w.saw(&last.Merge.With) {
 		w.cell.Merge = last.Merge
-	}
-	if w.cell.Merge != nil {
-		w.noteAgreed(rule, last, base, ours)
 	}
 	return true
 }

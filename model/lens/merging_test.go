@@ -348,14 +348,80 @@ func TestOneSmallEditCannotMakeManyLargeMerges(t *testing.T) {
 	}
 }
 
-// Each small write clashes with a large text, and leaves it large for the next.
-func TestClashesAreBoundedByTheirEdits(t *testing.T) {
+// Each small write clashes with a large text, and leaves it large for the next. Every conflict has both sides, and yet
+// they store the large text only once.
+func TestClashesHaveBothSidesAndAreBoundedByTheirEdits(t *testing.T) {
+	const edits = 100
 	c := newCrew(map[string]any{"t": "a. b."}, "{create: c, fields: {t: {type: string, merge: text}}}")
-	ana := c.tablet("ana", 1)
-	c.write(c.tablet("bo", 1), "update", map[string]any{"t": ". b. a " + strings.Repeat("x ", 20_000)})
-	conflicts := c.write(ana, "update", map[string]any{"t": ". b."})
-	if len(conflicts) != 1 || len(wire.AppendConflict(&conflicts[0], nil)) > 1000 {
-		t.Errorf("there are %d conflicts, or one is large", len(conflicts))
+	c.Chains = lens.Chains{}
+	large := ". b. a " + strings.Repeat("x ", 20_000)
+	var tablets []*tablet
+	for i := range edits {
+		tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", i), 1))
+	}
+	c.write(c.tablet("bo", 1), "update", map[string]any{"t": large})
+	var stored []byte
+	var all []lens.Conflict
+	for _, tablet := range tablets {
+		for _, conflict := range c.write(tablet, "update", map[string]any{"t": ". b."}) {
+			stored, all = wire.AppendConflict(&conflict, stored), append(all, conflict)
+		}
+	}
+	if len(stored) > len(large)+edits*1000 {
+		t.Errorf("%d small edits store %d bytes of conflicts", edits, len(stored))
+	}
+	shown := c.Translator().Unmerged(all...)
+	if len(shown) < edits || shown[0].Lost.Value.Text() != large || slices.ContainsFunc(shown, func(c lens.Conflict) bool { return c.Lost.Value == "" || c.Won.Value == "" }) {
+		t.Errorf("%d conflicts are shown, or one lacks a side", len(shown))
+	}
+}
+
+// Forty people write in one field, and none has seen another's. One who has seen none of them then deletes the record, or replaces the field.
+func TestEverybodyWhoseMergedWorkIsLostIsTold(t *testing.T) {
+	for _, field := range []string{"notes", "n", "units"} {
+		for _, op := range []lens.NamedOp{{Op: "delete"}, {Op: "update", Set: map[string]any{field: nil}}} {
+			c := newCrew(map[string]any{"notes": "Pump.", "n": 0, "units": 0},
+				"{create: c, fields: {notes: {type: string, merge: text}, n: {type: int, merge: sum}, units: {type: number, merge: sum}}}",
+				"{convert: c.units, to: {units: number}, up: units * 2.0, down: units / 2.0}")
+			var tablets []*tablet
+			for i := range 40 {
+				tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", i), uint32(1+i%2)))
+			}
+			for _, tablet := range tablets {
+				c.write(tablet, "update", map[string]any{field: map[string]any{"notes": "Pump. " + tablet.name, "n": 1, "units": 1}[field]})
+			}
+			op.Collection, op.ID = "c", "r"
+			from := &lens.Origin{Seen: 1, Revision: 2, Stamp: lens.Stamp{Position: c.position + 1, Version: 1, Author: "dee", Launch: 1}}
+			told := map[string]bool{}
+			for _, conflict := range must.Get(c.Edit(must.Get(c.Translator().Resolve(1, []lens.NamedOp{op})), from)) {
+				for loss := range c.Translator().Expand(conflict, c.State) {
+					told[loss.Lost.Author] = conflict.Concerns(loss.Lost.Author)
+				}
+			}
+			if slices.ContainsFunc(tablets, func(t *tablet) bool { return !told[t.name] }) {
+				t.Errorf("%s of %s: only %d are told", op.Op, field, len(told))
+			}
+		}
+	}
+}
+
+// There is no room to name all that two people have both added. To take any of it back is still a conflict.
+func TestALargeSharedAdditionIsNotTakenBackInSilence(t *testing.T) {
+	c := newCrew(map[string]any{"tags": []any{}}, "{create: c, fields: {tags: {type: array, of: string, merge: set}}}")
+	var tags []any
+	ana, bo := c.tablet("ana", 1), c.tablet("bo", 1)
+	for i := range 100 {
+		tags = append(tags, fmt.Sprint(i, strings.Repeat("x", 100)))
+		c.write(ana, "update", map[string]any{"tags": tags})
+		c.write(bo, "update", map[string]any{"tags": tags})
+	}
+	c.write(c.tablet("cy", 1), "update", map[string]any{"tags": append(slices.Clip(tags), "ice")})
+	bytes := 0
+	for _, share := range c.record().Cells[0].Shares.All() {
+		bytes += len(share.Pieces) + 24
+	}
+	if c.write(bo, "update", map[string]any{"tags": tags[1:]}); len(c.shown) == 0 || c.shown[0].Lost.Author != "ana" || bytes > 8<<10 {
+		t.Errorf("there are %d conflicts, and the shares took %d bytes", len(c.shown), bytes)
 	}
 }
 

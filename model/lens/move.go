@@ -107,6 +107,14 @@ func (c *Carried) visit(stamp func(*Stamp), set func(*Set)) {
 		if set(&c.Set); c.Merge != nil {
 			c.Merge = new(*c.Merge) // cells may share one
 			placed(&c.Merge.With)
+			c.Merge.Earlier = slices.Clone(c.Merge.Earlier)
+			for i := range c.Merge.Earlier {
+				placed(&c.Merge.Earlier[i])
+			}
+		}
+		c.Shares = sharesOf(slices.Clone(c.Shares.All()))
+		for i := range c.Shares.All() {
+			placed(&(*c.Shares)[i].Stamp)
 		}
 	}
 	placed(&c.Deletion)

@@ -87,8 +87,7 @@ type Set struct {
 	Base value.Diff `json:"base,omitempty"`
 }
 
-// A Cell is one slot's value as some edit wrote it. It keeps the base only if it is contested. One that was merged
-// at once may hold, in its place, the additions that both sides made (agreed.go).
+// A Cell is one slot's value as some edit wrote it. It keeps the base only if it is contested.
 type Cell struct {
 	Stamp
 	Set
@@ -96,6 +95,8 @@ type Cell struct {
 	Reported bool
 	// Merge is nil unless the write met others that its author had not seen. It is never changed.
 	Merge *Merge
+	// Shares is nil unless two people have added the same word or member to the field, and this is its last cell.
+	Shares *Shares
 }
 
 // A Record is the cells that still matter, in log order. A list item is a record too.

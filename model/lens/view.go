@@ -98,16 +98,22 @@ func (t *Translator) Write(c Cell) Write {
 		w.Value = c.Value.Decode()
 	}
 	if s := t.slot(c.Slot); s != nil {
-		for _, sh := range t.shapesOf(c.Version, s.def.Table) {
-			if f := sh.bySlot[c.Slot]; f != nil && !f.hidden {
-				w.Field = f.path
-				break
-			} else if f != nil {
-				w.Field = f.path
-			}
-		}
+		// The lost side of a conflict over a share is in the winner's slot, which its own version may not have.
+		w.Field = cmp.Or(t.pathIn(c.Version, s), t.pathIn(s.id.Version(), s))
 	}
 	return w
+}
+
+// pathIn returns the path that a version gives a slot, or "".
+func (t *Translator) pathIn(version uint32, s *slot) (path string) {
+	for _, sh := range t.shapesOf(version, s.def.Table) {
+		if f := sh.bySlot[s.id]; f != nil && !f.hidden {
+			return f.path
+		} else if f != nil {
+			path = f.path
+		}
+	}
+	return path
 }
 
 // put sets a path in an object, making the objects on the way.

@@ -60,8 +60,8 @@ const (
 	cellBase     // a base follows the value
 	cellContests // then its contested slots
 	cellWith     // then the stamp of a write that its value includes
-	_
-	cellCurrent // see [lens.Merge]
+	cellOthers   // then those of the earlier ones, and its shares
+	cellCurrent  // see [lens.Merge]
 	cellFlags
 )
 
@@ -91,6 +91,17 @@ func appendCell(c *lens.Cell, b []byte) []byte {
 		b[flags] |= cellWith
 		b = appendStamp(b, &c.Merge.With)
 	}
+	var earlier []lens.Stamp
+	if c.Merge != nil {
+		earlier = c.Merge.Earlier
+	}
+	if earlier != nil || c.Shares != nil {
+		b[flags] |= cellOthers
+		b = AppendList(b, earlier, func(s *lens.Stamp, b []byte) []byte { return appendStamp(b, s) })
+		b = AppendList(b, c.Shares.All(), func(s *lens.Share, b []byte) []byte {
+			return append(AppendUint(appendStamp(b, &s.Stamp), s.Slot), s.Pieces...)
+		})
+	}
 	return b
 }
 
@@ -118,6 +129,19 @@ func readCell(c *lens.Cell, r *Reader) {
 	}
 	if flags&cellWith != 0 {
 		c.Merge.With = readStamp(r)
+	}
+	if flags&cellOthers != 0 {
+		readOthers(c, r)
+	}
+}
+
+func readOthers(c *lens.Cell, r *Reader) {
+	if earlier := ReadList(r, func(s *lens.Stamp, r *Reader) { *s = readStamp(r) }); len(earlier) > 0 && c.Merge != nil {
+		c.Merge.Earlier = earlier
+	}
+	shares := ReadList(r, func(s *lens.Share, r *Reader) { s.Stamp, s.Slot, s.Pieces = readStamp(r), readSlot(r), r.Value() })
+	if len(shares) > 0 {
+		c.Shares = new(lens.Shares(shares))
 	}
 }
 

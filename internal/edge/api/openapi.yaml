@@ -1212,7 +1212,7 @@ components:
             - $ref: "#/components/schemas/Write"
             - properties:
                 set: { $ref: "#/components/schemas/Fields" }
-                omitted: { type: boolean, description: "The value is large, and a much smaller write clashed with it." }
+                omitted: { type: boolean, description: "The value is large, and a much smaller write left a doubt about its items." }
         won: *side
         work:
           description: What the edit that lost to a delete wrote, in the words of its own version.

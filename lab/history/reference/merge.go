@@ -2,7 +2,6 @@ package reference
 
 import (
 	"cmp"
-	"encoding/json"
 	"maps"
 	"math"
 	"math/big"
@@ -189,6 +188,10 @@ type meeting struct {
 	repeats *cell
 	// doubts is another version's last write of an array, if the write's items cannot be followed for sure.
 	doubts *cell
+	// replaces says that the write was merged with nothing.
+	replaces bool
+	// taken are the unseen writes that had added a word or a member which the write has removed.
+	taken []Stamp
 }
 
 // undoes reports whether the write has replaced what a cell changed. A plain write to one part leaves the others alone.
@@ -227,8 +230,8 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	}
 	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
 		alone = nil
-		undoes := t.agree(c, met[len(met)-1], *set.Base, set.Value, from)
-		if !undoes && !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
+		c.include(met[len(met)-1], from)
+		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
 		}
 	} else if set.Base != nil && onTop && t.mergeOntoNothing(c, table, *set.Base, met, from) {
@@ -246,11 +249,12 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	} else if set.Base != nil && len(m.rivals) > 0 {
 		t.contest(c, *set.Base, met, m.rivals, from)
 	}
-	if c.contested != nil {
+	if m.replaces = c.contested == nil && c.with == nil; c.contested != nil {
 		m.doubts = t.doubts(c, met)
 		base := c.base
 		c.current = c.sums() && len(m.rivals) == 0 && !onTop
 		if earlier := t.absorb(c, met, r.alive, len(m.rivals) > 0); earlier != nil {
+			c.include(earlier, from)
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
 			}
@@ -275,6 +279,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
+	m.taken = r.share(t, c, set, met, from)
 	return m
 }
 
@@ -359,38 +364,6 @@ func (t *Translator) meetsNothing(c *cell, base any, met []*cell) bool {
 	}
 	last := met[len(met)-1]
 	return last.slot != c.slot && last.value == nil && last.contested == nil && last.with == nil
-}
-
-// agree notes what both sides of a merge added, and reports whether the write removed something that an earlier merge had noted.
-func (t *Translator) agree(c, last *cell, base, ours any, from *Origin) (undoes bool) {
-	if rule := t.rule(c.slot, from); c.with == nil || rule != schema.MergeText && rule != schema.MergeSet || t.slot(c.slot).Type.Keyed {
-		return false
-	}
-	pieces := func(v any) []any {
-		all, _ := v.([]any)
-		text, _ := v.(string)
-		for word := range threeway.ContentWords(text) {
-			all = append(all, word)
-		}
-		return all
-	}
-	counts := func(v any) func(any) int {
-		all := map[string]int{}
-		key := func(piece any) string { text, _ := json.Marshal(piece); return string(text) }
-		for _, piece := range pieces(v) {
-			all[key(piece)]++
-		}
-		return func(piece any) int { return all[key(piece)] }
-	}
-	b, th, o, m := counts(base), counts(last.value), counts(ours), counts(c.value)
-	c.agreed = slices.DeleteFunc(slices.Clone(last.agreed), func(piece any) bool { return m(piece) < th(piece) })
-	undoes = len(c.agreed) < len(last.agreed)
-	for _, piece := range pieces(c.value) {
-		if th(piece) > b(piece) && o(piece) > b(piece) && m(piece) < th(piece)+o(piece)-b(piece) && !has(c.agreed, piece) {
-			c.agreed = append(c.agreed, piece)
-		}
-	}
-	return undoes
 }
 
 func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origin) {

@@ -36,9 +36,9 @@ type cell struct {
 	horizon   uint32
 	current   bool // it adds to a sum, and its base is what the record held
 	with      *Stamp
-	agreed    []any // the words or members that two merged writes both added
-	kept      bool  // it kept the earlier value of its own slot
-	done      bool  // its author has had to be told that it lost, or somebody who had seen its change has replaced that
+	earlier   []*Stamp // the other unseen writes that it includes
+	kept      bool     // it kept the earlier value of its own slot
+	done      bool     // its author has had to be told that it lost, or somebody who had seen its change has replaced that
 }
 
 type record struct {
@@ -46,6 +46,7 @@ type record struct {
 	deletion *Origin // nil unless it is deleted
 	cells    []*cell // in a layer, only those that had survived when it began, and its own
 	alive    []*cell // those that survive pruning
+	shares   []share // the latest first
 	// writers has, for each slot, the last cell that marked it and did not leave its value in place.
 	writers map[schema.Slot]*cell
 	// folds keeps each translator's fold so far. It saves starting again for each read, no more.
@@ -203,13 +204,22 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 					kept, stands = false, false
 				}
 				owed[lost.slot] = answers && stands && lost.contested != nil
-				for _, stamp := range []*Stamp{lost.with, &lost.Stamp} {
+				stamps := []*Stamp{lost.with, &lost.Stamp}
+				if m.replaces {
+					stamps = slices.Concat(lost.earlier, stamps)
+				}
+				for _, stamp := range stamps {
 					repeated := lost == m.repeats && stamp == lost.with
 					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && !hidden {
 						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, answers && !repeated})
 						lost.done = lost.done || answers && stamp == &lost.Stamp
 					}
 				}
+			}
+			for _, stamp := range m.taken {
+				// If the write has clashed with that one too, or with many, only some of these are told.
+				alone := len(m.taken) <= 4 && !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
+				conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, alone})
 			}
 			if m.doubts != nil {
 				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false})
@@ -233,7 +243,7 @@ func (s *Space) Burials(t *Translator) (conflicts []Conflict) {
 	for k, r := range s.records {
 		for i, below := 0, []Key{k}; r.deletion != nil && i < len(below); i++ {
 			for _, c := range s.records[below[i]].alive {
-				for _, lost := range []*Stamp{c.with, &c.Stamp} {
+				for _, lost := range append(slices.Clip(c.earlier), c.with, &c.Stamp) {
 					if lost != nil && lost.Position < r.deletion.Position && !r.deletion.Saw(*lost) && (t.shown[c.slot] || t.links[c.slot]) {
 						conflicts = append(conflicts, Conflict{Key: k, Lost: *lost, Won: r.deletion.Stamp, Required: true})
 					}

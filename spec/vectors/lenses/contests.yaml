@@ -245,7 +245,7 @@ vectors:
     - bo v1 writes: {hazards: [height, noise], notes: Pump 7.}
     - conflicts: [v1 hazards over v1 hazards, v1 notes over v1 notes]
     - v1 compares:
-        - {lost: {hazards: [height, gas, dust, noise]}, won: {hazards: [height, dust, noise]}}
+        - {lost: {hazards: [height, dust, noise, gas]}, won: {hazards: [height, dust, noise]}}
         - {lost: {notes: Pump 7. Seal replaced.}, won: {notes: Pump 7.}}
   also after other changes:
     - bo v1 writes: {hazards: [height, gas]}
@@ -253,10 +253,53 @@ vectors:
     - cy v1 writes: {hazards: [height, ice]}
     - bo v1 writes: {hazards: [height]}
     - conflicts: [v1 hazards over v1 hazards]
+  also after a write by somebody who has seen both:
+    - dee v1 writes: {hazards: [height, gas, dust, noise, ice], notes: Urgent. Pump 7. Seal replaced.}
+    - bo v1 writes: {hazards: [height, noise], notes: Pump 7.}
+    - conflicts: [v1 hazards over v1 hazards, v1 notes over v1 notes]
+    - v1 compares:
+        - {lost: {hazards: [height, dust, noise, ice, gas]}, won: {hazards: [height, dust, noise, ice]}}
+        - {lost: {notes: Urgent. Pump 7. Seal replaced.}, won: {notes: Urgent. Pump 7.}}
+  one who has seen both may remove it, whatever else is unseen:
+    - bo comes back
+    - bo goes offline
+    - dee v1 writes: {hazards: [height, gas, dust, noise, ice]}
+    - bo v1 writes: {hazards: [height, dust, noise]}
+    - conflicts: []
+  nothing is lost if somebody who had seen both has removed it already:
+    - dee v1 writes: {hazards: [height, dust, noise]}
+    - bo v1 writes: {hazards: [height, noise]}
+    - conflicts: []
   one who has seen both may remove it:
     - bo comes back
     - bo v1 writes: {hazards: [height], notes: Pump 7.}
     - conflicts: []
+---
+about: two versions make the same addition
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
+  - {version: 2, steps: [{alter: c.tags, default: []}]}
+bases: true
+given:
+  - v1 creates: {tags: [height]}
+  - bo goes offline
+  - cy goes offline
+  - ana v2 writes: {tags: [height, gas]}
+  - bo v1 writes: {tags: [height, gas]}
+vectors:
+  to take it back at once leaves the other's:
+    - bo v1 writes: {tags: [height]}
+    - conflicts: []
+    - v2 reads: {tags: [height, gas]}
+  after a write by somebody who has seen both, that is a conflict:
+    - dee v2 writes: {tags: [height, gas, ice]}
+    - bo v1 writes: {tags: [height]}
+    - conflicts: [v1 tags over v2 tags]
+    - v2 compares: [{lost: {tags: [height, ice, gas]}, won: {tags: [height, ice]}}]
+  and so it is after one by somebody who has seen neither:
+    - cy v2 writes: {tags: [height, ice]}
+    - bo v1 writes: {tags: [height]}
+    - conflicts: [v1 tags over v2 tags]
 ---
 about: a sum in coarser units
 migrations:

@@ -1,34 +1,123 @@
 // Ana and Bo each add the hazard "gas", and the merge keeps it once. If Bo then takes his back, unaware
-// of hers, the only copy goes. So a cell that was merged at once notes what both sides added, in place
-// of a base, and a write that removes any of that before it has seen both is a conflict.
+// of hers, the only copy goes. So the field remembers that each of them has a share in it, however many
+// others write there meanwhile, and to remove it without having seen a share is a conflict with whoever has that.
 
-import { equal } from "../data.js";
 import type { Value } from "./catalog.js";
-import { applyDiff, makeDiff } from "./diff.js";
-import type { Cell } from "./record.js";
-import { keyOf } from "./rules.js";
+import { stampOf } from "./conflict.js";
+import { applyDiff, sizeOf } from "./diff.js";
+import type { Cell, Share, SlotValue, Stamp } from "./record.js";
+import type { SlotNode } from "./route.js";
+import { keyOf, merge, roomFor, type Rule } from "./rules.js";
+import { isTracked } from "./track.js";
 import { contentWords } from "./words.js";
 
+const MAX_SHARES = 64;
+/** For the pieces of all of them. */
+const MAX_SHARE_BYTES = 4 << 10;
+/** How many cells a write is compared with. */
+const MAX_COMPARED = 32;
+
+/** Reports whether a cell has been merged with writes that its author had not seen, or will be in the fold. */
+export const merges = (cell: Cell) => !!(cell.contested ?? cell.with) && !isTracked(cell);
+
 /**
- * Fills in the agreed additions of a cell that has been merged with `last`, which its author had not
- * wholly seen. It reports whether the write removed one.
+ * Returns the shares that come of a write's meeting some values, the latest first, each under the stamp of a write that its
+ * author had not seen. It compares only as much as the write has paid for, and beyond that takes all that the write adds to be shared.
  */
-export function noteAgreed(cell: Cell, last: Cell, base: Value, ours: Value): boolean {
-  if (!last.base && (equal(ours, base) || equal(last.value, base))) return false;
-  const noted = last.base ? applyDiff(last.base, last.value) : null;
-  const [b, t, o, m, earlier] = [base, last.value, ours, cell.value, noted].map(counter);
-  const agreed = new Map<string, Value>();
-  for (const piece of piecesOf(cell.value)) {
-    const key = keyOf(piece);
-    const addedOnce = Math.min(t(key), o(key)) > b(key) && m(key) < t(key) + o(key) - b(key);
-    if (addedOnce || (earlier(key) > 0 && m(key) >= t(key))) agreed.set(key, piece);
+export function newShares(
+  from: Stamp,
+  set: SlotValue,
+  { def }: SlotNode,
+  rule: Rule,
+  index: number,
+  met: Iterable<[Stamp, Value]>,
+): Share[] {
+  const [base, ours] = [applyDiff(set.base!, set.value), set.value];
+  const [b, o] = [base, ours].map(counter);
+  const added = new Map(piecesOf(ours).map((piece) => [keyOf(piece), piece]));
+  for (const key of added.keys()) if (o(key) <= b(key)) added.delete(key);
+  const shares: Share[] = [];
+  if (added.size === 0) return shares;
+  let [room, compared] = [roomFor(base, ours, index), 0];
+  for (const [stamp, theirs] of met) {
+    let both = [...added.keys()];
+    if (++compared <= MAX_COMPARED && (room -= sizeOf(theirs, room)) >= 0) {
+      const t = counter(theirs);
+      both = both.filter((key) => t(key) > b(key));
+      const m = counter((both[0] && merge(rule, def.type, base, theirs, ours)?.[0]) || null);
+      both = both.filter((key) => m(key) < t(key) + o(key) - b(key));
+    }
+    const pieces = both.map((key) => added.get(key)!);
+    for (const who of both.length > 0 ? [from, stamp] : [])
+      shares.push({ ...stampOf(who), slot: set.slot, pieces });
+    for (const key of both) added.delete(key);
+    if (added.size === 0) break;
   }
-  if (agreed.size > 0) cell.base = makeDiff([...agreed.values()], cell.value);
-  return piecesOf(noted).some((piece) => m(keyOf(piece)) < t(keyOf(piece)));
+  return shares;
+}
+
+/** Removes from some cells the shares that pass to a write's, and returns them. */
+export function takeShares(cells: Cell[], { slot, marks }: SlotNode): Share[] {
+  const taken: Share[] = [];
+  for (let i = cells.length; i-- > 0;) {
+    if (cells[i].shares && marks.has(cells[i].slot)) {
+      const { shares, ...cell } = cells[i];
+      const left = shares!.filter((share) => !marks.has(share.slot));
+      taken.push(...shares!.filter((share) => marks.has(share.slot)));
+      cells[i] = left.length > 0 ? { ...cell, shares: left } : cell;
+    }
+    if (cells[i].slot === slot) break; // it has taken all the earlier ones
+  }
+  return taken;
+}
+
+/** Returns the shares of a write's cell: its new ones, and what is left of the old. `set` is as it was written. */
+export function sharesLeft(cell: Cell, set: SlotValue, fresh: Share[], old: Share[]): Share[] {
+  const ended = merges(cell) ? removedBy(set) : new Set<string>();
+  const has = merges(cell) ? undefined : counter(cell.value);
+  // The last two who add a piece answer for the others.
+  for (const { pieces } of fresh) for (const piece of pieces!) ended.add(keyOf(piece));
+  const left = [...fresh];
+  for (const share of old) {
+    const isGone = (key: string) =>
+      ended.has(key) || (share.slot === cell.slot && has?.(key) === 0);
+    const pieces = share.pieces?.filter((piece) => !isGone(keyOf(piece))) ?? null;
+    if (pieces?.length !== 0) left.push({ ...share, pieces });
+  }
+  // Two stand for those that have no place, since one may be the remover's own.
+  const named = left.length > MAX_SHARES ? MAX_SHARES - 2 : MAX_SHARES;
+  let room = MAX_SHARE_BYTES;
+  return left.slice(0, MAX_SHARES).map((share, i) => {
+    return i < named && (room -= sizeOf(share.pieces)) >= 0 ? share : { ...share, pieces: null };
+  });
+}
+
+/** Returns those of some shares from which a write has removed a piece. `set` is as it was written. */
+export function takenBack(cell: Cell, set: SlotValue, shares: Share[]): Share[] {
+  if (!merges(cell)) return [];
+  const removed = removedBy(set);
+  // A backlog that adds a piece and removes it again may have become one cell, which removes nothing.
+  const net = cell.contested ? removedBy(cell) : removed;
+  for (const key of removed) if (!net.has(key)) removed.delete(key);
+  return shares.filter(
+    ({ pieces }) => pieces?.some((piece) => removed.has(keyOf(piece))) ?? removed.size > 0,
+  );
+}
+
+/** Returns the keys of the pieces that a value has less often than its base. */
+function removedBy({ base, value }: SlotValue): Set<string> {
+  const was = applyDiff(base!, value);
+  const [had, has] = [was, value].map(counter);
+  return new Set(
+    piecesOf(was)
+      .map(keyOf)
+      .filter((key) => has(key) < had(key)),
+  );
 }
 
 /** Returns the words of a text, or the members of a set. */
-const piecesOf = (v: Value): Value[] => (Array.isArray(v) ? v : contentWords(v));
+const piecesOf = (v: Value): Value[] =>
+  Array.isArray(v) ? v : typeof v === "string" ? contentWords(v) : [];
 
 function counter(v: Value): (key: string) => number {
   const counts = new Map<string, number>();

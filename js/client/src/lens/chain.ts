@@ -10,7 +10,15 @@
 
 import { equal } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
-import { Chain, makeCell, OVERWRITE, sameCell, saw, stampsOf, type Conflict } from "./conflict.js";
+import {
+  Chain,
+  makeCell,
+  OVERWRITE,
+  sameCell,
+  saw,
+  stampsLostTo,
+  type Conflict,
+} from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff } from "./diff.js";
 import { fold, slotsOf, summarize } from "./fold.js";
@@ -136,7 +144,7 @@ export class Pass {
         const { slot, value } = cells[i];
         // A loser that comes before the start is there to be found. The fold does not read it.
         const before = i < first && !hasRules ? [cells[i], ...context] : context;
-        return stampsOf(cells[i])
+        return stampsLostTo(cells[i], won)
           .filter((stamp) => own.marks.has(slot) && !saw({ ...won, seen }, stamp, follows))
           .map((stamp): Conflict => {
             return { kind: OVERWRITE, table, id, lost: makeCell(stamp, slot, value), won };

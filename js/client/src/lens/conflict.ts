@@ -116,8 +116,23 @@ export function contestsLike({ slot, contested: a }: Cell, { slot: other, contes
 /** Returns the stamps of the writes that a cell is known to include, in order. */
 export const stampsOf = (cell: Cell): Stamp[] => (cell.with ? [cell.with, cell] : [cell]);
 
+/** Returns those stamps, with the earlier ones too. */
+export const writersOf = (cell: Cell): Stamp[] => [...(cell.earlier ?? []), ...stampsOf(cell)];
+
+/** Returns the stamps of the writes in a cell that another may overwrite. A plain one leaves nothing of any of them. */
+export const stampsLostTo = (cell: Cell, won: Cell) => (won.contested ? stampsOf : writersOf)(cell);
+
 export const unmarked = (cells: Cell[]): Cell[] =>
-  cells.map(({ with: _with, reported: _reported, current: _current, ...cell }) => cell);
+  cells.map(
+    ({
+      with: _with,
+      earlier: _earlier,
+      shares: _shares,
+      reported: _reported,
+      current: _current,
+      ...cell
+    }) => cell,
+  );
 
 export function stampOf({ position, version, subject, author, launch, seq, time }: Stamp): Stamp {
   return { position, version, subject, author, launch, seq, time };

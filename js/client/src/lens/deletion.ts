@@ -11,7 +11,7 @@
 import { entry } from "../data.js";
 import { compareText } from "../expr/index.js";
 import type { Slot, Version } from "./catalog.js";
-import { BURIAL, DELETION, makeCell, REFUSAL, saw, type Conflict } from "./conflict.js";
+import { BURIAL, DELETION, makeCell, REFUSAL, saw, writersOf, type Conflict } from "./conflict.js";
 import type { Source } from "./family.js";
 import { CREATE, MAX_OPS, NOBODY, text, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Stamp, StoredRecord } from "./record.js";
@@ -26,9 +26,13 @@ interface ChildLink {
 
 const stampOnly = (stamp: Stamp): Cell => ({ ...makeCell(stamp, 0, null), omitted: true });
 
-/** Returns some cells in log order, together with a copy of each merged one under the stamp of the write that it includes. */
+/** Returns some cells in log order, together with a copy of each merged one under the stamp of each write that it includes. */
 function writesIn(cells: readonly Cell[]): Cell[] {
-  const included = cells.flatMap((c) => (c.with ? makeCell(c.with, c.slot, c.value) : []));
+  const included = cells.flatMap((c) =>
+    writersOf(c)
+      .slice(0, -1)
+      .map((stamp) => makeCell(stamp, c.slot, c.value)),
+  );
   return [...cells, ...included].sort((a, b) => a.position - b.position);
 }
 

@@ -8,15 +8,15 @@
 //   to make at once.
 
 import { entry, equal } from "../data.js";
-import { noteAgreed } from "./agreed.js";
+import { merges, newShares, sharesLeft, takenBack, takeShares } from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { Chain, CHAINED, makeCell, OVERWRITE, saw, stampOf, stampsOf } from "./conflict.js";
-import { contestsLike, unmarked, type Conflict } from "./conflict.js";
+import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
 import { NOBODY, repeated, UPDATE } from "./record.js";
-import type { Cell, Op, Origin, SlotValue, Stamp } from "./record.js";
+import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
@@ -51,14 +51,16 @@ const STAMP_BYTES = 24;
 /** The most losers that the conflicts of a write name, and the most cells in their context. */
 const LISTED_CELLS = 32;
 
-// Both values of a merge that clashed are new, so no chain could share them. They are omitted if the allowance falls short.
+// Both values of a merge that clashed are new, so no chain could share them. If the allowance falls short, the merge is deferred.
 /** For the first op of an edit, and half of that for the second, and so on. */
 const CLASH_ALLOWANCE_BYTES = 8 << 10;
-/** Values up to this size are never omitted. */
+/** Values up to this size take nothing from it. */
 const SMALL_VALUE_BYTES = 256;
 
-const clashAllowance = (index: number, written: Value) =>
-  Math.floor(CLASH_ALLOWANCE_BYTES / (index + 1)) + ALLOWANCE_FACTOR * sizeOf(written);
+/** How many conflicts over shares one write can have. Each holds its base and its value. */
+const MAX_TAKEN_SHARES = 4;
+/** Bounds what a cell spends on naming its writers. A counter may have thousands that have all missed each other. */
+const MAX_EARLIER = 256;
 
 /** The conflicts in one list are a sequence, in which each record has a chain. */
 const sequences = new WeakMap<Conflict[], Map<string, Chain>>();
@@ -87,8 +89,26 @@ export function join(
   if (conflicts && horizon && !isTold && (kept.contested || !set.base)) {
     conflicts.push(...doubt(rules.nodes, cells, kept, kept.horizon ?? horizon, op));
   }
+  if (!node) return void cells.push(kept);
+
+  // The cell takes over what those before it knew of other people's work.
+  const fresh = write && merges(kept) ? write.newShares(set, index) : [];
+  const old = takeShares(cells, node);
+  const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (write && sums(kept)) write.pushSum();
   else push(rules.nodes, cells, kept);
+  const pushed = cells.at(-1)!;
+  if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
+  if (write && conflicts && old[0])
+    write.listTaken(takenBack(pushed, set, old), set, conflicts, earlier!);
+  const shares = fresh[0] || old[0] ? sharesLeft(pushed, set, fresh, old) : [];
+  if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
+}
+
+function lastOfSlot(cells: readonly Cell[], slot: Slot): Cell | undefined {
+  let i = cells.length - 1;
+  while (i >= 0 && cells[i].slot !== slot) i--;
+  return cells[i];
 }
 
 /**
@@ -166,8 +186,55 @@ class Write {
     if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
-    if (conflicts && rivals.length > 0) this.findConflicts(value, index, conflicts);
+    if (conflicts && rivals.length > 0) this.findConflicts(value, conflicts);
     return !merged && rivals.length === 0;
+  }
+
+  /** Returns the shares that come of the write's meeting its cells, once it has been merged or contested. */
+  newShares(set: SlotValue, index: number): Share[] {
+    const rule = this.rules.rule(this.node.slot, this.from);
+    if ((rule !== TEXT && rule !== SET) || this.node.def.type.keyed) return [];
+    return newShares(this.from, set, this.node, rule, index, this.unseenValues());
+  }
+
+  /** Ranges over the values of its own kind that the write meets unseen, the latest first. */
+  private *unseenValues(): Iterable<[Stamp, Value]> {
+    const { rules, cells, node } = this;
+    for (let i = cells.length; (i = lastOverwritten(cells, node, i)) >= 0;) {
+      const [cell, stamp] = [cells[i], this.unseen(cells[i]).at(-1)];
+      if (stamp && rules.nodes.get(cell.slot)!.def.type.kind === node.def.type.kind)
+        yield [stamp, cell.value];
+      if (!cell.contested || cell.position <= this.from.seen) return;
+    }
+  }
+
+  /** Names in the write's cell the writes, other than its `with`, that it includes because it has taken the place of a merged one. */
+  nameEarlier(cell: Cell, replaced: Cell): void {
+    const { subject, author } = cell.with!;
+    const earlier = [...(replaced.earlier ?? []), replaced.with!].filter(
+      (s) => !this.saw(s) && (s.subject !== subject || s.author !== author),
+    );
+    if (earlier[0]) cell.earlier = earlier.slice(-MAX_EARLIER);
+  }
+
+  /**
+   * Appends a conflict for each share that the write's author has removed unseen, unless one from the index `first` on is
+   * sure to tell of that already. The lost side is the write's base, so to keep it puts back just what was removed.
+   */
+  listTaken(
+    shares: Share[],
+    { slot, value, base }: SlotValue,
+    conflicts: Conflict[],
+    first: number,
+  ): void {
+    const [{ table, id }, most] = [this.op, conflicts.length + MAX_TAKEN_SHARES];
+    for (const share of shares) {
+      const tells = ({ lost, won }: Conflict) => lost.position === share.position && !won.contested;
+      if (this.saw(share) || conflicts.length >= most || conflicts.slice(first).some(tells))
+        continue;
+      const lost = makeCell(share, slot, applyDiff(base!, value));
+      conflicts.push({ kind: OVERWRITE, table, id, lost, won: makeCell(this.from, slot, value) });
+    }
   }
 
   private saw(stamp: Stamp | undefined): boolean {
@@ -183,8 +250,7 @@ class Write {
   private rivals(cell: Cell): boolean {
     if (cell.position <= this.from.seen || !this.node.marks.has(cell.slot)) return false;
     if (this.from.launch === 0 && cell.slot !== this.node.slot) return true;
-    const merged = !!(cell.contested ?? cell.with) && !isTracked(cell);
-    return merged || !this.saw(cell) || repeated(this.op).length > 0;
+    return merges(cell) || !this.saw(cell) || repeated(this.op).length > 0;
   }
 
   /**
@@ -313,24 +379,27 @@ class Write {
     if ((this.deferred = changed && tooBulky(base, last.value, cell.value, index))) return false;
     const merged = merge(rule, node.def.type, base, last.value, cell.value);
     if (!merged || (this.deferred = changed && sizeOf(merged[0]) > MAX_MERGED_BYTES)) return false;
-    if ((this.deferred = !!merged[1] && this.wouldOmit(last, merged[0], index))) return false;
-    const ours = cell.value;
+    if ((this.deferred = !!merged[1] && this.isLargeClash(merged[0], index))) return false;
     [cell.value, this.clashed = false] = merged;
     if (!this.saw(last)) cell.with = stampOf(last);
     else if (!this.saw(last.with)) cell.with = last.with;
-    const hasPieces = (rule === TEXT || rule === SET) && !node.def.type.keyed;
-    if (cell.with && hasPieces && noteAgreed(cell, last, base, ours)) this.clashed = true;
     return true;
   }
 
   /**
-   * Reports whether the conflicts of a clash over items would have no room for its values. Such a clash
-   * replaces what the other side wrote in an item, so its merge is left to the fold, whose conflicts omit nothing.
+   * Reports whether the conflicts of a clash would have no room for its values. Its merge is then left
+   * to the fold, whose conflicts hold the write as it was made, and share the rest.
    */
-  private wouldOmit(last: Cell, merged: Value, index: number): boolean {
-    if (!this.node.def.type.keyed) return false;
-    const bytes = this.unseen(last).length * (sizeOf(last.value) + sizeOf(merged));
-    return bytes > clashAllowance(index, this.cell.value);
+  private isLargeClash(merged: Value, index: number): boolean {
+    const losers = this.losers().map((i) => this.cells[i]);
+    let allowance =
+      Math.floor(CLASH_ALLOWANCE_BYTES / (index + 1)) + ALLOWANCE_FACTOR * sizeOf(this.cell.value);
+    for (const loser of losers) {
+      for (const side of [loser.value, merged].map((value) => sizeOf(value))) {
+        if (side > SMALL_VALUE_BYTES) allowance -= side * this.unseen(loser).length;
+      }
+    }
+    return losers.length > LISTED_CELLS || allowance < 0;
   }
 
   /** Keeps the base in the cell, and names the slots at which the fold should try to merge it. */
@@ -392,14 +461,13 @@ class Write {
   }
 
   /** Appends the conflicts of the write with those that it overwrites unseen, and marks the losers. */
-  private findConflicts(written: Value, index: number, conflicts: Conflict[]): void {
+  private findConflicts(written: Value, conflicts: Conflict[]): void {
     const { cells } = this;
-    let losers = this.losers();
+    const losers = this.losers();
     if (losers.length === 0) return;
     const own = ALLOWANCE_FACTOR * sizeOf(written);
-    if (this.clashed) losers = losers.slice(-LISTED_CELLS);
     const listed = this.clashed
-      ? this.listClashes(losers, clashAllowance(index, written))
+      ? losers.flatMap((i) => this.unseen(cells[i]).map((s) => this.overwrite(cells[i], s)))
       : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
     if (this.clashed) this.addBase(listed.slice(-2));
@@ -413,7 +481,7 @@ class Write {
     const base = applyDiff(set.base!, set.value);
     if (!this.node.def.type.keyed || sizeOf(base) > SMALL_VALUE_BYTES + 2 * sizeOf(set.value))
       return;
-    for (const { won } of clashes) if (!won.omitted) won.base = makeDiff(base, won.value);
+    for (const { won } of clashes) won.base = makeDiff(base, won.value);
   }
 
   /** Returns a conflict for each loser, if the allowance is enough. */
@@ -435,7 +503,9 @@ class Write {
     const beforeBytes = before.reduce((sum, c) => sum + bytes(c), diffSize(cell.base));
     const listed: Conflict[] = [];
     for (const loser of losers.map((i) => cells[i])) {
-      for (const stamp of this.unseen(loser)) {
+      for (const [n, stamp] of stampsLostTo(loser, cell)
+        .filter((s) => !this.saw(s))
+        .entries()) {
         // The first conflict stands for those with the other cells that it holds.
         const held = listed[0]?.before?.[before.indexOf(loser)];
         if (held) {
@@ -443,7 +513,7 @@ class Write {
           continue;
         }
         const conflict = this.overwrite(loser, stamp);
-        allowance -= beforeBytes + (loser.reported ? bytes(conflict.lost) : 0);
+        allowance -= beforeBytes + (loser.reported || n > 1 ? bytes(conflict.lost) : 0);
         allowance -= listed.length > 0 ? bytes(conflict.won) : 0;
         if (allowance < 0) return undefined;
         listed.push(before[0] ? { ...conflict, won: cell, before: unmarked(before) } : conflict);
@@ -461,20 +531,6 @@ class Write {
       if (isReadBy(rules.nodes, node, cells[i])) return [i];
     }
     return [];
-  }
-
-  /** Returns a conflict for each loser of a write that was merged at once. */
-  private listClashes(losers: number[], allowance: number): Conflict[] {
-    const side = (cell: Cell): Cell => {
-      const size = sizeOf(cell.value, allowance + SMALL_VALUE_BYTES);
-      if (size <= SMALL_VALUE_BYTES) return cell;
-      if (size > allowance) return { ...cell, value: null, omitted: true };
-      allowance -= size;
-      return cell;
-    };
-    return losers
-      .flatMap((i) => this.unseen(this.cells[i]).map((s) => this.overwrite(this.cells[i], s)))
-      .map((conflict) => ({ ...conflict, lost: side(conflict.lost), won: side(conflict.won) }));
   }
 
   /** Returns the one conflict that stands for all of the write's. It has the cells that a contest could read. */

@@ -130,7 +130,7 @@ export const NOBODY: Origin = {
 export interface Cell extends Stamp, SlotValue {
   /** It has lost a conflict, which therefore holds its value. */
   reported?: boolean;
-  /** In a conflict: it has no value, or a large one with which a much smaller write clashed. */
+  /** In a conflict: it has no value, or a large one about whose items a much smaller write left a doubt. */
   omitted?: boolean;
   /** The slots whose earlier values the fold tries to keep, in ascending order, with their rules. */
   contested?: readonly (readonly [slot: Slot, rule: number])[];
@@ -140,8 +140,19 @@ export interface Cell extends Stamp, SlotValue {
   current?: boolean;
   /** The last write by somebody else that the value includes. */
   with?: Stamp;
+  /** The other such writes that its author had not seen, in order: the last of each writer. */
+  earlier?: readonly Stamp[];
+  /** Those of its field, the latest first, if this is the field's last cell. */
+  shares?: readonly Share[];
   /** Makes it a summary, which stands in a fold for all the cells before it. No record has one. */
   states?: ReadonlyMap<object, { value: Value; untranslated: boolean }>;
+}
+
+/** Says that a write added some words or members which another added too, unaware of it. */
+export interface Share extends Stamp {
+  slot: Slot;
+  /** Null if there was no room for them, and then it stands for any. */
+  pieces: Value[] | null;
 }
 
 /** The cells that still matter, in log order. A list item is a record too. */
@@ -181,7 +192,7 @@ export interface View {
 /** One write of a conflict. `set` is what the contested fields would read if it were kept now. */
 export interface ConflictSide extends Write {
   set: Fields;
-  /** The value is large, and a much smaller write clashed with it. `value` and `set` are then empty. */
+  /** The value is large, and a much smaller write left a doubt about its items. `value` and `set` are then empty. */
   omitted?: boolean;
 }
 

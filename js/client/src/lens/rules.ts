@@ -68,8 +68,13 @@ const bulk = (v: Value) => sizeOf(v) + ITEM_BYTES * itemsIn(v);
 
 /** Reports whether a write, in the op at `index` of its edit, has not paid for a merge with their value. */
 export function tooBulky(base: Value, theirs: Value, ours: Value, index: number): boolean {
-  const slack = Math.max(MERGE_SLACK_BYTES / (index + 1), LEAST_SLACK_BYTES);
-  return bulk(theirs) > slack + bulk(base) + 2 * bulk(ours);
+  return bulk(theirs) > roomFor(base, ours, index);
+}
+
+/** Returns how bulky a value a write has paid to meet. `index` is the place of its op. */
+export function roomFor(base: Value, ours: Value, index: number): number {
+  const slack = Math.max(Math.floor(MERGE_SLACK_BYTES / (index + 1)), LEAST_SLACK_BYTES);
+  return slack + bulk(base) + 2 * bulk(ours);
 }
 
 /** Combines two changes to a value, each made from base without sight of the other. */

@@ -1,5 +1,5 @@
 import { entry, equal, withLazy } from "../data.js";
-import type { Era, Field, Slot, Value, Version } from "./catalog.js";
+import { MAX_SLOTS, type Era, type Field, type Slot, type Value, type Version } from "./catalog.js";
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
@@ -315,10 +315,12 @@ export class Translator {
   /** Names a cell as its writer did. */
   write({ position, version, subject, author, time, slot, value }: Cell): Write {
     const table = this.nodes.get(slot)?.def.table ?? 0;
-    const shape = best(this.shape(version, table), ({ bySlot }) => {
-      return bySlot.has(slot) ? (bySlot.get(slot)!.hidden ? 1 : 2) : 0;
-    });
-    const field = shape?.bySlot.get(slot)?.path ?? "";
+    const pathIn = (number: number) =>
+      best(this.shape(number, table), ({ bySlot }) => {
+        return bySlot.has(slot) ? (bySlot.get(slot)!.hidden ? 1 : 2) : 0;
+      })?.bySlot.get(slot)?.path;
+    // The lost side of a conflict over a share is in the winner's slot, which its own version may not have.
+    const field = pathIn(version) || pathIn(Math.floor(slot / MAX_SLOTS)) || "";
     return { position, version, subject, author, time, field, value };
   }
 

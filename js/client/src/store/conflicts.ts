@@ -117,7 +117,9 @@ class ConflictRows {
     this.known.set(recordOf(row), known);
     const mayHaveLost = (cell: Cell) =>
       cell.position > row.seen! &&
-      (cell.author === this.author || cell.with?.author === this.author);
+      (cell.author === this.author ||
+        cell.with?.author === this.author ||
+        !!cell.earlier?.some(({ author }) => author === this.author));
     if (row.won.author !== this.author && !cells.some(mayHaveLost)) return;
     const key = this.freeKey(CONFLICTS, row);
     if (!key) return;

@@ -1,6 +1,7 @@
 // Edits, records and conflicts as bytes. A record rests on the device in the form that it travels
 // in, so a snapshot is stored without being decoded.
 
+import type { Share } from "../lens/record.js";
 import {
   ARRIVE,
   CREATE,
@@ -221,20 +222,26 @@ function readBase(r: Reader): Diff | undefined {
   return [r.value(), start, end];
 }
 
-/** The flags of a cell. Most cells have none. What the last three announce follows the value. */
-const [REPORTED, OMITTED, BASE, CONTESTED, WITH] = [1, 2, 4, 8, 16];
+/** The flags of a cell. Most cells have none. What the last four announce follows the value. */
+const [REPORTED, OMITTED, BASE, CONTESTED, WITH, OTHERS] = [1, 2, 4, 8, 16, 32];
 const CURRENT = 64;
 
 function writeCell(w: Writer, cell: Cell): void {
   const { slot, value, reported, omitted, base, contested } = cell;
   let flags = (reported ? REPORTED : 0) | (omitted ? OMITTED : 0) | (base ? BASE : 0);
   if (cell.current) flags |= CURRENT;
-  w.number(slot).number(flags | (contested ? CONTESTED : 0) | (cell.with ? WITH : 0));
+  const others = cell.earlier || cell.shares ? OTHERS : 0;
+  w.number(slot).number(flags | (contested ? CONTESTED : 0) | (cell.with ? WITH : 0) | others);
   if (!omitted) w.value(value);
   if (base) writeBase(w, base);
   if (contested)
     w.number(cell.horizon!).list(contested, (w, [slot, rule]) => w.number(slot).number(rule));
   if (cell.with) writeStamp(w, cell.with);
+  if (!others) return;
+  w.list(cell.earlier ?? [], writeStamp);
+  w.list(cell.shares ?? [], (w, share) =>
+    writeStamp(w, share).number(share.slot).value(share.pieces),
+  );
 }
 
 /** Cells that one edit wrote share their stamp. */
@@ -273,6 +280,15 @@ function readMarks(r: Reader, flags: number, cell: Cell): void {
     cell.contested = r.list(() => [r.number(), r.number()] as const);
   }
   if (flags & WITH) cell.with = readStamp(r);
+  if (!(flags & OTHERS)) return;
+  const earlier = r.list(() => readStamp(r));
+  const shares = r.list(() => ({
+    ...readStamp(r),
+    slot: r.number(),
+    pieces: r.value() as Share["pieces"],
+  }));
+  if (earlier.length > 0) cell.earlier = earlier;
+  if (shares.length > 0) cell.shares = shares;
 }
 
 function writeStamp(w: Writer, s: Stamp): Writer {
