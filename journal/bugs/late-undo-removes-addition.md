@@ -6,6 +6,6 @@
 
 **Fix.** Each of the two has a share in the addition, under the stamp of their write, and shares pass from each cell of the field to the next. To remove something without having seen a share in it is a conflict with whoever has that, and `keep` puts it back. One who has seen both additions no longer gets a conflict.
 
-**Test.** The stories "two people make the same addition" and "two versions make the same addition" in `spec/vectors/lenses/contests.yaml`, and `TestALargeSharedAdditionIsNotTakenBackInSilence` in `model/lens/merging_test.go`.
+**Test.** The stories "two people make the same addition" and "two versions make the same addition" in `spec/vectors/lenses/contests.yaml`, and `TestALargeSharedAdditionIsNotTakenBackInSilence` in `model/lens/merging_test.go`. Law 3 of `model/lens/intent_rules_test.go` now covers every take-back before a sync.
 
-**Cost.** A new flag of a cell, with at most 64 stamps and 4 KiB. Past that a share stands for any word, so a removal by somebody who has not seen it is a needless conflict. A write to a field that has shares is cut into words.
+**Cost.** A new flag of a cell, with at most 64 stamps and 4 KiB. Past that a share stands for any word, so a removal by somebody who has not seen it is a needless conflict. To take back an addition can also be one if it raced through a lens that respells the members, such as one to capitals, since applying an edit runs no lens. A write to a field that has shares is cut into words.

@@ -40,8 +40,8 @@ const (
 	maxTakenShares = 4
 )
 
-// newShares returns the shares that come of a write's meeting some cells, once it has been merged or contested. It compares
-// only as much as the write has paid for, and beyond that takes all that the write adds to be shared.
+// newShares returns the shares that come of a write's meeting some cells, once it has been merged or contested. It takes all that
+// the write adds to be shared with a value that it cannot compare: one that it has not paid for, or whose pieces a lens may spell otherwise.
 func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 	if !w.cell.merges() {
 		return nil
@@ -66,7 +66,7 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 		if !w.overwrites(c) {
 			continue
 		}
-		if unseen := w.unseen(c); len(unseen) > 0 && w.Translator.slot(c.Slot).def.Type.Kind == w.slot.def.Type.Kind {
+		if unseen := w.unseen(c); len(unseen) > 0 {
 			isShared := func(any) bool { return true }
 			if met, room = met+1, room-len(c.Value); met <= listedCells && room >= 0 {
 				theirs := c.Value.Decode()
@@ -74,7 +74,9 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 					merged, _, _ := rule.merge(s, base, theirs, ours)
 					return count(merged)
 				})
-				isShared = func(p any) bool { key := keyOf(p); return t[key] > b[key] && m()[key] < t[key]+o[key]-b[key] }
+				if s.spellsLike(w.Translator.slot(c.Slot), b, t) {
+					isShared = func(p any) bool { key := keyOf(p); return t[key] > b[key] && m()[key] < t[key]+o[key]-b[key] }
+				}
 			}
 			if both := slices.DeleteFunc(slices.Clone(added), func(p any) bool { return !isShared(p) }); len(both) > 0 {
 				raw, _ := value.Encode(both) // they are parts of a value
@@ -87,6 +89,24 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 		}
 	}
 	return shares
+}
+
+// spellsLike reports whether two slots hold the same pieces, given those of a value of each. They do if only alters lie between
+// them, and are taken to if the values share a piece.
+func (s *slot) spellsLike(other *slot, ours, theirs map[any]int) bool {
+	for key := range ours {
+		if theirs[key] > 0 && s.def.Type.Kind == other.def.Type.Kind {
+			return true
+		}
+	}
+	return s.unaltered() == other.unaltered()
+}
+
+func (s *slot) unaltered() *slot {
+	for s.altered {
+		s = s.source
+	}
+	return s
 }
 
 // merges reports whether c has been merged with writes that its author had not seen, or will be in the fold.

@@ -201,6 +201,16 @@ func TestEditsAndRecordsComeBack(t *testing.T) {
 	}
 }
 
+func TestACellKeepsItsEarlierWritersAndItsShares(t *testing.T) {
+	want := lens.Conflict{Table: 4096, ID: "i1", Won: record.Cells[0]}
+	want.Lost = lens.Cell{Stamp: bo, Set: record.Cells[0].Set, Merge: &lens.Merge{With: ana, Earlier: []lens.Stamp{bo, ana}},
+		Shares: &lens.Shares{{Stamp: ana, Slot: 4097, Pieces: raw([]any{"a"})}, {Stamp: bo, Slot: 4097, Pieces: value.Null}}}
+	var got lens.Conflict
+	if wire.ReadConflict(&got, new(wire.NewReader(string(wire.AppendConflict(&want, nil))))); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestSpaceNames(t *testing.T) {
 	for name, ok := range map[string]bool{
 		"north:crew-12": true, "a:b:c": true, "user:ana@example.com": true,

@@ -273,3 +273,38 @@ test("pending edits show as the server then merges them", async () => {
   await sync(again);
   expect(shown).toEqual(again.parcels.get("p"));
 });
+
+test("a delete tells everybody whose merged words it hid", async () => {
+  const all = await devices(1, 1, 1, 1);
+  for (const [i, words] of ["Gas.", "Rust.", "Leak."].entries())
+    await all[i].parcels.update("p", { note: `Fragile. ${words}` });
+  await all[3].parcels.delete("p");
+  await sync(...all);
+  expect(all.map(({ db }) => db.conflicts.length)).toEqual([1, 1, 1, 3]);
+});
+
+test("a word that two have added is not taken back in silence, whoever writes in between", async () => {
+  const [ana, cy] = await devices(1, 1);
+  await ana.parcels.update("p", { note: "Fragile. Gas." });
+  await sync(ana);
+  // Bo is an HTTP writer, who has seen only the create.
+  const post = (seq: number, base: string, note: string) => {
+    const op = {
+      op: "update",
+      collection: "parcels",
+      id: "p",
+      set: { note },
+      base: { note: base },
+    };
+    const body = JSON.stringify({ version: 1, writer: "bo", edits: [{ seq, seen: 1, ops: [op] }] });
+    return fetch(`${cluster.url}/v1/spaces/${ana.db.spaces[0]}/edits`, { method: "POST", body });
+  };
+  await post(1, "Fragile.", "Fragile. Gas.");
+  await sync(cy);
+  await cy.parcels.update("p", { note: "Urgent. Fragile. Gas." });
+  await sync(cy, ana);
+  await post(2, "Fragile. Gas.", "Fragile.");
+  await sync(ana);
+  expect(ana.db.conflicts.map(({ lost }) => lost.set)).toEqual([{ note: "Urgent. Fragile. Gas." }]);
+  expect((await served(ana, "conflicts?version=1")).conflicts).toHaveLength(1);
+});

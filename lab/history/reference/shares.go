@@ -64,12 +64,14 @@ func (t *Translator) newShares(c *cell, set Set, met []*cell, from *Origin) (sha
 	b, o, compared := pieces(*set.Base), pieces(set.Value), 0
 	for _, other := range slices.Backward(met) {
 		unseen := slices.DeleteFunc([]*Stamp{other.with, &other.Stamp}, func(s *Stamp) bool { return s == nil || from.Saw(*s) })
-		if len(unseen) > 0 && t.slot(other.slot).Type.Kind == def.Type.Kind {
+		if len(unseen) > 0 {
 			merged, _ := t.merge(rule, c.slot, *set.Base, other.value, set.Value)
 			th, m := pieces(other.value), pieces(merged)
 			compared++
+			alike := t.unaltered(other.slot) == t.unaltered(c.slot) ||
+				t.slot(other.slot).Type.Kind == def.Type.Kind && slices.ContainsFunc(slices.Collect(maps.Keys(b)), func(p string) bool { return th[p] > 0 })
 			for _, p := range slices.Sorted(maps.Keys(o)) {
-				if o[p] > b[p] && (compared > 32 || th[p] > b[p] && m[p] < th[p]+o[p]-b[p]) {
+				if o[p] > b[p] && (compared > 32 || !alike || th[p] > b[p] && m[p] < th[p]+o[p]-b[p]) {
 					shares = append(shares, share{c.Stamp, c.slot, p}, share{*unseen[len(unseen)-1], c.slot, p})
 					delete(o, p)
 				}
@@ -80,6 +82,16 @@ func (t *Translator) newShares(c *cell, set Set, met []*cell, from *Origin) (sha
 		}
 	}
 	return shares
+}
+
+// unaltered follows alters back from a slot.
+func (t *Translator) unaltered(slot schema.Slot) schema.Slot {
+	for _, l := range slices.Backward(t.lenses) {
+		if l.Kind == schema.Alter && l.Introduces[0] == slot {
+			slot = l.Consumes[0]
+		}
+	}
+	return slot
 }
 
 // include names in c the other unseen writes that it includes, because it has taken the place of a cell.

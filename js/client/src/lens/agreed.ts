@@ -22,15 +22,16 @@ export const merges = (cell: Cell) => !!(cell.contested ?? cell.with) && !isTrac
 
 /**
  * Returns the shares that come of a write's meeting some values, the latest first, each under the stamp of a write that its
- * author had not seen. It compares only as much as the write has paid for, and beyond that takes all that the write adds to be shared.
+ * author had not seen. It takes all that the write adds to be shared with a value that it cannot compare: one that it has
+ * not paid for, or whose pieces a lens may spell otherwise.
  */
 export function newShares(
   from: Stamp,
   set: SlotValue,
-  { def }: SlotNode,
+  node: SlotNode,
   rule: Rule,
   index: number,
-  met: Iterable<[Stamp, Value]>,
+  met: Iterable<[Stamp, SlotNode, Value]>,
 ): Share[] {
   const [base, ours] = [applyDiff(set.base!, set.value), set.value];
   const [b, o] = [base, ours].map(counter);
@@ -39,12 +40,14 @@ export function newShares(
   const shares: Share[] = [];
   if (added.size === 0) return shares;
   let [room, compared] = [roomFor(base, ours, index), 0];
-  for (const [stamp, theirs] of met) {
+  for (const [stamp, other, theirs] of met) {
     let both = [...added.keys()];
-    if (++compared <= MAX_COMPARED && (room -= sizeOf(theirs, room)) >= 0) {
-      const t = counter(theirs);
+    const t = ++compared <= MAX_COMPARED && (room -= sizeOf(theirs, room)) >= 0 && counter(theirs);
+    const isAlike = (piece: Value) =>
+      other.def.type.kind === node.def.type.kind && t && t(keyOf(piece)) > 0;
+    if (t && (unaltered(node) === unaltered(other) || piecesOf(base).some(isAlike))) {
       both = both.filter((key) => t(key) > b(key));
-      const m = counter((both[0] && merge(rule, def.type, base, theirs, ours)?.[0]) || null);
+      const m = counter((both[0] && merge(rule, node.def.type, base, theirs, ours)?.[0]) || null);
       both = both.filter((key) => m(key) < t(key) + o(key) - b(key));
     }
     const pieces = both.map((key) => added.get(key)!);
@@ -55,6 +58,8 @@ export function newShares(
   }
   return shares;
 }
+
+const unaltered = (node: SlotNode): SlotNode => (node.altered ? unaltered(node.source!) : node);
 
 /** Removes from some cells the shares that pass to a write's, and returns them. */
 export function takeShares(cells: Cell[], { slot, marks }: SlotNode): Share[] {

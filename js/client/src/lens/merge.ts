@@ -197,13 +197,12 @@ class Write {
     return newShares(this.from, set, this.node, rule, index, this.unseenValues());
   }
 
-  /** Ranges over the values of its own kind that the write meets unseen, the latest first. */
-  private *unseenValues(): Iterable<[Stamp, Value]> {
+  /** Ranges over the values that the write meets unseen, the latest first. */
+  private *unseenValues(): Iterable<[Stamp, SlotNode, Value]> {
     const { rules, cells, node } = this;
     for (let i = cells.length; (i = lastOverwritten(cells, node, i)) >= 0;) {
       const [cell, stamp] = [cells[i], this.unseen(cells[i]).at(-1)];
-      if (stamp && rules.nodes.get(cell.slot)!.def.type.kind === node.def.type.kind)
-        yield [stamp, cell.value];
+      if (stamp) yield [stamp, rules.nodes.get(cell.slot)!, cell.value];
       if (!cell.contested || cell.position <= this.from.seen) return;
     }
   }
