@@ -11,6 +11,15 @@ This page says what became of each.
 
 ## The cluster
 
+- Two survivors could both give away the votes of destroyed nodes. [That was a bug](bugs/two-survivors-decree.md).
+- A second process could disturb the store of the first. [That was a bug](bugs/second-process-disturbs-the-store.md).
+- A follower that applies slowly could keep its log for ever. [That was a bug](bugs/slow-follower-keeps-its-log.md).
+- Slow downloads could leave no memory for a large edit. [That was a bug](bugs/slow-downloads-starve-large-edits.md).
+- A panic in a stream between nodes could stop a node. [That was a bug](bugs/panic-in-a-peer-stream.md).
+- A dialled link did not check whom it had reached. [That was fixed](bugs/replaced-node-comes-back.md), and `TestANodeThatAnswersAtAnothersAddressIsOnlyAGuestThere` shows it.
+- A newer map with fewer groups could make a node panic. [That was fixed](bugs/old-copy-from-before-a-recovery.md): the node stops and says why, in `TestADiskWithASplitThatARecoveryGaveUpStopsOnlyItsOwnNode`.
+- Downloads could collapse behind a slow disk, as they did behind a busy link. [The same fix](bugs/downloads-collapse-on-a-busy-link.md) covers both, by reading: it asks only whether the line of pulls is moving.
+
 ## Moves, held edits and erasure
 
 ## Devices

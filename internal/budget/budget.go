@@ -40,6 +40,10 @@ const (
 	freePerBuffered = 7
 )
 
+// Downloads and uploads leave one part in requestsShare of the budget free. Thousands of slow ones, each of another subject, would
+// otherwise leave room only for requests that are as small as one of their pages.
+const requestsShare = 16
+
 // forgetEvery is how often the accounts that hold and owe nothing are dropped.
 const forgetEvery = time.Minute
 
@@ -154,11 +158,11 @@ func (a *Account) TryBuffer(bytes int) bool {
 	return a.takeInOrder(bytes)
 }
 
-// Buffer is TryBuffer that waits for room, until ctx ends.
+// Buffer is TryBuffer for a transfer, which waits for room until ctx ends.
 func (a *Account) Buffer(ctx context.Context, bytes int) error {
 	n := a.node
 	n.mu.Lock()
-	if a.takeInOrder(bytes) {
+	if n.sparesRequests(bytes) && a.takeInOrder(bytes) {
 		n.mu.Unlock()
 		return nil
 	}
@@ -201,6 +205,10 @@ func (a *Account) takeInOrder(bytes int) bool {
 	return bytes == 0 || len(a.claims) == 0 && a.take(bytes, freePerBuffered)
 }
 
+func (n *Node) sparesRequests(bytes int) bool {
+	return bytes == 0 || n.size-n.held-bytes >= n.size/requestsShare
+}
+
 func (a *Account) take(bytes, freePerByte int) bool {
 	n := a.node
 	free := n.size - n.held - bytes
@@ -214,7 +222,7 @@ func (a *Account) take(bytes, freePerByte int) bool {
 // grant gives memory to those who wait for it. One subject's claim never holds up another's.
 func (n *Node) grant() {
 	n.waiting = slices.DeleteFunc(n.waiting, func(a *Account) bool {
-		for len(a.claims) > 0 && a.take(a.claims[0].bytes, freePerBuffered) {
+		for len(a.claims) > 0 && n.sparesRequests(a.claims[0].bytes) && a.take(a.claims[0].bytes, freePerBuffered) {
 			close(a.claims[0].granted)
 			a.claims = a.claims[1:]
 		}

@@ -39,6 +39,20 @@ func TestGreedySubjectsLeaveRoomForTheNext(t *testing.T) {
 	}
 }
 
+func TestThousandsOfSlowDownloadsLeaveRoomForALargeEdit(t *testing.T) {
+	node := budget.New(budget.DefaultBytes)
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 8 {
+		for i := range 2000 {
+			_ = node.Open(fmt.Sprint("tablet", i)).Buffer(impatient, 256<<10)
+		}
+	}
+	if !node.Open("ana").TryHold(8 << 20) {
+		t.Errorf("the downloads hold %d bytes of %d, and the edit gets no room", node.Held(), node.Size())
+	}
+}
+
 func TestAWaitForMemoryEndsWhenSomeIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := budget.New(size)

@@ -3,6 +3,8 @@ package node_test
 import (
 	"context"
 	"log/slog"
+	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -85,9 +88,74 @@ func TestNodesThatWaitForAMissingReplicaRefuseNothingAndCanStop(t *testing.T) {
 			cancel()
 		}
 	}), nil)))
-	must.Do(t, nodes[2].Cluster.Close())
+	// It keeps its vote, so it cannot be done without.
+	nodes[2].Cluster.Peers().Handle("cluster.decider", func(context.Context, []byte) ([]byte, error) { return nil, net.ErrClosed })
 	if result := proposeCreate(ctx, nodes[0], 1); result.Refusal != space.NotRefused {
 		t.Errorf("the result is %+v", result)
+	}
+}
+
+// A cuttableConn fails while its cut is set.
+type cuttableConn struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (c cuttableConn) Write(p []byte) (int, error) {
+	if c.cut.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAReplicaThatHasLostItsVoteNeitherHoldsUpARefusalNorTriesTheCommand(t *testing.T) {
+	t.Parallel()
+	var cut, missed atomic.Bool
+	var away string
+	nodes := nodetest.Start(t, 3, func(config *node.Config) {
+		c := &config.Cluster
+		c.Shards, config.Migrations, away = 1, must.Get(migration.Load(fernhollowMigrations)), c.Seeds[2]
+		self, away := c.Listener.Addr().String(), away
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			if err == nil && (self == away || addr == away) {
+				conn = cuttableConn{conn, &cut}
+			}
+			return conn, err
+		}
+		if self == away {
+			c.Logger = slog.New(slog.NewTextHandler(logWatcher(func(line string) {
+				if strings.Contains(line, "a panic was contained") {
+					t.Error("it has tried the command")
+				}
+				missed.CompareAndSwap(false, strings.Contains(line, "have refused a command without this one"))
+			}), nil))
+		}
+	})
+	n := nodes[0]
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	await := func(what string, done func(cluster.Status) bool) {
+		t.Helper()
+		for status, _ := n.Cluster.Status(ctx); len(status.Placement) == 0 || !done(status); status, _ = n.Cluster.Status(ctx) {
+			if !pause.For(ctx, 10*time.Millisecond) {
+				t.Fatal("still waiting for " + what)
+			}
+		}
+	}
+	await("the cluster to settle", settled)
+	cut.Store(true)
+	await("the demotion", func(s cluster.Status) bool {
+		return slices.ContainsFunc(s.Placement[0].Replicas, func(r cluster.ReplicaStatus) bool { return r.Address == away && !r.Voter })
+	})
+	if result := proposeCreate(ctx, n, 1); result.Refusal != space.Faulted {
+		t.Fatalf("the result is %+v", result)
+	}
+	proposeCreate(ctx, n, 0)
+	cut.Store(false)
+	await("it to take a copy", func(s cluster.Status) bool { return s.Settled && missed.Load() })
+	if digest, err := scrub.Ask(ctx, n.Cluster, away, 0, "north:crew"); digest.Head != 1 {
+		t.Errorf("it has %+v, %v", digest, err)
 	}
 }
 

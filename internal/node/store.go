@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
@@ -93,28 +92,10 @@ func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, log
 	}
 }
 
-// siblingTimeout is how long one replica is waited for, before the next is asked.
-const siblingTimeout = time.Second
-
 // askSiblings implements [space.Siblings].
-func (o *observer) askSiblings(ctx context.Context, shard uint32, query []byte) (answers [][]byte, all bool, err error) {
-	member := o.member.Load()
-	if member == nil {
-		return nil, false, nil
+func (o *observer) askSiblings(ctx context.Context, shard uint32, entry uint64, query []byte) (answers [][]byte, all bool, err error) {
+	if member := o.member.Load(); member != nil {
+		return member.AskDeciders(ctx, shard, entry, query)
 	}
-	replicas := member.Replicas(shard)
-	all = len(replicas) > 0
-	for _, address := range replicas {
-		if address == member.Peers().Address() {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
-		if answer, err := member.QueryReplica(ctx, address, shard, query); err == nil {
-			answers = append(answers, answer)
-		} else {
-			all = false
-		}
-		cancel()
-	}
-	return answers, all, member.Err()
+	return nil, false, nil
 }

@@ -12,4 +12,4 @@ The shard still waits for that word. A silent B may be running and doing the sam
 
 **Cost.** The two commands take up to ten seconds.
 
-**Review.** The simulator destroyed two or three disks of five to seven replicas at once, in the middle of changes of members, while the survivors restarted, lost touch and got the operator's word at different moments (`loseVotersWhileOthersAreAway`). In 500 seeds no write was lost and no shard stalled. Without that word the shard still waits, so P14 is not kept there.
+**Review.** The simulator destroyed two or three disks of five to seven replicas at once, in the middle of changes of members, while the survivors restarted, lost touch and got the operator's word at different moments (`loseVotersWhileOthersAreAway`). In 500 seeds no write was lost and no shard stalled. Without that word the shard still waits, so [P14 is not kept there](demoted-node-needs-an-operator.md).

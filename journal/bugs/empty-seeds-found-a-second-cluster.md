@@ -10,4 +10,4 @@
 
 **Cost.** Founding a cluster takes two seconds longer. A single node does not wait.
 
-**Review.** Seeds that are cut off from the other zones as they start were seen to found a second cluster still.
+**Review.** Seeds that are cut off from the other zones as they start were seen to [found a second cluster still](cut-off-founders-begin-a-second-history.md).

@@ -6,7 +6,7 @@
 
 **Fix.** The id of a recovery is a number far above every earlier term. Every replica leaps to it before it does anything in the new epoch, and so does the revision of the map. An older log then loses every comparison, is not read meanwhile, and is set aside. A copy of the state that contradicts a committed entry is now distrusted, where it used to end in a panic.
 
-**Test.** `TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/before_a_recovery.txt`.
+**Test.** `TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/before_a_recovery.txt`. For the panic, `TestACopyThatContradictsACommittedEntryIsDistrusted` in `internal/replication/replica/state_test.go`.
 
 **Cost.** Every shard holds one election at a recovery. After one, a term takes seven bytes in the log and between nodes.
 

@@ -16,4 +16,4 @@ apply the command, and waits until all have stored that. A replica no longer giv
 needs a copy of the shard, only the fix ends that wait, since the others send none meanwhile. If a replica is lost between the two phases, the fix does not end the wait: the replica must return or leave the shard. Each refusal
 flushes the store twice. There is one new row.
 
-**Review.** The tests fail if the second phase, the stored promise, the wait for a silent replica or the comparison of stages is taken out. One case is left: the promise is lost with a disk that is put back to before the command. On a release that can apply the command, that replica then does so, and differs from the others.
+**Review.** The tests fail if the second phase, the stored promise, the wait for a silent replica or the comparison of stages is taken out. The promise [was still lost](old-disk-applies-refused-command.md) with a disk that was put back. Replicas that have no vote are [no longer waited for](refusal-waits-for-every-replica.md).

@@ -6,7 +6,7 @@
 
 **Fix.** A replica that has left a committed entry unapplied for 3 s leads only if no other can, and requests that wait on it follow the new leader. The node stops when any file cannot be made, written or synced, or a call of the disk hangs for 60 s. A read that meets a lost sector has the replica rebuilt.
 
-**Test.** `TestALeaderWhoseStateIsStuckTransfersLeadership` in `internal/replication/cluster/history_test.go`, `TestADiskThatStopsWorkingStopsTheNode` in `internal/node/watched_test.go`, and `TestAReadTakesAnUnreadableSectorForDamage` in `internal/shard/space/damage_test.go`.
+**Test.** `TestALeaderWhoseStateIsStuckTransfersLeadership` in `internal/replication/cluster/history_test.go`, `TestADiskThatStopsWorkingStopsTheNode` in `internal/node/watched_test.go`, and `TestAReadTakesAnUnreadableSectorForDamage` in `internal/shard/space/damage_test.go`. `TestANodeWhoseStoreCannotBeWrittenStops` in `internal/node/fault_test.go` has a whole node.
 
 **Cost.** Two atomic additions for each call of the disk.
 

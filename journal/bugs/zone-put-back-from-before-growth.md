@@ -12,4 +12,4 @@ One case is left, and no fix for it is possible. Take two runs. In the first, th
 
 **Cost.** A shard whose voters all restart together is down for two seconds longer. A report has two more fields.
 
-**Review.** The story fails when replicas do not listen at a cold start. The case that is left was reproduced in the simulator.
+**Review.** The story fails when replicas do not listen at a cold start. The case that is left was reproduced in the simulator, and has since been [narrowed](cut-off-founders-begin-a-second-history.md).

@@ -28,6 +28,8 @@ const (
 	firstOrdealSeed = 2_000_000
 	// From firstWideSeed on, there are five to seven replicas, and several disks are destroyed at once.
 	firstWideSeed = 3_000_000
+	// From firstPoisonSeed on, the replicas are as below firstWideSeed, and storms bring commands that cannot be applied.
+	firstPoisonSeed = 4_000_000
 )
 
 // A Result is what came of one run.
@@ -46,7 +48,7 @@ func Run(seed uint64, real bool, trace io.Writer) (result Result) {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	config := Config{Seed: seed, Real: real, Trace: trace, Shards: 1 + dice.IntN(2), KeepBytes: 1 << (9 + dice.IntN(8))}
 	config.Replicas = []int{3, 3, 3, 3, 3, 4, 5, 5}[dice.IntN(8)]
-	if seed >= firstWideSeed {
+	if seed >= firstWideSeed && seed < firstPoisonSeed {
 		config.Replicas = []int{5, 5, 6, 7, 7}[dice.IntN(5)]
 	}
 	config.Nodes = config.Replicas + dice.IntN(3)
@@ -108,6 +110,7 @@ func (w *world) guard(f func()) (err error) {
 // recoverFully ends every fault, and checks that the cluster becomes whole, takes writes and has lost none.
 func (w *world) recoverFully() {
 	w.storming, w.onChange, w.onReport = false, nil, nil
+	w.poisons = slices.DeleteFunc(w.poisons, func(x *poison) bool { return x.at.Index == 0 })
 	w.heal()
 	for _, n := range w.nodes {
 		n.syncTime, n.applyTime, n.conditions = 0, 0, replica.Conditions{}
@@ -224,6 +227,9 @@ func (w *world) storm() {
 	if mix = append(mix, w.restart); w.Seed >= firstOrdealSeed {
 		mix = append(mix, w.destroy)
 	}
+	if w.Seed >= firstPoisonSeed {
+		mix = append(mix, w.poisonAny, w.poisonAny, w.poisonAny, w.poisonAny)
+	}
 	inflict := func(n *node) {
 		w.Faults++
 		mix[w.random.IntN(len(mix))](n)
@@ -328,7 +334,9 @@ func (w *world) spoilLinks(n *node) {
 			case 1:
 				l.lossy = true
 			case 2:
-				l.delay = w.spell() / 4
+				if l.delay = w.spell() / 4; w.Seed >= firstPoisonSeed {
+					l.reportDelay = w.spell() / 2
+				}
 			}
 		}
 	}

@@ -36,3 +36,16 @@ func TestFoundersThatArePutBackWhileCutOffAcknowledgeNothing(t *testing.T) {
 		}
 	}
 }
+
+// A node dies, and within two and a half seconds a bug makes both others fail to apply a command. The shard takes no edit until that node is
+// back, or the bug is fixed. That breaks P14.
+func TestACommandIsRefusedAlthoughAVoterHasJustDied(t *testing.T) {
+	var s story
+	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
+	for action := range strings.SplitSeq("crash C; refuse; wait 1m; write 1", ";") {
+		s.act(strings.Fields(action))
+	}
+	if !strings.HasSuffix(s.said.String(), "1 of 1 writes acknowledged\n") {
+		must.KnownBug(t, "after a minute the shard still takes no write:\n%s", s.describeReplicas())
+	}
+}

@@ -50,7 +50,7 @@ type counter struct {
 
 // A counterState has a checksum of every command so far. That is each command's result, so two replicas that
 // differ in any way soon give different results.
-type counterState struct{ Applied, Count, Sum uint64 }
+type counterState struct{ Applied, Count, Sum, Barred uint64 }
 
 func (c *counters) path(shard uint32) string { return fmt.Sprintf("%s/%d", stateDir, shard) }
 
@@ -101,11 +101,13 @@ func (c *counter) Apply(entries []cluster.Entry) error {
 			return fmt.Errorf("group %d applies command %d at entry %d, after command %d at entry %d",
 				c.shard, number, e.Index, c.state.Count, c.state.Applied)
 		}
-		c.state = counterState{e.Index, max(c.state.Count, number), checksum(c.state.Sum+e.Index, e.Command)}
+		c.state = counterState{e.Index, max(c.state.Count, number), checksum(c.state.Sum+e.Index, e.Command), c.state.Barred}
 		entries[i].Result = binary.BigEndian.AppendUint64(nil, c.state.Sum)
 	}
 	return nil
 }
+
+func (c *counter) Barred() uint64 { return c.state.Barred }
 
 func (c *counter) Query([]byte) ([]byte, error) {
 	return binary.BigEndian.AppendUint64(nil, c.state.Count), nil

@@ -127,6 +127,7 @@ func (n *node) start() {
 	}
 	p.core = replica.New(replica.Config{
 		Address: n.address, Process: p.id, Log: p.log, Random: rand.New(rand.NewPCG(p.id, 0)), Logger: logger,
+		Barred: func(group uint64) uint64 { return p.worker(group).Barred() },
 	}, p.layout, p.log.Stored())
 	p.core.SetConditions(replica.Conditions{LeastTerm: w.leastTerm})
 	p.after(0, func() {})
@@ -174,7 +175,16 @@ func (p *process) after(d time.Duration, f func()) {
 }
 
 func (p *process) tick() {
-	p.conditions.LeastTerm = p.world.leastTerm
+	p.conditions.LeastTerm, p.conditions.Unheard = p.world.leastTerm, nil
+	for _, seed := range p.world.seeds {
+		if p.layout.Node(seed.address) != nil {
+			continue
+		} else if p.world.reaches(p.node, seed) {
+			p.adopt(seed.process.layout)
+		} else {
+			p.conditions.Unheard = append(p.conditions.Unheard, seed.address)
+		}
+	}
 	p.core.SetConditions(p.conditions)
 	p.core.Tick()
 	for _, expired := range p.log.Expire(p.world.KeepBytes) {
@@ -287,6 +297,8 @@ func (p *process) perform(t replica.Task, done func()) {
 		p.setAside = append(p.setAside, t.Replica.Group)
 		t.Replica.SetAside()
 		done()
+	case replica.Apply:
+		p.applyOrRefuse(t, func() { finish(nil) })
 	default:
 		finish(nil)
 	}

@@ -19,7 +19,7 @@ func (w *world) ordeals() {
 	if w.Zones {
 		all = append(all, w.loseAZone, w.loseAZone)
 	}
-	if w.Seed >= firstWideSeed {
+	if w.Seed >= firstWideSeed && w.Seed < firstPoisonSeed {
 		all = append(all, w.loseVotersWhileOthersAreAway, w.loseVotersWhileOthersAreAway, w.loseVotersWhileOthersAreAway)
 	}
 	for _, i := range w.random.Perm(len(all))[:2] {

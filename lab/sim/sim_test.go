@@ -14,7 +14,7 @@ func TestRandomFaults(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for seed := range uint64(50) {
-		seeds = append(seeds, firstBusySeed+seed, firstOrdealSeed+seed)
+		seeds = append(seeds, firstBusySeed+seed, firstOrdealSeed+seed, firstPoisonSeed+seed)
 	}
 	for seed := range uint64(10) {
 		seeds = append(seeds, firstWideSeed+seed)

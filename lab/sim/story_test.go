@@ -124,8 +124,17 @@ func (s *story) act(words []string) {
 		}
 	case "delay": // what the first node sends to the second
 		s.link(nodes[0], nodes[1]).delay = duration
+	case "delay-reports": // the first node's answers to the second's fence
+		s.link(nodes[0], nodes[1]).reportDelay = duration
 	case "propose": // one write, without waiting for it
 		s.write(nodes[0], shard)
+	case "refuse": // the next command, which no replica can apply
+		x := s.poisonNext(shard, time.Hour)
+		for _, n := range s.nodes {
+			s.write(n, shard)
+		}
+		s.run(10 * time.Second)
+		fmt.Fprintf(&s.said, "refused: %t\n", x.refused)
 	case "heal":
 		s.heal()
 	case "copy-disk":
@@ -146,6 +155,12 @@ func (s *story) act(words []string) {
 		each(func(n *node) { s.setLeaving(n, true) })
 	case "destroyed":
 		s.tell(replica.Conditions{Destroyed: addresses})
+	case "destroyed-from-now-on":
+		for _, n := range s.nodes {
+			n.conditions.Destroyed = addresses
+		}
+	case "add-seeds": // to the flags of every node
+		s.seeds = nodes
 	case "forget-writes": // all but so many, which lets the others be lost
 		s.histories = make([]history, len(s.histories))
 		s.histories[shard].numbered = uint64(count)
@@ -206,4 +221,22 @@ func (s *story) describeReplica(n *node) string {
 	}
 	count, _ := p.machines.count(p.workers[shard].Applier, 0, shard)
 	return fmt.Sprintf("%s, has %d writes, voters %s", role, count, strings.Join(voters, " "))
+}
+
+// This is the attempt that journal/two-of-three.md describes. B and C go on without a silent A, as they would if they did not wait for
+// an operator's word. One old disk then costs acknowledged writes.
+func TestTakingASilentVoterForDestroyedWouldLoseWrites(t *testing.T) {
+	var s story
+	s.found(Config{Seed: 1, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
+	err := s.guard(func() {
+		const script = `crash C; wait 6s; write 5; copy-disk B; isolate A; start C; destroyed A; write 5;
+			crash B C; put-back-disk B; heal; start B; wait 10s`
+		for action := range strings.SplitSeq(script, ";") {
+			s.act(strings.Fields(action))
+		}
+	})
+	if strings.Count(s.said.String(), "5 of 5") != 2 || err == nil {
+		t.Errorf("the writes were not lost:\n%s%s", &s.said, s.describeReplicas())
+	}
+	t.Log(err)
 }

@@ -9,8 +9,8 @@
 // The fault suite covers those, on real processes.
 //
 // world.go has time and the network; node.go is one node and its disk; directory.go plans the map; check.go has the
-// clients and all that is checked; faults.go is a random run, and ordeals.go its longer faults; machines.go has the state machines; moves.go moves records
-// between real shards. The stories in
+// clients and all that is checked; faults.go is a random run, and ordeals.go its longer faults; machines.go has the state machines, and
+// refusals.go the commands that they cannot apply; moves.go moves records between real shards. The stories in
 // testdata are written by hand, and run on the same world.
 package sim
 
@@ -61,9 +61,12 @@ type world struct {
 	links     map[[2]*node]*link
 	directory
 	checker
-	queues queues
+	queues  queues
+	poisons []*poison
 	// leastTerm follows from the unsafe recoveries so far. Nodes learn of those before they hear anything else.
 	leastTerm uint64
+	// seeds are nodes that the operator has listed as seeds, beside the founders.
+	seeds []*node
 	// storming is set while faults are being inflicted.
 	storming bool
 	// These, if set, are called at the moments when a fault is most likely to do harm: when a node has taken a change
@@ -162,6 +165,8 @@ func (w *world) tracef(format string, args ...any) {
 type link struct {
 	cut   bool
 	delay time.Duration
+	// reportDelay holds back the answers to the fence, so that later messages pass them.
+	reportDelay time.Duration
 	// lossy drops some messages, as a connection that keeps breaking does.
 	lossy bool
 	// lastOrdered is when the last message that must stay in order arrives.
@@ -204,6 +209,9 @@ func (w *world) send(from *node, e *replica.Envelope) {
 		}
 		return
 	}
+	if e.Report != nil {
+		delay += l.reportDelay
+	}
 	if e.Ordered() {
 		l.lastOrdered = max(l.lastOrdered, w.now+delay)
 		delay = l.lastOrdered - w.now
@@ -238,7 +246,7 @@ func (w *world) isolate(n *node, out, in bool) {
 func (w *world) heal() {
 	w.tracef("the links are mended")
 	for _, l := range w.links {
-		l.cut, l.lossy, l.delay = false, false, 0
+		l.cut, l.lossy, l.delay, l.reportDelay = false, false, 0, 0
 	}
 	for _, n := range w.nodes {
 		n.isolated = false

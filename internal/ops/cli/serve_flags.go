@@ -47,6 +47,7 @@ func (s *settings) bindAccess(f *pflag.FlagSet) {
 func (s *settings) bindCluster(f *pflag.FlagSet) {
 	c := &s.node.Cluster
 	f.StringVar(&s.seeds, "seeds", "", "the founding nodes' peer `addresses`, with commas between; the same on every node")
+	f.BoolVar(&s.found, "found", true, "let empty data directories begin a new cluster; give --found=false after the first start")
 	f.StringVar(&c.Listen, "peer-listen", fmt.Sprintf(":%d", defaultPeerPort),
 		"the `address` for other nodes; unused without --seeds")
 	f.StringVar(&c.Advertise, "advertise", "",

@@ -37,7 +37,7 @@ type settings struct {
 
 	listen, publicBase, seeds, migrations, pidFile string
 	maxLifetime                                    time.Duration
-	noAuth, peerInsecure                           bool
+	noAuth, peerInsecure, found                    bool
 	tlsCert, tlsKey                                string
 	peerCA, peerCert, peerKey                      string
 	fileStore                                      string
@@ -203,7 +203,7 @@ func (s *settings) checkOrigins() error {
 // checkPeers also completes the addresses. A node with no seeds opens no peer port.
 func (s *settings) checkPeers() error {
 	c := &s.node.Cluster
-	if s.seeds == "" {
+	if c.NeverFound = !s.found; s.seeds == "" {
 		if c.Listen = ""; c.Advertise != "" {
 			return errors.New("--advertise is for a node of a cluster: give --seeds too, or leave it out")
 		}

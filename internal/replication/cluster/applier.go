@@ -22,6 +22,7 @@ type Applier struct {
 	// using is held for reading around each call of the Machine, and for writing to open or close it.
 	using   sync.RWMutex
 	machine Machine
+	refuser atomic.Pointer[Refuser] // the last that was opened
 	// damage is set from when the state is known to be bad until it has been replaced.
 	damage atomic.Pointer[error]
 	// generation rises whenever the state is about to be replaced, and again when it has been.
@@ -75,7 +76,7 @@ func (a *Applier) Run(t replica.Task, fetch Fetcher) (outcome Outcome, err error
 		outcome = Outcome{Tell: func() { r.Applied(t.Entries) }, Results: make([]Entry, 0, len(t.Entries))}
 		for i := range t.Entries {
 			if e := &t.Entries[i]; e.Type == replica.EntryCommand {
-				outcome.Results = append(outcome.Results, Entry{Index: e.Index, Command: e.Data})
+				outcome.Results = append(outcome.Results, Entry{Index: e.Index, Command: e.Data, Doubted: t.Doubts(e)})
 			}
 		}
 		if len(outcome.Results) > 0 {
@@ -131,8 +132,19 @@ func (a *Applier) open() (applied uint64, err error) {
 	machine := a.machines.Machine(a.shard)
 	if applied, err = machine.Open(); err == nil {
 		a.machine = machine
+		if refuser, ok := machine.(Refuser); ok {
+			a.refuser.Store(&refuser)
+		}
 	}
 	return applied, err
+}
+
+// Barred returns the index of the last entry that the Machine has barred, or zero.
+func (a *Applier) Barred() uint64 {
+	if refuser := a.refuser.Load(); refuser != nil {
+		return (*refuser).Barred()
+	}
+	return 0
 }
 
 // Close closes the Machine, once no call of it is running.

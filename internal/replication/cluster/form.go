@@ -61,9 +61,10 @@ type greeting struct {
 	// Empty says that the node has never been part of a cluster, as far as its disk knows.
 	Empty bool
 	// Listening says that it is too soon to say so, or that the node has been called by a member of some cluster.
-	Listening bool
-	Seeds     []string
-	Node      placement.NodeView
+	Listening  bool
+	NeverFound bool
+	Seeds      []string
+	Node       placement.NodeView
 }
 
 func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
@@ -81,7 +82,7 @@ func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
 	} else if !f.unclaimed {
 		g.Listening = true
 	} else if !f.label.used {
-		g.Empty, g.Seeds, g.Node = true, n.config.Seeds, n.founderView()
+		g.Empty, g.NeverFound, g.Seeds, g.Node = true, n.config.NeverFound, n.config.Seeds, n.founderView()
 		if h.Founder != 0 {
 			f.pledge = h.Founder
 		}
@@ -145,6 +146,9 @@ func (n *Node) form() error {
 		return fmt.Errorf("%s has lost its log, and there is no other copy: restore a backup", n.config.Dir)
 	}
 	alone := n.config.Advertise == peer.LocalAddress // so nobody can call
+	if alone && n.config.NeverFound {
+		return fmt.Errorf("%s is empty: check the mount or, for a first start, give --found", n.config.Dir)
+	}
 	n.founding.mu.Lock()
 	n.founding.unclaimed = alone
 	n.founding.mu.Unlock()
@@ -268,6 +272,11 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 	if unfit := missing(n.config.Seeds, founders); len(unfit) > 0 {
 		return nil, false, "a seed that has the cluster's map, since these are not new or list other seeds: " +
 			strings.Join(unfit, ", ")
+	}
+	for _, addr := range n.config.Seeds {
+		if greetings[addr].NeverFound && single == nil {
+			return nil, false, "a node that has the cluster's map, since " + addr + " may not found one. For a first start, give it --found"
+		}
 	}
 	if !founds {
 		return nil, false, n.config.Seeds[0] + " to found the cluster"

@@ -46,6 +46,53 @@ func TestSeedsThatAllLoseTheirDisksRejoinTheirCluster(t *testing.T) {
 	f.verifyReplicas()
 }
 
+func TestEmptySeedsThatMayNotFoundWaitForTheirCluster(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t, 3, cluster.Config{Shards: 1})
+	f.zones = map[int]string{0: "first", 1: "first", 2: "first"}
+	f.start(0, 1, 2)
+	f.spreadOverZones()
+	f.write(0, 3)
+	f.base.NeverFound = true
+	f.crash(0, 1, 2)
+	f.wires.isolate(address(3), true)
+	f.wires.isolate(address(4), true)
+	for i := range 3 {
+		f.disks[i] = emptyDisk()
+	}
+	f.start(0, 1, 2)
+	f.awaitUnready(0, "may not found one")
+	f.wires.isolate(address(3), false)
+	f.wires.isolate(address(4), false)
+	f.settle()
+	f.verifyReplicas()
+}
+
+func TestFoundersThatArePutBackWaitForASeedThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t, 3, cluster.Config{Shards: 1})
+	f.zones = map[int]string{0: "first", 1: "first", 2: "first"}
+	f.start(0, 1, 2)
+	f.settle()
+	early := []*disk{f.disks[0].synced(), f.disks[1].synced(), f.disks[2].synced()}
+	f.spreadOverZones()
+	f.write(0, 3)
+	f.base.Seeds = append(f.base.Seeds, address(3))
+	f.crash(0, 1, 2)
+	f.wires.isolate(address(3), true)
+	f.wires.isolate(address(4), true)
+	for i := range 3 {
+		f.disks[i] = early[i]
+	}
+	f.start(0, 1, 2)
+	f.awaitUnready(0, address(3)+" to answer, or to be taken off the seeds")
+	f.wires.isolate(address(3), false)
+	f.wires.isolate(address(4), false)
+	f.verify()
+	f.settle()
+	f.verifyReplicas()
+}
+
 // The history that was given up has more elections behind it, and a map with a higher revision.
 func TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 8})

@@ -37,6 +37,7 @@ type loop struct {
 	commands  [][]byte  // scratch
 	encoded   []byte    // scratch
 	hurried   []string  // the nodes that were sent something in this pass that cannot wait
+	unheard   []string  // the seeds that hearSeeds is waiting for
 
 	health  atomic.Pointer[health]
 	pulling atomic.Bool // a newer map is being fetched
@@ -69,9 +70,10 @@ func (v *view) leads() bool { return v.sound() && v.Leads }
 type health struct{ catchingUp, blocked error }
 
 func newLoop(n *Node) *loop {
-	l := &loop{node: n, wake: newSignal(), workers: make([]*worker, len(n.groups))}
+	l := &loop{node: n, wake: newSignal(), workers: make([]*worker, len(n.groups)), unheard: n.strangers(n.config.Seeds)}
 	l.core = replica.New(replica.Config{
 		Address: n.config.Advertise, Process: n.process, Log: n.storage.log, Logger: n.logger,
+		Barred: func(group uint64) uint64 { return l.worker(group).applier.Barred() },
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, n.layout.Load(), n.storage.log.Stored())
 	l.health.Store(&health{catchingUp: l.core.CatchingUp()})
@@ -153,7 +155,7 @@ func (l *loop) run() {
 func (l *loop) pass(in *inbox, ticks bool) {
 	conditions := l.node.directive.Load().conditions()
 	conditions.Closed, conditions.Full = l.node.closedToWork(), l.node.room.Load() == full
-	conditions.LeastTerm = l.node.recovered().latest()
+	conditions.LeastTerm, conditions.Unheard = l.node.recovered().latest(), l.unheard
 	l.core.SetConditions(conditions)
 	for i := range in.messages {
 		l.core.Receive(in.messages[i].from, &in.messages[i].Message)

@@ -16,6 +16,8 @@ type Entry struct {
 	Index   uint64
 	Command []byte
 	Result  []byte
+	// Doubted says that the other replicas may have refused the command, so the Machine must ask them before it applies it.
+	Doubted bool
 }
 
 // A Machine is the state of one replica of one shard. Apply, Snapshot and Restore are never called at the
@@ -36,6 +38,12 @@ type Machine interface {
 	// Restore replaces the state with what a Snapshot wrote, atomically and durably.
 	Restore(io.Reader) error
 	Close() error
+}
+
+// A Refuser is a Machine that can agree with its other replicas, through [Node.AskDeciders], to pass over a command. Package replica has the rules.
+type Refuser interface {
+	// Barred returns the index of the last entry that it has stored a promise never to apply, or zero. It must not block.
+	Barred() uint64
 }
 
 // A Snapshot is a Machine's state at one moment.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/wal"
@@ -103,11 +106,32 @@ func (n *Node) pullMap(ctx context.Context, addrs ...string) {
 	n.pullMapSince(ctx, n.layout.Load().Revision, addrs...)
 }
 
-func (n *Node) pullMapSince(ctx context.Context, revision uint64, addrs ...string) {
+func (n *Node) pullMapSince(ctx context.Context, revision uint64, addrs ...string) map[string]greeting {
 	h := hello{Epoch: n.layout.Load().Epoch, Revision: revision, WantsMap: true, Recoveries: n.recovered()}
-	for addr, g := range callAll[greeting](ctx, n.peers, addrs, methodHello, h) {
+	greetings := callAll[greeting](ctx, n.peers, addrs, methodHello, h)
+	for addr, g := range greetings {
 		if g.Epoch == h.Epoch && n.learn(g.Recoveries) == nil {
 			n.adoptChange(g.Map, addr)
 		}
+	}
+	return greetings
+}
+
+// strangers returns those of the seeds that the map does not know. Either they have yet to join, or the disk is from before they did.
+func (n *Node) strangers(seeds []string) []string {
+	m := n.layout.Load()
+	return slices.DeleteFunc(slices.Clone(seeds), func(addr string) bool {
+		return addr == n.config.Advertise || m.Node(addr) != nil || slices.Contains(m.Removed, addr)
+	})
+}
+
+// hearSeeds asks each of those for its map, until it has answered. The fence lets no group start cold meanwhile.
+func (n *Node) hearSeeds() {
+	for unheard := n.config.Seeds; len(unheard) > 0 && pause.For(n.ctx, formInterval); {
+		greetings := n.pullMapSince(n.ctx, n.layout.Load().Revision, n.strangers(unheard)...)
+		maps.DeleteFunc(greetings, func(_ string, g greeting) bool { return g.Listening }) // it may still be reading its disk
+		left := missing(n.strangers(unheard), greetings)
+		n.loop.soon(func() { n.loop.unheard = left }) // after any map that they have given
+		unheard = left
 	}
 }

@@ -172,7 +172,7 @@ func (n *Node) run() error {
 	n.serve()
 	close(n.formed)
 	n.logger.Info("cluster formed", "epoch", n.Identity().Epoch, "shards", n.Identity().Shards)
-	for _, worker := range []func(){n.loop.run, n.sendHeartbeats, n.coordinate, n.watchRoom, n.watchCores} {
+	for _, worker := range []func(){n.loop.run, n.sendHeartbeats, n.hearSeeds, n.coordinate, n.watchRoom, n.watchCores} {
 		n.workers.Go(worker)
 	}
 	return nil
@@ -185,6 +185,7 @@ const (
 	methodCopy      = "cluster.copy"
 	methodQuery     = "cluster.query"
 	methodPeek      = "cluster.peek"
+	methodDecider   = "cluster.decider"
 	methodLeads     = "cluster.leads"
 	methodRelay     = "cluster.relay"
 	methodHello     = "cluster.hello"
@@ -199,6 +200,7 @@ func (n *Node) serve() {
 	n.peers.Handle(methodPropose, n.serveReplica((*worker).propose))
 	n.peers.Handle(methodQuery, n.serveReplica((*worker).query))
 	n.peers.Handle(methodPeek, n.serveReplica((*worker).peek))
+	n.peers.Handle(methodDecider, n.serveReplica((*worker).answerDecider))
 	n.peers.Handle(methodLeads, n.serveReplica((*worker).claim))
 	n.peers.Handle(methodRelay, n.serveRelay)
 	n.peers.Handle(methodHeartbeat, serveJSON(n.answerHeartbeat))

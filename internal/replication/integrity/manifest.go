@@ -60,10 +60,15 @@ func sealName(manifest string, length int64, sum uint32) string {
 // It also removes the OPTIONS file, which Pebble writes anew at each open. That has no checksum, and
 // Pebble takes a flipped bit in it for a change of settings, and refuses to open a sound store.
 func check(files vfs.FS, dir string) error {
-	names, err := files.List(dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := files.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	lock, err := pebble.LockDirectory(dir, files) // or the changes of a store that is in use could pass for damage
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	names, err := files.List(dir)
 	// Without its marker, Pebble would begin a new store here and delete the tables of this one.
 	hasMarker := slices.ContainsFunc(names, func(n string) bool { return strings.HasPrefix(n, markerPrefix) })
 	if !hasMarker && slices.ContainsFunc(names, func(n string) bool { return strings.HasSuffix(n, ".sst") }) {

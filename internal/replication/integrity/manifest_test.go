@@ -111,3 +111,15 @@ func TestDamageToTheOptionsFileIsHarmless(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatIsInUseIsLeftAlone(t *testing.T) {
+	files := vfs.NewMem()
+	defer must.Get(Open("db", options(files))).Close()
+	before := must.Get(files.List("db"))
+	if _, err := Open("db", options(files)); err == nil || IsDamage(err) {
+		t.Errorf("a second Open gives %v", err)
+	}
+	if after := must.Get(files.List("db")); len(after) != len(before) {
+		t.Errorf("the files were %v, and are %v", before, after)
+	}
+}

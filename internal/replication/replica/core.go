@@ -20,7 +20,8 @@
 // A guide to the files: core.go is the node, with its heartbeats; replica.go steps Raft; log.go is a
 // replica's log; leadership.go has elections and transfers; members.go has changes of membership;
 // fence.go makes an old or empty disk harmless, and has the proof; state.go applies, trims and refills;
-// read.go makes reads linearizable; message.go has the bytes that travel.
+// refusal.go keeps a refused command from being applied; read.go makes reads linearizable;
+// message.go has the bytes that travel.
 package replica
 
 import (
@@ -59,8 +60,10 @@ type Config struct {
 	// Process is random, and names this run.
 	Process uint64
 	Log     LogReader
-	Random  *rand.Rand
-	Logger  *slog.Logger
+	// Barred returns the index of the last entry that a group's state machine has barred, or zero. See refusal.go.
+	Barred func(group uint64) uint64
+	Random *rand.Rand
+	Logger *slog.Logger
 }
 
 // Conditions are what the host knows about its node, and what an operator has said.
@@ -75,6 +78,8 @@ type Conditions struct {
 	// for the nodes in Excused.
 	UnsafeRecovery bool
 	Excused        []string
+	// Unheard are seeds that the map does not know, and that have not answered since the node started. They may have a newer map.
+	Unheard []string
 	// LeastTerm is above every term from before the last unsafe recovery. It is zero if there has been none.
 	LeastTerm uint64
 }
@@ -344,15 +349,15 @@ func (c *Core) live(address string) bool {
 	return n.beat.Process != 0 && !n.gone && c.now-n.heardAt <= recentTicks
 }
 
-// listening reports whether the node may yet find that its map is out of date: it has only just started, or has heard
-// of a newer one.
+// listening reports whether the node may yet find that its map is out of date: it has only just started, has heard
+// of a newer one, or has yet to hear from a seed that is not in it.
 func (c *Core) listening() bool {
 	for address, n := range c.contacts {
 		if n.beat.MapRevision > c.layout.Revision && c.live(address) {
 			return true
 		}
 	}
-	return c.now < ListeningTicks && c.layout.Replicas > 1
+	return (c.now < ListeningTicks || len(c.conditions.Unheard) > 0) && c.layout.Replicas > 1
 }
 
 // Gone says that the machine at an address refuses connections. Unlike silence, that cannot be a slow

@@ -47,7 +47,7 @@ import (
 //
 //  7. If no member that answers is past its own fence, the group is starting cold. The replica then waits until its own
 //     node and each of theirs has listened for a newer map, and has any that it heard of. It must also hear from each
-//     voter in the map that none of their logs has heard of.
+//     voter in the map that none of their logs has heard of. A node is still listening while a seed that its map does not know is silent.
 //
 // # Why that is safe
 //
@@ -88,6 +88,7 @@ import (
 // and all of K are. Nothing on those disks, and nothing that they can tell each other, differs from a cluster that never
 // grew and has lost power. That one must start, so no rule can keep these from starting while they hear nobody else.
 // But the other nodes call them at every tick. Rule 7 gives those calls time to arrive, and the newer map leads to a good log.
+// A node's flags are not on its disk. If they list a seed that joined later, they show that there is somebody to wait for.
 //
 // # After an unsafe recovery
 //
@@ -113,6 +114,8 @@ import (
 // the one with the best log among them decrees that change, and takes its whole log for committed. Its log reaches the
 // floor, so it lacks no committed entry. And nobody else can commit anything in the place of its tail: the voters that are
 // left are no quorum of its last two sets of members, and those differ by one, so without it they are a quorum of neither.
+// Only one may do so, and a late message from a destroyed leader could change whose log is the best. So each voter first
+// seals its log, by leaving the terms that such a leader can have had, and logs are compared only once all are sealed.
 //
 // # Beyond the assumption
 //
@@ -140,10 +143,14 @@ type Report struct {
 	// Settled are the last members that it knows to be committed. Latest are the last in its log.
 	Settled, Latest Members
 	// Acked is the asker's highest acknowledgement, if this member leads.
-	Acked        Position
+	Acked Position
+	// Barred is the latest entry that it knows to be barred. See refusal.go.
+	Barred       Position
 	Sound, Leads bool
 	// Running says that it is past the fence. Listening says that its node may yet find a newer map (rule 7).
 	Running, Listening bool
+	// Sealed says that no leader which there has been so far can add to its log.
+	Sealed bool
 }
 
 // fence is a replica's progress through the rules.
@@ -157,12 +164,15 @@ type fence struct {
 	obstacle      string
 	obstacleTicks int
 	settingAside  bool
+	// sealed lasts until it has a leader.
+	sealed bool
 }
 
 func (r *Replica) report(asker uint64) *Report {
 	report := &Report{
 		Life: r.life, Term: r.head.Term, Last: r.log.last, Committed: r.log.at(r.head.Commit),
 		Settled: *r.settled(), Latest: *r.latest(), Sound: r.sound, Leads: r.leads(), Running: r.phase == running,
+		Sealed: r.sealed, Barred: r.barred(),
 	}
 	if r.leads() {
 		report.Acked = r.follower(asker).acked
@@ -192,6 +202,7 @@ func (r *Replica) onQuestion(from string, m *Message) {
 func (r *Replica) onReport(m *Message) {
 	if m.Read.Life == r.life && m.Read.Number == r.round && r.reports != nil {
 		r.reports[m.From] = m.Report
+		r.noteBarred(m.Report.Barred)
 		r.judge()
 	}
 }
@@ -361,7 +372,9 @@ func (r *Replica) judge() {
 	case !steady:
 		r.ask()
 	case round.cold && (round.listening || r.core.listening()):
-		r.obstacle = ""
+		if r.obstacle = ""; len(conditions.Unheard) > 0 {
+			r.obstacle = strings.Join(conditions.Unheard, " and ") + " to answer, or to be taken off the seeds"
+		}
 	default:
 		r.decide(round)
 	}
@@ -455,15 +468,29 @@ func (r *Replica) lostQuorum(round round) bool {
 }
 
 // replaceLostVoters gives the votes of members that are gone for good to learners, if the group has no quorum without them
-// and this replica has the best log of the voters that are left. It reports whether it has done so.
+// and this replica has the best log of the voters that are left. It reports whether it has done that, or sealed its log for it.
 func (r *Replica) replaceLostVoters(round round, term uint64) bool {
 	c, gone := r.core, slices.Concat(round.destroyed, round.excused)
-	if len(gone) == 0 || r.leader != 0 || r.refilling || r.settingAside || !r.mayStand() ||
-		r.quorum().agrees(func(id uint64) bool { return !slices.Contains(gone, id) }) ||
+	if len(gone) == 0 || r.leader != 0 || !r.quorum().includes(r.ID) ||
 		len(gone)+len(round.empty) > (c.layout.Replicas-1)/2 && !c.conditions.UnsafeRecovery {
 		return false
 	}
+	hasQuorum := r.quorum().agrees(func(id uint64) bool { return !slices.Contains(gone, id) })
+	anySealed := slices.ContainsFunc(slices.Collect(maps.Values(round.reports)), func(report *Report) bool { return report.Sealed })
+	if !r.sealed && (!hasQuorum || anySealed) {
+		r.head.Term, r.head.Vote, r.sealed = max(term, r.head.Term)+1, r.ID, true
+		r.write(Record{})
+		r.startRaft()
+		return true
+	}
+	if hasQuorum || r.refilling || r.settingAside || !r.mayStand() {
+		return false
+	}
 	for id, report := range round.reports {
+		// One that is still fenced leaps to a new term as it is admitted, since it has not heard from every member.
+		if report.stands(id) && report.Running && !report.Sealed {
+			return false
+		}
 		if report.stands(id) && (r.log.last.Less(report.Last) || report.Last == r.log.last && id < r.ID) {
 			return false
 		}
@@ -579,6 +606,7 @@ func (r *Replica) recover(round round, term uint64) {
 
 // decree appends a change of members that no leader has proposed, in a term that none has had.
 func (r *Replica) decree(term uint64, members Members) {
+	members.Barred = r.barred()
 	entries := []Entry{{Term: term, Index: r.log.last.Index + 1, Type: EntryMembers, Data: members.Append(nil)}}
 	r.head.Term, r.head.Vote = term, r.ID
 	r.log.append(entries)

@@ -113,6 +113,7 @@ func (r *Replica) follow(role raft.StateType, leader uint64) {
 		r.tenure = &tenure{first: r.log.last.Index, lately: r.head.Commit, next: r.head.Commit}
 		r.goal, r.goalAt = r.tenure.first, now
 	}
+	r.sealed = false
 	r.leaderAddress, r.heardAt, r.inTouchAt, r.patience, r.standAt = r.addressOf(leader), now, now, 0, 0
 }
 
@@ -259,6 +260,7 @@ func (r *Replica) pulse(to func(address string) *Beat) {
 		beat.Pulses = append(beat.Pulses, p)
 		return
 	}
+	p.Vouched, p.Barred = r.vouches(), r.barred()
 	if p.Leads = true; r.head.Commit >= r.tenure.first {
 		p.Goal = r.head.Commit
 	}
@@ -290,6 +292,10 @@ func (r *Replica) onPulse(from string, p *Pulse) {
 			r.probe(f)
 		}
 		return
+	}
+	if r.noteBarred(p.Barred); p.Vouched > r.vouched {
+		r.vouched = p.Vouched
+		r.finishLater()
 	}
 	// The pulse may have been sent before this replica lost its disk, by a leader that had stepped down when the fence asked.
 	commit := r.head.Commit

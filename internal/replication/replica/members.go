@@ -40,6 +40,9 @@ type Members struct {
 	// NextID is above every id that has been used. One below it that is not listed has been removed for good.
 	NextID uint64
 	List   []Member
+	// Barred is the latest entry that was known to be barred when the change was proposed (see refusal.go). It is stored
+	// only in the entry, since a state that is past that knows as much.
+	Barred Position
 }
 
 // Found returns the records that begin the log of each group which a process was chosen to found. The host
@@ -296,6 +299,9 @@ func (r *Replica) nextRole(member Member) Role {
 	case !listed && !leaving: // an earlier leader had a newer map
 		return member.Role
 	case leaving && (!planned.Voter || len(voters) >= replicas):
+		if member.Role == Learner && r.applied < r.latest().At.Index {
+			return Learner // it may yet be needed to refuse a command from before its demotion
+		}
 		return member.Role - 1
 	// A vote needs only the log, so a member that has that need not have applied it. One that has stored nothing
 	// yet would look like a lost disk after a crash.
@@ -311,6 +317,7 @@ func (r *Replica) changeRole(member Member) {
 	had := r.latest().role(member.ID)
 	assert(max(had, member.Role)-min(had, member.Role) <= 1, "a role changes by one step at a time")
 	next := r.latest().with(member)
+	next.Barred = r.barred()
 	assert(len(next.voters()) >= min(len(r.latest().voters()), fewestVoters(r.core.layout.Replicas)), "enough voters are left")
 	if had == Voter || member.Role == Voter {
 		r.logger.Info("changing the voters", "member", member.Address, "votes", member.Role == Voter)

@@ -78,6 +78,9 @@ type Pulse struct {
 	// log begins after. Goal is the leader's own commit index, once it is sure of that.
 	Commit, Base Position
 	Goal         uint64
+	// Vouched is how far a learner may apply, and Barred is the latest entry that the leader knows to be barred. See refusal.go.
+	Vouched uint64
+	Barred  Position
 	// Current is the member's word that it keeps up.
 	Current bool
 	// Copy numbers the copy of the state that the member is receiving. It is zero if there is none.
@@ -157,6 +160,7 @@ func (beat *Beat) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(b, beat.Ready), beat.Closed)
 	return wire.AppendList(b, beat.Pulses, func(p *Pulse, b []byte) []byte {
 		b = appendNumbers(b, p.Group, p.From, p.To, p.Term, p.Commit.Term, p.Commit.Index, p.Goal, p.Base.Term, p.Base.Index, p.Copy)
+		b = appendNumbers(b, p.Vouched, p.Barred.Term, p.Barred.Index)
 		return wire.AppendBool(wire.AppendBool(b, p.Leads), p.Current)
 	})
 }
@@ -167,6 +171,7 @@ func readBeat(r *wire.Reader) *Beat {
 	for i := range beat.Pulses {
 		p := &beat.Pulses[i]
 		readNumbers(r, &p.Group, &p.From, &p.To, &p.Term, &p.Commit.Term, &p.Commit.Index, &p.Goal, &p.Base.Term, &p.Base.Index, &p.Copy)
+		readNumbers(r, &p.Vouched, &p.Barred.Term, &p.Barred.Index)
 		p.Leads, p.Current = r.Bool(), r.Bool()
 	}
 	return beat
@@ -174,15 +179,15 @@ func readBeat(r *wire.Reader) *Beat {
 
 func (report *Report) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(appendNumbers(b, report.Life, report.Term), report.Sound), report.Leads)
-	b = wire.AppendBool(wire.AppendBool(b, report.Running), report.Listening)
-	b = report.Acked.append(report.Committed.append(report.Last.append(b)))
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, report.Running), report.Listening), report.Sealed)
+	b = report.Barred.append(report.Acked.append(report.Committed.append(report.Last.append(b))))
 	return report.Latest.appendWithPosition(report.Settled.appendWithPosition(b))
 }
 
 func readReport(r *wire.Reader) *Report {
 	return &Report{
-		Life: r.Uint(), Term: r.Uint(), Sound: r.Bool(), Leads: r.Bool(), Running: r.Bool(), Listening: r.Bool(),
-		Last: readPosition(r), Committed: readPosition(r), Acked: readPosition(r),
+		Life: r.Uint(), Term: r.Uint(), Sound: r.Bool(), Leads: r.Bool(), Running: r.Bool(), Listening: r.Bool(), Sealed: r.Bool(),
+		Last: readPosition(r), Committed: readPosition(r), Acked: readPosition(r), Barred: readPosition(r),
 		Settled: readMembers(r, readPosition(r)), Latest: readMembers(r, readPosition(r)),
 	}
 }
@@ -192,12 +197,19 @@ func readPosition(r *wire.Reader) Position { return Position{r.Uint(), r.Uint()}
 
 // Append appends the members as the data of an entry, which gives them their position.
 func (m *Members) Append(b []byte) []byte {
+	if b = m.appendList(b); m.Barred.Index != 0 {
+		b = m.Barred.append(b)
+	}
+	return b
+}
+
+func (m *Members) appendList(b []byte) []byte {
 	return wire.AppendList(wire.AppendUint(b, m.NextID), m.List, func(member *Member, b []byte) []byte {
 		return wire.AppendString(appendNumbers(b, member.ID, uint64(member.Role)), member.Address)
 	})
 }
 
-func (m *Members) appendWithPosition(b []byte) []byte { return m.Append(m.At.append(b)) }
+func (m *Members) appendWithPosition(b []byte) []byte { return m.appendList(m.At.append(b)) }
 
 func readMembers(r *wire.Reader, at Position) Members {
 	m := Members{At: at, NextID: r.Uint()}
@@ -211,8 +223,17 @@ func readMembers(r *wire.Reader, at Position) Members {
 }
 
 func membersIn(e *Entry) Members {
+	members, _ := decodeMembers(e)
+	return members
+}
+
+func decodeMembers(e *Entry) (Members, error) {
 	r := wire.NewReader(wire.Freeze(e.Data))
-	return readMembers(&r, Position{e.Term, e.Index})
+	members := readMembers(&r, Position{e.Term, e.Index})
+	if r.More() {
+		members.Barred = readPosition(&r)
+	}
+	return members, r.Done()
 }
 
 // Valid reports whether an entry is one that a leader could have made.
@@ -220,9 +241,8 @@ func Valid(e *Entry) bool {
 	if e.Type != EntryMembers {
 		return e.Type == EntryCommand || e.Type == raftpb.EntryNormal
 	}
-	r := wire.NewReader(wire.Freeze(e.Data))
-	members := readMembers(&r, Position{})
-	return r.Done() == nil && len(members.voters()) > 0
+	members, err := decodeMembers(e)
+	return err == nil && len(members.voters()) > 0
 }
 
 // Append appends the base's bytes.

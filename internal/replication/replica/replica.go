@@ -74,6 +74,7 @@ type Replica struct {
 	election
 	fence
 	state
+	refusals
 	reads
 
 	isBusy, isChanged, isSyncing bool // it is in the core's list of such replicas

@@ -62,7 +62,12 @@ type Task struct {
 	Index   uint64
 	Source  string
 	Base    *Base
+	// Barred is the latest entry that any replica is known to have barred. Entries up to it are doubted.
+	Barred Position
 }
+
+// Doubts reports whether an entry of an Apply task may be one that the other replicas have refused.
+func (t *Task) Doubts(e *Entry) bool { return e.Index <= t.Barred.Index && e.Term <= t.Barred.Term }
 
 // state is what a replica knows of its state machine.
 type state struct {
@@ -156,6 +161,7 @@ func (r *Replica) Damaged(why error) {
 	if r.phase == dropping || r.damage != nil {
 		return
 	}
+	r.noteBarred(r.barred()) // before that goes with the state
 	r.state = state{damage: why, refilling: r.refilling, refillAt: r.core.now + refillTicks}
 	r.changed()
 }
@@ -175,7 +181,7 @@ func (r *Replica) Overrule() {
 
 // apply hands out the entries that are committed and on this disk, so that a state is never ahead of its log.
 func (r *Replica) apply() {
-	for end := min(r.head.Commit, r.log.durable); r.sound && !r.refilling && !r.outdated() && r.handed < end && r.applyingBytes <= applyBytes; {
+	for end := min(r.head.Commit, r.log.durable, r.applicable()); r.sound && !r.refilling && !r.outdated() && r.handed < end && r.applyingBytes <= applyBytes; {
 		entries := r.log.read(r.handed+1, end+1, applyBytes)
 		if len(entries) == 0 {
 			return
@@ -187,7 +193,7 @@ func (r *Replica) apply() {
 			}
 		}
 		r.handed += uint64(len(entries))
-		r.task(Task{Kind: Apply, Entries: entries})
+		r.task(Task{Kind: Apply, Entries: entries, Barred: r.barred()})
 	}
 	if r.sound {
 		r.log.evict(r.handed)
@@ -318,7 +324,12 @@ func (r *Replica) tickState() {
 	if r.applied >= r.due {
 		r.due, r.dueAt = r.head.Commit, c.now
 	}
-	needs, hasRoom := !r.sound || r.needed > r.head.Commit, !c.conditions.Full || r.Group == placement.Directory
+	// One that applies more slowly than its leader would keep ever more of its log.
+	outrun := r.trimTo > r.handed && r.applied < r.due && c.now-r.dueAt > maxSpareTicks
+	if outrun {
+		r.needed = max(r.needed, r.due)
+	}
+	needs, hasRoom := !r.sound || r.needed > r.head.Commit || outrun, !c.conditions.Full || r.Group == placement.Directory
 	if !needs || !hasRoom || r.refilling || r.settingAside || c.now < r.refillAt || r.sound && c.replacing >= maxReplacing {
 		return
 	}

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,12 +24,16 @@ import (
 // After a fault in Apply, the replica undoes what the command has written, and tries it again with empty caches. If that
 // fails too, the shard may refuse the command and go on without it. Its sender keeps the edits, and can send them again
 // once the bug is fixed. But a replica that can apply the command, perhaps because it has that fix, does so and acknowledges
-// it without asking anybody. So a refusal needs every replica, and not just a majority. It is a two-phase commit:
+// it without asking anybody. So a refusal needs every replica that has a vote, and not just a majority. It is a two-phase commit:
 //
 //  1. A replica waits until all the others have failed too. If it is restarted meanwhile, it tries the command again.
 //  2. It stores that it will never apply the command, and waits until all the others have stored that too.
 //
 // If another replica turns out to have applied the command, this one is damaged after all, and is rebuilt.
+//
+// A replica that had no vote, or whose disk has been put back, may come to a refused command without having stored anything.
+// Package replica sees to it that such an entry is marked as doubted. The replica then asks the others first, and if it has
+// missed a refusal it takes a copy of their state.
 
 // ErrFault marks a fault.
 var ErrFault = errors.New("the server has met an internal error, which its log describes")
@@ -36,7 +41,7 @@ var ErrFault = errors.New("the server has met an internal error, which its log d
 const (
 	// A replica that waits asks the others again after a pause, which doubles from the first of these up to the second.
 	minFaultPoll, maxFaultPoll = time.Millisecond, time.Second
-	// keptRefusals is how many a replica stores. Each needs all the replicas, so none asks about any but the last two.
+	// keptRefusals is how many a replica stores. A replica that asks about an older one is rebuilt.
 	keptRefusals = 8
 )
 
@@ -100,9 +105,14 @@ func (m *machine) attempt(command []byte) (result Result, err error) {
 }
 
 // carryOut executes a command, and deals with any fault.
-func (m *machine) carryOut(command []byte) (result Result, err error) {
+func (m *machine) carryOut(command []byte, doubted bool) (result Result, err error) {
 	if own := m.faults.about(m.entry); own.stage == entryBarred { // before a restart
 		return m.refuse(command, own.failure, ErrFault)
+	}
+	if doubted && m.entry > m.faults.cleared {
+		if err := m.clearDoubt(); err != nil {
+			return result, err
+		}
 	}
 	failed := failure{entry: m.entry}
 	for range 2 {
@@ -119,6 +129,36 @@ func (m *machine) carryOut(command []byte) (result Result, err error) {
 		return Result{}, err
 	}
 	return m.refuse(command, failed, err)
+}
+
+var errMissedRefusal = errors.New("the other replicas have refused a command without this one")
+
+// clearDoubt waits until it is sure that the entry has not been refused, and cannot be without this replica.
+func (m *machine) clearDoubt() error {
+	defer m.faults.update(func(f *faults) { f.promised = failure{} })
+	return m.poll(func(others []fate, all bool) (bool, error) {
+		var barred failure
+		for _, other := range others {
+			if other.lastRefused >= m.entry {
+				return true, corrupt(errMissedRefusal)
+			} else if m.faults.cleared = max(m.faults.cleared, other.applied); other.stage == entryBarred {
+				barred = other.failure
+			}
+		}
+		// Those that have barred it may be waiting for this replica, or may hold its word from before it lost its disk.
+		m.faults.update(func(f *faults) { f.promised = cmp.Or(barred, f.promised) })
+		return m.faults.cleared >= m.entry || all && barred == failure{}, nil
+	})
+}
+
+// Barred implements [cluster.Refuser].
+func (m *machine) Barred() uint64 {
+	m.faults.mu.Lock()
+	defer m.faults.mu.Unlock()
+	if barred := m.faults.barred; len(barred) > 0 {
+		return barred[len(barred)-1].entry
+	}
+	return 0
 }
 
 // bar waits until every replica has failed as this one has, and then stores that it will never apply the entry.
@@ -160,39 +200,48 @@ func (m *machine) commitDurably() error {
 	return m.Sync()
 }
 
-// Siblings gives a query to each of the other replicas of a shard, whether or not it votes. It returns the answers of those
-// that gave one, and whether all did. It fails only if the node is stopping.
-type Siblings func(ctx context.Context, shard uint32, query []byte) (answers [][]byte, all bool, err error)
+// Siblings gives a query to each of the other replicas of a shard that must agree before an entry is refused. It returns the
+// answers of those that gave one, and whether all did. It fails only if the node is stopping.
+type Siblings func(ctx context.Context, shard uint32, entry uint64, query []byte) (answers [][]byte, all bool, err error)
 
-// awaitOthers waits, for as long as it takes, until all the other replicas have reached a stage after the same failure.
-func (m *machine) awaitOthers(failed failure, stage entryStage, cause error) error {
+// poll asks the other replicas about the entry, for as long as it takes, until done says that their answers suffice.
+func (m *machine) poll(done func(others []fate, all bool) (bool, error)) error {
 	if m.store.config.Siblings == nil {
 		return nil
 	}
 	for delay := minFaultPoll; ; delay = min(2*delay, maxFaultPoll) {
-		answers, all, err := m.store.config.Siblings(m.store.ctx, m.shard, wire.AppendUint([]byte{queryFault}, m.entry))
+		answers, all, err := m.store.config.Siblings(m.store.ctx, m.shard, m.entry, wire.AppendUint([]byte{queryFault}, m.entry))
 		if err != nil {
 			return err
 		}
+		var others []fate
 		for _, answer := range answers {
-			var other fate
-			switch err := decode(string(answer), other.read); {
-			case err != nil:
-				all = false
-			case other.stage == entryApplied:
-				return corrupt(cause)
-			case other.stage == entryRefused && other.failure == failed: // so all have barred it
-				return nil
-			default:
-				all = all && other.stage >= stage && other.failure == failed
+			if other := new(fate); decode(string(answer), other.read) == nil {
+				others = append(others, *other)
 			}
 		}
-		if all {
-			return nil
+		if ended, err := done(others, all && len(others) == len(answers)); ended {
+			return err
 		} else if !pause.For(m.store.ctx, delay) {
 			return m.store.ctx.Err()
 		}
 	}
+}
+
+// awaitOthers waits until all the other replicas have reached a stage after the same failure.
+func (m *machine) awaitOthers(failed failure, stage entryStage, cause error) error {
+	return m.poll(func(others []fate, all bool) (bool, error) {
+		for _, other := range others {
+			switch {
+			case other.stage == entryApplied:
+				return true, corrupt(cause)
+			case other.stage == entryRefused && other.failure == failed: // so all have barred it
+				return true, nil
+			}
+			all = all && other.stage >= stage && other.failure == failed
+		}
+		return all, nil
+	})
 }
 
 // A failure is where a replica has met a fault. What came before the last savepoint stays, so replicas must agree on that too.
@@ -211,6 +260,7 @@ const (
 	entryApplied
 	entryFailed
 	entryBarred
+	entryPromised // it doubts the entry, and will not apply it while another has it barred
 	entryRefused
 )
 
@@ -218,21 +268,28 @@ const (
 type fate struct {
 	stage   entryStage
 	failure failure
+	// applied is how far it has got in all, and lastRefused is the last entry up to there that it has refused.
+	applied, lastRefused uint64
 }
 
-func (f *fate) append(b []byte) []byte { return f.failure.append(wire.AppendUint(b, f.stage)) }
+func (f *fate) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(f.failure.append(wire.AppendUint(b, f.stage)), f.applied), f.lastRefused)
+}
 
 func (f *fate) read(r *wire.Reader) {
 	f.stage = entryStage(r.Uint32())
 	f.failure.read(r)
+	f.applied, f.lastRefused = r.Uint(), r.Uint()
 }
 
 // faults is what a replica can tell the others while its Apply is waiting. Only the holder of applying changes it.
 type faults struct {
-	mu      sync.Mutex
-	applied uint64
-	failed  failure   // zero unless it is waiting in the first phase
-	barred  []failure // as they are stored
+	mu       sync.Mutex
+	applied  uint64
+	failed   failure   // zero unless it is waiting in the first phase
+	barred   []failure // as they are stored
+	promised failure   // zero unless it is waiting to clear a doubt, and another has barred that entry
+	cleared  uint64    // no entry up to here that it has yet to apply is refused
 }
 
 func (f *faults) update(change func(*faults)) {
@@ -244,15 +301,23 @@ func (f *faults) update(change func(*faults)) {
 func (f *faults) about(entry uint64) fate {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	own := fate{applied: f.applied}
+	for _, barred := range f.barred {
+		if barred.entry <= f.applied {
+			own.lastRefused = barred.entry
+		}
+	}
 	switch i := slices.IndexFunc(f.barred, func(barred failure) bool { return barred.entry == entry }); {
 	case i >= 0 && f.applied >= entry:
-		return fate{entryRefused, f.barred[i]}
+		own.stage, own.failure = entryRefused, f.barred[i]
 	case i >= 0:
-		return fate{entryBarred, f.barred[i]}
+		own.stage, own.failure = entryBarred, f.barred[i]
 	case f.applied >= entry:
-		return fate{stage: entryApplied}
+		own.stage = entryApplied
 	case f.failed.entry == entry:
-		return fate{entryFailed, f.failed}
+		own.stage, own.failure = entryFailed, f.failed
+	case f.promised.entry == entry:
+		own.stage, own.failure = entryPromised, f.promised
 	}
-	return fate{stage: entryAhead}
+	return own
 }

@@ -60,19 +60,31 @@ const (
 
 // meet applies a command, while the other replicas answer by a script. The node stops when that has run out.
 func (r *rig) meet(command []byte, script ...poll) (refusal Refusal, err error) {
-	entries := []cluster.Entry{{Index: r.applied + 1, Command: command}}
-	r.store.config.Siblings = func(_ context.Context, _ uint32, query []byte) (answers [][]byte, all bool, _ error) {
+	return r.meetEntry(cluster.Entry{Command: command}, script...)
+}
+
+func (r *rig) meetEntry(entry cluster.Entry, script ...poll) (refusal Refusal, err error) {
+	entry.Index = r.applied + 1
+	entries := []cluster.Entry{entry}
+	r.store.config.Siblings = func(_ context.Context, _ uint32, _ uint64, query []byte) (answers [][]byte, all bool, _ error) {
 		if len(script) == 0 {
 			return nil, false, errStopping
 		}
 		var own fate
 		r.check(decode(string(must.Get(r.Query(query))), own.read))
 		for _, stage := range script[0] {
-			if stage == failedSooner {
-				answers = append(answers, (&fate{entryFailed, failure{own.failure.entry, own.failure.saves - 1}}).append(nil))
-			} else if stage != silent {
-				answers = append(answers, (&fate{stage, own.failure}).append(nil))
+			other := fate{stage: stage, failure: failure{entry.Index, own.failure.saves}}
+			switch stage {
+			case silent:
+				continue
+			case failedSooner:
+				other.stage, other.failure.saves = entryFailed, own.failure.saves-1
+			case entryRefused:
+				other.applied, other.lastRefused = entry.Index, entry.Index
+			case entryApplied:
+				other.applied = entry.Index
 			}
+			answers = append(answers, other.append(nil))
 		}
 		script = script[1:]
 		return answers, len(answers) == 2, nil
@@ -140,6 +152,46 @@ func TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused(t *testing.T) {
 			}
 			r.check(ReadBackup(r.transferred(), func(Item) error { return nil }))
 		})
+	}
+}
+
+// The replica is on a release that can apply the command, and has stored no promise, as when its disk has been put back.
+func TestADoubtedCommandIsAppliedOnlyIfItCannotHaveBeenRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		script []poll
+		want   error
+	}{
+		"both have refused it":           {[]poll{{entryRefused, entryRefused}}, cluster.ErrCorrupt},
+		"they have barred it, and go on": {[]poll{{entryBarred, entryBarred}, {silent, entryRefused}}, cluster.ErrCorrupt},
+		"they have barred it, and wait":  {[]poll{{entryBarred, entryBarred}, {entryBarred, entryPromised}}, errStopping},
+		"the one that knows is down":     {[]poll{{entryAhead, silent}}, errStopping},
+		"one has applied it":             {[]poll{{entryApplied, silent}}, nil},
+		"none has barred it":             {[]poll{{entryAhead, entryPromised}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, fernhollow()).containing()
+			command := r.poison()
+			r.upgrade()
+			if _, err := r.meetEntry(cluster.Entry{Command: command, Doubted: true}, c.script...); !errors.Is(err, c.want) || (r.head() > 0) != (c.want == nil) {
+				t.Errorf("Apply gives %v, and the log ends at %d", err, r.head())
+			}
+		})
+	}
+}
+
+func TestAReplicaInDoubtLetsThoseThatHaveBarredACommandGoOn(t *testing.T) {
+	r := startRig(t, fernhollow()).containing()
+	barred := fate{stage: entryBarred, failure: failure{r.applied + 1, 2}}
+	var own fate
+	r.store.config.Siblings = func(_ context.Context, _ uint32, entry uint64, _ []byte) ([][]byte, bool, error) {
+		if own = r.faults.about(entry); own.stage != entryAhead {
+			return nil, false, errStopping
+		}
+		return [][]byte{barred.append(nil)}, true, nil
+	}
+	_ = r.Apply([]cluster.Entry{{Index: barred.failure.entry, Command: r.poison(), Doubted: true}})
+	if own.stage < entryBarred || own.failure != barred.failure {
+		t.Errorf("it tells them %+v", own)
 	}
 }
 

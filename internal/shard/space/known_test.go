@@ -37,14 +37,3 @@ func TestAHeldEditIsDueOnceTheCreateThatItAwaitsIsApplied(t *testing.T) {
 		must.KnownBug(t, "the second edit is not tried again")
 	}
 }
-
-// A bug makes every replica refuse a command. The bug is fixed, and one node is then put back to a disk from before that command. Its
-// promise never to apply the command went with the disk, so it replays the log, applies it, and differs from the other replicas.
-func TestAnOldDiskOnAFixedReleaseDoesNotApplyWhatWasRefused(t *testing.T) {
-	r := startRig(t, fernhollow()).containing()
-	command := r.poison()
-	r.upgrade()
-	if refusal, err := r.meet(command, poll{entryRefused, entryRefused}, poll{entryRefused, entryRefused}); err == nil && refusal != Faulted {
-		must.KnownBug(t, "it has applied a command that both other replicas have refused, and its log ends at %d", r.head())
-	}
-}

@@ -135,7 +135,7 @@ func (m *machine) load() error {
 	m.applied, m.imported, m.bounds = r.applied(), importState{}, unbounded
 	var barred []failure
 	r.decode(shardKey(m.shard, kindBarred), func(r *wire.Reader) { barred = wire.ReadList(r, (*failure).read) })
-	m.faults.update(func(f *faults) { f.applied, f.barred = m.applied, barred })
+	m.faults.update(func(f *faults) { f.applied, f.barred, f.cleared = m.applied, barred, 0 })
 	m.recent.reset(max(m.applied, m.entry))
 	r.decode(shardKey(m.shard, kindBounds), m.bounds.read)
 	r.decode(shardKey(m.shard, kindImport), m.imported.read)
@@ -197,7 +197,7 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 	defer m.batch.Close()
 	for i := range entries {
 		m.entry, m.arena = entries[i].Index, wire.NewArena()
-		result, err := m.carryOut(entries[i].Command)
+		result, err := m.carryOut(entries[i].Command, entries[i].Doubted)
 		if err != nil {
 			return classify(fmt.Errorf("shard %d, entry %d: %w", m.shard, entries[i].Index, err))
 		}

@@ -67,7 +67,15 @@ var bugs = []bug{
 	{name: "no-vacancies", changes: in("replica/members.go", "return max(q.replicas-1-voters, 0)", "return 0")},
 	{name: "any-log-decrees", changes: append(
 		in("replica/fence.go", "if report.stands(id) && (r.log.last.Less", "if false && report.stands(id) && (r.log.last.Less"),
-		in("replica/fence.go", "r.settingAside || !r.mayStand() ||", "r.settingAside || r.log.empty() ||")...)},
+		in("replica/fence.go", "r.settingAside || !r.mayStand() {", "r.settingAside || r.log.empty() {")...)},
+	{name: "unsealed-logs-compared", changes: in("replica/fence.go", "if !r.sealed && (!hasQuorum || anySealed) {", "if r.sealed = true; false && anySealed {")},
+	{name: "seeds-not-awaited", changes: in("replica/core.go", " || len(c.conditions.Unheard) > 0", "")},
+
+	// Each of these takes away one way in which a replica learns of a refused command.
+	{name: "bar-not-reported", from: 4_000_000, changes: in("replica/fence.go", "r.noteBarred(m.Report.Barred)", "")},
+	{name: "bar-not-pulsed", from: 4_000_000, changes: in("replica/leadership.go", "r.noteBarred(p.Barred); ", "")},
+	{name: "bar-not-logged", from: 4_000_000, changes: in("replica/members.go", "next.Barred = r.barred()", "")},
+	{name: "learner-applies-first", from: 4_000_000, changes: in("replica/state.go", ", r.applicable())", ")")},
 
 	{name: "no-demotion", changes: in("replica/members.go", "if (silent || replaced) &&", "if (silent && false || replaced) &&")},
 	{name: "broken-copy-completed", changes: append(
