@@ -95,6 +95,26 @@ func TestNodesThatWaitForAMissingReplicaRefuseNothingAndCanStop(t *testing.T) {
 	}
 }
 
+func TestAnOperatorCanEndTheWaitForAReplicaThatIsGone(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	waiting, waits := context.WithCancel(ctx)
+	nodes := startOneShard(t, slog.New(slog.NewTextHandler(logWatcher(func(line string) {
+		if strings.Contains(line, "a command cannot be applied") {
+			waits()
+		}
+	}), nil)))
+	gone := nodes[2].Cluster
+	gone.Peers().Handle("cluster.decider", func(context.Context, []byte) ([]byte, error) { return nil, net.ErrClosed })
+	proposeCreate(waiting, nodes[0], 1)
+	must.Do(t, gone.Close())
+	must.Do(t, nodes[0].Cluster.Abandon(ctx, []string{gone.Self().Address}))
+	if proposeCreate(ctx, nodes[0], 0); ctx.Err() != nil {
+		t.Error("the shard takes no edit")
+	}
+}
+
 // A cuttableConn fails while its cut is set.
 type cuttableConn struct {
 	net.Conn

@@ -24,7 +24,7 @@ type deciderAnswer struct {
 }
 
 // AskDeciders gives a query to the Machine of each other replica that must agree before an entry is refused. It returns the answers of
-// those that gave one, and whether all did. It fails only if the node is stopping.
+// those that gave one, and whether all did. It passes over nodes that an operator is abandoning, and fails only if this one is stopping.
 func (n *Node) AskDeciders(ctx context.Context, shard uint32, index uint64, query []byte) (answers [][]byte, all bool, err error) {
 	group, err := n.awaitShard(ctx, shard)
 	if err != nil {
@@ -37,7 +37,7 @@ func (n *Node) AskDeciders(ctx context.Context, shard uint32, index uint64, quer
 	question, _ := json.Marshal(deciderQuestion{index, query}) // a number and bytes cannot fail
 	all = true
 	for i := 0; i < len(deciders); i++ {
-		if deciders[i] == n.config.Advertise {
+		if deciders[i] == n.config.Advertise || slices.Contains(n.directive.Load().conditions().Excused, deciders[i]) {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, deciderTimeout)

@@ -68,6 +68,16 @@ func TestEmptySeedsThatMayNotFoundWaitForTheirCluster(t *testing.T) {
 	f.verifyReplicas()
 }
 
+func TestASingleNodeThatMayNotFoundStopsOnAnEmptyDisk(t *testing.T) {
+	n := must.Get(cluster.Start(cluster.Config{Dir: "/data", FS: emptyDisk(), NeverFound: true}, &toys{files: emptyDisk()}))
+	defer n.Close()
+	select {
+	case <-n.Formed():
+		t.Error("it has founded a cluster")
+	case <-n.Done():
+	}
+}
+
 func TestFoundersThatArePutBackWaitForASeedThatJoinedLater(t *testing.T) {
 	t.Parallel()
 	f := planFleet(t, 3, cluster.Config{Shards: 1})

@@ -147,16 +147,6 @@ func (n *Node) Route(shard uint32) (leader string, replicas []string) {
 	return "", replicas
 }
 
-// Replicas returns the addresses of all of a shard's replicas, its learners included.
-func (n *Node) Replicas(shard uint32) (addresses []string) {
-	if group, ok := n.groupOf(shard); ok {
-		for _, member := range n.layout.Load().Groups[group].Members {
-			addresses = append(addresses, member.Address)
-		}
-	}
-	return addresses
-}
-
 // Current reports whether this node has a replica of the shard that is past the fence, has caught
 // up, and knows a leader.
 func (n *Node) Current(shard uint32) bool {
