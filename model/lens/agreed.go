@@ -13,8 +13,11 @@ import (
 // Ana and Bo each add the hazard "gas", and the merge keeps it once. If Bo then takes his back, unaware of hers, the only
 // copy goes. So the field remembers that each of them has a share in it, however many others write there meanwhile, and to
 // remove it without having seen a share is a conflict with whoever has that.
+//
+// Every addition to a set has a share, since Bo may also have the member from an edit that was rejected, or from before somebody
+// removed it. A text repeats its words, so there only those have one that a merge has kept once.
 
-// A Share says that a write added some words or members which another added too, unaware of it.
+// A Share says that a write added some words or members.
 type Share struct {
 	Stamp
 	Slot schema.Slot
@@ -34,23 +37,28 @@ func (s *Shares) All() []Share {
 }
 
 const (
-	maxShares     = 64
-	maxShareBytes = 4 << 10 // for the pieces of all of them
+	maxShares     = 256
+	maxShareBytes = 16 << 10 // for the pieces of all of them
 	// maxTakenShares is how many conflicts over shares one write can have. Each holds its base and its value.
 	maxTakenShares = 4
 )
 
-// newShares returns the shares that come of a write's meeting some cells, once it has been merged or contested. It takes all that
+// newShares returns the shares that come of a write over some cells, once it has been merged or contested. It takes all that
 // the write adds to be shared with a value that it cannot compare: one that it has not paid for, or whose pieces a lens may spell otherwise.
 func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
-	if !w.cell.merges() {
-		return nil
-	}
 	s, rule := w.slot, w.rule(w.slot, &w.from)
-	if rule != Text && rule != Members || s.def.Type.Keyed {
+	if rule != Members && (rule != Text || !w.cell.merges()) || s.def.Type.Keyed {
 		return nil
 	}
-	base, ours := set.Base.Apply(set.Value).Decode(), set.Value.Decode()
+	var base any
+	if set.Base != "" {
+		base = set.Base.Apply(set.Value).Decode()
+	} else if i := w.lastOverwritten(cells, s); i >= 0 && cells[i].Slot == s.id && !cells[i].contested() {
+		base = cells[i].Value.Decode()
+	} else {
+		return nil
+	}
+	ours := set.Value.Decode()
 	b, o := count(base), count(ours)
 	added := piecesOf(ours)
 	seen := map[any]bool{}
@@ -61,12 +69,13 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 		return isOld
 	})
 	room := slackOf(index) + bulk(base) + 2*bulk(ours)
-	for i, met := len(cells)-1, 0; i >= 0 && len(added) > 0; i-- {
+	for i, met := len(cells)-1, 0; i >= 0 && len(added) > 0 && w.cell.merges(); i-- {
 		c := &cells[i]
 		if !w.overwrites(c) {
 			continue
 		}
-		if unseen := w.unseen(c); len(unseen) > 0 {
+		hasShares := rule == Members && s.unaltered() == w.Translator.slot(c.Slot).unaltered()
+		if unseen := w.unseen(c); len(unseen) > 0 && !hasShares {
 			isShared := func(any) bool { return true }
 			if met, room = met+1, room-len(c.Value); met <= listedCells && room >= 0 {
 				theirs := c.Value.Decode()
@@ -87,6 +96,10 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 		if !c.contested() || c.Position <= w.from.Seen {
 			break
 		}
+	}
+	if rule == Members && len(added) > 0 {
+		raw, _ := value.Encode(added)
+		shares = append(shares, Share{w.cell.Stamp, s.id, raw})
 	}
 	return shares
 }
@@ -142,15 +155,15 @@ func sharesOf(all []Share) *Shares {
 }
 
 // sharesLeft returns the shares of a write's cell: its new ones, and what is left of the old. set is as it was written.
-func sharesLeft(c *Cell, set *Set, fresh, old []Share) *Shares {
+func sharesLeft(c *Cell, set *Set, fresh, old []Share, isWords bool) *Shares {
 	ended, has := map[any]bool{}, map[any]int(nil)
 	if c.merges() {
 		ended = removedBy(set)
 	} else {
 		has = count(c.Value.Decode())
 	}
-	for _, share := range fresh { // the last two who add a piece answer for the others
-		for key := range count(share.Pieces.Decode()) {
+	for i := 0; i < len(fresh) && isWords; i++ { // the last two who add a word answer for the others
+		for key := range count(fresh[i].Pieces.Decode()) {
 			ended[key] = true
 		}
 	}
@@ -188,10 +201,23 @@ func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflic
 		net := removedBy(&c.Set)
 		maps.DeleteFunc(removed, func(key any, _ bool) bool { return !net[key] })
 	}
+	if len(removed) == 0 {
+		return conflicts
+	}
+	taken, holders, takesBack := make([][]any, len(shares)), map[any]int{}, false
+	for i, share := range shares {
+		taken[i] = slices.DeleteFunc(piecesOf(share.Pieces.Decode()), func(p any) bool { return !removed[keyOf(p)] })
+		for _, p := range taken[i] {
+			holders[keyOf(p)]++
+		}
+		takesBack = takesBack || len(taken[i]) > 0 && share.Position > w.from.Seen && w.saw(&share.Stamp)
+	}
+	// An HTTP writer may have given no cursor. If only one write has added a piece, its base shows that it saw that one.
+	isMissed := func(p any) bool { return w.from.Launch != 0 || holders[keyOf(p)] > 1 }
 	most := len(conflicts) + maxTakenShares
-	for _, share := range shares {
-		pieces, isNamed := share.Pieces.Decode().([]any)
-		isTaken := !isNamed && len(removed) > 0 || slices.ContainsFunc(pieces, func(p any) bool { return removed[keyOf(p)] })
+	for i, share := range shares {
+		isRespelled := takesBack && w.slot.def.Type.Kind == schema.Array && w.Translator.slot(share.Slot).unaltered() != w.slot.unaltered()
+		isTaken := share.Pieces == value.Null || isRespelled || slices.ContainsFunc(taken[i], isMissed)
 		tells := func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() }
 		if isTaken && !w.saw(&share.Stamp) && len(conflicts) < most && !slices.ContainsFunc(conflicts[first:], tells) {
 			conflicts = append(conflicts, Conflict{

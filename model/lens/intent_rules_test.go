@@ -18,7 +18,8 @@ import (
 //
 //  1. an addition changes the stock by just that much, in every version that counts as finely, and nobody is told;
 //  2. to add or remove a word does that in every version, and changes nothing else;
-//  3. but one who adds a word and takes it back before syncing leaves a colleague's unseen addition of it, or else there is a conflict;
+//  3. but one who removes a word leaves a colleague's unseen addition of it, or else there is a conflict. If a lens may have spelled
+//     it otherwise for the colleague, that holds only for one who takes back an addition that nobody has removed since;
 //  4. nobody is told unless two have added or removed one word, or one takes back a word that a lens may have spelled otherwise for a colleague;
 //  5. a delete is a conflict with the last writer of each field that has changed unseen, and with nobody if none has.
 
@@ -166,6 +167,7 @@ func (d *depot) toggle(t *tablet, field string) error {
 	isContested := !adds && slices.ContainsFunc(d.changes, rival)
 	isOwn := func(c change) bool { return c.fact == fact && c.author == t.name && c.position > t.seen }
 	takesBack := !adds && slices.ContainsFunc(d.changes, isOwn)
+	isRespelled := field == "hazards" && slices.ContainsFunc(slices.Collect(maps.Values(d.layouts)), func(l layout) bool { return l.upper })
 	hasGone := d.last(fact+" goes").position > t.seen
 	for version := range d.layouts {
 		want, got := wordsOf(before[version][field]), wordsOf(after[version][field])
@@ -175,11 +177,10 @@ func (d *depot) toggle(t *tablet, field string) error {
 		}
 		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 			return fmt.Errorf("law 2: version %d reads %v, want %v", version, got, want)
-		} else if isContested && takesBack && (!hasGone || isOwn(d.lastIn(field))) && !stays && len(told) == 0 {
+		} else if isContested && (!isRespelled || takesBack && (!hasGone || isOwn(d.lastIn(field)))) && !stays && len(told) == 0 {
 			return fmt.Errorf("law 3: nobody is told of losing %s", word)
 		}
 	}
-	isRespelled := field == "hazards" && slices.ContainsFunc(slices.Collect(maps.Values(d.layouts)), func(l layout) bool { return l.upper })
 	if len(told) > 0 && word != "gas" && !(takesBack && isRespelled) {
 		return fmt.Errorf("law 4: %v are told", told)
 	} else if !adds {

@@ -280,6 +280,11 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		}
 	}
 	w.translator().Apply(without, &op, 0, step.Origin(), nil)
+	for _, r := range []*lens.Record{with, without} { // only its base can always say which members a write has added
+		for i := range r.Cells {
+			r.Cells[i].Shares = nil
+		}
+	}
 	w.expect(aloneIsPlain, with, without, step.Position)
 
 	// A write on top of a pending edit may keep its base, but must read the same.

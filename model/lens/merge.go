@@ -208,7 +208,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		conflicts = w.listTaken(c, set, old, conflicts, first)
 	}
 	if fresh != nil || old != nil {
-		c.Shares = sharesLeft(c, set, fresh, old)
+		c.Shares = sharesLeft(c, set, fresh, old, w.slot.def.Type.Kind == schema.String)
 	}
 	return cells, conflicts
 }

@@ -405,12 +405,25 @@ func TestEverybodyWhoseMergedWorkIsLostIsTold(t *testing.T) {
 	}
 }
 
+// Bo adds a tag in an edit that is rejected, and has removed it again before he learns that. Ana has added the same tag.
+func TestToTakeBackARejectedAdditionIsAConflictWithAColleagues(t *testing.T) {
+	c := newCrew(map[string]any{"tags": []any{"old"}}, "{create: c, fields: {tags: {type: array, of: string, merge: set}}}")
+	bo := c.tablet("bo", 1)
+	c.write(c.tablet("ana", 1), "update", map[string]any{"tags": []any{"old", "gas"}})
+	c.write(c.tablet("cy", 1), "update", map[string]any{"tags": []any{"old", "gas", "ice"}})
+	rejected := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"tags": []any{"old", "gas"}}}
+	must.Get(bo.Edit(must.Get(c.Translator().Resolve(1, []lens.NamedOp{rejected})), &lens.Origin{Seen: 1, Stamp: lens.Stamp{Position: 2, Version: 1, Author: "bo", Launch: 1}}))
+	if c.write(bo, "update", map[string]any{"tags": []any{"old"}}); len(c.shown) != 1 || c.shown[0].Lost.Author != "ana" {
+		t.Errorf("the conflicts are %v", c.shown)
+	}
+}
+
 // There is no room to name all that two people have both added. To take any of it back is still a conflict.
 func TestALargeSharedAdditionIsNotTakenBackInSilence(t *testing.T) {
 	c := newCrew(map[string]any{"tags": []any{}}, "{create: c, fields: {tags: {type: array, of: string, merge: set}}}")
 	var tags []any
 	ana, bo := c.tablet("ana", 1), c.tablet("bo", 1)
-	for i := range 100 {
+	for i := range 200 {
 		tags = append(tags, fmt.Sprint(i, strings.Repeat("x", 100)))
 		c.write(ana, "update", map[string]any{"tags": tags})
 		c.write(bo, "update", map[string]any{"tags": tags})
@@ -420,7 +433,7 @@ func TestALargeSharedAdditionIsNotTakenBackInSilence(t *testing.T) {
 	for _, share := range c.record().Cells[0].Shares.All() {
 		bytes += len(share.Pieces) + 24
 	}
-	if c.write(bo, "update", map[string]any{"tags": tags[1:]}); len(c.shown) == 0 || c.shown[0].Lost.Author != "ana" || bytes > 8<<10 {
+	if c.write(bo, "update", map[string]any{"tags": tags[1:]}); len(c.shown) == 0 || c.shown[0].Lost.Author != "ana" || bytes > 24<<10 {
 		t.Errorf("there are %d conflicts, and the shares took %d bytes", len(c.shown), bytes)
 	}
 }

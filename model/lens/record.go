@@ -95,7 +95,7 @@ type Cell struct {
 	Reported bool
 	// Merge is nil unless the write met others that its author had not seen. It is never changed.
 	Merge *Merge
-	// Shares is nil unless two people have added the same word or member to the field, and this is its last cell.
+	// Shares is nil unless this is the last cell of a set or a text: see [Share].
 	Shares *Shares
 }
 

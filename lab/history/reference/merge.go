@@ -220,6 +220,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	m.replaced = func(lost *cell) bool {
 		return slices.ContainsFunc(met[slices.Index(met, lost)+1:], func(c *cell) bool { return c.slot == lost.slot && c.contested == nil })
 	}
+	given := set.Base
 	if set.Base != nil && *set.Base != nil && !holds(t.slot(set.Slot).Type, *set.Base) {
 		set.Base = nil
 	}
@@ -279,6 +280,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
+	set.Base = given
 	m.taken = r.share(t, c, set, met, from)
 	return m
 }

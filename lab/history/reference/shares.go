@@ -11,7 +11,7 @@ import (
 
 // This file is "Shares" in section 8.2 of the spec. It keeps them in the record, and has no limit on their number or size.
 
-// A share says that a write added a word or a member, given as JSON, which another added too.
+// A share says that a write added a word or a member, given as JSON.
 type share struct {
 	Stamp
 	slot  schema.Slot
@@ -35,36 +35,46 @@ func pieces(v any) map[string]int {
 
 // share brings the record's shares up to date with a write, whose cell is c. It returns the writes whose shares that removed unseen.
 func (r *record) share(t *Translator, c *cell, set Set, met []*cell, from *Origin) (taken []Stamp) {
-	marks := t.marks(c.slot)
-	if c.with == nil && c.contested == nil || c.tracked() {
-		r.shares = slices.DeleteFunc(r.shares, func(s share) bool { return s.slot == c.slot && pieces(c.value)[s.piece] == 0 })
+	marks, def := t.marks(c.slot), t.slot(c.slot)
+	merges := (c.with != nil || c.contested != nil) && !c.tracked()
+	fresh, o := t.newShares(c, set, met, merges, from), pieces(set.Value)
+	if !merges {
+		r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool { return s.slot == c.slot && o[s.piece] == 0 })...)
 		return nil
 	}
-	b, o := pieces(*set.Base), pieces(set.Value)
-	fresh := t.newShares(c, set, met, from)
-	r.shares = slices.DeleteFunc(r.shares, func(s share) bool {
-		removed := o[s.piece] < b[s.piece]
-		undone := removed && (c.contested == nil || pieces(c.value)[s.piece] < pieces(c.base)[s.piece])
-		if !slices.Contains(marks, s.slot) {
-			return false
-		} else if undone && !from.Saw(s.Stamp) && !slices.Contains(taken, s.Stamp) {
+	b, was, is := pieces(*set.Base), pieces(c.base), pieces(c.value)
+	undone := slices.DeleteFunc(slices.Clone(r.shares), func(s share) bool {
+		return !slices.Contains(marks, s.slot) || o[s.piece] >= b[s.piece] || c.contested != nil && is[s.piece] >= was[s.piece]
+	})
+	takesBack := slices.ContainsFunc(undone, func(s share) bool { return s.Position > from.Seen && from.Saw(s.Stamp) })
+	for _, s := range r.shares {
+		missed := slices.Contains(undone, s) && (from.Launch != 0 || slices.ContainsFunc(undone, func(u share) bool { return u != s && u.piece == s.piece }))
+		respelled := takesBack && def.Type.Kind == schema.Array && slices.Contains(marks, s.slot) && t.unaltered(s.slot) != t.unaltered(c.slot)
+		if (missed || respelled) && !from.Saw(s.Stamp) && !slices.Contains(taken, s.Stamp) {
 			taken = append(taken, s.Stamp)
 		}
-		return removed || slices.ContainsFunc(fresh, func(f share) bool { return f.piece == s.piece })
-	})
-	r.shares = append(fresh, r.shares...)
+	}
+	r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool {
+		again := def.Type.Kind == schema.String && slices.ContainsFunc(fresh, func(f share) bool { return f.piece == s.piece })
+		return slices.Contains(marks, s.slot) && (o[s.piece] < b[s.piece] || again)
+	})...)
 	return taken
 }
 
-func (t *Translator) newShares(c *cell, set Set, met []*cell, from *Origin) (shares []share) {
+func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from *Origin) (shares []share) {
 	rule, def := t.rule(c.slot, from), t.slot(c.slot)
 	if rule != schema.MergeText && rule != schema.MergeSet || def.Type.Keyed {
+		return nil
+	}
+	if last := len(met) - 1; set.Base == nil && last >= 0 && met[last].slot == c.slot && met[last].contested == nil {
+		set.Base = &met[last].value
+	} else if set.Base == nil {
 		return nil
 	}
 	b, o, compared := pieces(*set.Base), pieces(set.Value), 0
 	for _, other := range slices.Backward(met) {
 		unseen := slices.DeleteFunc([]*Stamp{other.with, &other.Stamp}, func(s *Stamp) bool { return s == nil || from.Saw(*s) })
-		if len(unseen) > 0 {
+		if merges && len(unseen) > 0 && (rule == schema.MergeText || t.unaltered(other.slot) != t.unaltered(c.slot)) {
 			merged, _ := t.merge(rule, c.slot, *set.Base, other.value, set.Value)
 			th, m := pieces(other.value), pieces(merged)
 			compared++
@@ -79,6 +89,11 @@ func (t *Translator) newShares(c *cell, set Set, met []*cell, from *Origin) (sha
 		}
 		if other.contested == nil || other.Position <= from.Seen {
 			break
+		}
+	}
+	for _, p := range slices.Sorted(maps.Keys(o)) {
+		if rule == schema.MergeSet && o[p] > b[p] {
+			shares = append(shares, share{c.Stamp, c.slot, p})
 		}
 	}
 	return shares

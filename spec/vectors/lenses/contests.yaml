@@ -275,6 +275,24 @@ vectors:
     - bo v1 writes: {hazards: [height], notes: Pump 7.}
     - conflicts: []
 ---
+about: a member is removed by somebody who has not seen its last addition
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
+bases: true
+given:
+  - v1 creates: {tags: [height, gas]}
+  - bo goes offline
+  - ana v1 writes: {tags: [height]}
+  - cy v1 writes: {tags: [height, gas, ice]}
+vectors:
+  that is a conflict with whoever put it back:
+    - bo v1 writes: {tags: [height]}
+    - conflicts: [v1 tags over v1 tags]
+    - v1 compares: [{lost: {tags: [height, ice, gas]}, won: {tags: [height, ice]}}]
+  to remove another is not:
+    - bo v1 writes: {tags: [gas]}
+    - conflicts: []
+---
 about: two versions make the same addition
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}

@@ -1,19 +1,22 @@
 // Ana and Bo each add the hazard "gas", and the merge keeps it once. If Bo then takes his back, unaware
 // of hers, the only copy goes. So the field remembers that each of them has a share in it, however many
 // others write there meanwhile, and to remove it without having seen a share is a conflict with whoever has that.
+//
+// Every addition to a set has a share, since Bo may also have the member from an edit that was rejected, or from
+// before somebody removed it. A text repeats its words, so there only those have one that a merge has kept once.
 
 import type { Value } from "./catalog.js";
 import { stampOf } from "./conflict.js";
 import { applyDiff, sizeOf } from "./diff.js";
 import type { Cell, Share, SlotValue, Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
-import { keyOf, merge, roomFor, type Rule } from "./rules.js";
+import { keyOf, merge, roomFor, SET, type Rule } from "./rules.js";
 import { isTracked } from "./track.js";
 import { contentWords } from "./words.js";
 
-const MAX_SHARES = 64;
+const MAX_SHARES = 256;
 /** For the pieces of all of them. */
-const MAX_SHARE_BYTES = 4 << 10;
+const MAX_SHARE_BYTES = 16 << 10;
 /** How many cells a write is compared with. */
 const MAX_COMPARED = 32;
 
@@ -27,13 +30,12 @@ export const merges = (cell: Cell) => !!(cell.contested ?? cell.with) && !isTrac
  */
 export function newShares(
   from: Stamp,
-  set: SlotValue,
+  [base, ours]: Value[],
   node: SlotNode,
   rule: Rule,
   index: number,
   met: Iterable<[Stamp, SlotNode, Value]>,
 ): Share[] {
-  const [base, ours] = [applyDiff(set.base!, set.value), set.value];
   const [b, o] = [base, ours].map(counter);
   const added = new Map(piecesOf(ours).map((piece) => [keyOf(piece), piece]));
   for (const key of added.keys()) if (o(key) <= b(key)) added.delete(key);
@@ -41,6 +43,7 @@ export function newShares(
   if (added.size === 0) return shares;
   let [room, compared] = [roomFor(base, ours, index), 0];
   for (const [stamp, other, theirs] of met) {
+    if (rule === SET && unaltered(node) === unaltered(other)) continue; // it has shares of its own
     let both = [...added.keys()];
     const t = ++compared <= MAX_COMPARED && (room -= sizeOf(theirs, room)) >= 0 && counter(theirs);
     const isAlike = (piece: Value) =>
@@ -52,14 +55,17 @@ export function newShares(
     }
     const pieces = both.map((key) => added.get(key)!);
     for (const who of both.length > 0 ? [from, stamp] : [])
-      shares.push({ ...stampOf(who), slot: set.slot, pieces });
+      shares.push({ ...stampOf(who), slot: node.slot, pieces });
     for (const key of both) added.delete(key);
     if (added.size === 0) break;
   }
+  if (rule === SET && added.size > 0)
+    shares.push({ ...stampOf(from), slot: node.slot, pieces: [...added.values()] });
   return shares;
 }
 
-const unaltered = (node: SlotNode): SlotNode => (node.altered ? unaltered(node.source!) : node);
+export const unaltered = (node: SlotNode): SlotNode =>
+  node.altered ? unaltered(node.source!) : node;
 
 /** Removes from some cells the shares that pass to a write's, and returns them. */
 export function takeShares(cells: Cell[], { slot, marks }: SlotNode): Share[] {
@@ -80,8 +86,9 @@ export function takeShares(cells: Cell[], { slot, marks }: SlotNode): Share[] {
 export function sharesLeft(cell: Cell, set: SlotValue, fresh: Share[], old: Share[]): Share[] {
   const ended = merges(cell) ? removedBy(set) : new Set<string>();
   const has = merges(cell) ? undefined : counter(cell.value);
-  // The last two who add a piece answer for the others.
-  for (const { pieces } of fresh) for (const piece of pieces!) ended.add(keyOf(piece));
+  // The last two who add a word answer for the others.
+  for (const { pieces } of typeof cell.value === "string" ? fresh : [])
+    for (const piece of pieces!) ended.add(keyOf(piece));
   const left = [...fresh];
   for (const share of old) {
     const isGone = (key: string) =>
@@ -97,16 +104,14 @@ export function sharesLeft(cell: Cell, set: SlotValue, fresh: Share[], old: Shar
   });
 }
 
-/** Returns those of some shares from which a write has removed a piece. `set` is as it was written. */
-export function takenBack(cell: Cell, set: SlotValue, shares: Share[]): Share[] {
-  if (!merges(cell)) return [];
+/** Returns the keys of the pieces that a write has removed. `set` is as it was written. */
+export function takenBack(cell: Cell, set: SlotValue): Set<string> {
+  if (!merges(cell)) return new Set();
   const removed = removedBy(set);
   // A backlog that adds a piece and removes it again may have become one cell, which removes nothing.
   const net = cell.contested ? removedBy(cell) : removed;
   for (const key of removed) if (!net.has(key)) removed.delete(key);
-  return shares.filter(
-    ({ pieces }) => pieces?.some((piece) => removed.has(keyOf(piece))) ?? removed.size > 0,
-  );
+  return removed;
 }
 
 /** Returns the keys of the pieces that a value has less often than its base. */

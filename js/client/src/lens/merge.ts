@@ -8,7 +8,7 @@
 //   to make at once.
 
 import { entry, equal } from "../data.js";
-import { merges, newShares, sharesLeft, takenBack, takeShares } from "./agreed.js";
+import { merges, newShares, sharesLeft, takenBack, takeShares, unaltered } from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { Chain, CHAINED, makeCell, OVERWRITE, saw, stampOf, stampsOf } from "./conflict.js";
 import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.js";
@@ -19,7 +19,7 @@ import { NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
-import { affordable, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
+import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import { adds, addsUp, figure, isFiner, sums } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
@@ -78,7 +78,8 @@ export function join(
   const cell = makeCell(from, set.slot, set.value);
   const node = rules.nodes.get(set.slot);
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
-  const mayMeetAny = set.base || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
+  const mayMeetAny =
+    set.base || node?.def.type.of || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
   const earlier = conflicts?.length;
   const base = write && write.meet(set, index, conflicts) ? set.base : undefined;
@@ -92,7 +93,7 @@ export function join(
   if (!node) return void cells.push(kept);
 
   // The cell takes over what those before it knew of other people's work.
-  const fresh = write && merges(kept) ? write.newShares(set, index) : [];
+  const fresh = write ? write.newShares(set, index, merges(kept)) : [];
   const old = takeShares(cells, node);
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (write && sums(kept)) write.pushSum();
@@ -100,7 +101,7 @@ export function join(
   const pushed = cells.at(-1)!;
   if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
   if (write && conflicts && old[0])
-    write.listTaken(takenBack(pushed, set, old), set, conflicts, earlier!);
+    write.listTaken(old, takenBack(pushed, set), set, conflicts, earlier!);
   const shares = fresh[0] || old[0] ? sharesLeft(pushed, set, fresh, old) : [];
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
 }
@@ -190,11 +191,15 @@ class Write {
     return !merged && rivals.length === 0;
   }
 
-  /** Returns the shares that come of the write's meeting its cells, once it has been merged or contested. */
-  newShares(set: SlotValue, index: number): Share[] {
-    const rule = this.rules.rule(this.node.slot, this.from);
-    if ((rule !== TEXT && rule !== SET) || this.node.def.type.keyed) return [];
-    return newShares(this.from, set, this.node, rule, index, this.unseenValues());
+  /** Returns the shares that come of the write, once it has been merged or contested, if it is. */
+  newShares({ base, value }: SlotValue, index: number, isMerged: boolean): Share[] {
+    const { rules, cells, node, from } = this;
+    const rule = rules.rule(node.slot, from);
+    if ((rule !== SET && (rule !== TEXT || !isMerged)) || node.def.type.keyed) return [];
+    const last = cells[lastOverwritten(cells, node)];
+    if (!base && (last?.slot !== node.slot || last.contested)) return [];
+    const change = [base ? applyDiff(base, value) : last.value, value];
+    return newShares(from, change, node, rule, index, isMerged ? this.unseenValues() : []);
   }
 
   /** Ranges over the values that the write meets unseen, the latest first. */
@@ -222,12 +227,30 @@ class Write {
    */
   listTaken(
     shares: Share[],
+    removed: Set<string>,
     { slot, value, base }: SlotValue,
     conflicts: Conflict[],
     first: number,
   ): void {
     const [{ table, id }, most] = [this.op, conflicts.length + MAX_TAKEN_SHARES];
-    for (const share of shares) {
+    const { rules, node, from } = this;
+    if (removed.size === 0) return;
+    const taken = shares.map(({ pieces }) =>
+      (pieces ?? []).map(keyOf).filter((key) => removed.has(key)),
+    );
+    const holders = new Map<string, number>();
+    for (const key of taken.flat()) holders.set(key, (holders.get(key) ?? 0) + 1);
+    const takesBack = shares.some(
+      (share, i) => taken[i][0] && share.position > from.seen && this.saw(share),
+    );
+    // An HTTP writer may have given no cursor. If only one write has added a piece, its base shows that it saw that one.
+    const isMissed = (key: string) => from.launch !== 0 || holders.get(key)! > 1;
+    for (const [i, share] of shares.entries()) {
+      const isRespelled =
+        takesBack &&
+        node.def.type.kind === "array" &&
+        unaltered(rules.nodes.get(share.slot)!) !== unaltered(node);
+      if (share.pieces && !isRespelled && !taken[i].some(isMissed)) continue;
       const tells = ({ lost, won }: Conflict) => lost.position === share.position && !won.contested;
       if (this.saw(share) || conflicts.length >= most || conflicts.slice(first).some(tells))
         continue;

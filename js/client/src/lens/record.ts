@@ -148,7 +148,7 @@ export interface Cell extends Stamp, SlotValue {
   states?: ReadonlyMap<object, { value: Value; untranslated: boolean }>;
 }
 
-/** Says that a write added some words or members which another added too, unaware of it. */
+/** Says that a write added some words or members. */
 export interface Share extends Stamp {
   slot: Slot;
   /** Null if there was no room for them, and then it stands for any. */
