@@ -43,7 +43,7 @@ base has words that the server never had, so a merge would take them for somebod
 help, since both edits leave in one push. The record cannot either: the first edit's cell is just as absent if it was applied and then
 overwritten. Only the shard knows. Each op names the pending edits that it was made on top of, each writer's row keeps the ranges of its
 rejected numbers, and the shard logs the op without its bases. We rejected voiding every base after any rejection, since one deleted
-inspection would then spoil the rest of two weeks' backlog.
+inspection would then spoil the rest of two weeks' backlog. That has since been undone: it gave the rejected words effect, so [such a write now merges](bugs/rejected-change-comes-along.md).
 
 **An amendment can undo a merge.** So whether a conflict merged has to be worked out when it is read, perhaps long after its cells
 were pruned. Replaying only the two writes on a blank record is right for a split, and wrong for a convert with other inputs, where it

@@ -85,7 +85,7 @@ func (r *replay) step(p *place) {
 		if !p.applied() {
 			r.checkRejection(e, made, err)
 			r.noteRefusal(p, made)
-		} else if !r.loggedAsWritten(e, p, kept, logged) {
+		} else if !r.loggedAsWritten(p, kept, logged) {
 			r.fail(Durable, "an edit is not logged as it was written", e, p)
 		} else if err == nil && e.Expect == "" && string(p.Ops) == "[]" {
 			return // every op was rightly dropped
@@ -127,35 +127,18 @@ func (r *replay) origin(at reference.Stamp, seen, revision uint64, saw func(refe
 	return &reference.Origin{Stamp: at, Seen: seen, Saw: saw, Head: heads[0], Latest: heads[1]}
 }
 
-// loggedAsWritten reports whether the log holds the ops that were made. A write to text may have lost its base,
-// if it was made on top of an edit that was not applied. And a device may have left out a base for
+// loggedAsWritten reports whether the log holds the ops that were made. A device may have left out a base for
 // which the catalog, at the edit's place in the log, had no use.
-func (r *replay) loggedAsWritten(e *edit, p *place, made, logged []reference.Op) bool {
+func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 	at := r.origin(p.stamp(), p.Seen, p.Revision, nil)
 	return slices.EqualFunc(made, logged, func(made, logged reference.Op) bool {
-		bare, sent := made, made
-		bare.Sets, sent.Sets = slices.Clone(made.Sets), slices.Clone(made.Sets)
+		made.Sets = slices.Clone(made.Sets)
 		for i, set := range made.Sets {
-			if t := r.versions.latest(); i >= len(logged.Sets) || logged.Sets[i].Base != nil {
-				continue
-			} else if p.Launch != 0 && !t.UsesBase(set.Slot, at) {
-				bare.Sets[i].Base, sent.Sets[i].Base = nil, nil
-			} else if t.MayLoseBase(set.Slot, at) {
-				bare.Sets[i].Base = nil
+			if i < len(logged.Sets) && logged.Sets[i].Base == nil && p.Launch != 0 && !r.versions.latest().UsesBase(set.Slot, made.OnTop, at) {
+				made.Sets[i].Base = nil
 			}
 		}
-		return reflect.DeepEqual(sent, logged) || reflect.DeepEqual(bare, logged) && r.mayBeVoid(cmp.Or(e.made, e), made.ID)
-	})
-}
-
-// mayBeVoid reports whether, when a device made e, it can have been showing an edit of its own to
-// the same record, of which some part was then not applied.
-func (r *replay) mayBeVoid(e *edit, id string) bool {
-	own := r.spaces[e.Space].byAuthor[e.Author]
-	return e.Unsure || slices.ContainsFunc(own[:slices.Index(own, e)], func(earlier *edit) bool {
-		failed := earlier.place == nil || earlier.rejected() || slices.ContainsFunc(earlier.forwarded, func(p *place) bool { return !p.applied() })
-		over := earlier.place != nil && earlier.place.Position <= e.Seen
-		return failed && !over && slices.ContainsFunc(decodeOps(earlier.Ops), func(op Op) bool { return op.ID == id })
+		return reflect.DeepEqual(made, logged)
 	})
 }
 

@@ -91,24 +91,6 @@ func (t *Translator) rulesSetBy(id schema.Slot, version uint32) (found []Rule) {
 	return found
 }
 
-// VoidBases is for an op that was made on top of a rejected edit. It drops the bases of the op's writes to text, and
-// reports whether there were any. Such a write replaces what it meets, as a conflict. If it merged, the words that its
-// author had carried over from the rejected edit would look as if somebody else had deleted them.
-//
-// Every other write keeps its base, which is what leaves the rejected edit out: from 110 to 111 adds 1 to a sum,
-// whether or not the 110 was ever applied.
-func (t *Translator) VoidBases(op *Op, version uint32) (found bool) {
-	for i := range op.Sets {
-		if set := &op.Sets[i]; set.Base != "" && !(op.Kind == Create && set.IsFill()) {
-			rules := t.rulesSetBy(set.Slot, version)
-			if slices.Contains(rules, Text) && !slices.ContainsFunc(rules, func(r Rule) bool { return r != Text && r != Last }) {
-				set.Base, found = "", true
-			}
-		}
-	}
-	return found
-}
-
 // Successors returns a slot, and those that later versions have for the same field.
 func (t *Translator) Successors(id schema.Slot) (all []schema.Slot) {
 	s := t.slot(id)

@@ -17,6 +17,11 @@ func (t *Translator) usesBase(id schema.Slot) bool {
 	return s == nil || s.origin.ruled || len(s.route) > 0
 }
 
+// needsBase is usesBase for a set of an op. On top of a pending edit, a write to any array or map may be rebased.
+func (t *Translator) needsBase(op *Op, set *Set) bool {
+	return t.usesBase(set.Slot) || t.slot(set.Slot).hasPieces() && op.followsPending()
+}
+
 // UsefulBase returns the base of a set, unless it can make no difference under this catalog.
 func (t *Translator) UsefulBase(set *Set) value.Diff {
 	if !t.usesBase(set.Slot) {
@@ -27,7 +32,7 @@ func (t *Translator) UsefulBase(set *Set) value.Diff {
 
 // MayMerge reports whether what an op leaves in its slots may be something other than its values.
 func (t *Translator) MayMerge(op *Op) bool {
-	return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != "" && t.usesBase(set.Slot) })
+	return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != "" && (t.usesBase(set.Slot) || t.slot(set.Slot).hasPieces()) })
 }
 
 // MergeSlack returns how many bytes the op at an index of its edit may have to read to merge, beyond a few times its own size.
@@ -36,7 +41,7 @@ func (t *Translator) MergeSlack(op *Op, index int) (bytes int) {
 		if set.Base == "" {
 			continue
 		}
-		if s := t.slot(set.Slot); s != nil && s.mayBeBulky() {
+		if s := t.slot(set.Slot); s != nil && (s.mayBeBulky() || s.hasPieces() && op.followsPending()) {
 			bytes += slackOf(index)
 		}
 	}
@@ -47,7 +52,7 @@ func (t *Translator) MergeSlack(op *Op, index int) (bytes int) {
 func (t *Translator) Trim(ops []Op) (trimmed bool) {
 	for _, op := range ops {
 		for i := range op.Sets {
-			if set := &op.Sets[i]; set.Base != "" && !t.usesBase(set.Slot) {
+			if set := &op.Sets[i]; set.Base != "" && !t.needsBase(&op, set) {
 				set.Base, trimmed = "", true
 			}
 		}
@@ -60,7 +65,7 @@ func (t *Translator) Trim(ops []Op) (trimmed bool) {
 func (t *Translator) LacksBases(ops []Op, later bool) bool {
 	for i := range ops {
 		for _, set := range ops[i].Sets {
-			if ops[i].Kind == Update && set.Base == "" && (later || t.usesBase(set.Slot)) && !t.IsStructure(set.Slot) {
+			if ops[i].Kind == Update && set.Base == "" && (later || t.needsBase(&ops[i], &set)) && !t.IsStructure(set.Slot) {
 				return true
 			}
 		}
@@ -74,7 +79,7 @@ func (t *Translator) MayContest(op *Op) bool { return t.MostContests(op) > 0 }
 // MostContests returns how many cells an op could add to a chain.
 func (t *Translator) MostContests(op *Op) (count int) {
 	for i := range op.Sets {
-		if t.mayContest(&op.Sets[i]) {
+		if t.mayContest(op, &op.Sets[i]) {
 			count++
 		}
 	}
@@ -82,9 +87,9 @@ func (t *Translator) MostContests(op *Op) (count int) {
 }
 
 // mayContest reports whether a set has a base for a slot that a lens joins to another, or whose merges can be too large to make at once.
-func (t *Translator) mayContest(set *Set) bool {
+func (t *Translator) mayContest(op *Op, set *Set) bool {
 	s := t.slot(set.Slot)
-	return set.Base != "" && s != nil && (len(s.route) > 0 || s.mayBeBulky())
+	return set.Base != "" && s != nil && (len(s.route) > 0 || s.mayBeBulky() || s.hasPieces() && op.followsPending())
 }
 
 // MayLengthen reports whether an op could add to a chain, given whether its author has seen the record's last write.
@@ -92,7 +97,7 @@ func (t *Translator) mayContest(set *Set) bool {
 func (t *Translator) MayLengthen(op *Op, sawAll bool) bool {
 	merges := !sawAll || op.Repeats() != 0
 	return slices.ContainsFunc(op.Sets, func(set Set) bool {
-		return t.mayContest(&set) && (merges || t.slot(set.Slot).origin.ruled && op.followsPending())
+		return t.mayContest(op, &set) && (merges || op.followsPending())
 	})
 }
 
@@ -101,10 +106,9 @@ func (s *slot) mayBeBulky() bool { return s.origin.ruled && !schema.MergeSum.Sui
 
 // Lighten drops the bases that an edit which is too large can spare: those that the catalog has no use for, and those of fields that it clears.
 func (t *Translator) Lighten(ops []Op) {
-	t.Trim(ops)
 	for _, op := range ops {
 		for i := range op.Sets {
-			if set := &op.Sets[i]; set.Clears() {
+			if set := &op.Sets[i]; set.Clears() || !t.usesBase(set.Slot) {
 				set.Base = ""
 			}
 		}

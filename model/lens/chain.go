@@ -164,7 +164,7 @@ func (t *Translator) SizeOf(r *Record) (size Size) {
 		}
 		if s := t.slot(c.Slot); s == nil || len(s.route) > 0 || waiting[c.Slot] {
 			size.Largest = max(size.Largest, uint64(len(c.Value)))
-		} else if s.mayBeBulky() {
+		} else if s.mayBeBulky() || s.hasPieces() {
 			size.Bulky = max(size.Bulky, uint64(len(c.Value)))
 		}
 	}
@@ -180,13 +180,13 @@ func (s *Size) contest(set *Set) {
 func (t *Translator) Grow(size *Size, op *Op) {
 	for i := range op.Sets {
 		set := &op.Sets[i]
-		if s := t.slot(set.Slot); s != nil && len(s.route) == 0 && s.mayBeBulky() {
+		if s := t.slot(set.Slot); s != nil && len(s.route) == 0 && t.mayContest(op, set) {
 			size.Largest = max(size.Largest, size.Bulky)
 		}
-		if t.usesBase(set.Slot) {
+		if t.needsBase(op, set) {
 			size.Largest = max(size.Largest, uint64(len(set.Value)))
 		}
-		if t.mayContest(set) {
+		if t.mayContest(op, set) {
 			size.contest(set)
 		}
 	}

@@ -343,6 +343,9 @@ func (t *Translator) Merged(c *Conflict) bool {
 	lost, won := t.slot(c.Lost.Slot), t.slot(c.Won.Slot)
 	if won != nil && c.Won.tracked() {
 		return !t.guessed(c)
+	} else if won != nil && c.Won.rebased() {
+		// A write that overwrote no cell is its own loser, and needs no context.
+		return (len(c.Before) > 0 || c.Lost.Position == c.Won.Position) && !carries(&c.Won, t.stateOf(won, c.Before).value)
 	} else if len(c.Before) == 0 || lost == nil || won == nil || !c.Won.contested() {
 		return false
 	}

@@ -146,6 +146,10 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 		t.leave(t.follow(base, ours))
 		return func(*slot) bool { return false }, func(*slot, any) bool { return false }
 	}
+	if k.ownRule == rebasing && same(t.at(t.before, k.own).value, base) {
+		t.leave(t.write(t.before, k.own, ours)) // nothing was rejected, whatever a lens makes of the base
+		return func(*slot) bool { return false }, func(*slot, any) bool { return false }
+	}
 	t.base = t.write(t.before, k.own, base)
 	t.ours = t.write(t.base, k.own, ours)
 

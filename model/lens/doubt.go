@@ -41,20 +41,25 @@ func (w *write) findDoubt(cells []Cell, conflicts []Conflict) []Conflict {
 		return conflicts
 	}
 	won.Merge = &Merge{Contested: []Contest{{s.id, tracking}}, Horizon: horizon}
-	c := w.overwrite(&cells[i], cells[i].Stamp)
+	return append(conflicts, w.inDoubt(cells, &cells[i], won))
+}
+
+// inDoubt returns a conflict with a cell that the write's author may have seen. It has its context if the allowance can pay for that.
+func (w *write) inDoubt(cells []Cell, lost *Cell, won Cell) Conflict {
+	c := w.overwrite(lost, lost.Stamp)
 	c.Won = won
 	allowance := allowanceBytes + allowanceFactor*(len(won.Value)+len(won.Base))
 	if allowance -= len(c.Lost.Value); allowance < 0 {
 		c.Lost.Value = ""
 	}
-	before := w.lastDependencies(w.Translator.contest(s, won.Merge).from, cells, listedCells+1)
+	before := w.lastDependencies(w.Translator.contest(w.slot, won.Merge).from, cells, listedCells+1)
 	for i := range before {
 		allowance -= before[i].bytes()
 	}
 	if allowance >= 0 && len(before) <= listedCells {
 		c.Before = unmarked(before)
 	}
-	return append(conflicts, c)
+	return c
 }
 
 // guessed reports whether a lens had to guess at an item that held something which the write's author could not

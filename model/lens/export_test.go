@@ -123,3 +123,6 @@ func (t *Translator) IsUntranslated(id schema.Slot, cells []Cell) bool {
 	defer f.release()
 	return f.states[s.index].untranslated
 }
+
+// Rebased reports whether c makes only its difference from its base.
+func Rebased(c *Cell) bool { return c.rebased() }

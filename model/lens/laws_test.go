@@ -246,8 +246,11 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	if op.Kind == lens.Create && before.Born != 0 {
 		op.Sets = lens.WithoutFills(op.Sets)
 	}
-	// Its only conflicts can be doubts about which item is which.
-	isDoubt := func(c lens.Conflict) bool { return lens.Tracked(&c.Won) }
+	// Its only conflicts can be doubts about which item is which, and about whether a rejected item has come along. The latter
+	// must be hidden, unless there was no room for the cells that would show that.
+	isDoubt := func(c lens.Conflict) bool {
+		return lens.Tracked(&c.Won) || lens.Rebased(&c.Won) && (len(c.Before) == 0 || w.translator().Merged(&c))
+	}
 	apply := func(op lens.Op) *lens.Record {
 		r := before.Clone()
 		w.expect(aloneIsPlain, len(slices.DeleteFunc(w.translator().Apply(r, &op, 0, step.Origin(), nil), isDoubt)), 0, step.Position)

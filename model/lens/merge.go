@@ -109,6 +109,9 @@ func (v *version) rule(s *slot) (rule Rule, shown bool) {
 	}
 	least := math.MaxInt
 	for _, r := range v.rules[s.origin] {
+		if r.slot.def.Type.Keyed && !s.def.Type.Keyed {
+			r.rule = Last // as a set, two changes to one item would be two items. They merge in the keyed slot.
+		}
 		if distance := s.distance(r.slot); distance < least {
 			rule, least, shown = r.rule, distance, true
 		} else if distance == least && r.rule != rule {
@@ -156,7 +159,17 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	}
+	adrift := set.Base != "" && w.isAdrift(cells, set.Base)
+	if adrift {
+		conflicts = w.findCarried(cells, set.Base, conflicts)
+	}
 	first := len(conflicts)
+	if adrift && w.rebase(cells, set.Base, index) {
+		if w.track(cells, ""); w.cell.contested() {
+			conflicts = w.findDoubt(cells, conflicts)
+		}
+		return w.finish(cells, set, index, conflicts, first)
+	}
 	merged := set.Base != "" && (w.mergeAtOnce(cells, set.Base, index) || w.mergeOntoNothing(cells, set.Base))
 	if merged && !w.clashed {
 		if w.track(cells, ""); w.cell.tracked() {
@@ -419,10 +432,10 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	isNew := func(k Contest) bool {
 		return !slices.ContainsFunc(earlier.Merge.Contested, func(old Contest) bool { return old.Slot == k.Slot })
 	}
-	continued = continued && (c.ownRule() != Last || !slices.ContainsFunc(c.Merge.Contested, isNew))
+	continued = continued && (c.ownRule() != Last && !c.rebased() || !slices.ContainsFunc(c.Merge.Contested, isNew))
 	// One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
 	continued = continued && (c.ownRule() == Last || len(c.Merge.Contested) > 1 || len(earlier.Merge.Contested) == 1 && earlier.ownRule() != Last)
-	if !continued || !affordable(first.Decode(), ours) {
+	if !continued || c.rebased() != earlier.rebased() || !affordable(first.Decode(), ours) {
 		return append(cells, c), false
 	}
 	return absorb(cells, i, c, ours, true), true

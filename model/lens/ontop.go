@@ -6,16 +6,12 @@ import "github.com/shapeshift-sync/shapeshift/model/value"
 // 110 to 111, and must make 11. She has missed nobody's write, so nothing else would make it merge.
 //
 // The log does not say that the earlier edit was rejected, only that there was one. So every such write merges with
-// whatever the record holds. If that is its base, as it usually is, the result is its value.
+// whatever the record holds. If that is its base, as it usually is, the result is its value. rebase.go does the same for a field with no rule.
 
 // isOnTop reports whether the write is a difference from a base that the record may never have held: one that an
 // edit of its device had made while that had no verdict. A rejected edit that is made again no longer says so, and counts too.
 func (w *write) isOnTop() bool {
-	if !w.op.followsPending() {
-		return false
-	}
-	rule := w.rule(w.slot, &w.from)
-	return rule != Last && rule != Text
+	return w.op.followsPending() && w.rule(w.slot, &w.from) != Last
 }
 
 func (op *Op) followsPending() bool {
@@ -53,8 +49,8 @@ func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
 	if rule == Sum && theirs == nil && base != nil {
 		theirs = 0.0
 	}
-	merged, clashed, fits := rule.merge(s, base, theirs, w.cell.Value.Decode())
-	if !ok || !fits || clashed {
+	merged, _, fits := rule.merge(s, base, theirs, w.cell.Value.Decode())
+	if !ok || !fits {
 		return false
 	}
 	w.cell.Value, _ = value.Encode(merged) // it fits the slot
@@ -65,7 +61,7 @@ func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
 // then holds. An amendment may change that, so the fold merges the write with it. It reports whether the cell is now contested.
 func (w *write) contestNothing(cells []Cell, diff value.Diff) bool {
 	s := w.slot
-	if !w.isOnTop() || s.def.Type.Keyed || w.finerSum(cells, diff) != nil && w.lastOverwritten(cells, s) < 0 {
+	if !w.isOnTop() || w.finerSum(cells, diff) != nil && w.lastOverwritten(cells, s) < 0 {
 		return false
 	} else if i := w.lastOverwritten(cells, s); i >= 0 && (cells[i].Value != value.Null || cells[i].Merge != nil || cells[i].Slot == s.id) {
 		return false

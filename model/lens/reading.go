@@ -34,9 +34,3 @@ func (r Reading) Of(id string, record *Record) []Value {
 	}
 	return values
 }
-
-// Merges reports whether a write would now be combined with an unseen one to the same slot, instead of replacing it.
-func (t *Translator) Merges(set *Set) bool {
-	s := t.slot(set.Slot)
-	return s != nil && set.Base != "" && t.rule(s, &Origin{Revision: t.catalog.Revision()}) != Last
-}

@@ -61,6 +61,9 @@ func slackOf(index int) int { return max(mergeSlackBytes/(index+1), leastSlackBy
 // merge combines two changes to the value of a slot, each made from base without sight of the other.
 func (r Rule) merge(s *slot, base, theirs, ours any) (merged any, clashed, ok bool) {
 	switch {
+	case r == rebasing:
+		merged, clashed, ok = mergeChanges(base, theirs, ours)
+		return merged, clashed, ok && (merged == nil || fits(&s.def.Type, merged))
 	case int(r) >= len(rules) || r == Last:
 		return nil, false, false
 	case same(theirs, base):

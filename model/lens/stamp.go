@@ -69,7 +69,7 @@ const MaxFollows = 256
 type Followed struct {
 	Launch uint64 // 0 stands for the launch of the later op
 	Seq    uint64
-	// Shown says that the op's bases include what this edit wrote: see [Translator.VoidBases].
+	// Shown says that the op's bases include what this edit wrote: see [write.isOnTop].
 	Shown bool
 }
 

@@ -22,7 +22,7 @@ func (t *Translator) takesBack(c *Cell, first, middle, last any) bool {
 	for _, k := range c.Merge.Contested {
 		if k.Slot != c.Slot && c.ownRule() != Last {
 			continue
-		} else if s := t.slot(k.Slot); k.Rule == Last || s == nil || s.def.Type.Keyed {
+		} else if s := t.slot(k.Slot); k.Rule == Last || k.Rule == rebasing || s == nil || s.def.Type.Keyed {
 			return mayTakeBack(kind, first, middle, last)
 		}
 		isSet = isSet || k.Rule == Members || k.Rule == List

@@ -132,9 +132,6 @@ func (item *Item) check() error {
 	case kindRejections:
 		readReceipt(&r, Writer{})
 		sound = isWriter(rest, number)
-	case kindSpilled:
-		new(numbers).read(&r)
-		sound = isWriter(rest, number)
 	case kindKept:
 		new(Kept).read(&r)
 		sound = len(rest) == number

@@ -83,7 +83,6 @@ type decision struct {
 	firstSeq, firstPosition uint64
 
 	neverCreated map[wire.Key]lens.Op // records whose creates a delete has turned away, and which delete
-	followed     map[uint64]*progress // of the device's other launches
 
 	guests map[wire.Key]uint64 // the records that the edit just decoded would make guests, each with its move
 
@@ -166,11 +165,9 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	}
 	if d.run.Seq > next {
 		d.skip(next)
-		d.progress.rejected = d.progress.rejected.with(next, d.run.Seq-1)
 		next = d.run.Seq
 	}
 
-	d.spillRejected()
 	repeated := len(d.outcome.Rejections)
 	d.firstSeq, d.firstPosition = next, d.space.head+1
 	end, refusal := d.judge(next)
@@ -295,7 +292,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			refusal = Unmeasured
 			break
 		}
-		altered := d.voidBases(kept) || repeated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
+		altered := repeated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
 		if code == "" {
 			code, reason, refusal = d.obey(kept, seq, body)
 		} else if (code == lens.RecordMissing || code == lens.RecordDeleted) && d.awaits(version) {
@@ -330,7 +327,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if end++; code != "" {
 			d.reject(seq, code, reason, draft)
-			logged, d.progress.rejected = d.refusal(version, code), d.progress.rejected.with(seq, seq)
+			logged = d.refusal(version, code)
 		} else {
 			d.noteNamesakes(kept)
 			d.space.note(kept, d.positionOf(seq))

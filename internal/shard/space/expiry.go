@@ -372,9 +372,6 @@ func (e *expiry) forgetWriters() bool {
 		f = forgotten{max(f.through, p.through), max(f.made, p.made)}
 		e.machine.remember(e.forgottenKey(w), f.append(nil))
 		e.dropAll(e.key(kindRejections).writer(w))
-		for _, last := range p.spilled {
-			e.machine.forget(e.spillKey(w, last))
-		}
 		e.machine.delete(k)
 		a.forgotten = true
 	}

@@ -414,20 +414,6 @@ func (d *decision) pathOf(position uint64) uint64 {
 	return 1 + xxh3.Hash(key(d.run.Space).number(position).number(d.writer.Launch))%(value.MaxSafeInt-1)
 }
 
-func (s spaceKeys) partKey(onPath Writer, seq uint64) key {
-	return s.movesKey(movesPart).writer(onPath).number(seq)
-}
-
-// partWasRejected reports whether an earlier edit of the run's launch was applied, but without the part that followed
-// a departure. The space that rejected that part knows too, but the record may have left it since.
-func (d *decision) partWasRejected(position uint64, e lens.Followed) (found bool) {
-	if e.Launch == 0 || e.Launch == d.run.Launch {
-		k := d.space.partKey(Writer{d.writer.Subject, d.writer.Author, d.pathOf(position)}, e.Seq)
-		d.space.err = cmp.Or(d.space.err, d.recall(k, func(r *wire.Reader) { found = r.Bool() }))
-	}
-	return found
-}
-
 func (f *forwarding) hasParcels() bool { return f != nil && len(f.parcels) > 0 }
 
 // diverted reports whether some ops of the edit just decoded do not stay.
@@ -451,7 +437,6 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 	for i, op := range f.away {
 		route, record := f.awayBy[i], recordOf(&op)
 		went := d.departureAt(route)
-		d.voidBase(&op, func(e lens.Followed) bool { return d.wasRejected(e) || d.partWasRejected(route, e) })
 		if ticket := d.ticketOf(&op); ticket != 0 { // a held edit has no ticket of its own
 			op.SetRepeats(ticket)
 		}
@@ -506,14 +491,13 @@ func (d *decision) dispatch() bool {
 type forwardedEdit struct {
 	open    int            // how many of its parts are not known to have been rejected whole
 	verdict wire.Rejection // it has no code unless a part was rejected
-	paths   []Writer       // of the parts that were rejected whole
 }
 
 // reject takes in the rejection of the part that has some ops.
-func (e *forwardedEdit) reject(j *wire.Rejection, path Writer, ops []lens.Op) {
+func (e *forwardedEdit) reject(j *wire.Rejection, ops []lens.Op) {
 	parts := j.Parts
 	if j.Code != lens.PartlyApplied {
-		e.open, e.paths = e.open-1, append(e.paths, path)
+		e.open--
 		for i := range ops {
 			parts = append(parts, wire.RejectedPart{Key: recordOf(&ops[i]), Code: j.Code})
 		}
@@ -553,42 +537,23 @@ func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejec
 				d.finishErased(body, batch.Path, verdict)
 			}
 			if verdict != nil && edits[seq] != nil {
-				edits[seq].reject(verdict, batch.WriterOf(run), part.Ops)
+				edits[seq].reject(verdict, part.Ops)
 			} else if run.Launch != RetryLaunch {
 				d.noteReplaced(part.Ops, markLate) // for an edit that was held here after its record had left
 			}
 		}
 	}
-	progress, err := s.progressOf(w)
 	var last *wire.Rejection
 	for _, seq := range slices.Sorted(maps.Keys(edits)) {
 		e := edits[seq]
 		if e.verdict.Code == "" {
 			continue
 		} else if last = &e.verdict; e.open == 0 {
-			e.verdict.Parts, progress.rejected = nil, progress.rejected.including(seq)
+			e.verdict.Parts = nil
 		} else {
 			e.verdict.Code, e.verdict.Reason = lens.PartlyApplied, partlyApplied+e.verdict.Reason
-			for _, path := range e.paths {
-				m.remember(s.partKey(path, seq), wire.AppendBool(nil, true))
-			}
 		}
 		d.keepRejections([]wire.Rejection{e.verdict})
 	}
 	m.finishAgain(s, delivery.Position, last)
-	if s.err = cmp.Or(s.err, err); progress.decided > 0 {
-		s.setProgress(w, progress)
-	}
-}
-
-// including is with, for one number that need not come last.
-func (n numbers) including(seq uint64) (all numbers) {
-	if n.has(seq) {
-		return n
-	}
-	i, _ := slices.BinarySearch(n, seq)
-	if all = n[:i].with(seq, seq); i < len(n) {
-		all = append(all.with(n[i], n[i+1]), n[i+2:]...)
-	}
-	return all
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -16,7 +15,7 @@ import (
 // kept as any rejected edit is. If they still cannot judge it, it stays held. Those two outcomes log nothing.
 
 // RetryLaunch is the launch under which a device's held edits are applied. No device may push under it.
-const RetryLaunch = value.MaxSafeInt
+const RetryLaunch = lens.RetryLaunch
 
 // One answer of [ReadHeld] has at most so many edits, about so many bytes of them, and passes over so many rows.
 const (
@@ -200,8 +199,8 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 		}
 		count := d.space.countOf(asOf)
 		for j := 0; j < len(op.Sets) && count != 0; j++ {
-			if set := &op.Sets[j]; !d.translator.Load().Merges(set) && !(op.Kind == lens.Create && set.IsFill()) {
-				replaced := watchMark(recordOf(op), d.writer, how, set.Slot, 0)
+			for _, slot := range d.translator.Load().Replaces(op, &op.Sets[j]) {
+				replaced := watchMark(recordOf(op), d.writer, how, slot, 0)
 				replaced.count = count
 				d.space.addMark(replaced)
 			}

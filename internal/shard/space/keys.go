@@ -32,7 +32,6 @@ const (
 	kindHeld       = 'H' // space, position -> the revision at which the kept edit there was last tried
 	kindExcerpt    = 'R' // space, table, id -> excerptRow
 	kindRetried    = 'T' // space, position of a kept edit's forwarded repeat -> the position at which it is kept
-	kindSpilled    = 'V' // space, writer, last number -> ranges of its rejected numbers
 	kindAwaited    = 'W' // space, table, id -> the position of a held edit that would create or restore it
 	kindErasure    = 'X' // space, and then one of the kinds in erase.go
 	kindBarred     = 'Z' // -> the last few entries that the replica will never apply: see fault.go
@@ -210,12 +209,10 @@ func (h *header) read(r *wire.Reader) {
 
 // progress is how far a writer has got in one space.
 type progress struct {
-	decided  uint64  // the number of its last edit that has a verdict
-	through  uint64  // the position of its last edit in the log
-	made     uint64  // the latest time that its device has given an edit
-	credit   uint64  // bytes that the quotas have counted ahead for it
-	rejected numbers // its edits that were rejected, after those in spilled
-	spilled  numbers // the last number in each row that holds earlier ones
+	decided uint64 // the number of its last edit that has a verdict
+	through uint64 // the position of its last edit in the log
+	made    uint64 // the latest time that its device has given an edit
+	credit  uint64 // bytes that the quotas have counted ahead for it
 	// forwarded says that the writer is a path: see [Forwarded].
 	forwarded bool
 }
@@ -224,15 +221,15 @@ func (p *progress) append(b []byte) []byte {
 	for _, n := range [...]uint64{p.decided, p.through, p.made, p.credit} {
 		b = wire.AppendUint(b, n)
 	}
-	if b = p.spilled.append(p.rejected.append(b)); p.forwarded {
+	if p.forwarded {
 		b = wire.AppendBool(b, true)
 	}
 	return b
 }
 
 func (p *progress) read(r *wire.Reader) {
-	p.decided, p.through, p.made, p.credit, p.rejected = r.Uint(), r.Uint(), r.Uint(), r.Uint(), readNumbers(r)
-	p.spilled, p.forwarded = readNumbers(r), r.More() && r.Bool()
+	p.decided, p.through, p.made, p.credit = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	p.forwarded = r.More() && r.Bool()
 }
 
 // decode reads a whole stored value. Failure is a fault: see fault.go.

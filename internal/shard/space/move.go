@@ -53,7 +53,6 @@ const (
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
 	movesNamesake  = 'n' // table, id -> see namesake.go
 	movesOrigin    = 'w' // table, id -> the space that forwarded the edit which created the record, if that skipped this one
-	movesPart      = 'p' // a writer on a path, number -> true, if only that part of the edit was rejected
 	movesReply     = 'r' // another space -> the Reply to its last move here
 	movesSummary   = 's' // -> moves
 	movesTenures   = 'u' // table, id -> tenures

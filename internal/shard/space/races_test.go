@@ -30,11 +30,11 @@ func (r *rig) lastLogged() (edit wire.Edit) {
 	return edit
 }
 
-// notesAsText has the one kind of field that loses its base on top of a rejected edit.
+// notesAsText has a field that merges as text.
 const notesAsText = `{create: inspections, fields: {title: string, notes: {type: string, merge: text}}}`
 
-// Every other edit of a long backlog is rejected. Only an edit that rests on one of those loses its base.
-func TestScatteredRejectionsAreKeptApart(t *testing.T) {
+// Every other edit of a long backlog is rejected. An edit that rests on one of those needs its base to leave that out.
+func TestAnEditOnTopOfARejectedOneKeepsItsBase(t *testing.T) {
 	r, w := startRig(t, catalogOf(notesAsText)), Writer{"ana", "tablet", 1}
 	const runs, perRun = 6, 500
 	for i := range uint64(runs) {
@@ -46,8 +46,8 @@ func TestScatteredRejectionsAreKeptApart(t *testing.T) {
 			r.submit(Writer{"ana", "tablet", launch}, r.correction(next+uint64(i), "notes", func(op *lens.Op) {
 				op.Follows = lens.MakeFollows(lens.Followed{Launch: 1, Seq: seq, Shown: true})
 			}))
-			if void := r.lastLogged().Ops[0].Sets[0].Base == ""; void != (seq%2 == 0) {
-				t.Errorf("on top of edit %d, the base is void: %v", seq, void)
+			if r.lastLogged().Ops[0].Sets[0].Base == "" {
+				t.Errorf("on top of edit %d, the base is lost", seq)
 			}
 		}
 	}

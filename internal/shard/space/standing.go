@@ -176,7 +176,7 @@ func (d *decision) readmit() {
 	}
 	if through > d.progress.decided {
 		d.keepRejections([]wire.Rejection{d.forbidden(d.progress.decided+1, through+1)})
-		d.progress.decided, d.progress.rejected = through, d.progress.rejected.with(d.progress.decided+1, through)
+		d.progress.decided = through
 		d.space.setProgress(d.writer, d.progress)
 	}
 	d.dropLockout()

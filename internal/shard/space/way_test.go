@@ -130,7 +130,7 @@ func TestABackupFindsACopyFromBeforeAPinOrATrail(t *testing.T) {
 }
 
 // One edit changes "a", which has left and been deleted, and "b", which has stayed. The next rests on its part for "a".
-func TestAnEditOnTopOfARejectedPartLosesItsBaseWhereverItGoes(t *testing.T) {
+func TestAnEditOnTopOfARejectedPartKeepsItsBaseWhereverItGoes(t *testing.T) {
 	r := startRig(t, catalogOf(notesAsText))
 	r.submit(tablet, r.run(1, 1, create("a"), create("b")))
 	r.tour("a", crew, otherCrew)
@@ -149,7 +149,7 @@ func TestAnEditOnTopOfARejectedPartLosesItsBaseWhereverItGoes(t *testing.T) {
 			op.ID, op.Follows = id, lens.MakeFollows(lens.Followed{Seq: 3, Shown: true})
 		})))
 	}
-	if ops := r.opsOf(tablet.Author, lens.Update); len(ops) != 3 || ops[1].Sets[0].Base == "" || ops[2].Sets[0].Base != "" {
+	if ops := r.opsOf(tablet.Author, lens.Update); len(ops) != 3 || ops[1].Sets[0].Base == "" || ops[2].Sets[0].Base == "" {
 		t.Errorf("the logs have %+v", ops)
 	}
 }

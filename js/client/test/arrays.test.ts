@@ -220,3 +220,27 @@ test("an item that may be another is a conflict, from which it can be brought ba
   await sync();
   expect(now.jobs.get("j")!.parts).toEqual(parts);
 });
+
+test.each([
+  ["that stays an array", "{add: jobs.notes, type: string}"],
+  ["that becomes a list", "{alter: jobs.parts, type: list, key: sku}"],
+])("an addition to an array %s leaves out an item that was rejected", async (_, second) => {
+  const { v1, v2, old, now, sync } = await pair(
+    "{create: jobs, fields: {title: string, parts: {type: array, of: {sku: string}}}}",
+    second,
+  );
+  for (const id of ["j", "gone"]) await old.jobs.create({ id, parts: [{ sku: "seal" }] });
+  await sync();
+  v1.disconnect();
+  await v1.transact(SPACE, ({ jobs }) => {
+    jobs.update("gone", { title: "Pump" });
+    jobs.update("j", { parts: [{ sku: "seal" }, { sku: "rejected" }] });
+  });
+  await old.jobs.update("j", { parts: [...old.jobs.get("j")!.parts, { sku: "valve" }] });
+  await now.jobs.delete("gone");
+  await v2.synced();
+  v1.connect();
+  await sync();
+  expect(v1.rejected).toHaveLength(1);
+  expect(old.jobs.get("j")!.parts).toEqual([{ sku: "seal" }, { sku: "valve" }]);
+});

@@ -381,7 +381,7 @@ describe("merging", () => {
     expect(bo.inspections.get("i")).toMatchObject(want);
   });
 
-  test("a base that rests on a rejected edit is void", async () => {
+  test("a text on top of a rejected edit merges without the rejected words", async () => {
     const { device, post } = await scene();
     await post("office", 2, { op: "create", id: "j", set: { title: "Doomed" } });
     const [ana, bo] = [await device(6, "ana"), await device(6, "bo")];
@@ -393,8 +393,8 @@ describe("merging", () => {
     });
     await ana.inspections.update("i", { notes: "Seal worn. Gas leak fixed" });
     await sync(bo, ana);
-    expect(bo.inspections.get("i").notes).toBe("Seal worn. Gas leak fixed");
-    expect(summary(bo)).toEqual(["delete won ana bo", "overwrite lost bo ana"]);
+    expect(bo.inspections.get("i").notes).toBe("Old Seal worn. fixed");
+    expect(summary(bo)).toEqual(["delete won ana bo"]);
   });
 
   test.each(["lost", "won"] as const)("one call keeps the side that %s", async (side) => {

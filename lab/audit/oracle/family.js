@@ -59,13 +59,18 @@ export class Family {
     const cell = { fact, value, by };
     const met = this.alive.filter((other) => routeOf(fact).marks.has(other.fact));
     const rivals = met.filter((c) => c.by.position > by.seen && (c.contested || !by.saw(c.by)));
-    if (base !== undefined && rivals.length > 0) this.#contest(cell, base, met, rivals);
+    const isRebased = base !== undefined && this.#rebase(cell, base, met);
+    if (base !== undefined && !isRebased && rivals.length > 0)
+      this.#contest(cell, base, met, rivals);
 
     const next = Object.assign(new Family(familyOf(fact), this.mmPerCm), this);
     let replayed = [cell];
     const last = met.at(-1);
     const follows = last?.fact === fact && last.by.author === by.author && same(last.value, base);
-    const isAlike = follows && cell.contested?.every((f) => last.contested?.includes(f));
+    const isAlike =
+      follows &&
+      cell.rebased === last.rebased &&
+      cell.contested?.every((f) => last.contested?.includes(f));
     const readsIt = (c) => c.contested && reach(c).reads.some((f) => routeOf(fact).marks.has(f));
     const isRead = this.alive.slice(this.alive.indexOf(last) + 1).some(readsIt);
     if (isAlike && last.contested && !isRead && !takesBack(last.base, base, value)) {
@@ -83,6 +88,24 @@ export class Family {
     }
     next.alive = survivors([...next.alive, cell]);
     return next;
+  }
+
+  /** Makes a write on top of a pending edit merge by its parts, unless the last cell holds its base. */
+  #rebase(cell, base, met) {
+    const { fact, by } = cell;
+    const [late, last] = [met.filter((c) => c.by.position > by.seen), met.at(-1)];
+    const isOnTop = late.length > 0 || (by.rests && !same(this.state[fact].value, base));
+    if (!isOnTop || late.some((c) => !by.saw(c.by))) return false;
+    if (last?.fact === fact && !last.contested && same(last.value, base)) return false;
+    const [horizon, reached, parts] = [Math.max(by.latest, by.version), [fact], []];
+    for (const { lens, from, to } of routeOf(fact).hops) {
+      if (lens.since > horizon || !from.some((each) => reached.includes(each))) continue;
+      if (from.length === 1 || to.length > 1) reached.push(...to);
+      if (to.length > 1) parts.push(...to);
+    }
+    if (parts.length === 0 && !Array.isArray(cell.value ?? base)) return false;
+    const contested = this.facts.filter((other) => other === fact || parts.includes(other));
+    return Object.assign(cell, { base, contested, horizon, rebased: true });
   }
 
   #contest(cell, base, met, rivals) {
@@ -127,7 +150,11 @@ export class Family {
     const [base, ours] = [set(before, own, cell.base), set(before, own, cell.value)];
     const fixed = this.facts.filter((fact) => !routeOf(own).marks.has(fact));
     let [after, kept] = [ours, base]; // `kept` is the base with what has been put back
-    for (const fact of cell.contested) {
+    const isAsSeen = cell.rebased && same(before[own].value, cell.base);
+    const byItems = cell.rebased && Array.isArray(cell.value);
+    if (byItems)
+      after = set(before, own, changed(cell.base ?? [], before[own].value ?? [], cell.value));
+    for (const fact of isAsSeen || byItems ? [] : cell.contested.filter((each) => each !== own)) {
       const [b, theirs, o] = [base[fact], before[fact], ours[fact]];
       if ([b, theirs, o].some((each) => each.untranslated) || same(theirs, b)) continue;
       if (!same(o, b) && !same(o, theirs)) continue;
@@ -153,6 +180,22 @@ export class Family {
 }
 
 const held = (value, untranslated = false) => ({ value, untranslated });
+
+/** Makes a change to an array of distinct strings in another. */
+function changed(base, theirs, ours) {
+  const stays = (item) => !base.includes(item) || (theirs.includes(item) && ours.includes(item));
+  const among = (some, others) => some.filter((item) => others.includes(item));
+  const [lead, other] = same(among(base, ours), among(ours, base))
+    ? [theirs, ours]
+    : [ours, theirs];
+  const merged = lead.filter(stays);
+  let next = merged.length;
+  for (const item of other.filter(stays).toReversed()) {
+    if (merged.includes(item)) next = merged.indexOf(item);
+    else merged.splice(next, 0, item);
+  }
+  return merged;
+}
 
 /** Reports whether the second of two changes may put a part back. No joined fact holds an object. */
 function takesBack(first, middle, last) {

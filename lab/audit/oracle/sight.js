@@ -26,7 +26,7 @@ export function placeSight(run, edit) {
   if (edit.seen < edit.cursors[0] || edit.seen > edit.cursors[1]) {
     run.fail("P15", `${edit.tag} is logged as having seen ${edit.seen}, and saw ${edit.cursors}`);
   }
-  if (needsBase(run, edit) && !edit.idle && !edit.based && !restsOnRejection(edit)) {
+  if (needsBase(run, edit) && !edit.idle && !edit.based) {
     run.fail("P15", `${edit.tag} is logged without its bases`);
   }
 }
@@ -49,7 +49,17 @@ export function sightOf(run, edit) {
   const { position, seen, revision, client, base, based } = edit;
   const saw = (by) => by.edit !== undefined && holds(edit, by.edit);
   const era = run.eras[revision];
-  return { edit, position, seen, saw, author: client, base: based ? base : undefined, ...era };
+  const rests = restsOnRejection(edit);
+  return {
+    edit,
+    position,
+    seen,
+    saw,
+    rests,
+    author: client,
+    base: based ? base : undefined,
+    ...era,
+  };
 }
 
 /**
@@ -63,7 +73,8 @@ export function* mayHaveMerged(run, { space, index, isDevice }, logged) {
       yield (edit) => {
         if (edit.index <= logged) return sightOf(run, edit);
         const [seen, saw] = [edit.seen ?? edit.cursors?.[end], (by) => by.position === PENDING];
-        return { position: PENDING, seen, saw, author: "", base: edit.base, ...era };
+        const rests = restsOnRejection(edit);
+        return { position: PENDING, seen, saw, rests, author: "", base: edit.base, ...era };
       };
     }
   }

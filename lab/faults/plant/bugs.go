@@ -93,9 +93,10 @@ var bugs = []bug{
 		}},
 	},
 	{
-		// Once a device has had one edit rejected, its later ones replace what they should merge with.
-		name: "bases-void-for-ever", faults: killLeader, breaks: history.Durable,
-		changes: in("internal/shard/space/races.go", "return d.hasRejected(d.writer, &d.progress, e.Seq)", "return len(d.progress.rejected) > 0"),
+		// An edit on top of a pending one replaces what it should merge with.
+		name: "bases-dropped", faults: killLeader, breaks: history.Durable,
+		changes: in("internal/shard/space/decide.go", "altered := repeated ||",
+			"for i := range kept { if kept[i].Follows != \"\" { kept[i].DropBases(); repeated = true } }; altered := repeated ||"),
 	},
 
 	// Moves.

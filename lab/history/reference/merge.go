@@ -87,7 +87,9 @@ func (t *Translator) rule(slot schema.Slot, from *Origin) schema.MergeRule {
 		if len(nearest) == 0 {
 			continue
 		}
-		if rule := nearest[0].Merge; rule.Suits(&t.slot(slot).Type) && !slices.ContainsFunc(nearest, func(f schema.Field) bool { return f.Merge != rule }) {
+		if !t.slot(slot).Type.Keyed && slices.ContainsFunc(nearest, func(f schema.Field) bool { return t.slot(f.Slot).Type.Keyed }) {
+			return ""
+		} else if rule := nearest[0].Merge; rule.Suits(&t.slot(slot).Type) && !slices.ContainsFunc(nearest, func(f schema.Field) bool { return f.Merge != rule }) {
 			return rule
 		}
 		return ""
@@ -118,8 +120,8 @@ func (t *Translator) sharedRule(slot schema.Slot, from *Origin) schema.MergeRule
 }
 
 // UsesBase reports whether a device's base for a slot could matter at an edit's place in the log: whether the
-// slot had a rule by then, or a lens.
-func (t *Translator) UsesBase(slot schema.Slot, from *Origin) bool {
+// slot had a rule by then, or a lens. On top of a pending edit, that of any array or map matters.
+func (t *Translator) UsesBase(slot schema.Slot, onTop bool, from *Origin) bool {
 	for number := uint32(1); number <= max(from.Latest, from.Version); number++ {
 		if v := t.versions[number]; v != nil && slices.ContainsFunc(v.Lenses, func(l schema.Lens) bool {
 			return slices.Contains(l.Consumes, slot) || slices.Contains(l.Introduces, slot)
@@ -127,19 +129,17 @@ func (t *Translator) UsesBase(slot schema.Slot, from *Origin) bool {
 			return true
 		}
 	}
-	return t.rule(slot, from) != ""
-}
-
-// MayLoseBase reports whether the server may drop the base of a write that was made on top of a rejected edit. That is
-// so only if the write sets a field that merges as text.
-func (t *Translator) MayLoseBase(slot schema.Slot, from *Origin) bool {
-	return slices.ContainsFunc(append(t.marks(slot), slot), func(set schema.Slot) bool { return t.rule(set, from) == schema.MergeText })
+	return t.rule(slot, from) != "" || onTop && t.hasPieces(slot)
 }
 
 func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs, ours any) (merged any, ok bool) {
 	switch {
 	case rule == "", rule == tracking:
 		return nil, false
+	case rule == rebasing:
+		merged, _ = threeway.Changes(base, theirs, ours)
+		kind := reflect.ValueOf(ours).Kind()
+		ok = kind == reflect.Slice || kind == reflect.Map
 	case reflect.DeepEqual(theirs, base):
 		return ours, true
 	case reflect.DeepEqual(ours, base), reflect.DeepEqual(ours, theirs) && rule != schema.MergeSum && rule != schema.MergeList && !t.slot(slot).Type.Keyed:
@@ -160,7 +160,10 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 
 // clashes reports whether a merge that gave a result may still lack one of the changes.
 func (t *Translator) clashes(rule schema.MergeRule, slot schema.Slot, base, theirs, ours any) bool {
-	if t.slot(slot).Type.Kind == schema.String {
+	if rule == rebasing {
+		_, trouble := threeway.Changes(base, theirs, ours)
+		return trouble.Clashed
+	} else if t.slot(slot).Type.Kind == schema.String {
 		_, clashed, _ := threeway.Text(base, theirs, ours)
 		return clashed && rule == schema.MergeText && !reflect.DeepEqual(ours, theirs)
 	}
@@ -192,6 +195,8 @@ type meeting struct {
 	replaces bool
 	// taken are the unseen writes that had added a word or a member which the write has removed.
 	taken []Stamp
+	// carries is the cell that a write on top of a rejected edit conflicts with, if it changes an item that the record lacks.
+	carries *cell
 }
 
 // undoes reports whether the write has replaced what a cell changed. A plain write to one part leaves the others alone.
@@ -224,12 +229,18 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if set.Base != nil && *set.Base != nil && !holds(t.slot(set.Slot).Type, *set.Base) {
 		set.Base = nil
 	}
-	onTop = onTop && t.rule(c.slot, from) != "" && t.rule(c.slot, from) != schema.MergeText
+	adrift := set.Base != nil && t.isAdrift(c, *set.Base, onTop, met, from)
+	if adrift {
+		m.carries = r.carries(t, table, c, *set.Base, met, from)
+	}
+	onTop = onTop && t.rule(c.slot, from) != ""
 	alone := set.Base // if the array stands as its author saw it
 	if len(m.rivals) > 0 {
 		alone = nil
 	}
-	if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
+	if adrift && t.rebase(c, table, *set.Base, met, from) {
+		alone, m.rivals = nil, nil
+	} else if set.Base != nil && len(met) > 0 && t.mergeAtOnce(c, *set.Base, met[len(met)-1], from) {
 		alone = nil
 		c.include(met[len(met)-1], from)
 		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
@@ -351,7 +362,7 @@ func (t *Translator) mergeOntoNothing(c *cell, table schema.Slot, base any, met 
 		theirs = 0.0
 	}
 	merged, ok := t.merge(rule, c.slot, base, theirs, c.value)
-	if ok = ok && !t.clashes(rule, c.slot, base, theirs, c.value); ok {
+	if ok {
 		c.value = merged
 	}
 	return ok
@@ -359,7 +370,7 @@ func (t *Translator) mergeOntoNothing(c *cell, table schema.Slot, base any, met 
 
 // meetsNothing reports whether a write changes a value that only a lens can have made out of nothing.
 func (t *Translator) meetsNothing(c *cell, base any, met []*cell) bool {
-	if base == nil || c.value == nil || reflect.DeepEqual(base, c.value) || t.slot(c.slot).Type.Keyed {
+	if base == nil || c.value == nil || reflect.DeepEqual(base, c.value) {
 		return false
 	} else if len(met) == 0 {
 		return slices.ContainsFunc(t.lenses, func(l lens) bool { return slices.Contains(l.Introduces, c.slot) })
@@ -424,7 +435,9 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool) *cell {
 		}
 	}
 	knows := c.contested[c.slot] != "" && len(c.contested) == 1 && (len(earlier.contested) > 1 || earlier.contested[c.slot] == "")
-	widens := c.contested[c.slot] == "" && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
+	rebased := c.contested[c.slot] == rebasing
+	widens := rebased != (earlier.contested[c.slot] == rebasing) ||
+		(rebased || c.contested[c.slot] == "") && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
 	if sum != nil {
 		c.value = sum
 	} else if earlier.Author != c.Author || c.sums() && !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
@@ -602,7 +615,7 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	}
 	if c.tracked() && t.memories(own, c.horizon) > 1 && !before[own].untranslated {
 		after = write(before, own, threeway.Rebase(c.base, before[own].value, c.value))
-	} else if c.tracked() {
+	} else if c.tracked() || c.contested[own] == rebasing && same(before[own].value, c.base) {
 		after = write(before, own, c.value)
 	} else if merged, clashed := t.mergeItems(c, base, before, ours); merged != nil {
 		after, spared = merged, func(slot schema.Slot) bool { return slices.Contains(reads, slot) && !clashed }

@@ -224,6 +224,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			if m.doubts != nil {
 				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false})
 			}
+			if m.carries != nil {
+				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false})
+			}
 			for _, c := range m.met {
 				c.done = c.done || from.Saw(c.Stamp) && m.undoes(t, c, r.cells[len(r.cells)-1])
 			}

@@ -17,7 +17,9 @@ func (t *Translator) takesBack(c *cell, first any) bool {
 	if c.contested[c.slot] != "" {
 		deciding = []schema.Slot{c.slot}
 	}
-	if slices.ContainsFunc(deciding, func(s schema.Slot) bool { return c.contested[s] == "" || t.slot(s).Type.Keyed }) {
+	if slices.ContainsFunc(deciding, func(s schema.Slot) bool {
+		return c.contested[s] == "" || c.contested[s] == rebasing || t.slot(s).Type.Keyed
+	}) {
 		return mayTakeBack(kind, first, c.base, c.value)
 	}
 	isSet := func(s schema.Slot) bool {

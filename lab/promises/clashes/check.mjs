@@ -152,17 +152,12 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
       adds = applied.filter((x) => x.act.add === member),
       removals = applied.filter((x) => x.act.remove === member),
       promise = kind === "text" || kind === "tags" ? "D43" : "D44";
-    // The documents let a text on top of a rejected edit be a conflict, and stand as it was written.
-    const onTop =
-      kind === "text" &&
-      edits.some((x) => (x.code || x.held) && edits.some((y) => y.a === x.a && y.n > x.n));
     if (count > 1)
       fail(
         promise,
         `a member of the ${kind} is there twice${conflicts.length ? ", with a conflict" : ""}`,
         member,
       );
-    if (onTop && (count || listed(member) || edits.some((x) => x.act.remove === member))) continue;
     // Only a tag can be added twice. To put one back while another removes it may end either way.
     const unseen = (add) => !removals.some((x) => (kind === "tags" ? saw(x, add) : true)),
       fresh = (add) => !first.includes(member) && !adds.some((x) => saw(add, x)),

@@ -70,11 +70,13 @@ type story struct {
 	position uint64
 	bases    bool
 	offline  map[string]uint64 // what each offline author has seen
+	pending  map[string]bool   // the authors whose edits are each on top of the last
 	written  map[string]bool   // ids
 }
 
 // tell works on a copy of s, so that each story of a group starts from the same place.
 func (s story) tell(given []yaml.Node, lines []*yaml.Node) ([]Step, error) {
+	s.pending = map[string]bool{}
 	s.steps, s.offline, s.written = slices.Clone(s.steps), map[string]uint64{}, map[string]bool{}
 	for i := len(given) - 1; i >= 0; i-- {
 		lines = slices.Insert(slices.Clone(lines), 0, &given[i])
@@ -110,7 +112,12 @@ func (s *story) line(phrase string, arg *yaml.Node) error {
 		s.offline[author] = s.position
 		return nil
 	}
+	if author, ok := strings.CutSuffix(phrase, " starts a backlog"); ok {
+		s.offline[author], s.pending[author] = s.position, true
+		return nil
+	}
 	if author, ok := strings.CutSuffix(phrase, " comes back"); ok {
+		delete(s.pending, author)
 		delete(s.offline, author)
 		return nil
 	}
@@ -204,7 +211,10 @@ func (s *story) edit(author string, version uint32, named ...lens.NamedOp) error
 	s.position++
 	step := Step{Do: Edit, Want: Applied, Version: version, Ops: ops, Named: named, Offline: offline,
 		Position: s.position, Author: author, Launch: 1, Seen: seen, Revision: s.catalog.Revision()}
-	for _, op := range ops {
+	for n, op := range ops {
+		if s.pending[author] && slices.ContainsFunc(s.steps, func(e Step) bool { return e.Do == Edit && e.Author == author && e.Position > seen }) {
+			ops[n].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+		}
 		for i := 0; s.bases && op.Kind == lens.Update && i < len(op.Sets); i++ {
 			set := &op.Sets[i]
 			set.Base = value.MakeDiff(BaseOf(t, ShownTo(&step, t, s.steps, op.Table, op.ID), set.Slot), set.Value)

@@ -3,8 +3,8 @@
 // Suppose a technician types some notes, restarts the app while still offline, and corrects them.
 // The server must not call that a conflict. It must, though, if the correction comes from a second
 // tablet that was cloned from the first, and so has the same id. So each op names the pending edits
-// whose writes it replaces. The server also needs those names to notice that the value which the
-// author saw came from an edit that it has rejected.
+// whose writes it replaces. They also say that the value which the author saw came from an edit
+// that may yet be rejected.
 
 import { entry } from "../data.js";
 import {

@@ -10,6 +10,7 @@
 import { equal } from "../data.js";
 import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
+import { mergeChanges, REBASING } from "./rebase.js";
 import type { Cell } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
@@ -96,6 +97,11 @@ export class Contest {
       const rebases = !present.untranslated && converts(own, cell.horizon!);
       const value = rebases ? rebase(base, present.value, cell.value) : cell.value;
       this.leave(this.write(this.before, own, value));
+      return () => false;
+    }
+    if (this.ownRule === REBASING && equal(this.before.get(own)!.value, base)) {
+      // Nothing was rejected, whatever a lens makes of the base.
+      this.leave(this.write(this.before, own, cell.value));
       return () => false;
     }
     this.base = this.write(this.before, own, base);
@@ -302,7 +308,10 @@ export class Contest {
     // A sum that is contested alone was added to nothing (see contestNothing in merge.ts).
     const isAlone = this.ownRule === SUM && this.others.size === 0 && base.value !== null;
     const onto = theirs.value ?? (isAlone ? 0 : null);
-    const merged = merge(this.ownRule, own.def.type, base.value, onto, ours.value);
+    const merged =
+      this.ownRule === REBASING
+        ? mergeChanges(own, base.value, onto, ours.value)
+        : merge(this.ownRule, own.def.type, base.value, onto, ours.value);
     if (!merged || theirs.untranslated) return undefined;
     const [value, clashed] = merged;
     return {

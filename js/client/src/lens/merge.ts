@@ -15,6 +15,8 @@ import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
+import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
+import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
 import { NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
@@ -81,8 +83,11 @@ export function join(
   const mayMeetAny =
     set.base || node?.def.type.of || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
+  const isAdrift = write && set.base && write.isAdrift(set.base);
+  if (isAdrift) conflicts?.push(...write.findCarried(set.base!));
   const earlier = conflicts?.length;
-  const base = write && write.meet(set, index, conflicts) ? set.base : undefined;
+  const isMet = !write || (isAdrift && write.rebase(set.base!, index));
+  const base = !isMet && write.meet(set, index, conflicts) ? set.base : undefined;
   const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
   const kept = horizon ? track(cells, cell, node!, horizon, base) : cell;
   // A conflict that no merge can hide says enough.
@@ -117,13 +122,7 @@ function lastOfSlot(cells: readonly Cell[], slot: Slot): Cell | undefined {
  * a tracked cell, as no other's is. Only a lens knows its key and what it remembers, so `merged` decides whether that is shown.
  * If the write has kept no base, the winner's is null, and the array that it replaced is worked out when the conflict is read.
  */
-function doubt(
-  nodes: Nodes,
-  cells: Cell[],
-  cell: Cell,
-  horizon: number,
-  { table, id }: Op,
-): Conflict[] {
+function doubt(nodes: Nodes, cells: Cell[], cell: Cell, horizon: number, op: Op): Conflict[] {
   const { route, marks } = nodes.get(cell.slot)!;
   if (!route.some((hop) => remembers(hop, horizon))) return [];
   const other = cells.filter(({ slot }) => slot !== cell.slot && marks.has(slot)).at(-1);
@@ -131,14 +130,19 @@ function doubt(
   const seen = applyDiff(base, value);
   if (!other || (cell.contested ? sure(seen, value) === seen : !hasStrangers(value))) return [];
   const won: Cell = { ...unmarked([cell])[0], base, contested: [[cell.slot, TRACKING]], horizon };
-  const limit = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * (sizeOf(value) + diffSize(base));
+  return [inDoubt(nodes, cells, other, won, op)];
+}
+
+/** Returns a conflict with a cell that the winner's author may have seen. It has its context if the allowance can pay for that. */
+function inDoubt(nodes: Nodes, cells: Cell[], other: Cell, won: Cell, { table, id }: Op): Conflict {
+  const limit = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * (sizeOf(won.value) + diffSize(won.base));
   const left = limit - sizeOf(other.value, limit);
   const lost = makeCell(other, other.slot, left < 0 ? null : other.value);
   if (left < 0) lost.omitted = true;
   const before = dependencies(nodes, new Contest(nodes, won).from, cells, LISTED_CELLS + 1);
   const bytes = before.reduce((sum, c) => sum + cellBytes(c, limit), 0);
-  const fits = before.length <= LISTED_CELLS && bytes <= left;
-  return [{ kind: OVERWRITE, table, id, lost, won, ...(fits && { before: unmarked(before) }) }];
+  const fits = before.length > 0 && before.length <= LISTED_CELLS && bytes <= left;
+  return { kind: OVERWRITE, table, id, lost, won, ...(fits && { before: unmarked(before) }) };
 }
 
 /** Returns about how much a cell takes in a conflict, or something over a limit. */
@@ -330,9 +334,7 @@ class Write {
    * so, and counts too. From 110 to 111 must add 1 to a sum, even if the edit that made 110 was rejected.
    */
   private isOnTop(): boolean {
-    if (!this.op.follows?.some(([, seq, shown]) => shown || !seq)) return false;
-    const rule = this.rules.rule(this.node.slot, this.from);
-    return rule !== LAST && rule !== TEXT;
+    return followsPending(this.op) && this.rules.rule(this.node.slot, this.from) !== LAST;
   }
 
   /** Returns the last cell that the write overwrites, if it must merge with that even though its author had seen it. */
@@ -354,7 +356,7 @@ class Write {
     const none = rule === SUM && base !== null ? 0 : null;
     const theirs = (last ? null : node.def.default) ?? none;
     const merged = merge(rule, node.def.type, base, theirs, cell.value);
-    if (!merged || merged[1]) return false;
+    if (!merged) return false;
     cell.value = merged[0];
     return true;
   }
@@ -365,7 +367,7 @@ class Write {
    */
   private contestNothing(diff: Diff): boolean {
     const { rules, cells, cell, node, from } = this;
-    if (!this.isOnTop() || node.def.type.keyed) return false;
+    if (!this.isOnTop()) return false;
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff) ?? null];
     if (last && (last.value !== null || last.contested || last.with || last.slot === node.slot))
       return false;
@@ -375,6 +377,76 @@ class Write {
     cell.contested = [[node.slot, rules.rule(node.slot, from)]];
     cell.horizon = Math.max(rules.era(from).latest, from.version);
     return true;
+  }
+
+  /** Reports whether the write has missed nobody else's, and yet the cells do not show that the record holds its base. */
+  isAdrift(diff: Diff): boolean {
+    const { cells, node, from } = this;
+    // The device of a held edit has carried on without it.
+    const isHeld = from.launch === RETRY_LAUNCH && hasPieces(node);
+    if (!isHeld && !followsPending(this.op)) return false;
+    const isMissed = (s: Stamp) =>
+      !isHeld || s.subject !== from.subject || s.author !== from.author;
+    for (let i = cells.length; i-- > 0 && cells[i].position > from.seen;) {
+      if (node.marks.has(cells[i].slot) && this.unseen(cells[i]).some(isMissed)) return false;
+    }
+    const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff)];
+    const isPlain = last?.slot === node.slot && (!last.contested || isTracked(last));
+    return base !== undefined && !(isPlain && equal(last.value, base));
+  }
+
+  /** Returns the value of the write's slot, if that takes no lens. */
+  private known(): Value | undefined {
+    const { cells, node } = this;
+    const last = cells[lastOverwritten(cells, node)];
+    if (last) return last.slot === node.slot && !last.contested ? last.value : undefined;
+    return node.altered || node.amendable ? undefined : (node.def.default ?? null);
+  }
+
+  private horizon(): number {
+    return Math.max(this.rules.era(this.from).latest, this.from.version);
+  }
+
+  /** Makes only the write's change, at once or in the fold. Reports false if the write has a rule, or if its field is one whole. */
+  rebase(diff: Diff, index: number): boolean {
+    const { rules, cell, node, from } = this;
+    if (rules.rule(node.slot, from) !== LAST) return false;
+    const tables = rules.shape(rules.era(from).head, node.def.table)?.siblings ?? [];
+    const parts = partsOf(node, this.horizon(), ({ slot }) =>
+      this.sharesRule(tables, slot) ? rules.rule(slot, from) : LAST,
+    );
+    if (parts.size === 0 && !hasPieces(node)) return false;
+    const [base, theirs] = [applyDiff(diff, cell.value), this.known()];
+    if (equal(theirs, base)) return true;
+    if (theirs !== undefined && parts.size === 0 && !tooBulky(base, theirs, cell.value, index)) {
+      const merged = mergeChanges(node, base, theirs, cell.value);
+      if (merged && sizeOf(merged[0]) <= MAX_MERGED_BYTES) {
+        cell.value = merged[0];
+        return true;
+      }
+    }
+    cell.base = diff;
+    cell.contested = [...parts.set(node.slot, REBASING)].sort(([a], [b]) => a - b);
+    cell.horizon = this.horizon();
+    return true;
+  }
+
+  /**
+   * Returns a conflict for a write that is adrift, if it may bring in a rejected change. That happens when
+   * Ana's second edit changes the very item that her first had added: the item must be there for her change
+   * to be. The winner is a rebased cell, as no other conflict's is.
+   */
+  findCarried(base: Diff): Conflict[] {
+    const { rules, cells, cell, node } = this;
+    if (!hasPieces(node)) return [];
+    const [contested, horizon] = [[[node.slot, REBASING] as const], this.horizon()];
+    const [won, theirs] = [{ ...cell, base, contested, horizon }, this.known()];
+    // If only a lens can tell what the slot holds, the worst is that it holds none of the items.
+    const mayClash = theirs === undefined && cell.launch === RETRY_LAUNCH;
+    if (!mayClash && !carries(won, theirs ?? null)) return [];
+    const last = cells[lastOverwritten(cells, node)];
+    const lost = last ?? makeCell(cell, node.slot, node.def.default ?? null);
+    return [inDoubt(rules.nodes, cells, lost, won, this.op)];
   }
 
   /** Returns the value that the author saw, if it is one that the slot could have held. */
@@ -640,7 +712,10 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   // A split that was published in between would bring back parts that the earlier write has replaced.
   const known = new Map(earlier.contested);
-  const isAlike = ownRuleOf(cell) !== LAST || cell.contested.every(([slot]) => known.has(slot));
+  const hasRule = ownRuleOf(cell) !== LAST && !isRebased(cell);
+  const isAlike =
+    isRebased(cell) === isRebased(earlier) &&
+    (hasRule || cell.contested.every(([slot]) => known.has(slot)));
   // One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
   const raced = known.size > 1 || ownRuleOf(earlier) === LAST;
   const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && raced;
@@ -691,6 +766,11 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     const reads = contest.from.map((node) => ({ node }));
     fold(nodes, reads, before ?? []);
     return !contest.guessed(!!before);
+  }
+  if (wonNode && isRebased(won)) {
+    fold(nodes, [{ node: wonNode }], before ?? []);
+    // A write that overwrote no cell is its own loser, and needs no context.
+    return (!!before || lost.position === won.position) && !carries(won, wonNode.value);
   }
   if (!before || !lostNode || !wonNode) return false;
   const keeps = (cells: Cell[]) => {

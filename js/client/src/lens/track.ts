@@ -92,7 +92,7 @@ function composes(values: Value[], converts: boolean, names: boolean): boolean {
 }
 
 /** Returns the index of the former item that each item is, or -1. It goes by id if all of them have one. */
-function pair(items: Value[], former: Value[]): number[] {
+export function pair(items: Value[], former: Value[]): number[] {
   const byId = [...items, ...former].every((item) => at(fieldsOf(item), "id") !== null);
   return align([items, former, byId ? "id" : undefined]);
 }

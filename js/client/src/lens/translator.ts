@@ -10,6 +10,7 @@ import { at } from "./itemwise.js";
 import { Formulas } from "./formula.js";
 import { keeping } from "./keep.js";
 import { join, merged } from "./merge.js";
+import { followsPending, hasPieces } from "./rebase.js";
 import {
   bornKey,
   CREATE,
@@ -134,6 +135,9 @@ export class Translator {
     for (let source = node; nearest.length === 0; source = source.source!) {
       nearest = fields.filter(({ slot }) => comesFrom(this.nodes.get(slot), source));
     }
+    // As a set, two changes to one item would be two items. They merge in the keyed slot.
+    if (!node.def.type.keyed && nearest.some(({ slot }) => this.nodes.get(slot)!.def.type.keyed))
+      return LAST;
     const [{ merge }] = nearest;
     return nearest.every((field) => field.merge === merge) ? ruleFor(merge, node.def.type) : LAST;
   }
@@ -156,11 +160,18 @@ export class Translator {
     });
   }
 
-  /** Returns ops without the bases that the catalog has no use for: those of fields with no lens and no rule. */
+  /** Reports whether a slot has no lens and no rule. */
+  private isBare(slot: Slot): boolean {
+    return this.nodes.get(slot)?.route.length === 0 && !this.ruled.has(slot);
+  }
+
+  /** Returns ops without the bases that the catalog has no use for. On top of a pending edit, a write to any array or map may be rebased. */
   trim(ops: readonly Op[]): Op[] {
-    const isUseless = ({ slot }: SlotValue) =>
-      this.nodes.get(slot)?.route.length === 0 && !this.ruled.has(slot);
-    return ops.map((op) => withoutBases(op, isUseless));
+    const mayRebase = (op: Op, slot: Slot) =>
+      hasPieces(this.nodes.get(slot)!) && followsPending(op);
+    return ops.map((op) =>
+      withoutBases(op, ({ slot }) => this.isBare(slot) && !mayRebase(op, slot)),
+    );
   }
 
   /**
@@ -169,7 +180,7 @@ export class Translator {
    */
   lighten(ops: readonly Op[]): Op[] {
     const clears = ({ value }: SlotValue) => value === null || value === "" || equal(value, []);
-    return this.trim(ops).map((op) => withoutBases(op, clears));
+    return ops.map((op) => withoutBases(op, (set) => clears(set) || this.isBare(set.slot)));
   }
 
   /** Returns the tables of a version, parents before their children. */

@@ -5,6 +5,7 @@
 
 import { equal, isPlain } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
+import { REBASING } from "./rebase.js";
 import type { Cell } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { keyOf, LAST, LIST, SET } from "./rules.js";
@@ -24,7 +25,8 @@ export function takesBack(
   const own = contested.filter(([other]) => other === slot);
   const ruling = own.length > 0 ? own : contested;
   const isRuled = ruling.every(
-    ([s, rule]) => rule !== LAST && nodes.has(s) && !nodes.get(s)!.def.type.keyed,
+    ([s, rule]) =>
+      rule !== LAST && rule !== REBASING && nodes.has(s) && !nodes.get(s)!.def.type.keyed,
   );
   const isSet = ruling.some(([, rule]) => rule === SET || rule === LIST);
   if (isRuled && (!isSet || onlyRemoves(middle, value))) return false;

@@ -239,8 +239,7 @@ class Check {
   }
 
   /**
-   * Compares a view with what its stamps call for. Text that is written on top of a rejected edit need not
-   * merge, so the notes of a rough ticket are left to `overwrites`. The stamps do not say whether a
+   * Compares a view with what its stamps call for. The stamps do not say whether a
    * view has an edit of a killed launch, or its reader's own that came to nothing, or that `mayLack` names.
    * It may, but must have all the others.
    */
@@ -260,7 +259,6 @@ class Check {
       this.editsTo(id).filter((edit) => isCovered(edit) && edit.applied && !mayShow(edit)),
     );
     for (const field of [...UNMERGED, ...MERGED]) {
-      if (field === "notes" && isRough(id)) continue;
       const wrong = difference(field, view, nearest(field, view, wanted, open));
       this.expect(!wrong, `${promise} ${field}`, () => `${where()} at v${version}: ${wrong}`);
     }

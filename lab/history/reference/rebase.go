@@ -1,0 +1,83 @@
+package reference
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+)
+
+// This file is section 8.9 of the spec.
+
+// rebasing stands in a rebased cell for the rule of its own slot.
+const rebasing schema.MergeRule = "rebased"
+
+// retryLaunch is that under which held edits are applied.
+const retryLaunch = 1<<53 - 1
+
+func (t *Translator) hasPieces(slot schema.Slot) bool {
+	kind := t.slot(slot).Type.Kind
+	return kind == schema.Array || kind == schema.Map || kind == schema.JSON
+}
+
+func (t *Translator) isAdrift(c *cell, base any, onTop bool, met []*cell, from *Origin) bool {
+	held := from.Launch == retryLaunch && t.hasPieces(c.slot)
+	missed := func(s *Stamp) bool { return s != nil && !from.Saw(*s) && !(held && s.Author == from.Author) }
+	if !onTop && !held || slices.ContainsFunc(met, func(c *cell) bool { return missed(&c.Stamp) || missed(c.with) }) {
+		return false
+	} else if len(met) == 0 {
+		return true
+	}
+	last := met[len(met)-1]
+	return last.slot != c.slot || last.contested != nil && !last.tracked() || !reflect.DeepEqual(last.value, base)
+}
+
+// rebase makes a write with no rule merge by its pieces or its parts, if it has any.
+func (t *Translator) rebase(c *cell, table schema.Slot, base any, met []*cell, from *Origin) bool {
+	horizon := max(from.Latest, from.Version)
+	reached, parts := []schema.Slot{c.slot}, map[schema.Slot]schema.MergeRule{}
+	t.carry(c.slot, func(l lens, up bool) {
+		inputs, outputs := l.sides(up)
+		if l.Kind == schema.Itemwise {
+			outputs = outputs[:1]
+		} else if len(inputs) > 1 && len(outputs) == 1 {
+			return
+		}
+		if l.version > horizon || !slices.ContainsFunc(inputs, func(s schema.Slot) bool { return slices.Contains(reached, s) }) {
+			return
+		}
+		for _, slot := range outputs {
+			if reached = append(reached, slot); len(outputs) > 1 || t.sharedRule(slot, from) != "" {
+				parts[slot] = t.sharedRule(slot, from)
+			}
+		}
+	})
+	if t.rule(c.slot, from) != "" || len(parts) == 0 && !t.hasPieces(c.slot) {
+		return false
+	}
+	theirs, known := t.blank(table)[c.slot].value, !slices.ContainsFunc(t.lenses, func(l lens) bool { return slices.Contains(l.Introduces, c.slot) })
+	if len(met) > 0 {
+		last := met[len(met)-1]
+		theirs, known = last.value, last.slot == c.slot && last.contested == nil
+	}
+	if merged, ok := t.merge(rebasing, c.slot, base, theirs, c.value); known && ok && len(parts) == 0 {
+		c.value = merged
+	} else if !known || !reflect.DeepEqual(theirs, base) {
+		parts[c.slot] = rebasing
+		c.base, c.contested, c.horizon = base, parts, horizon
+	}
+	return true
+}
+
+// carries returns the cell that a write which is adrift may conflict with. It allows for a conflict that has no room for its context.
+func (r *record) carries(t *Translator, table schema.Slot, c *cell, base any, met []*cell, from *Origin) *cell {
+	_, trouble := threeway.Changes(base, r.fold(t, table)[c.slot].value, c.value)
+	_, worst := threeway.Changes(base, nil, c.value)
+	if !t.hasPieces(c.slot) || !trouble.Carried && !worst.Carried && from.Launch != retryLaunch {
+		return nil
+	} else if len(met) == 0 {
+		return &cell{Stamp: c.Stamp, value: t.slot(c.slot).Default}
+	}
+	return met[len(met)-1]
+}
