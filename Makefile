@@ -29,7 +29,8 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
-.PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5 godevice
+.PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
+.PHONY: promises-drills promises-events godevice
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -151,10 +152,10 @@ audit-third: build $(SDK) $(SQLITE)
 	cd lab/audit/second && AUDIT_SEED=$(SEED) node --test --test-reporter=spec --test-concurrency=3 $(THIRD:%=probes/%.test.js)
 
 # Real nodes and devices under faults, held to lab/promises/PROMISES.md. Every part runs even if one fails.
-# It takes up to 30 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
+# It takes up to 45 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
 promises:
 	@$(MAKE) --keep-going --no-print-directory promises-stories promises-3 promises-5 \
-		promises-hardware promises-clashes-3 promises-clashes-5
+		promises-hardware promises-clashes-3 promises-clashes-5 promises-drills promises-events
 
 promises-stories: build $(SDK) $(SQLITE)
 	node lab/promises/stories.mjs
@@ -167,6 +168,9 @@ promises-hardware: build faultnode $(SDK) $(SQLITE)
 
 promises-clashes-3 promises-clashes-5: promises-clashes-%: build faultnode godevice $(SDK) $(SQLITE)
 	node lab/promises/clashes/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+
+promises-drills promises-events: promises-%: build faultnode $(SDK)
+	node lab/promises/$*.mjs
 
 # The promise check's device with the Go client.
 godevice:

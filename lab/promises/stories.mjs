@@ -7,13 +7,13 @@ import { pathToFileURL } from "node:url";
 import {
   Cluster,
   freePort,
-  internalErrors,
   now,
   request,
   sdk,
   search,
   sleep,
   stream,
+  tell,
   until,
   within,
   workspace,
@@ -719,28 +719,4 @@ const stories = {
     }
   },
 };
-const wanted = process.argv.slice(2),
-  broken = [];
-let ran = 0;
-for (const [name, story] of Object.entries(stories))
-  if (!wanted.length || name.split(" ").some((d) => wanted.includes(d))) {
-    try {
-      ran++;
-      assert.ok(await within(150000, story(`${name.split(" ")[0]}:x`)), "it did not finish");
-      console.log(`held    ${name}`);
-    } catch (e) {
-      broken.push(name);
-      console.log(
-        `BROKEN  ${name}: ${e.stack
-          .split("\n")
-          .filter((l) => !/^ +at /.test(l) || l.includes("stories.mjs"))
-          .join("\n")}`,
-      );
-    }
-  }
-for (const line of internalErrors()) {
-  broken.push("D68");
-  console.log(`BROKEN  D68: a node met an internal error: ${line}`);
-}
-console.log(broken.length ? `FAIL: ${broken.join("; ")}` : `PASS: ${ran} stories`);
-process.exit(broken.length ? 1 : 0);
+await tell(stories);
