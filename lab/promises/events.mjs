@@ -197,7 +197,10 @@ const stories = {
         while (queue.length) await fill(queue.pop());
       }),
     ]);
-    same((await c.must("/v1/admin/catalog/impact?version=6")).edits, SPACES * JOBS * ROUNDS);
+    same(
+      (await c.must("/v1/admin/catalog/impact?version=6")).versions[0].edits,
+      SPACES * JOBS * ROUNDS,
+    );
     await Promise.all([
       killOne(0),
       c.must("/v1/admin/catalog/rollback", {
