@@ -8,6 +8,7 @@
 // changes memory, and then commits all its changes at once. If a commit fails, its writes are added to the next, and
 // nothing is pushed until one succeeds. But a frame of a feed, or an outcome, is undone in memory if its commit
 // fails. Otherwise the app could show something that would be gone after a crash.
+// From its first edit on, a device keeps 1 MiB of its storage in reserve, so that one which is full can still sync.
 //
 // Package session speaks the protocol, and package replica applies what it brings.
 package client
@@ -79,10 +80,11 @@ type Client struct {
 	subjectIsSure bool
 	pushed        bool // this launch has given the session edits, which it may send again
 
-	unsaved map[string][]byte // writes that no commit has taken yet
-	erasing bool              // the storage has yet to be rid of old copies of erased values
-	decided []*Edit           // verdicts that the app has not been told
-	changed chan struct{}
+	unsaved  map[string][]byte // writes that no commit has taken yet
+	reserved bool              // the storage is known to hold the reserve
+	erasing  bool              // the storage has yet to be rid of old copies of erased values
+	decided  []*Edit           // verdicts that the app has not been told
+	changed  chan struct{}
 }
 
 // Open loads a device from its storage, and connects unless config.Offline is set.

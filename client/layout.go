@@ -33,6 +33,7 @@ const (
 	kindArrival  = "arrival"  // /space/position: an arrival, as JSON
 	kindConflict = "conflict" // /space/...: a conflict, as on the wire
 	kindSettled  = "settled"  // /number: the lasting name of a conflict that has been dismissed
+	kindReserve  = "~reserve" // /number: a part of the reserve. It sorts after all else
 )
 
 // An identity is who the device is, and to whom.
@@ -62,7 +63,26 @@ func recordKey(space string, key replica.Key) string {
 	return fmt.Sprintf("%s/%s/%x/%s", kindRecord, space, key.Table, key.ID)
 }
 
+// commit saves what is unsaved. If that fails while there are edits to get through, it is given the reserve.
 func (c *Client) commit() error {
+	err := c.commitBesideReserve()
+	if err != nil && c.hasEdits() && c.setReserve(false) == nil {
+		return c.commitBesideReserve()
+	}
+	return err
+}
+
+// hasEdits reports whether the queue has any, or had at the last commit.
+func (c *Client) hasEdits() bool {
+	for key := range c.unsaved {
+		if strings.HasPrefix(key, kindEdit) {
+			return true
+		}
+	}
+	return len(c.queue) > 0
+}
+
+func (c *Client) commitBesideReserve() error {
 	if len(c.unsaved) == 0 {
 		return nil
 	}
@@ -226,6 +246,9 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 	case kindArrival:
 		c.arrivals[key] = new(arrival)
 		return json.Unmarshal(data, c.arrivals[key])
+	case kindReserve:
+		c.reserved = true
+		return nil
 	case kindSettled:
 		c.lastSettled, err = strconv.ParseUint(rest, 16, 64)
 		c.settled = append(c.settled, string(data))

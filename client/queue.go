@@ -250,9 +250,12 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	if len(e.entry.Body) > wire.MaxEditBytes {
 		return nil, &lens.Error{Code: lens.TooLarge, Reason: fmt.Sprintf("one edit can take at most %d bytes", wire.MaxEditBytes)}
 	}
+	if err := c.setReserve(true); err != nil {
+		return nil, fmt.Errorf("keep a reserve in the device's storage: %w", err)
+	}
 	c.keepBundle()
 	c.saveEdit(e)
-	if err := c.commit(); err != nil {
+	if err := c.commitBesideReserve(); err != nil {
 		c.unsaved[editKey(e.id)] = nil
 		return nil, err
 	}

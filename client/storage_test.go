@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"reflect"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -51,5 +53,47 @@ func TestStorageOfAnotherFormat(t *testing.T) {
 	later := must.Get(storage.Load())
 	if _, err := client.Open(w.config(1, storage)); err == nil || !reflect.DeepEqual(must.Get(storage.Load()), later) {
 		t.Errorf("a later format was opened or changed: %v", err)
+	}
+}
+
+// A limited storage has room for so many bytes. As in a file, a commit must fit beside what it replaces.
+type limited struct {
+	*client.Memory
+	room int
+}
+
+func (s *limited) Commit(writes map[string][]byte) error {
+	var used, added int
+	for _, value := range must.Get(s.Load()) {
+		used += len(value)
+	}
+	for _, value := range writes {
+		added += len(value)
+	}
+	if added > 0 && used+added > s.room {
+		return syscall.ENOSPC
+	}
+	return s.Memory.Commit(writes)
+}
+
+func TestAStorageThatIsFullOfEditsDrains(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	config := w.config(1, &limited{client.NewMemory(), 1_200_000})
+	c, s := w.open(config)
+	must.Get(s.Create(inspections, "a", fields{"title": "Valve"}))
+	w.sync(c)
+	for range 2 {
+		for _, size := range []int{10_000, 1000, 1} {
+			for err := error(nil); err == nil; {
+				_, err = s.Update(inspections, "a", fields{"notes": strings.Repeat("x", size)})
+			}
+		}
+		if len(c.Pending()) == 0 {
+			t.Fatal("no edit could be saved")
+		}
+		must.Do(t, c.Close())
+		c, s = w.open(config)
+		w.sync(c)
 	}
 }

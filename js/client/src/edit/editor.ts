@@ -9,7 +9,7 @@ import { decide, MAX_OPS, repeated, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { device, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
-import { withRoom } from "../store/repair.js";
+import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { heldRecords, noteLateEdit } from "../sync/arrivals.js";
@@ -291,7 +291,7 @@ export class Editor {
       });
       return { keys, numbering };
     };
-    return withRoom(store, () => {
+    return withAllRoom(store, () => {
       before = undefined;
       return store.grow(step, ({ keys, numbering }) => {
         this.numbering = numbering;

@@ -13,7 +13,7 @@ import type { FileParts } from "../storage/storage.js";
 import { device, FILES, REJECTED, SPACES, UPLOADS, type StoredFile } from "../store/layout.js";
 import { filesIn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
-import { withRoom } from "../store/repair.js";
+import { withAllRoom, withRoom } from "../store/repair.js";
 import type { Bucket, Transaction } from "../store/rows.js";
 import { guard, type Store } from "../store/store.js";
 
@@ -145,7 +145,13 @@ export class Copies {
   write(id: string, at: number, part: Uint8Array | undefined): Promise<void> {
     const [{ store }, key] = [this, `${id} ${at}`];
     const put = () => guard(() => this.parts.put(key, part));
-    return part ? withRoom(store, store.files ? () => store.putPart(key, part) : put) : put();
+    const isBeingAdded = store.rows.get(FILES, id)?.have === -1;
+    return part
+      ? (isBeingAdded ? withAllRoom : withRoom)(
+          store,
+          store.files ? () => store.putPart(key, part) : put,
+        )
+      : put();
   }
 
   /** Gives each part of a copy to `take`, and reports whether they make up the file. */

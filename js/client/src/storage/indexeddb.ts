@@ -1,4 +1,5 @@
 import { openDB, unwrap, type IDBPDatabase } from "idb";
+import { compacting } from "./compaction.js";
 import { UNREADABLE } from "./storage.js";
 import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
 
@@ -35,21 +36,30 @@ export function indexeddb(name = "shapeshift"): Storage {
       globalThis.navigator?.storage?.persist?.().catch(() => {});
       const channel = globalThis.navigator?.locks && new BroadcastChannel(`shapeshift ${name}`);
       const mayHurry = await abortsAfterCommit(db);
+      const withRoom = compacting(name);
       void lost.then(() => channel?.close());
       return {
         lost,
         load: () => load(db),
-        commit: (expected, writes) => commit(db, expected, writes, mayHurry),
+        commit: (expected, writes) => withRoom(() => commit(db, expected, writes, mayHurry)),
+        discard: (rows) =>
+          withRoom(async () => {
+            const tx = db.transaction("rows", "readwrite");
+            for (const [bucket, key] of rows) unwrap(tx.store).delete([bucket, key]);
+            tx.commit?.();
+            await tx.done;
+          }),
         async close() {
           channel?.close();
           db.close();
         },
         files: {
           get: (key) => db.get(FILES, key),
-          async put(key, part) {
-            const tx = db.transaction(FILES, "readwrite", { durability: "strict" });
-            await Promise.all([part ? tx.store.put(part, key) : tx.store.delete(key), tx.done]);
-          },
+          put: (key, part) =>
+            withRoom(async () => {
+              const tx = db.transaction(FILES, "readwrite", { durability: "strict" });
+              await Promise.all([part ? tx.store.put(part, key) : tx.store.delete(key), tx.done]);
+            }),
         },
         tabs: channel ? browserTabs(channel) : undefined,
       };

@@ -33,6 +33,11 @@ export interface OpenStorage {
    * `erases` says that no older copy of these rows should be left, as in a journal.
    */
   commit(expected: number, writes: readonly RowWrite[], erases?: boolean): Promise<number>;
+  /**
+   * Deletes rows that can be done without, and leaves the revision alone. It is for a storage that is so far over
+   * its quota that it refuses any commit, since each writes the revision.
+   */
+  discard?(rows: readonly RowWrite[]): Promise<void>;
   close(): Promise<void>;
   /** Resolves if something else deletes the storage while it is open. It then tells other tabs nothing. */
   readonly lost?: Promise<void>;

@@ -6,6 +6,7 @@
 import { isPlain } from "../data.js";
 import { isFull } from "../errors.js";
 import { isUnreadable, type Row } from "../storage/storage.js";
+import { shedApplied } from "./applied.js";
 import { discardPages, markDamaged } from "./copies.js";
 import {
   CATALOG,
@@ -75,6 +76,17 @@ export async function withRoom<T>(store: Store, write: () => Promise<T>): Promis
   } catch (error) {
     if (!isFull(error)) throw error;
     await makeRoom(store);
+    return write();
+  }
+}
+
+/** The same for a user's work, which in the end also takes the room of the edits that are kept for a restore. */
+export async function withAllRoom<T>(store: Store, write: () => Promise<T>): Promise<T> {
+  try {
+    return await withRoom(store, write);
+  } catch (error) {
+    if (!isFull(error)) throw error;
+    await store.shed(shedApplied);
     return write();
   }
 }

@@ -103,6 +103,20 @@ export class Store {
     return this.run(step, committed, (commit) => this.besideReserve(commit));
   }
 
+  /** The same, for a step that only deletes rows which can be done without. It does what it can, and never fails. */
+  async shed(step: (tx: Transaction) => void): Promise<void> {
+    const discard = async (error: unknown) => {
+      if (!isFull(error) || !this.storage.discard) return;
+      const tx = new Transaction(this.rows);
+      step(tx);
+      await this.storage.discard(tx.writes());
+      await this.transact(step);
+    };
+    await this.transact(step)
+      .catch(discard)
+      .catch(() => {});
+  }
+
   /** Stores a part of a file, which must leave the reserve alone too. */
   putPart(key: string, part: Uint8Array): Promise<void> {
     const { files } = this.storage;

@@ -1,6 +1,7 @@
 // One WebSocket from start to end: it gives a session its socket, its clock and its disk.
 
 import { isFull, messageOf } from "../errors.js";
+import { shedApplied } from "../store/applied.js";
 import { QUEUE } from "../store/layout.js";
 import { makeRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
@@ -253,7 +254,9 @@ export class Connection {
       await makeRoom(this.store, true);
     } else if (tried > 1) {
       this.batchLimit = tried >> 1;
-    } else if (!session.economize(inbox[0])) {
+    } else if (session.economize(inbox[0])) {
+      await this.store.shed(shedApplied);
+    } else {
       if (!session.passOver(inbox[0])) throw error;
       this.note(inbox.shift()!);
     }

@@ -170,6 +170,32 @@ describe.runIf(!process.env.ENGINES)("in Chromium", () => {
     expect(seen).toEqual(["QuotaExceededError", { status: "applied" }]);
   });
 
+  test("edits that fill the quota are all sent, and more can then be saved", async () => {
+    const page = await (await browser(4e6))();
+    const problem = await page.evaluate(async (space) => {
+      const { db } = globalThis as unknown as Globals;
+      const { jobs } = db.space(space);
+      const write = () =>
+        jobs.update("x", { title: crypto.getRandomValues(new Uint32Array(100)).join("") });
+      await jobs.create({ id: "x" });
+      await db.synced();
+      db.disconnect();
+      let problem: string | undefined;
+      while (!problem) await write().catch((error) => (problem = error.cause.name));
+      db.connect();
+      await db.synced();
+      db.disconnect();
+      // One may be refused while a busy machine is still compacting.
+      for (let saved = 0; saved < 300;)
+        await write().then(
+          () => saved++,
+          () => {},
+        );
+      return problem;
+    }, SPACE);
+    expect(problem).toBe("QuotaExceededError");
+  });
+
   test("a tab that stops in the middle of a commit holds up no other", async () => {
     const tab = await browser();
     const [stopping, other] = [await tab(), await tab()];

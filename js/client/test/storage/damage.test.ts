@@ -311,6 +311,19 @@ test("a storage that is full of pending edits drains", async () => {
   expect(await cluster.records(space, 1)).toHaveLength(made);
 });
 
+test("the edits that are kept for a restore give way to a new one", async () => {
+  const [space, storage] = [`north:${randomBytes(4).toString("hex")}`, quota(Infinity)];
+  const { db, inspections } = await launch(1, { url: cluster.url, spaces: [space], storage });
+  const write = () => inspections.update("a", { notes: randomBytes(5000).toString("hex") });
+  await inspections.create({ id: "a", title: "Valve" });
+  for (let i = 0; i < 250; i++) await write();
+  await db.synced();
+  db.disconnect();
+  storage.limit = storage.used - 1_500_000; // a browser can overshoot by more than the reserve
+  for (let i = 0; i < 10; i++) await write();
+  expect(db.pending).toHaveLength(10);
+});
+
 test("edits reach the server even if the storage can record nothing at all", async () => {
   const storage = quota(3_200_000);
   const { db, space, made } = await fullOfEdits(storage);

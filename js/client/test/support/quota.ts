@@ -7,7 +7,7 @@ const sizeOf = (value?: RowValue) =>
 
 /**
  * Returns a storage with a limit that works as Chromium's does. A commit must fit beside all that is stored,
- * even what it deletes, and each writes the revision. Only the deletion of a file's part always succeeds.
+ * even what it deletes, and each writes the revision. Only `discard`, and the deletion of a file's part, always succeed.
  */
 export function quota(limit: number) {
   const [rows, parts, sizes] = [memory(), new Map<string, Uint8Array>(), new Map<string, number>()];
@@ -32,6 +32,9 @@ export function quota(limit: number) {
           for (const [bucket, key, value] of found === expected ? writes : [])
             sizes.set(`${bucket} ${key}`, sizeOf(value));
           return found;
+        },
+        async discard(doomed) {
+          for (const [bucket, key] of doomed) sizes.delete(`${bucket} ${key}`);
         },
         files: {
           get: async (key) => parts.get(key),
