@@ -11,10 +11,10 @@ import (
 // value whatever its base. So a device keeps every base, and sends only those that its catalog can use.
 
 // usesBase reports whether a device's write to a slot can ever merge under this catalog. It also says so of a
-// slot that the catalog lacks.
+// slot that the catalog lacks, and of a condition, whose base marks a pin as a fill.
 func (t *Translator) usesBase(id schema.Slot) bool {
 	s := t.slot(id)
-	return s == nil || s.origin.ruled || len(s.route) > 0
+	return s == nil || s.origin.ruled || len(s.route) > 0 || s.condition != nil
 }
 
 // needsBase is usesBase for a set of an op. On top of a pending edit, a write to any array or map may be rebased.

@@ -98,6 +98,9 @@ func (t *Translator) Join(cells []Cell, op *Op, from *Origin) []Cell {
 	return cells
 }
 
+// Idle reports whether the fold passes over c.
+func (t *Translator) Idle(c Cell) bool { return t.slot(c.Slot).isIdle(&c) }
+
 // Tracked reports whether c is a tracked cell.
 func Tracked(c *Cell) bool { return c.tracked() }
 

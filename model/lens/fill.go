@@ -10,6 +10,9 @@ import (
 // for a field that a lens produces. Suppose that version 2 changes a default from 1 to 5. An older record with no
 // cell for the field must go on reading 1, so a create at version 2 has to write the 5 explicitly. Any lens but an
 // alter can be amended, so the default of a field that it produces is written even if the lens gives that value today.
+//
+// To write the default of one part of an empty field would give older versions a value, such as " m" for a depth that nobody
+// has measured. So that fill keeps its base, and the fold passes over it for as long as the lens gives the same default.
 
 // IsFill reports whether a set of a create is only for a record that the create makes. Its base says so, by being
 // its value: the author changed nothing.
@@ -33,20 +36,28 @@ func (s *slot) fills() bool {
 	if s.fallback == value.Null {
 		return s.nullShows()
 	}
-	return s.amendable && !s.disturbs()
+	ends := func(f *formula) bool { return f.Slot.Version() <= s.id.Version() && s.sets(f.slot) }
+	return s.amendable && !slices.ContainsFunc(s.graph.formulas, ends)
 }
 
-// disturbs reports whether to write the default of s would end a formula, or would give a value to an empty field of which s is only a part.
-func (s *slot) disturbs() bool {
-	ends := func(f *formula) bool { return f.Slot.Version() <= s.id.Version() && s.sets(f.slot) }
+// findPart notes whether s has a default and is only a part of an older field, and whether its fill is then idle.
+func (s *slot) findPart() {
 	isPart, isEmpty := false, true
 	for _, older := range s.graph.slots {
-		if older.id.Version() < s.id.Version() && s.sets(older) {
+		if s.fallback != value.Null && older.id.Version() < s.id.Version() && s.sets(older) {
 			isPart, isEmpty = isPart || older.origin != s.origin, isEmpty && older.initial == value.Null
 		}
 	}
-	return isPart && isEmpty || slices.ContainsFunc(s.graph.formulas, ends)
+	s.part, s.idle = isPart, isPart && isEmpty && s.initial == s.fallback
 }
+
+// keepsFill reports whether a set fills in the default of a part, and so keeps its base.
+func (w *write) keepsFill(cells []Cell, set *Set) bool {
+	return w.slot.part && w.op.Kind == Create && set.Value == w.slot.fallback && set.IsFill() && w.lastOverwritten(cells, w.slot) < 0
+}
+
+// isIdle reports whether the fold passes over a cell of s.
+func (s *slot) isIdle(c *Cell) bool { return s.idle && c.Merge == nil && c.IsFill() }
 
 // nullShows reports whether writing null to s changes any slot of a record with no cells.
 func (s *slot) nullShows() bool {
@@ -83,8 +94,9 @@ func (t *Translator) FillRequired(version uint32, n *NamedOp) {
 
 // fill adds to a create what it has to write for the fields that it leaves out.
 func (sh *shape) fill(op *Op) {
+	given := op.Sets
 	for _, set := range sh.fills {
-		if _, given := op.find(set.Slot); !given {
+		if _, found := op.find(set.Slot); !found && !sh.unpins(set.Slot, given) {
 			op.Sets = append(op.Sets, set)
 		}
 	}

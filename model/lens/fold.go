@@ -60,7 +60,7 @@ func (t *Translator) fold(sh *shape, cells []Cell) *fold {
 			if f.planHops(k.later); f.wanted.rewind(&k.hop) {
 				f.steps = append(f.steps, step{hop: &k.hop, value: cells[i].Value, base: cells[i].Base})
 			}
-		} else if s != nil {
+		} else if s != nil && !s.isIdle(&cells[i]) {
 			f.plan(s, cells[i].Value)
 		} else if cells[i].Merge != nil {
 			start = cells[i].Merge.states

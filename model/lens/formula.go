@@ -136,6 +136,9 @@ func (t *Translator) Computes(version uint32, stored schema.Slot) bool {
 func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	cells, count := of.Cells, 0
 	for _, f := range formulas {
+		if f.slot.condition != nil {
+			cells = t.withoutLapsedPin(f, cells)
+		}
 		if v, _ := f.run(t.inputs(f, of, cells)); v != value.Null {
 			cells = slices.Insert(slices.Clip(cells), count, Cell{Set: Set{Slot: f.Slot, Value: v}})
 			count++

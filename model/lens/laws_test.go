@@ -278,7 +278,7 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 				got, want := w.translator().Values(op.ID, with, nil, []schema.Slot{set.Slot})[0], set.Value.Decode()
 				w.expect(aloneIsPlain, got == want || !w.arbitrary && truncatesAcrossZero(set.Base.Apply(set.Value).Decode(), want, got), true, step.Position, got, want)
 			}
-		} else {
+		} else if !fillsPart(op.Kind, set, w.model.catalog.Slot(set.Slot)) {
 			op.Sets[i].Base = ""
 		}
 	}
@@ -323,6 +323,11 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	if len(slots) > 0 { // a list may have no fields
 		w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
 	}
+}
+
+// fillsPart reports whether a set may be the fill of a part, which keeps its base.
+func fillsPart(kind lens.OpKind, set lens.Set, def *schema.SlotDef) bool {
+	return kind == lens.Create && set.IsFill() && def.Default != nil && reflect.DeepEqual(set.Value.Decode(), def.Default)
 }
 
 // truncatesAcrossZero reports whether a kept fraction explains a reading. Of 2.3 an app sees 2, and if it writes -7, the sum is -6.7, which it reads as -6.
@@ -397,8 +402,9 @@ func has(object map[string]any, path string) bool {
 func (w *world) checkRecord(k recordKey) {
 	kept, all := w.cells(k), w.log[k]
 	modelled := w.model.fold(all)
+	values := w.model.fold(slices.DeleteFunc(slices.Clone(all), w.translator().Idle))
 	// The model knows nothing of contests. The checker's reference does, and lab/faults compares with that.
-	plain := !slices.ContainsFunc(all, func(c lens.Cell) bool { return c.Base != "" })
+	plain := !slices.ContainsFunc(all, func(c lens.Cell) bool { return c.Base != "" && c.Merge != nil })
 	w.expect(matchesModel, !plain || slices.EqualFunc(kept, modelled.survivors(all), sameWrite), true, k, "surviving cells")
 	for _, v := range w.model.catalog.Versions() {
 		table := v.TableBySlot(k.table)
@@ -413,6 +419,7 @@ func (w *world) checkRecord(k recordKey) {
 			if !plain {
 				continue
 			}
+			want.value, want.untranslated = values[f.Slot].value, values[f.Slot].untranslated
 			if want.value == nil && def.Required {
 				want.value = def.Type.Zero()
 			}

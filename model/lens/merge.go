@@ -158,6 +158,8 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
+	} else if w.keepsFill(cells, set) {
+		return append(cells, Cell{Stamp: from.Stamp, Set: *set}), conflicts
 	}
 	adrift := set.Base != "" && w.isAdrift(cells, set.Base)
 	if adrift {

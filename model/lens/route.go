@@ -52,6 +52,11 @@ type slot struct {
 	altered bool
 	// amendable is set if another kind of lens introduced it, or one that it is altered from.
 	amendable bool
+	// part is set if the slot has a default and is one part of an older field. idle is set if, besides, that field
+	// starts empty and the slot starts with its default.
+	part, idle bool
+	// condition is the slot's formula, if a table has it among its conditions.
+	condition *formula
 
 	// Both values are kept encoded, so that no two views share memory.
 	fallback value.Raw // the default, or null
@@ -112,6 +117,7 @@ func (g *graph) compile() {
 	for _, s := range g.slots {
 		s.initial, _ = value.Encode(f.states[s.index].value) // run lets only values through
 		g.plot(s)
+		s.findPart()
 		s.approaches = g.approaches(s, nil)
 	}
 }

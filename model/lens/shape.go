@@ -105,6 +105,7 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 	}
 	all := g.newReading(shown...)
 	sh.shown, sh.formulas, sh.tests = all.shape.shown, all.formulas, g.newReading(tested...)
+	t.pin(sh)
 	return sh
 }
 

@@ -57,7 +57,7 @@ func describe(sh *shape, op *Op) NamedOp {
 	for _, set := range op.Sets {
 		f := sh.bySlot[set.Slot]
 		switch {
-		case f == nil || set.Value.Check() != nil:
+		case f == nil || f.condition != nil || set.Value.Check() != nil:
 		case sh.isListLink(f.id):
 			n.Parent = set.Value.Text()
 		case sh.isListOrder(f.id):

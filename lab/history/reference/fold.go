@@ -20,11 +20,12 @@ import (
 
 // A Translator is a set of versions with their lens functions. It never changes.
 type Translator struct {
-	versions map[uint32]*schema.Version
-	lenses   []lens               // oldest first
-	formulas []formula            // oldest first
-	links    map[schema.Slot]bool // hold a parent's id in some version
-	shown    map[schema.Slot]bool // as a field, by some version
+	versions   map[uint32]*schema.Version
+	lenses     []lens               // oldest first
+	formulas   []formula            // oldest first
+	links      map[schema.Slot]bool // hold a parent's id in some version
+	shown      map[schema.Slot]bool // as a field, by some version
+	conditions map[schema.Slot]bool // of some table
 }
 
 type lens struct {
@@ -37,12 +38,15 @@ type lens struct {
 
 // New returns a translator for these versions.
 func New(versions []*schema.Version) (*Translator, error) {
-	t := &Translator{versions: map[uint32]*schema.Version{}, links: map[schema.Slot]bool{}, shown: map[schema.Slot]bool{}}
+	t := &Translator{versions: map[uint32]*schema.Version{}, links: map[schema.Slot]bool{}, shown: map[schema.Slot]bool{}, conditions: map[schema.Slot]bool{}}
 	for _, v := range versions {
 		t.versions[v.Number] = v
 		for _, table := range v.Tables {
 			for _, parent := range table.Parents() {
 				t.links[parent.Slot] = true
+			}
+			for _, c := range table.Where {
+				t.conditions[c.Slot] = true
 			}
 			for _, f := range table.Fields {
 				t.shown[f.Slot] = true
@@ -135,6 +139,8 @@ func (t *Translator) blank(table schema.Slot) slots {
 func (t *Translator) write(s slots, c *cell) {
 	if c.contested != nil {
 		t.settle(s, c)
+		return
+	} else if c.fill && t.idle(c.slot) {
 		return
 	}
 	t.set(s, c.slot, held{value: c.value})

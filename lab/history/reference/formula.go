@@ -17,7 +17,7 @@ type formula struct {
 
 // values returns the slots of a record as the first so many formulas and then its cells leave them.
 func (s *Space) values(t *Translator, k Key, formulas int) slots {
-	r, first := s.record(k), []*cell(nil)
+	r, first := t.unpinned(s.record(k)), []*cell(nil)
 	for i, f := range t.formulas[:formulas] {
 		if t.slot(f.Slot).Table != k.Table {
 			continue
@@ -115,6 +115,58 @@ func (t *Translator) meet(table *schema.Table, op *Op) {
 			}
 		}
 	}
+}
+
+// pinned returns the slots that a condition reads, if nothing but a write to one of them can change it.
+func (t *Translator) pinned(condition schema.Slot) (inputs []schema.Slot, ok bool) {
+	i := slices.IndexFunc(t.formulas, func(f formula) bool { return f.Slot == condition })
+	for _, in := range t.formulas[i].Inputs {
+		if inputs = append(inputs, in.Slot); in.From != schema.FromRecord {
+			return nil, false
+		}
+	}
+	joined := slices.Clone(inputs)
+	for j := 0; j < len(joined); j++ {
+		for _, l := range t.lenses {
+			if sides := slices.Concat(l.Consumes, l.Introduces); slices.Contains(sides, joined[j]) {
+				joined = append(joined, slices.DeleteFunc(sides, func(s schema.Slot) bool { return slices.Contains(joined, s) })...)
+			}
+		}
+	}
+	return inputs, !slices.ContainsFunc(t.formulas[:i], func(f formula) bool { return slices.Contains(joined, f.Slot) })
+}
+
+func (t *Translator) marksAny(slot schema.Slot, others []schema.Slot) bool {
+	return slices.ContainsFunc(t.marks(slot), func(s schema.Slot) bool { return slices.Contains(others, s) })
+}
+
+// pin adds to a create each condition that it meets, and that reads nothing which it was given.
+func (t *Translator) pin(table *schema.Table, given []Set, op *Op) {
+	trial, r := NewSpace(), &record{}
+	for _, set := range slices.SortedFunc(slices.Values(op.Sets), func(a, b Set) int { return cmp.Compare(a.Slot, b.Slot) }) {
+		r.cells = append(r.cells, &cell{slot: set.Slot, value: set.Value, fill: t.fillsPart(set)})
+	}
+	trial.records[op.Key] = r
+	for _, c := range table.Where {
+		inputs, ok := t.pinned(c.Slot)
+		if ok && !slices.ContainsFunc(given, func(set Set) bool { return t.marksAny(set.Slot, inputs) }) && trial.values(t, op.Key, len(t.formulas))[c.Slot].value == c.Is {
+			op.Sets = append(op.Sets, Set{Slot: c.Slot, Value: c.Is, Base: new(any(c.Is))})
+		}
+	}
+}
+
+// unpinned returns a record without the pins that have lapsed.
+func (t *Translator) unpinned(r *record) *record {
+	for i := 0; r != nil && i < len(r.cells); i++ {
+		if !t.conditions[r.cells[i].slot] {
+			continue
+		}
+		inputs, ok := t.pinned(r.cells[i].slot)
+		if !ok || slices.ContainsFunc(r.cells[i:], func(c *cell) bool { return t.marksAny(c.slot, inputs) }) {
+			return t.unpinned(&record{cells: slices.Concat(r.cells[:i], r.cells[i+1:])})
+		}
+	}
+	return r
 }
 
 // asPart makes an update of an op on a table that shows part of another's records.

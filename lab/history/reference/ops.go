@@ -102,6 +102,7 @@ func (t *Translator) resolve(version uint32, table *schema.Table, n NamedOp, op 
 	if n.Position != "" && table.List != nil {
 		op.Sets = append(op.Sets, Set{Slot: table.List.Order, Value: n.Position})
 	}
+	given := slices.Clone(op.Sets)
 	if n.Op == Create {
 		t.meet(table, op)
 	}
@@ -110,6 +111,9 @@ func (t *Translator) resolve(version uint32, table *schema.Table, n NamedOp, op 
 			fill := t.slot(field.Slot).Default
 			op.Sets = append(op.Sets, Set{Slot: field.Slot, Value: fill, Base: &fill})
 		}
+	}
+	if n.Op == Create && table.Part == nil {
+		t.pin(table, given, op)
 	}
 	if table.Part != nil && (n.Op == Create || n.Op == Delete && op.Sets == nil) {
 		t.asPart(table, op)
@@ -152,10 +156,7 @@ func (t *Translator) fills(version uint32, slot schema.Slot) bool {
 		ends := func(f formula) bool {
 			return f.Slot.Version() <= slot.Version() && slices.Contains(t.marks(slot), f.Slot)
 		}
-		older := slices.DeleteFunc(t.marks(slot), func(s schema.Slot) bool { return s.Version() >= slot.Version() })
-		ofEmpty := slices.ContainsFunc(older, func(s schema.Slot) bool { return t.origin(s) != t.origin(slot) }) &&
-			!slices.ContainsFunc(older, func(s schema.Slot) bool { return blank[s].value != nil })
-		return !reflect.DeepEqual(blank[slot].value, def.Default) || amendable && !ofEmpty && !slices.ContainsFunc(t.formulas, ends)
+		return !reflect.DeepEqual(blank[slot].value, def.Default) || amendable && !slices.ContainsFunc(t.formulas, ends)
 	case def.Required:
 		return false
 	case blank[slot].value != nil:
@@ -169,6 +170,26 @@ func (t *Translator) fills(version uint32, slot schema.Slot) bool {
 		}
 	}
 	return false
+}
+
+// whole returns the slots of earlier versions that a slot marks, if it is only a part of them.
+func (t *Translator) whole(slot schema.Slot) []schema.Slot {
+	older := slices.DeleteFunc(t.marks(slot), func(s schema.Slot) bool { return s.Version() >= slot.Version() })
+	if !slices.ContainsFunc(older, func(s schema.Slot) bool { return t.origin(s) != t.origin(slot) }) {
+		return nil
+	}
+	return older
+}
+
+// idle reports whether a record with no cells has the default of a part, and nothing in its whole.
+func (t *Translator) idle(part schema.Slot) bool {
+	blank := t.blank(t.slot(part).Table)
+	return reflect.DeepEqual(blank[part].value, t.slot(part).Default) && !slices.ContainsFunc(t.whole(part), func(s schema.Slot) bool { return blank[s].value != nil })
+}
+
+// fillsPart reports whether a set of a create fills in the default of a part.
+func (t *Translator) fillsPart(set Set) bool {
+	return set.Value != nil && set.Base != nil && reflect.DeepEqual(*set.Base, set.Value) && reflect.DeepEqual(set.Value, t.slot(set.Slot).Default) && t.whole(set.Slot) != nil
 }
 
 func (t *Translator) checkRequired(table *schema.Table, op *Op) error {

@@ -34,6 +34,7 @@ type cell struct {
 	base      any
 	contested map[schema.Slot]schema.MergeRule
 	horizon   uint32
+	fill      bool // a create wrote it for a part that it left out
 	current   bool // it adds to a sum, and its base is what the record held
 	with      *Stamp
 	earlier   []*Stamp // the other unseen writes that it includes
@@ -196,6 +197,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 		r := s.begin(t, op, i, from)
 		for _, set := range op.Sets {
 			m := r.join(t, op.Table, set, op.OnTop, from)
+			r.cells[len(r.cells)-1].fill = op.Kind == Create && len(m.met) == 0 && t.fillsPart(set)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
 			for _, lost := range slices.Backward(m.rivals) {
 				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost) && !lost.done

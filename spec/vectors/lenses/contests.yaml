@@ -452,6 +452,63 @@ vectors:
     - v2 reads: {level: high}
     - v1 reads: {priority: 3}
 ---
+about: the default of a part that a create took
+migrations:
+  - {version: 1, steps: [{create: c, fields: {title: string, depth: string}}]}
+  - version: 2
+    steps:
+      - convert: c.depth
+        to: {amount: string, unit: {type: string, default: m}}
+        up: {amount: 'depth.split(" ")[0]', unit: 'depth.split(" ")[1]'}
+        down: 'amount + " " + unit'
+given:
+  - v2 creates: {title: Pump}
+  - v2 creates c/measured: {amount: "12"}
+  - v1 creates c/old: {title: Valve}
+vectors:
+  it does not reach the empty field, as a write would:
+    - v1 reads: {depth: null}
+    - v1 flags: {}
+    - v1 reads c/measured: {depth: 12 m}
+    - v2 updates: {unit: m}
+    - v1 flags: {depth: [v2 unit: m]}
+  an amendment does not change it:
+    - amend:
+        version: 2
+        steps:
+          - convert: c.depth
+            to: {amount: string, unit: {type: string, default: m}}
+            up: {amount: 'depth.split(" ")[0]', unit: 'depth == null ? "ft" : depth.split(" ")[1]'}
+            down: 'amount + " " + unit'
+    - v2 reads: {unit: m}
+    - v2 reads c/measured: {amount: "12", unit: m}
+    - v1 reads c/measured: {depth: 12 m}
+    - v2 reads c/old: {unit: ft}
+---
+about: the side of a partition on which a record was created
+migrations:
+  - {version: 1, steps: [{create: jobs, fields: {title: string, kind: string}}]}
+  - {version: 2, steps: [{partition: jobs, into: repairs, where: 'kind == "repiar"'}]}
+given:
+  - v2 creates repairs/r: {title: Pump}
+  - v2 creates jobs/j: {title: Valve}
+  - v2 creates jobs/named: {kind: repair}
+  - v1 creates jobs/old: {kind: repair}
+vectors:
+  an amendment moves only the records whose kind somebody gave:
+    - amend: {version: 2, steps: [{partition: jobs, into: repairs, where: 'kind == "repair" || kind == null'}]}
+    - v2 updates repairs/r: {title: Pump 7}
+    - v2 lists repairs: [named, old, r]
+    - v2 lists jobs: [j]
+  a write to what the condition reads moves the record:
+    - v1 updates jobs/r: {kind: survey}
+    - v1 updates jobs/j: {kind: repiar}
+    - v2 lists repairs: [j]
+  a create of a record that exists does not move it:
+    - v1 updates jobs/old: {kind: repiar}
+    - v2 creates jobs/old: {title: Seal}
+    - v2 lists repairs: [old, r]
+---
 about: a filter for older versions is rolled back
 migrations:
   - {version: 1, steps: [{create: c, fields: {title: string}}]}

@@ -50,6 +50,9 @@ export class OpBuilder {
       const { slot, def } = field;
       const value = given(field, wanted);
       if (value === undefined) continue;
+      for (const [pin, inputs] of shape.pins) {
+        if (inputs.some((input) => reader.marks(slot, input))) sets.delete(pin);
+      }
       // A zero that is passed back must not replace the value that it stands in for.
       const hides = standIns.includes(slot) && cells.some((c) => reader.marks(c.slot, slot));
       const isFill = hides && equal(value, zero(def.type));

@@ -87,3 +87,7 @@ export function diffSize(diff: Diff | undefined): number {
   if (!diff) return 0;
   return 1 + sizeOf(diff[0]) + (diff.length > 1 ? varintSize(diff[1]!) + varintSize(diff[2]!) : 0);
 }
+
+/** Reports whether a set's base is its value. In a create, it then only fills in a record that the create makes. */
+export const isFill = ({ base, value }: { base?: Diff; value: Value }) =>
+  !!base && equal(applyDiff(base, value), value);

@@ -5,6 +5,7 @@ import { entry } from "../data.js";
 import type { Slot } from "./catalog.js";
 import { contestsLike, makeCell, sameCell } from "./conflict.js";
 import { Contest } from "./contest.js";
+import { isFill } from "./diff.js";
 import { NOBODY, type Cell } from "./record.js";
 import { cross, type Hop, type SlotNode } from "./route.js";
 
@@ -60,6 +61,8 @@ class Walk {
   }
 }
 
+const isPlainFill = (cell: Cell) => !cell.contested && !cell.with && isFill(cell);
+
 function reset(node: SlotNode, value = node.initial): void {
   node.value = value;
   node.untranslated = false;
@@ -84,7 +87,7 @@ export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: 
         if (wanted.remove(slot as SlotNode)) Object.assign(slot, state);
       break;
     }
-    if (!node) continue;
+    if (!node || (node.idle && isPlainFill(cells[i]))) continue;
     const contest = cells[i].contested && new Contest(nodes, cells[i]);
     const route = contest ? [contest, ...contest.later] : node.route;
     for (let j = route.length; j-- > 0;) {

@@ -45,6 +45,13 @@ export class Formulas {
       this.all.push({ ...formula, own: new Reading(this, own), others });
     }
   }
+
+  /** Returns the slots that a formula reads, if its value can change only by a write to one of them. */
+  cellsRead(slot: Slot): Slot[] | undefined {
+    const { inputs, own } = this.all.find((formula) => formula.slot === slot)!;
+    const isPlain = !own.computes && inputs.every(({ from }) => from === "record");
+    return isPlain ? inputs.map((input) => input.slot!) : undefined;
+  }
 }
 
 /** Some slots of one table, and all that a fold needs in order to give their values. */
@@ -55,9 +62,12 @@ export class Reading {
   private readonly nodes: ReadonlyMap<Slot, SlotNode>;
   private readonly shown: { node: SlotNode }[];
   private readonly formulas: Compiled[] = [];
+  /** For each condition among them, the slots that it reads, if it can be pinned. */
+  private readonly pins = new Map<Slot, Slot[] | undefined>();
 
   /** It takes in the formulas so far. For an input of one those are older, so there are no cycles. */
-  constructor({ nodes, all }: Formulas, slots: Slot[]) {
+  constructor(formulas: Formulas, slots: Slot[]) {
+    const { nodes, all } = formulas;
     this.nodes = nodes;
     this.shown = slots.map((slot) => ({ node: nodes.get(slot)! }));
     const linked = new Set(slots);
@@ -66,6 +76,8 @@ export class Reading {
       const formula = all[i];
       if (!linked.has(formula.slot)) continue;
       this.formulas.unshift(formula);
+      if (nodes.get(formula.slot)!.condition)
+        this.pins.set(formula.slot, formulas.cellsRead(formula.slot));
       for (const { node } of formula.own.shown) linked.add(node.slot);
       for (const other of formula.others) {
         for (const table of other ? [other.table, ...other.tables] : []) this.tables.add(table);
@@ -77,6 +89,7 @@ export class Reading {
   started(id: string, cells: readonly Cell[], source: Source, recall?: Recall): readonly Cell[] {
     let count = 0;
     for (const formula of this.formulas) {
+      if (this.pins.has(formula.slot)) cells = this.withoutLapsedPin(formula.slot, cells);
       const value = this.compute(formula, id, cells, source, (recall ??= new Map()));
       if (value === null) continue;
       const first = makeCell(NOBODY, formula.slot, value);
@@ -87,6 +100,22 @@ export class Reading {
 
   values(id: string, cells: readonly Cell[], source: Source, recall?: Recall): Value[] {
     return this.valuesIn(this.started(id, cells, source, recall));
+  }
+
+  /** Whether the values may depend on a formula. */
+  get computes(): boolean {
+    return this.formulas.length > 0;
+  }
+
+  /** A create may pin a condition (see shape.ts). That holds until somebody writes a field that it reads. */
+  private withoutLapsedPin(condition: Slot, cells: readonly Cell[]): readonly Cell[] {
+    const [pin, read] = [
+      cells.findIndex(({ slot }) => slot === condition),
+      this.pins.get(condition),
+    ];
+    const ends = ({ slot }: Cell, i: number) =>
+      i > pin && read!.some((input) => this.nodes.get(slot)?.marks.has(input));
+    return pin < 0 || (read && !cells.some(ends)) ? cells : cells.filter((_, i) => i !== pin);
   }
 
   private get table(): Slot {

@@ -13,11 +13,11 @@ import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { Chain, CHAINED, makeCell, OVERWRITE, saw, stampOf, stampsOf } from "./conflict.js";
 import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
-import { applyDiff, diffSize, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
+import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
 import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
 import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
-import { NOBODY, repeated, UPDATE } from "./record.js";
+import { CREATE, NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
@@ -79,6 +79,10 @@ export function join(
 ): void {
   const cell = makeCell(from, set.slot, set.value);
   const node = rules.nodes.get(set.slot);
+  const fillsPart =
+    node?.part && op.kind === CREATE && equal(set.value, node.def.default) && isFill(set);
+  if (fillsPart && lastOverwritten(cells, node) < 0)
+    return void cells.push({ ...cell, base: set.base });
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
   const mayMeetAny =
     set.base || node?.def.type.of || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);

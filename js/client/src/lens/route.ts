@@ -24,6 +24,12 @@ export interface SlotNode {
   altered: boolean;
   /** Whether another kind of lens introduced it, or one that it is altered from. */
   amendable: boolean;
+  /** Whether it has a default, and is one part of an older field. */
+  part: boolean;
+  /** Whether, besides, that field starts empty and this slot starts with its default. */
+  idle: boolean;
+  /** Whether a table has it among its conditions. */
+  condition: boolean;
   /** Whether some version shows it as a field. */
   shown: boolean;
   /**
@@ -78,6 +84,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
       nodes.set(node.slot, node);
     });
     for (const { fields } of tables) for (const { slot } of fields) nodes.get(slot)!.shown = true;
+    for (const { slot } of tables.flatMap((t) => t.where ?? [])) nodes.get(slot)!.condition = true;
     for (const lens of lenses) {
       const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
       const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
@@ -109,6 +116,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
     plot(node, edges);
     if (node.def.type.of) node.approaches = approaches(node, edges);
   }
+  for (const node of nodes.values()) if (node.def.default !== undefined) findPart(node);
   return nodes;
 }
 
@@ -121,6 +129,9 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     initial,
     altered: false,
     amendable: false,
+    part: false,
+    idle: false,
+    condition: false,
     shown: false,
     origin: slot,
     source: undefined,
@@ -202,7 +213,9 @@ export function fillOf(node: SlotNode, formulas: readonly { slot: Slot }[]): Val
   const { def, initial, altered, amendable, route } = node;
   const fallback = def.default ?? null;
   if (fallback !== null) {
-    const mayChange = amendable && !disturbs(node, formulas);
+    const next = node.slot - (node.slot % MAX_SLOTS) + MAX_SLOTS;
+    const endsFormula = formulas.some(({ slot }) => slot < next && node.marks.has(slot));
+    const mayChange = amendable && !endsFormula;
     return mayChange || !equal(fallback, initial) ? fallback : undefined;
   }
   if (def.required) return undefined;
@@ -217,16 +230,14 @@ export function fillOf(node: SlotNode, formulas: readonly { slot: Slot }[]): Val
 }
 
 /**
- * Reports whether to write a slot's default would end a formula, or would give a value to an empty
- * field of which the slot is only a part.
+ * To write the default of one part of an empty field would give older versions a value, such as " m" for a
+ * depth that nobody has measured. So that fill keeps its base, and the fold passes over it for as long
+ * as the lens gives the same default.
  */
-function disturbs(
-  { slot, origin, route, marks }: SlotNode,
-  formulas: readonly { slot: Slot }[],
-): boolean {
-  const first = slot - (slot % MAX_SLOTS);
-  const older = route.flatMap(({ to }) => to.filter((node) => node.slot < first));
-  const isPart = older.some((node) => node.origin !== origin);
-  const ends = formulas.some((f) => f.slot < first + MAX_SLOTS && marks.has(f.slot));
-  return ends || (isPart && older.every(({ initial }) => initial === null));
+function findPart(node: SlotNode): void {
+  const first = node.slot - (node.slot % MAX_SLOTS);
+  const older = node.route.flatMap(({ to }) => to.filter(({ slot }) => slot < first));
+  const isEmpty = older.every(({ initial }) => initial === null);
+  node.part = older.some(({ origin }) => origin !== node.origin);
+  node.idle = node.part && isEmpty && equal(node.initial, node.def.default);
 }

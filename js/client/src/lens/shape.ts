@@ -5,8 +5,9 @@ import { entry } from "../data.js";
 import { MAX_SLOTS } from "./catalog.js";
 import type { Condition, Slot, SlotDef, Table, Type, Version } from "./catalog.js";
 import { makeDiff } from "./diff.js";
+import { NO_RECORDS } from "./family.js";
 import { Reading, type Formulas } from "./formula.js";
-import { CREATE, DELETE, MAX_ID_BYTES, UPDATE, type Fields, type Op } from "./record.js";
+import { CREATE, DELETE, MAX_ID_BYTES, NOBODY, UPDATE, type Fields, type Op } from "./record.js";
 import type { SlotValue } from "./record.js";
 import { fillOf, type SlotNode } from "./route.js";
 import { holds, isText } from "./values.js";
@@ -35,6 +36,8 @@ export interface Shape extends Omit<Table, "fields"> {
   readonly bySlot: Map<Slot, ShapeField>;
   /** What a create writes to the slots that it leaves out. Usually nothing. */
   readonly fills: Map<Slot, SlotValue>;
+  /** For each condition among the fills, the slots that it reads. A create that is given any leaves it out. */
+  readonly pins: Map<Slot, Slot[]>;
   /** Of the fields. */
   readonly reading: Reading;
   /** What must be true of a record for it to show, and a reading of those slots. */
@@ -132,11 +135,24 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
       formulas,
       all.map(({ slot }) => slot),
     );
+  // If only its collection says which side of a partition a record is on, an amendment must not move it.
+  // So a create also writes each condition that its fills alone decide.
+  const pins = new Map<Slot, Slot[]>();
+  const filled = [...fills.values()]
+    .sort((a, b) => a.slot - b.slot)
+    .map((set) => ({ ...NOBODY, ...set }));
+  for (const { slot, is } of table.part ? [] : where) {
+    const inputs = formulas.cellsRead(slot);
+    if (!inputs || read([{ slot }]).values("", filled, NO_RECORDS)[0] !== is) continue;
+    fills.set(slot, { slot, value: is, base: makeDiff(is, is) });
+    pins.set(slot, inputs);
+  }
   const blank = Object.fromEntries(["id", ...fields.map((f) => f.keys[0])].map((k) => [k, null]));
   return {
     fields,
     bySlot,
     fills,
+    pins,
     conditions,
     reading: read(fields),
     tests: read(conditions),

@@ -3,7 +3,7 @@ import { MAX_SLOTS, type Era, type Field, type Slot, type Value, type Version } 
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
-import { applyDiff } from "./diff.js";
+import { isFill } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, prune } from "./fold.js";
 import { at } from "./itemwise.js";
@@ -160,9 +160,10 @@ export class Translator {
     });
   }
 
-  /** Reports whether a slot has no lens and no rule. */
+  /** Reports whether a slot has no lens and no rule, and is no condition, whose base marks a pin. */
   private isBare(slot: Slot): boolean {
-    return this.nodes.get(slot)?.route.length === 0 && !this.ruled.has(slot);
+    const node = this.nodes.get(slot);
+    return node?.route.length === 0 && !this.ruled.has(slot) && !node.condition;
   }
 
   /** Returns ops without the bases that the catalog has no use for. On top of a pending edit, a write to any array or map may be rebased. */
@@ -238,8 +239,6 @@ export class Translator {
     if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
     const { cells } = record;
-    // A set whose base is its value only fills in a record that the create makes.
-    const isFill = ({ base, value }: SlotValue) => base && equal(applyDiff(base, value), value);
     const sets = op.kind === CREATE && record.born ? op.sets.filter((s) => !isFill(s)) : op.sets;
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;
     if (op.kind === PURGE)

@@ -39,7 +39,7 @@ function name(shape: Shape, { kind, id }: Op, values: Map<number, Value>): Named
   for (const [slot, value] of values) {
     const field = shape.bySlot.get(slot);
     // A list's link and order are the op's `parent` and `position`.
-    if (field)
+    if (field && !field.node.condition)
       put(
         named,
         shape.fields.includes(field) || field.hidden ? ["set", ...field.keys] : field.keys,
