@@ -10,4 +10,4 @@
 
 **Cost.** One more cell for each such field that a create leaves out. Older versions now see that default, translated, where they saw null.
 
-**Review.** Both exceptions were reproduced, and both remain.
+**Review.** Both exceptions were reproduced, and have since been fixed: [the default of a part](amend-changes-default-of-part.md), and [the side of a partition](amend-moves-created-record.md).
