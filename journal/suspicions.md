@@ -5,6 +5,15 @@ This page says what became of each.
 
 ## Sums and amendments
 
+- **A rebuild by `dev` brings back erased values.** [It did](bugs/dev-rebuild-brings-back-erased-field.md), for a field. After a record has been erased, `dev` refuses to rebuild.
+- **A rule for version 1 passes "DONE", which version 2 shows as "done".** It does, and the verdict is the rule's own: it names version 1's values, and passed "DONE" before the migration too. To judge the lower-case form as well cannot be right
+  in general, since behind the same lens it would refuse or hold every create by "Ana" under `after.owner == auth.sub`. A story in `spec/vectors/rules.yaml` has both cases, and [the guide](../docs/rules.md) now says when to publish rules again.
+- **A check can be made to compile for long.** We timed 20 shapes of expression at 5 KB and 20 KB, and the time grew in proportion to the size. The slowest took 1.6 s for 20 KB, which is the most that an expression may have, so a file takes about 5 s at most.
+  The checks of one subject run in turn, and need a token that an admin has given.
+- **A lost quorum, or another admin's entry, leaves a publish that cannot be finished.** Not since [the fix](bugs/interrupted-publish-cannot-resume.md) for a kill at that point. The mark is in the catalog, so it does not matter why a run stopped.
+- **The Go client cannot open a bundle that lacks a rolled-back version.** The fix is in `Catalog.Bundle`, which makes the bundles of both clients.
+- **The gateway counts rolled-back versions when it compares levels, and does not count rules.** The first is right, since a device still runs those lenses on what the version's apps write. Neither can matter yet: there is one level, and a catalog refuses a lens or a rule of any other.
+
 ## Text, sets and conflicts
 
 ## Arrays

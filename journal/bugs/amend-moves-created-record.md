@@ -6,6 +6,6 @@
 
 **Fix.** A create that gives nothing which the condition reads also writes the condition's own slot. That holds until somebody writes a field that the condition reads, so the record keeps both its side and its kind. A record whose kind somebody gave is sorted by the amended condition, which is what an amendment is for. So is any record, if the condition reads other records or a formula, since it can then change sides with no write at all.
 
-**Test.** The stories "the side of a partition on which a record was created" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and "an amendment leaves a record on the side of a partition where it was created" in `js/client/test/lens.test.ts`.
+**Test.** The stories "the side of a partition on which a record was created" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and "an amendment leaves a record on the side of a partition where it was created" in `js/client/test/merging.test.ts`.
 
 **Cost.** One more cell for each such condition. Nodes and devices must upgrade together.

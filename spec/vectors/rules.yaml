@@ -105,3 +105,17 @@
     - [tom, 6, [{op: update, set: {notes: n}}], allowed]
     - [tom, 6, [{op: update, set: {urgency: 1}}], held priority]
     - [sue, 2, [{op: update, set: {priority: 1}}], held priority]
+
+- about: a rule reads values as its own version spells them
+  further:
+    - '{version: 6, steps: [{alter: inspections.title, from: title.lowerAscii()}]}'
+  rules: |
+    version: 5
+    rules:
+      - {name: sign, collection: inspections, on: create, allow: after.title == auth.sub}
+      - {name: close, collection: inspections, on: update, fields: title, allow: after.title != "done"}
+  edits:
+    - [Ana, 5, [{op: create, set: {title: Ana}}], allowed] # although version 6 shows "ana"
+    - [Ana, 5, [{op: update, set: {title: DONE}}], allowed]
+    - [Ana, 6, [{op: update, set: {title: open}}], allowed]
+    - [Ana, 6, [{op: update, set: {title: done}}], refused close]

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -57,12 +58,15 @@ func addresses(ts *testscript.TestScript, _ bool, names []string) {
 	}
 }
 
+// portsTried keeps scripts that run side by side from choosing one port before either has taken it.
+var portsTried atomic.Int64
+
 // ports NAME... sets the variables to consecutive free ports of 127.0.0.1. They are below those
 // that the system or package local would pick, and differ from one test process to the next.
 func ports(ts *testscript.TestScript, _ bool, names []string) {
-	const lowest, count = 10_000, 9_000
-	for try := range count {
-		first, free := lowest+(os.Getpid()*len(names)+try)%count, true
+	const lowest, count, portsPerProcess = 10_000, 9_000, 16
+	for range count {
+		first, free := lowest+(os.Getpid()*portsPerProcess+int(portsTried.Add(int64(len(names))))-len(names))%count, true
 		for i, name := range names {
 			ts.Setenv(name, strconv.Itoa(first+i))
 			listener, err := net.Listen("tcp", "127.0.0.1:"+ts.Getenv(name))

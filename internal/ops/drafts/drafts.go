@@ -185,9 +185,13 @@ func (k *Keeper) wanted(present *schema.Catalog, files []migration.File, sources
 		v := wanted.Version(e.Number)
 		if (e.Kind == schema.Rollback || e.Kind == schema.Retire) && v != nil && v.Fingerprint == present.Version(e.Number).Fingerprint {
 			e.Revision, e.Version = wanted.Revision()+1, nil
-			if next, err := wanted.Apply(e); err == nil {
-				wanted = next
-			}
+		} else if e.Kind == schema.Erase && v != nil { // as far as the files still have its slots, and no longer show them
+			e.Revision, e.Slots = wanted.Revision()+1, counterparts(e.Slots, present, wanted)
+		} else {
+			continue
+		}
+		if next, err := wanted.Apply(e); err == nil {
+			wanted = next
 		}
 	}
 	return wanted, nil

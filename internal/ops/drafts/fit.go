@@ -33,12 +33,7 @@ func (f *fitter) caller() uint32 {
 
 // fit returns what is left of an edit. If its version is gone, it is made at the nearest before that.
 func (f *fitter) fit(e edit) model.Edit {
-	v := f.catalog.Versions()[0]
-	for _, later := range f.catalog.Versions() {
-		if later.Number <= e.Version {
-			v = later
-		}
-	}
+	v := nearest(f.catalog, e.Version)
 	fitted := model.Edit{Version: v.Number, Seen: model.Cursor{Position: e.Seen, Epoch: f.epoch}, Ops: []lens.NamedOp{}}
 	for _, op := range e.Ops {
 		t := v.Table(op.Collection)
@@ -67,6 +62,48 @@ func (f *fitter) fit(e edit) model.Edit {
 		}
 	}
 	return fitted
+}
+
+// nearest returns a version, or else the nearest before it, or else the first.
+func nearest(c *schema.Catalog, number uint32) *schema.Version {
+	v := c.Versions()[0]
+	for _, later := range c.Versions() {
+		if later.Number <= number {
+			v = later
+		}
+	}
+	return v
+}
+
+// dropErased takes the values of erased fields out of some edits. The logs have lost them, but an earlier rewrite may have saved them.
+func dropErased(c *schema.Catalog, edits []edit) {
+	for _, e := range edits {
+		for i := range e.Ops {
+			op := &e.Ops[i]
+			t := nearest(c, e.Version).Table(op.Collection)
+			if t == nil {
+				continue
+			}
+			isErased := func(path string, _ any) bool {
+				return t.Field(path) != nil && slices.Contains(c.Erased(), t.Field(path).Slot)
+			}
+			op.Set, op.Base = flatten(t, "", op.Set), flatten(t, "", op.Base)
+			maps.DeleteFunc(op.Set, isErased)
+			maps.DeleteFunc(op.Base, isErased)
+		}
+	}
+}
+
+// counterparts returns the slots of a new draft that have the versions and the names of some old ones.
+func counterparts(slots []schema.Slot, old, new *schema.Catalog) (found []schema.Slot) {
+	for _, v := range new.Versions() {
+		for i, def := range v.Slots {
+			if slices.ContainsFunc(slots, func(s schema.Slot) bool { return s.Version() == v.Number && old.Slot(s).Name == def.Name }) {
+				found = append(found, schema.MakeSlot(v.Number, i))
+			}
+		}
+	}
+	return found
 }
 
 func (f *fitter) holds(t *schema.Table, path string, v any) bool {

@@ -55,6 +55,7 @@ func (k *Keeper) rewrite(ctx context.Context, present, wanted *schema.Catalog) e
 	if err == nil {
 		renames := findRenames(present, wanted)
 		for _, h := range k.state.Spaces {
+			dropErased(present, h.Edits)
 			renames.apply(h.Edits)
 		}
 		for _, line := range renames.guesses() {

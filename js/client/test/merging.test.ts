@@ -238,6 +238,27 @@ test("after an amendment, writes merge as they would have under the right lens",
   expect((await served(a, "conflicts?version=5")).conflicts).toHaveLength(1);
 });
 
+test("an amendment leaves a record on the side of a partition where it was created", async () => {
+  const [space, dir, amendment] = ["shop:sides", scratchDir(), join(scratchDir(), "002.yaml")];
+  const partition = (where: string) =>
+    source(2, `- { partition: jobs, into: repairs, where: '${where}' }`);
+  const jobs = "- { create: jobs, fields: { title: string, kind: string } }";
+  writeFileSync(join(dir, "001.yaml"), source(1, jobs));
+  writeFileSync(join(dir, "002.yaml"), partition('kind == "repiar"'));
+  writeFileSync(amendment, partition('kind == "repair"'));
+  const own = await startCluster("--migrations", dir);
+  onTestFinished(() => own.stop());
+  const { db } = await launch(2, { schema: generate(2, dir), url: own.url, spaces: [space] });
+  const { repairs, jobs: others } = db.space(space);
+  await repairs.create({ id: "chosen", title: "Pump" });
+  await others.create({ id: "named", kind: "repair" });
+  await db.synced();
+  await own.migrate("amend", amendment);
+  await repairs.update("chosen", { title: "Pump 7" });
+  await db.synced();
+  expect([repairs.get("chosen")?.title, repairs.get("named")?.kind]).toEqual(["Pump 7", "repair"]);
+});
+
 test("pending edits show as the server then merges them", async () => {
   const [space, storage, joined] = ["shop:pending", memory(), scratchDir()];
   const merge = `- { merge: parcels, from: [first, last], into: contact, separator: " ", rest: first }`;
