@@ -35,6 +35,20 @@ This page says what became of each.
 
 ## HTTP, feeds, backups and hostile input
 
+- **Pings are not charged.** A bug: [empty-frames-are-free](bugs/empty-frames-are-free.md).
+- **One subject can hold all eight places for forwarding.** A bug: [one-subject-holds-up-left-moves](bugs/one-subject-holds-up-left-moves.md).
+- **Dry runs, and references in chains 64 deep, are priced too low.** Both were: [chains-and-samples-cost-too-little](bugs/chains-and-samples-cost-too-little.md).
+- **The read of lost cursors is not metered.** It is paid for in advance, at 250 µs a cursor. A thousand cursors took from 74 to 516 µs each on a busy machine, the most in a log of large edits.
+- **A long upload or download outlives its token.** A bug: [file-outlives-its-token](bugs/file-outlives-its-token.md).
+- **A forwarded create that then clears its reference plants a record in the new space.** It does, and that is the edit following its record: to refuse it would lose an
+  honest note that was taken off a job offline. The same writer was refused when it attached the note to one of the new space's records, or used one of that space's ids.
+- **A writer can have a moved child counted as erased.** That was a bug, and [a test](../internal/shard/space/erase_test.go) was added with its fix.
+- **A backup can miss a move at a position below a lost one.** A bug: [backup-misses-a-move-below-a-lost-position](bugs/backup-misses-a-move-below-a-lost-position.md).
+- **A move to a space that once erased the same file makes no row for it.** A bug: [backup-misses-a-file-between-spaces](bugs/backup-misses-a-file-between-spaces.md).
+- **Two backups into one directory share their partial files.** A bug: [two-backups-spoil-each-other](bugs/two-backups-spoil-each-other.md).
+- **Paged histories differ from whole ones.** Two bugs: [history-repeats-what-a-record-brought](bugs/history-repeats-what-a-record-brought.md) and
+  [paged-history-forgets-an-earlier-stay](bugs/paged-history-forgets-an-earlier-stay.md).
+
 ## What the checkers excused
 
 The review listed twelve things that a checker let pass, C1 to C12.

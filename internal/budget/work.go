@@ -47,6 +47,9 @@ func Edits(runs, edits, bytes int) time.Duration {
 // Ops returns the price of so many ops, beyond the first of each edit.
 func Ops(count int) time.Duration { return time.Duration(count) * perOp }
 
+// Chains returns the further price of so many ops, each of which may have to look at the most ancestors that any does.
+func Chains(count int) time.Duration { return 3 * Ops(count) }
+
 // Merges returns the price of merges that may have to read so many stored bytes. It is the most that they can
 // cost, since they are made later, and on other nodes.
 func Merges(bytes int) time.Duration { return time.Duration(bytes) * perMergedByte }

@@ -117,6 +117,30 @@ func (d *decision) checkAncestors(table *schema.Table, op *Op, id string) (Code,
 // maxAncestors bounds the work of following references, which may form a chain of any length.
 const maxAncestors = 64
 
+// MayChain reports whether the records of a table may have any number of ancestors, as folders within folders do.
+func (t *Translator) MayChain(version uint32, table schema.Slot) bool {
+	v := t.version(version)
+	return v != nil && v.chained[table]
+}
+
+// chainedTables returns the tables from which parents can be followed without end.
+func chainedTables(v *schema.Version) map[schema.Slot]bool {
+	chained := map[schema.Slot]bool{}
+	for i := range v.Tables {
+		chained[v.Tables[i].Slot] = true
+	}
+	for shrunk := true; shrunk; {
+		shrunk = false
+		for slot := range chained {
+			if !slices.ContainsFunc(v.TableBySlot(slot).Parents(), func(link schema.Link) bool { return chained[link.Table] }) {
+				delete(chained, slot)
+				shrunk = true
+			}
+		}
+	}
+	return chained
+}
+
 // refers reports whether a table, or one above it by links, has references.
 func (d *decision) refers(table *schema.Table) bool {
 	return len(table.Refs) > 0 || table.Link != nil && d.refers(d.version.TableBySlot(table.Link.Table))

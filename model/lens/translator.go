@@ -22,6 +22,7 @@ type version struct {
 	// shapes has each table under its identity, and the first of a stored table's under that too.
 	shapes     map[schema.Slot]*shape
 	composites map[string]*composite
+	chained    map[schema.Slot]bool // see [Translator.MayChain]
 	parent     uint32
 	rules      map[*slot][]ruling // by origin, for every field that it shows
 }
@@ -48,6 +49,7 @@ func New(c *schema.Catalog) (*Translator, error) {
 	for _, v := range c.Versions() {
 		t.versions[v.Number].shapes = t.compileShapes(v, graphs)
 		t.versions[v.Number].composites = compileComposites(v, t.versions[v.Number].shapes)
+		t.versions[v.Number].chained = chainedTables(v)
 	}
 	return t, nil
 }

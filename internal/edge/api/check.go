@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -81,7 +82,7 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 			ctx, cancel := context.WithTimeout(c.ctx, patience)
 			defer cancel()
 			return askEach(ctx, s, shards, check.Real, run, func(tried check.Tried) {
-				report.Complete = report.Add(tried.Checked) && tried.Next == nil && report.Complete
+				addSample(&report, tried, c.tab.Account)
 			})
 		})
 		report.LimitFailures(in)
@@ -96,6 +97,12 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 		report.Redact()
 	}
 	return c.reply(report)
+}
+
+// addSample adds one shard's part to a report. Many shards work at once, so the time that the request takes does not pay for them.
+func addSample(report *model.Checked, tried check.Tried, payer *budget.Account) {
+	payer.Spend(tried.Took)
+	report.Complete = report.Add(tried.Checked) && tried.Next == nil && report.Complete
 }
 
 // sample has ask add the records of the shards that answer soon to a report. If that leaves a lens with no real value, its

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 )
 
 // Of three shards, only the first has values for the lens.
@@ -30,5 +32,13 @@ func TestASampleWaitsForTheShardsThatMayHaveTheValues(t *testing.T) {
 		if (err != nil) != c.fails || tally.Values != c.values || err == nil && report.Complete != c.complete {
 			t.Errorf("if %s: %d values, complete is %t, and the error is %v", name, tally.Values, report.Complete, err)
 		}
+	}
+}
+
+func TestASampleIsChargedForTheTimeOfEveryShard(t *testing.T) {
+	account := budget.New(budget.MinBytes).Open("builds")
+	defer account.Close()
+	if addSample(new(model.Checked), check.Tried{Took: time.Hour}, account); account.Spend(0) == 0 {
+		t.Error("the subject may go on at once")
 	}
 }

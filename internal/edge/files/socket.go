@@ -9,11 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	websocket "github.com/shapeshift-sync/shapeshift/internal/edge/socket"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -39,6 +38,7 @@ type Door func(token string) (_ *auth.Grant, _ *budget.Account, leave func(), _ 
 type socket struct {
 	*Service
 	conn    *websocket.Conn
+	sending sync.Mutex
 	grant   *auth.Grant
 	account *budget.Account
 	leave   func()
@@ -56,7 +56,7 @@ type download struct {
 
 // ServeSocket serves one device until its connection or ctx ends.
 func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *http.Request, door Door) {
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true}) // the API judges origins
+	conn, err := websocket.Accept(w, r) // the API judges origins
 	if err != nil {
 		return
 	}
@@ -65,10 +65,9 @@ func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *htt
 		c.endUpload()
 		c.endDownload()
 		c.leave()
-		_ = conn.CloseNow()
+		c.close()
 	}()
-	conn.SetReadLimit(auth.MaxTokenBytes + headBytes)
-	if c.exchange(ctx, tokenTimeout, func(request wire.FileRequest, _ []byte, _ *bytes.Buffer) (err error) {
+	if c.exchange(ctx, tokenTimeout, auth.MaxTokenBytes, func(request wire.FileRequest, _ []byte, _ *bytes.Buffer) (err error) {
 		if request.Token == nil {
 			return model.NeedsAuth.With("the first request must have a token")
 		}
@@ -85,21 +84,29 @@ func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *htt
 		return
 	}
 	if c.grant == nil {
-		_ = conn.Close(websocket.StatusPolicyViolation, "") // which waits, so that the device gets its answer
+		defer time.AfterFunc(tokenTimeout, c.close).Stop()
+		conn.SayGoodbye()
+		conn.Linger() // so that the device gets its answer
 		return
 	}
-	conn.SetReadLimit(wire.MaxFilePart + headBytes)
-	for c.exchange(ctx, silenceTimeout, func(request wire.FileRequest, data []byte, reply *bytes.Buffer) error {
+	for c.exchange(ctx, silenceTimeout, wire.MaxFilePart, func(request wire.FileRequest, data []byte, reply *bytes.Buffer) error {
 		return c.handle(ctx, request, data, reply)
 	}) == nil {
 	}
 }
 
-// exchange reads one request and answers it. handle may write a whole answer over the request's bytes.
-func (c *socket) exchange(ctx context.Context, wait time.Duration, handle func(wire.FileRequest, []byte, *bytes.Buffer) error) error {
+func (c *socket) close() { _ = c.conn.Close() }
+
+var errTooLong = errors.New("the message is too long")
+
+// exchange reads one request, which may have so many bytes besides its head, and answers it. handle may write a whole
+// answer over the request's bytes.
+func (c *socket) exchange(ctx context.Context, wait time.Duration, most int, handle func(wire.FileRequest, []byte, *bytes.Buffer) error) error {
 	reading, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	_, message, err := c.conn.Reader(reading)
+	arrived := context.AfterFunc(reading, c.close)
+	defer arrived()
+	message, err := c.conn.Next()
 	if err != nil {
 		return err
 	}
@@ -112,9 +119,12 @@ func (c *socket) exchange(ctx context.Context, wait time.Duration, handle func(w
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(buffer)
 	buffer.Reset()
-	if _, err := buffer.ReadFrom(message); err != nil {
+	if _, err := buffer.ReadFrom(io.LimitReader(message, int64(most+headBytes+1))); err != nil {
 		return err
+	} else if buffer.Len() > most+headBytes {
+		return errTooLong
 	}
+	arrived()
 	request, data, err := wire.ReadFileMessage[wire.FileRequest](buffer.Bytes())
 	if err != nil {
 		return err
@@ -137,7 +147,14 @@ func (c *socket) exchange(ctx context.Context, wait time.Duration, handle func(w
 func (c *socket) send(ctx context.Context, message []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	return c.conn.Write(ctx, websocket.MessageBinary, message)
+	defer context.AfterFunc(ctx, c.close)()
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	left, err := c.conn.Send(message)
+	if left != nil {
+		<-left
+	}
+	return err
 }
 
 // sayStillWorking keeps a device from giving up while, say, a large file is joined.

@@ -22,6 +22,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/gobwas/ws"
@@ -33,6 +34,14 @@ import (
 // ErrText says that the peer has sent a text message.
 var ErrText = errors.New("messages must be binary")
 
+// Users charge for messages and their bytes. Nobody pays for a control frame, an empty message or a tiny fragment, so after a
+// burst those are read slowly. No honest peer sends many.
+const (
+	idleFrameGap   = time.Second / 16
+	idleFrameBurst = 256
+	tinyFragment   = 64 // bytes
+)
+
 // A Conn is one WebSocket. One goroutine may read from it, while any others send and close.
 type Conn struct {
 	transport *transport
@@ -43,6 +52,8 @@ type Conn struct {
 	frames wsutil.Reader
 	ahead  []byte // taken from the stream, and not yet read
 	peeked [1]byte
+	paid   time.Time     // when the idle frames so far will have had their time
+	gap    time.Duration // the time of each
 }
 
 // Accept upgrades a request, or answers it with an error. It does not check the request's origin.
@@ -61,7 +72,7 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 		stream = t
 	}
 	c := &t.socket
-	c.transport, c.stream = t, stream
+	c.transport, c.stream, c.gap = t, stream, idleFrameGap
 	if err == nil {
 		err = c.transport.upgrade()
 	}
@@ -73,6 +84,10 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 		c.ahead = bytes.Clone(early)
 	}
 	c.frames = wsutil.Reader{Source: (*source)(c), State: ws.StateServerSide, OnIntermediate: c.control}
+	c.frames.OnContinuation = func(header ws.Header, _ io.Reader) error {
+		c.pace(header)
+		return nil
+	}
 	return c, nil
 }
 
@@ -92,16 +107,34 @@ func (c *Conn) Next() (io.Reader, error) {
 		switch {
 		case err != nil:
 		case header.OpCode == ws.OpBinary:
+			c.pace(header)
 			return (*message)(c), nil
 		case header.OpCode.IsControl():
 			err = c.control(header, &c.frames)
 		default:
+			c.idle()
 			err = ErrText
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+}
+
+// pace is told of each frame of a message.
+func (c *Conn) pace(header ws.Header) {
+	if !header.Fin && header.Length < tinyFragment || header.OpCode == ws.OpBinary && header.Length == 0 {
+		c.idle()
+	}
+}
+
+// idle counts a frame that nobody pays for, and waits if there have been too many.
+func (c *Conn) idle() {
+	if now := time.Now(); c.paid.Before(now) {
+		c.paid = now
+	}
+	c.paid = c.paid.Add(c.gap)
+	time.Sleep(time.Until(c.paid) - idleFrameBurst*c.gap)
 }
 
 // hasBytes reports whether a read would get a byte or an error without waiting. TLS may be holding
@@ -140,6 +173,7 @@ func (m *message) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) control(header ws.Header, r io.Reader) error {
+	c.idle()
 	payload, err := io.ReadAll(r) // at most 125 bytes
 	switch {
 	case err != nil:

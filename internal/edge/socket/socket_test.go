@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -167,6 +168,7 @@ func TestSendingToAPeerThatDoesNotReadNeverBlocks(t *testing.T) {
 func TestAPeerThatPingsAndNeverReadsIsDropped(t *testing.T) {
 	withAndWithoutTLS(t, func(r *rig) {
 		client, server := r.dialRaw()
+		server.Hurry()
 		pings := bytes.Repeat(masked(ws.NewPingFrame(random(125))), 500)
 		go func() {
 			for range 10_000 {
@@ -217,4 +219,27 @@ func TestAFullListenerAcceptsAgainOnceASocketCloses(t *testing.T) {
 		r.check(first.Close())
 		r.dial()
 	})
+}
+
+// Nobody is charged for a frame that carries next to nothing, so a peer could otherwise keep a core busy with them.
+func TestFramesThatCarryNothingAreReadSlowly(t *testing.T) {
+	const excess, least = 8, 7 * time.Second / 16
+	first, last := ws.NewFrame(ws.OpBinary, false, random(200)), ws.NewFrame(ws.OpContinuation, true, nil)
+	for name, frames := range map[string][3][]ws.Frame{
+		"pongs":           {nil, {ws.NewPongFrame(nil)}, {first, last}},
+		"pings":           {{first}, {ws.NewPingFrame(nil)}, {last}},
+		"empty messages":  {nil, {ws.NewBinaryFrame(nil)}, {first, last}},
+		"empty fragments": {{first}, {ws.NewFrame(ws.OpContinuation, false, nil)}, {last}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			began := time.Now()
+			_, server := newRig(t, false, 1).dialRaw(slices.Concat(frames[0], slices.Repeat(frames[1], 256+excess), frames[2])...)
+			for len(must.Get(io.ReadAll(must.Get(server.Next())))) == 0 {
+			}
+			if took := time.Since(began); took < least {
+				t.Errorf("they were read in %v", took)
+			}
+		})
+	}
 }

@@ -24,7 +24,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -200,8 +199,7 @@ func catchUp(ctx context.Context, client *admin.Client, m *Manifest, cuts []cut,
 			}
 			c, last := &cuts[part], cuts[part]
 			err := copyPart(ctx, part)
-			// Before the hold, a part may have heard of a move at a position lower than one that has been lost.
-			if c.round = round; last.round == 0 || !maps.Equal(c.Heard, last.Heard) {
+			if c.round = round; c.News != last.News {
 				c.heardIn = round
 			}
 			return err

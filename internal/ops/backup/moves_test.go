@@ -2,11 +2,18 @@ package backup_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -75,4 +82,59 @@ func TestAClusterThatHasLostHalfOfAMoveCanBeBackedUp(t *testing.T) {
 	restored := start(t, local.Config{Shards: 1})
 	must.Do(t, mixed.backUp().Restore(restored.ctx, restored.Client, quiet))
 	restored.holds(mixed.contents())
+}
+
+// Shard 0 has heard of a position in shard 1 that has been lost, so it cannot tell of lower ones by that. The holds have no
+// effect here, as when moves were under way before them.
+func TestAMoveBelowALostPositionIsNotMissed(t *testing.T) {
+	t.Parallel()
+	var spaces [2]string
+	for i := 0; spaces[0] == "" || spaces[1] == ""; i++ {
+		spaces[routing.Of(fmt.Sprint(i, ":crew"), 2)] = fmt.Sprint(i, ":crew")
+	}
+	old := start(t, local.Config{Shards: 2, Migrations: migrations})
+	for i := range 50 {
+		old.write(spaces[0], "ana", edit(i+1, "create", fmt.Sprint(i), fields{"title": "Pump"}))
+	}
+	old.write(spaces[1], "bo", edit(1, "create", "own", fields{"title": "Valve"}))
+	_, before := old.backUpAfter("")
+	for i := range 50 {
+		old.write(spaces[1], "bo", edit(i+2, "update", "own", fields{"title": "lost"}))
+	}
+	must.Get(old.Move(old.ctx, spaces[0], "inspections", "0", 1, spaces[1]))
+	b, after := old.backUpAfter("")
+	mixed := start(t, local.Config{Shards: 2})
+	must.Get(mixed.BeginRestore(mixed.ctx, "mixed", 2))
+	for part, dir := range []string{after, before} {
+		must.Do(t, mixed.RestorePart(mixed.ctx, "mixed", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
+	}
+	must.Do(t, mixed.FinishRestore(mixed.ctx, model.RestoreEnd{Backup: "mixed", Catalog: b.Catalog}))
+
+	// In each of the first three rounds a record moves between the two copies. In the third, the new space's comes first.
+	var copies [2]atomic.Int32
+	moved := []chan struct{}{make(chan struct{}), make(chan struct{}), make(chan struct{})}
+	node := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(mixed.URLs[0])))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		shard := slices.Index([]string{"/v1/admin/backup/0", "/v1/admin/backup/1"}, r.URL.Path)
+		if r.URL.Path == "/v1/admin/moves/hold" {
+			fmt.Fprint(w, "{}")
+		} else if shard < 0 {
+			node.ServeHTTP(w, r)
+		} else if round := int(copies[shard].Add(1)) - 1; round < len(moved) && shard == round/2 {
+			node.ServeHTTP(w, r)
+			must.Get(mixed.Move(mixed.ctx, spaces[0], "inspections", fmt.Sprint(round+1), 1, spaces[1]))
+			close(moved[round])
+		} else {
+			<-moved[min(round, len(moved)-1)]
+			node.ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	through := *mixed
+	through.Client = &admin.Client{URLs: []string{proxy.URL}, Patience: patience}
+	restored := start(t, local.Config{Shards: 1})
+	must.Do(t, through.backUp().Restore(restored.ctx, restored.Client, quiet))
+	if got := must.Get(restored.AllRecords(restored.ctx, spaces[1], "inspections", 1)); len(got) != 4 {
+		t.Errorf("the new space has %v", got)
+	}
 }

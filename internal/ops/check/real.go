@@ -3,6 +3,7 @@ package check
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -20,10 +21,12 @@ type DryRun struct {
 type Tried struct {
 	Swept
 	Checked model.Checked
+	Took    time.Duration `json:",omitempty"`
 }
 
 // Real tries a proposal on real records. It changes nothing.
 var Real = space.Read[DryRun, Tried]{Name: "dry run", Run: func(r *space.Reader, q DryRun) (tried Tried, _ error) {
+	began := time.Now()
 	t, err := NewTrial(q.Proposal)
 	if err != nil {
 		return tried, err
@@ -40,7 +43,7 @@ var Real = space.Read[DryRun, Tried]{Name: "dry run", Run: func(r *space.Reader,
 			t.try(v, lenses[i], record, &tried.Checked.Versions[i])
 		}
 	})
-	tried.Checked.Records = tried.Records
+	tried.Checked.Records, tried.Took = tried.Records, time.Since(began)
 	return tried, nil
 }}
 

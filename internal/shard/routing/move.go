@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +25,6 @@ const (
 	deliveryPoll = 500 * time.Millisecond
 	// Of those it looks at so many in each shard at a time, and carries so many at once.
 	deliveriesListed = 64
-	deliveriesAtOnce = 8
 	// deliveryTimeout is how long it tries one before it gives the others a turn.
 	deliveryTimeout = time.Minute
 	// trailsAtOnce is how many of the spaces that a delivery skips are written to at a time.
@@ -369,10 +367,8 @@ func (c *Client) RunDeliveries(ctx context.Context, store *space.Store, accounts
 			logger.Debug("a delivery will be tried again", "space", d.Space, "error", err)
 		}
 	}
-	var carriers errgroup.Group
-	var carrying sync.Map
-	carriers.SetLimit(deliveriesAtOnce)
-	defer carriers.Wait()
+	carriers := newCarriers(carry)
+	defer carriers.running.Wait()
 	for listed := map[uint32][]space.Listed{}; pause.For(ctx, deliveryPoll); {
 		for shard := range uint32(c.Count()) {
 			// Those that were listed a poll ago have had time to finish, and the read finds that most have.
@@ -381,14 +377,7 @@ func (c *Client) RunDeliveries(ctx context.Context, store *space.Store, accounts
 				continue
 			}
 			for _, d := range left {
-				if _, busy := carrying.LoadOrStore(d, nil); busy {
-					continue
-				}
-				carriers.Go(func() error {
-					defer carrying.Delete(d)
-					carry(d)
-					return nil
-				})
+				carriers.offer(ctx, d)
 			}
 			var after space.DeliveryName
 			if len(left) == deliveriesListed {

@@ -194,7 +194,7 @@ func (c *Client) submit(ctx context.Context, s Submission) (outcomes []wire.Outc
 }
 
 // A load is what a proposal holds.
-type load struct{ runs, edits, ops, bytes, mergeSlack int }
+type load struct{ runs, edits, ops, chained, bytes, mergeSlack int }
 
 // reaches reports whether it has one part in share of what a proposal may hold.
 func (l *load) reaches(share int) bool {
@@ -203,10 +203,14 @@ func (l *load) reaches(share int) bool {
 
 // turn charges for the ops and merges that nobody could count while the edits were packed.
 func (l *load) turn(ctx context.Context, account *budget.Account, shard uint32) (done func(), err error) {
-	if l.ops <= l.edits && l.mergeSlack == 0 {
+	if l.price() == 0 {
 		return func() {}, nil
 	}
-	return account.Turn(ctx, budget.Applies(shard), budget.Ops(l.ops-l.edits)+budget.Merges(l.mergeSlack))
+	return account.Turn(ctx, budget.Applies(shard), l.price())
+}
+
+func (l *load) price() time.Duration {
+	return budget.Ops(l.ops-l.edits) + budget.Chains(l.chained) + budget.Merges(l.mergeSlack)
 }
 
 func (c *Client) knows(version uint32) bool { return c.Translator().Catalog().Version(version) != nil }
@@ -315,6 +319,9 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 			work.ops += len(edit.Ops) - 1
 			for index := range edit.Ops {
 				work.mergeSlack += t.MergeSlack(&edit.Ops[index], index)
+				if t.MayChain(in.Version, edit.Ops[index].Table) {
+					work.chained++
+				}
 			}
 		} else {
 			work.ops += min(strings.Count(draft.JSON, "{"), proposalOps) // a shard may have to search each for erased values

@@ -259,8 +259,16 @@ func readNews(r *wire.Reader) news {
 }
 
 // hear notes that the space has acted on what another holds at a position.
+//
+// After an unsafe recovery the row may hold a later position, which the other space has lost. So news that does not raise
+// the row is counted instead, under the empty name.
 func (s *state) hear(other string, position uint64) {
-	s.raise(s.movesKey(movesHeard).rest(other), position)
+	k, known := s.movesKey(movesHeard).rest(other), uint64(0)
+	if s.err = cmp.Or(s.err, s.machine.recall(k, func(r *wire.Reader) { known = r.Uint() })); position > known {
+		s.raise(k, position)
+	} else if position > 0 {
+		s.count(s.movesKey(movesHeard))
+	}
 }
 
 // raise writes a number to a row, unless that has a greater one.
@@ -271,8 +279,10 @@ func (s *state) raise(k key, n uint64) {
 
 // step counts a step that other spaces will rely on, but that takes no place in the log. It returns the count, which
 // they hear as a position in a log of its own, named by stepsOf.
-func (s *state) step() (count uint64) {
-	k := s.movesKey(movesSteps)
+func (s *state) step() uint64 { return s.count(s.movesKey(movesSteps)) }
+
+// count adds one to a row, and returns the result.
+func (s *state) count(k key) (count uint64) {
 	s.err = cmp.Or(s.err, s.machine.recall(k, func(r *wire.Reader) { count = r.Uint() }))
 	s.machine.remember(k, wire.AppendUint(nil, count+1))
 	return count + 1
@@ -281,20 +291,27 @@ func (s *state) step() (count uint64) {
 func stepsOf(space string) string { return space + "\x00" }
 
 // A Cut says how far the spaces of one part of a backup had got, and what they had heard of others.
-type Cut struct{ Heads, Heard map[string]uint64 }
+type Cut struct {
+	Heads, Heard map[string]uint64
+	// News grows whenever one of the spaces hears anything, even at a lower position than Heard has.
+	News uint64
+}
 
 // NewCut returns the cut of a part with no items.
-func NewCut() Cut { return Cut{map[string]uint64{}, map[string]uint64{}} }
+func NewCut() Cut { return Cut{Heads: map[string]uint64{}, Heard: map[string]uint64{}} }
 
 // Add takes in an item that [ReadBackup] has checked.
-func (c Cut) Add(item Item) {
+func (c *Cut) Add(item Item) {
 	name, r := item.Space(), wire.NewReader(item.Value)
 	switch item.Key[0] {
 	case kindLog, kindSealed:
 		c.Heads[name] = max(c.Heads[name], binary.BigEndian.Uint64([]byte(item.Key[len(item.Key)-8:])))
 	case kindMoves:
 		if rest := item.Key[1+hashBytes+len(name)+1:]; rest[0] == movesHeard {
-			c.Heard[rest[1:]] = max(c.Heard[rest[1:]], r.Uint())
+			n := r.Uint()
+			if c.News += n; rest[1:] != "" {
+				c.Heard[rest[1:]] = max(c.Heard[rest[1:]], n)
+			}
 		} else if rest[0] == movesSteps {
 			c.Heads[stepsOf(name)] = r.Uint()
 		}

@@ -7,7 +7,9 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -21,12 +23,15 @@ var sequences = flag.Uint64("sequences", 4, "how many random sequences of comman
 // applies the same log, with restarts and folds of its own. Go's own fuzzer cannot run this, since it allows an input only ten seconds.
 //
 // It fails if a replica panics, cannot apply a command or cannot read what it has stored; if the two differ; if the server
-// builds a command that is too large to propose; or if a command takes memory out of proportion to its size.
+// builds a command that is too large to propose; or if a command takes memory or time out of proportion to its size.
+//
+// Each seed is played a second time with few files in each edit. Otherwise a bug in counting files would hide all the others.
 func TestRandomSequencesOfHostileCommands(t *testing.T) {
-	for seed := range *sequences {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for play := range 2 * *sequences {
+		seed, mostFiles := play/2, []int{14_000, 20}[play%2]
+		t.Run(fmt.Sprint(seed, " with ", mostFiles), func(t *testing.T) {
 			config := Config{Reads: []Runner{PlanErasure}, keptDeletes: 1, CacheBytes: DefaultCacheBytes}
-			s := &sequence{rig: newRig(t, fernhollow(), config), Rand: rand.New(rand.NewPCG(seed, 1)), homes: map[string]string{}}
+			s := &sequence{rig: newRig(t, fernhollow(), config), Rand: rand.New(rand.NewPCG(seed, 1)), homes: map[string]string{}, mostFiles: mostFiles}
 			defer s.close()
 			for _, id := range sequenceIDs {
 				s.homes[id] = crew
@@ -56,6 +61,8 @@ type sequence struct {
 	*rand.Rand
 	homes map[string]string // of the records
 	count int               // makes names, tickets and hashes new
+
+	mostFiles int // in one edit
 }
 
 // An offered edit has a body, or else a verdict that it was given before the proposal.
@@ -125,7 +132,7 @@ func (s *sequence) id() string { return sequenceIDs[s.IntN(len(sequenceIDs))] }
 func (s *sequence) upTo(limit int) int { return []int{limit, 1 + s.IntN(limit)}[s.IntN(2)] }
 
 func (s *sequence) files(limit int) string {
-	count := s.upTo(limit)
+	count := min(s.upTo(limit), s.mostFiles)
 	s.count += count
 	return fileRefs(s.count-count, count)
 }
@@ -214,19 +221,28 @@ func allocatedBytes() uint64 {
 	return sample[0].Value.Uint64()
 }
 
+// processorTime is that of the whole process in its own code, which a busy machine does not stretch as it does the clock.
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano())
+}
+
 // compare gives the log to a second replica.
 func (s *sequence) compare() {
 	const allowance = 256 << 20                                                               // the store's own buffers take up to half of this at once
 	other := newRig(s.t, fernhollow(), Config{keptDeletes: 1, CacheBytes: DefaultCacheBytes}) // a block that is read again would count as memory
 	defer other.close()
 	for _, entry := range s.log[len(other.log):] {
-		before := allocatedBytes()
+		before, began := allocatedBytes(), processorTime()
 		result := other.execute(entry.Command)
 		switch took := allocatedBytes() - before; {
 		case len(entry.Command) > cluster.MaxCommandBytes:
 			s.t.Fatalf("entry %d has %d bytes", entry.Index, len(entry.Command))
 		case took > allowance+50*uint64(len(entry.Command)):
 			s.t.Fatalf("entry %d has %d bytes, and took %d of memory", entry.Index, len(entry.Command), took)
+		case processorTime()-began > 10*time.Second+time.Duration(len(entry.Command))*5*time.Microsecond:
+			s.t.Fatalf("entry %d has %d bytes, and took %v", entry.Index, len(entry.Command), processorTime()-began)
 		case string(other.log[entry.Index-1].Result) != string(entry.Result):
 			s.t.Fatalf("entry %d got %+v on the second replica, and %+v on the first", entry.Index, result, must.Get(DecodeResult(entry.Result)))
 		}

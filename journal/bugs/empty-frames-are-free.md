@@ -1,0 +1,14 @@
+# Pings and empty frames could keep a node's cores busy at nobody's expense
+
+**How it showed.** A connection could send WebSocket pings, pongs, empty messages or empty fragments as fast as the node read them. One subject may
+have 1,024 connections.
+
+**Cause.** The gateway charges for the frames of the protocol, which are inside messages. These never reach it. The socket for files used another
+library, with the same gap.
+
+**Fix.** After a burst of 256, a connection reads 16 such frames a second. The socket for files now uses the same code.
+
+**Test.** `TestFramesThatCarryNothingAreReadSlowly` in `internal/edge/socket/socket_test.go`.
+
+**Cost.** A peer that cuts its messages into fragments of under 64 bytes is read slowly. The socket for files closes with the normal status where it
+gave 1008 or 1009.
