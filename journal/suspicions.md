@@ -42,7 +42,9 @@ This page says what became of each.
 - **A long upload or download outlives its token.** A bug: [file-outlives-its-token](bugs/file-outlives-its-token.md).
 - **A forwarded create that then clears its reference plants a record in the new space.** It does, and that is the edit following its record: to refuse it would lose an
   honest note that was taken off a job offline. The same writer was refused when it attached the note to one of the new space's records, or used one of that space's ids.
-- **A writer can have a moved child counted as erased.** That was a bug, and [a test](../internal/shard/space/erase_test.go) was added with its fix.
+- **A writer can have a moved child counted as erased.** A bug: [writer-erases-a-moved-child](bugs/writer-erases-a-moved-child.md).
+- **`migrate review` lists nothing for an amended formula.** A bug: [review-misses-formulas](bugs/review-misses-formulas.md).
+- **A backup takes `Content-Length` for a file's size.** It no longer does: [backup-cannot-be-restored](bugs/backup-cannot-be-restored.md).
 - **A backup can miss a move at a position below a lost one.** A bug: [backup-misses-a-move-below-a-lost-position](bugs/backup-misses-a-move-below-a-lost-position.md).
 - **A move to a space that once erased the same file makes no row for it.** A bug: [backup-misses-a-file-between-spaces](bugs/backup-misses-a-file-between-spaces.md).
 - **Two backups into one directory share their partial files.** A bug: [two-backups-spoil-each-other](bugs/two-backups-spoil-each-other.md).
