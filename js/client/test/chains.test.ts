@@ -124,6 +124,34 @@ test("a read after one more write runs the lenses of a few cells, and not of the
   expect(read()).toBe("200, York, 200");
 });
 
+test.each([
+  ["its own chain", "mallory", "city"],
+  ["its own chain of the whole field", "mallory", "address"],
+  ["another's chain", "bo", "address"],
+])("an edit of many writes to %s does not look at every cell for each", (_, builder, field) => {
+  const [device, length, writes] = [new Device(), 1000, 1000];
+  const record = device.write("ana", 0, "i", "address", ["s, c, 1"]);
+  const spell = (city: string) => (field === "city" ? city : `s, ${city}, 1`);
+  const cities = Array.from({ length }, (_, i) => spell(`c${i}`));
+  device.write(builder, 0, "i", field, cities, spell("q"));
+  device.store();
+  let looks = 0;
+  record.cells = record.cells.map(
+    (cell) => new Proxy(cell, { get: (_, key) => (looks++, Reflect.get(cell, key)) }),
+  );
+  device.write(
+    "mallory",
+    0,
+    "i",
+    "postcode",
+    Array.from({ length: writes }, (_, i) => `p${i}`),
+  );
+  device.store();
+  expect(record.cells).toHaveLength(length + 2);
+  expect(looks).toBeLessThan(length * writes);
+  expect(device.translator.slotValue(device.slot("address"), record.cells)).toBe("s, c999, p999");
+});
+
 test("a change stands although the write does not read its cell", () => {
   const device = new Device();
   const record = device.write("office", 0, "i", "address", ["s, c, 1"]);

@@ -76,10 +76,13 @@ export function losses(conflict: Conflict): Conflict[] {
 /** The cells of the last chained conflict of one record, in some sequence of conflicts. */
 export class Chain {
   readonly cells: Cell[] = [];
+  /** Cells that those are known to start with. */
+  private start?: readonly Cell[];
 
   /** Takes in the next conflict, and returns false if it leaves out cells that no earlier one had. */
   read({ kept = 0, before = [] }: Conflict): boolean {
     if (kept > this.cells.length) return false;
+    if (kept < (this.start?.length ?? 0)) this.start = undefined;
     this.cells.length = kept;
     for (const cell of before) this.cells.push(cell);
     return true;
@@ -90,6 +93,21 @@ export class Chain {
     const most = Math.min(cells.length, this.cells.length);
     while (kept < most && sameCell(cells[kept], this.cells[kept])) kept++;
     const next = { ...conflict, kept, before: cells.slice(kept) };
+    this.read(next);
+    return next;
+  }
+
+  /** Is `write` for cells in two parts. It does not look at the first if it was given that very array last time. */
+  writeAfter<T extends Conflict>(conflict: T, start: readonly Cell[], rest: readonly Cell[]): T {
+    if (start !== this.start) {
+      const whole = this.write(conflict, [...start, ...rest]);
+      this.start = start;
+      return whole;
+    }
+    let same = 0;
+    const has = (cell?: Cell, other?: Cell) => cell && other && sameCell(cell, other);
+    while (has(rest[same], this.cells[start.length + same])) same++;
+    const next = { ...conflict, kept: start.length + same, before: rest.slice(same) };
     this.read(next);
     return next;
   }

@@ -110,7 +110,13 @@ export function fold(nodes: Nodes, shown: readonly { node: SlotNode }[], cells: 
 
 /** Returns every slot of a table. */
 export const slotsOf = (nodes: Nodes, table: Slot): SlotNode[] =>
-  [...nodes.values()].filter(({ def }) => def.table === table);
+  entry(
+    entry(tables, nodes, () => new Map()),
+    table,
+    () => [...nodes.values()].filter(({ def }) => def.table === table),
+  );
+
+const tables = new WeakMap<Nodes, Map<Slot, SlotNode[]>>();
 
 /** Returns a cell that stands for some others, in a fold of these slots. */
 export function summarize(nodes: Nodes, slots: SlotNode[], cells: readonly Cell[]): Cell {
@@ -122,7 +128,7 @@ export function summarize(nodes: Nodes, slots: SlotNode[], cells: readonly Cell[
 
 // A record keeps every cell of a chain of merged writes, and is read again after each. So the lenses are
 // not run for the cells that it had last time: a summary of those stands in for them.
-const LONG_CHAIN = 64;
+export const LONG_CHAIN = 64;
 const SUMMARY_CELLS = 16;
 const REMEMBERED_CHAINS = 32;
 
@@ -165,8 +171,8 @@ function shortened(nodes: Nodes, all: readonly Cell[]): readonly Cell[] {
   return [...rest(), ...all.filter((cell) => !isFolded(cell))];
 }
 
-/** Drops, in place, each cell on which no slot of any version depends. It calls no lens. */
-export function prune(nodes: Nodes, cells: Cell[]): void {
+/** Drops, in place, each cell on which no slot of any version depends. It calls no lens, and returns the walk that it made. */
+export function prune(nodes: Nodes, cells: Cell[]): Walk {
   let wanted = new Walk(true);
   for (let i = cells.length; i-- > 0;) {
     const node = nodes.get(cells[i].slot);
@@ -177,6 +183,31 @@ export function prune(nodes: Nodes, cells: Cell[]): void {
       cells.pop();
     }
   }
+  return wanted;
+}
+
+/**
+ * Is `prune` for cells that had been pruned before the last few were added. It repeats that earlier walk
+ * over the last of them, and stops if both walks then want the same slots, since from there on the
+ * earlier one kept everything. So a write costs the same however long a chain its record has to keep.
+ */
+export function pruneEnd(nodes: Nodes, cells: Cell[], added: number): void {
+  for (let count = 2 * added + 2; count < cells.length / 4; count *= 4) {
+    const end = cells.slice(-count);
+    const [earlier] = walkBack(nodes, end.slice(0, count - added));
+    const [unwanted, kept] = walkBack(nodes, end);
+    if (earlier.size === unwanted.size && [...earlier].every((node) => unwanted.has(node)))
+      return void cells.splice(-count, count, ...kept);
+  }
+  prune(nodes, cells);
+}
+
+/** Returns the slots whose values before some cells are never read, and those of the cells that survive. */
+function walkBack(nodes: Nodes, cells: Cell[]): [unwanted: Set<SlotNode>, kept: Cell[]] {
+  const kept = [...cells];
+  const wanted = prune(nodes, kept);
+  const table = cells.map(({ slot }) => nodes.get(slot)).find((node) => node)?.def.table ?? 0;
+  return [new Set(slotsOf(nodes, table).filter((node) => !wanted.remove(node))), kept];
 }
 
 /** Returns the cells on which some slots depend, or the last so many. Pruning keeps them, so all devices agree. */

@@ -10,7 +10,16 @@
 import { entry, equal } from "../data.js";
 import { merges, newShares, sharesLeft, takenBack, takeShares, unaltered } from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
-import { Chain, CHAINED, makeCell, OVERWRITE, saw, stampOf, stampsOf } from "./conflict.js";
+import {
+  Chain,
+  CHAINED,
+  makeCell,
+  OVERWRITE,
+  saw,
+  SEQ_SPAN,
+  stampOf,
+  stampsOf,
+} from "./conflict.js";
 import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
@@ -25,6 +34,7 @@ import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rul
 import type { Shape } from "./shape.js";
 import { adds, addsUp, figure, isFiner, sums } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
+import { surveyOf, type Survey } from "./survey.js";
 import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
 import { takesBack } from "./undo.js";
 import { holds } from "./values.js";
@@ -185,18 +195,34 @@ class Write {
   meet({ base, value }: SlotValue, index: number, conflicts: Conflict[] | undefined): boolean {
     const merged = base && (this.mergeAtOnce(base, index) || this.mergeOntoNothing(base));
     if (merged && !this.clashed) return false;
-    const rivals: Cell[] = []; // one of each kind, since only their slots matter
-    for (const cell of this.cells) {
-      let i = Math.min(rivals.length, LISTED_CELLS);
-      while (i > 0 && !contestsLike(rivals[i - 1], cell)) i--;
-      if (i === 0 && this.rivals(cell)) rivals.push(cell);
-    }
+    const { cells } = this;
+    const survey = surveyOf(cells);
+    const early = this.ask(survey, "rivals", () => this.addRivals([], 0, survey.length));
+    const rivals = this.addRivals([...early], survey.length, cells.length);
     this.raced = rivals.length > 0;
     if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
     if (conflicts && rivals.length > 0) this.findConflicts(value, conflicts);
     return !merged && rivals.length === 0;
+  }
+
+  /** Adds the rivals between two indexes to some others. It takes one of each kind, since only their slots matter. */
+  private addRivals(rivals: Cell[], start: number, end: number): Cell[] {
+    for (let at = start; at < end; at++) {
+      const cell = this.cells[at];
+      let i = Math.min(rivals.length, LISTED_CELLS);
+      while (i > 0 && !contestsLike(rivals[i - 1], cell)) i--;
+      if (i === 0 && this.rivals(cell)) rivals.push(cell);
+    }
+    return rivals;
+  }
+
+  /** Asks a survey something that is the same for each write to this slot whose author has seen the same. */
+  private ask<T>(survey: Survey, topic: string, find: () => T): T {
+    const { subject, author, launch, seq, seen } = this.from;
+    const sight = [subject, author, launch, Math.floor(seq / SEQ_SPAN), seen, this.op.follows];
+    return survey.answer(() => JSON.stringify([topic, this.node.slot, sight]), find);
   }
 
   /** Returns the shares that come of the write, once it has been merged or contested, if it is. */
@@ -570,7 +596,7 @@ class Write {
     if (!listed) return void conflicts.push(this.chained(conflicts));
     if (this.clashed) this.addBase(listed.slice(-2));
     conflicts.push(...listed);
-    for (const i of losers) cells[i] = { ...cells[i], reported: true };
+    for (const i of losers) if (!cells[i].reported) cells[i] = { ...cells[i], reported: true };
   }
 
   /** Gives the winner of some clashes over items its base, so that to keep the lost side leaves the winner's other changes. */
@@ -638,16 +664,26 @@ class Write {
     const horizon = Math.max(rules.era(from).latest, from.version, won.horizon ?? 0);
     const known = (hop: Hop) =>
       Math.max(hop.from[0].slot, hop.to[0].slot) < (horizon + 1) * MAX_SLOTS;
-    const waiting = new Set<Slot>();
-    for (const cell of this.cells) if (cell.contested) waiting.add(cell.slot);
-    const cells = this.cells.filter(
-      ({ slot }) =>
-        waiting.has(slot) || node.marks.has(slot) || rules.nodes.get(slot)?.route.some(known),
+    const survey = surveyOf(this.cells);
+    const tail = this.cells.slice(survey.length);
+    const matters = (slot: Slot) =>
+      node.marks.has(slot) ||
+      survey.waiting.has(slot) ||
+      rules.nodes.get(slot)?.route.some(known) ||
+      tail.some((cell) => cell.contested && cell.slot === slot);
+    const slots = new Set([...survey.slots].filter(matters));
+    const early = survey.answer(
+      () => `cells of ${[...slots]}`,
+      () => this.cells.slice(0, survey.length).filter(({ slot }) => slots.has(slot)),
     );
     const lost = { ...makeCell(NOBODY, 0, null), omitted: true };
     const conflict: Conflict = { kind: CHAINED, table, id, lost, won, seen: from.seen, follows };
     const chains = entry(sequences, sequence, () => new Map());
-    return entry(chains, `${table} ${id}`, () => new Chain()).write(conflict, cells);
+    return entry(chains, `${table} ${id}`, () => new Chain()).writeAfter(
+      conflict,
+      early,
+      tail.filter(({ slot }) => matters(slot)),
+    );
   }
 
   /** Returns the conflict of the write with one that a cell includes. */
@@ -668,13 +704,22 @@ class Write {
    */
   private losers(): number[] {
     const { cells, node } = this;
+    const survey = surveyOf(cells);
     const [found, replaced] = [[] as number[], new Set<Slot>()];
-    for (let i = cells.length; i-- > 0 && cells[i].position > this.from.seen;) {
+    const isUnseen = (cell: Cell) =>
+      node.marks.has(cell.slot) && !(this.saw(cell) && this.saw(cell.with));
+    for (let i = cells.length; i-- > survey.length && found.length <= LISTED_CELLS;) {
       const { slot, reported, contested } = cells[i];
-      const isNews = node.marks.has(slot) && !(reported && replaced.has(slot));
-      if (isNews && !(this.saw(cells[i]) && this.saw(cells[i].with))) found.push(i);
-      if (found.length > LISTED_CELLS) break;
+      if (!(reported && replaced.has(slot)) && isUnseen(cells[i])) found.push(i);
       if (!contested) replaced.add(slot);
+    }
+    const early = this.ask(survey, "unseen", () =>
+      cells.slice(0, survey.length).flatMap((cell, i) => (isUnseen(cell) ? i : [])),
+    );
+    for (let n = early.length; n-- > 0 && found.length <= LISTED_CELLS;) {
+      const { slot, reported } = cells[early[n]];
+      if (!reported || !(replaced.has(slot) || survey.lastPlain.get(slot)! > early[n]))
+        found.push(early[n]);
     }
     return found.reverse();
   }

@@ -5,7 +5,7 @@ import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "
 import { Deletions } from "./deletion.js";
 import { isFill } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
-import { dependencies, fold, prune } from "./fold.js";
+import { dependencies, fold, LONG_CHAIN, prune, pruneEnd } from "./fold.js";
 import { at } from "./itemwise.js";
 import { Formulas } from "./formula.js";
 import { keeping } from "./keep.js";
@@ -45,6 +45,9 @@ export class Translator {
   private readonly ruled = new Set<Slot>();
   /** For each slot that names a record's parent, the first version in which it does. */
   private readonly tiedSince = new Map<Slot, number>();
+
+  /** The long records that have been pruned under this catalog. */
+  private readonly pruned = new WeakSet<Cell[]>();
 
   /** `eras` are those of the server's catalog, by revision. */
   constructor(
@@ -255,8 +258,15 @@ export class Translator {
       Object.assign(record, { deleted: true, deletion: stampOf(from) });
       conflicts?.push(...this.deletions.deletion(record, op, from, this.era(from).latest));
     }
-    for (const set of sets) join(this, cells, set, op, index, from, conflicts);
-    prune(this.nodes, cells);
+    let atEnd = true; // no cell has been absorbed, but for the last
+    for (const set of sets) {
+      const [had, follows] = [cells.length, cells.at(-1)?.slot === set.slot];
+      join(this, cells, set, op, index, from, conflicts);
+      atEnd &&= cells.length > had || follows;
+    }
+    if (atEnd && this.pruned.has(cells)) pruneEnd(this.nodes, cells, sets.length);
+    else prune(this.nodes, cells);
+    if (cells.length > LONG_CHAIN) this.pruned.add(cells);
   }
 
   /** Returns the fields of one record, with its id but without its lists. */

@@ -5,6 +5,7 @@
 
 import { entry, equal } from "../data.js";
 import { Pass } from "../lens/chain.js";
+import { writersOf } from "../lens/conflict.js";
 import { CHAINED, Chain, DELETION, losses, OVERWRITE, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Conflict, Translator } from "../lens/index.js";
 import { merged } from "../lens/merge.js";
@@ -98,6 +99,8 @@ class ConflictRows {
   private readonly ends = new Map<string, { key?: string; row?: StoredConflict; chain?: Chain }>();
   /** For each record, how many of those cells are known to be the first of the conflict that came last. */
   private readonly known = new Map<string, number>();
+  /** For each record, the indexes of the cells of that conflict in which this device has a write. */
+  private readonly own = new Map<string, number[]>();
 
   constructor(private readonly tx: Transaction) {
     this.author = device(tx).author;
@@ -115,12 +118,12 @@ class ConflictRows {
   addChained(row: StoredConflict, cells: readonly Cell[]): void {
     const known = Math.min(this.known.get(recordOf(row)) ?? 0, row.kept!);
     this.known.set(recordOf(row), known);
-    const mayHaveLost = (cell: Cell) =>
-      cell.position > row.seen! &&
-      (cell.author === this.author ||
-        cell.with?.author === this.author ||
-        !!cell.earlier?.some(({ author }) => author === this.author));
-    if (row.won.author !== this.author && !cells.some(mayHaveLost)) return;
+    const own = entry(this.own, recordOf(row), () => []);
+    while (own.at(-1)! >= row.kept!) own.pop();
+    for (let i = row.kept!; i < cells.length; i++)
+      if (writersOf(cells[i]).some(({ author }) => author === this.author)) own.push(i);
+    const mayHaveLost = own.length > 0 && cells[own.at(-1)!].position > row.seen!;
+    if (row.won.author !== this.author && !mayHaveLost) return;
     const key = this.freeKey(CONFLICTS, row);
     if (!key) return;
     const arrival = this.nextArrival();
