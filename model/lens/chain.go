@@ -20,6 +20,7 @@ import (
 type Chain struct {
 	cells []Cell
 	since uint64 // the position of the last conflict that left out nothing
+	start []Cell // cells that those are known to start with
 }
 
 // Read takes in the next conflict of the sequence. It returns false if that leaves out cells which the chain lacks.
@@ -27,6 +28,9 @@ type Chain struct {
 func (ch *Chain) Read(c *Conflict) bool {
 	if c.Kept > len(ch.cells) {
 		return false
+	}
+	if c.Kept < len(ch.start) {
+		ch.start = nil
 	}
 	ch.cells = append(ch.cells[:c.Kept], c.Before...)
 	return true
@@ -39,19 +43,27 @@ func (ch *Chain) Whole(c Conflict) Conflict {
 }
 
 // Write returns a whole conflict as the next of the sequence.
-func (ch *Chain) Write(c Conflict) Conflict { return ch.write(c, func(*Cell) bool { return true }) }
+func (ch *Chain) Write(c Conflict) Conflict {
+	return ch.write(c, nil, func(schema.Slot) bool { return true })
+}
 
-// write is Write, and also drops the cells that do not matter.
-func (ch *Chain) write(c Conflict, matters func(*Cell) bool) Conflict {
-	cells := c.Before
+// write is Write for a conflict whose cells come after some others, and also drops those of its own that do not matter. It does
+// not look at start if it was given that very slice last time.
+func (ch *Chain) write(c Conflict, start []Cell, matters func(schema.Slot) bool) Conflict {
+	parts := [...][]Cell{start, c.Before}
 	c.Before, c.Kept = nil, 0
-	for i := range cells {
-		switch cell := &cells[i]; {
-		case !matters(cell):
-		case c.Before == nil && c.Kept < len(ch.cells) && sameCell(cell, &ch.cells[c.Kept]):
-			c.Kept++
-		default:
-			c.Before = append(c.Before, Cell{Stamp: cell.Stamp, Set: cell.Set, Merge: cell.Merge})
+	if len(start) > 0 && len(ch.start) > 0 && &start[0] == &ch.start[0] {
+		parts[0], c.Kept = nil, len(start)
+	}
+	for _, cells := range parts {
+		for i := range cells {
+			switch cell := &cells[i]; {
+			case !matters(cell.Slot):
+			case c.Before == nil && c.Kept < len(ch.cells) && sameCell(cell, &ch.cells[c.Kept]):
+				c.Kept++
+			default:
+				c.Before = append(c.Before, Cell{Stamp: cell.Stamp, Set: cell.Set, Merge: cell.Merge})
+			}
 		}
 	}
 	if c.Kept == 0 {
@@ -59,6 +71,7 @@ func (ch *Chain) write(c Conflict, matters func(*Cell) bool) Conflict {
 	}
 	c.Since = ch.since
 	ch.Read(&c)
+	ch.start = start
 	return c
 }
 
@@ -85,7 +98,7 @@ func (all Chains) Of(c *Conflict) *Chain {
 
 // chained returns the one conflict that stands for all of the write's. It has the cells that a contest could read.
 func (w *write) chained(cells []Cell, chains Chains) Conflict {
-	c := Conflict{Kind: Chained, Table: w.op.Table, ID: w.op.ID, Won: w.cell, Before: cells, Seen: w.from.Seen, Follows: w.op.Follows}
+	c := Conflict{Kind: Chained, Table: w.op.Table, ID: w.op.ID, Won: w.cell, Before: cells[w.survey.size():], Seen: w.from.Seen, Follows: w.op.Follows}
 	chain, horizon := new(Chain), max(w.era(&w.from).latest, w.from.Version)
 	if chains != nil {
 		chain = chains.Of(&c)
@@ -95,15 +108,19 @@ func (w *write) chained(cells []Cell, chains Chains) Conflict {
 	}
 	known := func(h *hop) bool { return h.version() <= horizon }
 	var waiting []schema.Slot // those with a contested cell, which need not have a lens
-	for i := range cells {
-		if cell := &cells[i]; cell.contested() && !slices.Contains(waiting, cell.Slot) {
+	if w.survey != nil {
+		waiting = slices.Clone(w.survey.waiting)
+	}
+	for i := range c.Before {
+		if cell := &c.Before[i]; cell.contested() && !slices.Contains(waiting, cell.Slot) {
 			waiting = append(waiting, cell.Slot)
 		}
 	}
-	return chain.write(c, func(cell *Cell) bool {
-		s := w.slotIn(w.slot.graph, cell.Slot)
+	matters := func(id schema.Slot) bool {
+		s := w.slotIn(w.slot.graph, id)
 		return s != nil && (w.slot.sets(s) || slices.ContainsFunc(s.route, known) || slices.Contains(waiting, s.id))
-	})
+	}
+	return chain.write(c, w.survey.choose(cells, matters), matters)
 }
 
 // missed reports whether the winner of a [Chained] conflict had not seen a write.

@@ -268,14 +268,21 @@ func (c *Cell) mark(lost *Cell, stamp Stamp) {
 // many to list. One who has been told once is not told again after a later write has replaced theirs in the same slot.
 func (w *write) losers(cells []Cell) (found []int) {
 	var replaced []schema.Slot
-	for i := len(cells) - 1; i >= 0 && cells[i].Position > w.from.Seen && len(found) <= listedCells; i-- {
+	for i := len(cells) - 1; i >= w.survey.size() && cells[i].Position > w.from.Seen && len(found) <= listedCells; i-- {
 		c := &cells[i]
 		known := slices.Contains(replaced, c.Slot)
-		if !(c.Reported && known) && w.overwrites(c) && (!w.saw(&c.Stamp) || c.Merge != nil && !w.saw(&c.Merge.With)) {
+		if !(c.Reported && known) && w.misses(c) {
 			found = append(found, i)
 		}
 		if !known && !c.contested() {
 			replaced = append(replaced, c.Slot)
+		}
+	}
+	for _, i := range slices.Backward(w.surveyed(cells).unseen) {
+		if c := &cells[i]; len(found) > listedCells {
+			break
+		} else if !c.Reported || !slices.Contains(replaced, c.Slot) && w.survey.lastPlain[c.Slot] <= i {
+			found = append(found, i)
 		}
 	}
 	slices.Reverse(found)

@@ -129,3 +129,6 @@ func (t *Translator) IsUntranslated(id schema.Slot, cells []Cell) bool {
 
 // Rebased reports whether c makes only its difference from its base.
 func Rebased(c *Cell) bool { return c.rebased() }
+
+// Survey returns the survey that r has, for a test to tell one from the next.
+func Survey(r *Record) any { return r.survey }

@@ -151,11 +151,12 @@ type write struct {
 	clashed bool
 	// deferred says that it would have been merged at once, but for the size of what it met.
 	deferred bool
+	survey   *survey
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
 func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, list listing, conflicts []Conflict) ([]Cell, []Conflict) {
-	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false}
+	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	} else if w.keepsFill(cells, set) {
@@ -257,12 +258,17 @@ func (w *write) rivals(c *Cell) bool {
 }
 
 func (w *write) meetsUnseen(cells []Cell) bool {
-	for i := len(cells) - 1; i >= 0 && cells[i].Position > w.from.Seen; i-- {
+	for i := len(cells) - 1; i >= w.survey.size() && cells[i].Position > w.from.Seen; i-- {
 		if w.rivals(&cells[i]) {
 			return true
 		}
 	}
-	return false
+	return w.surveyed(cells).hasRival
+}
+
+// misses reports whether the write overwrites, in c, a write that its author had not seen.
+func (w *write) misses(c *Cell) bool {
+	return c.Position > w.from.Seen && w.overwrites(c) && (!w.saw(&c.Stamp) || c.Merge != nil && !w.saw(&c.Merge.With))
 }
 
 // baseOf returns the value that the author saw, if it is one that the slot could have held.

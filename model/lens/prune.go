@@ -32,6 +32,7 @@ func (t *Translator) Update(r *Record, op *Op, index int, from *Origin) {
 type listing struct {
 	chains   Chains
 	unwanted bool
+	survey   *survey // of the record's cells
 }
 
 func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list listing, conflicts []Conflict) []Conflict {
@@ -62,6 +63,10 @@ func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list list
 	for i := range sets {
 		had := len(r.Cells)
 		follows := had > 0 && r.Cells[had-1].Slot == sets[i].Slot
+		if index >= leastTail { // a short edit would gain nothing
+			r.survey = r.survey.resurvey(r.Cells, from)
+			list.survey = r.survey
+		}
 		r.Cells, conflicts = t.join(r.Cells, &sets[i], op, index, from, list, conflicts)
 		atEnd = atEnd && (len(r.Cells) > had || follows)
 		if s := t.slot(sets[i].Slot); s != nil && len(s.route) > 0 {

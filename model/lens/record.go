@@ -110,6 +110,8 @@ type Record struct {
 	// Deletion is the stamp of the delete, for as long as the record is deleted.
 	Deletion Stamp
 	Cells    []Cell
+
+	survey *survey // saves work in a long edit of a long chain
 }
 
 // Status says whether a record exists, whatever has become of its ancestors.
@@ -141,7 +143,7 @@ func (r *Record) Clone() *Record {
 		return &Record{}
 	}
 	clone := *r
-	clone.Cells = slices.Clone(r.Cells)
+	clone.Cells, clone.survey = slices.Clone(r.Cells), nil
 	return &clone
 }
 

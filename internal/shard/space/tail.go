@@ -272,7 +272,7 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 		if t.from.Position <= asOf || !v.reader.mayReplay(t) {
 			continue
 		} else if len(record.Cells) > longChainCells {
-			v.reader.core.Yield() // each write to such a record looks at all its cells
+			v.reader.core.Yield() // a write to such a record may look at all its cells
 		}
 		if found == nil {
 			v.reader.translator.Update(record, &t.op, t.index, t.from)

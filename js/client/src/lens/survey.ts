@@ -8,6 +8,9 @@ import type { Cell } from "./record.js";
 /** How many of the last cells a new survey leaves out, and how many there may be before it is made again. */
 const [LEAST_TAIL, MOST_TAIL] = [32, 128];
 
+/** Bounds the memory of a survey. */
+const KEPT_ANSWERS = 64;
+
 /** What is known of the first cells of a record. */
 export class Survey {
   readonly slots = new Set<Slot>();
@@ -38,6 +41,7 @@ export class Survey {
 
   /** Answers a question about these cells, and remembers that if there are any. */
   answer<T>(question: () => string, find: () => T): T {
+    if (this.answers.size > KEPT_ANSWERS) this.answers.clear();
     return this.length === 0 ? find() : (entry(this.answers, question(), find) as T);
   }
 }
