@@ -109,9 +109,6 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 	}
 	c.erasing = true
 	isErased := func(cell lens.Cell) bool { return erased[replica.Key{Table: cell.Slot}] }
-	drops := func(op *lens.Op, set lens.Set) bool {
-		return erased[replica.Key{Table: op.Table, ID: op.ID}] || erased[replica.Key{Table: set.Slot}]
-	}
 	for key, record := range s.replica.All {
 		if slices.ContainsFunc(record.Cells, isErased) {
 			record.Cells = slices.DeleteFunc(record.Cells, isErased)
@@ -119,9 +116,12 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 		}
 	}
 	for key, found := range c.conflicts {
+		isGone := func(key replica.Key) bool {
+			return erased[key] && !(spared[key].InUse() && spared[key].Has(found.Position()))
+		}
 		if found.space != s.name {
 			continue
-		} else if gone := erased[replica.Key{Table: found.Table, ID: found.ID}]; !gone && found.Kind == lens.Chained {
+		} else if gone := isGone(replica.Key{Table: found.Table, ID: found.ID}); !gone && found.Kind == lens.Chained {
 			found.Before = slices.Clone(found.Before)
 			for _, cell := range found.Cells() {
 				if isErased(*cell) {
@@ -136,15 +136,24 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 			continue
 		}
 		found.Before = slices.DeleteFunc(slices.Clone(found.Before), isErased)
-		found.Work, _ = withoutSets(found.Work, drops)
+		found.Work, _ = withoutSets(found.Work, func(op *lens.Op, set lens.Set) bool { return isGone(keyOf(op)) || erased[replica.Key{Table: set.Slot}] })
 		c.putConflict(key, found)
 	}
 	for _, e := range slices.Concat(c.queue, c.rejected) {
 		if e.Space != s.name {
 			continue
 		}
-		isGone := func(key replica.Key) bool { return erased[key] && !spared[key].Has(e.seen) }
-		c.redact(e, func(op *lens.Op, set lens.Set) bool { return isGone(keyOf(op)) || erased[replica.Key{Table: set.Slot}] })
+		// If its author had seen nothing, the server gives an edit to whichever record has the id.
+		mayApply := e.seen == 0 && (e.entry.Verdict == nil || e.entry.Verdict.Code == "")
+		isGone := func(key replica.Key) bool {
+			return erased[key] && !spared[key].Has(e.seen) && !(mayApply && spared[key].InUse())
+		}
+		c.redact(e, func(op *lens.Op, set lens.Set) bool {
+			if len(op.Sets) == 1 && c.translator.IsOrder(set.Slot) { // see [lens.OnlyPlaces]
+				return false
+			}
+			return isGone(keyOf(op)) || erased[replica.Key{Table: set.Slot}]
+		})
 		for i := range e.ops {
 			if key := keyOf(&e.ops[i]); isGone(key) && !slices.Contains(e.entry.Erased, key) {
 				e.entry.Erased = append(e.entry.Erased, key)

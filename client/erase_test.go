@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,5 +152,69 @@ func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing
 	}
 	if w.sync(ana); len(ana.Conflicts()) > 0 || len(hers.List(inspections)) > 0 {
 		t.Errorf("she has %v, with the conflicts %v", hers.List(inspections), ana.Conflicts())
+	}
+}
+
+// A job moves away, another gets its id in the old space, and the first is erased.
+func TestADeviceForgetsAnErasedRecordWhoseIDIsInUseAgain(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"follows the space", "has left the space"} {
+		w := &world{t, t.Context(), startNode(t), "north:crew"}
+		ana, hers := w.open(w.config(1, client.NewMemory()))
+		bo, his := w.open(w.config(1, client.NewMemory()))
+		operator := admin.New(w.url, "")
+		use := func(text string) { // Ana gets a conflict and a rejected edit
+			must.Get(hers.Create(inspections, "x", fields{"title": text}))
+			w.sync(ana, bo)
+			must.Get(his.Update(inspections, "x", fields{"title": text + " of Bo"}))
+			must.Get(hers.Update(inspections, "x", fields{"title": text + " of Ana"}))
+			must.Get(hers.Delete(inspections, "x"))
+			must.Get(hers.Update(inspections, "x", fields{"notes": text}))
+			must.Get(hers.Restore(inspections, "x"))
+			w.sync(bo, ana)
+		}
+		use("secret")
+		must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, "south:crew"))
+		w.sync(ana)
+		use("namesake")
+		if how == "has left the space" {
+			must.Do(t, ana.Leave(w.space))
+		}
+		must.Get(operator.EraseRecord(w.ctx, "south:crew", inspections, "x", 1, model.Erase{}))
+		w.sync(ana, bo)
+		first, second := ana.Rejected()[0].Ops()[0], ana.Rejected()[1].Ops()[0]
+		if len(first.Set) > 0 || second.Set["notes"] != "namesake" {
+			t.Errorf("a device that %s keeps the edits %v and %v", how, first, second)
+		}
+		if kept := fmt.Sprint(bo.Conflicts()); strings.Contains(kept, "secret") || !strings.Contains(kept, "namesake") {
+			t.Errorf("the conflicts are %v", kept)
+		}
+	}
+}
+
+// Ana has made room in a list by giving a position to an item, which is erased before she sends that.
+func TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces(t *testing.T) {
+	t.Parallel()
+	const photos, blocked = "inspections.photos", "north:blocked"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	operator := admin.New(w.url, "")
+	must.Get(hers.Create(inspections, "x", fields{"title": "Boiler"}))
+	must.Get(hers.Edit(lens.NamedOp{Op: "create", Collection: photos, ID: "p", Parent: "x"}))
+	w.sync(ana)
+	must.Get(operator.Quarantine(w.ctx, blocked, true))
+	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	edit := must.Get(hers.Edit(
+		lens.NamedOp{Op: "update", Collection: photos, ID: "p", Position: "a1"},
+		lens.NamedOp{Op: "create", Collection: photos, ID: "q", Parent: "x", Position: "a0"}))
+	must.Get(operator.EraseRecord(w.ctx, w.space, photos, "p", 1, model.Erase{}))
+	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
+	ana.Connect()
+	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
+		<-changed
+	}
+	must.Get(operator.Quarantine(w.ctx, blocked, false))
+	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != "" {
+		t.Errorf("the verdict is %v", verdict)
 	}
 }

@@ -326,6 +326,12 @@ func (s Spared) Has(seen uint64) bool {
 	return seen != 0 && (len(s)-i)%2 == 1
 }
 
+// FarPosition is later than any in a log, and twice it is still a safe integer.
+const FarPosition = 1 << 50
+
+// InUse reports whether the id has outlived the erased record. Whatever has the id now is then to be left alone.
+func (s Spared) InUse() bool { return len(s) > 0 && s[len(s)-1] == FarPosition }
+
 // Follows returns the positions as an op of kind [lens.Erase] has them.
 func (s Spared) Follows() (f lens.Follows) {
 	for _, position := range s {

@@ -45,6 +45,7 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		for i := range edit.ops {
 			op := &edit.ops[i]
 			switch {
+			case op.Kind == lens.Erase && wire.SparedBy(op).InUse(): // a follower dropped that record when it gave up its id
 			case op.Kind == lens.Erase && op.ID != "":
 				// The edits that made the record are gone from the log, so nothing says what it was, or where it showed.
 				gone := lens.Op{Kind: lens.Purge, Table: op.Table, ID: op.ID}

@@ -125,9 +125,6 @@ const announcedOps = 2 * lens.MaxOps
 // ops returns the ops that announce it. That of a record says which edits are for its namesakes, so that a device spares those.
 func (e *Erasure) ops(spared func(wire.Key) wire.Spared) (ops []lens.Op) {
 	for _, record := range e.Records {
-		if record.Through != forEver {
-			continue
-		}
 		ops = append(ops, lens.Op{Kind: lens.Erase, Table: record.Table, ID: record.ID, Follows: spared(record.Key).Follows()})
 	}
 	for _, slot := range e.Slots {

@@ -431,7 +431,7 @@ var ReadErased = Read[ErasedQuestion, wire.Erased]{Name: "erased", Run: func(r *
 		a.Last = v.erasures().announced
 	}
 	for _, record := range q.Records {
-		if v.IsErased(record) {
+		if v.IsErased(record) || v.tenuresOf(record).anyErased() {
 			times := v.spared(record)
 			if times == nil {
 				times = wire.Spared{0}

@@ -127,7 +127,7 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 	for k, stored := range r.scan(prefix, nil) {
 		var all tenures
 		r.fail(decode(string(stored), all.read))
-		if record := k.recordKey(len(prefix)); erased[record] || all.erasedIdentities() != nil {
+		if record := k.recordKey(len(prefix)); erased[record] || all.anyErased() {
 			known[record] = all
 		}
 	}

@@ -60,18 +60,23 @@ func (all tenures) meantBy(seen uint64) *tenure {
 	return nil
 }
 
-// farPosition is later than any in a log, and twice it is still a safe integer.
-const farPosition = 1 << 50
-
-// spared returns the times from which an edit is for a record that has not been erased.
-func (all tenures) spared() (times wire.Spared) {
-	wasSpared := false
+// spared returns the times from which an edit is for a record that has not been erased. inUse says that the id itself is
+// not reserved, since the records that have been erased had all given it up.
+func (all tenures) spared(inUse bool) (times wire.Spared) {
+	wasSpared := inUse
+	if inUse {
+		times = wire.Spared{wire.FarPosition}
+	}
 	for _, t := range slices.Backward(all) {
-		if isSpared := !t.erased && !t.shared; isSpared != wasSpared {
-			times, wasSpared = slices.Insert(times, 0, min(t.until, farPosition)), isSpared
+		if isSpared := !t.erased && !t.shared || t.shared && inUse; isSpared != wasSpared {
+			times, wasSpared = slices.Insert(times, 0, min(t.until, wire.FarPosition)), isSpared
 		}
 	}
 	return times
+}
+
+func (all tenures) anyErased() bool {
+	return slices.ContainsFunc(all, func(t tenure) bool { return t.erased })
 }
 
 // erasedIdentities returns those of the records that have been erased.
@@ -105,8 +110,13 @@ func (v *View) tenuresOf(record wire.Key) (all tenures) {
 	return all
 }
 
-func (s *state) spared(record wire.Key) wire.Spared { return s.tenuresOf(record).spared() }
-func (v *View) spared(record wire.Key) wire.Spared  { return v.tenuresOf(record).spared() }
+func (s *state) spared(record wire.Key) wire.Spared {
+	return s.tenuresOf(record).spared(!s.isErased(record))
+}
+
+func (v *View) spared(record wire.Key) wire.Spared {
+	return v.tenuresOf(record).spared(!v.IsErased(record))
+}
 
 // identityOf returns that of a record which is here, or 0 if it has never moved.
 func (v *View) identityOf(record wire.Key) uint64 {
@@ -157,7 +167,14 @@ func (s *state) eraseTenures(record ErasedRecord) {
 	all, identity := s.tenuresOf(record.Key), record.Identity
 	switch {
 	case identity != 0:
-	case len(all) == 0 || record.Through != forEver || s.isErased(record.Key) || s.has(record.Key) && all.present() == nil:
+	case record.Through != forEver: // it had expired, or had only passed through, and so it may have no tenure yet
+		i, found := slices.BinarySearchFunc(all, record.Through, func(t tenure, until uint64) int { return cmp.Compare(t.until, until) })
+		if !found {
+			s.setTenures(record.Key, slices.Insert(all, i, tenure{until: record.Through, erased: true, died: true}))
+			s.beginErasing()
+		}
+		return
+	case len(all) == 0 || s.isErased(record.Key) || s.has(record.Key) && all.present() == nil:
 		return
 	default:
 		identity = all[len(all)-1].identity

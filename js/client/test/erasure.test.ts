@@ -117,6 +117,48 @@ test("a pending edit outlives the erasure of a namesake that was there before an
   expect(ana.db.pending[1].ops).toMatchObject([{ id: "x", set: { notes: "Leaks" } }]);
 });
 
+test("a device forgets an erased record whose id is in use again, and nothing of its namesake", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const [ana, bo] = [await device(1), await device(1)];
+  async function use(mark: string) {
+    await bo.inspections.create({ id: "x", title: `${mark}-name` });
+    for (const { db } of [bo, ana]) await db.synced();
+    ana.db.disconnect();
+    await ana.inspections.update("x", { title: `${mark}-mine` });
+    await bo.inspections.update("x", { title: `${mark}-them` });
+    await bo.db.synced();
+    ana.db.connect();
+    await ana.db.synced();
+  }
+  await use("gone");
+  await bo.inspections.move("x", "south:crew");
+  await use("kept");
+  await erase("record", "south:crew", "inspections", "x", "--version", "1");
+  await ana.db.synced();
+  await vi.waitFor(() => expect(ana.marks().join()).not.toContain("gone"), { timeout: 60_000 });
+  expect(ana.db.conflicts).toHaveLength(1);
+  expect(ana.inspections.get("x")).toMatchObject({ title: "kept-mine" });
+});
+
+test("a pending edit outlives the erasure of an item to which it only gives a position", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, bo] = [await device(1), await device(1)];
+  await bo.inspections.create({ id: "x", title: "Boiler", photos: [{ url: "1" }, { url: "2" }] });
+  for (const { db } of [bo, ana]) await db.synced();
+  await shapeshift("space", "quarantine", "north:blocked", "--url", cluster.url);
+  await ana.db.space("north:blocked").inspections.create({ title: "Other" });
+  const [first, second] = ana.inspections.get("x")!.photos;
+  await ana.inspections.update("x", { notes: "Leaks", photos: [second, first] });
+  const [{ id }] = ana.db.pending[1].ops.filter((op) => op.id !== "x");
+  await erase("record", SPACE, "inspections.photos", id, "--version", "1");
+  await bo.inspections.create({ id: "later", title: "After the erasure" });
+  await vi.waitUntil(() => ana.inspections.get("later"), { timeout: 60_000 });
+  await shapeshift("space", "release", "north:blocked", "--url", cluster.url);
+  await ana.db.synced();
+  expect(ana.db.rejected).toEqual([]);
+  expect(ana.inspections.get("x")).toMatchObject({ notes: "Leaks" });
+});
+
 test("an erased field leaves a device, and the rest of its old edits is applied", async () => {
   const { cluster, erase, device } = await start(MIGRATIONS);
   const [old, bo] = [await device(1), await device(5)];

@@ -39,7 +39,8 @@ function writesIn(cells: readonly Cell[]): Cell[] {
 export class Deletions {
   /** By the parent's table, and then by the slot that holds its id. */
   private readonly below = new Map<Slot, Map<Slot, ChildLink>>();
-  private readonly orders = new Set<Slot>();
+  /** The slots that hold the positions of items. */
+  readonly orders = new Set<Slot>();
 
   constructor(oldestFirst: readonly Version[]) {
     for (const { number, tables } of oldestFirst) {

@@ -10,6 +10,9 @@ import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.
 import { noteErasure, SENT } from "./layout.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
+/** An op that ends with this position is for an id that has outlived the erased record. */
+const FAR_POSITION = 2 ** 50;
+
 /** Yields the record and the slot of each value in the conflicts, and in the edits that are rejected or set aside. */
 function* keptValues(rows: Readable): Iterable<[space: string, record: Key, slot: number]> {
   const ofOps = function* (space: string, ops: readonly Op[] = []) {
@@ -62,47 +65,54 @@ export function noteErased(tx: Transaction, { space, keys, since }: Erased): voi
 }
 
 /** Carries out the erasures that this transaction has heard of, once all else is in its place. */
-export function erase(tx: Transaction): void {
+export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): void {
   for (const [space, { ops }] of tx.all(ERASING)) {
     // An op names a record, a field if it has no id, or a file if it has no table.
     const erased = new Set(ops.map(({ table, id }) => `${table} ${id}`));
     const stays = ({ slot }: SlotValue) => !erased.has(`${slot} `);
-    const isGone = ({ table, id }: { table: number; id: string }) => erased.has(`${table} ${id}`);
-    const redact = (op: Op): Op => ({ ...op, sets: isGone(op) ? [] : op.sets.filter(stays) });
-    // Other records may have had the id. An edit is for one of those if an odd number of the op's positions are later.
     const times = new Map(ops.map(({ table, id, follows = [] }) => [`${table} ${id}`, follows]));
-    const isForAnother = (seen: number, { table, id }: Op) =>
-      seen > 0 && (times.get(`${table} ${id}`) ?? []).filter(([, at]) => at > seen).length % 2 > 0;
-    const redactEdit = <T extends { seen: number; ops: readonly Op[] }>(edit: T) => ({
-      ...edit,
-      ops: edit.ops.map((op) =>
-        isForAnother(edit.seen, op) ? { ...op, sets: op.sets.filter(stays) } : redact(op),
-      ),
-    });
+    const timesOf = ({ table, id }: Key) => times.get(`${table} ${id}`);
+    const isInUse = (key: Key) => timesOf(key)?.at(-1)?.[1] === FAR_POSITION;
+    // Other records may have had the id. An edit is for one of those if an odd number of the op's positions are later.
+    const wasErased = (key: Key, seen: number) => {
+      const later = timesOf(key)?.filter(([, at]) => at > seen).length;
+      return later !== undefined && (seen === 0 || later % 2 === 0);
+    };
+    // The server drops an op that only gives an erased item a position. It would reject the edit for an empty one.
+    const onlyPlaces = ({ sets }: Op) => sets.length === 1 && orderSlots().has(sets[0].slot);
+    const redact = (ops: readonly Op[], goes: (op: Op) => boolean) =>
+      ops.map((op) => ({ ...op, sets: goes(op) && !onlyPlaces(op) ? [] : op.sets.filter(stays) }));
     const change = <T extends { space: string }>(bucket: Bucket<T>, to: (row: T) => T | void) => {
       for (const [key, row] of tx.all(bucket))
         if (row.space === space) tx.put(bucket, key, to(row)!);
     };
 
     change(QUEUE, (edit) => {
-      const goes = (op: Op) => isGone(op) && !isForAnother(edit.seen, op);
+      // If its author had seen nothing, the server gives an edit to whichever record has the id.
+      const goes = (op: Op) => wasErased(op, edit.seen) && !(edit.seen === 0 && isInUse(op));
       const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
-      return { ...redactEdit(edit), ...(erased.length > 0 && { erased }) };
+      return { ...edit, ops: redact(edit.ops, goes), ...(erased.length > 0 && { erased }) };
     });
-    change(REJECTED, (edit) =>
-      edit.code === "invalid" && edit.ops.some((op) => redact(op).sets.length < op.sets.length)
-        ? { ...redactEdit(edit), reason: "erased" } // it may have quoted a value
-        : redactEdit(edit),
-    );
-    changeApplied(tx, space, redactEdit);
+    change(REJECTED, (edit) => {
+      const ops = redact(edit.ops, (op) => wasErased(op, edit.seen));
+      const hasLost = ops.some(({ sets }, i) => sets.length < edit.ops[i].sets.length);
+      // The reason may have quoted a value.
+      return { ...edit, ops, ...(edit.code === "invalid" && hasLost && { reason: "erased" }) };
+    });
+    changeApplied(tx, space, (edit) => ({
+      ...edit,
+      ops: redact(edit.ops, (op) => wasErased(op, edit.seen || (isInUse(op) && edit.after) || 0)),
+    }));
     for (const bucket of [CONFLICTS, DELETIONS])
       change(bucket, (c) => {
+        const at = Math.max(c.lost.position, c.won.position);
+        const isGone = (key: Key) => wasErased(key, isInUse(key) ? at : 0);
         if (isGone(c)) return undefined;
         // The cells of a chained conflict keep their places, since later ones count them.
         const blank = (cell: Cell) => (stays(cell) ? cell : makeCell(cell, 0, null));
         if (c.kind === CHAINED) return { ...c, won: blank(c.won), before: c.before!.map(blank) };
         if (!stays(c.lost) || !stays(c.won)) return undefined;
-        return { ...c, before: c.before?.filter(stays), work: c.work?.map(redact) };
+        return { ...c, before: c.before?.filter(stays), work: c.work && redact(c.work, isGone) };
       });
     // No device keeps a space with no name, so the file leaves the cache.
     for (const [id, copy] of tx.all(FILES))

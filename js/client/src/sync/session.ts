@@ -238,7 +238,7 @@ export class Session {
     dropApplied(tx);
     if (this.frugal) shedApplied(tx);
     else keepApplied(tx);
-    erase(tx);
+    erase(tx, () => this.lenses().server.deletions.orders);
     return taken;
   }
 
