@@ -159,7 +159,7 @@ func Start(config Config) (*Node, error) {
 	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	n.run(
 		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
-		func(ctx context.Context) { n.Shards.RetryHeld(ctx, config.Cluster.Logger) },
+		func(ctx context.Context) { n.Shards.RetryHeld(ctx, store, config.Cluster.Logger) },
 		func(ctx context.Context) { n.Shards.PrepareRules(ctx, store.Load, config.Cluster.Logger) },
 		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier) },
 		func(ctx context.Context) { n.publish(ctx, config.Migrations) },

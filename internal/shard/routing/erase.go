@@ -37,7 +37,7 @@ var ErrTrailLost = errors.New("the record has moved, and has since expired or mo
 // After any error but those two, the erasure may yet be finished. To ask again is safe.
 func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
 	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
-	err = e.erase(ctx, space.ErasureQuestion{Space: name, Root: record})
+	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record})
 	return e.spaces, err
 }
 
@@ -48,6 +48,23 @@ type eraser struct {
 	reserve bool
 	spaces  []string
 	waiting []string // the spaces whose steps go on once those of the present one are done
+	done    []doneErasure
+}
+
+// A doneErasure is one that needs only to be closed.
+type doneErasure struct {
+	space string
+	close []byte
+}
+
+// run carries out an erasure, and closes it in no space until it is done in all. If a record has been in one space twice, each of
+// two spaces comes before the other. A caller who found the erasure closed in one would not wait for the other.
+func (e *eraser) run(ctx context.Context, q space.ErasureQuestion) error {
+	err := e.erase(ctx, q)
+	for i := 0; i < len(e.done) && err == nil; i++ {
+		_, err = e.proposeAbout(ctx, e.done[i].space, e.done[i].close)
+	}
+	return err
 }
 
 func (c *Client) planErasure(ctx context.Context, q space.ErasureQuestion) (space.ErasurePlan, error) {
@@ -56,8 +73,8 @@ func (c *Client) planErasure(ctx context.Context, q space.ErasureQuestion) (spac
 
 // erase takes one space through the steps of an erasure, from whichever it has reached.
 func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
-	rounds := 0
-	for mine, erasedElsewhere := !slices.Contains(e.waiting, q.Space), uint64(0); ; {
+	rounds, isDone := 0, slices.ContainsFunc(e.done, func(d doneErasure) bool { return d.space == q.Space })
+	for mine, erasedElsewhere := !isDone && !slices.Contains(e.waiting, q.Space), uint64(0); ; {
 		plan, err := e.plan(ctx, q)
 		if err != nil {
 			return err
@@ -94,10 +111,10 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 		case open.Position == 0:
 			command, rounds = plan.Announce(q.Space, now()), rounds+1
 		case plan.Waiting.Others || plan.Partial:
-			command = open.Close(q.Space)
+			command = open.CloseRound(q.Space)
 		default:
-			_, err := e.proposeAbout(ctx, q.Space, open.Close(q.Space))
-			return err
+			e.done = append(e.done, doneErasure{q.Space, open.Close(q.Space)})
+			return nil
 		}
 		var result space.Result
 		for next := command; next != nil; {
@@ -158,7 +175,7 @@ func (c *Client) RunErasures(ctx context.Context, store *space.Store, logger *sl
 			open, _ := store.OpenErasures(shard)
 			for _, each := range open {
 				ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
-				if err := (&eraser{Client: c, plan: c.planErasure}).erase(ctx, space.ErasureQuestion{Space: each.Space, Root: each.Root, Resume: true}); err != nil {
+				if err := (&eraser{Client: c, plan: c.planErasure}).run(ctx, space.ErasureQuestion{Space: each.Space, Root: each.Root, Resume: true}); err != nil {
 					logger.Debug("an erasure will be tried again", "space", each.Space, "error", err)
 				}
 				cancel()

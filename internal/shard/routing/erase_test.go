@@ -1,6 +1,7 @@
 package routing_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -224,4 +225,31 @@ func TestAnErasureIsNotTakenOverFromAnEarlierSpace(t *testing.T) {
 			t.Errorf("an erasure that comes from b is to carry on with that in c: %+v", plan.Open)
 		}
 	})
+}
+
+// The photo has gone from a to c, and then to and fro between c and 0. Its erasure is cut short in c, whose leader carries on.
+// That leader comes to 0 before it comes to a. Once the erasure in 0 is over, a caller who asks again is told that all is done.
+func TestAnErasureEndsInNoSpaceBeforeItIsDoneInAll(t *testing.T) {
+	j := start(t, 1)[0].beginJourney("twice")
+	j.check(j.addPhoto())
+	j.move("c0c0")
+	resuming := func(letter byte) space.ErasureQuestion {
+		return space.ErasureQuestion{Space: j.space(letter), Root: j.photo, Resume: true}
+	}
+	openIn := func(letter byte) space.Erasure {
+		return must.Get(routing.AskAbout(t.Context(), j.Client, j.space(letter), space.PlanErasure, resuming(letter))).Open
+	}
+	ctx, die := context.WithCancel(t.Context())
+	defer die()
+	_ = j.EraseWhile(ctx, j.space('0'), j.photo, func(space.ErasurePlan) {
+		if openIn('c').Position != 0 {
+			die()
+		}
+	})
+	j.check(j.AnswerWhile(t.Context(), resuming('c'), func(space.ErasurePlan) {
+		q := space.ErasedQuestion{Space: j.space('a'), Reads: true, Records: []wire.Key{j.photo}}
+		if last := openIn('0'); last.IsEmpty() && must.Get(routing.AskAbout(t.Context(), j.Client, q.Space, space.ReadErased, q)).Keys == nil {
+			t.Error("the last space has finished, and the first has not begun")
+		}
+	}))
 }

@@ -9,12 +9,17 @@ import (
 
 // EraseWhile is Erase, with a function that runs after each plan has been read, and before the erasure acts on it.
 func (c *Client) EraseWhile(ctx context.Context, name string, record wire.Key, meanwhile func(space.ErasurePlan)) error {
+	return c.AnswerWhile(ctx, space.ErasureQuestion{Space: name, Root: record}, meanwhile)
+}
+
+// AnswerWhile is EraseWhile for any question, such as a leader's.
+func (c *Client) AnswerWhile(ctx context.Context, q space.ErasureQuestion, meanwhile func(space.ErasurePlan)) error {
 	e := eraser{Client: c, plan: func(ctx context.Context, q space.ErasureQuestion) (space.ErasurePlan, error) {
 		plan, err := c.planErasure(ctx, q)
 		meanwhile(plan)
 		return plan, err
 	}}
-	return e.erase(ctx, space.ErasureQuestion{Space: name, Root: record})
+	return e.run(ctx, q)
 }
 
 // MoveHalfWay has a record arrive in its new space, and leaves the old space's leader to finish the move.

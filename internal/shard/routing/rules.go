@@ -121,8 +121,8 @@ func (c *Client) prepare(ctx context.Context, shard uint32, at space.Preparation
 	return step, err
 }
 
-// RetryHeld has the shards that this node leads try their held edits under each new catalog, until ctx ends.
-func (c *Client) RetryHeld(ctx context.Context, logger *slog.Logger) {
+// RetryHeld has the shards that this node leads try their held edits whenever those are due, until ctx ends.
+func (c *Client) RetryHeld(ctx context.Context, store *space.Store, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none left to try
 	for pause.For(ctx, catalogPoll) {
 		if c.Translator().Catalog().Rules() == nil {
@@ -131,7 +131,7 @@ func (c *Client) RetryHeld(ctx context.Context, logger *slog.Logger) {
 		for shard := range uint32(c.Count()) {
 			if now := c.now(shard); !c.node.Leads(shard) {
 				delete(settled, now)
-			} else if settled[now] < c.Revision() {
+			} else if store.TakeUnblocked(shard) || settled[now] < c.Revision() {
 				revision, err := c.retryShard(ctx, shard)
 				if settled[now] = revision; err != nil && ctx.Err() == nil {
 					logger.Debug("held edits will be tried again", "shard", shard, "error", err)

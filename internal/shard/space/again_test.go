@@ -42,11 +42,16 @@ type yardWriter struct {
 	space string
 }
 
-// startYard begins with some inspections in crew, each of which has used 10.
-func startYard(t *testing.T, ids ...string) *yard {
-	y := &yard{newRig(t, catalogOf(sumsAndNotes), Config{Reads: []Runner{PlanErasure}}), map[yardWriter]uint64{}}
+func startYardOf(t *testing.T, versions ...string) *yard {
+	y := &yard{newRig(t, catalogOf(versions...), Config{Reads: []Runner{PlanErasure}, CacheBytes: 64 << 20}), map[yardWriter]uint64{}}
 	t.Cleanup(y.close)
 	y.execute(MeetCommand(crew, van.Subject, Quotas{}, 0))
+	return y
+}
+
+// startYard begins with some inspections in crew, each of which has used 10.
+func startYard(t *testing.T, ids ...string) *yard {
+	y := startYardOf(t, sumsAndNotes)
 	for _, id := range ids {
 		y.send(office, crew, y.edit(crew, op("create", "inspections", id, map[string]any{"used": 10, "risk": 0})))
 	}
@@ -117,13 +122,17 @@ func (y *yard) reapply(space string, kept *Kept) []wire.Rejection {
 // mend publishes some rules, and does what a leader then does with the held edits.
 func (y *yard) mend(rules ...string) {
 	y.publishRules(rules...)
+	y.retryHeld()
+}
+
+func (y *yard) retryHeld() {
 	for {
 		held := must.Get(ReadHeld.Answer(must.Get(y.Query(must.Get(ReadHeld.Query(HeldQuestion{}))))))
 		if len(held.Edits) == 0 {
 			return
 		}
 		for _, e := range held.Edits {
-			run := Run{Space: e.Space, Launch: RetryLaunch, Seq: 1, Version: 1, Again: e.Position, Edits: wire.MakeEdits(string(e.Body))}
+			run := Run{Space: e.Space, Launch: RetryLaunch, Seq: 1, Version: e.Version, Again: e.Position, Edits: wire.MakeEdits(string(e.Body))}
 			y.follow(Batch{Subject: e.Subject, Author: e.Author, Caller: 1, Runs: []Run{run}, Retry: held.Revision})
 		}
 	}

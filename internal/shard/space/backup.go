@@ -138,7 +138,10 @@ func (item *Item) check() error {
 	case kindRepeated:
 		r.Uint()
 		sound = len(rest) > slot+2*number
-	case kindHeld, kindRetried:
+	case kindHeld:
+		new(wait).read(&r)
+		sound = len(rest) == number
+	case kindRetried:
 		r.Uint()
 		sound = len(rest) == number
 	case kindAwaited:

@@ -86,13 +86,15 @@ type decision struct {
 
 	guests map[wire.Key]uint64 // the records that the edit just decoded would make guests, each with its move
 
-	bodies  wire.Edits // the run's, unpacked
-	summary summary    // of those that have been decided
-	again   *Kept      // the edit that the run applies again, if it does
-	caller  Caller
-	came    passage // zero unless the edits have followed their records here, now or before they were held
-	ruling  *ruling // nil unless the rules concern the run
-	unread  []rules.Key
+	bodies        wire.Edits // the run's, unpacked
+	summary       summary    // of those that have been decided
+	again         *Kept      // the edit that the run applies again, if it does
+	rejectedAgain bool       // that edit is a held one, and has not been applied this time either
+	awaited       wire.Key   // see [decision.awaits]
+	caller        Caller
+	came          passage // zero unless the edits have followed their records here, now or before they were held
+	ruling        *ruling // nil unless the rules concern the run
+	unread        []rules.Key
 
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
 	repack     bool        // the run's bytes hold erased values, so they must not be stored even under patches
@@ -172,7 +174,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	d.firstSeq, d.firstPosition = next, d.space.head+1
 	end, refusal := d.judge(next)
 	d.ruling.save()
-	if d.again != nil && end > next && len(d.outcome.Rejections) == 0 {
+	if d.again != nil && end > next && !d.rejectedAgain && len(d.outcome.Rejections) == 0 {
 		d.markReapplied()
 	}
 	d.progress.decided = end - 1
@@ -323,13 +325,16 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if code != "" && d.isRetry() {
 			d.rejectAgain(code, reason)
-			break
+			if logged = d.heldRefusal(version, code); logged == "" {
+				break
+			}
 		}
-		if end++; code != "" {
+		if end++; code != "" && !d.rejectedAgain {
 			d.reject(seq, code, reason, draft)
 			logged = d.refusal(version, code)
-		} else {
+		} else if code == "" {
 			d.noteNamesakes(kept)
+			d.noteAwaited(kept)
 			d.space.note(kept, d.positionOf(seq))
 			d.noteContests(kept, d.positionOf(seq))
 			d.noteRepeated(kept)

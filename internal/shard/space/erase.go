@@ -22,7 +22,8 @@ import (
 //  3. Close forgets the work, once package routing has erased the files, and the same records in their earlier spaces.
 //
 // A record can have millions of children, which would not fit in one row or one answer. So the steps are taken in rounds
-// of roundLeaves. After a full round, Close forgets only those, and the erasure goes on from the records that can have more.
+// of roundBytes. A round has the root, and other records only together with all that is below them. After a full round, Close
+// forgets all but the root, and the erasure goes on from there.
 //
 // An erased field is an entry in the catalog, after which every space goes through the same steps with no records.
 // journal/erasure.md has the alternatives.
@@ -30,23 +31,19 @@ const (
 	erasureAdd = iota + 1
 	erasureAnnounce
 	erasureClose
+	erasureCloseRound
 )
 
-// roundLeaves is how many leaves make a round of an erasure: see [links.isLeaf].
-const roundLeaves = 8 * lens.MaxOps
+// A round of an erasure is full once its records count for roundBytes. Each counts for its id, and for erasedRecordBytes more.
+const roundBytes, erasedRecordBytes = 1 << 20, 64
 
-// isLeaf reports whether a record is erased for ever, and can have no children.
-func (l *links) isLeaf(record ErasedRecord) bool {
-	return record.Through == forEver && len(l.below[record.Table]) == 0
-}
+func (r *ErasedRecord) size() int { return erasedRecordBytes + len(r.ID) }
 
-// roomInRound returns how many more leaves a round with some records can take.
-func (l *links) roomInRound(records []ErasedRecord) int {
-	room := roundLeaves
-	for _, record := range records {
-		if l.isLeaf(record) {
-			room--
-		}
+// roomInRound returns how many more bytes a round with some records can take.
+func roomInRound(records []ErasedRecord) int {
+	room := roundBytes
+	for i := range records {
+		room -= records[i].size()
 	}
 	return room
 }
@@ -196,17 +193,20 @@ func (s *state) markErased(record wire.Key, how uint64) {
 	s.machine.remember(s.erasureKey(erasureID).record(record), wire.AppendUint(nil, how))
 }
 
+// addedRecords is the most that one command purges, while its shard's other edits wait.
+const addedRecords = 1024
+
 // Add encodes the first command, for what the plan has found. It is refused as [Changed] if that is out of date.
 func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
 	more := p.More
 	more.Subject, more.Time, more.Position = subject, unixMilli, p.Head
-	more.Records = more.Records[:min(len(more.Records), lens.MaxOps)]
+	more.Records = more.Records[:min(len(more.Records), addedRecords)]
 	return wire.AppendBool(more.command(erasureAdd, space), p.Absent)
 }
 
 // Added takes out of the plan what [ErasurePlan.Add] has added, and reports whether there is more for it to add.
 func (p *ErasurePlan) Added() (more bool) {
-	p.More = Erasure{Root: p.More.Root, Records: p.More.Records[min(len(p.More.Records), lens.MaxOps):]}
+	p.More = Erasure{Root: p.More.Root, Records: p.More.Records[min(len(p.More.Records), addedRecords):]}
 	return !p.More.IsEmpty()
 }
 
@@ -218,6 +218,11 @@ func (p *ErasurePlan) Announce(space string, unixMilli uint64) []byte {
 // Close encodes the third command. It does nothing if the erasure has grown since it was read.
 func (e *Erasure) Close(space string) []byte {
 	return (&Erasure{Root: e.Root, Position: e.Position}).command(erasureClose, space)
+}
+
+// CloseRound is Close for an erasure that has more rounds to go.
+func (e *Erasure) CloseRound(space string) []byte {
+	return (&Erasure{Root: e.Root, Position: e.Position}).command(erasureCloseRound, space)
 }
 
 func (e *Erasure) command(step byte, space string) []byte {
@@ -248,19 +253,21 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	switch {
 	case step == erasureAdd:
 		result.Refusal = s.addToErasure(&given, absent)
-	case partial && m.links.Load().roomInRound(open.Records) > 0:
+	case partial && roomInRound(open.Records) > 0:
 		result.Refusal = Changed // another node has closed that round, and this one would pass for the last
 	case step == erasureAnnounce && open.Position == 0:
 		if err = s.takeFiles(&open, &files); err == nil && !open.IsEmpty() {
 			err = s.announce(&open, given.Time)
 			m.remember(k, open.append(nil))
 		}
-	case step == erasureClose && open.Position != 0 && open.Position == given.Position:
-		if links := m.links.Load(); links.roomInRound(open.Records) > 0 {
+	case step < erasureClose || open.Position == 0 || open.Position != given.Position:
+	case open.Root == wire.Key{} || step == erasureClose && roomInRound(open.Records) > 0:
+		m.forget(k)
+	default:
+		open.Position, open.Files = 0, nil
+		open.Records = slices.DeleteFunc(open.Records, func(record ErasedRecord) bool { return record.Key != open.Root })
+		if m.remember(k, open.append(nil)); open.IsEmpty() {
 			m.forget(k)
-		} else {
-			open.Position, open.Records, open.Files = 0, slices.DeleteFunc(open.Records, links.isLeaf), nil
-			m.remember(k, open.append(nil))
 		}
 	}
 	return result, cmp.Or(err, s.err)

@@ -60,7 +60,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	p.Head, p.More.Root, p.Absent = v.head, q.Root, v.Record(q.Root.Table, q.Root.ID) == nil
 	p.Open.Root = q.Root
 	r.decode(v.erasureKey(erasureOpen).record(q.Root), p.Open.read)
-	p.Waiting, p.Partial = v.waitingFiles(&p.Open), r.links.roomInRound(p.Open.Records) <= 0
+	p.Waiting, p.Partial = v.waitingFiles(&p.Open), roomInRound(p.Open.Records) <= 0
 	p.Known = !p.Absent || v.IsErased(q.Root)
 	all := Erasure{Records: slices.Clone(p.Open.Records), Slots: p.Open.Slots}
 	var summary moves
@@ -103,7 +103,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		return p, ErrQuarantined
 	}
 	if q.Root != (wire.Key{}) {
-		all.Records = v.withDescendants(all.Records)
+		all.Records = v.withDescendants(q.Root, all.Records)
 	}
 	x := newRedaction(r.translator.Catalog(), all)
 	x.offered = sync.OnceValue(v.offeredFiles)
@@ -113,7 +113,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		p.Busy = p.Busy || held
 	})
 	p.More.Records, p.More.Slots = without(all.Records, p.Open.Records), without(all.Slots, p.Open.Slots)
-	p.More.Records = p.More.Records[:min(len(p.More.Records), roundLeaves)]
+	p.More.Records = p.More.Records[:min(len(p.More.Records), roundBytes/erasedRecordBytes)]
 	p.More.Files = v.unheardOf(x, &p.Open)
 	return p, nil
 }}
@@ -126,7 +126,7 @@ func (v *View) traceRoot(q *ErasureQuestion, p *ErasurePlan) (gone bool) {
 	next, _ := slices.BinarySearch(address, q.After+1)
 	if q.After == 0 {
 		// The admin has named this space, and so means the last record that has had the id here.
-		if next = len(address) - 1; !p.Absent || next < 0 || !p.Open.IsEmpty() || v.erasedAs(q.Root) == erasedHere {
+		if next = len(address) - 1; !p.Absent || next < 0 || v.erasedAs(q.Root) == erasedHere {
 			return false
 		}
 	}
@@ -192,7 +192,7 @@ func (v *View) leftFor(q *ErasureQuestion) (left []ErasedRecord) {
 			identities = q.Identities[i]
 		} else if last != nil && last.until != forEver && last.identity != 0 {
 			identities = []uint64{last.identity}
-		} else if !v.IsErased(record) { // it has only been created by an edit that went there
+		} else if !v.hasErased(record, gone) { // it has only been created by an edit that went there
 			add(gone, 0)
 		}
 		for _, identity := range identities {
@@ -210,9 +210,9 @@ func (v *View) leftFor(q *ErasureQuestion) (left []ErasedRecord) {
 }
 
 // withDescendants adds the records that are bound to some, at any depth. Those include records that exist only in the
-// past: an item that has expired, or one whose create was rejected. Of the leaves that the space has, it adds only
-// as many as the round has room for.
-func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
+// past: an item that has expired, or one whose create was rejected. Of the records that are now below the root, it adds only
+// as many as the round has room for, the lowest first. So the root still leads to the rest.
+func (v *View) withDescendants(root wire.Key, records []ErasedRecord) []ErasedRecord {
 	if len(records) == 0 {
 		return nil
 	}
@@ -250,40 +250,67 @@ func (v *View) withDescendants(records []ErasedRecord) []ErasedRecord {
 	for _, record := range records {
 		known[record.Key] = max(known[record.Key], record.Through)
 	}
-	room := v.reader.links.roomInRound(records)
+	room := roomInRound(records)
 	add := func(child wire.Key, through uint64) {
-		if known[child] < through && lens.IsID(child.ID) && !v.IsErased(child) { // see [redaction.orphans]
+		if known[child] < through && lens.IsID(child.ID) && !v.hasErased(child, through) { // see [redaction.orphans]
 			known[child], records = through, append(records, ErasedRecord{Key: child, Through: through})
-			if v.reader.links.isLeaf(records[len(records)-1]) {
-				room--
+			room -= records[len(records)-1].size()
+		}
+	}
+	completed := 0
+	complete := func() { // adds all that is below the records, but for the root's present children
+		for ; completed < len(records); completed++ {
+			parent := records[completed]
+			if parent.Through == forEver && parent.Key != root {
+				for _, child := range v.childrenOf(parent.Key) {
+					add(child, forEver)
+				}
+			}
+			for _, child := range formerly[parent.Key] {
+				switch {
+				case child.position > parent.Through || known[child.record] == forEver:
+				case parent.Through == forEver && v.isVacant(&child):
+					add(child.record, forEver)
+				case child.expired: // another record may have its id now
+					add(child.record, child.position)
+				}
 			}
 		}
 	}
-	for i := 0; i < len(records); i++ {
-		parent := records[i]
-		for table, link := range v.reader.links.childrenOf(parent.Table) {
-			if parent.Through != forEver {
-				break
-			}
-			for id := range v.Children(table, link, parent.ID) {
-				child := wire.Key{Table: table, ID: id}
-				if room <= 0 && v.reader.links.isLeaf(ErasedRecord{Key: child, Through: forEver}) {
-					break
-				}
-				add(child, forEver)
-			}
+	complete()
+	// The path is from the root down, since a writer can make the tree deeper than a stack.
+	type step struct {
+		record    wire.Key
+		unvisited []wire.Key
+	}
+	var path []step
+	if known[root] == forEver && room > 0 {
+		path = append(path, step{root, v.childrenOf(root)})
+	}
+	for visited := map[wire.Key]bool{}; len(path) > 0 && room > 0; {
+		last := &path[len(path)-1]
+		if len(last.unvisited) == 0 {
+			add(last.record, forEver)
+			complete()
+			path = path[:len(path)-1]
+			continue
 		}
-		for _, child := range formerly[parent.Key] {
-			switch {
-			case child.position > parent.Through || known[child.record] == forEver:
-			case parent.Through == forEver && v.isVacant(&child):
-				add(child.record, forEver)
-			case child.expired: // another record may have its id now
-				add(child.record, child.position)
-			}
+		child := last.unvisited[0]
+		if last.unvisited = last.unvisited[1:]; !visited[child] && known[child] != forEver {
+			visited[child], path = true, append(path, step{child, v.childrenOf(child)})
 		}
 	}
 	return records
+}
+
+// childrenOf returns the records that are now bound to one.
+func (v *View) childrenOf(parent wire.Key) (children []wire.Key) {
+	for table, link := range v.reader.links.childrenOf(parent.Table) {
+		for id := range v.childIDs(table, link, parent.ID) {
+			children = append(children, wire.Key{Table: table, ID: id})
+		}
+	}
+	return children
 }
 
 // isVacant reports whether no record has the id of a former child, but for the empty one that an expiry can leave.

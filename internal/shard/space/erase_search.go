@@ -69,6 +69,8 @@ type SearchQuestion struct {
 	Space   string
 	Version uint32
 	Drafts  []searchedDraft
+	// Bodies are those of the run's other edits. One that creates a child of an erased record erases that child too.
+	Bodies [][]byte
 }
 
 // A searchedDraft is one of a run's drafts. It has bytes, since a question travels as JSON.
@@ -92,6 +94,16 @@ func (b *Batch) SearchQuestion(catalog *schema.Catalog, payer PaidFor) SearchQue
 		if draft.isTooLargeToSearch(tables) {
 			q.Drafts = append(q.Drafts, searchedDraft{Index: i, Body: []byte(draft.Body), JSON: []byte(draft.JSON)})
 		}
+	}
+	bodies, _ := run.Edits.Unpack() // they have been vetted
+	refused := wire.Rejections(run.Refused)
+	for i, body := range bodies.All {
+		if known := refused.Seek(run.Seq + uint64(i)); known != nil {
+			if j := len(run.Refused) - len(refused); j < len(run.Drafts) && !run.Drafts[j].isTooLargeToSearch(tables) {
+				body = run.Drafts[j].Body
+			}
+		}
+		q.Bodies = append(q.Bodies, []byte(body))
 	}
 	return q
 }
@@ -133,6 +145,28 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 	}
 	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
 	records.files, records.links = fields.files, r.links
+	isErasedFor := func(edit *wire.Edit, record wire.Key) bool {
+		if meant := known[record].meantBy(edit.Seen); meant != nil {
+			return meant.erased
+		}
+		return erased[record]
+	}
+	noteOrphans := func(edit *wire.Edit, isNew func(wire.Key) bool) { // as [decision.dropErasedRecords] does
+		isErased := func(record wire.Key) bool { return isErasedFor(edit, record) }
+		for i := range edit.Ops {
+			if op := &edit.Ops[i]; op.Kind == lens.Create && slices.ContainsFunc(r.links.parentsIn(op), isErased) && isNew(recordOf(op)) {
+				erased[recordOf(op)] = true
+			}
+		}
+	}
+	for _, body := range q.Bodies {
+		var edit wire.Edit
+		if err := r.Use(len(body)); err != nil {
+			return a, err
+		} else if edit.Decode(string(body)) == nil {
+			noteOrphans(&edit, func(record wire.Key) bool { _, exists := r.lookUp(v.spaceKeys, record); return !exists })
+		}
+	}
 	for _, given := range q.Drafts {
 		if err := r.Use(len(given.Body) + len(given.JSON)); err != nil {
 			return a, err
@@ -142,23 +176,14 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 		if edit.Decode(draft.Body) != nil {
 			edit = wire.Edit{}
 		}
-		isErased := func(record wire.Key) bool {
-			if meant := known[record].meantBy(edit.Seen); meant != nil {
-				return meant.erased
-			}
-			return erased[record]
-		}
+		isErased := func(record wire.Key) bool { return isErasedFor(&edit, record) }
 		records.covers = func(record wire.Key, _ uint64) bool {
 			if isErased(record) && left.Record == "" {
 				left.Record = record.ID
 			}
 			return isErased(record)
 		}
-		for i := range edit.Ops {
-			if op := &edit.Ops[i]; op.Kind == lens.Create && slices.ContainsFunc(r.links.parentsIn(op), isErased) {
-				erased[recordOf(op)] = true
-			}
-		}
+		noteOrphans(&edit, func(wire.Key) bool { return true })
 		hadFields := len(fields.slots) > 0 && fields.draft(&draft, q.Version, 0)
 		if hadRecords := len(erased)+len(known) > 0 && records.draft(&draft, q.Version, 0); !hadFields && !hadRecords {
 			continue

@@ -63,3 +63,15 @@ func TestALargeDraftIsSearchedAgainAfterAnotherErasure(t *testing.T) {
 		t.Error("the space does not keep just what has not been erased")
 	}
 }
+
+// One push has both edits, so the large one is searched before the space has heard of the child.
+func TestALargeDraftLosesTheChildThatAnEarlierEditGaveAnErasedRecord(t *testing.T) {
+	r := startErasedRig(t)
+	changing := op("update", "inspections.photos", "p", map[string]any{"url": "SECRET"})
+	b := r.nextBatch(mallory, bodyOf(0, r.resolve(photoOf("p", "gone"))...), "")
+	b.Runs[0].Refused = []wire.Rejection{{Seq: b.Runs[0].Seq + 1, Count: 1, Code: lens.TooLarge}}
+	b.Runs[0].Drafts = r.largeDrafts(changing, note("x", "WORK"))[:1]
+	if r.follow(b); r.mentions("SECRET") || !r.mentions("WORK") {
+		t.Error("the space does not keep just what has not been erased")
+	}
+}

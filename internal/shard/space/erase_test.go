@@ -341,7 +341,7 @@ func TestARedactionThatAQuarantinePutOffIsMadeOnRelease(t *testing.T) {
 func TestALateAnnouncementDoesNotEndAnErasureBetweenItsRounds(t *testing.T) {
 	r := startErasedRig(t)
 	r.write(office, create("x"))
-	for edit := range roundLeaves/lens.MaxOps + 1 {
+	for edit := range roundBytes/erasedRecordBytes/lens.MaxOps + 1 {
 		var ops []lens.NamedOp
 		for i := range lens.MaxOps {
 			ops = append(ops, photoOf(fmt.Sprint(edit, ".", i), "x"))

@@ -12,7 +12,9 @@ import (
 // An edit that the rules cannot judge is held: it is rejected, so that it blocks nothing, and kept with its token's
 // claims. Whenever the catalog changes, the shard's leader proposes each held edit again, in order, as a new edit of
 // the same device. If the rules then allow it, it is applied, and takes a place in the log. If they refuse it, it is
-// kept as any rejected edit is. If they still cannot judge it, it stays held. Those two outcomes log nothing.
+// kept as any rejected edit is. If they still cannot judge it, it stays held. Those two outcomes log nothing,
+// unless a delete is to blame. An edit that is held only because it needs a record which another held edit would
+// bring is also proposed once that record is there, or that edit is no longer held.
 
 // RetryLaunch is the launch under which a device's held edits are applied. No device may push under it.
 const RetryLaunch = lens.RetryLaunch
@@ -27,18 +29,52 @@ const (
 const awaitedReason = "it depends on an earlier edit, which the rules cannot judge yet"
 
 // awaits reports whether the edit just decoded names a record, as a parent too, that a held edit would create or restore.
-func (d *decision) awaits(version *schema.Version) bool {
-	if d.catalog().Rules() == nil {
-		return false
+// It notes one of those that is not there yet.
+func (d *decision) awaits(version *schema.Version) (found bool) {
+	for i := 0; i < len(d.edit.Ops) && d.catalog().Rules() != nil; i++ {
+		op := &d.edit.Ops[i]
+		named := []wire.Key{recordOf(op)}
+		if link := version.TableBySlot(op.Table).Link; link != nil {
+			named = append(named, wire.Key{Table: link.Table, ID: parentIn(op, link.Slot)})
+		}
+		for _, record := range named {
+			if by := d.space.awaitedBy(record); by == 0 || d.again != nil && by >= d.again.Position {
+				continue
+			} else if found = true; d.space.Status(record.Table, record.ID) != lens.Live {
+				d.awaited = record
+				return true
+			}
+		}
 	}
-	awaited := func(table schema.Slot, id string) bool {
-		by := d.space.awaitedBy(wire.Key{Table: table, ID: id})
-		return by != 0 && (d.again == nil || by < d.again.Position)
+	return found
+}
+
+// noteAwaited tells the leader if some ops that have just been applied have brought a record for which held edits may wait.
+func (d *decision) noteAwaited(ops []lens.Op) {
+	for i := 0; i < len(ops) && d.space.aging.watching; i++ {
+		if op := &ops[i]; (op.Kind == lens.Create || op.Kind == lens.Restore) && d.space.awaitedBy(recordOf(op)) != 0 {
+			d.unblocked.Store(true)
+		}
 	}
-	return slices.ContainsFunc(d.edit.Ops, func(op lens.Op) bool {
-		link := version.TableBySlot(op.Table).Link
-		return awaited(op.Table, op.ID) || link != nil && awaited(link.Table, parentIn(&op, link.Slot))
-	})
+}
+
+// A wait says when a held edit is next due: at any other revision, or once it need not wait for a record.
+type wait struct {
+	tried   uint64
+	awaited wire.Key // or zero
+}
+
+func (w *wait) append(b []byte) []byte {
+	if b = wire.AppendUint(b, w.tried); w.awaited.ID != "" {
+		b = w.awaited.Append(b)
+	}
+	return b
+}
+
+func (w *wait) read(r *wire.Reader) {
+	if w.tried = r.Uint(); r.More() {
+		w.awaited = wire.ReadKey(r)
+	}
 }
 
 // awaitedBy returns the position of a held edit that would create or restore a record, or 0.
@@ -72,9 +108,9 @@ func (d *decision) mayHold(body string) Refusal {
 	return NotRefused
 }
 
-// hold notes that a kept edit is to be tried again, at any revision but the one given.
-func (s *state) hold(kept *Kept, tried uint64) {
-	s.machine.remember(s.key(kindHeld).number(kept.Position), wire.AppendUint(nil, tried))
+// hold notes that a kept edit is to be tried again, once a wait is over.
+func (s *state) hold(kept *Kept, w wait) {
+	s.machine.remember(s.key(kindHeld).number(kept.Position), w.append(nil))
 	for _, record := range broughtBy(kept) {
 		if s.awaitedBy(record) == 0 {
 			s.machine.remember(s.key(kindAwaited).record(record), wire.AppendUint(nil, kept.Position))
@@ -93,26 +129,44 @@ func (s *state) release(kept *Kept) {
 	for _, record := range broughtBy(kept) {
 		if s.awaitedBy(record) == kept.Position {
 			s.machine.forget(s.key(kindAwaited).record(record))
+			s.machine.unblocked.Store(true)
 		}
 	}
 }
 
 func (d *decision) isRetry() bool { return d.of.Retry != 0 }
 
-// isDue reports whether the edit that the run applies again is held, and has not been tried under this catalog.
+// isDue reports whether the edit that the run applies again is held, and its wait is over.
 func (d *decision) isDue() (due bool, err error) {
-	err = d.recall(d.space.key(kindHeld).number(d.again.Position), func(r *wire.Reader) { due = r.Uint() != d.catalog().Revision() })
+	w := wait{tried: d.catalog().Revision()}
+	err = d.recall(d.space.key(kindHeld).number(d.again.Position), w.read)
+	due = w.tried != d.catalog().Revision() ||
+		w.awaited.ID != "" && (d.space.awaitedBy(w.awaited) == 0 || d.space.Status(w.awaited.Table, w.awaited.ID) == lens.Live)
 	return due && d.of.Retry == d.catalog().Revision(), err
 }
 
 // rejectAgain records why a held edit has once more not been applied.
 func (d *decision) rejectAgain(code lens.Code, reason string) {
+	d.rejectedAgain = true
 	if d.again.Code, d.again.Reason = code, reason; code == lens.RuleUndecided {
-		d.space.hold(d.again, d.catalog().Revision())
+		d.space.hold(d.again, wait{d.catalog().Revision(), d.awaited})
 	} else {
 		d.space.release(d.again)
 	}
 	d.space.keep(d.again)
+}
+
+// heldRefusal is [decision.refusal] for a held edit that has been tried again. A device that has itself deleted the record
+// since has given that work up.
+func (d *decision) heldRefusal(version *schema.Version, code lens.Code) string {
+	for i := range d.edit.Ops {
+		op := &d.edit.Ops[i]
+		if replaced := d.replacedIn(op); replaced != nil && replaced(deletedSlot) {
+			return ""
+		}
+		op.SetRepeats(d.ticketOf(op)) // the deleter can make it again too
+	}
+	return d.refusal(version, code)
 }
 
 // markReapplied records that the edit which the run applies again is now the last in the log. If some of it is on its
@@ -156,6 +210,9 @@ func (m *machine) finishAgain(s *state, position uint64, verdict *wire.Rejection
 //   - each of those has one with its place in that count;
 //   - each field that the device then replaces has one with the count at that time.
 
+// deletedSlot stands, in a mark, for a delete of the record.
+const deletedSlot = 0
+
 func watchMark(record wire.Key, w Writer, how byte, slot schema.Slot, ticket uint64) mark {
 	return mark{record: record, what: digestOf(key{how}.slot(slot).text(w.Subject).rest(w.Author)), ticket: ticket}
 }
@@ -198,12 +255,20 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 			asOf = watchMark(recordOf(op), d.writer, markHeld, 0, d.ticketOf(op))
 		}
 		count := d.space.countOf(asOf)
-		for j := 0; j < len(op.Sets) && count != 0; j++ {
-			for _, slot := range d.translator.Load().Replaces(op, &op.Sets[j]) {
-				replaced := watchMark(recordOf(op), d.writer, how, slot, 0)
-				replaced.count = count
-				d.space.addMark(replaced)
-			}
+		if count == 0 {
+			continue
+		}
+		var slots []schema.Slot
+		if op.Kind == lens.Delete {
+			slots = append(slots, deletedSlot)
+		}
+		for j := range op.Sets {
+			slots = append(slots, d.translator.Load().Replaces(op, &op.Sets[j])...)
+		}
+		for _, slot := range slots {
+			replaced := watchMark(recordOf(op), d.writer, how, slot, 0)
+			replaced.count = count
+			d.space.addMark(replaced)
 		}
 	}
 }
@@ -232,7 +297,7 @@ func (d *decision) isReplaced(op *lens.Op, set *lens.Set) bool {
 }
 
 // dropReplacedParts takes out of a held edit its changes to those parts of a field that its device has since replaced,
-// in a newer version. It returns the ops that it has changed, as they were.
+// in another version. It returns the ops that it has changed, as they were.
 func (d *decision) dropReplacedParts() (before []lens.Op) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -247,7 +312,7 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 	return before
 }
 
-// HeldQuestion asks for a shard's held edits that have not been tried under its present catalog.
+// HeldQuestion asks for a shard's held edits that are due.
 type HeldQuestion struct {
 	After []byte // the Next of the last answer
 }
@@ -277,8 +342,8 @@ var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q Hel
 			held.Next = slices.Clone(k[len(prefix):])
 			break
 		}
-		var tried uint64
-		if r.fail(decode(string(stored), func(r *wire.Reader) { tried = r.Uint() })); tried == held.Revision || r.bounds.reached(Closed, k.space()) {
+		var w wait
+		if r.fail(decode(string(stored), w.read)); r.bounds.reached(Closed, k.space()) || !r.isOver(spaceKeys{r.shard, k.space()}, &w) {
 			continue
 		}
 		if name := k.space(); v == nil || v.name != name {
@@ -291,6 +356,16 @@ var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q Hel
 	}
 	return held, nil
 }}
+
+// isOver is what [decision.isDue] will find.
+func (r *Reader) isOver(space spaceKeys, w *wait) bool {
+	if w.tried != r.book.Revision() || w.awaited.ID == "" {
+		return w.tried != r.book.Revision()
+	}
+	_, isAwaited := r.get(space.key(kindAwaited).record(w.awaited))
+	x, isHere := r.lookUp(space, w.awaited)
+	return !isAwaited || isHere && x.deletedAt == 0
+}
 
 // asRetried returns the body of a held edit as a new edit of its device.
 //
@@ -335,3 +410,7 @@ var CountHeld = Read[int, map[string]int]{Name: "held count", Run: func(r *Reade
 	}
 	return counts, nil
 }}
+
+// TakeUnblocked reports whether a held edit in this node's replica of a shard may have become due since the last call,
+// although the catalog has not changed.
+func (s *Store) TakeUnblocked(shard uint32) bool { return s.replica(shard).unblocked.Swap(false) }

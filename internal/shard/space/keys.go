@@ -29,7 +29,7 @@ const (
 	kindMoves      = 'M' // space, and then one of the kinds in move.go
 	kindMention    = 'N' // space, position, hash, slot, table, id -> nothing
 	kindFile       = 'F' // space, and then what files.go says
-	kindHeld       = 'H' // space, position -> the revision at which the kept edit there was last tried
+	kindHeld       = 'H' // space, position -> the wait of the kept edit there
 	kindExcerpt    = 'R' // space, table, id -> excerptRow
 	kindRetried    = 'T' // space, position of a kept edit's forwarded repeat -> the position at which it is kept
 	kindAwaited    = 'W' // space, table, id -> the position of a held edit that would create or restore it

@@ -41,6 +41,7 @@ type machine struct {
 
 	stopPatrol context.CancelFunc // nil until it is open
 	heldSince  atomic.Pointer[time.Time]
+	unblocked  atomic.Bool // see [Store.TakeUnblocked]
 	recent     recent
 	follows    atomic.Bool // it folds seldom, and leaves downloads to the leader
 	pending    pending

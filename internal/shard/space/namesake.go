@@ -126,6 +126,12 @@ func (v *View) identityOf(record wire.Key) uint64 {
 	return 0
 }
 
+// hasErased reports whether the record that had an id until a position, or for ever, has been erased.
+func (v *View) hasErased(record wire.Key, through uint64) bool {
+	isErased := func(t tenure) bool { return t.erased && t.until == through }
+	return v.IsErased(record) || through != forEver && slices.ContainsFunc(v.tenuresOf(record), isErased)
+}
+
 // setTenures keeps as many as there are addresses. The oldest then stands for all before it.
 func (s *state) setTenures(record wire.Key, all tenures) {
 	if len(all) > maxAddresses {
@@ -170,9 +176,11 @@ func (s *state) eraseTenures(record ErasedRecord) {
 	case record.Through != forEver: // it had expired, or had only passed through, and so it may have no tenure yet
 		i, found := slices.BinarySearchFunc(all, record.Through, func(t tenure, until uint64) int { return cmp.Compare(t.until, until) })
 		if !found {
-			s.setTenures(record.Key, slices.Insert(all, i, tenure{until: record.Through, erased: true, died: true}))
-			s.beginErasing()
+			all = slices.Insert(all, i, tenure{until: record.Through, died: true})
 		}
+		all[i].erased = true
+		s.setTenures(record.Key, all)
+		s.beginErasing()
 		return
 	case len(all) == 0 || s.isErased(record.Key) || s.has(record.Key) && all.present() == nil:
 		return

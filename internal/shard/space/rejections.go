@@ -116,9 +116,9 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 		return
 	}
 	if d.space.watch(&kept); reason == awaitedReason {
-		d.space.hold(&kept, 0) // the edit that it waits for may be about to be tried
+		d.space.hold(&kept, wait{}) // the edit that it waits for may be about to be tried
 	} else {
-		d.space.hold(&kept, d.catalog().Revision())
+		d.space.hold(&kept, wait{tried: d.catalog().Revision()})
 	}
 }
 

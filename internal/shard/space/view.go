@@ -2,6 +2,7 @@ package space
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -108,20 +109,9 @@ func (v *View) Children(table, link schema.Slot, parent string) iter.Seq2[string
 	if v.reader.links.native[table] == link && parent != "" {
 		return v.recordsUnder(table, childrenOf(link, parent), "")
 	}
-	// Any other link has no index on disk. One scan serves all the parents that a read goes on to ask about.
-	if v.unindexed[link] == nil {
-		byParent := map[string][]string{}
-		for id, record := range v.Scan(table, "") {
-			parent := strings.Clone(record.Text(link))
-			byParent[parent] = append(byParent[parent], strings.Clone(id))
-		}
-		if v.unindexed == nil {
-			v.unindexed = map[schema.Slot]map[string][]string{}
-		}
-		v.unindexed[link] = byParent
-	}
+	ids := v.unindexedChildren(table, link, parent)
 	return func(yield func(string, *lens.Record) bool) {
-		for _, id := range v.unindexed[link][parent] {
+		for _, id := range ids {
 			if !yield(id, v.Record(table, id)) {
 				return
 			}
@@ -153,4 +143,28 @@ func (v *View) writers(author string) iter.Seq2[Writer, progress] {
 			}
 		}
 	}
+}
+
+// childIDs is Children without the records.
+func (v *View) childIDs(table, link schema.Slot, parent string) iter.Seq[string] {
+	if v.reader.links.native[table] == link {
+		return v.reader.indexedIDs(v.spaceKeys, childrenOf(link, parent), "")
+	}
+	return slices.Values(v.unindexedChildren(table, link, parent))
+}
+
+// unindexedChildren is for a link that has no index on disk. One scan serves all the parents that a read goes on to ask about.
+func (v *View) unindexedChildren(table, link schema.Slot, parent string) []string {
+	if v.unindexed[link] == nil {
+		byParent := map[string][]string{}
+		for id, record := range v.Scan(table, "") {
+			parent := strings.Clone(record.Text(link))
+			byParent[parent] = append(byParent[parent], strings.Clone(id))
+		}
+		if v.unindexed == nil {
+			v.unindexed = map[schema.Slot]map[string][]string{}
+		}
+		v.unindexed[link] = byParent
+	}
+	return v.unindexed[link][parent]
 }
