@@ -151,3 +151,22 @@ func (t *Translator) IsOrder(id schema.Slot) bool {
 	s := t.slot(id)
 	return s != nil && s.order
 }
+
+// A Reference is one of a record's references that cascade.
+type Reference struct {
+	Slot schema.Slot
+	From string // the record's id
+}
+
+// ReferencesIn returns the ids that some ops write to such references.
+func ReferencesIn(version *schema.Version, ops []Op) map[Reference]string {
+	given := map[Reference]string{}
+	for i := range ops {
+		for _, ref := range version.TableBySlot(ops[i].Table).Refs {
+			if set, ok := ops[i].find(ref.Slot); ok && ref.Cascade {
+				given[Reference{ref.Slot, ops[i].ID}] = set.Text()
+			}
+		}
+	}
+	return given
+}

@@ -501,3 +501,22 @@ func TestAPagedHistorySaysWhatAnEarlierDepartureOverwrote(t *testing.T) {
 		t.Errorf("no departure took both writes: %+v", whole)
 	}
 }
+
+// The visit is hidden, and its note rejected, because its site's customer is deleted.
+func TestASecondTryRestoresTheRecordsToWhichReferencesCascade(t *testing.T) {
+	t.Parallel()
+	s := startWith(t, version(1, `{create: inspections, fields: {title: string}},
+		{create: sites, fields: {owner: {type: ref, to: inspections, on_delete: cascade}}},
+		{create: visits, fields: {notes: string, site: {type: ref, to: sites, on_delete: cascade}}}`))
+	spaces := crews(t)
+	for i, way := range [][]string{{spaces[0]}, {spaces[1], spaces[2]}} {
+		first, last := way[0], way[i]
+		s.desk("ana", first).send(1, create("x", `{}`), op("create", "sites", "s", `{"owner": "x"}`), op("create", "visits", "v", `{"site": "s"}`),
+			op("delete", "inspections", "x", ""), op("update", "visits", "v", `{"notes": "rust"}`), op("restore", "inspections", "x", "")).
+			verdicts("applied", "applied", "applied", "applied", "record_deleted", "applied")
+		s.tour("x", way...)
+		s.desk("cy", last).look().send(1, op("delete", "inspections", "x", ""))
+		s.do("POST", "/v1/admin/spaces/"+first+"/rejections/5/apply", `{"restore": true}`).has(`{}`)
+		s.get("/v1/spaces/" + last + "/records/visits/v?version=1").has(`{"notes": "rust"}`)
+	}
+}

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -29,14 +30,38 @@ func (s *Service) Erase(ctx context.Context, name string, hashes []string) error
 	if err := s.remove(ctx, withhold); err != nil {
 		return err
 	}
-	list, err := ask(ctx, s, name, space.ListFiles, space.FileQuestion{Space: name})
-	if err == nil && s.Store != nil {
-		err = s.deleteBytes(ctx, list.Trash)
+	if err := s.deleteErased(ctx, name); err != nil {
+		return err
 	}
+	list, err := ask(ctx, s, name, space.ListFiles, space.FileQuestion{Space: name})
 	for i := 0; i < len(list.Files) && err == nil; i++ { // PayDebts comes to any on later pages
 		err = s.endTransit(ctx, name, &list.Files[i])
 	}
 	return err
+}
+
+// redeleteEvery is how often the bytes of an erased file are deleted again, until a sweep forgets them. A dying node may
+// have written some after the last time.
+const redeleteEvery = 20 * time.Minute
+
+// deleteErased deletes the bytes of a space's erased files, unless this node has lately done so.
+func (s *Service) deleteErased(ctx context.Context, name string) error {
+	for after := ""; s.Store != nil; {
+		trash, err := ask(ctx, s, name, space.ErasedTrash, space.FileQuestion{Space: name, Hash: after})
+		if err != nil || len(trash) == 0 {
+			return err
+		}
+		for i := range trash {
+			if _, done := s.deleted.Load(folderOf(&trash[i])); done {
+				continue
+			} else if err := s.deleteBytes(ctx, trash[i:i+1]); err != nil {
+				return err
+			}
+			s.deleted.Store(folderOf(&trash[i]), nil)
+		}
+		after = trash[len(trash)-1].Hash
+	}
+	return nil
 }
 
 func (s *Service) namedNow(ctx context.Context, name, payer string, hashes ...string) (space.Naming, error) {
@@ -57,7 +82,7 @@ func (s *Service) endTransit(ctx context.Context, name string, row *space.File) 
 	}
 	naming, needed, err := s.needs(ctx, name, row.Hash, "", map[string]bool{})
 	if naming.Named[row.Hash] {
-		_, _, err = s.claim(ctx, name, schema.FileRef{Hash: row.Hash}, "", space.FileQuotas{})
+		_, _, err = s.claim(ctx, name, schema.FileRef{Hash: row.Hash}, nil, space.FileQuotas{})
 	}
 	if needed || err != nil {
 		return err

@@ -25,6 +25,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,6 +71,8 @@ type Service struct {
 
 	shards *routing.Client
 	logger *slog.Logger
+	// deleted has the folders of the erased files that this node has lately deleted.
+	deleted sync.Map
 
 	events, bytes *prometheus.CounterVec
 }

@@ -615,3 +615,15 @@ func TestAnErasureLetsAFileFollowAnotherRecordThatHasMoved(t *testing.T) {
 		}
 	}
 }
+
+// A node erases the file's row, and dies before it has deleted the bytes.
+func TestALeaderDeletesTheBytesOfAnErasedFileThatADeadNodeHasLeft(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f := s.put(crew, newFile(100))
+	erase := space.FileCommand{Step: space.EraseFile, Space: crew, Files: []space.File{{Hash: f.Hash}}}
+	must.Get(s.nodes[0].Shards.ChangeFiles(s.ctx, &erase))
+	must.Do(t, s.nodes[0].Files.Pay(s.ctx, func(uint32) bool { return true }))
+	if s.objects(f) != 0 {
+		t.Error("the store still has the bytes")
+	}
+}

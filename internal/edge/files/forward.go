@@ -94,16 +94,21 @@ func (s *Service) Forward(ctx context.Context, from, to string, hashes []string)
 
 // PayDebts makes the copies that moves have left undone in the shards that this node leads, until ctx ends.
 func (s *Service) PayDebts(ctx context.Context, leads func(shard uint32) bool) {
-	for s.Store != nil && pause.For(ctx, debtsEvery) {
+	for round := time.Duration(1); s.Store != nil && pause.For(ctx, debtsEvery); round++ {
+		if round%(redeleteEvery/debtsEvery) == 0 {
+			s.deleted.Clear()
+		}
 		if err := s.Pay(ctx, leads); err != nil && ctx.Err() == nil {
 			s.logger.Warn("some files have yet to follow their records", "error", err)
 		}
 	}
 }
 
-// Pay goes once through the spaces of some shards that owe copies.
+// Pay goes once through the spaces of some shards that owe copies. It also finishes the deletions that a node has left
+// undone, because it died after it had erased a file's row.
 func (s *Service) Pay(ctx context.Context, leads func(shard uint32) bool) error {
 	return s.eachSpace(ctx, leads, true, func(name string) (failure error) {
+		failure = s.deleteErased(ctx, name)
 		for after := ""; ; {
 			list, err := ask(ctx, s, name, space.ListFiles, space.FileQuestion{Space: name, Hash: after})
 			if err != nil || len(list.Files) == 0 {
@@ -147,7 +152,7 @@ func (s *Service) copy(ctx context.Context, row *space.File, to string, passed [
 		return err
 	}
 	defer source.Close()
-	target, _, err := s.claim(ctx, to, schema.FileRef{Hash: row.Hash, Size: size}, "", space.FileQuotas{Subject: s.Quotas.Subject})
+	target, _, err := s.claim(ctx, to, schema.FileRef{Hash: row.Hash, Size: size}, nil, space.FileQuotas{Subject: s.Quotas.Subject})
 	if err != nil {
 		return err
 	}

@@ -165,29 +165,57 @@ var Reapplication = define("reapplication", func(s *scene) (Again, *model.Proble
 	if again.Body = []byte(kept.Body); kept.Code != lens.Forgotten {
 		again.Ticket = kept.Ticket(s.Space)
 	}
+	again.Restores = s.restoresFor(kept, edit.Ops)
+	return again, nil
+})
+
+// restoresFor returns the ops that bring back the deleted records which a kept edit needs, parents first.
+func (s *scene) restoresFor(kept *space.Kept, ops []lens.Op) (restores []lens.Op) {
 	version, visited := s.t.Catalog().Version(kept.Version), map[recordKey]bool{}
-	created := createdBy(kept)
-	var restore func(key recordKey)
-	restore = func(key recordKey) {
+	created, given := createdBy(kept), lens.ReferencesIn(version, ops)
+	// Only an op that writes needs the records to which its own refers.
+	var restore func(key recordKey, writes bool)
+	restore = func(key recordKey, writes bool) {
 		if visited[key] {
 			return
 		}
 		visited[key] = true
-		record := s.View.Record(key.table, key.id)
-		if link := version.TableBySlot(key.table).Link; link != nil && record != nil {
-			restore(recordKey{link.Table, strings.Clone(record.Text(link.Slot))})
+		table, record := version.TableBySlot(key.table), s.View.Record(key.table, key.id)
+		for _, link := range table.Parents() {
+			id, isGiven := given[lens.Reference{Slot: link.Slot, From: key.id}]
+			if !isGiven {
+				id = strings.Clone(record.Text(link.Slot))
+			}
+			// A record that is here is not hidden by one that has moved.
+			isNeeded := record == nil || s.View.Record(link.Table, id) != nil
+			if id != "" && isNeeded && (writes || table.Link != nil && link == *table.Link) {
+				restore(recordKey{link.Table, id}, writes)
+			}
 		}
 		// Only its new space can tell whether a record that has moved is deleted. To restore a live one changes nothing.
 		hasMoved := record == nil && s.Departure(wire.Key{Table: key.table, ID: key.id}).To != "" && !created[key]
 		if record.Status() == lens.Deleted || hasMoved {
-			again.Restores = append(again.Restores, lens.Op{Kind: lens.Restore, Table: key.table, ID: key.id})
+			restores = append(restores, lens.Op{Kind: lens.Restore, Table: key.table, ID: key.id})
+		}
+	}
+	for i := range ops {
+		if !lens.HasWork(ops[i : i+1]) {
+			continue
+		}
+		restore(keyOf(&ops[i]), true)
+		if link := version.TableBySlot(ops[i].Table).Link; link != nil { // it may be given a new parent
+			for _, set := range ops[i].Sets {
+				if set.Slot == link.Slot {
+					restore(recordKey{link.Table, set.Value.Text()}, true)
+				}
+			}
 		}
 	}
 	for _, key := range s.targetsOf(kept) {
-		restore(key)
+		restore(key, false)
 	}
-	return again, nil
-})
+	return restores
+}
 
 // createdBy returns the records that a kept edit would create.
 func createdBy(kept *space.Kept) map[recordKey]bool {

@@ -27,6 +27,8 @@ const (
 	deliveriesListed = 64
 	// deliveryTimeout is how long it tries one before it gives the others a turn.
 	deliveryTimeout = time.Minute
+	// earlyRest is the pause after [space.ErrEarly].
+	earlyRest = 10 * time.Millisecond
 	// trailsAtOnce is how many of the spaces that a delivery skips are written to at a time.
 	trailsAtOnce = 16
 )
@@ -234,7 +236,9 @@ func (c *Client) pickUp(ctx context.Context, name space.DeliveryName, account *b
 	}
 	for {
 		answer, err := AskAbout(ctx, c, name.Space, space.ReadDelivery, name.Question(account.Subject()))
-		if err == nil {
+		if space.Is(err, space.ErrEarly) && pause.For(ctx, earlyRest) {
+			continue
+		} else if err == nil {
 			d, err = space.DecodeDelivery(name, answer)
 		}
 		if err == nil && d != nil && d.Revision > c.Revision() {

@@ -213,20 +213,37 @@ func (d *decision) restoreAncestors(version *schema.Version) bool {
 		return false
 	}
 	var restores []lens.Op
-	seen := map[wire.Key]bool{}
-	for _, op := range d.edit.Ops {
-		if op.Kind != lens.Restore || op.Repeats() != 0 { // the edit's own have its ticket
-			continue
-		}
-		seen[recordOf(&op)] = true
-		var above []lens.Op
-		for table, id := version.TableBySlot(op.Table), op.ID; table != nil && table.Link != nil && d.space.has(wire.Key{Table: table.Slot, ID: id}); {
-			table, id = version.TableBySlot(table.Link.Table), d.space.Parent(table.Slot, id, table.Link.Slot)
-			if parent := (wire.Key{Table: table.Slot, ID: id}); !seen[parent] && d.space.Status(parent.Table, id) == lens.Deleted {
-				seen[parent], above = true, slices.Insert(above, 0, lens.Op{Kind: lens.Restore, Table: parent.Table, ID: id})
+	seen, given := map[wire.Key]bool{}, lens.ReferencesIn(version, d.edit.Ops)
+	// Only an op that writes needs the records to which its own refers.
+	var restoreAbove func(record wire.Key, writes bool)
+	restoreAbove = func(record wire.Key, writes bool) {
+		table := version.TableBySlot(record.Table)
+		for _, link := range table.Parents() {
+			id, isGiven := given[lens.Reference{Slot: link.Slot, From: record.ID}]
+			if !isGiven && d.space.has(record) {
+				id = d.space.Parent(record.Table, record.ID, link.Slot)
+			}
+			parent := wire.Key{Table: link.Table, ID: id}
+			if seen[parent] || len(seen) > lens.MaxOps || !d.space.has(parent) || !writes && (table.Link == nil || link != *table.Link) {
+				continue
+			}
+			seen[parent] = true
+			if restoreAbove(parent, writes); d.space.Status(parent.Table, id) == lens.Deleted {
+				restores = append(restores, lens.Op{Kind: lens.Restore, Table: parent.Table, ID: id})
 			}
 		}
-		restores = append(restores, above...)
+	}
+	// The restores that its first space has added have no ticket. If no other op names such a record, it is the parent of one.
+	others := map[wire.Key]bool{}
+	for i, op := range d.edit.Ops {
+		if op.Kind != lens.Restore || op.Repeats() != 0 {
+			others[recordOf(&op)] = others[recordOf(&op)] || lens.HasWork(d.edit.Ops[i:i+1])
+		}
+	}
+	for _, op := range d.edit.Ops {
+		if writes, isNamed := others[recordOf(&op)]; op.Kind == lens.Restore && op.Repeats() == 0 {
+			restoreAbove(recordOf(&op), writes || !isNamed)
+		}
 	}
 	if len(restores) == 0 || len(restores)+len(d.edit.Ops) > lens.MaxOps {
 		return false

@@ -163,9 +163,8 @@ func (item *Item) check() error {
 	case kindFile:
 		sound = checkFileItem(rest, &r)
 	case kindMention:
-		if sound = isMention(rest); r.More() {
-			r.Uint()
-		}
+		readMention(&r)
+		sound = isMention(rest)
 	case kindLineage:
 		_, sound = readLineage(rest)
 	case kindLedger:

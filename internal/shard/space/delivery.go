@@ -87,6 +87,9 @@ func (n DeliveryName) Question(payer string) DeliveryQuestion {
 	return DeliveryQuestion{n.Space, []byte(n.Writer), PaidFor{payer}}
 }
 
+// ErrEarly says that a replica has taken up a catalog, and has yet to commit the commands that came with it. Ask again.
+var ErrEarly = errors.New("the replica is taking up a new catalog")
+
 // ReadDelivery reads a delivery, with the records that it carries, for [DecodeDelivery].
 var ReadDelivery = Read[DeliveryQuestion, Verbatim]{Name: "delivery", Run: func(r *Reader, q DeliveryQuestion) (Verbatim, error) {
 	r.essential = true // edits wait for it
@@ -96,6 +99,9 @@ var ReadDelivery = Read[DeliveryQuestion, Verbatim]{Name: "delivery", Run: func(
 		return Verbatim{}, nil
 	} else if err := r.machine.held(); err != nil {
 		return Verbatim{}, err
+	} else if _, committed := r.get(shardKey(r.shard, kindCatalog).number(r.translator.Catalog().Revision())); !committed {
+		// A new link could bind a record to the cargo, whose last edit came just before the catalog and does not show yet.
+		return Verbatim{}, ErrEarly
 	}
 	answer := wire.AppendUint(d.append(nil), r.translator.Catalog().Revision())
 	if d.Move != nil {

@@ -52,7 +52,7 @@ func roomInRound(records []ErasedRecord) int {
 const (
 	erasureDone     = 'e' // position -> the Erasure that was announced there
 	erasureFile     = 'f' // root, hash -> nothing: see erase_files.go
-	erasureLateFile = 'l' // hash -> nothing
+	erasureLateFile = 'l' // hash -> the subjects whose late edits have named it
 	erasureOpen     = 'o' // table, id -> an Erasure that is under way
 	erasureSummary  = 's' // -> erasures
 	erasureID       = 't' // table, id -> how the record was erased
@@ -587,7 +587,7 @@ func (d *decision) finishErased(body string, path uint64, verdict *wire.Rejectio
 		d.compactAgain(body)
 	}
 	var rest wire.Edit
-	find := finding(s.hasFile)
+	find := finding(s.mayHaveFile)
 	if draft.Body == "" || find(draft.Body) == nil || rest.Decode(draft.Body) != nil {
 		return
 	}
@@ -625,6 +625,7 @@ func checkErasure(rest string, r *wire.Reader) bool {
 		wire.ReadKey(&key)
 		return schema.IsHash(key.Rest())
 	case string(erasureLateFile):
+		readSubjects(r)
 		return schema.IsHash(rest[1:])
 	case string(erasureOpen):
 		new(Erasure).read(r)

@@ -1,6 +1,8 @@
 package space
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,7 +16,8 @@ import (
 // them, and the erasure goes round again until none is left.
 //
 // A late edit to an erased record names files too, which its device will upload. But any writer can send such an edit,
-// and name any file in it. So such a file is erased only if nothing else in the space's history names it. It is announced
+// and name any file in it. So such a file is erased only if nothing else in the space's history names it, and everybody who has
+// offered it has named it in such an edit: another's own edit may yet be on its way. It is announced
 // only if it has been offered to the space: otherwise its device hears of the erasure when the upload is refused.
 const (
 	addedFiles     = 32 << 10 // by one command
@@ -53,9 +56,20 @@ func (d *decision) eraseFiles(x *redaction) { d.eraseHashes(slices.Sorted(maps.K
 
 func (d *decision) eraseHashes(hashes []string) {
 	for _, hash := range hashes {
-		d.set(d.space.erasureKey(erasureLateFile).rest(hash), nil)
+		var subjects []string
+		k := d.space.erasureKey(erasureLateFile).rest(hash)
+		d.space.err = cmp.Or(d.space.err, d.recall(k, func(r *wire.Reader) { subjects = readSubjects(r) }))
+		d.remember(k, wire.AppendList(nil, union(subjects[:min(len(subjects), 4*keptUploaders)], []string{d.writer.Subject}), appendText))
 	}
 	d.count(len(hashes) * lateFileBytes)
+}
+
+// readSubjects reads whose late edits have named a file.
+func readSubjects(r *wire.Reader) []string {
+	if !r.More() {
+		return nil
+	}
+	return wire.ReadList(r, readText)
 }
 
 // offeredFiles returns the hashes for which the space has a row.
@@ -144,14 +158,19 @@ func (s *state) takeFiles(open *Erasure, f *WaitingFiles) error {
 	for _, hash := range f.Named {
 		m.delete(s.waitingKey(open.Root).rest(hash))
 	}
-	for _, hash := range slices.Concat(f.Late, f.Spared) {
-		m.delete(s.erasureKey(erasureLateFile).rest(hash))
+	for _, hash := range f.Spared {
+		m.forget(s.erasureKey(erasureLateFile).rest(hash))
 	}
 	for _, hash := range f.Late {
 		var row File
-		k := s.fileKey(fileRowKey).rest(hash)
-		if err := m.recall(k, row.read); err != nil {
+		var subjects []string
+		k, late := s.fileKey(fileRowKey).rest(hash), s.erasureKey(erasureLateFile).rest(hash)
+		if err := errors.Join(m.recall(k, row.read), m.recall(late, func(r *wire.Reader) { subjects = readSubjects(r) })); err != nil {
 			return err
+		}
+		m.forget(late)
+		if row.Uploaders = without(row.Uploaders, subjects); len(row.Uploaders) > 0 {
+			m.remember(k, row.append(nil))
 		} else if row.Generation != 0 {
 			announced = append(announced, hash)
 		} else {

@@ -160,3 +160,24 @@ func TestAnErasureEndsThoughARejectedEditGaveItsRecordAChildWithNoProperID(t *te
 		})
 	}
 }
+
+// Tom's photo has arrived, and his edit has not. Mallory knows its hash.
+func TestALateEditSparesAFileThatSomebodyElseHasOffered(t *testing.T) {
+	r := startErasedRig(t)
+	toms, shared, hers := hashNumber(0), hashNumber(1), hashNumber(2)
+	offer := func(w Writer, hash string) {
+		r.execute((&FileCommand{Step: ClaimFile, Space: crew, Uploader: w.Subject, Files: []File{{Hash: hash, Generation: 1}}}).Command())
+	}
+	offer(van, toms)
+	offer(van, shared)
+	offer(mallory, shared)
+	r.write(mallory, note("gone", fileRefs(0, 3)))
+	offer(mallory, hers)
+	if announced := r.eraseWholly(wire.Key{}); !slices.Equal(announced, []string{hers}) {
+		t.Errorf("her edit erases %v", announced)
+	}
+	r.write(van, note("gone", fileRefs(1, 1)))
+	if announced := r.eraseWholly(wire.Key{}); !slices.Equal(announced, []string{shared}) {
+		t.Errorf("his edit erases %v", announced)
+	}
+}

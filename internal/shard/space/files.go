@@ -49,7 +49,12 @@ type File struct {
 	Mover string
 	// Stored says that the store has had the whole file. So if it lacks the bytes now, it has lost them.
 	Stored bool
+	// Uploaders are the first few subjects that have offered it: see erase_files.go.
+	Uploaders []string
 }
+
+// keptUploaders is how many of those a row has.
+const keptUploaders = 8
 
 func appendText(s *string, b []byte) []byte { return wire.AppendString(b, *s) }
 func readText(s *string, r *wire.Reader)    { *s = r.Text() }
@@ -57,13 +62,15 @@ func readText(s *string, r *wire.Reader)    { *s = r.Text() }
 func (f *File) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Generation), f.Size), f.Offered)
 	b = wire.AppendList(wire.AppendBool(wire.AppendUint(b, f.IdleSince), f.Erased), f.Owed, appendText)
-	return wire.AppendBool(wire.AppendString(b, f.Mover), f.Stored)
+	return wire.AppendList(wire.AppendBool(wire.AppendString(b, f.Mover), f.Stored), f.Uploaders, appendText)
 }
 
 func (f *File) read(r *wire.Reader) {
 	f.Generation, f.Size, f.Offered, f.IdleSince, f.Erased = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	f.Owed, f.Mover = wire.ReadList(r, readText), r.Text()
-	f.Stored = r.More() && r.Bool()
+	if f.Stored = r.More() && r.Bool(); r.More() {
+		f.Uploaders = wire.ReadList(r, readText)
+	}
 }
 
 // InTransit reports whether the space has erased the file, but has yet to give up its bytes, because it has owed
@@ -136,6 +143,7 @@ type FileCommand struct {
 	Files []File
 
 	Payer     string // the subject whose daily quota is charged, if any
+	Uploader  string // the subject that offers the files, if one does
 	Time      uint64 // Unix milliseconds
 	Quotas    FileQuotas
 	Revive    bool
@@ -154,7 +162,7 @@ func (c *FileCommand) Command() []byte {
 	for _, n := range c.numbers() {
 		b = wire.AppendUint(b, min(*n, value.MaxSafeInt))
 	}
-	return b
+	return wire.AppendString(b, c.Uploader)
 }
 
 func (c *FileCommand) numbers() []*uint64 {
@@ -171,6 +179,9 @@ func (c *FileCommand) read(r *wire.Reader) {
 	c.Payer, c.To, c.Revive = r.Text(), r.Text(), r.Bool()
 	for _, n := range c.numbers() {
 		*n = r.Uint()
+	}
+	if r.More() {
+		c.Uploader = r.Text()
 	}
 	if wire.CheckSpace(c.Space) != nil {
 		r.Fail()
@@ -250,6 +261,9 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 			}
 		}
 		row.Size, row.IdleSince = max(row.Size, given.Size), 0
+		if c.Uploader != "" && len(row.Uploaders) < keptUploaders {
+			row.Uploaders = union(row.Uploaders, []string{c.Uploader})
+		}
 		if c.Step == OweFile && !slices.Contains(row.Owed, c.To) {
 			row.Owed = append(row.Owed, c.To)
 		}

@@ -14,7 +14,7 @@ import (
 const filesAtOnce = 16_384
 
 // FileReads are the reads that package files needs every store to have.
-var FileReads = []Runner{FindFile, SpacesWithFiles, ListFiles, NamedFiles}
+var FileReads = []Runner{FindFile, SpacesWithFiles, ListFiles, ErasedTrash, NamedFiles}
 
 // A FileQuestion names one file of a space.
 type FileQuestion struct{ Space, Hash string }
@@ -29,7 +29,7 @@ var FindFile = Read[FileQuestion, File]{Name: "file", Run: func(r *Reader, q Fil
 	return f, nil
 }}
 
-// A SpacesQuestion asks for the spaces after one, or only for those of them that owe another space a file.
+// A SpacesQuestion asks for the spaces after one, or only for those of them that owe another space a file or have trash.
 type SpacesQuestion struct {
 	After string
 	Owing bool
@@ -51,11 +51,37 @@ var SpacesWithFiles = Read[SpacesQuestion, []string]{Name: "spaces with files", 
 		if more && q.Owing {
 			r.decode(spaceKeys{r.shard, after}.fileKey(fileTotalsKey), totals.read)
 		}
-		if more && !r.bounds.reached(Closed, after) && (!q.Owing || totals.debts > 0) {
+		if more && !r.bounds.reached(Closed, after) && (!q.Owing || totals.debts > 0 || r.hasTrash(spaceKeys{r.shard, after})) {
 			names = append(names, after)
 		}
 	}
 	return names, nil
+}}
+
+func (r *Reader) hasTrash(space spaceKeys) bool {
+	for range r.scan(space.fileKey(fileTrashKey), nil) {
+		return true
+	}
+	return false
+}
+
+// ErasedTrash reads some of the trash whose hashes follow the one given, and whose files have been erased.
+var ErasedTrash = Read[FileQuestion, []File]{Name: "erased trash", Run: func(r *Reader, q FileQuestion) (trash []File, _ error) {
+	v := r.Space(q.Space)
+	prefix := v.fileKey(fileTrashKey)
+	from := prefix
+	if q.Hash != "" {
+		from = prefix.clone().rest(q.Hash).end()
+	}
+	for k := range r.scan(prefix, from) {
+		f, row := File{Hash: string(k[len(prefix):][:schema.HashDigits]), Generation: k.lastNumber()}, File{}
+		if len(trash) >= filesAtOnce && f.Hash != trash[len(trash)-1].Hash {
+			break
+		} else if r.decode(v.fileKey(fileRowKey).rest(f.Hash), row.read); row.Erased {
+			trash = append(trash, f)
+		}
+	}
+	return trash, nil
 }}
 
 // A FileList is a page of a space's files, and some of its trash.

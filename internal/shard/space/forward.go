@@ -444,7 +444,7 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 			d.space.addAddress(record, route, went.to)
 		}
 		if !d.space.aging.erased { // otherwise see [decision.finishErased]
-			finding(d.space.hasFile).mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
+			finding(d.space.mayHaveFile).mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
 		}
 		parts[route] = append(parts[route], op)
 		logged = append(logged, lens.Op{Kind: lens.Forward, Table: op.Table, ID: op.ID})

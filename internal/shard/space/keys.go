@@ -27,7 +27,7 @@ const (
 	kindDelivery   = 'E' // space, writer -> Delivery
 	kindLineage    = 'L' // space, position, whether it expired, parent, child -> nothing
 	kindMoves      = 'M' // space, and then one of the kinds in move.go
-	kindMention    = 'N' // space, position, hash, slot, table, id -> nothing
+	kindMention    = 'N' // space, position, hash, slot, table, id -> see [mention.value]
 	kindFile       = 'F' // space, and then what files.go says
 	kindHeld       = 'H' // space, position -> the wait of the kept edit there
 	kindExcerpt    = 'R' // space, table, id -> excerptRow

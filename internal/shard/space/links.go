@@ -27,6 +27,8 @@ type links struct {
 	hides map[schema.Slot]bool
 	// tables is how many all the versions have between them.
 	tables int
+	// files says that some version has a field for files.
+	files bool
 }
 
 type ownedLink struct{ child, slot schema.Slot }
@@ -37,6 +39,9 @@ func linksOf(catalog *schema.Catalog) *links {
 		for _, table := range v.Tables {
 			if table.Link != nil && !l.has(table.Link.Slot) && table.Slot.Version() == v.Number {
 				l.native[table.Slot] = table.Link.Slot
+			}
+			for _, field := range table.Fields {
+				l.files = l.files || holdsFiles(catalog.Slot(field.Slot).Type)
 			}
 			for _, link := range table.Parents() {
 				if !l.has(link.Slot) {
@@ -57,6 +62,10 @@ func linksOf(catalog *schema.Catalog) *links {
 	l.tables = len(tablesOf(catalog))
 	l.findOwners(catalog)
 	return l
+}
+
+func holdsFiles(t schema.Type) bool {
+	return t.Kind == schema.File || t.Of != nil && holdsFiles(*t.Of) || slices.ContainsFunc(slices.Collect(maps.Values(t.Fields)), holdsFiles)
 }
 
 func (l *links) findOwners(catalog *schema.Catalog) {

@@ -253,7 +253,7 @@ func (w *rewrite) trim(maxUnpacked, maxStored uint64) {
 	if within(0) {
 		return
 	}
-	hasFiles := w.hasAnyFile() // any entry may then name one by its bare hash
+	hasFiles := w.mayHaveAnyFile() // any entry may then name one by its bare hash
 	for last, frame := range w.entries(w.floor) {
 		size := w.unpackedSize(frame)
 		if last >= next.folded || within(size) {

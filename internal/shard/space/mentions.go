@@ -21,7 +21,7 @@ import (
 // A fileFinder returns the hashes of the files that some encoded values name.
 type fileFinder func(encoded string) []string
 
-// finding returns a finder of references, and of the bare hashes of the files that a space has, since a lens can make a
+// finding returns a finder of references, and of those bare hashes that may be of a space's files, since a lens can make a
 // reference of one. It passes over a long run of hexadecimal digits, in which every place would have to be looked up.
 func finding(has func(hash string) bool) fileFinder {
 	return func(encoded string) []string {
@@ -36,19 +36,26 @@ func finding(has func(hash string) bool) fileFinder {
 	}
 }
 
-func (v *View) hasFile(hash string) bool {
+// mayHaveFile reports whether a space has a file, or may yet be offered it.
+func (v *View) mayHaveFile(hash string) bool {
+	if v.reader.links.files {
+		return true
+	}
 	var row File
 	v.reader.decode(v.fileKey(fileRowKey).rest(hash), row.read)
 	return row.Generation != 0
 }
 
-func (v *View) hasAnyFile() bool {
+func (v *View) mayHaveAnyFile() bool {
 	var totals fileTotals
 	v.reader.decode(v.fileKey(fileTotalsKey), totals.read)
-	return totals.bytes > 0
+	return totals.bytes > 0 || v.reader.links.files
 }
 
-func (s *state) hasFile(hash string) bool {
+func (s *state) mayHaveFile(hash string) bool {
+	if s.machine.links.Load().files {
+		return true
+	}
 	var row File
 	if stored, found := s.get(s.fileKey(fileRowKey).rest(hash)); found {
 		_ = decode(stored, row.read) // the next command on the file reports a row that is malformed
@@ -62,6 +69,19 @@ type mention struct {
 	hash     string
 	slot     schema.Slot
 	record   wire.Key // its table is 0 if the edit was too wrong to say
+	bare     bool     // it gave only a hash, which names a file only if the space has one by it
+}
+
+// value returns what its row holds. The time is 0 unless the log has had the edit.
+func (m mention) value(time uint64) []byte {
+	return wire.AppendBool(wire.AppendUint(nil, time), m.bare)
+}
+
+func readMention(r *wire.Reader) (time uint64, bare bool) {
+	if r.More() {
+		time = r.Uint()
+	}
+	return time, r.More() && r.Bool()
 }
 
 // mentionBytes is the size of a mention in a key, without the record's id.
@@ -78,14 +98,15 @@ func isMention(rest string) bool {
 func (v *View) mentions() iter.Seq[mention] {
 	return func(yield func(mention) bool) {
 		prefix := v.key(kindMention)
-		for k := range v.reader.scan(prefix, nil) {
+		for k, stored := range v.reader.scan(prefix, nil) {
 			rest := k[len(prefix):]
 			if !isMention(string(rest)) {
 				v.reader.fail(unreadable(wire.ErrMalformed))
 				return
 			}
 			hash, field := rest[8:][:schema.HashDigits], rest[8+schema.HashDigits:]
-			if !yield(mention{binary.BigEndian.Uint64(rest), string(hash), schema.Slot(binary.BigEndian.Uint32(field)), field.recordKey(4)}) {
+			_, bare := readMention(new(wire.NewReader(string(stored))))
+			if !yield(mention{binary.BigEndian.Uint64(rest), string(hash), schema.Slot(binary.BigEndian.Uint32(field)), field.recordKey(4), bare}) {
 				return
 			}
 		}
@@ -96,7 +117,7 @@ func (v *View) mentions() iter.Seq[mention] {
 func (v *View) eachLoggedBy(time uint64, f func(string)) {
 	prefix := v.key(kindMention)
 	for k, stored := range v.reader.scan(prefix, nil) {
-		if r := wire.NewReader(string(stored)); r.More() && r.Uint() <= time && isMention(string(k[len(prefix):])) {
+		if at, _ := readMention(new(wire.NewReader(string(stored)))); at != 0 && at <= time && isMention(string(k[len(prefix):])) {
 			f(string(k[len(prefix)+8:][:schema.HashDigits]))
 		}
 	}
@@ -117,31 +138,41 @@ func (w *rewrite) keepMentions(edits *wire.Edits, position, time uint64) {
 		w.keepMentions(new(edits.Patched("")), position, time)
 	}
 	var edit wire.Edit
-	find := finding(w.hasFile)
+	find := finding(w.mayHaveFile)
 	for i, body := range edits.All {
 		if find(body) == nil || edit.Decode(body) != nil {
 			continue
 		}
-		find.mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), wire.AppendUint(nil, time)) })
+		find.mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), m.value(max(time, 1))) })
 	}
 }
 
 func (find fileFinder) mentionsIn(ops []lens.Op, position uint64, f func(mention)) {
 	eachWrite(ops, func(record wire.Key, set lens.Set) {
+		isBare := bareIn(string(set.Value))
 		for _, hash := range find(string(set.Value)) {
-			f(mention{position, hash, set.Slot, record})
+			f(mention{position, hash, set.Slot, record, isBare(hash)})
 		}
 	})
 }
 
-func (s *state) keepMention(m mention) { s.machine.set(s.mentionKey(m), nil) }
+// bareIn returns a function that reports whether some encoded values have no whole reference with a hash.
+func bareIn(encoded string) func(hash string) bool {
+	refs := slices.Sorted(slices.Values(schema.HashesOfRefs(encoded)))
+	return func(hash string) bool {
+		_, found := slices.BinarySearch(refs, hash)
+		return !found
+	}
+}
+
+func (s *state) keepMention(m mention) { s.machine.set(s.mentionKey(m), m.value(0)) }
 
 // keepTraces stores the mentions and lineages of a rejected edit whose content the space is dropping. Nothing has
 // checked that content, so it passes over whatever has an id that no record can have.
 func (s *state) keepTraces(kept *Kept) {
 	var edit wire.Edit
 	var ops []any
-	find := finding(s.hasFile)
+	find := finding(s.mayHaveFile)
 	if edit.Decode(kept.Body) == nil {
 		find.mentionsIn(edit.Ops, kept.Position, func(m mention) {
 			if lens.IsID(m.record.ID) {
@@ -156,14 +187,15 @@ func (s *state) keepTraces(kept *Kept) {
 			}
 		}
 	} else if find(kept.JSON) != nil && json.Unmarshal([]byte(kept.JSON), &ops) == nil {
+		isBare := bareIn(kept.JSON)
 		slots := slotsByName(s.machine.catalog().Version(kept.Version))
 		for _, op := range ops {
 			find.eachNamedFile(op, "", nil, func(hash, name string, item []string) {
 				for _, id := range slices.Concat(idsIn(op), item) {
-					s.keepMention(mention{kept.Position, hash, 0, wire.Key{ID: id}})
+					s.keepMention(mention{kept.Position, hash, 0, wire.Key{ID: id}, isBare(hash)})
 				}
 				for _, slot := range slots[name] {
-					s.keepMention(mention{kept.Position, hash, slot, wire.Key{}})
+					s.keepMention(mention{kept.Position, hash, slot, wire.Key{}, isBare(hash)})
 				}
 			})
 		}

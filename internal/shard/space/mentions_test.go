@@ -149,3 +149,18 @@ func TestTheTimeAtWhichAFileWasNamedOutlastsTheLog(t *testing.T) {
 		t.Errorf("got %v, want only the file that was named by then", naming.Named)
 	}
 }
+
+// The hash "a" is overwritten and trimmed while its file is still on a tablet. The hash "c" is of no file.
+func TestAnErasureFindsAFileThatWasOfferedAfterItsBareHashHadLeftTheLog(t *testing.T) {
+	y := startYardOf(t, `{create: inspections, fields: {title: string, notes: string, scan: file}}`)
+	a, c := strings.Repeat("a", schema.HashDigits), strings.Repeat("c", schema.HashDigits)
+	for _, op := range []lens.NamedOp{create("x"), note("x", a+" "+c), note("x", ""), create("y"), create("z")} {
+		y.gets("", office, crew, y.edit(crew, op))
+		y.foldAll()
+	}
+	y.tend(crew, func(w *rewrite) { w.trim(1, 1) })
+	y.offer(a)
+	if files := y.eraseWholly(y.inspection("x")); !slices.Equal(files, []string{a}) {
+		t.Errorf("the erasure takes the files %v", files)
+	}
+}

@@ -161,7 +161,7 @@ func (x *redaction) blank(c *lens.Conflict) (changed bool) {
 // mention reports whether a mention goes.
 func (x *redaction) mention(m mention) bool {
 	goes := x.covers(m.record, m.position) || slices.Contains(x.slots, m.slot) || m.record.Table == 0 && x.coversID(m.record.ID, m.position)
-	if goes {
+	if goes && (!m.bare || x.offered != nil && x.offered()[m.hash]) {
 		x.files[m.hash] = true
 	}
 	return goes
