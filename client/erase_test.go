@@ -213,6 +213,9 @@ func TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces(t *testing.T) {
 	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
 		<-changed
 	}
+	if ops := edit.Ops(); ops[0].Position != "a1" {
+		t.Errorf("the pending edit has %v", ops)
+	}
 	must.Get(operator.Quarantine(w.ctx, blocked, false))
 	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != "" {
 		t.Errorf("the verdict is %v", verdict)

@@ -198,7 +198,7 @@ func (c *Client) carry(ctx context.Context, name space.DeliveryName, account *bu
 		defer done()
 		// Each step of a large move holds up a shard for tens of milliseconds, so such moves must not come back to back.
 		if err = account.Steady(ctx, budget.Move(d.Records(), size)); err == nil {
-			reply, err = c.carryRecords(ctx, d)
+			reply, err = c.carryRecords(ctx, d, account)
 		}
 	}
 	if err == nil && reply.Obstacle == space.NoObstacle {
@@ -260,8 +260,20 @@ func (c *Client) pickUp(ctx context.Context, name space.DeliveryName, account *b
 	}
 }
 
-func (c *Client) carryRecords(ctx context.Context, d *space.Delivery) (space.Reply, error) {
-	var found space.Obstacle
+func (c *Client) carryRecords(ctx context.Context, d *space.Delivery, account *budget.Account) (space.Reply, error) {
+	ask := func(q space.MarksQuestion) (space.MarksPage, error) {
+		q.Payer = account.Subject()
+		return AskAbout(ctx, c, q.Space, space.ReadMarks, q)
+	}
+	found, err := d.SendMarks(ask, func(command []byte) (space.Result, error) {
+		if err := account.Pace(ctx, budget.Move(0, len(command))); err != nil {
+			return space.Result{}, err
+		}
+		return c.proposeAbout(ctx, d.Move.To, command)
+	}, now())
+	if err != nil {
+		return space.Reply{}, err
+	}
 	switch err := c.expectFiles(ctx, d, d.Move.Quotas); {
 	case errors.Is(err, ErrOverQuota):
 		found = space.OverQuota

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -14,7 +15,8 @@ import (
 
 // Several people can retry one rejected edit (see [lens.Ticket]), and it must take effect only once. So a space marks
 // each write that has been retried, and leaves it out of any later retry. A mark never expires, since a device may keep
-// its rejected edit for any length of time. When a record moves, a copy of its marks goes with it.
+// its rejected edit for any length of time. When a record moves, a copy of its marks goes with it,
+// or ahead of it: see marks_ahead.go.
 //
 // Any writer can name any ticket. So a mark says what was written, and it stops only a retry that would write the same.
 
@@ -72,16 +74,17 @@ func (s *state) countOf(k mark) (count uint64) {
 	return count
 }
 
-// marks returns those of a record, but stops once they are more than any move could carry.
-func (v *View) marks(record wire.Key) (all []mark) {
-	for k, stored := range v.reader.scan(v.marksKey(record), nil) {
-		found := mark{record: record, what: k[:len(k)-8].lastNumber(), ticket: k.lastNumber()}
-		v.reader.fail(decode(string(stored), func(r *wire.Reader) { found.count = r.Uint() }))
-		if all = append(all, found); len(all)*movedMarkBytes > maxMoveBytes {
-			break
+// marks ranges over those of a record, in a fixed order, from the one given.
+func (v *View) marks(from mark) iter.Seq[mark] {
+	return func(yield func(mark) bool) {
+		for k, stored := range v.reader.scan(v.marksKey(from.record), v.markKey(from)) {
+			found := mark{record: from.record, what: k[:len(k)-8].lastNumber(), ticket: k.lastNumber()}
+			v.reader.fail(decode(string(stored), func(r *wire.Reader) { found.count = r.Uint() }))
+			if !yield(found) {
+				return
+			}
 		}
 	}
-	return all
 }
 
 // takeMarks stores the marks of records that have arrived from another space.

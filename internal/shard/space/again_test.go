@@ -396,3 +396,36 @@ func TestAForwardedEditIsAppliedOnceHoweverLongItsDeliveryTakes(t *testing.T) {
 	y.follow(late)
 	y.holds(otherCrew, "j", "used", "15")
 }
+
+// The retry of a large edit leaves more marks than a move has room for.
+func TestARecordMovesHoweverManyOfItsWritesHaveBeenRetried(t *testing.T) {
+	y := startYard(t, "j")
+	ops := []lens.NamedOp{add("j", 10, 15, "notes", "n")}
+	for i := range 3000 {
+		ops = append(ops, photoOf(fmt.Sprintf("%0250d", i), "j"))
+		ops[i+1].Set = map[string]any{"url": "u"}
+	}
+	y.publishRules(closedNotes)
+	edit := y.edit(crew, ops...)
+	verdict := y.gets(lens.RuleRefused, van, crew, edit)
+	y.publishRules()
+	y.gets("", van, crew, y.retried(van, crew, verdict, edit))
+	for i := range 2 { // and so do those of two more
+		for j := range ops[1:] {
+			ops[j+1] = op("update", "inspections.photos", ops[j+1].ID, map[string]any{"url": fmt.Sprint(i)})
+		}
+		y.gets("", van, crew, y.retried(van, crew, wire.Rejection{Seq: uint64(100 + i)}, y.edit(crew, ops[1:]...)))
+	}
+	if y.tour("j", crew, otherCrew); !slices.Equal(y.holders(y.moveOf("j", "", "")), []string{otherCrew}) {
+		t.Fatal("the move is refused")
+	}
+	y.reapply(crew, y.keptIn(crew)[0])
+	y.holds(otherCrew, "j", "used", "15")
+	y.view(otherCrew, func(v *View) {
+		for id, photo := range v.Scan(edit.Ops[1].Table, "") {
+			if slices.ContainsFunc(photo.Cells, func(c lens.Cell) bool { return c.Value.Text() == "u" }) {
+				t.Fatalf("the first edit has been applied again to photo %s", id)
+			}
+		}
+	})
+}

@@ -28,6 +28,7 @@ const (
 	commandPin
 	commandTrail
 	commandPrepare
+	commandMarks
 )
 
 // A Writer identifies a source of edits, which numbers its edits to each space. The subject is part of its identity,

@@ -28,11 +28,9 @@ type Delivery struct {
 	lastSeq uint64  // the number of the edit at Position
 
 	// The rest is not stored. It comes from the read, and from the other spaces' answers.
-	Name       DeliveryName
-	Revision   uint64 // of the catalog that it needs
-	marks      []mark
-	identities numbers // of the cargo's records, with 0 for one that has none yet
-	cargo      string
+	Name     DeliveryName
+	Revision uint64 // of the catalog that it needs
+	load
 	heard      news
 	rejections [][]wire.Rejection // for each batch
 }
@@ -105,8 +103,8 @@ var ReadDelivery = Read[DeliveryQuestion, Verbatim]{Name: "delivery", Run: func(
 	}
 	answer := wire.AppendUint(d.append(nil), r.translator.Catalog().Revision())
 	if d.Move != nil {
-		cargo, marks, identities := v.cargo(d.Move.Record)
-		answer = append(identities.append(wire.AppendList(answer, marks, (*mark).append)), cargo...)
+		l := v.loadOf(d.Move.Record)
+		answer = append(l.identities.append(wire.AppendList(wire.AppendBool(answer, l.marksAhead), l.marks, (*mark).append)), l.cargo...)
 	}
 	return Verbatim{Bytes: answer}, nil
 }}
@@ -122,7 +120,7 @@ func DecodeDelivery(name DeliveryName, answer Verbatim) (*Delivery, error) {
 		d.Trails[i].origin = name.Space
 	}
 	if d.Revision, d.rejections = r.Uint(), make([][]wire.Rejection, len(d.Batches)); d.Move != nil {
-		d.marks, d.identities, d.cargo = wire.ReadList(&r, (*mark).read), readNumbers(&r), r.Rest()
+		d.marksAhead, d.marks, d.identities, d.cargo = r.Bool(), wire.ReadList(&r, (*mark).read), readNumbers(&r), r.Rest()
 	}
 	return d, r.Done()
 }

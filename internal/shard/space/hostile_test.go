@@ -159,7 +159,7 @@ func TestAMoveWhoseMarksWouldNotFitInACommandIsRefused(t *testing.T) {
 	if len(arrive) > cluster.MaxCommandBytes {
 		t.Fatalf("the command has %d bytes", len(arrive))
 	}
-	r.carry(d)
+	r.execute(d.Finish(must.Get(DecodeReply(r.execute(arrive))), 0)) // as a carrier would that had sent no marks ahead
 	if result := r.write(office, note(id, "thawed")); result.Refusal != NotRefused || len(r.holders(d.Move)) != 1 {
 		t.Errorf("the record is in %v, and an edit gets %+v", r.holders(d.Move), result)
 	}

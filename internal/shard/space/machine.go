@@ -257,6 +257,7 @@ func (m *machine) execute(command []byte) (Result, error) {
 var moveCommands = map[byte]func(*machine, *wire.Reader) (Result, error){
 	commandBeginMove: (*machine).beginMove, commandArrive: (*machine).arrive, commandFinish: (*machine).finish,
 	commandMeet: (*machine).meet, commandHold: (*machine).hold, commandPin: (*machine).pin, commandTrail: (*machine).layTrail,
+	commandMarks: (*machine).takeMarksAhead,
 }
 
 // commit makes what has been applied visible. It may run in the middle of a command, when the

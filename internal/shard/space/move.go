@@ -189,10 +189,18 @@ func (s *state) isFrozen(op *lens.Op) bool {
 	return false
 }
 
-// cargo returns the body of an edit that carries a record and all below it, their marks and their identities. The body is ""
-// if that is too large to move.
-func (v *View) cargo(root wire.Key) (body string, marks []mark, identities numbers) {
+// A load is what a move carries.
+type load struct {
+	cargo      string // the body of an edit with the records, or "" if they are too large to move
+	marks      []mark
+	identities numbers // of those records, with 0 for one that has none yet
+	marksAhead bool    // other marks have yet to be sent: see marks_ahead.go
+}
+
+// loadOf returns the load of a move of a record and all below it.
+func (v *View) loadOf(root wire.Key) load {
 	var ops []lens.Op
+	var identities numbers
 	carried, size, oldest := map[wire.Key]*lens.Carried{}, 0, v.head
 	var scratch []byte
 	add := func(k wire.Key, record *lens.Record) (fits bool) {
@@ -201,14 +209,13 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark, identities numbe
 			ops = append(ops, lens.Op{Kind: lens.Arrive, Table: k.Table, ID: k.ID, Carried: carried[k]})
 			scratch = wire.AppendRecord(scratch[:0], record)
 			identities = append(identities, v.identityOf(k))
-			own := v.marks(k)
-			marks, size = append(marks, own...), size+len(k.ID)+len(scratch)+movedCellBytes*len(record.Cells)+(movedMarkBytes+len(k.ID))*len(own)
+			size += len(k.ID) + len(scratch) + movedCellBytes*len(record.Cells)
 			v.reader.fail(v.reader.Use(2 * len(scratch)))
 		}
 		return len(ops) <= lens.MaxOps && size <= maxMoveBytes
 	}
 	if !add(root, v.Record(root.Table, root.ID).Clone()) {
-		return "", nil, nil
+		return load{}
 	}
 	// A link that has no index is read once for the whole move, and not once for each parent.
 	unindexed := map[schema.Slot]map[string][]string{}
@@ -217,7 +224,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark, identities numbe
 			if v.reader.links.native[table] == link {
 				for id, child := range v.Children(table, link, ops[i].ID) {
 					if !add(wire.Key{Table: table, ID: id}, child) {
-						return "", nil, nil
+						return load{}
 					}
 				}
 				continue
@@ -227,7 +234,7 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark, identities numbe
 			}
 			for _, id := range unindexed[link][ops[i].ID] {
 				if !add(wire.Key{Table: table, ID: id}, v.Record(table, id).Clone()) {
-					return "", nil, nil
+					return load{}
 				}
 			}
 		}
@@ -245,11 +252,15 @@ func (v *View) cargo(root wire.Key) (body string, marks []mark, identities numbe
 			}
 			scratch = wire.AppendConflict(&c, scratch[:0])
 			if own.Conflicts, size = append(own.Conflicts, c), size+len(scratch)+movedConflictBytes; size > maxMoveBytes {
-				return "", nil, nil
+				return load{}
 			}
 		}
 	}
-	return wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks, identities
+	marks, ahead, fit := v.cargoMarks(ops, maxMoveBytes-size)
+	if !fit {
+		return load{}
+	}
+	return load{wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks, identities, ahead}
 }
 
 // byParent returns the ids of a table's records by the id that each holds in a link slot.
@@ -317,7 +328,7 @@ func arrivedAt(n *lens.Renumbering) uint64 { return n.Base + uint64(len(n.Old)) 
 func (d *Delivery) Arrive(found Obstacle, unixMilli uint64) []byte {
 	b := wire.AppendUint(wire.AppendUint(d.Move.append([]byte{commandArrive}), d.Position), d.Revision)
 	b = wire.AppendUint(wire.AppendUint(b, found), unixMilli)
-	if whole := append(d.identities.append(wire.AppendList(b, d.marks, (*mark).append)), d.cargo...); len(whole) <= cluster.MaxCommandBytes {
+	if whole := append(d.identities.append(wire.AppendList(b, d.marks, (*mark).append)), d.cargo...); len(whole) <= cluster.MaxCommandBytes && !d.marksAhead {
 		return whole
 	}
 	return numbers{}.append(wire.AppendList(b, nil, (*mark).append)) // with no cargo the move is refused, which thaws the records

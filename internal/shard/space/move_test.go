@@ -28,6 +28,9 @@ func (r *rig) delivery(name DeliveryName) *Delivery {
 }
 
 func (r *rig) carry(d *Delivery) {
+	must.Get(d.SendMarks(func(q MarksQuestion) (MarksPage, error) {
+		return ReadMarks.Answer(must.Get(r.Query(must.Get(ReadMarks.Query(q)))))
+	}, func(command []byte) (Result, error) { return r.execute(command), nil }, 0))
 	r.execute(d.Finish(must.Get(DecodeReply(r.execute(d.Arrive(NoObstacle, 0)))), 0))
 }
 
@@ -116,4 +119,39 @@ func BenchmarkLargestMove(b *testing.B) {
 	}
 	b.ReportMetric(float64(arriving.Milliseconds())/float64(b.N), "ms/arrive")
 	b.ReportMetric(float64(finishing.Milliseconds())/float64(b.N), "ms/finish")
+}
+
+// A replica takes up a catalog before it commits the call of Apply that brought it. An edit in that call may be to a
+// record that the new catalog binds to the one that is leaving.
+func TestNoCargoIsReadFromBeforeItsCatalog(t *testing.T) {
+	const first = `{create: inspections, fields: {title: string}}, {create: visits, fields: {notes: string}}`
+	y := startYardOf(t, first)
+	y.gets("", office, crew, y.edit(crew, create("j")))
+	y.begin(y.moveOf("j", crew, otherCrew))
+	var early error
+	y.store.config.Observer = onEvolving{call: func() {
+		_, early = y.Query(must.Get(ReadDelivery.Query(DeliveryOf(crew, Writer{}).Question(""))))
+	}}
+	entries := catalogOf(first, `{add: visits.job, type: ref, to: inspections, on_delete: cascade}`).Entries()
+	if y.execute(must.Get(CatalogCommand(entries[1]))); !Is(early, ErrEarly) {
+		t.Errorf("a read under the new catalog, and without the commands that came with it, got %v", early)
+	}
+}
+
+// Both spaces reject what comes too late for the photo, and only somebody who means to can use its id again.
+func TestAnExpiredItemDoesNotComeBackAfterItsParentHasMoved(t *testing.T) {
+	y := &yard{newRig(t, catalogOf(sumsAndNotes), Config{keptDeletes: 1}), map[yardWriter]uint64{}}
+	t.Cleanup(y.close)
+	y.execute(MeetCommand(crew, van.Subject, Quotas{}, 0))
+	y.gets("", office, crew, y.edit(crew, create("j"), photoOf("p", "j"), create("w")))
+	caption := op("update", "inspections.photos", "p", map[string]any{"url": "late"})
+	creating, changing := y.edit(crew, photoOf("p", "j")), y.edit(crew, caption)
+	y.gets("", office, crew, y.edit(crew, op("delete", "inspections.photos", "p", nil)))
+	y.gets("", office, crew, y.edit(crew, remove("w")))
+	y.runPastRetention()
+	y.tour("j", crew, otherCrew)
+	y.gets(lens.RecordDeleted, van, crew, creating)
+	y.gets(lens.RecordDeleted, van, crew, changing)
+	y.gets(lens.RecordMissing, van, otherCrew, y.edit(otherCrew, caption))
+	y.gets("", van, otherCrew, y.edit(otherCrew, photoOf("p", "j")))
 }
