@@ -71,7 +71,7 @@ The same loss had three more ways to happen: the copy was only waiting for the s
 | **Keep the file in transit** | Chosen. The file's row is marked as erased, but still lists the spaces that are owed a copy. The space takes the bytes, serves them to nobody, and deletes them once no other space awaits them |
 
 A space awaits a file if it has not erased it, or names it, or owes it to a space that awaits it. That is asked again at each upload and every half minute, since the last record to name the file may be erased in a space that has never heard of the first.
-The row's format is unchanged. If a node dies between dropping such a row and deleting its bytes, they stay unreachable in the store until that space's next erasure of a file, or the next sweep.
+The row's format is unchanged. If a node dies between dropping such a row and deleting its bytes, [the shard's leader deletes them](bugs/erased-bytes-outlive-a-dead-node.md).
 
 ## Devices
 

@@ -31,6 +31,30 @@ This page says what became of each.
 
 ## Moves, held edits and erasure
 
+These were bugs:
+
+- [A repeated erasure of a record that has been in one space twice](bugs/erasure-ends-early-in-a-circle.md), [a slow copy of a shard](bugs/copy-keeps-erased-values.md), [a file that is offered late](bugs/erasure-misses-a-file-offered-late.md),
+  [a file that nothing has named](bugs/late-edit-erases-an-unnamed-file.md), [bytes that a dead node leaves](bugs/erased-bytes-outlive-a-dead-node.md), [a very large rejected edit](bugs/large-edit-keeps-an-erased-child.md),
+  [an op that only places an erased item](bugs/erased-item-empties-a-placing-edit.md), and [very many folders](bugs/erasure-of-many-folders-crawls.md).
+- [A held edit that meets a delete](bugs/held-edit-meets-delete-in-silence.md), [one that waits for a create](bugs/held-edit-waits-after-its-create.md), [one that meets its device's later write](bugs/held-write-undoes-an-older-version.md),
+  [a text's base on the way back](bugs/write-loses-its-base-on-the-way-back.md), [`restore` and cascading references](bugs/restore-ignores-cascading-references.md), and [marks that stop a move](bugs/retries-make-a-record-unmovable.md).
+- [A cargo that is read before its catalog](bugs/cargo-read-before-its-catalog.md), [a record that moves unjudged](bugs/returning-record-moves-unjudged.md), [a forged ticket](bugs/forged-ticket-voids-a-retry.md), and
+  [late edits that name very many files](bugs/erased-hashes-block-downloads.md).
+
+These were not:
+
+- **An expired item's id stays behind when its parent moves.** A stale create or change is rejected and kept, in either space. Only an author who has seen the parent arrive can use the id again, as one who had seen the expiry could before.
+  `TestAnExpiredItemDoesNotComeBackAfterItsParentHasMoved` shows that.
+- **A child that only a far too large edit creates under an erased record** loses its values in that edit, but its id is not reserved. No client can make such an edit, and a later change to that id is to a record that never had a parent. (By reading.)
+
+[The reviews' leftovers](review.md#what-the-reviews-left-unfixed) were read again, and not run, except where a test is named:
+
+- **An applied edit stays queued for a space that is stored but not followed.** The Go client drops it. The SDK keeps it so that the stored copy goes on showing it, but does not count it as pending (`isPending` and `ledger.ts` go by its verdict).
+- **A feed that waits for memory keeps its pull after a Leave.** It still does, until the subject has room. A subject's pulls take memory in order, so the others would wait for that room in any case.
+- **A read of conflicts holds the tail's in memory, and a page never ends within an edit.** The read is charged for the tail as it opens it, and stops when its subject's memory is spent. An edit has at most 4,096 ops.
+- **A busy space may keep a download from ending.** A download now fixes its goal: see `TestADownloadEndsThoughTheWholeSpaceChangesBetweenItsAnswers`.
+- The cost of rebuilding a backlog, a read that waits 0.4 s, and the two about where leaders are placed concern only speed. The other two say themselves that they have been dealt with.
+
 ## Devices
 
 ## HTTP, feeds, backups and hostile input

@@ -12,4 +12,4 @@ Both cases now take under a minute, and the other group's longest wait was 0.5 s
 **Test.** `TestAnErasureOfVeryManyChildrenGoesInRounds` in `internal/shard/routing/erase_test.go`, and
 `TestALateAnnouncementDoesNotEndAnErasureBetweenItsRounds` in `internal/shard/space/erase_test.go`.
 
-**Cost.** The command that announces an erasure has one more field. Records of a collection that can itself have children, such as folders, still all go in one round.
+**Cost.** The command that announces an erasure has one more field. Records of a collection that can itself have children, such as folders, needed [another fix](erasure-of-many-folders-crawls.md), which also made rounds smaller.

@@ -7,7 +7,7 @@ returned success. The first space still served the photo, until its turn came in
 was further along this record's way, the leader took over the erasure there too, and closed it without waiting for its own. The repeated call then found the last space done.
 
 **Fix.** An erasure that comes back from another space has no business in one from which none of its records went there.
-A record that has been in one space twice can still meet this case, since each of two spaces is then before the other.
+A record that has been in one space twice met this case too, and has [its own entry](erasure-ends-early-in-a-circle.md).
 
 **Test.** `TestAnErasureIsNotTakenOverFromAnEarlierSpace` in `internal/shard/routing/erase_test.go`.
 

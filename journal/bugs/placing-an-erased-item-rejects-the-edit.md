@@ -4,7 +4,7 @@
 
 **Cause.** Such an op is dropped if its item is deleted or missing, but the search for erased records came first.
 
-**Fix.** The op is now dropped if its item is erased too. A device that hears of the erasure before it sends the edit still empties the op, and that edit is rejected and kept.
+**Fix.** The op is now dropped if its item is erased too. Devices needed [a fix of their own](erased-item-empties-a-placing-edit.md).
 
 **Test.** `TestToPlaceAnErasedItemDoesNotRejectAnEdit` in `internal/shard/space/erase_test.go`.
 

@@ -11,5 +11,4 @@ once.
 
 **Cost.** The leader reads the space's history once for each round of late files.
 
-**Review.** By reading, a late edit can still erase a file that has been uploaded and that nothing has ever named, if its writer knows the hash. The server cannot tell that
-from the late edit's own file, which P18 says must go, so it stays as it is.
+**Review.** A late edit could still erase a file that nothing had ever named. That has [its own entry](late-edit-erases-an-unnamed-file.md).

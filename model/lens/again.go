@@ -113,17 +113,27 @@ func (t *Translator) WithoutParts(set Set, isLeftOut func(schema.Slot) bool) (_ 
 	if base != value.Null && !s.def.Type.Holds(base) {
 		return set, false
 	}
+	read := func(of *slot, sets ...Set) (_ value.Raw, ok bool) {
+		cells := make([]Cell, len(sets))
+		for i := range sets {
+			cells[i].Set = sets[i]
+		}
+		f := t.foldSlots([]*slot{of}, cells)
+		defer f.release()
+		raw, err := value.Encode(f.states[of.index].value)
+		return raw, err == nil && !f.states[of.index].untranslated
+	}
 	rest := Set{Slot: s.id, Value: set.Value}
 	for _, part := range s.computed()[1:] {
 		if part.origin == s.origin || !isLeftOut(part.id) {
 			continue
 		}
-		was, known := t.readAfter(part, Set{Slot: s.id, Value: base})
-		if is, _ := t.readAfter(part, rest); !known || is == was {
+		was, known := read(part, Set{Slot: s.id, Value: base})
+		if is, _ := read(part, rest); !known || is == was {
 			continue
 		}
-		whole, ok := t.readAfter(s, rest, Set{Slot: part.id, Value: was})
-		if is, _ := t.readAfter(part, Set{Slot: s.id, Value: whole}); ok && is == was {
+		whole, ok := read(s, rest, Set{Slot: part.id, Value: was})
+		if is, _ := read(part, Set{Slot: s.id, Value: whole}); ok && is == was {
 			rest.Value, changed = whole, true
 		}
 	}
@@ -132,18 +142,6 @@ func (t *Translator) WithoutParts(set Set, isLeftOut func(schema.Slot) bool) (_ 
 	}
 	rest.Base = value.MakeDiff(base, rest.Value)
 	return rest, true
-}
-
-// readAfter returns the value of a slot in a record that has had only some writes.
-func (t *Translator) readAfter(of *slot, sets ...Set) (_ value.Raw, ok bool) {
-	cells := make([]Cell, len(sets))
-	for i := range sets {
-		cells[i].Set = sets[i]
-	}
-	f := t.foldSlots([]*slot{of}, cells)
-	defer f.release()
-	raw, err := value.Encode(f.states[of.index].value)
-	return raw, err == nil && !f.states[of.index].untranslated
 }
 
 // IsOrder reports whether a slot holds the positions of a list's items.

@@ -153,7 +153,11 @@ func (t *Translator) Replaces(op *Op, set *Set) (slots []schema.Slot) {
 	}
 	parts := w.parts(w.horizon())
 	if base := set.Base; len(parts) == 0 || base == "" || base.Apply(set.Value) != value.Null && !s.def.Type.Holds(base.Apply(set.Value)) {
-		return []schema.Slot{set.Slot}
+		slots = []schema.Slot{set.Slot}
+		for _, part := range parts {
+			slots = append(slots, part.Slot)
+		}
+		return slots
 	}
 	for _, part := range parts {
 		read := func(v value.Raw) state { return t.stateOf(t.slot(part.Slot), []Cell{{Set: Set{Slot: s.id, Value: v}}}) }

@@ -32,7 +32,7 @@ func (s *Store) Backup(shard uint32, index uint64, w io.Writer) error {
 		if r.applied() < index {
 			return ErrStale
 		}
-		_, err := transfer{r}.WriteTo(w)
+		_, err := transfer{Reader: r}.WriteTo(w)
 		return err
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -169,6 +170,7 @@ func (m *machine) compactSpaces(ctx context.Context, redacted map[string]uint64)
 	err := m.compact(ctx, func(kind key) (_, _ key) {
 		return kind.clone().rest(slices.Min(prefixes)), kind.rest(slices.Max(prefixes)).end()
 	})
+	m.store.nextCompaction.Swap(new(compaction)).ended.Store(new(time.Now()))
 	for _, name := range slices.Sorted(maps.Keys(redacted)) {
 		if err != nil {
 			break

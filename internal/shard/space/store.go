@@ -129,6 +129,7 @@ type Store struct {
 	upkeep         *upkeep
 	unpacked       *cache
 	vetted         Vetted
+	nextCompaction atomic.Pointer[compaction]
 	opening        uint64         // random, and new each time that the store is opened
 	indexed        atomic.Int64   // ids in the loaded indexes of all shards
 	uses, loadings atomic.Uint64  // of states, and of replicas
@@ -157,6 +158,7 @@ func Open(config Config) (*Store, error) {
 		config: config, unpacked: newCache(int(config.CacheBytes / 2)), patrols: rate.NewLimiter(patrolBytesPerSecond, patrolBurstBytes),
 		opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{},
 	}
+	s.nextCompaction.Store(new(compaction))
 	for _, read := range config.Reads {
 		s.reads[read.name()] = read
 	}

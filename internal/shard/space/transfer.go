@@ -10,6 +10,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -30,11 +32,31 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-type transfer struct{ *Reader }
+// A transfer keeps the store's tables as they were when it began, with any values that have been erased since, in any shard.
+// So it is given up once it has outlasted an erasure by a quarter of [Config.EraseWithin]. The next transfer of that shard is
+// not, or a large shard could never be repaired while erasures went on.
+type transfer struct {
+	*Reader
+	next *compaction // nil in a backup, which is never given up
+}
+
+// A compaction is one that has taken erased values out of the store's tables, or the next that will.
+type compaction struct{ ended atomic.Pointer[time.Time] }
+
+var errKeepsErased = errors.New("the copy was given up, because it keeps values that have been erased")
 
 func (m *machine) Snapshot() (cluster.Snapshot, error) {
+	next := m.store.nextCompaction.Load()
 	r, err := m.newReader()
-	return transfer{r}, err
+	return transfer{r, next}, err
+}
+
+func (t transfer) mustEnd() bool {
+	if t.next == nil {
+		return false
+	}
+	ended := t.next.ended.Load()
+	return ended != nil && time.Since(*ended) >= t.machine.store.config.EraseWithin/4 && !t.machine.gaveUpTransfer.Load()
 }
 
 func (t transfer) Close() error { return t.close() }
@@ -44,6 +66,10 @@ func (t transfer) WriteTo(w io.Writer) (written int64, err error) {
 	out := bufio.NewWriterSize(io.MultiWriter(w, sum), transferBufferBytes)
 	var item []byte
 	for k, stored := range t.scan(shardKey(t.shard, 0)[:4], nil) {
+		if t.mustEnd() {
+			t.machine.gaveUpTransfer.Store(true)
+			return written, errKeepsErased
+		}
 		item = wire.AppendString(wire.AppendString(item[:0], wire.Freeze(k)), wire.Freeze(stored))
 		if _, err := out.Write(item); err != nil {
 			return written, err
@@ -56,6 +82,9 @@ func (t transfer) WriteTo(w io.Writer) (written int64, err error) {
 	}
 	if err := errors.Join(out.WriteByte(0), out.Flush()); err != nil {
 		return written, err
+	}
+	if t.next != nil {
+		t.machine.gaveUpTransfer.Store(false)
 	}
 	n, err := w.Write(sum.Sum(nil))
 	return written + 1 + int64(n), err

@@ -1,0 +1,11 @@
+# A writer could erase a colleague's photo whose edit had yet to arrive
+
+**How it showed.** Tom's photo was uploaded before the edit that named it. Mallory, who knew its hash, named it in an edit to an erased record, and its bytes were deleted.
+
+**Cause.** The space could not tell that from a late edit's own file.
+
+**Fix.** A file's row lists the subjects that have offered it. Late edits erase the file only once each of those has named it in one.
+
+**Test.** `TestALateEditSparesAFileThatSomebodyElseHasOffered` in `internal/shard/space/erase_files_test.go`.
+
+**Cost.** Two rows and one command have a new field. A file that one subject uploads, and that only another's late edit names, is left to the collector.

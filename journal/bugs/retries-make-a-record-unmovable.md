@@ -1,0 +1,11 @@
+# A job could never move again after a few large edits had been retried
+
+**How it showed.** A job with 3,000 photos fitted in a move. After three retried edits to those, every move got 413.
+
+**Cause.** Each retried write leaves a mark for ever, and the marks counted towards the move's 4 MiB.
+
+**Fix.** If the marks do not fit, they are copied to the new space first, a page at a time. Those of held edits' devices, and of an HTTP writer's edit that is in a conflict, still go with the records. They count as the cells and conflicts beside them do.
+
+**Test.** `TestARecordMovesHoweverManyOfItsWritesHaveBeenRetried` in `internal/shard/space/again_test.go`.
+
+**Cost.** A new command and a new read between nodes. The records stay frozen while the marks are sent.
