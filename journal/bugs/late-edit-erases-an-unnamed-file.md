@@ -5,7 +5,8 @@
 **Cause.** The space could not tell that from a late edit's own file.
 
 **Fix.** A file's row lists the subjects that have offered it. Late edits erase the file only once each of those has named it in one.
+An admin is not listed, since a back office uploads files for others' edits, and those must go (P18).
 
 **Test.** `TestALateEditSparesAFileThatSomebodyElseHasOffered` in `internal/shard/space/erase_files_test.go`.
 
-**Cost.** Two rows and one command have a new field. A file that one subject uploads, and that only another's late edit names, is left to the collector.
+**Cost.** Two rows have a new field. A file that one subject uploads, and that only another's late edit names, is left to the collector.

@@ -82,7 +82,7 @@ func (s *Service) endTransit(ctx context.Context, name string, row *space.File) 
 	}
 	naming, needed, err := s.needs(ctx, name, row.Hash, "", map[string]bool{})
 	if naming.Named[row.Hash] {
-		_, _, err = s.claim(ctx, name, schema.FileRef{Hash: row.Hash}, nil, space.FileQuotas{})
+		_, _, err = s.claim(ctx, name, schema.FileRef{Hash: row.Hash}, "", space.FileQuotas{})
 	}
 	if needed || err != nil {
 		return err

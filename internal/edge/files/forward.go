@@ -152,7 +152,7 @@ func (s *Service) copy(ctx context.Context, row *space.File, to string, passed [
 		return err
 	}
 	defer source.Close()
-	target, _, err := s.claim(ctx, to, schema.FileRef{Hash: row.Hash, Size: size}, nil, space.FileQuotas{Subject: s.Quotas.Subject})
+	target, _, err := s.claim(ctx, to, schema.FileRef{Hash: row.Hash, Size: size}, "", space.FileQuotas{Subject: s.Quotas.Subject})
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 	if err != nil {
 		return nil, err
 	}
-	row, isNew, err := s.claim(ctx, name, file, grant, s.Quotas)
+	row, isNew, err := s.claim(ctx, name, file, grant.Payer(), s.Quotas)
 	if done(); err != nil {
 		return nil, err
 	}
@@ -96,22 +96,18 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 	return u, nil
 }
 
-// claim makes sure that a space has a row for a file, with room for it, and returns the row. uploader is nil
-// if the cluster itself needs it.
+// claim makes sure that a space has a row for a file, with room for it, and returns the row.
 func (s *Service) claim(
-	ctx context.Context, name string, file schema.FileRef, uploader *auth.Grant, quotas space.FileQuotas,
+	ctx context.Context, name string, file schema.FileRef, payer string, quotas space.FileQuotas,
 ) (row space.File, isNew bool, _ error) {
 	wanted := space.File{Hash: file.Hash, Generation: newGeneration(), Size: uint64(file.Size)}
-	command := space.FileCommand{Step: space.ClaimFile, Space: name, Files: []space.File{wanted}, Quotas: quotas}
-	if uploader != nil {
-		command.Payer, command.Uploader = uploader.Payer(), uploader.Subject
-	}
+	command := space.FileCommand{Step: space.ClaimFile, Space: name, Files: []space.File{wanted}, Payer: payer, Quotas: quotas}
 	refusal, err := s.change(ctx, command)
 	if refusal == space.FileErased {
 		// The same bytes may belong to a record that is not erased, here or in a space to which it has moved.
 		var naming space.Naming
 		var needed bool
-		if naming, needed, err = s.needs(ctx, name, file.Hash, command.Payer, map[string]bool{}); needed {
+		if naming, needed, err = s.needs(ctx, name, file.Hash, payer, map[string]bool{}); needed {
 			if command.Revive = naming.Named[file.Hash]; !command.Revive {
 				command.Step = space.ExpectFile
 			}

@@ -166,7 +166,7 @@ func TestALateEditSparesAFileThatSomebodyElseHasOffered(t *testing.T) {
 	r := startErasedRig(t)
 	toms, shared, hers := hashNumber(0), hashNumber(1), hashNumber(2)
 	offer := func(w Writer, hash string) {
-		r.execute((&FileCommand{Step: ClaimFile, Space: crew, Uploader: w.Subject, Files: []File{{Hash: hash, Generation: 1}}}).Command())
+		r.execute((&FileCommand{Step: ClaimFile, Space: crew, Payer: w.Subject, Files: []File{{Hash: hash, Generation: 1}}}).Command())
 	}
 	offer(van, toms)
 	offer(van, shared)

@@ -49,7 +49,7 @@ type File struct {
 	Mover string
 	// Stored says that the store has had the whole file. So if it lacks the bytes now, it has lost them.
 	Stored bool
-	// Uploaders are the first few subjects that have offered it: see erase_files.go.
+	// Uploaders are the first few subjects that have offered it: see erase_files.go. An admin is none, since it uploads for others.
 	Uploaders []string
 }
 
@@ -143,7 +143,6 @@ type FileCommand struct {
 	Files []File
 
 	Payer     string // the subject whose daily quota is charged, if any
-	Uploader  string // the subject that offers the files, if one does
 	Time      uint64 // Unix milliseconds
 	Quotas    FileQuotas
 	Revive    bool
@@ -162,7 +161,7 @@ func (c *FileCommand) Command() []byte {
 	for _, n := range c.numbers() {
 		b = wire.AppendUint(b, min(*n, value.MaxSafeInt))
 	}
-	return wire.AppendString(b, c.Uploader)
+	return b
 }
 
 func (c *FileCommand) numbers() []*uint64 {
@@ -179,9 +178,6 @@ func (c *FileCommand) read(r *wire.Reader) {
 	c.Payer, c.To, c.Revive = r.Text(), r.Text(), r.Bool()
 	for _, n := range c.numbers() {
 		*n = r.Uint()
-	}
-	if r.More() {
-		c.Uploader = r.Text()
 	}
 	if wire.CheckSpace(c.Space) != nil {
 		r.Fail()
@@ -261,8 +257,8 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 			}
 		}
 		row.Size, row.IdleSince = max(row.Size, given.Size), 0
-		if c.Uploader != "" && len(row.Uploaders) < keptUploaders {
-			row.Uploaders = union(row.Uploaders, []string{c.Uploader})
+		if c.Step == ClaimFile && c.Payer != "" && len(row.Uploaders) < keptUploaders {
+			row.Uploaders = union(row.Uploaders, []string{c.Payer})
 		}
 		if c.Step == OweFile && !slices.Contains(row.Owed, c.To) {
 			row.Owed = append(row.Owed, c.To)
