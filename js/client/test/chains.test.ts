@@ -102,7 +102,7 @@ test("a device stores each cell of a chain once, however its edits come", () => 
   expect(chained.flatMap(({ before }) => before)).toHaveLength(400);
 
   const ops = [{ kind: ERASE as OpKind, table: device.slot("address"), id: "", sets: [] }];
-  device.transact((tx) => (tx.put(ERASING, "crew", { ops }), erase(tx)));
+  device.transact((tx) => (tx.put(ERASING, "crew", { ops }), erase(tx, () => new Set())));
   expect(JSON.stringify([...device.rows])).not.toContain(", c, ");
 });
 
