@@ -108,3 +108,21 @@ A third reader, who wrote none of them, checked these at `ed8de51`. One is a lit
 | `ccb9384`: the probe of joins adds `least`, where it recomputed `depth` | **A little weaker**, and since mended | The old step had to go, since the compiler refuses it. But the probe's devices write `depth` and never `least`, so it no longer writes over a value that is computed from children. To follow the `add` with `{remove: jobs.depth}, {rename: jobs.least, to: depth}` would bring that back. A copy of the probe with those steps passed with seeds 1, 2 and 3, and the probe now has them |
 | `ccb9384`: the generator's `recompute` reads only its own field | As strict | The compiler refuses any other expression, and a script asserts that. `derive` still draws expressions over other fields and records. In 700 random histories the generator kept 954 of 1,085 such steps, where it had kept 997 of 1,135 |
 | `b85b1ad`: the generator drops a step that the catalog refuses as merging with a formula | As strict | It drops only that one error, which has its own test, and any other still stops the run. In those histories it dropped 20 of 30,210 steps. The same seeds can now give other histories |
+
+## The changes to law 9 since `343d60c`
+
+Law 9, in `model/lens/laws_test.go`, says that a write which met nothing unseen is what it would be without its base. It gained its exceptions one at a time, most after a failure.
+A reader who wrote none of them checked each, up to `8805572`. Four were weaker than they had to be, and were mended. [The specification](../spec/lenses.md#10-laws) lists the exceptions that remain.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| `5888835`: a create of a live record is checked without its fills | As strict | The record leaves them out, so without their bases they would be other writes |
+| `07dd423`: a write on top is compared by what it reads | Stricter | Such writes were not checked before |
+| `b124771`, `06a3cdc`: a tracked write need only read back, and may have doubts | **Weaker** | The second commit checks the op's other fields again. But a tracked write on top was not checked at all. It must now read back too |
+| `92beab1`, `78b0e6c`: an addition over finer units need only read back | **A little weaker** | Any newer slot counted as finer. The exception now needs a lens that rounds |
+| `78b0e6c`, `0a3f5e5`: slots beyond a memory are not compared on top | As strict as it can be | A hash is no copy of an array. Real lenses are still compared for a write of the array, and every slot before the memory is |
+| `e8401d0`: equal cells are told apart | Stricter | The law's own log had dropped two cells where the record drops one |
+| `e8401d0`, `9c74c74`: nothing is compared if an absorbed sum has fractions or huge figures | **Weaker** | It skipped the whole op, and hid [a wrong sum and a lost clearing](bugs/addition-after-a-raced-sum.md). The sum must now be right to 10^-12, and the op's other fields exactly. A huge figure excuses only a hash, under an addition that was on top |
+| `2ace2a3`, and part of `6de3dcd`: an addition is read with its cell kept apart from the one that it absorbed | **Weaker** | It checked cells that the record did not hold, to step round the same bug. It is removed |
+| `6de3dcd`: an addition to a sum that its author could not read need not read back | Stands | The author saw a default in place of a figure. The difference is added to the true figure, as a sum must |
+| `58d6b8c`: a reading may be one nearer to zero if the sum changes sign | Stands | 2.3 less 9 is -6.7. It now holds only for real lenses, since a hash keeps no remainder |

@@ -259,11 +259,13 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	// A tracked cell keeps its base, but must still give its slot the value that was written. The law holds for the other sets.
 	alone := op
 	alone.Follows = ""
-	whole := apply(alone)
+	whole, wholeOnTop := apply(alone), apply(op)
 	op.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set lens.Set) bool {
 		tracked := slices.ContainsFunc(whole.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && lens.Tracked(&c) })
-		if tracked {
-			w.expect(aloneIsPlain, w.translator().Values(op.ID, whole, nil, []schema.Slot{set.Slot}), []any{set.Value.Decode()}, step.Position)
+		for _, r := range []*lens.Record{whole, wholeOnTop} {
+			if tracked {
+				w.expect(aloneIsPlain, w.translator().Values(op.ID, r, nil, []schema.Slot{set.Slot}), []any{set.Value.Decode()}, step.Position)
+			}
 		}
 		return tracked
 	})
@@ -305,11 +307,16 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		for _, c := range lacking(before.Cells, onTop.Cells) {
 			at := slices.IndexFunc(before.Cells, func(other lens.Cell) bool { return sameWrite(c, other) })
 			under := w.translator().Values(op.ID, &lens.Record{Cells: before.Cells[:at]}, nil, []schema.Slot{set.Slot})[0]
-			if c.Slot != set.Slot || c.Merge == nil || !slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) {
+			if c.Slot != set.Slot || set.Value == value.Null || c.Merge == nil || !slices.Contains(c.Merge.Contested, lens.Contest{Slot: c.Slot, Rule: lens.Sum}) {
 				continue
-			} else if n, _ := under.(float64); w.arbitrary && len(c.Merge.Contested) == 1 && math.Abs(n) > 1<<50 ||
-				mayRound(under, c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), w.translator().Values(op.ID, before, nil, []schema.Slot{set.Slot})[0]) {
-				return
+			}
+			read := func(r *lens.Record) any { return w.translator().Values(op.ID, r, nil, []schema.Slot{set.Slot})[0] }
+			figures := []any{under, c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), read(before)}
+			n, _ := under.(float64)
+			overflows := w.arbitrary && len(c.Merge.Contested) == 1 && math.Abs(n) > 1<<50
+			if overflows || mayRound(figures...) {
+				w.expect(aloneIsPlain, overflows || isNear(read(onTop), set.Value.Decode(), figures), true, step.Position, read(onTop), figures)
+				slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool { return w.translator().Moves(set.Slot, slot) })
 			}
 		}
 	}
@@ -339,6 +346,13 @@ func truncatesAcrossZero(seen, written, read any) bool {
 
 func mayRound(figures ...any) bool {
 	return slices.ContainsFunc(figures, func(v any) bool { n, _ := v.(float64); return n != math.Trunc(n) })
+}
+
+// isNear reports whether two numbers differ by no more than the rounding of a sum of some figures.
+func isNear(got, want any, figures []any) bool {
+	a, aNumber := got.(float64)
+	b, bNumber := want.(float64)
+	return got == want || aNumber && bNumber && slices.ContainsFunc(figures, func(v any) bool { n, _ := v.(float64); return math.Abs(a-b) <= 1e-12*math.Abs(n) })
 }
 
 // addsOverFiner reports whether a cell adds whole numbers to a sum that is also held in a slot with fractions, or beyond a lens that rounds.

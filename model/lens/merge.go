@@ -211,9 +211,9 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		}
 	}
 	if w.cell.sums() {
-		cells = w.pushSum(cells, w.meetsUnseen(cells))
+		cells = w.pushSum(cells)
 	} else {
-		cells, _ = w.push(cells, w.cell)
+		cells = w.append(cells)
 	}
 	c := &cells[len(cells)-1]
 	if replaced != nil && c.Merge != nil && c.Merge.With.Position != 0 { // so it has taken the place of that cell
@@ -415,6 +415,16 @@ func (w *write) sharedRule(s *slot) Rule {
 		}
 	}
 	return rule
+}
+
+// append appends the write's cell. With no rival it continues none: its author knows how the earlier one merged, and the two together
+// might take back a change that the record held all along.
+func (w *write) append(cells []Cell) []Cell {
+	if w.cell.contested() && !w.cell.tracked() && !w.meetsUnseen(cells) {
+		return append(cells, w.cell)
+	}
+	cells, _ = w.push(cells, w.cell)
+	return cells
 }
 
 // push appends a cell. A contested one takes the place of an earlier one that it continues, so that

@@ -146,3 +146,20 @@ func TestAnEditOnTopDoesNotAddUpAWriteFromBeforeTheRule(t *testing.T) {
 		t.Errorf("Ana wrote 6, and reads %v", fields["a"])
 	}
 }
+
+// Ana removes "gas", which is rejected, and adds it again. She syncs, and later removes it while another edit of hers is on its way.
+func TestARemovalOnTopIsNotCancelledByAnAdditionThatItsAuthorHasSeenApplied(t *testing.T) {
+	c := newCrew(map[string]any{"s": []any{"height", "gas"}}, "{create: c, fields: {s: {type: array, of: string, merge: set}}}",
+		"{convert: c.s, to: {codes: {type: array, of: string}}, up: 's.map(h, h.upperAscii())', down: 'codes.map(h, h.lowerAscii())'}")
+	without, with := []any{"HEIGHT"}, []any{"HEIGHT", "GAS"}
+	for i, change := range [][2]any{{without, with}, {with, without}} {
+		named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"codes": change[1]}, Base: map[string]any{"codes": change[0]}}
+		ops := must.Get(c.Translator().Resolve(2, []lens.NamedOp{named}))
+		ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+		stamp := lens.Stamp{Position: uint64(i + 2), Version: 2, Author: "ana", Launch: 1}
+		must.Get(c.Edit(ops, &lens.Origin{Stamp: stamp, Seen: stamp.Position - 1, Revision: 2}))
+	}
+	if got := fmt.Sprint(c.tablet("", 1).read()["s"]); got != "[height]" {
+		t.Errorf("the set is %s", got)
+	}
+}

@@ -101,7 +101,7 @@ func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
 // pushSum appends the cell of an addition. That takes the place of an earlier one of its slot only if the two together
 // give what they would apart. They need not if a lens clamps the sum, or if it overflows: the earlier one may then have replaced
 // the value that it met, and the two together may not.
-func (w *write) pushSum(cells []Cell, raced bool) []Cell {
+func (w *write) pushSum(cells []Cell) []Cell {
 	s, c := w.slot, w.cell
 	last := w.lastOverwritten(cells, s)
 	i := last
@@ -110,16 +110,12 @@ func (w *write) pushSum(cells []Cell, raced bool) []Cell {
 	}
 	if i >= 0 && cells[i].adds() && c.adds() && !w.isRead(s, cells[i+1:]) {
 		base, theirs := c.Base.Apply(c.Value).Decode(), cells[i].Value.Decode()
-		extends := !raced && i == last && cells[i].Merge.Current && same(theirs, base)
+		extends := !w.meetsUnseen(cells) && i == last && cells[i].Merge.Current && same(theirs, base)
 		if total, _, ok := Sum.merge(s, base, theirs, c.Value.Decode()); ok && (extends || w.addsUp(cells, i, last)) {
 			return absorb(cells, i, c, total, i == last)
 		}
 	}
-	if !raced { // its author knows how the earlier one merged
-		return append(cells, c)
-	}
-	cells, _ = w.push(cells, c)
-	return cells
+	return w.append(cells)
 }
 
 // addsUp reports whether the cell at index i, and the additions around it, surely give the same total in any order.

@@ -220,6 +220,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 	}
 	m.met = met
+	raced := len(m.rivals) > 0
 	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
 	m.mistaken = func(*cell) bool { return false }
 	m.replaced = func(lost *cell) bool {
@@ -264,8 +265,8 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if m.replaces = c.contested == nil && c.with == nil; c.contested != nil {
 		m.doubts = t.doubts(c, met)
 		base := c.base
-		c.current = c.sums() && len(m.rivals) == 0 && !onTop
-		if earlier := t.absorb(c, met, r.alive, len(m.rivals) > 0); earlier != nil {
+		c.current = c.sums() && !raced && !onTop
+		if earlier := t.absorb(c, met, r.alive, raced); earlier != nil {
 			c.include(earlier, from)
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
@@ -440,7 +441,7 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool) *cell {
 		(rebased || c.contested[c.slot] == "") && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
 	if sum != nil {
 		c.value = sum
-	} else if earlier.Author != c.Author || c.sums() && !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
+	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
 		return nil
 	}
 	c.current = earlier.current && earlier == met[len(met)-1]

@@ -116,6 +116,7 @@ export function join(
   const old = takeShares(cells, node);
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (write && sums(kept)) write.pushSum();
+  else if (write && kept.contested && !isTracked(kept)) write.append();
   else push(rules.nodes, cells, kept);
   const pushed = cells.at(-1)!;
   if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
@@ -177,8 +178,6 @@ class Write {
   private clashed = false;
   /** It would have been merged at once, but for the size of what it met. */
   private deferred = false;
-  /** It has a rival. */
-  private raced = false;
   /** The units of the lenses at the edit's place in the log. */
   private readonly measured = ({ slot }: SlotNode) => this.rules.era(this.from).units?.[slot];
 
@@ -199,7 +198,6 @@ class Write {
     const survey = surveyOf(cells);
     const early = this.ask(survey, "rivals", () => this.addRivals([], 0, survey.length));
     const rivals = this.addRivals([...early], survey.length, cells.length);
-    this.raced = rivals.length > 0;
     if (base && !merged && rivals.length === 0 && this.contestNothing(base)) return true;
     const met = base && !merged ? [...rivals, ...this.ground(base)] : [];
     if (met.length > 0) this.contest(base!, met);
@@ -353,9 +351,25 @@ class Write {
         return absorb(cells, i, total[0], isLast);
       }
     }
-    // With no rival, its author knows how the earlier one merged.
-    if (raced) push(rules.nodes, cells, cell);
-    else cells.push(cell);
+    this.append();
+  }
+
+  /**
+   * Appends a contested cell. With no rival it continues none: its author knows how the earlier one merged,
+   * and the two together might take back a change that the record held all along.
+   */
+  append(): void {
+    if (this.raced) push(this.rules.nodes, this.cells, this.cell);
+    else this.cells.push(this.cell);
+  }
+
+  /** Whether the write has a rival. */
+  private get raced(): boolean {
+    const { cells, from } = this;
+    for (let i = cells.length; i-- > 0 && cells[i].position > from.seen;) {
+      if (this.rivals(cells[i])) return true;
+    }
+    return false;
   }
 
   /**
