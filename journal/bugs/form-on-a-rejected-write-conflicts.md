@@ -6,8 +6,8 @@ saved the form with a third note, and was told of a conflict with her first.
 **Cause.** A form takes back the writes to a field until it reads as it was shown. A rejected value is in no write, so all of them
 counted as unseen.
 
-**Fix.** The form stops at a write which a rejected edit with the shown value had seen or followed. This needs the rejected edit, so
-the conflict is still reported if the app has dismissed that. It is also reported for a field that a lens introduces or that has a merge rule, if the writes do not merge.
+**Fix.** The form stops at a write which a rejected edit with the shown value had seen or followed. [A second fix](form-conflicts-after-a-dismissed-rejection.md)
+covers a rejection that has been dismissed, and fields that merge.
 
 **Test.** "a form that showed a rejected write does not conflict with the … one that it covered" in `js/client/test/forms.test.ts`.
 

@@ -38,7 +38,8 @@ export async function openWith<C extends SchemaTypes<C>>(
     const write = <T>(step: (tx: Transaction) => T) => withRoom(store, () => store.transact(step));
     const repaired = await write((tx) => repair(tx, randomName()));
     const credentials = new Credentials(store, token, user);
-    if (typeof token === "function" && user === undefined) await identify(credentials);
+    const identified = typeof token === "function" ? identify(credentials) : undefined;
+    if (user === undefined) await identified?.soon;
     // All that a new version adds to a store is its bundle. Nothing that is there is touched.
     // If even that does not fit, the pending edits must still get out.
     const unlessFull = (error: unknown) => {
@@ -51,6 +52,8 @@ export async function openWith<C extends SchemaTypes<C>>(
     }).catch(unlessFull);
     await credentials.signIn().catch(unlessFull);
     await loadTables(store);
+    // A token that comes late may be newer than that of the tab which has the connection.
+    identified?.ever.then(() => credentials.signIn()).catch(() => {});
     const db = new Database(store, credentials, options, repaired, keepFiles);
     if (urls.length > 0 && options.connect !== false) db.connect();
     await Database.prepare(db);
@@ -74,13 +77,15 @@ async function loadTables({ rows }: Store): Promise<void> {
 }
 
 /** A callback that fails or is slow, as it may be offline, leaves the last user in place. */
-function identify(credentials: Credentials): Promise<void> {
-  return new Promise((resolve) => {
+function identify(credentials: Credentials) {
+  const ever = credentials.token();
+  const soon = new Promise<void>((resolve) => {
     const done = () => {
       clearTimeout(timer);
       resolve();
     };
     const timer = setTimeout(done, IDENTIFY_TIMEOUT_MS);
-    credentials.token().then(done, done);
+    ever.then(done, done);
   });
+  return { soon, ever };
 }

@@ -249,3 +249,49 @@ test.each(["a colleague", "another tab"])(
     expect(await save()).toEqual(["Theirs"]);
   },
 );
+
+/** Each has a field's first value, a rejected one, the one that is then saved, and what is stored. */
+const COVERED = {
+  plain: ["note", "one", "two", "three", "three"],
+  "merges as text": ["log", "pump is dry", "pump is wet", "pump is fine", undefined],
+  "merges as a sum": ["hours", 1, 3, 7, 5],
+  "a lens introduces": ["street", "2 Oak", "3 Ash", "4 Yew", "4 Yew"],
+} as const;
+
+test.each(Object.keys(COVERED).flatMap((kind) => [[kind, true] as const, [kind, false] as const]))(
+  "a form that showed a rejected write does not conflict with its author (%s, dismissed: %s)",
+  async (kind, dismissed) => {
+    const [field, first, rejected, saved, stored] = COVERED[kind as keyof typeof COVERED];
+    const dir = scratchDir();
+    const steps = [
+      "{create: jobs, fields: {note: string, address: string, hours: {type: int, merge: sum}, log: {type: string, merge: text}}}",
+      '{split: jobs.address, into: [street, city], separator: ", ", rest: street}',
+    ];
+    for (const [i, step] of steps.entries())
+      writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
+    const node = await startCluster("--migrations", dir);
+    onTestFinished(() => node.stop());
+    const online = { url: node.url, schema: generate(2, dir) };
+    const options = { ...online, storage: memory() };
+    const [before, bo] = [await launch(2, options), await launch(2, online)];
+    for (const id of ["j", "gone"]) await before.jobs.create({ id });
+    await before.jobs.update("j", { [field]: first });
+    for (const { db } of [before, bo]) await db.synced();
+    await before.db.close();
+    await bo.jobs.delete("gone");
+    await bo.db.synced();
+
+    const { db, jobs } = await launch(2, { ...options, connect: false });
+    await db.transact(db.spaces[0], (space) => {
+      for (const id of ["j", "gone"]) space.jobs.update(id, { [field]: rejected });
+    });
+    const shown = jobs.get("j");
+    db.connect();
+    await db.synced();
+    if (dismissed) await db.rejected[0].dismiss();
+    await jobs.update(shown, { ...shown, [field]: saved });
+    await db.synced();
+    expect(db.conflicts.filter(({ id }) => id === "j")).toEqual([]);
+    expect(jobs.get("j")[field]).toEqual(stored ?? expect.stringMatching(/^pump is .*fine/));
+  },
+);

@@ -280,3 +280,23 @@ test.each([
   const senders = server.lines.filter(({ runs }) => runs.length > 0);
   expect(senders.map(({ hello }) => hello.token)).toEqual([`${token}2`]);
 });
+
+test.each([
+  ["newer", 2, 2],
+  ["older", 0, 1],
+])(
+  "an edit in a tab that was opened with a token that is %s goes with the newer",
+  async (_, iat, newest) => {
+    const [server, storage] = [scripted(), memory()];
+    await launch(1, { storage, token: tokenFor("ana", { iat: 1 }), ...server.options });
+    await (await server.accept()).welcome({ subject: "ana" });
+    const token = async () => tokenFor("ana", { iat });
+    const { inspections } = await launch(1, { storage, token, ...server.options });
+    await inspections.create({ title: "In a new space" });
+    await pass(1000);
+    for (const line of server.lines)
+      if (!line.closed && line.messages.length === 0) await line.emit("open");
+    const senders = server.lines.filter(({ runs }) => runs.length > 0);
+    expect(senders.map(({ hello }) => hello.token)).toEqual([tokenFor("ana", { iat: newest })]);
+  },
+);

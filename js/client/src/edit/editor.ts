@@ -19,11 +19,11 @@ import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
-import { following, PendingWrites, shownSince, type Followed } from "./follows.js";
+import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
 import type { Form } from "./form.js";
 
 /** Adds ops to the edit that is being made. `form` is given if they rest on an older view. */
-export type Write = (ops: readonly Op[], form?: Partial<Pick<Form, "seen" | "missed">>) => void;
+export type Write = (ops: readonly Op[], form?: Partial<Pick<Form, "seen" | keyof Sight>>) => void;
 
 /** An edit that is about to be queued, and the queued edits that it followed when it was made. */
 interface Made {
@@ -86,8 +86,8 @@ export class Editor {
   ): Promise<Edit> {
     const { store, views, onChange } = this.options;
     if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
-    const missed = new Set<number>();
-    const shown = this.build(space, build, version, missed);
+    const sight: Sight = { missed: new Set(), covered: new Set() };
+    const shown = this.build(space, build, version, sight);
     const { ops, seen } = shown.layer;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
@@ -105,8 +105,9 @@ export class Editor {
     if (saw.length > 0) edit.saw = saw;
     const { restores } = device(store.rows);
     if (store.rows.all(QUEUE).size === 0 && !this.saving) this.pendingWrites = undefined; // frees it
-    const isStale = missed.size > 0 && views.seenBy(space, ops) === Infinity;
-    const logged = isStale ? shownSince(shown.view, edit, missed) : undefined;
+    const isStale =
+      sight.missed.size + sight.covered.size > 0 && views.seenBy(space, ops) === Infinity;
+    const logged = isStale ? shownSince(shown.view, edit, sight) : undefined;
     const followed = this.followed(store.rows, { edit, followed: logged });
     const held = heldRecords(store.rows, edit, views.lenses.reader);
     const saved = new Promise<Edit>((resolve, reject) => {
@@ -191,12 +192,12 @@ export class Editor {
     return this.saved();
   }
 
-  /** It adds to `missed` the positions of the writes that its forms had not shown. */
+  /** It adds to `sight` what its forms had not shown. */
   private build(
     space: string,
     build: (write: Write) => void,
     version: number,
-    missed?: Set<number>,
+    sight?: Sight,
   ): Shown {
     if (this.building) throw new ShapeshiftError("invalid", "an edit cannot start inside another");
     const { views } = this.options;
@@ -206,7 +207,8 @@ export class Editor {
       build((ops, form) => {
         if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
         if (ops.length > 0) check(shown, ops);
-        for (const position of form?.missed ?? []) missed?.add(position);
+        for (const position of form?.missed ?? []) sight?.missed.add(position);
+        for (const position of form?.covered ?? []) sight?.covered.add(position);
         shown.layer.seen = Math.min(
           shown.layer.seen,
           form?.seen ?? Infinity,

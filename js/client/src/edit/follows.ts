@@ -30,6 +30,9 @@ export type Numbered = Pick<QueuedEdit, "space" | "launch" | "seq" | "resent">;
 /** For each op of an edit, the edits that it follows, and whether their writes were on show while pending. */
 export type Followed = Map<Numbered, boolean>[];
 
+/** What the forms of an edit had not shown, by position: see form.ts. */
+export type Sight = Record<"missed" | "covered", Set<number>>;
+
 /** By launch, the keys of some edits, in order. Any of them may have left the queue. */
 type ByLaunch = Map<number, string[]>;
 
@@ -117,8 +120,13 @@ function latest(rows: Readable, launches: ByLaunch): QueuedEdit[] {
 /**
  * A form says that its author had seen the log only as far as `edit.seen`. But it did show the device's own
  * writes that were pending then, and have been logged since. Returns those, leaving out the positions that it `missed`.
+ * It is on top of those that a rejected edit had `covered`.
  */
-export function shownSince(view: SpaceView, edit: WrittenEdit, missed: Set<number>): Followed {
+export function shownSince(
+  view: SpaceView,
+  edit: WrittenEdit,
+  { missed, covered }: Sight,
+): Followed {
   const [{ rows, lenses }, { space, seen }] = [view, edit];
   const { author } = device(rows);
   return edit.ops.map(({ kind, table, id, sets }) => {
@@ -127,9 +135,14 @@ export function shownSince(view: SpaceView, edit: WrittenEdit, missed: Set<numbe
       kind === DELETE || sets.some((set) => lenses.reader.marks(set.slot, slot));
     const own = cells.filter(
       (c) =>
-        c.author === author && c.position > seen && !missed.has(c.position) && replaces(c.slot),
+        c.author === author &&
+        (c.position > seen || covered.has(c.position)) &&
+        !missed.has(c.position) &&
+        replaces(c.slot),
     );
-    return new Map(own.map(({ launch, seq }) => [{ space, launch, seq }, false]));
+    return new Map(
+      own.map(({ launch, seq, position }) => [{ space, launch, seq }, covered.has(position)]),
+    );
   });
 }
 

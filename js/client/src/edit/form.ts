@@ -15,8 +15,10 @@
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";
 import { items, MAX_OPS, put } from "../lens/index.js";
-import type { Fields, Shape, ShapeField, Stamp, Value } from "../lens/index.js";
-import { device, REJECTED } from "../store/layout.js";
+import type { Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
+import { hashText } from "../store/chunk.js";
+import { device, DISMISSED, REJECTED } from "../store/layout.js";
+import { traceOf } from "../store/queue.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
 import { detach } from "./draft.js";
 import { match } from "./match.js";
@@ -30,6 +32,8 @@ export class Form {
   seen = Infinity;
   /** The positions of the writes that the user has not seen. */
   readonly missed = new Set<number>();
+  /** The positions of the device's own writes on top of which the form may have shown a rejected one. */
+  readonly covered = new Set<number>();
 
   /** What the user was shown in each field that they changed. */
   readonly bases: Bases = new Map();
@@ -163,11 +167,28 @@ export class Form {
       const isOwn = position >= FIRST_PENDING_POSITION || author === device(this.view.rows).author;
       const logged = isOwn && merged ? merged.position : position;
       if (logged >= FIRST_PENDING_POSITION) continue;
+      if (isOwn && !merged && this.wasEditedSince(cells[end - 1], id, slot)) {
+        this.covered.add(position);
+        continue;
+      }
       // A write that is merged through a lens keeps its value, which tells that the form showed it before the merge.
       const wasShown = isOwn && !merged && written === slot && equal(value, shown);
       if (wasShown) this.seen = Math.min(this.seen, position - 1);
       else this.miss(logged);
     }
+  }
+
+  /**
+   * Reports whether the device has made an edit to a field since one of its own writes, which was rejected. The
+   * form's change is then on top of that, as if it were still pending: it merges with the write, or replaces it.
+   */
+  private wasEditedSince(write: Stamp, id: string, field: Slot): boolean {
+    const [{ rows, lenses }, record] = [this.view, hashText(id)];
+    return [...[...rows.all(REJECTED).values()].map(traceOf), ...rows.all(DISMISSED).values()].some(
+      ({ time = 0, wrote = [] }) =>
+        time >= write.time &&
+        wrote.some(([each, slot]) => each === record && lenses.reader.marks(slot, field)),
+    );
   }
 
   /**

@@ -95,6 +95,13 @@ export interface Grounds {
   reason: string;
 }
 
+/** What a form still needs of a rejected edit that it may have shown. It holds no values, since no erasure reaches it. */
+export interface Trace {
+  time: number;
+  /** The first slots that it wrote, each with a hash of its record's id. */
+  wrote: [record: number, slot: number][];
+}
+
 export interface StoredRejection extends WrittenEdit, Grounds {
   /** Names the edit if it is made again. It is unset if the server may have applied the edit after all. */
   ticket?: number;
@@ -176,7 +183,7 @@ export const QUEUE: Bucket<QueuedEdit> = "queue";
 /** By the key that the edit had in the queue. */
 export const REJECTED: Bucket<StoredRejection> = "rejected";
 /** The last rejections to be dismissed or retried, for a tab that has yet to hear of them. */
-export const DISMISSED: Bucket<Grounds> = "dismissed";
+export const DISMISSED: Bucket<Grounds & Partial<Trace>> = "dismissed";
 export const CONFLICTS: Bucket<StoredConflict> = "conflicts";
 /** Anybody's deletes, until it is known that they hid no work of this device's, nor by it. */
 export const DELETIONS: Bucket<StoredConflict> = "deletions";
@@ -202,6 +209,8 @@ export const READERS: Bucket<{ users: string[] }> = "readers";
 export const UNCHECKED: Bucket<{ users: string[] }> = "unchecked";
 /** By user, the tab that last signed them out. The others see the row change, and do the same. */
 export const SIGN_OUTS: Bucket<{ tab: string; nonce: number }> = "sign-outs";
+/** By user, a hash of the newest token that any tab has been given, and when that was issued. */
+export const TOKENS: Bucket<{ hash: number; issued: number }> = "tokens";
 /** By space, hash and user. */
 export const UPLOADS: Bucket<Upload> = "uploads";
 /** By hash, the last files to be uploaded to a space that the device does not keep, so that it can find them again. */

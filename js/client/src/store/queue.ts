@@ -8,10 +8,11 @@ import { extended } from "../data.js";
 import { MAX_FOLLOWS, ticketOf, type Follows, type Op } from "../lens/index.js";
 import { decodeRecord } from "../wire/bodies.js";
 import type { Rejection } from "../wire/frames.js";
+import { hashText } from "./chunk.js";
 import { noteErasure } from "./layout.js";
 import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
 import { LAUNCHES, UPLOADS } from "./layout.js";
-import type { Grounds, QueuedEdit, StoredRejection, WrittenEdit } from "./layout.js";
+import type { Grounds, QueuedEdit, StoredRejection, Trace, WrittenEdit } from "./layout.js";
 import type { Readable, Transaction } from "./rows.js";
 
 /** How many dismissed rejections are remembered. */
@@ -137,6 +138,15 @@ export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
   };
 }
 
+const MAX_TRACED_WRITES = 256;
+
+export function traceOf({ time, ops }: WrittenEdit): Trace {
+  const wrote = ops.flatMap(({ id, sets }): Trace["wrote"] =>
+    sets.map(({ slot }) => [hashText(id), slot]),
+  );
+  return { time, wrote: wrote.slice(0, MAX_TRACED_WRITES) };
+}
+
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */
 export function dismiss(tx: Transaction, key: string): StoredRejection | undefined {
   const rejected = tx.get(REJECTED, key);
@@ -146,7 +156,7 @@ export function dismiss(tx: Transaction, key: string): StoredRejection | undefin
     tx.delete(DISMISSED, oldest);
     updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
   }
-  tx.put(DISMISSED, key, { code: rejected.code, reason: rejected.reason });
+  tx.put(DISMISSED, key, { code: rejected.code, reason: rejected.reason, ...traceOf(rejected) });
   tx.delete(REJECTED, key);
   return rejected;
 }

@@ -2,7 +2,8 @@
 // or one user's pending edits would be sent under another's name.
 
 import { decodeUtf8 } from "../platform.js";
-import { device } from "../store/layout.js";
+import { hashText } from "../store/chunk.js";
+import { device, TOKENS } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
@@ -14,6 +15,8 @@ export type TokenSource = string | (() => string | Promise<string>);
 export class Credentials {
   /** Called when a token names another user. */
   onChange = () => {};
+  /** The tab was opened with a newer token than another of its user's has had. Whoever acts on that clears it. */
+  isNewer = false;
 
   /** The subject of the last token that named one, or "" if a new source has yet to name one. */
   private subject?: string;
@@ -24,6 +27,8 @@ export class Credentials {
   private answered = false;
   /** Who has been recorded on the device since that source was given. */
   private recorded?: string;
+  /** The last token that the present source has given. */
+  private given?: string;
 
   constructor(
     private readonly store: Store,
@@ -31,7 +36,7 @@ export class Credentials {
     /** Given by the app. */
     private named: string | undefined,
   ) {
-    if (typeof source === "string") this.subject = subjectOf(source);
+    if (typeof source === "string") [this.subject, this.given] = [subjectOf(source), source];
   }
 
   /** Failing any better word, it is whoever last used the device. */
@@ -52,7 +57,7 @@ export class Credentials {
    */
   use(source: TokenSource): void {
     [this.source, this.signedOut, this.answered] = [source, false, false];
-    this.recorded = undefined;
+    this.recorded = this.given = undefined;
     const uses = ++this.uses;
     const token = typeof source === "function" ? ask(source) : source;
     const identify = (subject: string | undefined) => {
@@ -83,7 +88,7 @@ export class Credentials {
     if (this.named !== undefined && subject !== undefined && subject !== this.named) {
       throw new Error(`the token is for "${subject}", and the user is "${this.named}"`);
     }
-    this.answered = true;
+    [this.answered, this.given] = [true, token];
     this.learn(subject);
     return token;
   }
@@ -92,10 +97,23 @@ export class Credentials {
   async signIn(): Promise<void> {
     const step = (tx: Transaction) => {
       signIn(tx, this.user, this.user === this.recorded);
-      return this.user;
+      return { user: this.user, isNewer: this.noteToken(tx) };
     };
-    const committed = (user: string) => (this.recorded = user);
+    const committed = ({ user, isNewer }: ReturnType<typeof step>) => {
+      this.recorded = user;
+      this.isNewer ||= isNewer && this.uses === 0; // `setToken` takes the connection in any case
+    };
     await withRoom(this.store, () => this.store.transact(step, committed));
+  }
+
+  /** Reports whether this tab's token has taken the place of another as the user's newest. */
+  private noteToken(tx: Transaction): boolean {
+    const { given, user } = this;
+    if (!given || !user) return false;
+    const [last, issued] = [tx.get(TOKENS, user), Number(claimsOf(given)?.iat) || 0];
+    if (last && (last.hash === hashText(given) || last.issued > issued)) return false;
+    tx.put(TOKENS, user, { hash: hashText(given), issued });
+    return !!last;
   }
 
   private learn(subject: string | undefined): void {

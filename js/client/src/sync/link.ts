@@ -107,6 +107,7 @@ export class Link {
   start(): void {
     if (this.report.state === "upgrade-required") this.stop();
     if (this.running) return this.wake();
+    if (this.hasNewerToken()) this.claim(this.lastTakeover);
     const takeovers = this.lastTakeover;
     const givesWay = takeovers !== this.takeovers && takeovers !== this.claimed;
     const { signal } = (this.running = new AbortController());
@@ -151,7 +152,8 @@ export class Link {
   update(): void {
     const { credentials } = this.options;
     const same = this.user === credentials.user && this.takeovers === this.lastTakeover;
-    if (same) this.connection?.flush();
+    if (this.running && this.hasNewerToken()) this.takeOver(this.lastTakeover);
+    else if (same) this.connection?.flush();
     else if (this.claimsLater && credentials.user !== "") this.restartAsLeader();
     else this.restart();
   }
@@ -203,9 +205,21 @@ export class Link {
     this.takeOver(takeovers);
   }
 
+  /** It reports that once, and only if another tab may hold the connection. */
+  private hasNewerToken(): boolean {
+    const { store, credentials } = this.options;
+    const { isNewer } = credentials;
+    credentials.isNewer = false;
+    return isNewer && !this.leading && store.tabs !== ALONE;
+  }
+
   private takeOver(takeovers: number): void {
-    this.claimed = takeovers + 1;
+    this.claim(takeovers);
     this.restart();
+  }
+
+  private claim(takeovers: number): void {
+    this.claimed = takeovers + 1;
     this.options.store
       .transact((tx) =>
         updateDevice(tx, { takeovers: Math.max(takeovers + 1, device(tx).takeovers) }),

@@ -48,8 +48,8 @@ export async function backUp(storage: Storage): Promise<Storage> {
 }
 
 /** A token as far as a device looks at it. */
-export const tokenFor = (sub: string) =>
-  `e30.${Buffer.from(JSON.stringify({ sub })).toString("base64url")}.x`;
+export const tokenFor = (sub: string, claims = {}) =>
+  `e30.${Buffer.from(JSON.stringify({ sub, ...claims })).toString("base64url")}.x`;
 
 type Commit = Awaited<ReturnType<Storage["open"]>>["commit"];
 
