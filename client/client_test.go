@@ -375,3 +375,24 @@ func retiredUntilUpgraded(w *world) {
 	}
 	w.shows(s, "i", "status", "in_progress")
 }
+
+// A lone node that is on an older copy of its disk can tell so only from a device's cursor.
+func TestADeviceSaysHowFarItHadReadASpaceThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	config := w.config(1, client.NewMemory())
+	var told atomic.Uint64
+	config.Network.Trace = func(_ bool, f wire.Frame) {
+		if cursor, ok := f.(*wire.Cursor); ok {
+			told.Store(cursor.Position)
+		}
+	}
+	c, s := w.open(config)
+	must.Get(s.Create(inspections, "a", fields{"title": "Valve"}))
+	w.sync(c)
+	must.Get(s.Update(inspections, "a", fields{"title": "Pump"}))
+	must.Do(t, c.Leave(w.space))
+	if w.sync(c); told.Load() != 1 {
+		t.Errorf("the device told of position %d, want 1", told.Load())
+	}
+}

@@ -37,6 +37,17 @@ func (d *device) Follow(follow *wire.Follow) {
 	follow.Cursor, follow.Time, follow.Resume, s.denied = s.replica.Cursor, s.replica.Time, s.replica.Download.Resume, ""
 }
 
+func (d *device) Cursors() (cursors []wire.Frame) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, e := range d.queue {
+		if read := e.entry.Read; read != nil {
+			cursors = append(cursors, &wire.Cursor{Space: e.Space, Position: read.Cursor, Time: read.Time})
+		}
+	}
+	return cursors
+}
+
 func (d *device) Fill(batch *session.Batch) {
 	c := (*Client)(d)
 	c.mu.Lock()
@@ -290,7 +301,7 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
 		}
-		e.seen, e.entry.journey, e.entry.Parts = 0, journey{}, nil
+		e.seen, e.entry.journey, e.entry.Parts, e.entry.Read = 0, journey{}, nil, nil
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
 		c.saveEdit(e)

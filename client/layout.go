@@ -146,6 +146,13 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 }
 
 func (c *Client) dropSpace(s *Space) {
+	for _, e := range slices.Backward(c.queue) {
+		if e.Space == s.name && e.entry.Verdict == nil && s.replica.Cursor > 0 {
+			e.entry.Read = &place{Cursor: s.replica.Cursor, Time: s.replica.Time}
+			c.saveEdit(e)
+			break
+		}
+	}
 	c.dropStaged(s)
 	c.erasing = c.erasing || s.followed          // it will hear of no erasure there, so no old copy may stay in the file
 	_ = c.installSnapshot(s, new(wire.Snapshot)) // with no steps there is nothing to fail

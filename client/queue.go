@@ -79,6 +79,8 @@ type entry struct {
 	Resent bool `json:"resent,omitempty"`
 	// Erased has the records of its ops that have been erased. Those ops are still sent, but shown nowhere.
 	Erased []replica.Key `json:"erased,omitempty"`
+	// Read is how far the device had read the edit's space when it left that, if this was its last pending edit there.
+	Read *place `json:"read,omitempty"`
 	// Saw names some of the writes that its author had seen: see sight.go.
 	Saw []string `json:"saw,omitempty"`
 	journey

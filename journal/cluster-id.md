@@ -39,7 +39,7 @@ Each of the three is a test.
 
 ## What it does not catch
 
-- A space that the device has left has no cursor. Its pending edits are checked only against the end of the log.
+- (Since [mended](bugs/left-space-has-no-cursor.md).) A space that the device has left has no cursor. Its pending edits are checked only against the end of the log.
 - If the older copy has since been trimmed past the device's cursor, there is nothing to compare, and the device only takes a snapshot.
 - A device that has never synced has no id, and takes that of the first cluster that welcomes it.
 - A staging cluster that was restored from production's backup has production's id. A device that is pointed at it sees a restore.

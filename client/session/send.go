@@ -140,6 +140,9 @@ func (c *connection) planPushes() bool {
 func (c *connection) planFeeds() {
 	left, blocked := false, false
 	if !c.planned {
+		if device, ok := c.device.(Leaver); ok {
+			c.queue(device.Cursors()...)
+		}
 		// Only a call that an earlier connection has failed needs its goals.
 		if c.planned, c.chasing = true, c.goalsFor > c.answered; !c.chasing {
 			c.goalsFor = c.asked

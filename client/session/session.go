@@ -70,6 +70,12 @@ type Device interface {
 	Status(Status)
 }
 
+// A Leaver is a [Device] that may have edits to spaces which it has left.
+type Leaver interface {
+	// Cursors returns a [wire.Cursor] for each, to be sent ahead of the first push.
+	Cursors() []wire.Frame
+}
+
 // State is what a device can tell its user about its connection.
 type State string
 

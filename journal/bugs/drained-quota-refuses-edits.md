@@ -13,5 +13,5 @@ again when a write is refused. And a new edit or file that finds no room takes, 
 **Test.** "edits that fill the quota are all sent, and more can then be saved" in `js/client/test/engines/engines.test.ts`, in Chromium, and
 "the edits that are kept for a restore give way to a new one" in `js/client/test/storage/damage.test.ts`.
 
-**Cost.** A write that is refused can take 4 s to fail. A full device may lose its copies of acknowledged edits sooner, which matter only
+**Cost.** A write that is refused can take half a second to fail, and at most 4 s. A full device may lose its copies of acknowledged edits sooner, which matter only
 after a restore.

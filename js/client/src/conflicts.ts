@@ -31,7 +31,7 @@ import {
   SPACES,
   type StoredConflict,
 } from "./store/layout.js";
-import { dismiss } from "./store/queue.js";
+import { dismiss, isOwn } from "./store/queue.js";
 import { mayRead } from "./store/readers.js";
 import { changedCopy, type Transaction } from "./store/rows.js";
 import type { Store } from "./store/store.js";
@@ -233,14 +233,14 @@ export class Conflicts {
     }
     const made = await Promise.all(edits);
 
-    // This device's own copies of those edits are done with. Edits that it made to a record which
+    // This user's own copies of those edits are done with. Edits that it made to a record which
     // they had failed to create were rejected too, and only it has them all.
     const created = new Set(
       refusals.flatMap((c) => c.work!.filter((op) => op.kind === CREATE).map(recordOf)),
     );
     const repeated: string[] = [];
-    for (const [key, { space: other, code, time, ops }] of new Map(rows.all(REJECTED))) {
-      if (other !== space) continue;
+    for (const [key, { space: other, code, time, ops, user }] of new Map(rows.all(REJECTED))) {
+      if (other !== space || !isOwn({ user }, this.user)) continue;
       const isThis = ({ lost, work }: Found) =>
         lost.time === time && equal(work!.map(recordOf), ops.map(recordOf));
       if (refusals.some(isThis)) repeated.push(key);

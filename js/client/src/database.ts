@@ -73,7 +73,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       store,
       views: this.views,
       user: () => this.user,
-      identifying: () => credentials.identifying,
+      awaitsUser: () => credentials.awaitsUser,
       verdict: (key) => this.ledger.verdict(key),
       onChange: () => {
         this.queries.notify(); // an edit shows at once, even if that means indexing on the spot
@@ -255,7 +255,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   /** Drops the connection and makes another now, unless the app has disconnected. */
   reconnect(): void {
-    this.link.restart();
+    this.link.reconnect();
   }
 
   disconnect(): void {

@@ -461,6 +461,25 @@ test.each([
   await db.synced();
 });
 
+test("a photo that has arrived is not reported as failed for want of room to note that", async () => {
+  const [spaces, storage] = [[newSpace()], quota(Infinity)];
+  const { db, jobs } = await device("ana", 1, { spaces, storage });
+  await db.synced();
+  db.disconnect();
+  for (const size of [60_000, 61_000])
+    await jobs.create({ photo: await db.files.add(photo(size)) });
+  const [uploaded, full] = [db.files.uploaded(), storage.used];
+  storage.limit = 0;
+  db.connect();
+  // The second is sent only once the first has found no room, and then the reserve and both have been freed.
+  await vi.waitFor(
+    () => expect(storage.used).toBeLessThanOrEqual(full - (1 << 20) - 121_000),
+    100_000,
+  );
+  storage.limit = Infinity;
+  await uploaded;
+});
+
 test("photos that fill the storage are all sent", async () => {
   const [spaces, storage] = [[newSpace()], quota(2_000_000)];
   const { db, jobs } = await device("ana", 1, { spaces, storage });

@@ -305,3 +305,68 @@ describe("snapshots and spaces", () => {
     expect(line.sent("rewind")).toMatchObject([{ skip: true }, { skip: true }]);
   });
 });
+
+test("a gap is skipped only for the run that met it", async () => {
+  const { db, line, server } = await editing();
+  await line.say(verdicts([{ status: GAP, next: 1 }]));
+  await line.say(line.echo(line.runs[0], 2)); // and its verdict is lost
+  await line.emit("close");
+  await db.space("south:depot").inspections.create({ title: "May have a gap of its own" });
+  const next = await server.accept();
+  expect([next.runs[0].space, next.sent("rewind").filter(({ skip }) => skip)]).toEqual([
+    "south:depot",
+    [],
+  ]);
+});
+
+test("a device is not synced while it is sent a download", async () => {
+  const { db, line } = await editing();
+  await line.say(verdicts([{ through: 2 }]), line.echo(line.runs[0], 2));
+  await line.level(2);
+  const statuses = [db.status];
+  for (const step of [{ resume: "1" }, { first: false, cursor: 9 }]) {
+    await line.say(page({ a: "Valve" }, step));
+    statuses.push(db.status);
+  }
+  expect(statuses).toEqual(["synced", "syncing", "synced"]);
+});
+
+test("a download leaves no piece of a page that was then sent whole", async () => {
+  const { line, storage } = await editing();
+  const whole = page({ a: "Valve" }, { first: false, cursor: 9 });
+  await line.say({ ...whole, first: true, resume: "1", page: whole.page.slice(0, 5) }, whole);
+  const { rows } = await (await storage.open()).load();
+  expect(rows.filter(([bucket]) => bucket.startsWith("pieces"))).toEqual([]);
+});
+
+test("a device says how far it had read a space that it has left, while it has edits to it", async () => {
+  const { db, line, server } = await editing();
+  await line.emit("close");
+  await db.leave(SPACE);
+  const [frames] = (await server.accept()).messages.filter((each) =>
+    each.some(({ kind }) => kind === "push"),
+  );
+  expect(frames[0]).toMatchObject({ kind: "cursor", space: SPACE, position: 1 });
+});
+
+test("an edit does not follow one that a restore has lost", async () => {
+  const { db, line, server, inspections } = await editing();
+  await line.say(
+    verdicts([{ through: 2 }]),
+    line.echo(line.runs[0], 2),
+    close("restored", { epoch: 2 }),
+  );
+  const next = await server.accept();
+  await next.welcome({ epoch: 2 });
+  await next.say(page({ a: "Valve" }, { cursor: 1 }));
+  const [{ reason, ops }] = db.setAside;
+  await inspections.update(
+    "a",
+    Object.fromEntries(Object.keys(ops[0].set!).map((field) => [field, "Again"])),
+  );
+  await pass();
+  expect([reason, decodeEdit(next.runs[0].edits[0]).ops[0].follows]).toEqual([
+    "restored",
+    undefined,
+  ]);
+});

@@ -300,3 +300,25 @@ test.each([
     expect(senders.map(({ hello }) => hello.token)).toEqual([tokenFor("ana", { iat: newest })]);
   },
 );
+
+test("a tab that does not hold the connection can ask for a new one", async () => {
+  const { server, follower, line } = await twoTabs(1, 1);
+  await line.welcome();
+  follower.db.reconnect();
+  await pass(1000);
+  expect(server.lines.map(({ closed }) => closed)).toEqual([true, false]);
+});
+
+test("an edit in a tab that has signed out is not sent by another user's tab", async () => {
+  const [server, storage] = [scripted(), memory()];
+  await launch(1, { storage, token: tokenFor("ana"), ...server.options });
+  const line = await server.accept();
+  await line.welcome({ subject: "ana" });
+  const { db, inspections } = await launch(1, { storage, token: tokenFor("bo") });
+  await db.signOut();
+  await inspections.create({ title: "For whoever signs in next" });
+  await pass(1000);
+  db.setToken(tokenFor("cy"));
+  await pass();
+  expect([line.runs, db.unsent]).toEqual([[], { cy: 1 }]);
+});

@@ -137,3 +137,22 @@ test("a move waits for the user who asked for it, and is not made with the next 
   db.setToken(token);
   expect(await move).toMatchObject({ code: "refused" });
 });
+
+test("to bring back a record leaves another user's rejected edits alone", async () => {
+  const { db, inspections, options, token } = await anasTablet();
+  const office = await launch(1, { ...options, storage: memory(), token: await sign("cy", "*") });
+  db.disconnect();
+  await inspections.update("a", { notes: "Leaks" });
+  await office.db.synced();
+  await office.inspections.delete("a");
+  await office.db.synced();
+  db.connect();
+  await db.synced();
+  db.setToken(await sign("bo", "north:*"));
+  await db.synced();
+  await (
+    await db.conflicts[0].keep("lost")
+  ).verdict;
+  db.setToken(token);
+  expect([inspections.get("a").notes, db.rejected.length]).toEqual(["Leaks", 1]);
+});

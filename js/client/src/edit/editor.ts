@@ -53,8 +53,8 @@ export interface EditorOptions {
   store: Store;
   views: Views;
   user(): string;
-  /** Reports whether a token has yet to name the user. */
-  identifying(): boolean;
+  /** Reports whether this tab's edits belong to whoever signs in next. */
+  awaitsUser(): boolean;
   verdict(key: string): Promise<Verdict>;
   /** The views have changed, and the store has not. */
   onChange(): void;
@@ -94,7 +94,7 @@ export class Editor {
     const user = this.options.user();
     const fingerprint = views.lenses.fingerprintOf(version);
     const edit: WrittenEdit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
-    if (this.options.identifying()) edit.unnamed = store.rows.tab;
+    if (this.options.awaitsUser()) edit.unnamed = store.rows.tab;
     const fitted = fitsWhole(edit);
     if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
     if (!fitted && !fitsWhole(edit)) {

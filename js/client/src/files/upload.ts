@@ -50,6 +50,8 @@ export class Uploads {
   private readonly refusals = new Map<string, number>();
   /** By upload, the key of the device's last edit when it was first online with that upload. */
   private readonly backlogs = new Map<string, string>();
+  /** For each upload that the server has stored, the step that records that, while there is no room for it. */
+  private readonly unnoted = new Map<string, (tx: Transaction) => void>();
   private running = false;
 
   constructor(
@@ -109,7 +111,8 @@ export class Uploads {
     return own.find(([key, { edit, error }]) => {
       const backlog = entry(this.backlogs, key, () => last);
       const queued = store.rows.get(QUEUE, edit);
-      const rests = this.resting.has(key) && (error || this.unrecorded(key));
+      const rests =
+        this.resting.has(key) && (error || this.unrecorded(key) || this.unnoted.has(key));
       const waits = link.report.sending || (queued && isPending(queued));
       return !rests && (full || !waits || (front !== undefined && front > backlog));
     });
@@ -122,7 +125,7 @@ export class Uploads {
       clearTimeout(this.resting.get(key)?.timer);
       this.resting.delete(key);
       try {
-        await this.send(key, upload);
+        await (this.unnoted.has(key) ? this.note(key) : this.send(key, upload));
       } catch (error) {
         if (error instanceof Failure && error.passing)
           await this.neighbours.sleep(this.pipe.fail(error));
@@ -177,10 +180,29 @@ export class Uploads {
       }
     };
     await store.transact(done).catch(async (error) => {
-      if (!isFull(error) || !id || this.isNeededBeyond(key, file.hash)) throw error;
-      await copies.remove(id); // which frees its bytes before it writes anything
-      await store.transact(done);
+      if (!isFull(error)) throw error;
+      // This frees its bytes before it writes anything.
+      if (id && !this.isNeededBeyond(key, file.hash)) await copies.remove(id).catch(() => {});
+      this.unnoted.set(key, done);
+      await this.note(key);
     });
+  }
+
+  /** If there is still no room, the upload has not failed. It rests, while the others go and free theirs. */
+  private async note(key: string): Promise<void> {
+    try {
+      await this.host.store.transact(this.unnoted.get(key)!);
+    } catch (error) {
+      if (isFull(error)) return this.rest(key, FIRST_RETRY_MS);
+    }
+    this.unnoted.delete(key);
+  }
+
+  private rest(key: string, ms: number, unrecorded?: UploadError): void {
+    if (this.host.closed()) return;
+    const retry = () => (this.resting.delete(key), this.update());
+    this.resting.set(key, { timer: setTimeout(retry, ms), unrecorded });
+    this.neighbours.onProgress();
   }
 
   private isNeededBeyond(key: string, hash: string): boolean {
@@ -197,7 +219,6 @@ export class Uploads {
     const [{ code = "failed" }, upload] = [cause as Failure, store.rows.get(UPLOADS, key)];
     if (!upload || this.host.closed()) return;
     const refusals = this.refusals.get(key) ?? 0;
-    const retry = () => (this.resting.delete(key), this.update());
     this.refusals.set(key, refusals + 1);
     const error = { code, message: messageOf(cause) };
     let unrecorded: UploadError | undefined;
@@ -212,10 +233,7 @@ export class Uploads {
       // The storage has failed, which the app is told of. The upload is still there to be tried again.
       unrecorded = error;
     }
-    if (this.host.closed()) return;
-    const timer = setTimeout(retry, Math.min(FIRST_RETRY_MS * 2 ** refusals, MAX_RETRY_MS));
-    this.resting.set(key, { timer, unrecorded });
-    this.neighbours.onProgress();
+    this.rest(key, Math.min(FIRST_RETRY_MS * 2 ** refusals, MAX_RETRY_MS), unrecorded);
   }
 }
 

@@ -6,8 +6,8 @@
 
 import { deleteDB, openDB } from "idb";
 
-/** Nothing tells when a compaction is over, but for the fall in what the site uses. */
-const [POLL_MS, MAX_POLLS] = [25, 80];
+/** Nothing tells when a compaction is over, but that what the site uses falls, or stands still for some polls. */
+const [POLL_MS, STILL_POLLS, MAX_POLLS] = [25, 8, 80];
 
 /** Returns a way to make a write that, if the quota refuses it, is tried again once old rows have been freed. */
 export function compacting(name: string): <T>(write: () => Promise<T>) => Promise<T> {
@@ -22,8 +22,12 @@ export function compacting(name: string): <T>(write: () => Promise<T>) => Promis
   async function compact(): Promise<void> {
     const [[spare], before] = [spares.reverse(), await usage()];
     deleteDB(spare).catch(() => {});
-    for (let i = 0; i < MAX_POLLS && (await usage()) >= before; i++)
+    const seen = [before];
+    const isStill = () => seen.length > STILL_POLLS && new Set(seen.slice(-STILL_POLLS)).size === 1;
+    while (seen.length < MAX_POLLS && seen.at(-1)! >= before && !isStill()) {
       await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+      seen.push(await usage());
+    }
     make(spare).catch(() => {});
   }
 

@@ -109,6 +109,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         discard: async (rows) => inner.discard?.(await mapPaced(rows, (row) => seal(row))),
         close: () => inner.close(),
         lost: inner.lost,
+        onRebuilt: (listener) => inner.onRebuilt?.(listener),
         tabs: inner.tabs,
         files: files && {
           async get(key) {

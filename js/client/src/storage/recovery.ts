@@ -17,6 +17,7 @@ export function recovering(
     async open() {
       let storage: OpenStorage | undefined;
       let revision = 1;
+      let onRebuilt = () => {};
       const attempt = async <T>(use: (storage: OpenStorage) => Promise<T>) => {
         try {
           return await use((storage ??= await connect(revision)));
@@ -25,6 +26,7 @@ export function recovering(
           await storage?.close();
           storage = undefined;
           await replace(revision);
+          onRebuilt();
           return use((storage = await connect(revision)));
         }
       };
@@ -51,6 +53,7 @@ export function recovering(
             revision = found === expected ? found + 1 : found;
             return found;
           }),
+        onRebuilt: (listener) => void (onRebuilt = listener),
         close: () => inTurn(async () => storage?.close()),
         files: {
           get: (key) => call((storage) => storage.files!.get(key)),

@@ -41,6 +41,8 @@ export interface OpenStorage {
   close(): Promise<void>;
   /** Resolves if something else deletes the storage while it is open. It then tells other tabs nothing. */
   readonly lost?: Promise<void>;
+  /** Takes a listener for when a damaged file is replaced by what could be saved of it. */
+  onRebuilt?(listener: () => void): void;
   /** Lets all who have this storage open share a connection, and see each other's edits at once. */
   readonly tabs?: Tabs;
   /** Without it the bytes of files are rows, and so are all in memory while the storage is open. */

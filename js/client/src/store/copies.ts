@@ -14,7 +14,7 @@ import {
   SPACES,
 } from "./layout.js";
 import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
-import { asWritten, dropApplied } from "./queue.js";
+import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
 export function keep(tx: Transaction, space: string): void {
@@ -24,6 +24,11 @@ export function keep(tx: Transaction, space: string): void {
 /** Frees the server's records. Pending and rejected edits stay. */
 export function forget(tx: Transaction, space: string): void {
   if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
+  const { cursor, time } = tx.get(SPACES, space) ?? {};
+  const last = [...tx.all(QUEUE)]
+    .filter(([, edit]) => edit.space === space && isPending(edit))
+    .at(-1);
+  if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
   tx.records.clear(space);
   tx.clear(applied(space));
   for (const bucket of [SPACES, DAMAGED, FORMER, READERS, UNCHECKED]) tx.delete(bucket, space);

@@ -37,7 +37,7 @@ export interface Device {
 export interface WrittenEdit {
   space: string;
   user: string;
-  /** The tab that made it, if its token had yet to name its user. Nobody who was signed in elsewhere may take it. */
+  /** The tab that made it, if that had signed out or its token had yet to name its user. Nobody who was signed in elsewhere may take it. */
   unnamed?: string;
   version: number;
   fingerprint: string;
@@ -65,6 +65,8 @@ export interface QueuedEdit extends WrittenEdit {
   away?: boolean;
   /** Its space has said that one of its records, or the parent of one, has left. */
   left?: boolean;
+  /** How far the device had read its space when it left that, if this was its last pending edit there. */
+  read?: { cursor: number; time?: number };
   /** Some log has had it as an edit that was forwarded there. */
   passed?: boolean;
   /** Names the moving records whose cells are known to hold its ops. */

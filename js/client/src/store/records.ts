@@ -130,6 +130,7 @@ export class RecordWrites {
     }
     this.drop(space, (key) => key < from && !current.has(key));
     this.tx.delete(STAGED, space);
+    this.tx.clear(pieces(space));
     this.rearranged(space);
   }
 

@@ -13,7 +13,7 @@ import { isFull, messageOf, ShapeshiftError } from "../errors.js";
 import { Pace } from "../pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
-import { QUEUE, spaceOfChunks } from "./layout.js";
+import { BUNDLES, DEVICE, FILES, QUEUE, REJECTED, spaceOfChunks, UPLOADS } from "./layout.js";
 import { Reserve } from "./reserve.js";
 import { Rows, Transaction } from "./rows.js";
 
@@ -23,6 +23,8 @@ const WORD_TIMEOUT_MS = 250;
 const LOCK_TIMEOUT_MS = 1000;
 /** How often one transaction may lose a race to a writer that takes no locks. */
 const MAX_ATTEMPTS = 50;
+/** What the server cannot send again. */
+const PRECIOUS: string[] = [DEVICE, BUNDLES, QUEUE, REJECTED, UPLOADS, FILES];
 
 interface Commit {
   type: "commit";
@@ -66,6 +68,7 @@ export class Store {
       this.loss = new ShapeshiftError("storage", "the storage has been deleted: open it again");
     });
     this.reserve = new Reserve(storage.files, this.tabs);
+    storage.onRebuilt?.(() => void this.writeAgain());
     this.tabs.listen((message) => {
       this.alone = false;
       if ((message as Commit).type === "commit") this.hear(message as Commit);
@@ -121,6 +124,20 @@ export class Store {
   putPart(key: string, part: Uint8Array): Promise<void> {
     const { files } = this.storage;
     return this.noteFailure(guard(() => this.besideReserve(() => files!.put(key, part))));
+  }
+
+  /** A storage that has been rebuilt may lack rows that the mirror still has. */
+  private async writeAgain(): Promise<void> {
+    if (this.revision < 0) return;
+    const write = async () => {
+      const [expected, writes] = [
+        this.revision,
+        [...this.rows].filter(([bucket]) => PRECIOUS.includes(bucket)),
+      ];
+      if ((await this.storage.commit(expected, writes)) === expected)
+        this.publish(expected + 1, writes);
+    };
+    await this.inTurn(write).catch(() => {}); // they are still sent from memory
   }
 
   private besideReserve<T>(write: () => Promise<T>): Promise<T> {

@@ -51,6 +51,11 @@ export class Credentials {
     );
   }
 
+  /** Reports whether this tab's edits belong to whoever signs in next, and not to a user of another tab. */
+  get awaitsUser(): boolean {
+    return this.identifying || (this.user === "" && this.uses > 0);
+  }
+
   /**
    * A new source may be another person's, so the last user is no longer assumed. Until it names a
    * subject the device is nobody's, and edits made meanwhile go to that subject.

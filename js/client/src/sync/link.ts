@@ -133,6 +133,13 @@ export class Link {
     this.start();
   }
 
+  /** Replaces the connection, whichever tab holds it. */
+  reconnect(): void {
+    if (this.running && !this.leading && this.options.store.tabs !== ALONE)
+      this.takeOver(this.lastTakeover);
+    else this.restart();
+  }
+
   /** Starts again with a new token. Other tabs still have the old one, so this one takes the connection. */
   restartAsLeader(): void {
     const { store, credentials } = this.options;

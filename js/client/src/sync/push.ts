@@ -81,8 +81,8 @@ export class Pushes {
    * shrink with it until one fits in a connection, so progress never depends on a server's memory.
    */
   private losses = 0;
-  /** The front of the queue has met a gap: the numbers before it went with edits that are lost. */
-  private skip = false;
+  /** The key of an edit that has met a gap: the numbers before it went with edits that are lost. */
+  private gapAt?: string;
   /** What has been decided of the present backlog. */
   private decided = { edits: 0, bytes: 0 };
 
@@ -136,7 +136,7 @@ export class Pushes {
   }
 
   reconnect(): void {
-    [this.rewind, this.dropped, this.pongs, this.paused] = [this.skip, [], 0, false];
+    [this.rewind, this.dropped, this.pongs, this.paused] = [!!this.gapAt, [], 0, false];
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
   }
@@ -160,7 +160,8 @@ export class Pushes {
     const { frame, runs, digests, holder } = flight;
     if (flight.sent === undefined)
       runs.slice(0, MAX_KEPT).forEach((run, i) => inbox.keep(run, digests[i]));
-    if (this.rewind) message.raw(encodeFrames([{ kind: "rewind", skip: this.skip }]));
+    const skip = runs[0].keys[0] === this.gapAt;
+    if (this.rewind) message.raw(encodeFrames([{ kind: "rewind", skip }]));
     this.rewind = false;
     if (!flight.name && frame.length <= window.cut) {
       message.raw(frame);
@@ -207,7 +208,8 @@ export class Pushes {
     if (status === NEEDS_BASES) this.refused = first.trim;
     else if (status === DECIDED && !first.left) this.refused = undefined;
     if (status === INCOMPLETE) this.losses = Math.min(this.losses + 2, MAX_LOSSES);
-    else if (status !== undefined) this.skip = status === GAP;
+    else if (status !== undefined)
+      this.gapAt = status === GAP ? first.runs[outcomes.length - 1].keys[0] : undefined;
     if (status !== DECIDED || outcomes.length < first.runs.length) {
       // If it has only asked for a wait, the server still has their bytes.
       if (status !== undefined) this.flights = [];

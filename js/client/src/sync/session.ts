@@ -11,7 +11,15 @@ import type { Entry } from "../lens/index.js";
 import { keepApplied, shedApplied } from "../store/applied.js";
 import { erase, erasureQuestions, noteErased } from "../store/erase.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
-import { CATALOG, cursorOf, device, numbered, SPACES, updateDevice } from "../store/layout.js";
+import {
+  CATALOG,
+  cursorOf,
+  device,
+  numbered,
+  QUEUE,
+  SPACES,
+  updateDevice,
+} from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import { dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
@@ -428,14 +436,21 @@ export class Session {
 
   /**
    * Tells the server, ahead of the first push, how far the device has read the spaces that it holds and is not
-   * following. An app may follow one a moment later, and by then a node on an older disk would have taken its edits.
+   * following, or has left with edits pending. An app may follow one a moment later, and by then a node on an older disk would have taken its edits.
    */
   private planCursors(): DeviceFrame[] {
     if (this.toldCursors) return [];
     this.toldCursors = true;
-    return [...this.rows.all(SPACES)]
-      .filter(([space, { cursor }]) => cursor > 0 && !this.feeds.has(space))
-      .map(([space, { cursor, time = 0 }]) => ({ kind: "cursor", space, position: cursor, time }));
+    const held = [...this.rows.all(SPACES)].filter(
+      ([space, { cursor }]) => cursor > 0 && !this.feeds.has(space),
+    );
+    for (const { space, read } of this.rows.all(QUEUE).values()) if (read) held.push([space, read]);
+    return held.map(([space, { cursor, time = 0 }]) => ({
+      kind: "cursor",
+      space,
+      position: cursor,
+      time,
+    }));
   }
 
   private checkEpoch(rows: Rows | Transaction): void {

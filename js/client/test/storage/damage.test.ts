@@ -271,7 +271,9 @@ test("a full storage gives up its indexes to make room for an edit", async () =>
   });
   const { db, inspections } = await launch(1, { ...options, storage: limited, connect: false });
   full = true;
-  await inspections.update("1", { notes: "Fits" });
+  await inspections.update("1", { notes: "Takes the room of the indexes" });
+  full = true;
+  await inspections.update("1", { notes: "Fits" }); // in that of the edits that were kept for a restore
   full = true;
   await expect(inspections.update("1", { notes: "Does not" })).rejects.toMatchObject({
     code: "storage",
@@ -346,4 +348,30 @@ test("an upgraded app opens a storage that has no room, and sends its edits", as
   expect(db.pending).toHaveLength(PENDING);
   const arrived = async () => expect(await cluster.log(space)).toHaveLength(RECORDS + PENDING);
   await vi.waitFor(arrived, { timeout: 100_000, interval: 100 });
+});
+
+test("a file that is rebuilt while it is open gets from memory the edits that it has lost", async () => {
+  const file = join(scratchDir(), "tablet.db");
+  let damaged = false;
+  const connect = async () => {
+    const db = likeExpo(new Database(file));
+    const refuse = () => Promise.reject(new Error("database disk image is malformed"));
+    return {
+      ...db,
+      getAllAsync: (...args: [string, never[]]) => (damaged ? refuse() : db.getAllAsync(...args)),
+    };
+  };
+  const setAside = async () => {
+    renameSync(file, `${file}.damaged`);
+    damaged = false;
+  };
+  const read = async () => (existsSync(`${file}.damaged`) ? { file: new Uint8Array() } : undefined);
+  const device = await fill(expoSqlite(connect, { setAside, read }));
+  const { db, inspections } = await launch(1, { ...device.options, connect: false });
+  damaged = true;
+  await inspections.update("0", { notes: "Finds the damage" });
+  await db.close();
+  expect((await launch(1, { ...device.options, connect: false })).db.pending).toHaveLength(
+    PENDING + 1,
+  );
 });
