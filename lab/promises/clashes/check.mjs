@@ -49,9 +49,10 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
     const code = events.find((y) => y.e === "rejected" && y.n === x.n)?.code,
       later = kept.filter((y) => y.n === x.n).at(-1)?.code;
     // A held edit is decided again, and can then be refused like any other.
-    x.held = code === "rule_undecided" || x.fate === "HELD";
+    const repeated = events.some((y) => y.e === "repeated" && y.n === x.n);
+    x.held = code === "rule_undecided" || x.fate === "HELD" || repeated;
     x.code = x.held && later ? later : code;
-    x.applied = !x.code || x.code === "rule_undecided";
+    x.applied = !x.code || x.code === "rule_undecided" || repeated;
     const gone = x.act.item || x.act.remove,
       grounds = [
         x.fate === "BAD" && "rule_refused",
@@ -64,8 +65,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
       fail("D60", "an edit that breaks a rule was not rejected", name(x));
     if (x.code && !grounds.includes(x.code))
       fail("P3", "an edit was rejected with no ground", `${name(x)} ${x.code}`);
-    if (code && x.fate !== "HELD" && !later)
-      fail("P16", "the server did not keep a rejected edit", name(x));
+    if (code && !x.held && !later) fail("P16", "the server did not keep a rejected edit", name(x));
   }
   const applied = edits.filter((x) => x.applied),
     troubled = edits.some((x) => x.code || x.held),
@@ -375,6 +375,7 @@ export function check(events) {
     episodes: all("episode").length,
     edits: all("edit").length,
     rejected: all("rejected").length,
+    repeated: all("repeated").length,
     conflicts: [...conflicts].reduce((sum, [id, list]) => sum + (id ? list.length : 0), 0),
     "hostile edits": all("hostile").length,
     "of them applied": all("hostile").filter((x) => x.verdict.status === "applied").length,
@@ -548,6 +549,7 @@ function tell(events, number) {
         `${x.a}#${x.n} v${x.v} ${x.fate} ${x.form ? "from a form " : ""}${show(x.act)} on ${brief(x.before)}`,
       );
     if (x.id === id && x.e === "synced") console.log(`${x.a} syncs, and shows ${brief(x.view)}`);
+    if (x.id === id && x.e === "repeated") console.log(`${x.a}#${x.n} is applied again`);
     if (x.id === id && x.e === "step") console.log(x.what);
     if (x.id === id && x.e === "rejected") console.log(`${x.a}#${x.n} was rejected: ${x.code}`);
     if (x.e === "final" && !x.a && x.v === 2 && viewOf(2, { id }, x.lists))

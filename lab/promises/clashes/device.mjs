@@ -48,6 +48,8 @@ const commands = {
   async saveForm({ space, ops: [{ id, set }] }) {
     await db.space(space).jobs.update(forms.get(id), { ...forms.get(id), ...set });
   },
+  retry: async ({ mark }) =>
+    void (await db.rejected.find((x) => JSON.stringify(x.ops).includes(`"${mark}"`))?.retry()),
   rejected: () => db.rejected.map(({ code, reason, ops }) => ({ code, reason, ops })),
   conflicts: () =>
     db.conflicts.map(({ kind, collection, id, lost, won }) => ({

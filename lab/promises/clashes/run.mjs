@@ -234,7 +234,8 @@ async function play(lane, number) {
     note = (e, x) => log(e, { id, ...x }),
     office = (op) =>
       lane.office(episode.space, { version: 1, ops: [{ op, collection: "jobs", id: job }] }),
-    forms = new Map();
+    forms = new Map(),
+    acts = new Map();
   let n = 0,
     deleted = false;
   note("episode", { kind, lane: lane.i });
@@ -277,12 +278,38 @@ async function play(lane, number) {
       return;
     }
     const after = d.http || seen.form ? undefined : (await d.look(episode))?.view;
+    acts.set(n, change.act);
     note("edit", { a, v, n, fate, form: seen.form, act: change.act, before: seen.view, after });
   }
   async function sync(d) {
     note("syncing", { a: d.a });
     await d.sync();
     note("synced", { a: d.a, v: d.v, view: (await d.look(episode))?.view });
+  }
+  // An admin applies a rejected addition again, and its author may retry it too. It must then count once.
+  async function repeat(d, mark, code) {
+    const { add, remove } = acts.get(parseInt(mark)),
+      touched = [...acts.values()].some((x) => x.remove === add || x.item === add);
+    if (!add || remove || touched) return;
+    const retry = () =>
+      d.form &&
+      code === "record_deleted" &&
+      !/BAD|HELD/.test(mark) &&
+      d.ask("retry", { mark }).then(d.sync);
+    if (r() < 0.3) await retry();
+    for (const space of lane.spaces)
+      for (const { position, ops } of await c.all(space, "rejections", "rejections"))
+        if (ops?.[0].set?.[`mark_${d.a}`] === mark) {
+          const res = await c.call(`/v1/admin/spaces/${space}/rejections/${position}/apply`, {});
+          if (res.status !== 200)
+            wrong(
+              "D15",
+              "a rejected edit could not be applied again",
+              `${mark}: ${JSON.stringify(res.body)}`,
+            );
+        }
+    if (r() < 0.3) await retry();
+    note("repeated", { a: d.a, n: parseInt(mark) });
   }
   const steps = {
     edit,
@@ -341,7 +368,9 @@ async function play(lane, number) {
       const mark = ops.find((op) => op.set?.[`mark_${d.a}`]?.includes(` ${id}`))?.set[
         `mark_${d.a}`
       ];
-      if (mark) note("rejected", { a: d.a, n: parseInt(mark), code, reason });
+      if (!mark) continue;
+      note("rejected", { a: d.a, n: parseInt(mark), code, reason });
+      if (code !== "rule_undecided" && r() < 0.5) await repeat(d, mark, code);
     }
   // A new app's job must stay as that app showed it, whichever lens is in force later.
   const creator = cast.find((d) => !d.http && d.v === 4);
