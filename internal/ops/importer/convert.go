@@ -58,6 +58,8 @@ func textOf(v any) (string, bool) {
 	return "", false
 }
 
+var fraction = regexp.MustCompile(`[.,]\d+`)
+
 var booleans = map[string]bool{"true": true, "t": true, "yes": true, "y": true, "1": true, "false": false, "f": false, "no": false, "n": false, "0": false}
 
 // convert returns a value as a field of this kind holds it. What it has no rule for is left for validation to refuse.
@@ -86,7 +88,8 @@ func convert(v any, kind schema.Kind) (any, error) {
 	case kind == schema.Timestamp && !expr.ValidTimestamp(text):
 		for _, zone := range []string{"Z07:00", "Z07", ""} { // as databases write them; with no zone, UTC
 			if t, err := time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(trimmed, " ", "T", 1)); err == nil {
-				return t.Format(time.RFC3339Nano), nil
+				digits := strings.TrimRight("."+strings.TrimLeft(fraction.FindString(trimmed), ".,"), ".0") // t holds only nine
+				return t.Format("2006-01-02T15:04:05") + digits + t.Format("Z07:00"), nil
 			}
 		}
 	}

@@ -199,6 +199,25 @@ type csvReader struct {
 	separator rune
 	offset    int64
 	lines     int
+	raw       *bytes.Buffer // what the reader has taken from the file since the end of the last row
+}
+
+// Read is that of package csv, but it puts back the carriage returns that that drops from the line endings within cells.
+func (r *csvReader) Read() ([]string, error) {
+	start := r.InputOffset()
+	cells, err := r.Reader.Read()
+	raw := bytes.TrimLeft(r.raw.Next(int(r.InputOffset()-start)), "\r\n")
+	for i := 0; i < len(cells) && err == nil; i++ {
+		lines := strings.Split(cells[i], "\n")
+		for j := range len(lines) - 1 {
+			var line []byte
+			if line, raw, _ = bytes.Cut(raw, []byte("\n")); bytes.HasSuffix(line, []byte("\r")) {
+				lines[j] += "\r"
+			}
+		}
+		cells[i] = strings.Join(lines, "\n")
+	}
+	return cells, err
 }
 
 // resume reads on from a buffer that is at an offset of the file.
@@ -207,7 +226,8 @@ func (r *csvReader) resume(in *bufio.Reader, offset int64, lines int) {
 		skipped, _ := in.Discard(len(start))
 		offset += int64(skipped)
 	}
-	r.Reader, r.offset, r.lines = csv.NewReader(in), offset, lines
+	r.raw = new(bytes.Buffer)
+	r.Reader, r.offset, r.lines = csv.NewReader(io.TeeReader(in, r.raw)), offset, lines
 	r.Comma, r.FieldsPerRecord = r.separator, -1
 }
 
