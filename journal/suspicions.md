@@ -70,6 +70,8 @@ These were not:
 - **`migrate review` lists nothing for an amended formula.** A bug: [review-misses-formulas](bugs/review-misses-formulas.md).
 - **A backup takes `Content-Length` for a file's size.** It no longer does: [backup-cannot-be-restored](bugs/backup-cannot-be-restored.md).
 - **A backup can miss a move at a position below a lost one.** A bug: [backup-misses-a-move-below-a-lost-position](bugs/backup-misses-a-move-below-a-lost-position.md).
+- **A feed forgets, across a failover, where its copy was last whole.** It does not: that is a position in the log, and travels in the cursor. With the leader stopped
+  during a gap, the cursor kept it, and a later erasure removed the rows that it should.
 - **A move to a space that once erased the same file makes no row for it.** A bug: [backup-misses-a-file-between-spaces](bugs/backup-misses-a-file-between-spaces.md).
 - **Two backups into one directory share their partial files.** A bug: [two-backups-spoil-each-other](bugs/two-backups-spoil-each-other.md).
 - **Paged histories differ from whole ones.** Two bugs: [history-repeats-what-a-record-brought](bugs/history-repeats-what-a-record-brought.md) and

@@ -12,3 +12,5 @@ file of which another space or the linked backup has a sound copy is kept, with 
 **Test.** `TestASoundCopyStandsInForADamagedFile` in `internal/ops/backup/files_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if the sizes are not compared, and also if no sound copy is put in a damaged file's place.

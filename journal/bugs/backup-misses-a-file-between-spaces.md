@@ -13,3 +13,5 @@ erased.
 `TestASpaceThatOnceErasedAFileHasARowForItBeforeItComesAgain` in `internal/edge/files/files_test.go`. Each shows one step, and not the whole race.
 
 **Cost.** One more request for each unfinished upload.
+
+**Review.** The first test fails if the backup does not ask again. The whole race was not run.

@@ -10,3 +10,5 @@ restored, a follower kept `t@calls` as it was, with any erased values. About hal
 **Test.** `TestAFollowerKeepsUpWithTheNamesakesInAUnion` in `internal/edge/api/follower_test.go`.
 
 **Cost.** One more id in `stale`, and one more `delete` for an erasure.
+
+**Review.** The test fails without the marked ids. Followers equalled the records for six more seeds of the property test.

@@ -10,3 +10,5 @@ changes, and kept the visits.
 **Test.** `TestAChildThatExpiresIsStale` in `model/lens/trace_test.go`.
 
 **Cost.** A follower reads each such record once more.
+
+**Review.** The test fails if an expiry names nothing. The property test has no expiry, so it adds no evidence.

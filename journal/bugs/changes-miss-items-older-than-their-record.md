@@ -10,3 +10,5 @@ follower had none.
 **Test.** `TestANewRecordIsStaleIfItsItemsCameFirst` in `internal/edge/api/follower_test.go`.
 
 **Cost.** A follower's read of a create looks at the record's items.
+
+**Review.** The test fails if older items are not looked for. Followers equalled the records for six more seeds of the property test.

@@ -10,3 +10,6 @@ one.
 **Test.** `TestAMergeIsShownThoughItsEditWritesTheRecordAgain` in `internal/edge/api/follower_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if only the last op is asked whether it needs the past. Followers equalled the records for six more seeds of the property
+test.

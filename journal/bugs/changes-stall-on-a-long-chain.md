@@ -14,3 +14,5 @@ quarter. It always has one edit. On that run's data, the first lines now come af
 **Test.** `TestASlowPageEndsEarlyAndStillAdvances` in `internal/edge/api/slow_page_test.go`.
 
 **Cost.** That stream takes up to a fifth longer in all, since each page prepares its records again. A question between nodes has one more optional field.
+
+**Review.** The replay before a page was still unbounded: see [replay-outlasts-its-request](replay-outlasts-its-request.md).

@@ -9,3 +9,5 @@
 **Test.** "an edit that is %s, applied again by '%s', leaves %i" in `js/client/test/sync.test.ts`.
 
 **Cost.** None.
+
+**Review.** The SDK's test fails if the subject is not compared, and the gateway's if it takes that launch. Nothing else was tried.

@@ -10,3 +10,5 @@ all was in force, and the letter was back.
 **Test.** `erase_again.txtar` in `internal/ops/cli/testdata`.
 
 **Cost.** The list has a line for each child, and `erase again` makes a request for each.
+
+**Review.** The script fails if only roots are listed. Nothing else was tried.

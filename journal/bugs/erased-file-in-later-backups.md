@@ -10,3 +10,5 @@ next.
 **Test.** `TestABackupDropsTheErasedFilesOfTheOneBefore` in `internal/ops/backup/files_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if unlisted files are left. Nothing else was tried.

@@ -10,3 +10,5 @@ could do the same.
 **Test.** `TestUnfinishedUploadsOfOneFileDoNotPileUp` in `internal/edge/files/files_test.go`.
 
 **Cost.** An upload that has been resumed lists its folder after each part. Parts have new names.
+
+**Review.** The test fails if no parts are removed. Nothing else was tried.

@@ -9,3 +9,5 @@
 **Test.** "a download whose size was a lie is removed by what has come of it" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails if the stated size is believed. Nothing else was tried.

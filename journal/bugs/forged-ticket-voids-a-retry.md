@@ -9,3 +9,5 @@
 **Test.** `TestAForgedTicketStopsNoOtherWrite` in `internal/shard/space/again_test.go`.
 
 **Cost.** Older marks match no retry.
+
+**Review.** The test fails if the value is left out of the mark. Nothing else was tried.

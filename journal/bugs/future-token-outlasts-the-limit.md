@@ -9,3 +9,5 @@
 **Test.** The case "cluster allows" in `internal/edge/auth/auth_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if the lifetime is counted from `iat`. Nothing else was tried.

@@ -11,3 +11,5 @@ every replica took its log for corrupt.
 `internal/edge/gateway/gateway_test.go`.
 
 **Cost.** A launch is now from 1 to 2^53 - 2.
+
+**Review.** Each test fails with its own half of the fix taken out. Nothing else was tried.

@@ -12,3 +12,5 @@ edit it had decoded last.
 `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** The first test panics if the ops are not cleared. The search of hostile sequences finds this bug on the old code, and not on the new.

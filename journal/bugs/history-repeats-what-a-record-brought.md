@@ -9,3 +9,6 @@
 **Test.** `TestAPagedHistoryHasTheWritesBeforeAnArrivalOnce` in `internal/edge/api/move_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if every page lists them. Pages of a record that had left and come back still differed: see
+[paged-history-forgets-an-earlier-stay](paged-history-forgets-an-earlier-stay.md).

@@ -11,3 +11,6 @@ before. A row is also bad if it has a number that would read back as another, ha
 
 **Cost.** A spreadsheet's file with tabs and quoted cells needs the new format's name. A number with more digits than a float holds must be rounded
 first.
+
+**Review.** The script fails if numbers are not checked. Repeated columns and keys, two objects on a line, and numbers such as `1e-400` and `0x10`
+were all refused. Two other values were altered: see [import-changes-line-endings](import-changes-line-endings.md).

@@ -10,3 +10,5 @@ back, and declared itself corrupt.
 **Test.** `TestEditsOfAnySizeCanBeUnpackedOnceTheyArePacked` in `model/wire/batch_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if columns are used whatever their size. Nothing else was tried.

@@ -9,3 +9,5 @@
 **Test.** `TestLateEditsAddToAnErasureOnlyWhatTheyName` in `internal/shard/space/erase_files_test.go`.
 
 **Cost.** Two new kinds of row, and a longer command to announce an erasure.
+
+**Review.** The search of hostile sequences finds this bug on the old code, and not on the new. The fix was not taken out of its own test.

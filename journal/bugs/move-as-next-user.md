@@ -9,3 +9,5 @@
 **Test.** "a move waits for the user who asked for it, and is not made with the next one's token" in `js/client/test/users.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails if the move does not wait for its user. Nothing else was tried.

@@ -12,3 +12,6 @@ lacks.
 **Test.** `TestAClusterThatHasLostHalfOfAMoveCanBeBackedUp` in `internal/ops/backup/moves_test.go`.
 
 **Cost.** Each backup of such a cluster copies the shards concerned two or three times, and holds moves back meanwhile.
+
+**Review.** The test fails if rounds are ignored, and the original case passes. Moves during such a backup broke the fix: see
+[backup-misses-a-move-below-a-lost-position](backup-misses-a-move-below-a-lost-position.md).

@@ -9,3 +9,5 @@
 **Test.** "an edit that overwrites one value again and again leaves one conflict" in `js/client/test/chains.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails if every conflict is kept. Nothing else was tried.

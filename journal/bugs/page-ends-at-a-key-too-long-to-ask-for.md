@@ -9,3 +9,6 @@
 **Test.** `TestEveryPageOfACollectionWithLongIDsCanBeAskedFor` in `internal/edge/api/follower_test.go`.
 
 **Cost.** A page can pass its `limit` where long ids begin alike.
+
+**Review.** The test gets 431 if a page may end at any key. It still passes now that such a collection is [read in
+parts](large-composite-cannot-be-read.md).

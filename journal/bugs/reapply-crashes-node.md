@@ -9,3 +9,5 @@
 **Test.** `TestAnInvalidEditThatNamesAnErasedRecordIsNotAppliedAgain` in `internal/edge/api/spaces_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if the edit is not validated. Nothing else was tried.

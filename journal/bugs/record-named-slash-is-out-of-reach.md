@@ -9,3 +9,5 @@
 **Test.** `TestARecordWhoseIDIsASlashCanBeReadAndErased` in `internal/edge/api/follower_test.go`.
 
 **Cost.** None.
+
+**Review.** Seventeen more odd ids, such as `..`, `//`, `a/../b`, `a/history`, a zero byte and 256 slashes, could each be read and erased.

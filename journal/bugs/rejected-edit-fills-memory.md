@@ -9,3 +9,5 @@
 **Test.** `TestTheTracesOfARejectedEditAreInProportionToIt` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if ids are not checked. The search of hostile sequences finds this bug on the old code, and not on the new.

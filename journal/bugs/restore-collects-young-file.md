@@ -9,3 +9,5 @@
 **Test.** `TestAnImportedFileBeginsItsWaitAgain` in `internal/shard/space/import_test.go`.
 
 **Cost.** An unused file is kept for up to one more retention after a restore or a split.
+
+**Review.** The test fails if the time is not cleared. Nothing else was tried.

@@ -9,3 +9,5 @@
 **Test.** `TestARevocationOutlivesARestore` in `internal/edge/api/revoke_test.go`.
 
 **Cost.** A restore with revocations takes 2 s longer, so that every node has read them.
+
+**Review.** The test fails if the restored cluster takes in no revocation. Nothing else was tried.

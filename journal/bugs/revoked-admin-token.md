@@ -9,3 +9,5 @@
 **Test.** `TestANodeThatHasNotReadTheRevocationsServesOnlyAdminsWithNewTokens` in `internal/edge/revocation/revocation_test.go`.
 
 **Cost.** To work on such a node, an operator must make a new token.
+
+**Review.** The test fails if every admin token is excepted. Nothing else was tried.

@@ -9,3 +9,6 @@
 **Test.** `TestARevokedTokenCannotFinishARequestThatItHadOpened` in `internal/edge/api/revoke_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the second check, and the original case passes. A token that expired was not stopped, and the bodies of a restore
+were not checked at all: see [file-outlives-its-token](file-outlives-its-token.md).

@@ -10,3 +10,5 @@ file is sealed when it is next opened.
 **Test.** "the repair of a SQLite file %s takes no row that somebody typed" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** 21 bytes for each row, one table and one small file.
+
+**Review.** All three cases fail with an empty seal. Nothing else was tried.

@@ -11,3 +11,6 @@ empty range. The rows come back once they can be read, and `as_of` stands still 
 **Test.** `TestACollectionThatIsTooLargeToReadStopsNoOther` and `TestARecordThatIsTooLargeToSendStopsNoOther` in `internal/ops/sink/limits_test.go`.
 
 **Cost.** After an erasure, that space has no rows of the collection that cannot be read. The cursor has one more part.
+
+**Review.** The first test fails if erasures are ignored. On three nodes, the shard's leader was stopped while a space had a gap. The cursor kept its
+position, `as_of` stood still, and a later erasure removed its row and the gap's.

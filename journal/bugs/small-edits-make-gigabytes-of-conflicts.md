@@ -9,3 +9,5 @@
 **Test.** `TestManySmallOpsStoreOneLargeValueOnce` in `model/lens/losers_test.go`, and `TestAFoldHoldsOnlySoManyConflicts` in `internal/shard/space/chains_test.go`.
 
 **Cost.** A fold with over 64 MiB of conflicts applies its edits more than once.
+
+**Review.** The first test fails if an op may copy without limit. The fold's half was not examined.

@@ -13,3 +13,5 @@ download has had any bytes for `timeoutMs`, and ends at once when its signal abo
 and its signal" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** The node's test fails if it never gives up. The device's half was not examined.

@@ -9,3 +9,6 @@
 **Test.** "a timestamp with a very long fraction takes no longer than its length" in `js/client/test/queries.test.ts`.
 
 **Cost.** None.
+
+**Review.** With the old pattern the test had not ended after 70 s. Fractions of 900,000 digits that were all zeros, ended in a one, alternated, or
+had no zone each took under 15 ms.

@@ -10,3 +10,5 @@ manifest.
 **Test.** `TestASecondBackupToOneDirectoryIsRefused` in `internal/ops/backup/files_test.go`.
 
 **Cost.** None. A file system without locks is as before, and so may be one that two machines share.
+
+**Review.** The test fails if the lock is shared. Nothing else was tried.
