@@ -10,7 +10,7 @@ sink exited, and did so again at each start.
 
 **Test.** `TestARecordThatPostgreSQLRefusesStopsNoOther` in `internal/ops/sink/limits_test.go`.
 
-**Cost.** Such a record has no row. Finding one takes a few transactions that are rolled back, and each start copies its space again.
+**Cost.** Such a record had no row, until [the tables were changed to hold it](sink-has-no-row-for-a-long-id-or-a-wide-record.md). Finding one takes a few transactions that are rolled back, and each start copies its space again.
 
 **Review.** The test was seen to fail with the fix disabled. The same long keys also broke paging over HTTP: see
 [page-ends-at-a-key-too-long-to-ask-for](page-ends-at-a-key-too-long-to-ask-for.md).
