@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet"},
 	{"internal/ops/cli"},
-	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/sim"},
+	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/promises", "lab/sim"},
 }
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors

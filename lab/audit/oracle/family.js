@@ -174,8 +174,8 @@ export class Family {
       fixed.push(fact);
     }
     const { changes, later } = reach(cell);
-    const changed = Object.fromEntries(changes.map((fact) => [fact, after[fact]]));
-    return this.#run({ ...before, ...changed }, later);
+    const written = Object.fromEntries(changes.map((fact) => [fact, after[fact]]));
+    return this.#run({ ...before, ...written }, later);
   }
 }
 
