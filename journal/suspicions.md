@@ -18,6 +18,11 @@ This page says what became of each.
 
 ## Arrays
 
+- A doubt whose context is too large: [a bug](bugs/doubt-after-long-history.md).
+- Keeping a doubt's lost side: [a bug](bugs/keeping-a-doubt-undoes-other-edits.md).
+- Tracked cells after a rejected edit carried its change in, [as other writes did](bugs/rejected-change-comes-along.md).
+- Whether anything bounds the cells of an array with no ids. After 200 random writes, a list kept 18 cells if only old apps wrote, and one once a new app had. A converted array is bounded only by the record's quota, [which had no way out](bugs/converted-array-cannot-shrink.md).
+
 ## The cluster
 
 - Two survivors could both give away the votes of destroyed nodes. [That was a bug](bugs/two-survivors-decree.md).

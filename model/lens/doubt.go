@@ -3,6 +3,7 @@ package lens
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -52,14 +53,40 @@ func (w *write) inDoubt(cells []Cell, lost *Cell, won Cell) Conflict {
 	if allowance -= len(c.Lost.Value); allowance < 0 {
 		c.Lost.Value = ""
 	}
-	before := w.lastDependencies(w.Translator.contest(w.slot, won.Merge).from, cells, listedCells+1)
-	for i := range before {
-		allowance -= before[i].bytes()
+	fits := func(before []Cell) bool {
+		bytes := 0
+		for i := range before {
+			bytes += before[i].bytes()
+		}
+		return bytes <= allowance && len(before) <= listedCells
 	}
-	if allowance >= 0 && len(before) <= listedCells {
+	if before := w.lastDependencies(w.Translator.contest(w.slot, won.Merge).from, cells, listedCells+1); fits(before) {
 		c.Before = unmarked(before)
+	} else if before = w.recent(cells); fits(before) {
+		c.Before = before
 	}
 	return c
+}
+
+// recent returns a shorter context: the cells that the write overwrites, from where each of their slots is written for the last
+// time. The first of each slot is made plain, since it has all that only its version shows. There is none if such a cell had raced.
+func (w *write) recent(cells []Cell) []Cell {
+	met, start := slices.DeleteFunc(slices.Clone(cells), func(c Cell) bool { return !w.overwrites(&c) }), 0
+	pending := map[schema.Slot]bool{}
+	for i := range slices.Backward(met) {
+		if !pending[met[i].Slot] {
+			pending[met[i].Slot], start = true, i
+		}
+	}
+	met = unmarked(met[start:])
+	for i := range met {
+		if c := &met[i]; pending[c.Slot] && c.contested() && !c.tracked() {
+			return nil
+		} else if pending[c.Slot] {
+			pending[c.Slot], c.Base, c.Merge = false, "", nil
+		}
+	}
+	return met
 }
 
 // guessed reports whether a lens had to guess at an item that held something which the write's author could not

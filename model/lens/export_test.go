@@ -132,3 +132,8 @@ func Rebased(c *Cell) bool { return c.rebased() }
 
 // Survey returns the survey that r has, for a test to tell one from the next.
 func Survey(r *Record) any { return r.survey }
+
+// Keeping returns the write that makes one side of an overwrite stand.
+func Keeping(t *Translator, cells []Cell, c *Conflict, side *Cell) []Set {
+	return t.keeping(cells, c, side)
+}

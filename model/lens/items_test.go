@@ -217,3 +217,79 @@ func TestALaterConvertChangesNothingThatAnEarlierWriteLeft(t *testing.T) {
 		t.Errorf("version 1 reads %s", got)
 	}
 }
+
+const convertedParts = "{convert: c.f, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}"
+
+// alternate has two versions take turns to change the quantity of the first of some parts.
+func alternate(c *crew, turns int) {
+	for n := range turns {
+		by := c.tablet("bo", uint32(2-n%2))
+		parts := by.read()["f"].([]any)
+		parts[0].(map[string]any)["qty"] = []any{n, fmt.Sprint(n)}[n%2]
+		c.write(by, "update", map[string]any{"f": parts})
+	}
+}
+
+func part(sku, maker string, qty any) map[string]any {
+	return map[string]any{"sku": sku, "maker": maker, "qty": qty}
+}
+
+func newParts(steps string) *crew {
+	return newCrew(map[string]any{"f": []any{part("seal", "Acme", "1"), part("hose", "Brio", "2")}},
+		"{create: c, fields: {f: {type: array, of: {sku: string, maker: string, qty: string}}}}", steps)
+}
+
+// Each change of version keeps a copy of a converted array. A record that has reached its quota takes only writes that clear a field.
+func TestClearingAnArrayAtEachVersionDropsItsCopies(t *testing.T) {
+	c := newParts(convertedParts)
+	alternate(c, 40)
+	for _, version := range []uint32{1, 2} {
+		c.write(c.tablet("bo", version), "update", map[string]any{"f": []any{}})
+	}
+	if cells := len(c.record().Cells); cells > 2 {
+		t.Errorf("the record has %d cells", cells)
+	}
+}
+
+// After many changes of version, an old app replaces a part. That is a conflict only if the part held something hidden.
+func TestADoubtAfterALongHistoryIsStillChecked(t *testing.T) {
+	for _, finding := range []any{nil, "worn"} {
+		c := newParts(convertedParts + ", {add: c.f.finding, type: string}")
+		by := c.tablet("bo", 2)
+		parts := by.read()["f"].([]any)
+		if finding != nil {
+			parts[1].(map[string]any)["finding"] = finding
+		}
+		c.write(by, "update", map[string]any{"f": parts})
+		alternate(c, 40)
+		by = c.tablet("ana", 1)
+		c.write(by, "update", map[string]any{"f": []any{by.read()["f"].([]any)[0], part("valve", "Brio", "7")}})
+		if (len(c.shown) > 0) != (finding != nil) {
+			t.Errorf("with the finding %v, there are %d conflicts", finding, len(c.shown))
+		}
+	}
+}
+
+// An old app adds a part, replaces one that had a finding, and then adds another. To undo the second write must leave the others.
+func TestToKeepTheLostSideOfADoubtLeavesOtherEdits(t *testing.T) {
+	c := newParts("{add: c.f.finding, type: string}")
+	by := c.tablet("bo", 2)
+	parts := by.read()["f"].([]any)
+	parts[1].(map[string]any)["finding"] = "worn"
+	c.write(by, "update", map[string]any{"f": parts})
+	seal, hose, nut, valve := part("seal", "Acme", "1"), part("hose", "Brio", "2"), part("nut", "Cato", "3"), part("valve", "Brio", "7")
+	for _, parts := range [][]any{{seal, hose, nut}, {seal, valve, nut}, {seal, valve, nut, part("bolt", "Dyne", "4")}} {
+		c.write(c.tablet("ana", 1), "update", map[string]any{"f": parts})
+	}
+	if len(c.shown) != 1 {
+		t.Fatalf("there are %d conflicts", len(c.shown))
+	}
+	doubt := &c.shown[0]
+	if sets := lens.Keeping(c.Translator(), c.record().Cells, doubt, &doubt.Won); len(sets) > 0 {
+		t.Errorf("to keep the side that stands writes %v", sets)
+	}
+	got := fmt.Sprint(lens.Keeping(c.Translator(), c.record().Cells, doubt, &doubt.Lost)[0].Value.Decode())
+	if want := "[map[maker:Acme qty:1 sku:seal] map[finding:worn maker:Brio qty:2 sku:hose] map[maker:Cato qty:3 sku:nut] map[maker:Dyne qty:4 sku:bolt]]"; got != want {
+		t.Errorf("to keep the lost side writes %s", got)
+	}
+}

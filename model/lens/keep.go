@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -22,9 +23,11 @@ func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
 	after := rewritten(cells, side)
 	// A sum's difference would count twice.
 	isSum := func(s *slot) bool { return t.rule(s, strangerAt(side)) == Sum }
-	if c.Lost.Value != "" && c.Won.Value != "" && (len(s.route) > 0 || s.origin.ruled) && !slices.ContainsFunc(marked, isSum) {
+	if (c.Won.tracked() || c.Won.rebased()) && c.Lost.Value != "" {
+		after = t.keepingInDoubt(cells, c, side)
+	} else if c.Lost.Value != "" && c.Won.Value != "" && (len(s.route) > 0 || s.origin.ruled) && !slices.ContainsFunc(marked, isSum) {
 		chosen, other := rewritten(rewritten(cells, &c.Lost), &c.Won), rewritten(rewritten(cells, &c.Won), &c.Lost)
-		if c.Won.Base != "" && !c.Won.tracked() { // in a doubt, the lost write is part of the base
+		if c.Won.Base != "" {
 			base := Cell{Set: Set{Slot: c.Won.Slot, Value: c.Won.Base.Apply(c.Won.Value)}}
 			saw := rewritten(cells, &base)
 			chosen = t.changed(rewritten(saw, &c.Lost), &c.Won, state{value: base.Value.Decode()}, c.Won.Value.Decode())
@@ -43,6 +46,34 @@ func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
 	}
 	raw, _ := value.Encode(states[slices.Index(marked, s)].value) // it came from a fold
 	return []Set{{Slot: s.id, Value: raw}}
+}
+
+// keepingInDoubt returns some cells followed by the write that keeps one side of a conflict whose winner had seen the
+// loser. To keep the lost side is to take back the winner's change, and no other. To keep the winner is to make it again if that has been done.
+func (t *Translator) keepingInDoubt(cells []Cell, c *Conflict, side *Cell) []Cell {
+	undone := c.Before
+	if len(undone) == 0 {
+		undone = rewritten(cells, &c.Lost)
+	}
+	done := rewritten(undone, &c.Won)
+	change := func(of *Cell, from, to []Cell) (_ []Cell, changes bool) {
+		s := t.slot(of.Slot)
+		present := t.stateOf(s, cells).value
+		merged, _ := threeway.Changes(t.stateOf(s, from).value, present, t.stateOf(s, to).value)
+		raw, _ := value.Encode(merged) // it came from folds
+		if same(merged, present) {
+			return cells, false
+		}
+		return rewritten(cells, &Cell{Set: Set{Slot: s.id, Value: raw}}), true
+	}
+	after, stands := change(&c.Lost, done, undone)
+	if side == &c.Lost {
+		return after
+	} else if stands {
+		return cells
+	}
+	after, _ = change(&c.Won, undone, done)
+	return after
 }
 
 // strangerAt returns the origin of a write that is made now, at the version of c, by somebody who has seen nothing.

@@ -44,7 +44,7 @@ func (s *slot) named(horizon uint32) bool {
 // or is empty if that is not the array as it stands.
 func (w *write) track(cells []Cell, base value.Diff) {
 	s := w.slot
-	if s.def.Type.Of == nil || w.cell.Merge != nil {
+	if s.def.Type.Of == nil || w.cell.Merge != nil || w.cell.Clears() { // which needs no memory, and is how the cells can be dropped
 		return
 	}
 	horizon := max(w.era(&w.from).latest, w.from.Version)
@@ -185,7 +185,7 @@ func (t *trial) mergeItems() (after world, clashed, ok bool) {
 		// Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
 		if h.items != nil && h.items.DropsIDs() && t.within(h) && slices.Contains(t.items, h.from[0]) && t.at(t.before, h.to[1]).value == nil {
 			if older := t.at(t.before, h.to[0]); !older.untranslated {
-				theirs = t.write(t.base, h.to[0], older.value)
+				theirs = t.withIDsOf(t.write(t.base, h.to[0], older.value))
 			}
 		}
 	}
@@ -226,6 +226,24 @@ func (t *trial) mergeItems() (after world, clashed, ok bool) {
 		}
 	}
 	return after, clashed, true
+}
+
+// withIDsOf returns the record before the cell, with the ids that its items have in another world. They take nothing else
+// from that, since it may show what a rejected edit wrote.
+func (t *trial) withIDsOf(other world) world {
+	w := slices.Clone(other)
+	for _, s := range t.items {
+		items, _ := t.at(t.before, s).value.([]any)
+		ids, _ := t.at(other, s).value.([]any)
+		if items = slices.Clone(items); len(items) != len(ids) || items == nil {
+			continue
+		}
+		for i := 0; s.def.Type.Keyed && i < len(items); i++ {
+			items[i] = withID(items[i], ids[i].(map[string]any)["id"])
+		}
+		w[slices.Index(t.from, s)].value = items
+	}
+	return w
 }
 
 // destroys returns whether the write removes or replaces something, in the items of a slot, that its author cannot see.

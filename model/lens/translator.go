@@ -11,9 +11,10 @@ import (
 type Translator struct {
 	catalog *schema.Catalog
 	// versions is indexed by number. With maps instead, finding a slot got slower as the catalog grew.
-	versions []*version
-	eras     []era                       // by revision
-	below    map[schema.Slot][]childLink // by the parent's table
+	versions  []*version
+	extracted []*slot                     // see [Translator.itemSources]
+	eras      []era                       // by revision
+	below     map[schema.Slot][]childLink // by the parent's table
 }
 
 // A version is a [schema.Version], compiled.
@@ -51,6 +52,7 @@ func New(c *schema.Catalog) (*Translator, error) {
 		t.versions[v.Number].composites = compileComposites(v, t.versions[v.Number].shapes)
 		t.versions[v.Number].chained = chainedTables(v)
 	}
+	t.extracted = t.itemSources()
 	return t, nil
 }
 

@@ -147,6 +147,9 @@ func (item *Item) check() error {
 	case kindAwaited:
 		r.Uint()
 		sound = len(rest) >= slot
+	case kindItems:
+		new(itemDepartures).read(&r)
+		sound = len(rest) >= slot
 	case kindExcerpt:
 		new(excerptRow).read(&r)
 		sound = len(rest) >= slot

@@ -229,7 +229,7 @@ const (
 	Moved                // see [ErrMoved]
 	Unclaimed            // the rules need the claims of the writer's token
 	Unread               // the rules need the excerpts that the result names: see [ReadExcerpts]
-	Costly               // the rules need more steps than the run has paid for; its first edits may have been decided
+	Costly               // the rules, or an item that has moved, need more than the run has paid for; its first edits may have been decided
 	Leaving              // the space must finish its move first; the run's first edits may have been decided
 	Forwarding           // the writer's [Delivery] must be finished first; the run's first edits may have been decided
 	Changed              // the record is not as it was when it was asked to move

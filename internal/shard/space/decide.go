@@ -96,6 +96,8 @@ type decision struct {
 	ruling        *ruling // nil unless the rules concern the run
 	unread        []rules.Key
 
+	mayRead bool // the run has paid to read the records that its first edit needs: see items.go
+
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
 	repack     bool        // the run's bytes hold erased values, so they must not be stored even under patches
 }
@@ -143,6 +145,11 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	}
 	if end <= next {
 		return NotRefused, nil
+	}
+	if d.mayRead = isFirst && d.of.Prepaid && d.translator.Load().ExtractsItems(); d.mayRead {
+		if err := d.commit(); err != nil {
+			return 0, err
+		}
 	}
 	if d.run.Again != 0 {
 		if refusal, found, err := d.findAgain(); !found {
@@ -243,7 +250,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			continue
 		}
 		logged := body
-		var kept, whole []lens.Op
+		var kept, whole, written []lens.Op
+		var moves []lens.ItemMove
 		var code lens.Code
 		var reason string
 		var repeated bool
@@ -275,6 +283,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		default:
 			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
+			if moves, written, refusal = d.followItems(seq); refusal != NotRefused {
+				break
+			}
+			whole = append(whole, written...)
 			if reason = d.trespass(); reason != "" {
 				code = lens.Forbidden
 			} else if reason = d.takenID(version); reason != "" {
@@ -331,6 +343,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		if end++; code != "" && !d.rejectedAgain {
 			d.reject(seq, code, reason, draft)
+			d.noteRejectedMoves(body, seq)
 			logged = d.refusal(version, code)
 		} else if code == "" {
 			d.noteNamesakes(kept)
@@ -340,6 +353,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(kept)
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.admitGuests(kept)
+			d.space.noteItemMoves(moves)
 			d.noteReplaced(kept, markReplaced)
 			if d.ruling.accept(); altered {
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))

@@ -304,6 +304,7 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 	s.unindex(records)
 	for i, record := range records {
 		s.forgetExcerpt(rulesKey(record), s.head+1)
+		s.forgetItems(record)
 		s.markErased(record, hows[i])
 	}
 	if len(purges) > 0 {

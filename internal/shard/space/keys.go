@@ -25,6 +25,7 @@ type key []byte
 const (
 	kindRepeated   = 'A' // space, a mark -> its count
 	kindDelivery   = 'E' // space, writer -> Delivery
+	kindItems      = 'I' // space, table, id -> where the items of its arrays have gone
 	kindLineage    = 'L' // space, position, whether it expired, parent, child -> nothing
 	kindMoves      = 'M' // space, and then one of the kinds in move.go
 	kindMention    = 'N' // space, position, hash, slot, table, id -> see [mention.value]

@@ -457,6 +457,7 @@ func (s *state) dropRecord(k wire.Key, x indexed) {
 	s.statuses.delete(hashID(k.Table, k.ID))
 	s.dropIndexed(k, x.parent)
 	s.machine.forget(s.excerptKey(rulesKey(k)))
+	s.forgetItems(k)
 	s.records--
 }
 

@@ -172,16 +172,10 @@ func (d *decision) prepareRules(next uint64, isFirst bool) (_ Refusal, err error
 	}
 	room, concerned := g.judge.Steps, false
 	load := func(record rules.Key) {
-		if _, known := g.excerpts[record]; known || room < 0 || err != nil || len(d.unread) == maxUnread {
-			return
-		} else if g.excerpts == nil {
-			g.excerpts = map[rules.Key]*rules.Excerpt{}
-		}
-		row := new(excerptRow)
-		if err = d.recall(g.excerptKey(record), row.read); book.Trusts(record.Table, row.revision) {
-			g.excerpts[record], room = &row.Excerpt, room-row.Weight()
-		} else {
-			g.excerpts[record], d.unread = nil, append(d.unread, record)
+		if _, known := g.excerpts[record]; !known && room >= 0 && err == nil && len(d.unread) < maxUnread {
+			var weight int
+			weight, err = d.loadExcerpt(g, record)
+			room -= weight
 		}
 	}
 	for i, body := range d.bodies.All {
@@ -235,13 +229,7 @@ func (d *decision) obey(ops []lens.Op, seq uint64, body string) (lens.Code, stri
 		return "", "", NotRefused
 	}
 	g.judge.Steps += allowance(&d.edit, body)
-	verdict := g.judge.Edit(ops, &lens.Origin{
-		Stamp: lens.Stamp{
-			Position: d.positionOf(seq), Version: d.run.Version, Time: cmp.Or(d.edit.Time, d.time),
-			Subject: d.writer.Subject, Author: d.writer.Author, Launch: d.run.Launch, Seq: d.loggedSeq(seq),
-		},
-		Seen: d.edit.Seen, Revision: g.judge.Book.Revision(),
-	})
+	verdict := g.judge.Edit(ops, d.origin(seq))
 	switch {
 	case g.judge.Steps >= 0:
 		return verdict.Code, verdict.Reason, NotRefused
@@ -249,6 +237,47 @@ func (d *decision) obey(ops []lens.Op, seq uint64, body string) (lens.Code, stri
 		return lens.RuleUndecided, "the rules cannot judge the edit: that would take too many steps", NotRefused
 	}
 	return "", "", Costly
+}
+
+// origin returns that of the edit just decoded.
+func (d *decision) origin(seq uint64) *lens.Origin {
+	return &lens.Origin{
+		Stamp: lens.Stamp{
+			Position: d.positionOf(seq), Version: d.run.Version, Time: cmp.Or(d.edit.Time, d.time),
+			Subject: d.writer.Subject, Author: d.writer.Author, Launch: d.run.Launch, Seq: d.loggedSeq(seq),
+		},
+		Seen: d.edit.Seen, Revision: d.catalog().Revision(),
+	}
+}
+
+// loadExcerpts loads those that the rules need for some ops which the shard has added to an edit.
+func (d *decision) loadExcerpts(ops []lens.Op) Refusal {
+	for i := 0; d.ruling != nil && i < len(ops); i++ {
+		d.ruling.judge.Book.Needs(&ops[i], d.ruling, func(record rules.Key) {
+			if _, known := d.ruling.excerpts[record]; !known && len(d.unread) < maxUnread {
+				_, err := d.loadExcerpt(d.ruling, record)
+				d.space.err = cmp.Or(d.space.err, err)
+			}
+		})
+	}
+	if len(d.unread) > 0 {
+		return Unread
+	}
+	return NotRefused
+}
+
+// loadExcerpt returns the weight of an excerpt, or notes that it must be read.
+func (d *decision) loadExcerpt(g *ruling, record rules.Key) (weight int, err error) {
+	if g.excerpts == nil {
+		g.excerpts = map[rules.Key]*rules.Excerpt{}
+	}
+	row := new(excerptRow)
+	if err = d.recall(g.excerptKey(record), row.read); !g.judge.Book.Trusts(record.Table, row.revision) {
+		g.excerpts[record], d.unread = nil, append(d.unread, record)
+		return 0, err
+	}
+	g.excerpts[record] = &row.Excerpt
+	return row.Weight(), err
 }
 
 // accept takes in the edit that the rules have last allowed.

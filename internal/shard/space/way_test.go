@@ -47,6 +47,9 @@ func (r *rig) follow(b Batch) wire.Outcome {
 		} else if result.Refusal == Unsearched {
 			r.search(&b)
 			continue
+		} else if result.Refusal == Costly && !b.Prepaid {
+			b.Prepaid = true
+			continue
 		} else if result.Refusal != Forwarding {
 			return result.Outcomes[0]
 		}

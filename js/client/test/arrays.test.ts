@@ -4,6 +4,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
+import type { Database } from "../src/index.js";
 import { startCluster } from "./support/cluster.js";
 import { launch, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
@@ -17,14 +18,14 @@ async function pair(first: string, second: string) {
   });
   const cluster = await startCluster("--shards", "1", "--migrations", dir);
   onTestFinished(cluster.stop);
-  const [v1, v2] = await Promise.all(
-    [1, 2].map(async (n) => (await launch(n, { schema: generate(n, dir), url: cluster.url })).db),
-  );
+  const another = async (n: number) =>
+    (await launch(n, { schema: generate(n, dir), url: cluster.url })).db;
+  const [v1, v2] = await Promise.all([1, 2].map(another));
   const sync = async () => {
     for (const db of [v1, v2, v1]) await db.synced();
   };
   await sync();
-  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync };
+  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync, another };
 }
 
 test("a first item whose one field is null survives a change to another field", async () => {
@@ -244,3 +245,60 @@ test.each([
   expect(v1.rejected).toHaveLength(1);
   expect(old.jobs.get("j")!.parts).toEqual([{ sku: "seal" }, { sku: "valve" }]);
 });
+
+/** Has two new apps and an old one go offline, with one part in the first of three jobs. */
+async function depot() {
+  const { v1, v2, old, now, another } = await pair(
+    "{create: jobs, fields: {parts: {type: array, of: {name: string, size: int, note: string}}}}",
+    "{extract: jobs.parts, into: parts, parent: job, key: name}",
+  );
+  const v3 = await another(2);
+  const sync = async (...first: Database[]) => {
+    for (const db of [...first, v1, v2, v3, v1, v2]) {
+      db.connect();
+      await db.synced();
+      db.disconnect();
+    }
+  };
+  for (const id of ["a", "b", "c"]) await now.jobs.create({ id });
+  await now.parts.create({ id: "p", job: "a", name: "seal", size: 1 });
+  await sync(v2);
+  const parts = () => now.parts.list().map(({ id, job, size }) => [id, job, size]);
+  return { ana: v2, bo: v3, cy: v1, old, sync, parts };
+}
+
+test("an item that two people move ends where the later put it, and either can have it back", async () => {
+  const { ana, bo, sync, parts } = await depot();
+  await ana.space(SPACE).parts.update("p", { job: "b" });
+  await bo.space(SPACE).parts.update("p", { job: "c" });
+  await sync(ana, bo);
+  expect(parts()).toEqual([["p", "c", 1]]);
+  expect([ana, bo].map((db) => db.conflicts.map((c) => c.outcome))).toEqual([["lost"], ["won"]]);
+  await ana.conflicts[0].keep("lost");
+  await sync(ana);
+  expect(parts()).toEqual([["p", "b", 1]]);
+});
+
+test.each([true, false])(
+  "an old app's change goes with a moved item (moved first: %s)",
+  async (first) => {
+    const { ana, cy, old, sync, parts } = await depot();
+    await ana.space(SPACE).parts.update("p", { job: "b" });
+    await old.jobs.update("a", { parts: [{ name: "seal", size: 2 }] });
+    await sync(first ? ana : cy);
+    expect(parts()).toEqual([["p", "b", 2]]);
+    expect([ana.conflicts, cy.conflicts]).toEqual([[], []]);
+  },
+);
+
+test.each([true, false])(
+  "the later of a move and a delete stands (moved first: %s)",
+  async (first) => {
+    const { ana, bo, sync, parts } = await depot();
+    await ana.space(SPACE).parts.update("p", { job: "b" });
+    await bo.space(SPACE).parts.delete("p");
+    await sync(first ? ana : bo);
+    expect(parts()).toEqual(first ? [] : [["p", "b", 1]]);
+    expect([ana.conflicts.length, bo.conflicts.length]).toEqual([1, 1]);
+  },
+);

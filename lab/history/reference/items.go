@@ -35,6 +35,9 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 	if c.contested != nil || c.with != nil || memories == 0 || !slices.ContainsFunc(met, func(other *cell) bool { return other.slot != c.slot }) {
 		return nil
 	}
+	if c.value == nil || reflect.ValueOf(c.value).Len() == 0 {
+		return nil
+	}
 	last := met[len(met)-1]
 	if base == nil && (last.slot != c.slot || last.contested != nil && !last.tracked()) {
 		return nil
@@ -129,16 +132,27 @@ func (t *Translator) family(c *cell, hop func(l lens, up bool)) []schema.Slot {
 
 // mergeItems returns the outcome by items, or nil if there is none.
 func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots, clashed bool) {
-	theirs, remembered := before, map[schema.Slot]schema.Slot{}
+	theirs, renamed, remembered := before, false, map[schema.Slot]schema.Slot{}
 	family := t.family(c, func(l lens, up bool) {
 		from, to := l.sides(up)
 		if len(from) > 1 {
 			remembered[from[1]] = to[0]
 		}
 		if l.Kind == schema.Itemwise && !up && l.itemsDown.DropsIDs() && before[to[1]].value == nil && !before[to[0]].untranslated {
-			theirs = t.writeWithin(base, to[0], before[to[0]].value, c.horizon)
+			theirs, renamed = t.writeWithin(base, to[0], before[to[0]].value, c.horizon), true
 		}
 	})
+	for _, slot := range family {
+		items, isArray := before[slot].value.([]any)
+		if ids, _ := theirs[slot].value.([]any); renamed && isArray && len(items) == len(ids) {
+			items = slices.Clone(items)
+			for i := 0; t.slot(slot).Type.Keyed && i < len(items); i++ {
+				item := maps.Clone(items[i].(map[string]any))
+				item["id"], items[i] = ids[i].(map[string]any)["id"], item
+			}
+			theirs[slot] = held{value: items, untranslated: theirs[slot].untranslated}
+		}
+	}
 	starts := slices.Sorted(maps.Keys(c.contested))
 	i := slices.IndexFunc(starts, func(slot schema.Slot) bool { return c.contested[slot] == schema.MergeSet && t.slot(slot).Type.Keyed })
 	if i < 0 || len(family) == 1 || slices.ContainsFunc(starts, func(slot schema.Slot) bool { return !slices.Contains(family, slot) }) {

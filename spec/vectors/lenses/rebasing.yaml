@@ -78,3 +78,11 @@ vectors:
     - ana v1 updates: {bolts: [{id: m8, qty: 3}]}
     - conflicts: [v1 bolts over v1 bolts]
     - v2 reads: {bolts: [{id: m8, qty: 3}]}
+  a new app's first write to a list leaves out a rejected field, though it races with an old app's:
+    - publish: {version: 3, steps: [{add: c.parts.colour, type: string}, {add: c.parts.bin, type: string}]}
+    - bo v1 updates: {parts: [{sku: seal, qty: 2}]}
+    - ana v3 edits: [{op: update, collection: c, id: r, set: {parts: [{id: "~xs1lae", sku: seal, qty: 1, colour: red}]}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana v3 updates: {parts: [{id: "~xs1lae", sku: seal, qty: 1, colour: red, bin: A}]}
+    - conflicts: []
+    - v3 reads: {parts: [{id: "~xs1lae", sku: seal, qty: 2, bin: A}]}

@@ -11,7 +11,7 @@ import { equal } from "../data.js";
 import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import { mergeChanges, REBASING } from "./rebase.js";
-import type { Cell } from "./record.js";
+import type { Cell, Fields } from "./record.js";
 import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
 import { isFiner, scaleOf } from "./sums.js";
@@ -181,7 +181,7 @@ export class Contest {
       // Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
       const [older, memory] = to.map((node) => before.get(node)!);
       if (items?.dropsIds && memory.value === null && !older.untranslated)
-        theirs = this.write(base, to[0], older.value);
+        theirs = this.withIdsOf(this.write(base, to[0], older.value), family);
     }
     const sides = (node: SlotNode) => [base, theirs, ours].map((world) => world.get(node)!);
     const values = (node: SlotNode) => sides(node).map(({ value }) => value);
@@ -202,6 +202,22 @@ export class Contest {
     after = this.write(after, objects[0], after.get(objects[0])!.value);
     for (const { from, to } of hops) if (from[1]) after.set(from[1], after.get(to[0])!);
     return [after, clashed];
+  }
+
+  /**
+   * Returns the record before the cell, with the ids that its items have in another world. They take
+   * nothing else from that, since it may show what a rejected edit wrote.
+   */
+  private withIdsOf(other: World, family: SlotNode[]): World {
+    for (const node of family) {
+      const [items, ids] = [this.before, other].map((w) => w.get(node)!.value as Fields[] | null);
+      if (!Array.isArray(items) || items.length !== (ids?.length ?? 0)) continue;
+      const value = node.def.type.keyed
+        ? items.map((item, i) => ({ ...item, id: ids![i].id ?? null }))
+        : items;
+      other.set(node, { ...other.get(node)!, value });
+    }
+    return other;
   }
 
   /**

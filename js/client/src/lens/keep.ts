@@ -5,10 +5,12 @@
 
 import { equal } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
+import { Changes } from "./changes.js";
 import { makeCell, type Conflict } from "./conflict.js";
 import { applyDiff, makeDiff } from "./diff.js";
 import { fold } from "./fold.js";
 import { merging, type Rules } from "./merge.js";
+import { isRebased } from "./rebase.js";
 import { NOBODY, type Cell, type SlotValue } from "./record.js";
 import { SUM } from "./rules.js";
 import { isTracked } from "./track.js";
@@ -45,16 +47,27 @@ export function keeping(
   };
 
   const marked = [...nodes.get(slot)!.marks];
-  let after = rewritten(cells, side);
-  // A sum's difference would count twice.
-  if (
+  let after: Cells = rewritten(cells, side);
+  if ((isTracked(won) || isRebased(won)) && !lost.omitted) {
+    // The winner had seen the loser. To keep the lost side is to take back the winner's change, and no
+    // other. To keep the winner is to make it again if that has been done.
+    const undone = c.before ?? rewritten(cells, lost);
+    const done = rewritten(undone, won);
+    const change = (s: Slot, from: Cells, to: Cells) => {
+      const [[base], [present], [wanted]] = [from, cells, to].map((all) => stateOf(s, all));
+      const { value } = new Changes(base, present, wanted);
+      return equal(value, present) ? cells : rewritten(cells, { slot: s, value });
+    };
+    after = change(lost.slot, done, undone);
+    if (which === "won") after = after === cells ? change(won.slot, undone, done) : cells;
+  } else if (
+    // A sum's difference would count twice.
     !lost.omitted &&
     !won.omitted &&
     !marked.some((s) => rules.rule(s, strangerAt(side)) === SUM)
   ) {
     let outcomes = [rewritten(cells, lost, won), rewritten(cells, won, lost)];
-    // In a doubt, whose winner is tracked, the lost write is part of the base.
-    if (won.base && !isTracked(won)) {
+    if (won.base) {
       const base = applyDiff(won.base, won.value);
       const saw = rewritten(cells, { slot: won.slot, value: base });
       const wins = changed(rewritten(saw, lost), won, [base, false], won.value);

@@ -154,10 +154,25 @@ function inDoubt(nodes: Nodes, cells: Cell[], other: Cell, won: Cell, { table, i
   const left = limit - sizeOf(other.value, limit);
   const lost = makeCell(other, other.slot, left < 0 ? null : other.value);
   if (left < 0) lost.omitted = true;
-  const before = dependencies(nodes, new Contest(nodes, won).from, cells, LISTED_CELLS + 1);
-  const bytes = before.reduce((sum, c) => sum + cellBytes(c, limit), 0);
-  const fits = before.length > 0 && before.length <= LISTED_CELLS && bytes <= left;
-  return { kind: OVERWRITE, table, id, lost, won, ...(fits && { before: unmarked(before) }) };
+  const fits = (some: Cell[]) =>
+    some.length <= LISTED_CELLS && some.reduce((sum, c) => sum + cellBytes(c, limit), 0) <= left;
+  let before = dependencies(nodes, new Contest(nodes, won).from, cells, LISTED_CELLS + 1);
+  if (!fits(before)) before = recent(cells, nodes.get(won.slot)!);
+  const context = before.length > 0 && fits(before) && { before: unmarked(before) };
+  return { kind: OVERWRITE, table, id, lost, won, ...context };
+}
+
+/**
+ * Returns a shorter context: the cells that a write overwrites, from where each of their slots is written for the last time.
+ * The first of each slot is made plain, since it has all that only its version shows. There is none if such a cell had raced.
+ */
+function recent(cells: Cell[], { marks }: SlotNode): Cell[] {
+  const met = cells.filter(({ slot }) => marks.has(slot));
+  const lasts = new Map(met.map(({ slot }, i) => [slot, i]));
+  const rest = met.slice(Math.min(...lasts.values()));
+  const firsts = [...lasts.keys()].map((slot) => rest.find((c) => c.slot === slot)!);
+  if (firsts.some((c) => c.contested && !isTracked(c))) return [];
+  return rest.map((c) => (firsts.includes(c) ? makeCell(c, c.slot, c.value) : c));
 }
 
 /** Returns about how much a cell takes in a conflict, or something over a limit. */

@@ -1,0 +1,108 @@
+package space
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// An item of an extracted array can move to another record, and a late edit must follow it: see [lens.Translator.Relocate].
+// So each record has a row that says where its items have gone. To rewrite an edit takes the records themselves, which Apply
+// otherwise never reads. It does so only for the first edit of a batch that is prepaid, so that the writer pays.
+
+// maxDeparturesBytes bounds that row, which each move rewrites. An edit to an item that has dropped out of it is a conflict.
+const maxDeparturesBytes = 64 << 10
+
+type itemDepartures []lens.Departure
+
+func appendItemDeparture(d *lens.Departure, b []byte) []byte {
+	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, d.Item), d.To), d.Position)
+	return wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed)
+}
+
+func (all *itemDepartures) read(r *wire.Reader) {
+	*all = wire.ReadList(r, func(d *lens.Departure, r *wire.Reader) {
+		d.Item, d.To, d.Position, d.Author, d.Undone, d.Changed = r.Text(), r.Text(), r.Uint(), r.Text(), r.Bool(), r.Bool()
+	})
+}
+
+func (s spaceKeys) itemsKey(record wire.Key) key { return s.key(kindItems).record(record) }
+
+// Departures implements [lens.DepartureLog].
+func (s *state) Departures(table schema.Slot, id string) []lens.Departure {
+	var all itemDepartures
+	s.err = cmp.Or(s.err, s.machine.recall(s.itemsKey(wire.Key{Table: table, ID: id}), all.read))
+	return all
+}
+
+func (s *state) forgetItems(record wire.Key) {
+	if s.machine.translator.Load().ExtractsItems() {
+		s.machine.forget(s.itemsKey(record))
+	}
+}
+
+// noteItemMoves remembers where the items of an edit that has a verdict are.
+func (s *state) noteItemMoves(moves []lens.ItemMove) {
+	var records []wire.Key
+	rows := map[wire.Key][]lens.Departure{}
+	for _, m := range moves {
+		record := wire.Key{Table: m.Table, ID: m.From}
+		if !lens.IsID(m.Item) || !s.has(record) {
+			continue
+		} else if rows[record] == nil {
+			records, rows[record] = append(records, record), s.Departures(m.Table, m.From)
+		}
+		rows[record] = append(slices.DeleteFunc(rows[record], m.Supersedes), m.Departure)
+	}
+	for _, record := range records {
+		all, bytes := rows[record], 0
+		first := len(all)
+		for ; first > 0 && bytes < maxDeparturesBytes; first-- {
+			bytes += len(appendItemDeparture(&all[first-1], nil))
+		}
+		s.machine.remember(s.itemsKey(record), wire.AppendList(nil, all[first:], appendItemDeparture))
+	}
+}
+
+// noteRejectedMoves is for an edit that has just been rejected.
+func (d *decision) noteRejectedMoves(body string, seq uint64) {
+	if edit, t := new(wire.Edit), d.translator.Load(); t.ExtractsItems() && len(d.edit.Ops) > 1 && edit.Decode(body) == nil {
+		d.space.noteItemMoves(t.ItemMoves(edit.Ops, &d.origin(seq).Stamp, true))
+	}
+}
+
+type whereabouts struct {
+	*View
+	lens.DepartureLog
+}
+
+// followItems rewrites the edit just decoded, if it may concern an item that has moved. It returns the moves of items that the
+// edit then makes, and its ops as they were if it has rewritten them.
+func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []lens.Op, _ Refusal) {
+	t := d.translator.Load()
+	if !t.ExtractsItems() {
+		return nil, nil, NotRefused
+	}
+	from := d.origin(seq)
+	if !t.MayRelocate(d.edit.Ops, from, d.space) {
+		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, NotRefused
+	} else if !d.mayRead || seq != d.firstSeq {
+		return nil, nil, Costly
+	}
+	var ops []lens.Op
+	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
+		r.essential = true
+		ops, moves = t.Relocate(d.edit.Ops, from, whereabouts{r.Space(d.run.Space), d.space})
+		return nil
+	}), d.space.err)
+	if d.space.err != nil {
+		return nil, nil, Costly
+	} else if body := (&wire.Edit{Ops: ops}).Append(nil); len(ops) > lens.MaxOps || len(body) > wire.MaxEditBytes {
+		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, NotRefused // its changes then meet the removal, as a conflict
+	}
+	written, d.edit.Ops = d.edit.Ops, ops
+	return moves, written, d.loadExcerpts(ops)
+}

@@ -1,0 +1,549 @@
+package lens
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// To move an item of an extracted array is to write two arrays (lower.go), and each merges by itself. So if Bo moves a part from
+// job a to job b, Ana's unseen change to it in a would bring it back there, and her unseen move to c would leave it in b too.
+//
+// A server therefore remembers where each item went, and rewrites such an edit before it logs it, to what its author would have
+// written had she known. The log still has only ordinary ops, whose merges and conflicts are as for any other.
+
+// A Departure says that an item has left a record for another of the same table.
+type Departure struct {
+	Item, To string // the id of the item's row, and of the record
+	Position uint64 // of the edit
+	Author   string // likewise
+	// Undone says that the item never left To: the edit that would have brought it here was rejected.
+	Undone bool
+	// Changed says that the item has come from To, with changes made there that its mover had not seen.
+	Changed bool
+}
+
+// Supersedes reports whether a record that has d needs an older departure no longer.
+func (d Departure) Supersedes(old Departure) bool {
+	return d.Item == old.Item && d.Changed == old.Changed && d.Undone == old.Undone && (!d.Undone || d.Author == old.Author)
+}
+
+// An ItemMove is a departure from some record.
+type ItemMove struct {
+	Table schema.Slot
+	From  string
+	Departure
+}
+
+// Whereabouts is what a server knows of a space's items.
+type Whereabouts interface {
+	Record(table schema.Slot, id string) *Record
+	DepartureLog
+}
+
+// A DepartureLog gives the departures from a record that no other has superseded.
+type DepartureLog interface {
+	Departures(table schema.Slot, id string) []Departure
+}
+
+// itemSources returns the slots from which some version makes a collection of items.
+func (t *Translator) itemSources() (sources []*slot) {
+	for _, v := range t.catalog.Versions() {
+		for _, table := range v.Tables {
+			if table.Source != nil && table.Source.Kind == schema.Items && !slices.Contains(sources, t.slot(table.Fields[0].Slot)) {
+				sources = append(sources, t.slot(table.Fields[0].Slot))
+			}
+		}
+	}
+	return sources
+}
+
+// ExtractsItems reports whether any version can move an item from one record's array to another's.
+func (t *Translator) ExtractsItems() bool { return len(t.extracted) > 0 }
+
+// An arrayWrite is a set whose items some version shows as records.
+type arrayWrite struct {
+	op, set    int // indexes
+	record     key
+	slot, rows *slot // its own, and one that has the items' ids
+	base, ours []any
+	// goesTo has, by index in the base, each item that the edit puts into another record.
+	goesTo map[int]arrival
+	// arrived has the indexes in ours of the items that the edit has taken from another record.
+	arrived map[int]bool
+}
+
+// An arrival is an item's place in a write's value.
+type arrival struct {
+	*arrayWrite
+	index int
+}
+
+// rowID returns the id of the row for a keyed item of a record.
+func rowID(record string, item any) string {
+	object, _ := item.(map[string]any)
+	if id := text(object["id"]); !isDerived(id) {
+		return id
+	}
+	return record + text(object["id"])
+}
+
+// arrayWrites returns the writes of an edit that have bases, and whose items may have moved.
+func (t *Translator) arrayWrites(ops []Op) (writes []*arrayWrite) {
+	taken := map[string]arrival{} // by row id, with an index in the base
+	for i := range ops {
+		for j, set := range ops[i].Sets {
+			s := t.slot(set.Slot)
+			if ops[i].Kind != Update || set.Base == "" || s == nil || s.def.Type.Kind != schema.Array {
+				continue
+			}
+			at, base := slices.IndexFunc(t.extracted, s.sets), set.Base.Apply(set.Value)
+			if at < 0 || base != value.Null && !s.def.Type.Holds(base) {
+				continue
+			}
+			w := &arrayWrite{op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: t.extracted[at], goesTo: map[int]arrival{}, arrived: map[int]bool{}}
+			w.base, _ = base.Decode().([]any)
+			w.ours, _ = set.Value.Decode().([]any)
+			if writes = append(writes, w); !s.def.Type.Keyed {
+				continue
+			}
+			w.rows = s
+			for _, n := range w.added() {
+				if from, ok := taken[rowID(w.record.id, w.ours[n])]; ok && from.slot == s && from.record != w.record {
+					from.goesTo[from.index], w.arrived[n] = arrival{w, n}, true
+					delete(taken, rowID(w.record.id, w.ours[n]))
+				}
+			}
+			for n, at := range w.fates() {
+				if id := rowID(w.record.id, w.base[n]); at < 0 {
+					taken[id], taken[id+"@"+w.record.id] = arrival{w, n}, arrival{w, n}
+				}
+			}
+		}
+	}
+	return writes
+}
+
+// follow returns, for each of some former items, the index of the item that it surely is now, or -1.
+func (w *arrayWrite) follow(former, items []any) []int {
+	key := ""
+	for _, h := range w.slot.route {
+		if h.items != nil && w.slot.def.Type.Of.Fields[h.items.Key].Kind != "" {
+			key = h.items.Key
+		}
+	}
+	if w.slot.def.Type.Of.Fields["id"].Kind != "" {
+		key = "id"
+	}
+	found := slices.Repeat([]int{-1}, len(former))
+	for i, at := range expr.Align(items, former, key) {
+		if at < 0 {
+			continue
+		} else if _, doubt := threeway.Sure(former[at:at+1], items[i:i+1], key); !doubt {
+			found[at] = i
+		}
+	}
+	return found
+}
+
+// fates returns the index in ours of each item of the base, or -1.
+func (w *arrayWrite) fates() []int { return w.follow(w.base, w.ours) }
+
+// added returns the indexes in ours of the items that the base lacks.
+func (w *arrayWrite) added() (added []int) {
+	old := make([]bool, len(w.ours)+1)
+	for _, at := range w.fates() {
+		old[at+1] = true
+	}
+	for i := range w.ours {
+		if !old[i+1] {
+			added = append(added, i)
+		}
+	}
+	return added
+}
+
+// putBack returns the indexes in ours of the items that the write adds under an id with which one has left its record before.
+// To keep the lost side of two moves is such a write.
+func (w *arrayWrite) putBack(left []Departure) []int {
+	return slices.DeleteFunc(w.added(), func(n int) bool {
+		id := rowID("", w.ours[n])
+		return !w.slot.def.Type.Keyed || w.arrived[n] || !slices.ContainsFunc(left, func(d Departure) bool { return d.Item == id })
+	})
+}
+
+func movesOf(writes []*arrayWrite, by *Stamp) (moves []ItemMove) {
+	for _, w := range writes {
+		for _, n := range slices.Sorted(maps.Keys(w.goesTo)) {
+			moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: rowID(w.record.id, w.base[n]), To: w.goesTo[n].record.id, Position: by.Position, Author: by.Author}})
+		}
+	}
+	return moves
+}
+
+// ItemMoves returns the moves of items that an edit makes. If it is rejected, its device may
+// yet look for them where they would have gone, so each is then a departure from there.
+func (t *Translator) ItemMoves(ops []Op, by *Stamp, rejected bool) (moves []ItemMove) {
+	if len(ops) > 1 {
+		moves = movesOf(t.arrayWrites(ops), by)
+	}
+	for i := 0; rejected && i < len(moves); i++ {
+		m := &moves[i]
+		m.From, m.To, m.Undone = m.To, m.From, true
+	}
+	return moves
+}
+
+// MayRelocate reports whether [Translator.Relocate] could change an edit. It reads no record.
+func (t *Translator) MayRelocate(ops []Op, from *Origin, known DepartureLog) bool {
+	writesTo := func(op Op) bool { return op.Kind == Update && len(known.Departures(op.Table, op.ID)) > 0 }
+	if len(ops) == 1 && !writesTo(ops[0]) {
+		return false
+	}
+	return slices.ContainsFunc(t.arrayWrites(ops), func(w *arrayWrite) bool {
+		left := known.Departures(w.record.table, w.record.id)
+		if len(w.goesTo) > 0 && (from.Seen+1 < from.Position || ops[w.op].followsPending()) || len(left) > 0 && len(w.putBack(left)) > 0 {
+			return true
+		}
+		left = unseenDepartures(left, from, &ops[w.op])
+		if len(left) == 0 {
+			return false
+		}
+		for n, at := range w.fates() {
+			if (at < 0 || !same(w.base[n], w.ours[at])) && slices.ContainsFunc(left, func(d Departure) bool { return w.mayBe(n, d.Item) }) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// unseenDepartures returns those that the author of an op may have missed. The base of an op that is made again is older than its cursor.
+func unseenDepartures(all []Departure, from *Origin, op *Op) []Departure {
+	return slices.DeleteFunc(slices.Clone(all), func(d Departure) bool {
+		return d.Position <= from.Seen && op.Repeats() == 0 || d.Undone && d.Author != from.Author
+	})
+}
+
+// mayBe reports whether an item of the base may be the one that has some row id. An id that is made from an item's content changes with it.
+func (w *arrayWrite) mayBe(n int, id string) bool {
+	return !w.slot.def.Type.Keyed || rowID(w.record.id, w.base[n]) == id || expr.IsGuessed(rowID("", w.base[n]))
+}
+
+// A relocation is the work of rewriting one edit.
+type relocation struct {
+	*Translator
+	Whereabouts
+	from    *Origin
+	records map[key]*Record // after the ops so far
+	arrays  map[arrayKey][]any
+	ops     []Op
+	moves   []ItemMove
+}
+
+type arrayKey struct {
+	record key
+	slot   *slot
+}
+
+// Relocate returns an edit's ops with each change to an item made where the item now is, and the moves that they then make.
+// An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it.
+func (t *Translator) Relocate(ops []Op, from *Origin, space Whereabouts) ([]Op, []ItemMove) {
+	r := relocation{Translator: t, Whereabouts: space, from: from, records: map[key]*Record{}, arrays: map[arrayKey][]any{}}
+	writes := t.arrayWrites(ops)
+	moves := movesOf(writes, &from.Stamp)
+	for i, op := range ops {
+		op.Sets = slices.Clone(op.Sets)
+		for ; len(writes) > 0 && writes[0].op == i; writes = writes[1:] {
+			w, set := writes[0], &op.Sets[writes[0].set]
+			if r.record(w.record).Status() == Live {
+				r.relocate(w, &op)
+			}
+			holds := func(raw value.Raw, items []any) bool {
+				return raw == encodeArray(items) || raw == value.Null && len(items) == 0
+			}
+			if !holds(set.Value, w.ours) || !holds(set.Base.Apply(set.Value), w.base) {
+				*set = arraySet(w.slot, w.base, w.ours)
+			}
+		}
+		r.emit(op)
+	}
+	return r.ops, append(moves, r.moves...)
+}
+
+func (r *relocation) record(k key) *Record {
+	if r.records[k] == nil {
+		r.records[k] = r.Record(k.table, k.id).Clone()
+	}
+	return r.records[k]
+}
+
+// array returns what a slot holds in a record that is not deleted.
+func (r *relocation) array(record key, s *slot) []any {
+	array, known := r.arrays[arrayKey{record, s}]
+	if !known && r.record(record).Status() == Live {
+		array, _ = r.stateOf(s, r.record(record).Cells).value.([]any)
+		r.arrays[arrayKey{record, s}] = array
+	}
+	return array
+}
+
+func (r *relocation) emit(op Op) {
+	record := key{op.Table, op.ID}
+	r.Update(r.record(record), &op, len(r.ops), r.from)
+	maps.DeleteFunc(r.arrays, func(k arrayKey, _ []any) bool { return k.record == record })
+	r.ops = append(r.ops, op)
+}
+
+// emitWrite adds an op that goes with another.
+func (r *relocation) emitWrite(like *Op, record key, set Set) {
+	r.emit(Op{Kind: Update, Table: record.table, ID: record.id, Sets: []Set{set}, Follows: like.Follows})
+}
+
+func encodeArray(items []any) value.Raw {
+	raw, _ := value.Encode(append([]any{}, items...)) // they came from sets and folds
+	return raw
+}
+
+func arraySet(s *slot, base, ours []any) Set {
+	raw := encodeArray(ours)
+	return Set{s.id, raw, value.MakeDiff(encodeArray(base), raw)}
+}
+
+// A place is where a moved item now is.
+type place struct {
+	record key
+	id     string // of its row
+	undone bool   // no edit has really moved it
+}
+
+// find follows an item from record to record.
+func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
+	queue, visited := []place{{key{w.record.table, d.To}, d.Item, d.Undone}}, map[string]bool{d.To: true}
+	for ; len(queue) > 0; queue = queue[1:] {
+		at := queue[0]
+		if r.indexAt(w, at) >= 0 {
+			return at, true
+		}
+		for _, next := range r.Departures(at.record.table, at.record.id) {
+			if next.Item == d.Item && !visited[next.To] {
+				queue, visited[next.To] = append(queue, place{key{at.record.table, next.To}, d.Item, at.undone && next.Undone}), true
+			}
+		}
+	}
+	return place{}, false
+}
+
+// indexAt returns the index of an item in its record's array, as the writer's version shows that, or -1.
+func (r *relocation) indexAt(w *arrayWrite, at place) int {
+	rows := r.array(at.record, w.rows)
+	if len(rows) != len(r.array(at.record, w.slot)) {
+		return -1
+	}
+	return slices.IndexFunc(rows, func(item any) bool { return rowID(at.record.id, item) == at.id })
+}
+
+// places returns where some items of a write's base are: in its own record, or where they have gone unseen.
+func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
+	var all []place
+	for _, item := range r.array(w.record, w.rows) {
+		all = append(all, place{w.record, rowID(w.record.id, item), false})
+	}
+	items := slices.Clone(r.array(w.record, w.slot))
+	if len(items) != len(all) {
+		return nil
+	}
+	consider := func(at place) {
+		if i := r.indexAt(w, at); i >= 0 && at.record != w.record && !slices.Contains(all, at) {
+			all, items = append(all, at), append(items, r.array(at.record, w.slot)[i])
+		}
+	}
+	renamed := map[string]bool{} // those that never left a record in which their ids have since changed
+	for _, d := range unseenDepartures(r.Departures(w.record.table, w.record.id), r.from, op) {
+		if at, ok := r.find(w, d); ok {
+			consider(at)
+		} else if home := (key{w.record.table, d.To}); d.Undone && expr.IsGuessed(strings.TrimPrefix(d.Item, d.To)) {
+			renamed[d.Item] = true
+			for _, item := range r.array(home, w.rows) {
+				consider(place{home, rowID(d.To, item), true})
+			}
+		}
+	}
+	found, taken := map[int]place{}, map[int]bool{}
+	match := func(as func(record string, item any) any, may func(n int) bool) {
+		var ns, is []int
+		var former, candidates []any
+		for n, item := range w.base {
+			if _, ok := found[n]; !ok && may(n) {
+				ns, former = append(ns, n), append(former, as(w.record.id, item))
+			}
+		}
+		for i, item := range items {
+			if !taken[i] {
+				is, candidates = append(is, i), append(candidates, as(all[i].record.id, item))
+			}
+		}
+		for n, i := range w.follow(former, candidates) {
+			if i >= 0 {
+				found[ns[n]], taken[is[i]] = all[is[i]], true
+			}
+		}
+	}
+	every := func(int) bool { return true }
+	if w.slot.def.Type.Keyed {
+		match(func(record string, item any) any { return withID(item, rowID(record, item)) }, every)
+		match(func(_ string, item any) any { return withID(item, nil) }, func(n int) bool { return w.mayBe(n, "") || renamed[rowID("", w.base[n])] })
+	} else {
+		match(func(_ string, item any) any { return item }, every)
+	}
+	return found
+}
+
+// withID returns a copy of an object with another id.
+func withID(item, id any) any {
+	object := maps.Clone(item.(map[string]any))
+	object["id"] = id
+	return object
+}
+
+// like returns an item with the id of another, if the write's items have ids.
+func (w *arrayWrite) like(item, other any) any {
+	if !w.slot.def.Type.Keyed {
+		return item
+	}
+	return withID(item, other.(map[string]any)["id"])
+}
+
+// relocate takes out of a write the changes to items that are elsewhere, and adds ops that make them there.
+func (r *relocation) relocate(w *arrayWrite, op *Op) {
+	left := r.Departures(w.record.table, w.record.id)
+	for _, n := range w.putBack(left) {
+		d := left[slices.IndexFunc(left, func(d Departure) bool { return d.Item == rowID("", w.ours[n]) })]
+		if at, ok := r.find(w, d); ok && at.record != w.record {
+			r.remove(w, op, at, r.array(at.record, w.slot)[r.indexAt(w, at)], w.record.id)
+		}
+	}
+	places, base, ours := r.places(w, op), []any{}, slices.Clone(w.ours)
+	var gone []int
+	for n, fate := range w.fates() {
+		was := w.base[n]
+		to, moves := w.goesTo[n]
+		at, found := places[n]
+		switch {
+		case places == nil || fate >= 0 && same(was, ours[fate]) || !found && !moves:
+			base = append(base, was)
+			continue
+		case !found:
+			// It has been removed, and the move brings it back. To bring it back here first makes that a conflict.
+			present := r.array(w.record, w.slot)
+			r.emitWrite(op, w.record, arraySet(w.slot, append(slices.Clip(present), w.like(map[string]any{}, was)), append(slices.Clip(present), was)))
+			base = append(base, was)
+			continue
+		}
+		present, i := r.array(at.record, w.slot), r.indexAt(w, at)
+		is := present[i]
+		was = w.like(was, is)
+		var changed any // is nil if the write removes the item
+		if moves {
+			changed = w.like(to.ours[to.index], is)
+		} else if fate >= 0 {
+			changed = w.like(ours[fate], is)
+		}
+		merged, trouble := threeway.Changes(was, is, changed)
+		origin := r.changedIn(op, at)
+		if trouble.Clashed && origin != at.record && w.slot.def.Type.Keyed {
+			r.clashIn(origin, w, op, at.id, was, is, changed)
+		}
+		if moves && at.record == to.record {
+			if to.base, to.ours[to.index] = append(to.base, was), changed; !at.undone {
+				r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: at.record.id, Position: r.from.Position}})
+			}
+			continue
+		} else if moves {
+			// It takes along what others have changed meanwhile. If that clashes, its removal is a conflict.
+			if merged = withID(merged, at.id); at.record == w.record {
+				merged = w.like(merged, to.ours[to.index])
+			}
+			if !same(was, is) {
+				came := Departure{Item: rowID(to.record.id, merged), To: origin.id, Position: r.from.Position, Author: r.from.Author, Changed: true}
+				r.moves = append(r.moves, ItemMove{to.record.table, to.record.id, came})
+			}
+			if to.ours[to.index] = merged; !trouble.Clashed {
+				was = is
+			}
+		}
+		switch {
+		case at.record == w.record && (fate >= 0 || !r.cameBack(op, at)):
+			if base = append(base, was); fate >= 0 {
+				ours[fate] = changed
+			}
+		case moves:
+			r.remove(w, op, at, was, to.record.id)
+		case fate < 0:
+			r.remove(w, op, at, was, "")
+		default:
+			replaced := func(item any) []any { return slices.Replace(slices.Clone(present), i, i+1, item) }
+			r.emitWrite(op, at.record, arraySet(w.slot, replaced(was), replaced(changed)))
+			gone = append(gone, fate)
+		}
+	}
+	for _, n := range slices.Backward(slices.Sorted(slices.Values(gone))) {
+		ours = slices.Delete(ours, n, n+1)
+	}
+	w.base, w.ours = base, ours
+}
+
+// cameBack reports whether an item is where the author of an op saw it only through somebody's unseen move. They may have
+// moved it away and back, or have made the same move as the author, whose own may have been rejected.
+func (r *relocation) cameBack(op *Op, at place) bool {
+	return slices.ContainsFunc(unseenDepartures(r.Departures(at.record.table, at.record.id), r.from, op), func(d Departure) bool {
+		return d.Item == at.id && (d.Author != r.from.Author || d.Undone) && !d.Changed
+	})
+}
+
+// changedIn returns the record that has the writes which changed an item unseen.
+func (r *relocation) changedIn(op *Op, at place) key {
+	for _, d := range unseenDepartures(r.Departures(at.record.table, at.record.id), r.from, op) {
+		if from := (key{at.record.table, d.To}); d.Changed && d.Item == at.id && r.record(from).Status() == Live {
+			return from
+		}
+	}
+	return at.record
+}
+
+// clashIn makes a change to an item clash in a record that it has left, and leaves that record as it was.
+//
+// Ana moves a part from a to b, which takes along Cy's unseen change of its size. She then changes the size too. Job b has no
+// write of Cy's for that to conflict with, so the part goes back to a for as long as it takes to make her change there.
+func (r *relocation) clashIn(record key, w *arrayWrite, op *Op, id string, was, is, changed any) {
+	present := r.array(record, w.slot)
+	with := func(item any) []any {
+		if item == nil {
+			return present
+		}
+		return append(slices.Clip(present), withID(item, id))
+	}
+	r.emitWrite(op, record, arraySet(w.slot, present, with(is)))
+	r.emitWrite(op, record, arraySet(w.slot, with(was), with(changed)))
+	if now := r.array(record, w.slot); changed != nil {
+		r.emitWrite(op, record, arraySet(w.slot, now, present))
+	}
+}
+
+// remove takes an item from where it is, perhaps for another record. If a move has put it there, the write has no base,
+// and so is a conflict with that.
+func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to string) {
+	present, i := r.array(at.record, w.slot), r.indexAt(w, at)
+	set := arraySet(w.slot, slices.Replace(slices.Clone(present), i, i+1, was), slices.Delete(slices.Clone(present), i, i+1))
+	if !at.undone {
+		set.Base = ""
+	}
+	if r.emitWrite(op, at.record, set); to != "" {
+		r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: to, Position: r.from.Position, Author: r.from.Author}})
+	}
+}

@@ -1,0 +1,186 @@
+package lens_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A stockroom is a server whose jobs a, b and c hold parts, and which relocates each edit before it logs it.
+type stockroom struct {
+	*lens.State
+	position uint64
+	left     map[string][]lens.Departure
+	shown    []lens.Conflict
+}
+
+func (d *stockroom) Departures(_ schema.Slot, id string) []lens.Departure { return d.left[id] }
+
+func (d *stockroom) copy(name string, version uint32) *tablet {
+	t, table := &tablet{lens.NewState(d.Translator()), name, version, d.position}, d.Translator().Catalog().Version(1).Tables[0].Slot
+	for id, r := range d.Records(table) {
+		t.Put(table, id, r.Clone())
+	}
+	return t
+}
+
+func (d *stockroom) log(by *tablet, named lens.NamedOp, rejected bool) {
+	t := d.Translator()
+	ops := must.Get(t.ResolveIn(by.version, []lens.NamedOp{named}, by.State, true))
+	d.position++
+	from := &lens.Origin{Seen: by.seen, Revision: t.Catalog().Revision(), Stamp: lens.Stamp{Position: d.position, Version: by.version, Author: by.name, Launch: 1}}
+	for i := range ops {
+		ops[i].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	}
+	must.Get(by.Edit(ops, from))
+	moves := t.ItemMoves(ops, &from.Stamp, rejected)
+	if !rejected && t.MayRelocate(ops, from, d) {
+		ops, moves = t.Relocate(ops, from, d)
+	}
+	for _, m := range moves {
+		d.left[m.From] = append(slices.DeleteFunc(d.left[m.From], m.Supersedes), m.Departure)
+	}
+	if !rejected {
+		d.shown = append(d.shown, t.Unmerged(must.Get(d.Edit(ops, from))...)...)
+	}
+}
+
+// partsAt returns each part that a version shows, as "sku in job: size colour".
+func partsAt(s *lens.State, version uint32) (all []string) {
+	add := func(job any, part map[string]any) {
+		all = append(all, fmt.Sprint(part["sku"], " in ", job, ": ", part["size"], " ", part["colour"]))
+	}
+	for _, part := range s.Translator().List(version, "parts", s) {
+		add(part["job"], part)
+	}
+	for _, job := range s.Translator().List(version, "jobs", s) {
+		for _, part := range asArray(job["parts"]) {
+			add(job["id"], part.(map[string]any))
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
+// Offline tablets of both versions move, change and remove parts, and some of their edits are rejected. Each part must end in
+// one job at most: that of its last move, with the last change to each field. Only two edits that cannot both stand are a conflict.
+func TestAMovedItemEndsInOnePlaceWithEveryChange(t *testing.T) {
+	const fields = "sku: string, maker: string, size: string, colour: string"
+	for name, versions := range map[string][]string{
+		"with a key":   {"{create: jobs, fields: {parts: {type: array, of: {" + fields + "}}}}", "{extract: jobs.parts, into: parts, parent: job, key: sku}"},
+		"with no key":  {"{create: jobs, fields: {parts: {type: array, of: {" + fields + ", serial: string}}}}", "{extract: jobs.parts, into: parts, parent: job}"},
+		"with its ids": {"{create: jobs, fields: {parts: {type: array, of: {" + fields + ", id: string}}}}", "{extract: jobs.parts, into: parts, parent: job}"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			translator := extend(schema.NewCatalog(), versions...)
+			for seed := range uint64(1500) {
+				if story, wrong := playMoves(translator, name == "with no key", rand.New(rand.NewPCG(seed, 3))); wrong != "" {
+					t.Fatalf("seed %d: %s\n%s", seed, wrong, strings.Join(story, "\n"))
+				}
+			}
+		})
+	}
+}
+
+func playMoves(translator *lens.Translator, guesses bool, random *rand.Rand) (story []string, wrong string) {
+	d, jobs := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}, []string{"a", "b", "c"}
+	want, first := map[string]map[string]string{}, []any{}
+	for _, sku := range []string{"x", "y"} {
+		want[sku] = map[string]string{"job": "a", "size": "0", "colour": "0"}
+		part := map[string]any{"sku": sku, "maker": "of " + sku, "size": "0", "colour": "0"}
+		for _, name := range []string{"id", "serial"} {
+			if catalog := translator.Catalog(); catalog.Slot(catalog.Version(1).Tables[0].Fields[0].Slot).Type.Of.Fields[name].Kind != "" {
+				part[name] = "no " + sku
+			}
+		}
+		first = append(first, part)
+	}
+	for _, job := range jobs {
+		d.log(d.copy("office", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: job, Set: map[string]any{"parts": first}}, false)
+		first = []any{}
+	}
+	tablets := []*tablet{d.copy("ana", 2), d.copy("bo", 2), d.copy("cy", 1)}
+	type write struct {
+		by       string
+		position uint64
+		field    string
+	}
+	writes, clashed, mayClash := map[string][]write{}, false, false
+	for n := range 2 + random.IntN(4) {
+		who := random.IntN(len(tablets))
+		if random.IntN(5) == 0 {
+			tablets[who] = d.copy(tablets[who].name, tablets[who].version)
+		}
+		by, sku := tablets[who], []string{"x", "x", "y"}[random.IntN(3)]
+		rows := translator.List(2, "parts", by.State)
+		at := slices.IndexFunc(rows, func(row map[string]any) bool { return row["sku"] == sku })
+		if at < 0 {
+			continue
+		}
+		row, field, v := rows[at], []string{"job", "job", "job", "size", "colour", "removed"}[random.IntN(6)], fmt.Sprint(n+1)
+		if field == "job" && by.version == 1 {
+			field = "size"
+		} else if field == "job" {
+			v = jobs[(slices.Index(jobs, row["job"].(string))+1+random.IntN(2))%len(jobs)]
+		}
+		named := lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{field: v}, Base: row}
+		if by.version == 1 {
+			job, _ := by.Get(1, "jobs", row["job"].(string))
+			var parts []any
+			for _, part := range asArray(job["parts"]) {
+				if part := maps.Clone(part.(map[string]any)); part["sku"] != sku {
+					parts = append(parts, part)
+				} else if part[field] = v; field != "removed" {
+					parts = append(parts, part)
+				}
+			}
+			named = lens.NamedOp{Op: "update", Collection: "jobs", ID: row["job"].(string), Set: map[string]any{"parts": append([]any{}, parts...)}, Base: job}
+		} else if field == "removed" {
+			named.Op, named.Set = "delete", nil
+		}
+		rejected := random.IntN(8) == 0
+		story = append(story, fmt.Sprintf("%s, who has seen %d, sets %s of %s to %s at %d; rejected: %v", by.name, by.seen, field, sku, v, d.position+1, rejected))
+		if d.log(by, named, rejected); rejected {
+			mayClash = true // to write over a rejected value looks like a clash
+			continue
+		} else if isRemoved := want[sku]["removed"] != ""; field == "removed" && isRemoved || field == "job" && want[sku]["job"] == v && !isRemoved {
+			mayClash = true // it changes nothing, but a later edit may still be told that it has overruled it
+			continue
+		}
+		for _, w := range writes[sku] {
+			clashed = clashed || w.by != by.name && w.position > by.seen && (w.field == field) != (field == "removed" || w.field == "removed")
+		}
+		if writes[sku] = append(writes[sku], write{by.name, d.position, field}); field != "removed" {
+			delete(want[sku], "removed")
+		}
+		want[sku][field] = v
+	}
+	var wanted []string
+	for _, sku := range slices.Sorted(maps.Keys(want)) {
+		if p := want[sku]; p["removed"] == "" {
+			wanted = append(wanted, fmt.Sprint(sku, " in ", p["job"], ": ", p["size"], " ", p["colour"]))
+		}
+	}
+	removal := func(w write) bool { return w.field == "removed" }
+	revived := slices.ContainsFunc(writes["x"], removal) || slices.ContainsFunc(writes["y"], removal)
+	for _, version := range []uint32{1, 2} {
+		// What comes back after a removal is as each author saw it, and where, which the conflicts show. So is a guess at which part is which.
+		if got := partsAt(d.State, version); !(revived && clashed || guesses && len(d.shown) > 0) && !slices.Equal(got, wanted) {
+			return story, fmt.Sprintf("version %d reads %q, want %q", version, got, wanted)
+		}
+	}
+	if clashed && len(d.shown) == 0 {
+		return story, "nobody is told"
+	} else if !clashed && len(d.shown) > 0 && !revived && !mayClash && !guesses {
+		return story, "a merge is told as a conflict"
+	}
+	return story, ""
+}
