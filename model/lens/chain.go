@@ -128,9 +128,10 @@ func (c *Conflict) missed(write *Stamp) bool {
 	return !(&Origin{Stamp: c.Won.Stamp, Seen: c.Seen}).saw(write, c.Follows)
 }
 
-// mayHaveLost reports whether the winner of a whole [Chained] conflict had not seen one of an author's cells.
+// mayHaveLost reports whether the winner of a whole [Chained] conflict had not seen one of an author's cells. A rebased
+// one may conflict with a cell that it had seen.
 func (c *Conflict) mayHaveLost(author string) bool {
-	for i := len(c.Before) - 1; i >= 0 && c.Before[i].Position > c.Seen; i-- {
+	for i := len(c.Before) - 1; i >= 0 && (c.Before[i].Position > c.Seen || c.Won.rebased()); i-- {
 		isAuthor := func(s Stamp) bool { return s.Author == author }
 		if cell := &c.Before[i]; cell.Author == author || cell.Merge != nil && (isAuthor(cell.Merge.With) || slices.ContainsFunc(cell.Merge.Earlier, isAuthor)) {
 			return true

@@ -247,9 +247,9 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 		op.Sets = lens.WithoutFills(op.Sets)
 	}
 	// Its only conflicts can be doubts about which item is which, and about whether a rejected item has come along. The latter
-	// must be hidden, unless there was no room for the cells that would show that.
+	// must be hidden.
 	isDoubt := func(c lens.Conflict) bool {
-		return lens.Tracked(&c.Won) || lens.Rebased(&c.Won) && (len(c.Before) == 0 || w.translator().Merged(&c))
+		return lens.Tracked(&c.Won) || lens.Rebased(&c.Won) && len(w.translator().Unmerged(c)) == 0
 	}
 	apply := func(op lens.Op) *lens.Record {
 		r := before.Clone()

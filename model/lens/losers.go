@@ -169,6 +169,13 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 
 	// The first cell of the context is a place for a loser that comes before the start. The fold does not read it.
 	context := append([]Cell{{}, start.cell()}, cells[first:]...)
+	if c.Won.rebased() { // it has missed nobody's write, but may have carried in a rejected item
+		i := p.lastOverwritten(cells, won)
+		if i < 0 || !carries(&c.Won, p.stateOf(won, context[1:]).value) {
+			return nil
+		}
+		return []Conflict{{Table: c.Table, ID: c.ID, Won: c.Won, Lost: Cell{Stamp: cells[i].Stamp, Set: Set{Slot: cells[i].Slot, Value: cells[i].Value}}}}
+	}
 	for _, i := range slices.Compact(suspects) {
 		lost := &cells[i]
 		if context[0] = (Cell{}); i < first && !c.Won.hasRules() {

@@ -164,7 +164,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	}
 	adrift := set.Base != "" && w.isAdrift(cells, set.Base)
 	if adrift {
-		conflicts = w.findCarried(cells, set.Base, conflicts)
+		conflicts = w.findCarried(cells, set.Base, list, conflicts)
 	}
 	first := len(conflicts)
 	if adrift && w.rebase(cells, set.Base, index) {

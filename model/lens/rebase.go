@@ -116,9 +116,9 @@ func mergeChanges(base, theirs, ours any) (merged any, clashed, ok bool) {
 // findCarried appends a conflict for a write that is adrift, if it may bring in a rejected change. That happens when Ana's second
 // edit changes the very item that her first had added: the item must be there for her change to be. The winner is a
 // rebased cell, as no other conflict's is.
-func (w *write) findCarried(cells []Cell, diff value.Diff, conflicts []Conflict) []Conflict {
+func (w *write) findCarried(cells []Cell, diff value.Diff, list listing, conflicts []Conflict) []Conflict {
 	s, won := w.slot, w.cell
-	if !s.hasPieces() {
+	if !s.hasPieces() || list.unwanted {
 		return conflicts
 	}
 	won.Base, won.Merge = diff, &Merge{Contested: []Contest{{s.id, rebasing}}, Horizon: w.horizon()}
@@ -130,7 +130,12 @@ func (w *write) findCarried(cells []Cell, diff value.Diff, conflicts []Conflict)
 	if i := w.lastOverwritten(cells, s); i >= 0 {
 		lost = &cells[i]
 	}
-	return append(conflicts, w.inDoubt(cells, lost, won))
+	c := w.inDoubt(cells, lost, won)
+	if len(c.Before) == 0 && w.lastOverwritten(cells, s) >= 0 {
+		c = w.chained(cells, list.chains)
+		c.Won = won
+	}
+	return append(conflicts, c)
 }
 
 // carries reports whether a rebased write does more than make its own change to a value. A held edit that changes

@@ -320,3 +320,28 @@ func (k *kind) playBacklog(translator *lens.Translator, random *rand.Rand) (stor
 	}
 	return story, check()
 }
+
+// Ana's and Bo's writes to a list have raced many times. Ana has seen all of Bo's, and changes a part while her own last edit is
+// pending. That is a conflict only if a rejected edit had added the part, however many cells it takes to tell.
+func TestALongChainDoesNotMakeAnEditOnTopAConflict(t *testing.T) {
+	k := kindsOfField()["a list with a key"]
+	for sku, conflicts := range map[string]int{"w0": 0, "rejected": 1} {
+		c := newCrew(nil, k.versions...)
+		var tablets []*tablet
+		for n := range 40 {
+			tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", n), 1))
+		}
+		for n, by := range tablets {
+			c.write(by, "update", k.write(by.read(), pieces{fmt.Sprint("w", n): "1"}))
+		}
+		shown := c.tablet("ana", 1).read()
+		base := k.write(shown, k.read(shown).with(intent{sku, "1"}))
+		named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: k.write(base, k.read(base).with(intent{sku, "2"})), Base: base}
+		ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{named}))
+		ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+		from := &lens.Origin{Stamp: lens.Stamp{Position: 50, Version: 1, Author: "ana", Launch: 1}, Seen: 49, Revision: c.Translator().Catalog().Revision()}
+		if got := c.Translator().Unmerged(must.Get(c.Edit(ops, from))...); len(got) != conflicts {
+			t.Errorf("a change to %s has %d conflicts, want %d", sku, len(got), conflicts)
+		}
+	}
+}

@@ -23,6 +23,7 @@ import { Contest } from "./contest.js";
 import { applyDiff } from "./diff.js";
 import { fold, slotsOf, summarize } from "./fold.js";
 import { lastOverwritten, merged, push } from "./merge.js";
+import { carries, isRebased } from "./rebase.js";
 import type { Cell } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { without } from "./undo.js";
@@ -137,6 +138,13 @@ export class Pass {
     }
 
     const context = [start.summary, ...cells.slice(first)];
+    if (isRebased(won)) {
+      // It has missed nobody's write, but may have carried in a rejected item.
+      const last = cells[lastOverwritten(cells, own)];
+      fold(nodes, [{ node: own }], context);
+      if (!last || !carries(won, own.value)) return [];
+      return [{ kind: OVERWRITE, table, id, lost: makeCell(last, last.slot, last.value), won }];
+    }
     const hasRules = won.contested?.some(([, rule]) => rule);
     return [...suspects]
       .sort((a, b) => a - b)

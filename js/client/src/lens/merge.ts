@@ -98,7 +98,7 @@ export function join(
     set.base || node?.def.type.of || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
   const isAdrift = write && set.base && write.isAdrift(set.base);
-  if (isAdrift) conflicts?.push(...write.findCarried(set.base!));
+  if (isAdrift) conflicts?.push(...write.findCarried(set.base!, conflicts));
   const earlier = conflicts?.length;
   const isMet = !write || (isAdrift && write.rebase(set.base!, index));
   const base = !isMet && write.meet(set, index, conflicts) ? set.base : undefined;
@@ -495,7 +495,7 @@ class Write {
    * Ana's second edit changes the very item that her first had added: the item must be there for her change
    * to be. The winner is a rebased cell, as no other conflict's is.
    */
-  findCarried(base: Diff): Conflict[] {
+  findCarried(base: Diff, sequence: Conflict[]): Conflict[] {
     const { rules, cells, cell, node } = this;
     if (!hasPieces(node)) return [];
     const [contested, horizon] = [[[node.slot, REBASING] as const], this.horizon()];
@@ -505,7 +505,8 @@ class Write {
     if (!mayClash && !carries(won, theirs ?? null)) return [];
     const last = cells[lastOverwritten(cells, node)];
     const lost = last ?? makeCell(cell, node.slot, node.def.default ?? null);
-    return [inDoubt(rules.nodes, cells, lost, won, this.op)];
+    const conflict = inDoubt(rules.nodes, cells, lost, won, this.op);
+    return [last && !conflict.before ? { ...this.chained(sequence), won } : conflict];
   }
 
   /** Returns the value that the author saw, if it is one that the slot could have held. */

@@ -6,7 +6,7 @@
 import { entry, equal } from "../data.js";
 import { Pass } from "../lens/chain.js";
 import { writersOf } from "../lens/conflict.js";
-import { CHAINED, Chain, DELETION, losses, OVERWRITE, SEQ_SPAN } from "../lens/index.js";
+import { CHAINED, Chain, DELETION, isRebased, losses, OVERWRITE, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Conflict, Translator } from "../lens/index.js";
 import { merged } from "../lens/merge.js";
 import { hashText } from "./chunk.js";
@@ -122,7 +122,8 @@ class ConflictRows {
     while (own.at(-1)! >= row.kept!) own.pop();
     for (let i = row.kept!; i < cells.length; i++)
       if (writersOf(cells[i]).some(({ author }) => author === this.author)) own.push(i);
-    const mayHaveLost = own.length > 0 && cells[own.at(-1)!].position > row.seen!;
+    const mayHaveLost =
+      own.length > 0 && (cells[own.at(-1)!].position > row.seen! || isRebased(row.won));
     if (row.won.author !== this.author && !mayHaveLost) return;
     const key = this.freeKey(CONFLICTS, row);
     if (!key) return;
