@@ -21,7 +21,7 @@ This page says what became of each.
 - A doubt whose context is too large: [a bug](bugs/doubt-after-long-history.md).
 - Keeping a doubt's lost side: [a bug](bugs/keeping-a-doubt-undoes-other-edits.md).
 - Tracked cells after a rejected edit carried its change in, [as other writes did](bugs/rejected-change-comes-along.md).
-- Whether anything bounds the cells of an array with no ids. After 200 random writes, a list kept 18 cells if only old apps wrote, and one once a new app had. A converted array is bounded only by the record's quota, [which had no way out](bugs/converted-array-cannot-shrink.md).
+- Whether anything bounds the cells of an array with no ids. After 200 random writes, a list kept 18 cells if only old apps wrote, and one once a new app had. A converted array is bounded only by the record's quota, [with no way out](bugs/converted-array-cannot-shrink.md).
 
 ## The cluster
 

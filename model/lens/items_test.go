@@ -239,18 +239,6 @@ func newParts(steps string) *crew {
 		"{create: c, fields: {f: {type: array, of: {sku: string, maker: string, qty: string}}}}", steps)
 }
 
-// Each change of version keeps a copy of a converted array. A record that has reached its quota takes only writes that clear a field.
-func TestClearingAnArrayAtEachVersionDropsItsCopies(t *testing.T) {
-	c := newParts(convertedParts)
-	alternate(c, 40)
-	for _, version := range []uint32{1, 2} {
-		c.write(c.tablet("bo", version), "update", map[string]any{"f": []any{}})
-	}
-	if cells := len(c.record().Cells); cells > 2 {
-		t.Errorf("the record has %d cells", cells)
-	}
-}
-
 // After many changes of version, an old app replaces a part. That is a conflict only if the part held something hidden.
 func TestADoubtAfterALongHistoryIsStillChecked(t *testing.T) {
 	for _, finding := range []any{nil, "worn"} {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -25,5 +26,32 @@ func TestAChainThatNobodyEndsStaysWithinItsQuota(t *testing.T) {
 	}
 	if size := c.Translator().SizeOf(c.record()); size.Reaches(quota) {
 		must.KnownBug(t, "%d turns leave %d merged cells, which fill the record's quota", turns, size.Cells)
+	}
+}
+
+// A lens takes millimetres for centimetres. A new app moves a part, which an old app had measured, and the lens is then amended.
+func TestAnAmendmentRepairsAnItemThatWasMoved(t *testing.T) {
+	versions := func(divisor string) *lens.Translator {
+		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, mm: int}}}}",
+			"{convert: jobs.parts, from: [mm], to: {cm: number}, up: double(mm) / "+divisor+", down: int(cm * "+divisor+")}, {extract: jobs.parts, into: parts, parent: job}")
+	}
+	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
+	d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "mm": 200}]}}`), false)
+	d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": "b"}`), false)
+	d.log(d.copy("ana", 2), parse[lens.NamedOp](`{"op": "update", "collection": "parts", "id": "p", "set": {"job": "b"}}`), false)
+	if job, _ := versions("10.0").Get(1, "jobs", "b", d.State); fmt.Sprint(job["parts"]) != "[map[id:p mm:200]]" {
+		must.KnownBug(t, "a part of 200 mm reads %v", job["parts"])
+	}
+}
+
+// A record that has reached its quota takes only writes that clear a field.
+func TestClearingAConvertedArrayDropsItsCopies(t *testing.T) {
+	c := newParts(convertedParts)
+	alternate(c, 40)
+	for _, version := range []uint32{1, 2} {
+		c.write(c.tablet("bo", version), "update", map[string]any{"f": []any{}})
+	}
+	if cells := len(c.record().Cells); cells > 2 {
+		must.KnownBug(t, "the record has %d cells", cells)
 	}
 }

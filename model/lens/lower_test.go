@@ -121,3 +121,16 @@ func TestABareIDNeverReachesAnotherRecordsItem(t *testing.T) {
 		sameJSON(t, s.List(2, "lines"), fmt.Sprintf(`[{"id": "1@i1", "job": "i1", "text": "Theirs"}, {"id": "1@i2", "job": "i2", "text": %q}]`, op))
 	}
 }
+
+// An old app's required number shows 0 for a text that it cannot read. To send the record back as it was read must leave that text.
+func TestAStandInThatIsSentBackWithItsBaseIsNotWritten(t *testing.T) {
+	s := newSpace(extend(schema.NewCatalog(), `{create: inspections, fields: {title: string, hours: {type: int, required: true}}}`,
+		`{convert: inspections.hours, to: {hours: string}, up: string(hours), down: int(hours)}`))
+	must.Get(s.edit(2, create(`{"hours": "2 to 3"}`)))
+	for _, c := range [][2]string{{`{"title": "Pump", "hours": 0}`, "2 to 3"}, {`{"hours": 0}`, "0"}} {
+		if err := s.lower(1, `{"op": "update", "collection": "inspections", "id": "i1", "base": {"hours": 0}, "set": `+c[0]+`}`); err != nil {
+			t.Fatal(err)
+		}
+		sameJSON(t, s.List(2, "inspections"), fmt.Sprintf(`[{"id": "i1", "title": "Pump", "hours": %q}]`, c[1]))
+	}
+}

@@ -122,6 +122,14 @@ func (d *draft) resolve(n *NamedOp) error {
 			r.op.Sets[i].Base = value.MakeDiff(base, set.Value)
 		}
 	}
+	// A zero that was read and sent back among other fields may only stand in for a value that this version cannot show.
+	changes := slices.DeleteFunc(slices.Clone(r.op.Sets), func(set Set) bool {
+		s := d.slot(set.Slot)
+		return s.def.Required && len(s.route) > 0 && set.Base != "" && set.Base.Apply(set.Value) == set.Value && same(set.Value.Decode(), s.def.Type.Zero())
+	})
+	if r.op.Kind == Update && len(changes) > 0 {
+		r.op.Sets = changes
+	}
 	if len(sh.siblings) > 1 { // validation cannot tell which of them was named
 		if problem := sh.checkOp(&r.op, nil); problem != "" {
 			return errors.New(problem)

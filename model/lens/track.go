@@ -44,7 +44,7 @@ func (s *slot) named(horizon uint32) bool {
 // or is empty if that is not the array as it stands.
 func (w *write) track(cells []Cell, base value.Diff) {
 	s := w.slot
-	if s.def.Type.Of == nil || w.cell.Merge != nil || w.cell.Clears() { // which needs no memory, and is how the cells can be dropped
+	if s.def.Type.Of == nil || w.cell.Merge != nil {
 		return
 	}
 	horizon := max(w.era(&w.from).latest, w.from.Version)

@@ -35,9 +35,6 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 	if c.contested != nil || c.with != nil || memories == 0 || !slices.ContainsFunc(met, func(other *cell) bool { return other.slot != c.slot }) {
 		return nil
 	}
-	if c.value == nil || reflect.ValueOf(c.value).Len() == 0 {
-		return nil
-	}
 	last := met[len(met)-1]
 	if base == nil && (last.slot != c.slot || last.contested != nil && !last.tracked()) {
 		return nil

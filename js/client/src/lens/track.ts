@@ -33,8 +33,6 @@ export const converts = ({ route }: SlotNode, horizon: number) =>
 export function track(cells: Cell[], cell: Cell, node: SlotNode, horizon: number, base?: Diff) {
   if (cell.contested || cell.with || !node.route.some((hop) => remembers(hop, horizon)))
     return cell;
-  // To clear it needs no memory, and is how the cells can be dropped.
-  if (Object.keys(cell.value ?? {}).length === 0) return cell;
   const met = cells.filter(({ slot }) => node.marks.has(slot));
   if (met.every(({ slot }) => slot === node.slot)) return cell;
   const [last, seen] = [met.at(-1)!, base && applyDiff(base, cell.value)];
