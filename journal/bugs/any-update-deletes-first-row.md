@@ -9,3 +9,5 @@
 **Test.** "a first item whose one field is null survives a change to another field" in `js/client/test/arrays.test.ts`, and `TestSendingBackANullFirstItemKeepsIt` in `model/lens/lower_test.go`.
 
 **Cost.** None.
+
+**Review.** A stale whole record was saved and created again over an unseen change to the first item, from a device and over HTTP with a base. Both items stayed. The Go test fails without the fix.

@@ -9,3 +9,5 @@
 **Test.** "a create of a record that exists" and "a default changes in a part and in an entity" in `spec/vectors/lenses/alter.yaml`; "a create of a live record" in `js/client/test/arrays.test.ts`.
 
 **Cost.** A few bytes in such a create. Servers and devices must agree on the rule. A create that is already queued has no such base, and is applied as before.
+
+**Review.** A create came from an offline device that lacked the record, and after a restore in the same edit. Neither reset the field, and a create that named the new default wrote it. The vectors fail without the fix.

@@ -9,3 +9,5 @@
 **Test.** "a second create finds each item again" in `internal/edge/api/lower_test.go`.
 
 **Cost.** A request that creates records with whole lists is decoded twice, and waits for one more read. The ids that a node gives to items are different.
+
+**Review.** A second create reordered a list that had two equal items, and added one. A third left only one item. Each hidden field stayed with its item. The test fails without the fix.

@@ -9,3 +9,5 @@
 **Test.** "a cursor spares what came after it" and "a base spares what it lacks" in `internal/edge/api/lower_test.go`.
 
 **Cost.** None.
+
+**Review.** A write with a base reordered the list, kept an item that a colleague had removed, and removed one that the colleague had changed. The colleague's new item stayed, the removed one stayed removed, and the clash was a conflict. The test fails without the fix.

@@ -11,3 +11,5 @@ The same change mends three faults that its tests found. A merge dropped a value
 **Test.** "an item is removed while it is changed" and "an old app changes an item that has no key" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** What a contested cell of such an array reads can differ, so servers and devices must switch together.
+
+**Review.** An old app emptied the array while a new one wrote a hidden field, on real devices and in both orders. Each was a conflict. The vectors fail without the check for hidden losses.

@@ -9,3 +9,5 @@
 **Test.** The stories "what a withdrawn version wrote still merges" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** None.
+
+**Review.** The withdrawn version created one item and moved another, and an old app then changed the moved one and added a third. All three ended as meant, with no conflict. The vectors fail without the fix.

@@ -9,3 +9,5 @@
 **Test.** `TestANewItemIsNewHoweverManyHaveComeAndGone` in `model/lens/items_test.go`.
 
 **Cost.** An array with no ids keeps a copy for each such replacement, and reads fold them all. A write by a version that sees all of its fields ends the chain, unless a lens converts the items.
+
+**Review.** The cells were counted after 200 random writes to five kinds of array. Only a converted one grows without end, and [it cannot be emptied](converted-array-cannot-shrink.md).

@@ -9,3 +9,5 @@
 **Test.** "two apps each add an item" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** Guessed ids start with `~_`.
+
+**Review.** Three old apps and a new one each added two equal items with no key, offline, to an array that had one already. Both versions read all nine, with no conflict. The vector fails without the fix.

@@ -9,3 +9,5 @@
 **Test.** "a zero that stands in for a value is written only when the app asks for just that" in `js/client/test/arrays.test.ts`.
 
 **Cost.** None.
+
+**Review.** An array with an untranslated field in one item was saved whole and reordered, from a device and over HTTP, and kept that value. A required field's zero was still written over HTTP, which is [fixed too](http-save-writes-stand-in.md). The test was not run without the fix.
