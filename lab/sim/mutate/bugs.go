@@ -68,7 +68,9 @@ var bugs = []bug{
 	{name: "any-log-decrees", changes: append(
 		in("replica/fence.go", "if report.stands(id) && (r.log.last.Less", "if false && report.stands(id) && (r.log.last.Less"),
 		in("replica/fence.go", "r.settingAside || !r.mayStand() {", "r.settingAside || r.log.empty() {")...)},
-	{name: "unsealed-logs-compared", changes: in("replica/fence.go", "if !r.sealed && (!hasQuorum || anySealed) {", "if r.sealed = true; false && anySealed {")},
+	{name: "unsealed-logs-compared", changes: append(
+		in("replica/fence.go", "if !r.sealed && (!hasQuorum || anySealed) {", "if false && anySealed {"),
+		in("replica/fence.go", "report.Running && !report.Sealed {", "false {")...)},
 	{name: "seeds-not-awaited", changes: in("replica/core.go", " || len(c.conditions.Unheard) > 0", "")},
 
 	// Each of these takes away one way in which a replica learns of a refused command.
