@@ -9,3 +9,6 @@
 **Test.** `internal/ops/cli/testdata/drafts_erased.txtar`. To add it showed that two scripts could choose the same port, which is mended too.
 
 **Cost.** None.
+
+**Review.** The script failed: a draft that restored the field was not refused, since the rebuild quietly left out an erasure that no longer fitted.
+It now does that only if a retired version has changed, as the guide says. The values stayed gone either way.

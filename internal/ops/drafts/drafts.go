@@ -180,7 +180,7 @@ func (k *Keeper) wanted(present *schema.Catalog, files []migration.File, sources
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range present.Entries() {
+	for i, e := range present.Entries() {
 		// A rollback or a retirement stands, unless its version is another now or the files imply it.
 		v := wanted.Version(e.Number)
 		if (e.Kind == schema.Rollback || e.Kind == schema.Retire) && v != nil && v.Fingerprint == present.Version(e.Number).Fingerprint {
@@ -192,9 +192,18 @@ func (k *Keeper) wanted(present *schema.Catalog, files []migration.File, sources
 		}
 		if next, err := wanted.Apply(e); err == nil {
 			wanted = next
+		} else if len(e.Slots) > 0 && !revives(present.Entries()[:i], wanted) {
+			return nil, err
 		}
 	}
 	return wanted, nil
+}
+
+// revives reports whether a draft has in use a version that one of some entries retired.
+func revives(entries []schema.Entry, draft *schema.Catalog) bool {
+	return slices.ContainsFunc(entries, func(e schema.Entry) bool {
+		return e.Kind == schema.Retire && draft.Version(e.Number) != nil && !draft.Retired(e.Number)
+	})
 }
 
 // Warn names each lens in a report that `migrate publish` would refuse.
