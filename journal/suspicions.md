@@ -16,6 +16,16 @@ This page says what became of each.
 
 ## Text, sets and conflicts
 
+- A text merge could take a new "not" for a moved one. [That was a bug](bugs/moved-word-drops-not.md), and so it was for two words together.
+- A text merge could misplace or miscount repeated words. It does not: the two tests of repeated words in `model/threeway/text_test.go` make 40,000 merges, and each is right or is a conflict.
+- Two versions that take turns could fill a record's quota. Ten years of ordinary turns leave under 1,000 cells, but [a chain that nobody ends](bugs/endless-chain.md) does fill it.
+- An array that is untranslated for another reason, such as an expression of a later level, could be wiped by a write. Both writers refuse by the flag, whatever set it: see `TestNoItemIsWrittenWhileItsArrayIsUntranslated` and its twin in TypeScript.
+- The Go client could still wipe such an array, keep an amendment from its items, or reset fields in a create. It has no code of its own for these: it calls `lens.ResolveIn` and the fold, on which the tests and vectors of those three fixes run.
+- To save an array with one more item also writes each item that has a pending edit, and is rejected if a colleague has deleted that item. That is as [documented](../docs/sdk.md): the pending edit is rejected for the same reason, both are kept, and a draft writes only the new item.
+- Each change to an array with many merged writes cost a device over 100 ms. [That was fixed](bugs/changes-stall-on-a-long-chain.md), as was [the cost of a long edit](bugs/writes-to-a-long-chain.md).
+- A device could withhold a moved record for a minute, and show its new children without it. It still withholds one until it has synced, as [documented](../docs/moves.md), but [no longer waits for its other spaces](bugs/moved-record-with-queued-edit.md). We read this, and did not run it.
+- The change stream gave the year 1 as the `deviceTime` of an HTTP edit. It now leaves the member out.
+
 ## Arrays
 
 - A doubt whose context is too large: [a bug](bugs/doubt-after-long-history.md).

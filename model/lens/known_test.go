@@ -55,3 +55,17 @@ func TestClearingAConvertedArrayDropsItsCopies(t *testing.T) {
 		must.KnownBug(t, "the record has %d cells", cells)
 	}
 }
+
+// Bo adds a sentence in an edit that is rejected, and has removed it again before he learns that. Ana has written the same words in
+// the same place. Hers go, and nobody is told.
+func TestToTakeBackRejectedWordsLeavesAColleagues(t *testing.T) {
+	c := newCrew(map[string]any{"notes": "Pump 7."}, "{create: c, fields: {notes: {type: string, merge: text}}}")
+	c.write(c.tablet("ana", 1), "update", map[string]any{"notes": "Pump 7. Seal replaced."})
+	named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"notes": "Pump 7."}, Base: map[string]any{"notes": "Pump 7. Seal replaced."}}
+	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{named}))
+	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	conflicts := must.Get(c.Edit(ops, &lens.Origin{Seen: 1, Revision: 1, Stamp: lens.Stamp{Position: 4, Version: 1, Author: "bo", Launch: 1, Seq: 2}}))
+	if got := c.tablet("", 1).read()["notes"]; got == "Pump 7." && len(conflicts) == 0 {
+		must.KnownBug(t, "the notes are %q, with no conflict", got)
+	}
+}
