@@ -22,9 +22,9 @@ This page says what became of each.
 - An array that is untranslated for another reason, such as an expression of a later level, could be wiped by a write. Both writers refuse by the flag, whatever set it: see `TestNoItemIsWrittenWhileItsArrayIsUntranslated` and its twin in TypeScript.
 - The Go client could still wipe such an array, keep an amendment from its items, or reset fields in a create. It has no code of its own for these: it calls `lens.ResolveIn` and the fold, on which the tests and vectors of those three fixes run.
 - To save an array with one more item also writes each item that has a pending edit, and is rejected if a colleague has deleted that item. That is as [documented](../docs/sdk.md): the pending edit is rejected for the same reason, both are kept, and a draft writes only the new item.
-- Each change to an array with many merged writes cost a device over 100 ms. [That was fixed](bugs/changes-stall-on-a-long-chain.md), as was [the cost of a long edit](bugs/writes-to-a-long-chain.md).
+- Each change to an array with many merged writes cost a device over 100 ms. [A device now remembers the fold of a chain](bugs/merge-limit-items.md), and we have fixed [the cost of a long edit](bugs/writes-to-a-long-chain.md).
 - A device could withhold a moved record for a minute, and show its new children without it. It still withholds one until it has synced, as [documented](../docs/moves.md), but [no longer waits for its other spaces](bugs/moved-record-with-queued-edit.md). We read this, and did not run it.
-- The change stream gave the year 1 as the `deviceTime` of an HTTP edit. It now leaves the member out.
+- The change stream gave the year 1 as the `deviceTime` of an HTTP edit. [That was a bug](bugs/change-made-in-year-one.md).
 
 ## Arrays
 

@@ -104,6 +104,15 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 	}
 }
 
+func TestAChangeThatNoDeviceMadeHasNoDeviceTime(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "w", 1, create("i1", `{"title": "x"}`))
+	if line := must.Get(bufio.NewReader(s.open("GET", crew+"/changes?version=1&after=0", "").Body).ReadBytes('\n')); deviceTime.Match(line) {
+		t.Errorf("got %s", line)
+	}
+}
+
 func TestAStreamFollowsUntilItsVersionIsRetired(t *testing.T) {
 	t.Parallel()
 	s := start(t)

@@ -63,7 +63,7 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		if change.Stale = stale.places(); edit.change.IsPurge() && len(change.Ops)+len(change.Stale) == 0 {
 			continue
 		}
-		room.take(s.write(&change))
+		room.take(s.writeChange(&change))
 		stretch.Cursors = append(stretch.Cursors, cursor)
 	}
 	if stretch.Through == s.Head() && !s.Following {

@@ -154,6 +154,17 @@ func (s *scene) write(item any) int {
 	return len(s.lines) - before
 }
 
+// writeChange is write for a change, whose times may be unset. The quicker encoder would not leave those out.
+func (s *scene) writeChange(change *model.Change) int {
+	before, lines := len(s.lines), bytes.NewBuffer(s.lines)
+	encoder := standard.NewEncoder(lines)
+	encoder.SetEscapeHTML(false)
+	s.err = cmp.Or(s.err, encoder.Encode(change))
+	s.lines = lines.Bytes()
+	s.fit(len(s.lines))
+	return len(s.lines) - before
+}
+
 func (s *scene) resolve() *model.Problem {
 	catalog := s.t.Catalog()
 	version := catalog.Version(s.Version)
