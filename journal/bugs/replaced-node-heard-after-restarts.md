@@ -4,7 +4,7 @@
 
 **Cause.** Which processes had been superseded was known only in memory. So was the process at each address, so peers that restarted between the hang and the replacement never knew of a replacement at all.
 
-**Fix.** Each node keeps both in its log, and stores a new process before it listens to it. If its disk is stuck, it listens after half a second, since others may need its report to start. It promises nothing meanwhile: the value is written no later than its next vote or entry. A node that has lost its own disk learns the list again from the hellos of its peers.
+**Fix.** Each node keeps both in its log, and stores a new process before it listens to it. If its disk is stuck, it listens after half a second, since others may need its report to start. It promises nothing meanwhile: the value is written no later than its next vote or entry. A node that has lost its own disk learns the last 256 again from the hellos of its peers. Its disk and that of the old machine are two bad ones at once, which is beyond the fault model.
 
 **Test.** `TestAReplacedNodeIsToldToStopAlthoughEveryOtherHasRestarted` in `internal/replication/cluster/history_test.go`, and `TestAReplacedProcessIsNotHeardAfterItsWitnessRestarts` in `internal/replication/peer/peer_test.go`.
 
