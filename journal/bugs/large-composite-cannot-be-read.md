@@ -15,4 +15,4 @@ receive its answer. To remove that would take a stored index for each version, w
 `internal/ops/sink/limits_test.go`.
 
 **Cost.** Each page of such a collection still reads all of its sources, and may now take up to 5 s of its subject's time. A page of a search can be
-empty and have a `next`, as in other collections.
+empty and have a `next`, as in other collections. On a busy machine, a page made from 560 MB of orders took 1.8 s and 52 MB of memory.
