@@ -4,7 +4,7 @@
 
 **Cause.** Applying an edit runs no lens, so it guessed that the newer of two ints is the finer. [An earlier fix](sum-in-coarse-units-loses-rest.md) took every other slot to be finer, and was undone because no write then ended a chain.
 
-**Fix.** The compiler tries each lens between two numbers on a range of figures, and the catalog says which direction rounds. An addition keeps its base if some lens rounds on the way to its slot. It goes by the catalog at the edit's place in the log, so an amendment takes effect from there on. A lens that only clamps does not round, so writes through it are plain.
+**Fix.** The compiler tries each lens between two numbers on a range of figures, and the catalog says which direction rounds. An addition keeps its base if some lens rounds on the way to its slot. It goes by the catalog at the edit's place in the log, so an amendment takes effect from there on. A lens that only clamps does not round, so writes through it are plain. If a second try has boxes of another size, both are added as single items.
 
 If a third version makes boxes into single items again, it never sees the first version's loose ones. A count of its own that is not in whole boxes replaces them, since the two cannot both be right.
 

@@ -104,7 +104,7 @@ func unmarked(cells []Cell) []Cell {
 	for i := range cells {
 		c := &cells[i]
 		if c.Reported, c.Shares = false, nil; c.contested() {
-			c.Merge = &Merge{Contested: c.Merge.Contested, Horizon: c.Merge.Horizon}
+			c.Merge = &Merge{Contested: c.Merge.Contested, Horizon: c.Merge.Horizon, Current: c.Merge.Current}
 		} else {
 			c.Merge = nil
 		}

@@ -17,7 +17,8 @@ import (
 type contest struct {
 	hop       // from is every slot that the contest reads, and to those whose values it may change
 	horizon   uint32
-	present   era // the latest, whose lenses the fold runs
+	present   era  // the latest, whose lenses the fold runs
+	current   bool // see [Merge]
 	contested []Contest
 	own       *slot
 	ownRule   Rule
@@ -48,7 +49,7 @@ func (t *Translator) contest(s *slot, m *Merge) *contest {
 			k = t.compileContest(s, m)
 			s.contests[i].CompareAndSwap(nil, k)
 			return k
-		} else if k.horizon == m.Horizon && slices.Equal(k.contested, m.Contested) {
+		} else if k.horizon == m.Horizon && k.current == m.Current && slices.Equal(k.contested, m.Contested) {
 			return k
 		}
 	}
@@ -56,7 +57,7 @@ func (t *Translator) contest(s *slot, m *Merge) *contest {
 }
 
 func (t *Translator) compileContest(s *slot, m *Merge) *contest {
-	k := &contest{horizon: m.Horizon, present: t.eras[len(t.eras)-1], contested: slices.Clone(m.Contested), own: s}
+	k := &contest{horizon: m.Horizon, current: m.Current, present: t.eras[len(t.eras)-1], contested: slices.Clone(m.Contested), own: s}
 	k.hop.contest, k.items = k, k.family()
 	var later []*hop
 	reads, writes := s.graph.newSet(), s.graph.newSet()
@@ -173,6 +174,9 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 
 // choose returns the better outcome. A sum is best added in the author's own units, unless those are too coarse for the other side's.
 func (t *trial) choose() outcome {
+	if t.current && !same(t.at(t.before, t.own), t.at(t.base, t.own)) {
+		return outcome{t.ours, t.base}
+	}
 	if base := t.at(t.base, t.own); t.ownRule == Sum && len(t.others) > 0 && base.value != nil && t.at(t.before, t.own).value == nil && same(base, t.at(t.ours, t.own)) {
 		return outcome{t.ours, t.base} // any addition beats a clearing, so several that cancel out must too
 	}

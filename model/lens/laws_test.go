@@ -70,6 +70,15 @@ func TestLawsOnArrays(t *testing.T) {
 	}
 }
 
+func TestLawsOnSums(t *testing.T) {
+	for seed := range uint64(200) {
+		w := world{arbitrary: seed%4 == 0}
+		for law, evidence := range w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 30)) {
+			t.Errorf("seed %d: broken: %s: %s", seed, law, evidence)
+		}
+	}
+}
+
 func history(seed uint64) []story.Step {
 	return lenstest.History(rand.New(rand.NewPCG(seed, 0)).IntN, editsPerHistory)
 }

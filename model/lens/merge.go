@@ -27,7 +27,8 @@ type Merge struct {
 	Horizon uint32
 	// With, if its position is not 0, is the last write by somebody else that the value includes.
 	With Stamp
-	// Current says that the cell adds to a sum, and that its base is what the record held.
+	// Current says that the cell adds to a sum whose lenses have no scale, and that its author had missed nothing. It gives its
+	// slot its value, as a plain cell does, and keeps the remainder of finer units only if the record holds its base.
 	Current bool
 	// Earlier are the other such writes that the cell's author had not seen, in order: the last of each writer, up to [maxEarlier].
 	Earlier []Stamp
@@ -384,7 +385,12 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 		// It is only on top, so what the other slots hold is no unseen change, even if a lens makes it look like one.
 		merge.Contested = slices.DeleteFunc(merge.Contested, func(k Contest) bool { return k.Slot != s.id })
 	}
-	merge.Current = ownRule == Sum && !w.isOnTop() && !w.meetsUnseen(cells)
+	if ownRule == Sum {
+		merge.Current = (!w.isOnTop() || w.extends(cells, diff)) && !w.meetsUnseen(cells) && era.scale(s, merge.Horizon) == 0
+		if common := w.commonUnits(merge); common != nil {
+			merge.Contested = append(merge.Contested, Contest{common.id, Sum})
+		}
+	}
 	if _, ok := w.baseOf(diff); ok && hasParts && len(merge.Contested) > 0 {
 		slices.SortFunc(merge.Contested, func(a, b Contest) int { return cmp.Compare(a.Slot, b.Slot) })
 		w.cell.Base, w.cell.Merge = diff, merge
@@ -456,13 +462,13 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	if !continued || c.rebased() != earlier.rebased() || !affordable(first.Decode(), ours) {
 		return append(cells, c), false
 	}
-	return absorb(cells, i, c, ours, true), true
+	return absorb(cells, i, c, ours), true
 }
 
-// absorb appends a cell in place of the one at index i, with that one's base and a new value. isLast says that no cell between them sets its slot.
-func absorb(cells []Cell, i int, c Cell, ours any, isLast bool) []Cell {
+// absorb appends a cell in place of the one at index i, with that one's base and a new value.
+func absorb(cells []Cell, i int, c Cell, ours any) []Cell {
 	earlier := cells[i]
-	merge := &Merge{Horizon: max(c.Merge.Horizon, earlier.Merge.Horizon), With: earlier.Merge.With, Current: isLast && earlier.Merge.Current}
+	merge := &Merge{Horizon: max(c.Merge.Horizon, earlier.Merge.Horizon), With: earlier.Merge.With, Current: earlier.Merge.Current}
 	if earlier.Subject != c.Subject || earlier.Author != c.Author {
 		merge.With = earlier.Stamp
 	}

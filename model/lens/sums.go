@@ -38,11 +38,13 @@ func (e era) unitsOf(s *slot) schema.Units {
 	return schema.Units{RoundsDown: true}
 }
 
-// isFiner reports whether another slot of the same field can hold a remainder that s does not show.
+// isFiner reports whether another slot of the same field can hold a remainder that s, an int, does not show.
 func (e era) isFiner(other, s *slot) bool {
-	if other == nil || other.origin != s.origin || s.def.Type.Kind != schema.Int {
-		return false
-	}
+	return other != nil && other.origin == s.origin && s.def.Type.Kind == schema.Int && e.rounds(other, s)
+}
+
+// rounds reports whether a lens drops a remainder on the way from one slot of a field to another.
+func (e era) rounds(other, s *slot) bool {
 	rounds := func(from, to *slot, measured bool) bool {
 		return to.def.Type.Kind == schema.Int && (measured || from.def.Type.Kind != schema.Int)
 	}
@@ -59,7 +61,23 @@ func (e era) isFiner(other, s *slot) bool {
 	return false
 }
 
-// scale returns the most by which the lenses on the route of s, up to a horizon, multiply a figure. It is 0 if one of them does anything else.
+// finest returns the first of some slots that can hold whatever each of some others does, or nil. All are of one field.
+func (e era) finest(among, others []*slot) *slot {
+	for _, s := range among {
+		if !slices.ContainsFunc(others, func(other *slot) bool { return e.rounds(other, s) }) {
+			return s
+		}
+	}
+	return nil
+}
+
+// forms returns the slots of the same field as s, up to a horizon, oldest first.
+func (s *slot) forms(horizon uint32) []*slot {
+	return slices.DeleteFunc(slices.Clone(s.graph.slots), func(other *slot) bool { return other.origin != s.origin || other.id.Version() > horizon })
+}
+
+// scale returns the most by which the lenses on the route of s, up to a horizon, multiply a figure. It is 0 if one of them does
+// anything else, or if no slot has units in which every other's additions can be made.
 func (e era) scale(s *slot, horizon uint32) float64 {
 	scale := 1.0
 	for _, h := range s.route {
@@ -70,7 +88,21 @@ func (e era) scale(s *slot, horizon uint32) float64 {
 			scale *= e.unitsOf(newer).Scale
 		}
 	}
+	if forms := s.forms(horizon); scale > 0 && e.finest(forms, forms) == nil {
+		return 0
+	}
 	return scale
+}
+
+// commonUnits returns a slot in which some contested sums can all be added, if none of them is one. Boxes of 12 and of 10 add up only as single items.
+func (w *write) commonUnits(merge *Merge) *slot {
+	era, forms := w.era(&w.from), w.slot.forms(merge.Horizon)
+	starts := slices.DeleteFunc(slices.Clone(forms), func(s *slot) bool { return !slices.Contains(merge.Contested, Contest{s.id, Sum}) })
+	if s := era.finest(slices.Concat(starts, forms), starts); len(starts) > 0 && s != nil && w.rule(s, &w.from) == Sum &&
+		!slices.ContainsFunc(merge.Contested, func(k Contest) bool { return k.Slot == s.id }) {
+		return s
+	}
+	return nil
 }
 
 // finerSum returns the last cell that the write overwrites, if the write adds whole numbers to a sum which that cell may hold in finer
@@ -98,6 +130,12 @@ func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
 	return start
 }
 
+// extends reports whether the last cell that the write overwrites is current, and holds its base. That shows that the record does.
+func (w *write) extends(cells []Cell, base value.Diff) bool {
+	i := w.lastOverwritten(cells, w.slot)
+	return i >= 0 && cells[i].Slot == w.slot.id && cells[i].sums() && cells[i].Merge.Current && same(cells[i].Value.Decode(), base.Apply(w.cell.Value).Decode())
+}
+
 // pushSum appends the cell of an addition. That takes the place of an earlier one of its slot only if the two together
 // give what they would apart. They need not if a lens clamps the sum, or if it overflows: the earlier one may then have replaced
 // the value that it met, and the two together may not.
@@ -108,11 +146,13 @@ func (w *write) pushSum(cells []Cell) []Cell {
 	for i >= 0 && cells[i].adds() && cells[i].Slot != c.Slot {
 		i = w.lastOverwritten(cells[:i], s)
 	}
-	if i >= 0 && cells[i].adds() && c.adds() && !w.isRead(s, cells[i+1:]) {
-		base, theirs := c.Base.Apply(c.Value).Decode(), cells[i].Value.Decode()
-		extends := !w.meetsUnseen(cells) && i == last && cells[i].Merge.Current && same(theirs, base)
-		if total, _, ok := Sum.merge(s, base, theirs, c.Value.Decode()); ok && (extends || w.addsUp(cells, i, last)) {
-			return absorb(cells, i, c, total, i == last)
+	if i >= 0 && cells[i].sums() && cells[i].Slot == c.Slot && c.Value != value.Null && !w.isRead(s, cells[i+1:]) {
+		if c.Merge.Current && w.extends(cells, c.Base) {
+			return absorb(cells, i, c, c.Value.Decode())
+		}
+		total, _, ok := Sum.merge(s, c.Base.Apply(c.Value).Decode(), cells[i].Value.Decode(), c.Value.Decode())
+		if ok && cells[i].adds() && c.adds() && w.addsUp(cells, i, last) {
+			return absorb(cells, i, c, total)
 		}
 	}
 	return w.append(cells)
@@ -145,8 +185,8 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 // sums reports whether the fold merges c as a sum in its own slot.
 func (c *Cell) sums() bool { return c.ownRule() == Sum }
 
-// adds reports whether c is a sum that does not clear its slot.
-func (c *Cell) adds() bool { return c.sums() && c.Value != value.Null }
+// adds reports whether c is a sum that makes only a difference. One that is current, or that clears its slot, sets a value.
+func (c *Cell) adds() bool { return c.sums() && c.Value != value.Null && !c.Merge.Current }
 
 func (c *Cell) figures() float64 { return figure(c.Value) + figure(c.Base.Apply(c.Value)) }
 
@@ -164,6 +204,7 @@ func (t *trial) hidesAddition(o outcome) bool {
 	}
 	base, _ := t.at(t.base, t.own).value.(float64)
 	ours, _ := t.at(t.ours, t.own).value.(float64)
-	return (base*ours > 0 || t.present.scale(t.own, t.horizon) == 0) &&
+	after, _ := t.at(o.after, t.own).value.(float64)
+	return (base*ours > 0 || math.Abs(after-ours) > 1 || t.present.scale(t.own, t.horizon) == 0) &&
 		slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id || t.present.isFiner(r.slot, t.own) })
 }

@@ -30,15 +30,15 @@ func TestAWriteAfterARacedSumReadsAsWritten(t *testing.T) {
 	}
 }
 
-// Version 1 counts single items. Later ones count in larger and smaller packs.
+// Version 1 counts single items. Later ones count in ever larger packs.
 func TestEveryAdditionInPacksKeepsTheLooseItems(t *testing.T) {
-	packs := map[uint32]float64{1: 1, 2: 12, 3: 4, 4: 24}
+	packs := map[uint32]float64{1: 1, 2: 12, 3: 24, 4: 72}
 	for seed := range uint64(40) {
 		want := 1_000_003.0
 		c := newCrew(map[string]any{"n": want}, "{create: c, fields: {n: {type: int, merge: sum}}}",
 			"{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}",
-			"{convert: c.n, to: {n: int}, up: n * 3, down: n / 3}",
-			"{convert: c.n, to: {n: int}, up: n / 6, down: n * 6}")
+			"{convert: c.n, to: {n: int}, up: n / 2, down: n * 2}",
+			"{convert: c.n, to: {n: int}, up: n / 3, down: n * 3}")
 		random := rand.New(rand.NewPCG(seed, 8))
 		tablets := make([]*tablet, 4)
 		for range 100 {
@@ -46,11 +46,7 @@ func TestEveryAdditionInPacksKeepsTheLooseItems(t *testing.T) {
 			if tablets[who] == nil || random.IntN(3) == 0 {
 				tablets[who] = c.tablet(string(rune('a'+who)), 1+random.Uint32N(4))
 			}
-			// Version 1 sees version 3 only through the boxes of version 2, so each addition is of whole boxes there.
 			version, count := tablets[who].version, float64(random.IntN(9)-3)
-			if version == 3 {
-				count *= 3
-			}
 			c.write(tablets[who], "update", map[string]any{"n": tablets[who].read()["n"].(float64) + count})
 			want += count * packs[version]
 			if got := c.tablet("", 1).read()["n"]; got != want || len(c.shown) > 0 || len(c.record().Cells) > 5 {

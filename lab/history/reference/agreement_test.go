@@ -25,6 +25,14 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnSums(t *testing.T) {
+	for seed := range uint64(150) {
+		if newWorld(t).play(lenstest.SumsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 30)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 // The reference never prunes, so agreeing with it also shows that pruning changes no view.
 func TestTheReferenceAgreesOnEveryRecipeAndRandomHistory(t *testing.T) {
 	for _, script := range must.Get(lenstest.Vectors("../../..")) {
@@ -148,7 +156,7 @@ func (w *world) edit(step story.Step) {
 	}
 	possible := w.space.Apply(w.last, ops, &reference.Origin{
 		Stamp: reference.Stamp{Position: step.Position, Version: step.Version, Author: step.Author, Launch: step.Launch},
-		Seen:  step.Seen, Head: w.catalog().Head(), Latest: w.catalog().Latest(),
+		Seen:  step.Seen, Head: w.catalog().Head(), Latest: w.catalog().Latest(), Then: w.translator,
 		Saw: func(s reference.Stamp) bool {
 			own := s.Launch == step.Launch
 			for e := range step.Ops[0].Follows.All {

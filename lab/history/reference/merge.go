@@ -24,6 +24,8 @@ type Origin struct {
 	Saw func(Stamp) bool
 	// Head and Latest are the catalog's, at the edit's place in the log.
 	Head, Latest uint32
+	// Then has the lenses as they stood there. It may be nil, unless one between numbers has since been amended.
+	Then *Translator
 }
 
 // marks returns the slots that a write to one sets.
@@ -220,7 +222,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 	}
 	m.met = met
-	raced := len(m.rivals) > 0
+	raced, then := len(m.rivals) > 0, cmp.Or(from.Then, t)
 	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
 	m.mistaken = func(*cell) bool { return false }
 	m.replaced = func(lost *cell) bool {
@@ -249,14 +251,14 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		}
 	} else if set.Base != nil && onTop && t.mergeOntoNothing(c, table, *set.Base, met, from) {
 		m.rivals = nil
-	} else if set.Base != nil && len(met) == 0 && t.finerSum(c, *set.Base, met, from) != nil {
-		t.contest(c, *set.Base, met, []*cell{t.finerSum(c, *set.Base, met, from)}, from)
+	} else if set.Base != nil && len(met) == 0 && then.finerSum(c, *set.Base, met, from) != nil {
+		t.contest(c, *set.Base, met, []*cell{then.finerSum(c, *set.Base, met, from)}, from)
 	} else if set.Base != nil && onTop && len(m.rivals) == 0 && t.meetsNothing(c, *set.Base, met) {
 		c.base, c.horizon = *set.Base, max(from.Latest, from.Version)
 		c.contested = map[schema.Slot]schema.MergeRule{c.slot: t.rule(c.slot, from)}
-	} else if set.Base != nil && len(met) > 0 && (onTop || t.finerSum(c, *set.Base, met, from) != nil) {
+	} else if set.Base != nil && len(met) > 0 && (onTop || then.finerSum(c, *set.Base, met, from) != nil) {
 		t.contest(c, *set.Base, met, append(slices.Clip(m.rivals), met[len(met)-1]), from)
-		if len(m.rivals) == 0 && !t.slot(c.slot).Type.Keyed && t.finerSum(c, *set.Base, met, from) == nil {
+		if len(m.rivals) == 0 && !t.slot(c.slot).Type.Keyed && then.finerSum(c, *set.Base, met, from) == nil {
 			maps.DeleteFunc(c.contested, func(slot schema.Slot, _ schema.MergeRule) bool { return slot != c.slot })
 		}
 	} else if set.Base != nil && len(m.rivals) > 0 {
@@ -265,8 +267,10 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if m.replaces = c.contested == nil && c.with == nil; c.contested != nil {
 		m.doubts = t.doubts(c, met)
 		base := c.base
-		c.current = c.sums() && !raced && !onTop
-		if earlier := t.absorb(c, met, r.alive, raced); earlier != nil {
+		if c.current = c.sums() && !raced && (!onTop || c.extends(met)) && then.scale(c) == 0; c.sums() {
+			then.contestCommon(c, from)
+		}
+		if earlier := then.absorb(c, met, r.alive, raced); earlier != nil {
 			c.include(earlier, from)
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
@@ -420,7 +424,7 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool) *cell {
 		return nil
 	}
 	earlier, sum := met[len(met)-1], any(nil)
-	if addend := t.addend(c, met, raced); addend != nil {
+	if addend := t.addend(c, met); addend != nil {
 		if total, ok := t.merge(schema.MergeSum, c.slot, c.base, addend.value, c.value); ok {
 			earlier, sum = addend, total
 		}
@@ -444,7 +448,7 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool) *cell {
 	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
 		return nil
 	}
-	c.current = earlier.current && earlier == met[len(met)-1]
+	c.current = earlier.current
 	contested := maps.Clone(earlier.contested)
 	maps.Copy(contested, c.contested)
 	c.base, c.contested, c.horizon, c.with = earlier.base, contested, max(c.horizon, earlier.horizon), earlier.with
@@ -601,13 +605,14 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		}
 		was, _ := c.base.(float64)
 		is, _ := c.value.(float64)
-		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || t.scale(c) == 0) &&
+		read, _ := after[own].value.(float64)
+		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || math.Abs(read-is) > 1 || t.scale(c) == 0) &&
 			slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return slot > own || t.finer(slot, own) })
 		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
 			after, theirs = write(before, own, merged), ownTheirs
 		}
 	}
-	if c.contested[own] == schema.MergeSum && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) {
+	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) {
 		after, theirs = ours, base
 	}
 	spared := func(slot schema.Slot) bool {

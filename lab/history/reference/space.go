@@ -35,7 +35,7 @@ type cell struct {
 	contested map[schema.Slot]schema.MergeRule
 	horizon   uint32
 	fill      bool // a create wrote it for a part that it left out
-	current   bool // it adds to a sum, and its base is what the record held
+	current   bool // it adds to a sum with no scale, and its author had missed nothing
 	with      *Stamp
 	earlier   []*Stamp // the other unseen writes that it includes
 	kept      bool     // it kept the earlier value of its own slot

@@ -381,6 +381,15 @@ vectors:
   the loose units stay when the sum goes below zero:
     - ana v2 writes: {boxes: -1}
     - v1 reads: {units: -7}
+  boxes of two sizes add up as single items:
+    - bo v1 writes: {units: null}
+    - ana v2 writes: {boxes: 3}
+    - roll back: 2
+    - publish: {version: 3, parent: 1, steps: [{convert: c.units, to: {tens: int}, up: units / 10, down: tens * 10}]}
+    - bo v3 writes: {tens: 4}
+    - v1 reads: {units: 46}
+    - ana v2 writes: {boxes: 4}
+    - v1 reads: {units: 58}
   an amendment decides which units are finer from then on:
     - amend:
         version: 2

@@ -142,14 +142,7 @@ export const stampsLostTo = (cell: Cell, won: Cell) => (won.contested ? stampsOf
 
 export const unmarked = (cells: Cell[]): Cell[] =>
   cells.map(
-    ({
-      with: _with,
-      earlier: _earlier,
-      shares: _shares,
-      reported: _reported,
-      current: _current,
-      ...cell
-    }) => cell,
+    ({ with: _with, earlier: _earlier, shares: _shares, reported: _reported, ...cell }) => cell,
   );
 
 export function stampOf({ position, version, subject, author, launch, seq, time }: Stamp): Stamp {

@@ -125,8 +125,9 @@ export class Contest {
 
   /** A sum is best added in the author's own units, unless those are too coarse for the other side's. */
   private choose(): Outcome {
-    // Any addition beats a clearing, so several that cancel out must too.
     const [base, before, ours] = this.sides(this.own);
+    if (this.cell.current && !equal(before, base)) return { after: this.ours, theirs: this.base };
+    // Any addition beats a clearing, so several that cancel out must too.
     const cancels = this.ownRule === SUM && this.others.size > 0 && equal(base, ours);
     if (cancels && base.value !== null && before.value === null)
       return { after: this.ours, theirs: this.base };
@@ -310,9 +311,9 @@ export class Contest {
     const [base, before, ours] = this.sides(own);
     if (this.ownRule !== SUM || !equal(before, base) || equal(after.get(own), ours)) return false;
     const present = (node: SlotNode) => node.units;
-    const keepsSign = Number(base.value) * Number(ours.value) > 0;
+    const [was, is, read] = [base, ours, after.get(own)!].map(({ value }) => Number(value));
     return (
-      (keepsSign || scaleOf(present, own, cell.horizon!) === 0) &&
+      (was * is > 0 || Math.abs(read - is) > 1 || scaleOf(present, own, cell.horizon!) === 0) &&
       [...this.others.keys()].some((other) => other.slot > own.slot || isFiner(present, other, own))
     );
   }

@@ -32,7 +32,7 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
-import { adds, addsUp, figure, isFiner, sums } from "./sums.js";
+import { adds, addsUp, figure, finest, formsOf, isFiner, scaleOf, sums } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
 import { surveyOf, type Survey } from "./survey.js";
 import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
@@ -351,19 +351,23 @@ class Write {
    * earlier one may then have replaced the value that it met, and the two together may not.
    */
   pushSum(): void {
-    const { rules, cells, cell, node, raced } = this;
+    const { rules, cells, cell, node } = this;
     const met = cells.filter(({ slot }) => node.marks.has(slot));
     let at = met.length - 1;
     while (adds(met[at]) && met[at].slot !== cell.slot) at--;
-    const [earlier, isLast, i] = [met[at], at === met.length - 1, cells.lastIndexOf(met[at])];
+    const [earlier, i] = [met[at], cells.lastIndexOf(met[at])];
     const isRead = () => cells.slice(i + 1).some((c) => isReadBy(rules.nodes, node, c));
-    if (adds(earlier) && adds(cell) && !isRead()) {
+    if (sums(earlier) && earlier.slot === cell.slot && cell.value !== null && !isRead()) {
       const base = applyDiff(cell.base!, cell.value);
-      const extend = !raced && isLast && earlier.current && equal(earlier.value, base);
+      const extend = cell.current && this.extends();
       const total = merge(SUM, node.def.type, base, earlier.value, cell.value);
-      if (total && (extend || addsUp(this.measured, node, cell, earlier, met))) {
+      const areDifferences = adds(earlier) && adds(cell);
+      if (
+        total &&
+        (extend || (areDifferences && addsUp(this.measured, node, cell, earlier, met)))
+      ) {
         cells.push(cell);
-        return absorb(cells, i, total[0], isLast);
+        return absorb(cells, i, total[0]);
       }
     }
     this.append();
@@ -595,7 +599,34 @@ class Write {
     // If it is only on top, what the other slots hold is no unseen change, even if a lens makes it look like one.
     const isAlone = !node.def.type.keyed && !this.raced;
     if (isAlone && this.finerSum(diff).length === 0) cell.contested = [[node.slot, ownRule]];
-    if (ownRule === SUM && !this.raced && !this.isOnTop()) cell.current = true;
+    if (ownRule === SUM) this.contestSum();
+  }
+
+  /** Reports whether the last cell that the write overwrites is current, and holds its base. That shows that the record does. */
+  private extends(): boolean {
+    const { cells, cell, node } = this;
+    const last = cells[lastOverwritten(cells, node)];
+    return (
+      !!last?.current &&
+      last.slot === cell.slot &&
+      equal(last.value, applyDiff(cell.base!, cell.value))
+    );
+  }
+
+  /**
+   * Says whether a sum is current, and contests a slot in which its contested ones can all be added. Boxes
+   * of 12 and of 10 add up only as single items.
+   */
+  private contestSum(): void {
+    const { cell, node, measured } = this;
+    const [contested, horizon] = [cell.contested!, cell.horizon!];
+    const isInformed = !this.raced && (!this.isOnTop() || this.extends());
+    if (isInformed && scaleOf(measured, node, horizon) === 0) cell.current = true;
+    const [rules, forms] = [new Map(contested), formsOf(node, horizon)];
+    const starts = forms.filter(({ slot }) => rules.get(slot) === SUM);
+    const common = starts[0] && finest(measured, [...starts, ...forms], starts)?.slot;
+    if (common && !rules.has(common) && this.rules.rule(common, this.from) === SUM)
+      cell.contested = [...contested, [common, SUM] as const].sort(([a], [b]) => a - b);
   }
 
   /**
@@ -801,15 +832,12 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   const follows = own && isAlike && !knows && equal(earlier.value, base);
   const continued =
     follows && !takesBack(nodes, cell, first, base) && affordable(first, cell.value);
-  if (continued) absorb(cells, i, cell.value, true);
+  if (continued) absorb(cells, i, cell.value);
   return continued;
 }
 
-/**
- * Has the last cell take the place of the one at an index, with that one's base and a new value. `isLast`
- * says that no cell between them sets its slot.
- */
-function absorb(cells: Cell[], i: number, value: Value, isLast: boolean): void {
+/** Has the last cell take the place of the one at an index, with that one's base and a new value. */
+function absorb(cells: Cell[], i: number, value: Value): void {
   const [earlier, cell] = [cells[i], cells.at(-1)!];
   const own = earlier.subject === cell.subject && earlier.author === cell.author;
   const contested = [...new Map([...earlier.contested!, ...cell.contested!])];
@@ -819,7 +847,7 @@ function absorb(cells: Cell[], i: number, value: Value, isLast: boolean): void {
     base: makeDiff(applyDiff(earlier.base!, earlier.value), value),
     contested: contested.sort(([a], [b]) => a - b),
     horizon: Math.max(cell.horizon!, earlier.horizon!),
-    ...(isLast && earlier.current && { current: true }),
+    ...(earlier.current && { current: true }),
     ...(included && { with: included }),
   };
   cells.splice(i, 1);

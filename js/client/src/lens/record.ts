@@ -136,7 +136,10 @@ export interface Cell extends Stamp, SlotValue {
   contested?: readonly (readonly [slot: Slot, rule: number])[];
   /** If any slot is contested, the latest version at the cell's place in the log. */
   horizon?: number;
-  /** It adds to a sum, and its base is what the record held. */
+  /**
+   * It adds to a sum whose lenses have no scale, and its author had missed nothing. It gives its slot its
+   * value, as a plain cell does, and keeps the remainder of finer units only if the record holds its base.
+   */
   current?: boolean;
   /** The last write by somebody else that the value includes. */
   with?: Stamp;

@@ -19,10 +19,14 @@ const MAX_TOTAL = 2 ** 52;
 const unitsOf = (measured: Measured, node: SlotNode): Units =>
   node.altered ? { scale: 1 } : (measured(node) ?? { rounds_down: true });
 
-/** Reports whether another slot of the same field can hold a remainder that a slot does not show. */
-export function isFiner(measured: Measured, other: SlotNode | undefined, node: SlotNode): boolean {
-  const isInt = ({ def }: SlotNode) => def.type.kind === "int";
-  if (other?.origin !== node.origin || !isInt(node)) return false;
+const isInt = ({ def }: SlotNode) => def.type.kind === "int";
+
+/** Reports whether another slot of the same field can hold a remainder that an int does not show. */
+export const isFiner = (measured: Measured, other: SlotNode | undefined, node: SlotNode) =>
+  other?.origin === node.origin && isInt(node) && roundsBetween(measured, other, node);
+
+/** Reports whether a lens drops a remainder on the way from one slot of a field to another. */
+function roundsBetween(measured: Measured, other: SlotNode, node: SlotNode): boolean {
   const rounds = (from: SlotNode, to: SlotNode, does = false) =>
     isInt(to) && (does || !isInt(from));
   // A source is older than what comes from it, so the two meet at the slot from which both come.
@@ -38,25 +42,37 @@ export function isFiner(measured: Measured, other: SlotNode | undefined, node: S
   return false;
 }
 
+/** Returns the first of some slots that can hold whatever each of some others does. All are of one field. */
+export const finest = (measured: Measured, among: SlotNode[], others: SlotNode[]) =>
+  among.find((node) => !others.some((other) => roundsBetween(measured, other, node)));
+
+/** Returns the slots of the same field as one, up to a horizon, oldest first. */
+export const formsOf = (node: SlotNode, horizon: number): SlotNode[] =>
+  [node, ...node.route.flatMap(({ to }) => to)]
+    .filter(({ origin, slot }) => origin === node.origin && slot < (horizon + 1) * MAX_SLOTS)
+    .sort((a, b) => a.slot - b.slot);
+
 /**
  * Returns the most by which the lenses on a slot's route, up to a horizon, multiply a figure. It is 0 if
- * one of them does anything else.
+ * one of them does anything else, or if no slot has units in which every other's additions can be made.
  */
-export function scaleOf(measured: Measured, { route }: SlotNode, horizon: number): number {
+export function scaleOf(measured: Measured, node: SlotNode, horizon: number): number {
   let scale = 1;
-  for (const { from, to } of route) {
+  for (const { from, to } of node.route) {
     const newer = from[0].slot > to[0].slot ? from[0] : to[0];
     if (newer.slot < (horizon + 1) * MAX_SLOTS) scale *= unitsOf(measured, newer).scale ?? 0;
   }
-  return scale;
+  const forms = formsOf(node, horizon);
+  return scale > 0 && finest(measured, forms, forms) ? scale : 0;
 }
 
 /** Reports whether the fold merges a cell as a sum in its own slot. */
 export const sums = (cell: Cell | undefined) =>
   !!cell?.contested?.some(([slot, rule]) => slot === cell.slot && rule === SUM);
 
-/** Reports whether a cell is a sum that does not clear its slot. */
-export const adds = (cell: Cell | undefined) => sums(cell) && cell!.value !== null;
+/** Reports whether a cell is a sum that makes only a difference. One that is current, or that clears its slot, sets a value. */
+export const adds = (cell: Cell | undefined) =>
+  sums(cell) && cell!.value !== null && !cell!.current;
 
 /** Returns the magnitude of a number, and 0 for any other value. */
 export const figure = (value: Value | undefined) =>
