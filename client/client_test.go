@@ -14,6 +14,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -394,5 +395,24 @@ func TestADeviceSaysHowFarItHadReadASpaceThatItHasLeft(t *testing.T) {
 	must.Do(t, c.Leave(w.space))
 	if w.sync(c); told.Load() != 1 {
 		t.Errorf("the device told of position %d, want 1", told.Load())
+	}
+}
+
+// The edits of one HTTP request have one time, and a refusal has no lost value.
+func TestADeleterIsToldOfEachEditOfAnHTTPRequestThatItTurnsAway(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	must.Get(hers.Create(inspections, "x", fields{"title": "Pump"}))
+	must.Get(hers.Delete(inspections, "x"))
+	w.sync(ana)
+	request := model.Edits{Version: 1, Writer: "office"}
+	for i, notes := range []string{"first", "second"} {
+		ops := []lens.NamedOp{{Op: "update", Collection: inspections, ID: "x", Set: fields{"notes": notes}}}
+		request.Edits = append(request.Edits, model.Edit{Seq: uint64(i + 1), Ops: ops})
+	}
+	must.Get(admin.New(w.url, "").Submit(w.ctx, w.space, request))
+	if w.sync(ana); len(ana.Conflicts()) != 2 {
+		t.Errorf("the conflicts are %v", ana.Conflicts())
 	}
 }

@@ -28,10 +28,22 @@ type Conflict struct {
 const maxSettled = 10_000
 
 // lastingName names a conflict by what no move changes. An HTTP writer's number is a position, so the values stand in for that.
-func lastingName(found *lens.Conflict) string {
+func lastingName(t *lens.Translator, found *lens.Conflict) string {
 	name := fmt.Sprint(found.Kind, found.Table, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q", found.ID, found.Lost.Value, found.Won.Value)))
 	for _, write := range []*lens.Cell{&found.Lost, &found.Won} {
 		name += fmt.Sprint(" ", write.Launch, min(write.Launch, 1)*lens.Untag(write.Launch, write.Seq), write.Time, write.Slot)
+	}
+	if found.Lost.Launch == 0 && len(found.Work) > 0 {
+		var work []byte
+		for _, op := range found.Work {
+			work = fmt.Appendf(work, "%d %q", op.Table, op.ID)
+			for _, set := range op.Sets {
+				if !t.IsOrder(set.Slot) { // a move changes an item's position
+					work = fmt.Appendf(work, "%d %q", set.Slot, set.Value)
+				}
+			}
+		}
+		name += fmt.Sprint(" ", crc32.ChecksumIEEE(work))
 	}
 	return name
 }
@@ -94,7 +106,7 @@ func (c *Client) Conflicts() (all []Conflict) {
 			if ok && each.Concerns(c.identity.Author) && !slices.Contains(found.dismissed, part) {
 				shown := Conflict{Space: found.space, NamedConflict: named, key: key, part: part, at: each.Position()}
 				if found.Kind != lens.Deletion {
-					shown.name = lastingName(&each)
+					shown.name = lastingName(c.translator, &each)
 				}
 				all = append(all, shown)
 			}

@@ -89,6 +89,10 @@ export class Conflicts {
     return same ? this.list : (this.list = Object.freeze(list));
   }
 
+  private nameOf(found: Found): string {
+    return lastingName(found, this.views.lenses.server.deletions.orders);
+  }
+
   private withoutCopies(items: Conflict[]): Conflict[] {
     const settled = new Set([...this.store.rows.all(SETTLED).values()].map(({ name }) => name));
     const placeOf = (item: Conflict) => `${item.space} ${positionOf(item)}`;
@@ -142,7 +146,8 @@ export class Conflicts {
       const { table, id, lost, won, work } = found;
       const named = reader.translateConflict(view.record(table, id).cells, found, version);
       if (!named) return [];
-      const dismiss = () => this.store.transact((tx) => dismissPart(tx, key, row, found));
+      const dismiss = () =>
+        this.store.transact((tx) => dismissPart(tx, key, row, found, this.nameOf(found)));
       const described = work?.flatMap((op) => {
         return reader.shape(lost.version, op.table) ? describe(reader, lost.version, op) : [];
       });
@@ -160,7 +165,7 @@ export class Conflicts {
           return edit;
         },
       };
-      if (row.kind !== DELETION) this.names.set(item, lastingName(found));
+      if (row.kind !== DELETION) this.names.set(item, this.nameOf(found));
       return item;
     });
   }
@@ -250,7 +255,7 @@ export class Conflicts {
     }
     await this.store.transact((tx) => {
       for (const key of repeated) dismiss(tx, key);
-      for (const [key, row] of related) dismissPart(tx, key, row, row);
+      for (const [key, row] of related) dismissPart(tx, key, row, row, this.nameOf(row));
     });
     const verdicts = Promise.all(made.map((edit) => edit.verdict));
     return { verdict: verdicts.then((all) => all.find((v) => v.status === "rejected") ?? all[0]) };
@@ -269,8 +274,14 @@ const bare = (kind: Op["kind"], { table, id }: Found): Op => ({ kind, table, id,
 
 const hasParts = ({ kind }: Found) => kind === DELETION || kind === CHAINED;
 
-function dismissPart(tx: Transaction, key: string, row: StoredConflict, part: Found): void {
-  if (row.kind !== DELETION) noteSettled(tx, part);
+function dismissPart(
+  tx: Transaction,
+  key: string,
+  row: StoredConflict,
+  part: Found,
+  name: string,
+): void {
+  if (row.kind !== DELETION) noteSettled(tx, name);
   if (!hasParts(row)) return tx.delete(CONFLICTS, key);
   const bucket = row.kind === DELETION ? DELETIONS : CONFLICTS;
   const now = tx.get(bucket, key);

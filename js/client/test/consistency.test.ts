@@ -20,7 +20,9 @@ import {
   NOBODY,
   OVERWRITE,
   PURGE,
+  REFUSAL,
   UPDATE,
+  type Conflict,
   type Bundle,
   type Op,
   type OpKind,
@@ -332,6 +334,21 @@ test("a brief connection lists only the newest unfinished frames", () => {
   const inbox = new Inbox();
   for (const name of "abcdefghijkl") inbox.begin({ kind: "begin", name, size: 100, offset: 0 });
   expect(inbox.reconnect(true)).toMatchObject([{ name: "k" }, { name: "l" }]);
+});
+
+test("a delete that turns away two edits of one HTTP request is listed with each", async () => {
+  const [server, schema] = [scripted(), inline(JOBS)];
+  const { db, line } = await connected(server, schema, memory());
+  const stamp = (position: number, author: string, launch: number) =>
+    makeCell({ ...NOBODY, position, version: 1, author, launch, seq: position }, 0, null);
+  const conflicts = ["first", "second"].map((status, i): Conflict => {
+    const op = job(schema, UPDATE, "a", "status", status);
+    const [lost, won] = [stamp(2 + i, "office", 0), stamp(1, db.author, 7)];
+    return { kind: REFUSAL, table: op.table, id: "a", lost, won, work: [op], seen: 0 };
+  });
+  await db.follow("north:first");
+  await line.say(step({ space: "north:first", cursor: 99, conflicts }));
+  expect(db.conflicts).toHaveLength(2);
 });
 
 test("a conflict that a download brings with its moved record is listed once, and stays dismissed", async () => {

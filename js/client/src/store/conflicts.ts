@@ -61,21 +61,31 @@ export const partOf = ({ lost, work }: Conflict) =>
   `${lost.position} ${work ? `${work[0].table} ${work[0].id}` : lost.slot}`;
 
 /** Names a conflict by what no move changes. An HTTP writer's number is a position, so the values stand in for that. */
-export function lastingName({ kind, table, id, lost, won }: Conflict): string {
+export function lastingName(
+  { kind, table, id, lost, won, work }: Conflict,
+  orders: ReadonlySet<number>,
+): string {
   const writes = [lost, won].map(({ launch, seq, time, slot }) => [
     launch,
     launch && seq % SEQ_SPAN,
     time,
     slot,
   ]);
-  return [kind, table, writes, hashText(JSON.stringify([id, lost.value, won.value]))].join(" ");
+  // A move changes an item's position.
+  const written = (lost.launch ? [] : (work ?? [])).map((op) => [
+    op.table,
+    op.id,
+    op.sets.flatMap(({ slot, value }) => (orders.has(slot) ? [] : [slot, value])),
+  ]);
+  const values = JSON.stringify([id, lost.value, won.value, ...written]);
+  return [kind, table, writes, hashText(values)].join(" ");
 }
 
 /** Remembers that the app is done with a conflict, whichever space it comes from next. */
-export function noteSettled(tx: Transaction, conflict: Conflict): void {
+export function noteSettled(tx: Transaction, name: string): void {
   const last = (tx.get(COUNTERS, "settled")?.last ?? 0) + 1;
   tx.put(COUNTERS, "settled", { last });
-  tx.put(SETTLED, numbered(last), { name: lastingName(conflict) });
+  tx.put(SETTLED, numbered(last), { name });
   if (last > MAX_CONFLICTS) tx.delete(SETTLED, numbered(last - MAX_CONFLICTS));
 }
 
