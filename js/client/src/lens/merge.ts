@@ -95,7 +95,7 @@ export function join(
     return void cells.push({ ...cell, base: set.base });
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
   const mayMeetAny =
-    set.base || node?.def.type.of || (conflicts && (cells.at(-1)?.position ?? 0) > from.seen);
+    set.base || (conflicts && (node?.def.type.of || (cells.at(-1)?.position ?? 0) > from.seen));
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
   const isAdrift = write && set.base && write.isAdrift(set.base);
   if (isAdrift) conflicts?.push(...write.findCarried(set.base!, conflicts));
@@ -111,9 +111,10 @@ export function join(
   }
   if (!node) return void cells.push(kept);
 
-  // The cell takes over what those before it knew of other people's work.
-  const fresh = write ? write.newShares(set, index, merges(kept)) : [];
-  const old = takeShares(cells, node);
+  // The cell takes over what those before it knew of other people's work. Shares matter only to conflicts,
+  // and a caller that wants none does not keep its cells.
+  const fresh = write && conflicts ? write.newShares(set, index, merges(kept)) : [];
+  const old = conflicts ? takeShares(cells, node) : [];
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (write && sums(kept)) write.pushSum();
   else if (write && kept.contested && !isTracked(kept)) write.append();

@@ -460,12 +460,29 @@ class Check {
         for (const conflict of conflicts) {
           const { fields, lost, won } = conflict;
           if (fields.includes("reading") || lost.subject === won.subject) continue;
+          if (this.removedAMovedWord(id, conflict)) continue;
           if (lost.field === "place" && overwroteClone(conflict)) continue;
           if (fields.every((field) => this.wasForgotten(lost.set?.[field], won))) continue;
           this.expect(false, "P12 needless conflict", `${id}: ${fields}: ${show(won)}`);
         }
       }
     }
+  }
+
+  /**
+   * Whether the winner of a conflict over the notes removed a word, and had seen that word on the other side of some word
+   * than the loser has it. The word may then have been written anew, and the promises allow a conflict for that doubt.
+   */
+  removedAMovedWord(id, { fields, lost, won }) {
+    if (!["notes", "remarks", "story"].includes(won.field) || fields.length > 1) return false;
+    const [theirs, ours] = [lost, won].map(({ value }) => value.split(" ").filter(Boolean));
+    return this.editsTo(id).some(({ w, dropWord, sawNotes }) => {
+      if (won.subject !== `user${w}` || !theirs.includes(dropWord)) return false;
+      const isBefore = (words, word) => words.indexOf(word) < words.indexOf(dropWord);
+      const swapped = (word) =>
+        theirs.includes(word) && isBefore(theirs, word) !== isBefore(sawNotes, word);
+      return sawNotes.some(swapped) && (!ours.includes(dropWord) || equal(ours, theirs));
+    });
   }
 
   /**

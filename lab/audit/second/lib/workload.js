@@ -65,6 +65,7 @@ export function choose(random, { w, n, version, id }, shown, can) {
   const edit = {};
   if (random.chance(0.4)) Object.assign(edit, { word: tag, where: random.below(1000) });
   else if (random.chance(0.3)) edit.dropWord = mine(shown.notes);
+  if (edit.dropWord) edit.sawNotes = shown.notes;
   if (random.chance(0.5)) edit.delta = random.pick([-3, 1, 2, 7, 20]);
   if (random.chance(0.25)) edit.member = tag;
   else if (random.chance(0.2)) edit.dropMember = mine(shown.crew);
