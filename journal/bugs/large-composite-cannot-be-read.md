@@ -7,12 +7,11 @@ of an extracted array failed in the same way.
 so had to be bounded by their size.
 
 **Fix.** A pass now lets go of each record, and keeps only the rows that it wants: the next 8 MiB, or those with given ids, and any with which they
-may share an id. What bounds it is time. Past 64 MiB, a pass that takes over half of the request's wait of 10 s still gets 413, since nobody would
-receive its answer. To remove that would take a stored index for each version, which every amendment would have to rebuild.
+may share an id. A request [waits for a long pass](slow-composite-is-too-large.md).
 
 **Test.** `TestACollectionThatIsMadeFromManyLargeRecordsCanBeReadAndWritten` in `internal/edge/api/large_composite_test.go`,
 `TestACompositeIsTheSameInPartsAsWhole` in `model/lens/rows_test.go`, and `TestACollectionThatIsMadeFromManyLargeRecordsIsCopied` in
 `internal/ops/sink/limits_test.go`.
 
-**Cost.** Each page of such a collection still reads all of its sources, and may now take up to 5 s of its subject's time. A page of a search can be
+**Cost.** Each page of such a collection still reads all of its sources, at its subject's expense. A page of a search can be
 empty and have a `next`, as in other collections. On a busy machine, a page made from 560 MB of orders took 1.8 s and 52 MB of memory.

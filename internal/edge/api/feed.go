@@ -16,6 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
@@ -306,6 +307,11 @@ func (w *feedWorker) sendPage(ctx context.Context, pages chan struct{}) (moved b
 		return false, ctx.Err()
 	}
 	page, err := ask(ctx, w.Server, w.shard.Shard, reads.Feed, q)
+	if q.Patient = page.Long; q.Patient {
+		ctx, cancel := context.WithTimeout(ctx, w.waitFor(&q.Question))
+		defer cancel()
+		page, err = routing.Ask(ctx, w.Shards, w.shard.Shard, reads.Feed, q)
+	}
 	if err != nil {
 		return false, err
 	} else if page.Problem != nil {

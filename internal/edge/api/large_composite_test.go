@@ -56,9 +56,12 @@ func TestACollectionThatIsMadeFromManyLargeRecordsCanBeReadAndWritten(t *testing
 	ana.write(2, "ana", 1, op("update", "lines", "1@7", `{"text": "Bolts"}`)).verdicts("applied")
 	ana.get(crew + "/records/lines/1@7?version=2").holds(`{"order": "7", "text": "Bolts"}`)
 
-	// A read that would outlast its asker says so, and does not go on in vain.
+	// The answer does not depend on how fast the node is. An asker that has not said that it will wait is told to.
 	q := reads.Question{Space: "north:crew", Version: 2, Collection: "customers", Wait: time.Nanosecond}
-	if problem := must.Get(routing.AskAbout(t.Context(), s.node.Shards, q.Space, reads.Records, q)).Problem; problem == nil || problem.Code != model.TooLarge.Code {
-		t.Errorf("with no time to wait, got %v", problem)
+	for _, q.Patient = range []bool{false, true} {
+		answer := must.Get(routing.AskAbout(t.Context(), s.node.Shards, q.Space, reads.Records, q))
+		if got := strings.Count(string(answer.Bytes), "\n"); answer.Long == q.Patient || q.Patient && (answer.Problem != nil || got != 2) {
+			t.Errorf("with patience %v, got %d records and %v", q.Patient, got, answer.Problem)
+		}
 	}
 }

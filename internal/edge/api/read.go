@@ -91,6 +91,16 @@ func ask[Q, A any](ctx context.Context, s *Server, shard uint32, read space.Read
 	return routing.Ask(ctx, s.Shards, shard, read, question)
 }
 
+// patientWaits is how many ordinary waits a read is given once its shard has said that it is long.
+const patientWaits = 360
+
+func (s *Server) waitFor(q *reads.Question) time.Duration {
+	if q.Patient {
+		return patientWaits * s.Wait
+	}
+	return s.Wait
+}
+
 // firstMoveWait is how long a read first waits for a move to finish, which is about half of what a small one takes.
 const firstMoveWait = 10 * time.Millisecond
 
@@ -103,7 +113,7 @@ func askSpace[T any](
 		q.Writer = c.grant.Subject
 	}
 	q.Wait = s.Wait
-	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
+	ctx, cancel := context.WithTimeout(c.ctx, s.waitFor(&q))
 	defer cancel()
 	ask := func() error {
 		done, err := c.tab.Account.Turn(ctx, budget.Reads(s.Shards.Of(q.Space)), budget.Query)
@@ -124,6 +134,9 @@ func askSpace[T any](
 	}
 	if err != nil {
 		return answer, err
+	} else if answer.Long && !q.Patient {
+		q.Patient = true
+		return askSpace(s, c, read, q)
 	}
 	if answer.Stranger {
 		s.Shards.Meet(ctx, q.Space, q.Writer)

@@ -155,6 +155,7 @@ func (q *FeedQuestion) problem(r *space.Reader) *model.Problem {
 type Fed struct {
 	Places  []Place
 	Problem *model.Problem
+	Long    bool `json:",omitempty"` // see [Question.Patient]
 	space.Verbatim
 }
 
@@ -176,7 +177,8 @@ var Feed = space.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader
 		} else {
 			f.advance(present, place.Checked, dependencies)
 		}
-		if cursor := f.mark.String(); s.tooLarge() {
+		if cursor := f.mark.String(); s.tooLarge() || s.stopped == errLong {
+			a.Long = f.first && s.stopped == errLong
 			break // it may fit in a page of its own
 		} else if place.Problem, s.stopped = s.stopped, nil; place.Problem != nil {
 			s.write(&model.FeedLine{Space: place.Space, Problem: place.Problem})

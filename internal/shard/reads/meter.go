@@ -3,7 +3,6 @@ package reads
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -23,6 +22,8 @@ const (
 	maxWork = 4 * pageWork
 	// maxAnswerBytes keeps an answer within what one node may send another. JSON can take six bytes for one that is stored.
 	maxAnswerBytes = 7 * pageWork
+	// maxReswept bounds what one read may load over and over. It is some seconds of work.
+	maxReswept = 100 * pageWork
 )
 
 // work counts bytes of records that the read has loaded or is about to fold.
@@ -77,29 +78,46 @@ func (s *scene) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Re
 
 // A sweeping is what a scene knows of its passes over the sources of composites.
 type sweeping struct {
-	sweepBegan time.Time
-	swept      int // bytes of records that they have loaded, and let go of
-	spare      int // bytes that were charged for those, and can be used again
-	kept       int // the most bytes that one has held in rows
+	passes  map[schema.Slot]int // over each table
+	swept   int                 // bytes of records that they have loaded, and let go of
+	reswept int                 // those of them that were loaded by a table's third pass, or a later one
+	spare   int                 // bytes that were charged for those, and can be used again
+	kept    int                 // the most bytes that one has held in rows
 }
 
-// Sweep makes s a [lens.Sweeper]. It holds one record at a time, so it is bounded by the asker's wait, and not by size.
+// errLong ends a read that may well outlast an ordinary wait. See [Question.Patient].
+var errLong = model.Unavailable.With("the collection is made from many records, and takes long to read")
+
+// Sweep makes s a [lens.Sweeper]. It holds one record at a time, so a table may be of any size.
+// One pass for its rows and one for its references are all that a page needs. An edit may need them for each op.
 func (s *scene) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
-		if s.sweepBegan.IsZero() {
-			s.sweepBegan = time.Now()
+		if s.passes == nil {
+			s.passes = map[schema.Slot]int{}
 		}
-		before := s.worked
+		s.passes[table]++
+		before, again := s.worked, s.passes[table] > 2
 		for id, record := range s.counted(s.View.Sweep(table)) {
 			more := yield(id, record)
-			s.swept, s.spare, s.worked = s.swept+s.worked-before, s.spare+s.worked-before, before
-			if s.swept > maxWork && s.stopped == nil && time.Since(s.sweepBegan) > s.Wait/2 {
-				s.stopped = model.TooLarge.With("the collection is made from more records than this node can read in %v", s.Wait/2)
-			}
+			s.letGo(s.worked-before, again)
 			if !more {
 				return
 			}
 		}
+	}
+}
+
+// letGo notes that a pass has finished with some bytes of records.
+func (s *scene) letGo(bytes int, again bool) {
+	if s.worked, s.swept, s.spare = s.worked-bytes, s.swept+bytes, s.spare+bytes; again {
+		s.reswept += bytes
+	}
+	switch {
+	case s.stopped != nil:
+	case s.swept > maxWork && !s.Patient:
+		s.stopped = errLong
+	case s.reswept > maxReswept:
+		s.stopped = model.TooLarge.With("each op must search all that its collection is made from, which is a lot in this space: send fewer in one edit")
 	}
 }
 

@@ -51,6 +51,9 @@ type Question struct {
 	Limit    int
 	// Wait is how long the asker waits for the answer, or 0 if it does not say. A slow page ends well within that.
 	Wait time.Duration `json:",omitempty"`
+	// Patient says that the asker waits for a pass over all that a composite is made from, however much that is.
+	// Without it, such a read soon gives up and answers that it is Long. So only those that need a long wait are given one.
+	Patient bool `json:",omitempty"`
 	// AfterTime is the time that the cursor gave for the change at After, or 0.
 	AfterTime uint64
 	// AfterBare says that the cursor named no epoch, and that the asker would miss edits if it were of an earlier one.
@@ -81,6 +84,7 @@ type Answer[T any] struct {
 	Revision uint64
 	Problem  *model.Problem
 	Body     T
+	Long     bool `json:",omitempty"` // see [Question.Patient]
 	Stranger bool // the space has yet to meet the question's Writer: see [space.MeetCommand]
 	// Move is the position at which the space began a move that it has yet to finish, if the answer may show what is
 	// moving. The other space may have taken edits to that already.
@@ -137,7 +141,7 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read
 			s.fit(len(s.lines))
 		}
 		if s.stopped != nil {
-			return Answer[T]{Head: a.Head, Revision: a.Revision, Problem: s.stopped}, nil
+			return Answer[T]{Head: a.Head, Revision: a.Revision, Problem: s.stopped, Long: s.stopped == errLong}, nil
 		}
 		a.Bytes = s.lines
 		return a, s.err
