@@ -71,7 +71,11 @@ func TestLawsOnArrays(t *testing.T) {
 }
 
 func TestLawsOnSums(t *testing.T) {
+	seeds := []uint64{2389} // where a float rounds a huge addition away from zero
 	for seed := range uint64(200) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		w := world{arbitrary: seed%4 == 0}
 		for law, evidence := range w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 30)) {
 			t.Errorf("seed %d: broken: %s: %s", seed, law, evidence)

@@ -205,6 +205,6 @@ func (t *trial) hidesAddition(o outcome) bool {
 	base, _ := t.at(t.base, t.own).value.(float64)
 	ours, _ := t.at(t.ours, t.own).value.(float64)
 	after, _ := t.at(o.after, t.own).value.(float64)
-	return (base*ours > 0 || math.Abs(after-ours) > 1 || t.present.scale(t.own, t.horizon) == 0) &&
+	return (base*ours > 0 || ours == 0 || after != ours-math.Copysign(1, ours) || t.present.scale(t.own, t.horizon) == 0) &&
 		slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id || t.present.isFiner(r.slot, t.own) })
 }

@@ -606,7 +606,7 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		was, _ := c.base.(float64)
 		is, _ := c.value.(float64)
 		read, _ := after[own].value.(float64)
-		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || math.Abs(read-is) > 1 || t.scale(c) == 0) &&
+		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || is == 0 || read != is-math.Copysign(1, is) || t.scale(c) == 0) &&
 			slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return slot > own || t.finer(slot, own) })
 		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
 			after, theirs = write(before, own, merged), ownTheirs

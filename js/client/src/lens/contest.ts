@@ -313,7 +313,10 @@ export class Contest {
     const present = (node: SlotNode) => node.units;
     const [was, is, read] = [base, ours, after.get(own)!].map(({ value }) => Number(value));
     return (
-      (was * is > 0 || Math.abs(read - is) > 1 || scaleOf(present, own, cell.horizon!) === 0) &&
+      (was * is > 0 ||
+        is === 0 ||
+        read !== is - Math.sign(is) ||
+        scaleOf(present, own, cell.horizon!) === 0) &&
       [...this.others.keys()].some((other) => other.slot > own.slot || isFiner(present, other, own))
     );
   }
