@@ -51,6 +51,7 @@ const (
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markReplaced = 'r' // device, slot
+	markPiece    = 't' // 'r' or 'l', device, slot, name: an item, a member or a word that the device has taken back
 	markLate     = 'l' // device, slot: the same, by an edit that has followed the record to another space
 )
 

@@ -429,3 +429,42 @@ func TestARecordMovesHoweverManyOfItsWritesHaveBeenRetried(t *testing.T) {
 		}
 	})
 }
+
+// A held edit adds two things to a field, and the next, which is made before its device knows that, takes one of them out again.
+// If the two change different fields of an item, both changes stay.
+func TestAHeldEditLeavesOutWhatItsDeviceHasTakenBack(t *testing.T) {
+	item := func(id string, a, b int) any {
+		if id == "" {
+			return map[string]any{"name": "seal", "a": a, "b": b}
+		}
+		return map[string]any{"id": id, "a": a, "b": b}
+	}
+	for def, c := range map[string]struct {
+		values [3]any
+		want   string
+	}{
+		"type: array, of: string":                         {[3]any{[]any{"a"}, []any{"a", "b", "c"}, []any{"a", "c"}}, "[a c]"},
+		"type: array, of: string, merge: set":             {[3]any{[]any{"a"}, []any{"a", "b", "c"}, []any{"a", "c"}}, "[a c]"},
+		"type: array, of: {id: string, a: int, b: int}":   {[3]any{[]any{item("p", 1, 1)}, []any{item("p", 2, 1)}, []any{item("p", 2, 3)}}, "[map[a:2 b:3 id:p]]"},
+		"type: array, of: {name: string, a: int, b: int}": {[3]any{[]any{item("", 1, 1)}, []any{item("", 2, 1)}, []any{item("", 2, 3)}}, "[map[a:2 b:3 name:seal]]"},
+		"type: map, of: {name: string, a: int, b: int}": {
+			[3]any{map[string]any{"p": item("", 1, 1)}, map[string]any{"p": item("", 2, 1)}, map[string]any{"p": item("", 2, 3)}}, "map[p:map[a:2 b:3 name:seal]]",
+		},
+		"type: array, of: {id: string, b: int, a: int}": {[3]any{[]any{}, []any{item("p", 1, 1)}, []any{item("p", 1, 3)}}, "[map[a:1 b:3 id:p]]"},
+		"type: map, of: int":                            {[3]any{map[string]any{}, map[string]any{"b": 1, "c": 2}, map[string]any{"c": 2}}, "map[c:2]"},
+		"type: string, merge: text":                     {[3]any{"Pump", "Pump not worn", "Pump worn"}, "Pump worn"},
+	} {
+		t.Run(def, func(t *testing.T) {
+			y := startYardOf(t, "{create: inspections, fields: {notes: string, risk: int, f: {"+def+"}}}")
+			y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"risk": 0, "f": c.values[0]})))
+			y.publishRules(riskyNotes)
+			first, second := change("j", map[string]any{"f": c.values[1], "notes": "held"}), change("j", map[string]any{"f": c.values[2]})
+			first.Base, second.Base = map[string]any{"f": c.values[0]}, map[string]any{"f": c.values[1]}
+			onTop := onTopOf(1, y.edit(crew, second))
+			y.gets(lens.RuleUndecided, van, crew, y.edit(crew, first))
+			y.gets("", van, crew, onTop)
+			y.mend()
+			y.holds(crew, "j", "f", c.want)
+		})
+	}
+}

@@ -217,6 +217,11 @@ func watchMark(record wire.Key, w Writer, how byte, slot schema.Slot, ticket uin
 	return mark{record: record, what: digestOf(key{how}.slot(slot).text(w.Subject).rest(w.Author)), ticket: ticket}
 }
 
+// pieceMark is a [watchMark] for one item, member or word of a field.
+func pieceMark(record wire.Key, w Writer, how byte, slot schema.Slot, name string) mark {
+	return mark{record: record, what: digestOf(key{markPiece, how}.slot(slot).text(w.Subject).text(w.Author).rest(name))}
+}
+
 func (s *state) beginWatching() {
 	if !s.aging.watching {
 		s.aging.watching = true
@@ -264,6 +269,11 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 		}
 		for j := range op.Sets {
 			slots = append(slots, d.translator.Load().Replaces(op, &op.Sets[j])...)
+			for _, name := range d.translator.Load().TakenBack(op, &op.Sets[j]) {
+				taken := pieceMark(recordOf(op), d.writer, how, op.Sets[j].Slot, name)
+				taken.count = count
+				d.space.addMark(taken)
+			}
 		}
 		for _, slot := range slots {
 			replaced := watchMark(recordOf(op), d.writer, how, slot, 0)
@@ -273,17 +283,25 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 	}
 }
 
+// heldAs returns the place of a held op in the count of its device's held edits, and the kind of mark that its device's later
+// writes have left. The place is 0 unless the op is a held one.
+func (d *decision) heldAs(op *lens.Op) (held uint64, how byte) {
+	if d.run.Launch != RetryLaunch {
+		return 0, 0
+	}
+	held = d.space.countOf(watchMark(recordOf(op), d.writer, markHeld, 0, d.ticketOf(op)))
+	if held != 0 && d.onwardRoute(recordOf(op)) != 0 {
+		return held, markLate // the record has taken its own marks along, and another may have its id here
+	}
+	return held, markReplaced
+}
+
 // replacedIn returns a function that reports whether the device of a held op has since replaced a slot of its record. That
 // is nil unless the op is a held one.
 func (d *decision) replacedIn(op *lens.Op) func(schema.Slot) bool {
-	if d.run.Launch != RetryLaunch {
-		return nil
-	}
-	held, how := d.space.countOf(watchMark(recordOf(op), d.writer, markHeld, 0, d.ticketOf(op))), byte(markReplaced)
+	held, how := d.heldAs(op)
 	if held == 0 {
 		return nil
-	} else if d.onwardRoute(recordOf(op)) != 0 {
-		how = markLate // the record has taken its own marks along, and another may have its id here
 	}
 	return func(slot schema.Slot) bool {
 		return d.space.countOf(watchMark(recordOf(op), d.writer, how, slot, 0)) >= held
@@ -297,13 +315,18 @@ func (d *decision) isReplaced(op *lens.Op, set *lens.Set) bool {
 }
 
 // dropReplacedParts takes out of a held edit its changes to those parts of a field that its device has since replaced,
-// in another version. It returns the ops that it has changed, as they were.
+// in another version, and the pieces that it has taken back. It returns the ops that it has changed, as they were.
 func (d *decision) dropReplacedParts() (before []lens.Op) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
 		replaced := d.replacedIn(op)
 		for j := 0; replaced != nil && j < len(op.Sets); j++ {
-			if rest, changed := d.translator.Load().WithoutParts(op.Sets[j], replaced); changed {
+			held, how := d.heldAs(op)
+			rest, lostParts := d.translator.Load().WithoutParts(op.Sets[j], replaced)
+			rest, lostPieces := d.translator.Load().WithoutPieces(rest, func(name string) bool {
+				return d.space.countOf(pieceMark(recordOf(op), d.writer, how, rest.Slot, name)) >= held
+			})
+			if lostParts || lostPieces {
 				before = append(before, *op)
 				before[len(before)-1].Sets, op.Sets[j] = []lens.Set{op.Sets[j]}, rest
 			}
