@@ -159,11 +159,13 @@ func (c *composite) holder(id string, src Source) (oldest *shape) {
 func (sh *shape) placeMark() string { return "@" + (&Row{Table: sh.Table}).place() }
 
 func (sh *shape) itemRows(record string, array any) (rows []Row) {
+	taken := map[string]bool{}
 	for i, item := range keyed(array) {
-		id := item["id"].(string)
-		if isDerived(id) {
-			id = record + id
+		id := rowID(record, item)
+		for taken[id] { // an item that has moved away and back has its row's id, which a newcomer can derive again
+			id += "+"
 		}
+		taken[id] = true
 		doc := map[string]any{sh.Source.Parent: record}
 		for name := range sh.fields[0].def.Type.Of.Fields {
 			doc[name] = item[name]

@@ -181,20 +181,42 @@ export class Family {
 
 const held = (value, untranslated = false) => ({ value, untranslated });
 
-/** Makes a change to an array of distinct strings in another. */
+/** Returns the index of the former string that each is, or -1: first those that have not moved, then any in order. */
+function paired(items, former) {
+  const found = items.map(() => -1);
+  const join = (i, j) => {
+    if (found[i] < 0 && !found.includes(j) && items[i] === former[j]) found[i] = j;
+  };
+  const [shorter, alike] = [Math.min(items.length, former.length), items.length === former.length];
+  for (let i = 0; i < shorter && (alike || items[i] === former[i]); i++) join(i, i);
+  for (let n = 1; n <= shorter && items.at(-n) === former.at(-n); n++)
+    join(items.length - n, former.length - n);
+  for (const i of items.keys()) for (const j of former.keys()) join(i, j);
+  return found;
+}
+
+/** Makes a change to an array of strings in another. */
 function changed(base, theirs, ours) {
-  const stays = (item) => !base.includes(item) || (theirs.includes(item) && ours.includes(item));
-  const among = (some, others) => some.filter((item) => others.includes(item));
-  const [lead, other] = same(among(base, ours), among(ours, base))
-    ? [theirs, ours]
-    : [ours, theirs];
+  if (same(theirs, base) || same(theirs, ours)) return ours;
+  const old = base.map((text) => ({ text }));
+  const t = paired(theirs, base).map((j, i) => old[j] ?? { text: theirs[i] });
+  const added = t.filter((item) => !old.includes(item));
+  const o = paired(ours, base).map((j, i) => {
+    const twin = j < 0 ? added.findIndex(({ text }) => text === ours[i]) : -1;
+    return twin < 0 ? (old[j] ?? { text: ours[i] }) : added.splice(twin, 1)[0];
+  });
+  const stays = (item) => !old.includes(item) || (t.includes(item) && o.includes(item));
+  const isInOrder = o
+    .filter((item) => old.includes(item))
+    .every((item, i, all) => i === 0 || old.indexOf(all[i - 1]) < old.indexOf(item));
+  const [lead, other] = isInOrder ? [t, o] : [o, t];
   const merged = lead.filter(stays);
   let next = merged.length;
   for (const item of other.filter(stays).toReversed()) {
     if (merged.includes(item)) next = merged.indexOf(item);
     else merged.splice(next, 0, item);
   }
-  return merged;
+  return merged.map(({ text }) => text);
 }
 
 /** Reports whether the second of two changes may put a part back. No joined fact holds an object. */

@@ -551,3 +551,19 @@ vectors:
     - v1 updates: {parts: [{name: gasket, qty: "3"}]}
     - v1 keeps: [v2 parts, v1 parts, v1 parts]
     - v3 reads: {parts: [{name: gasket, qty: 3}]}
+---
+about: an item has come back to its record, and an old app adds another with its key
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}]}
+  - {version: 2, steps: [{extract: c.photos, into: photos, parent: owner, key: url}]}
+vectors:
+  each has a row of its own:
+    - v1 creates: {photos: [{url: a.jpg}]}
+    - v1 creates c/s: {}
+    - v2 updates photos/r~lkt86x: {owner: s}
+    - v2 updates photos/r~lkt86x: {owner: r}
+    - v1 updates: {photos: [{url: a.jpg}, {url: a.jpg, caption: Second}]}
+    - v2 lists photos: [r~lkt86x, r~lkt86x+]
+    - v2 updates photos/r~lkt86x+: {caption: Twin}
+    - v1 reads: {photos: [{url: a.jpg}, {url: a.jpg, caption: Twin}]}

@@ -49,13 +49,17 @@ export const keyed = (array: unknown) => identify([array ?? []]) as (Fields & { 
 
 /** Returns the rows that one document of a source gives, under their own ids. */
 export function rowsOf(source: Shape, record: string, view: View): Row[] {
+  const taken = new Set<string>();
   const { kind, parent, position } = source.source!;
   if (kind !== "items") return [{ view, source, record, index: 0 }];
   const names = Object.keys(source.fields[0].def.type.of!.fields!);
   const rows = keyed(view.fields[ITEMS]).map((item, index): Row => {
     const fields: Fields = { id: "", [parent!]: record };
     for (const name of names) fields[name] = (valueAt(item, [name]) as Value) ?? null;
-    fields.id = isDerived(item.id) ? record + item.id : item.id;
+    let id = isDerived(item.id) ? record + item.id : item.id;
+    // An item that has moved away and back has its row's id, which a newcomer can derive again.
+    while (taken.has(id)) id += "+";
+    taken.add((fields.id = id));
     if (position) fields[position] = index;
     return { view: { fields, untranslated: [], standIns: [] }, source, record, index };
   });
