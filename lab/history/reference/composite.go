@@ -71,6 +71,9 @@ func itemRows(t *Translator, source *schema.Table, record string, born uint64, h
 		if strings.LastIndex(id, "~") == 0 {
 			id = record + id
 		}
+		for slices.ContainsFunc(rows, func(r row) bool { return r.doc["id"] == id }) {
+			id += "+"
+		}
 		if doc["id"] = id; source.Source.Position != "" {
 			doc[source.Source.Position] = float64(i)
 		}
