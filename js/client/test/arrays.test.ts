@@ -302,3 +302,24 @@ test.each([true, false])(
     expect([ana.conflicts.length, bo.conflicts.length]).toEqual([1, 1]);
   },
 );
+
+test("an edit on top of a pending one shows the same before it is saved as after", async () => {
+  const { v1, v2, old, now } = await pair(
+    "{create: jobs, fields: {code: string}}",
+    `{split: jobs.code, into: [fund, serial], pattern: "^(?P<fund>[A-Z]+)-(?P<serial>[0-9]+)$"}`,
+  );
+  await old.jobs.create({ id: "j" });
+  await v1.synced();
+  await v2.synced();
+  const shown = old.jobs.get("j")!;
+  await now.jobs.update("j", { fund: "ABC" });
+  await v2.synced();
+  await v1.synced();
+  v1.disconnect();
+  await old.jobs.update(shown, { code: "x" });
+  expect(old.jobs.get("j")!.code).toBe("ABC-x");
+  const saved = old.jobs.update("j", { code: null });
+  expect(old.jobs.get("j")!.code).toBe(null);
+  await saved;
+  expect(old.jobs.get("j")!.code).toBe(null);
+});

@@ -459,7 +459,16 @@ export class SpaceView implements Source {
     const { author } = device(this.rows);
     // Launch 0 would be an HTTP writer's, whose writes merge by another rule.
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
-    this.lenses.reader.apply(record, ops[index], index, from);
+    // An op names the edits that it follows only once it is saved, and must show the same before.
+    const [op, last] = [ops[index], record.cells.at(-1)];
+    const isOnTop =
+      !op.follows?.length && last?.launch === 1 && last.position < position && !last.seq;
+    this.lenses.reader.apply(
+      record,
+      isOnTop ? { ...op, follows: [[0, 1, true]] } : op,
+      index,
+      from,
+    );
   }
 
   private replace(table: Slot, id: string, after: StoredRecord): void {
