@@ -569,7 +569,7 @@ func (c *Client) passEarlyBarriers(ctx context.Context) {
 	awaited := map[string]bool{} // guarded by c.mu
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		changed := c.changed
+		changed, began := c.changed, time.Now()
 		for name, b := range c.earlyBarriers() {
 			if awaited[name] {
 				continue
@@ -584,6 +584,10 @@ func (c *Client) passEarlyBarriers(ctx context.Context) {
 			})
 		}
 		c.mu.Unlock()
+		select { // the search reads the queue once for each arrival, so it leaves most of the time to syncing
+		case <-time.After(9 * time.Since(began)):
+		case <-ctx.Done():
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -25,6 +25,7 @@ import type { StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
 import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
+import { mentioning } from "../store/mentions.js";
 import { isOwn } from "../store/queue.js";
 import type { Readable, Rows, Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
@@ -204,7 +205,10 @@ function withhold(tx: Transaction, arrival: Arrival, known: number, reader: Tran
 function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: string[]) {
   const known = new Set(arrival.keys.map(nameOf));
   const edits: [key: string, edit: QueuedEdit, indexes: number[]][] = [];
-  for (const [key, edit] of tx.all(QUEUE)) {
+  for (const [key, edit] of mentioning(
+    tx,
+    arrival.keys.map(({ id }) => id),
+  )) {
     const { space, seen, version, ops } = edit;
     if (space === arrival.space && seen >= arrival.position) continue;
     const mayBeNamesake = space !== arrival.space && level.includes(space);
@@ -287,11 +291,11 @@ export function earlyBarriers(
   user: string,
   followed: string[],
   reader: Translator,
+  due: [string, Arrival][],
 ) {
   const barriers = new Map<string, Barrier>();
   let decided: Set<string> | undefined;
-  for (const [key, arrival] of tx.all(ARRIVALS)) {
-    if (arrival.left || !followed.includes(arrival.space)) continue;
+  for (const [key, arrival] of due) {
     const level = concerned(tx, arrival, followed, reader);
     const rest = followed.filter((space) => !level.includes(space));
     const barrier: Barrier = {

@@ -12,6 +12,7 @@ import { keepApplied, shedApplied } from "../store/applied.js";
 import { erase, erasureQuestions, noteErased } from "../store/erase.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import {
+  ARRIVALS,
   CATALOG,
   cursorOf,
   device,
@@ -88,6 +89,7 @@ export class Session {
   private moves?: Barrier & { id: number };
   /** The same for Syncs that wait for an early answer, by the spaces that each has listed. */
   private readonly early = new Map<string, Barrier & { id: number }>();
+  private searched = "";
   private asked: Record<string, number> = {};
   private passed?: Barriers;
   /** What the tabs have been told of that. First the device asks what has been erased where it has no feed. */
@@ -191,13 +193,39 @@ export class Session {
     const [{ user }, { reader }] = [this.speaker, this.lenses()];
     const moves = !this.moves && neededBarrier(tx, user, followed, reader);
     if (moves) this.moves = { ...moves, id: this.lastSync + 1 };
+    const syncs = this.planEarly(tx, followed);
+    return moves && syncs.length === 0 ? [this.nextSync()] : syncs;
+  }
+
+  /** The search is slow beside a backlog, so it is not repeated until something has happened that could change its result. */
+  private planEarly(tx: Transaction, followed: string[]): DeviceFrame[] {
+    const awaited = new Set([...this.early.values()].flatMap(({ arrivals }) => arrivals));
+    const due = [...tx.all(ARRIVALS)].filter(
+      ([key, { space, left }]) => !left && this.feeds.get(space)?.caughtUp && !awaited.has(key),
+    );
+    const state = [
+      device(tx).lastDecided,
+      this.rows.all(QUEUE).size,
+      this.lastSync,
+      this.early.size,
+      followed,
+      due.map(([key]) => key),
+    ].join();
+    if (state === this.searched) return [];
+    this.searched = state;
     const syncs: DeviceFrame[] = [];
-    for (const [name, barrier] of earlyBarriers(tx, user, followed, reader)) {
+    for (const [name, barrier] of earlyBarriers(
+      tx,
+      this.speaker.user,
+      followed,
+      this.lenses().reader,
+      due,
+    )) {
       if (this.early.has(name)) continue;
       syncs.push(this.nextSync(barrier.level));
       this.early.set(name, { ...barrier, id: this.lastSync });
     }
-    return moves && syncs.length === 0 ? [this.nextSync()] : syncs;
+    return syncs;
   }
 
   private nextSync(spaces?: string[]): DeviceFrame {

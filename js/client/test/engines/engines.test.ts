@@ -33,14 +33,20 @@ async function bundle(contents: string): Promise<string> {
   return (await build({ stdin, plugins: [withoutNode], ...options })).outputFiles[0].text;
 }
 
+const PROGRAM = `
+  import { indexeddb } from "../../src/storage/indexeddb.js";
+  import { run } from "./program.js";
+  fetch("/input").then((answer) => answer.json()).then((input) => run(input, indexeddb))
+    .catch((error) => ({ failures: [String(error)] }))
+    .then((report) => fetch("/report", { method: "POST", body: JSON.stringify(report) }));`;
+
 /** The page posts its report, so the browser needs no driver. */
-async function inBrowser(input: Input, visit: (url: string) => Promise<unknown>): Promise<Report> {
-  const script = await bundle(`
-    import { indexeddb } from "../../src/storage/indexeddb.js";
-    import { run } from "./program.js";
-    fetch("/input").then((answer) => answer.json()).then((input) => run(input, indexeddb))
-      .catch((error) => ({ failures: [String(error)] }))
-      .then((report) => fetch("/report", { method: "POST", body: JSON.stringify(report) }));`);
+async function inBrowser(
+  input: Input | null,
+  visit: (url: string) => Promise<unknown>,
+  program = PROGRAM,
+): Promise<Report> {
+  const script = await bundle(program);
   const files: Record<string, string> = {
     "/": '<!doctype html><meta charset="utf-8"><script src="/program.js"></script>',
     "/program.js": script,
@@ -121,6 +127,28 @@ test.each((process.env.ENGINES ?? "chromium").split(","))(
     expect(report.checks).toBeGreaterThan(2 * expressions.length);
   },
 );
+
+// A known bug. The worker stands for a tab, and is stuck for 20 s just after it has asked for a commit.
+test
+  .runIf(process.env.ENGINES?.includes("firefox"))
+  .fails("in Firefox, a tab that stops in the middle of a commit holds up no other", async () => {
+    const program = `
+    import { indexeddb } from "../../src/storage/indexeddb.js";
+    indexeddb().open().then(async (storage) => {
+      if (!globalThis.document) {
+        void storage.commit(0, [["rows", "first", {}]]);
+        postMessage("stopping");
+        for (const end = Date.now() + 20_000; Date.now() < end; );
+        return;
+      }
+      await new Promise((stopped) => (new Worker("/program.js").onmessage = stopped));
+      const late = new Promise((resolve) => setTimeout(resolve, 15_000, ["it is held up"]));
+      const failures = await Promise.race([storage.commit(1, [["rows", "second", {}]]).then(() => []), late]);
+      await fetch("/report", { method: "POST", body: JSON.stringify({ failures }) });
+    });`;
+    const visit = (url: string) => start("firefox-esr", "--headless", "--no-remote", url);
+    expect((await inBrowser(null, visit, program)).failures).toEqual([]);
+  });
 
 describe.runIf(!process.env.ENGINES)("in Chromium", () => {
   const MEDIA = join(import.meta.dirname, "../media");
