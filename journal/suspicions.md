@@ -72,6 +72,22 @@ These were not:
 
 ## Devices
 
+- **Leave to skip a gap outlives its connection.** A bug: [gap-skipped-for-another-run](bugs/gap-skipped-for-another-run.md).
+- **A signed-out tab's edit is sent by another user.** A bug: [signed-out-edit-sent-by-another-tab](bugs/signed-out-edit-sent-by-another-tab.md).
+- **An edit on top of one that a restore lost follows `[0, 0]`.** Not now: an edit that is set aside is not followed, as "an edit does not follow one that a restore has lost" in `js/client/test/sync.test.ts` shows.
+- **Bringing back a record takes other users' rejected edits.** A bug: [bringing-back-takes-anothers-edits](bugs/bringing-back-takes-anothers-edits.md).
+- **A move has no time limit.** A bug: [move-waits-for-a-frozen-node](bugs/move-waits-for-a-frozen-node.md).
+- **A file that is rebuilt during a commit lacks edits.** A bug: [rebuilt-file-lacks-edits-in-memory](bugs/rebuilt-file-lacks-edits-in-memory.md).
+- **`reconnect()` drops nothing in a second tab.** A bug: [reconnect-in-second-tab](bugs/reconnect-in-second-tab.md). A takeover counts in its own tab before it is committed, so a full quota does not stop it.
+- **The status is `synced` during a download.** A bug: [synced-during-a-download](bugs/synced-during-a-download.md).
+- **Pieces of a page outlive a download.** A bug: [pieces-outlive-a-download](bugs/pieces-outlive-a-download.md).
+- **With forty spaces a device never goes brief.** By reading, not a bug. [The shortest connection](../docs/limits.md#the-shortest-connection) grows by 50 bytes for each space, and so then has room for a part of 1 KiB.
+- **A lone node on an older disk is not noticed.** For a space that the device has left, a bug: [left-space-has-no-cursor](bugs/left-space-has-no-cursor.md). A trimmed log has nothing to compare a cursor with, and a new device has nothing to compare a cluster with. The promises leave out a lone node's disk, and [the operator is told](../docs/cluster.md) to begin a new epoch.
+- **A device did not report one conflict that the history has.** Not reproduced. `client/roaming_test.go` and `js/client/test/roaming.test.ts` compare each device's conflicts with the server's, on a split field, with moves, trimming and links that keep dropping. In some 90 runs none was missing. They found [conflicts that were listed twice](bugs/moved-conflict-listed-again.md). They do not put a device back to a backup, as the first run did.
+- **Devices on bad links did not drain.** Not reproduced: in the same runs every device drained while its link went on dropping. [A backlog with many moves](bugs/backlog-and-moves-stall-a-device.md) could stall a device for minutes, and may have been the cause.
+- **Wrong reads of merged fields on devices.** The same tests found a cause: [addition-shown-twice-after-return](bugs/addition-shown-twice-after-return.md).
+- **A record shows without the device's edit after two moves and a download.** A bug: [download-forgets-moved-record](bugs/download-forgets-moved-record.md).
+
 ## HTTP, feeds, backups and hostile input
 
 - **Pings are not charged.** A bug: [empty-frames-are-free](bugs/empty-frames-are-free.md).

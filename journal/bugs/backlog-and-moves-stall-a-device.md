@@ -1,0 +1,13 @@
+# A device with a backlog took minutes to catch up with many moves
+
+**How it showed.** The promise check found it: 1,200 pending edits and 450 moves took 98 s and 155 s of CPU.
+
+**Cause.** After every commit the device read its whole queue once for each record that it was withholding. [Early
+barriers](moved-record-with-queued-edit.md) made that worse.
+
+**Fix.** The SDK has an index of the queue by record, and looks for early barriers only when something has changed. The Go client spends at
+most a tenth of its time on that search.
+
+**Test.** There is no unit test. `make promises` has the case.
+
+**Cost.** None.
