@@ -109,10 +109,20 @@ func (tr *Trouble) mergeItems(base, theirs, ours []any) any {
 			items[n], tr.Clashed, tr.Carried = item, true, true
 		}
 	}
-	if slices.IsSorted(slices.DeleteFunc(slices.Clone(o), func(n int) bool { return n >= len(base) })) {
-		return weave(t, o, items)
+	lead, other := t, o
+	isReordered := !slices.IsSorted(slices.DeleteFunc(slices.Clone(o), func(n int) bool { return n >= len(base) }))
+	if isReordered {
+		lead, other = o, t
 	}
-	return weave(o, t, items)
+	// An item that we put first stays first, since an app from before a wrap sees no other.
+	first := []any{}
+	if len(o) > 0 && (isReordered || o[0] >= len(base)) {
+		if item, kept := items[o[0]]; kept {
+			first = append(first, item)
+			delete(items, o[0])
+		}
+	}
+	return append(first, weave(lead, other, items)...)
 }
 
 // identity returns a text that two items share if they are equal, or have one id.

@@ -205,18 +205,20 @@ function changed(base, theirs, ours) {
     const twin = j < 0 ? added.findIndex(({ text }) => text === ours[i]) : -1;
     return twin < 0 ? (old[j] ?? { text: ours[i] }) : added.splice(twin, 1)[0];
   });
-  const stays = (item) => !old.includes(item) || (t.includes(item) && o.includes(item));
   const isInOrder = o
     .filter((item) => old.includes(item))
     .every((item, i, all) => i === 0 || old.indexOf(all[i - 1]) < old.indexOf(item));
   const [lead, other] = isInOrder ? [t, o] : [o, t];
+  const isKept = (item) => !old.includes(item) || (t.includes(item) && o.includes(item));
+  const first = o.slice(0, 1).filter((item) => isKept(item) && !(isInOrder && old.includes(item)));
+  const stays = (item) => isKept(item) && !first.includes(item);
   const merged = lead.filter(stays);
   let next = merged.length;
   for (const item of other.filter(stays).toReversed()) {
     if (merged.includes(item)) next = merged.indexOf(item);
     else merged.splice(next, 0, item);
   }
-  return merged.map(({ text }) => text);
+  return [...first, ...merged].map(({ text }) => text);
 }
 
 /** Reports whether the second of two changes may put a part back. No joined fact holds an object. */

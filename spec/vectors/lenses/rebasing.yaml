@@ -26,9 +26,14 @@ vectors:
     - rejected: record_missing
     - ana v1 updates: {tags: [y, b, x, z]}
     - conflicts: []
-    - v1 reads: {tags: [a, y, b, z]}
+    - v1 reads: {tags: [y, a, b, z]}
     - ana v1 updates: {tags: [y, x, z]}
-    - v1 reads: {tags: [a, y, z]}
+    - v1 reads: {tags: [y, a, z]}
+  an item that replaces a rejected one comes first, as an app that sees only the first must read it:
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {tags: [x]}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana v1 updates: {tags: [y]}
+    - v1 reads: {tags: [y, a, b]}
   a map goes member by member:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {prices: {seal: 2, bolt: 3}}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing

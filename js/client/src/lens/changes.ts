@@ -87,7 +87,10 @@ export class Changes {
     }
     const old = o.filter((n) => n < base.length);
     const isInOrder = old.every((n, i) => i === 0 || old[i - 1] < n);
-    return isInOrder ? weave(t, o, items) : weave(o, t, items);
+    // An item that we put first stays first, since an app from before a wrap sees no other.
+    const first = (!isInOrder || o[0] >= base.length) && items.has(o[0]) ? [items.get(o[0])!] : [];
+    if (first.length > 0) items.delete(o[0]);
+    return [...first, ...(isInOrder ? weave(t, o, items) : weave(o, t, items))];
   }
 }
 
