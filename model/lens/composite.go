@@ -86,7 +86,11 @@ func (t *Translator) row(c *composite, id string, src Space) (Row, bool) {
 	if c.kind == schema.Items {
 		record = id[:max(strings.LastIndex(id, derivedMark), 0)]
 	}
-	for _, sh := range c.sources {
+	direct := c.sources
+	if c.kind == schema.Union && slices.ContainsFunc(direct, func(sh *shape) bool { return strings.HasSuffix(id, sh.placeMark()) }) {
+		direct = nil // a record may have this very id, and yet an older one be shown under it
+	}
+	for _, sh := range direct {
 		for _, row := range t.rowsOf(sh, subject{record, src.Record(sh.Slot, record), src}) {
 			if row.ID == id && (c.kind != schema.Items || row.derived()) {
 				return row, true

@@ -243,6 +243,10 @@ func (d *draft) itemRow(c *composite, n NamedOp) (Row, bool) {
 	parent, named := n.Base[sh.Source.Parent].(string)
 	if !named || slices.ContainsFunc(sh.fields[0].route, func(h *hop) bool { return h.items != nil && h.items.DropsIDs() }) {
 		return d.row(c, n.ID, d)
+	} else if strings.HasSuffix(n.ID, "@"+parent) { // it may have been marked more than once
+		if row, ok := d.row(c, n.ID, d); ok && row.Record == parent {
+			return row, true
+		}
 	}
 	for _, row := range d.rowsOf(sh, subject{parent, d.Record(sh.Slot, parent), d}) {
 		if row.ID == n.ID || row.ID+"@"+parent == n.ID {

@@ -89,10 +89,10 @@ func (t *Translator) rows(c *composite, src Space, s *selection) map[string]Row 
 	rows := s.unique
 	slices.SortStableFunc(s.rest, func(a, b Row) int { return cmp.Compare(a.born, b.born) })
 	for _, row := range s.rest {
-		if _, taken := rows[row.ID]; taken || s.isShared(&row) {
+		for row.ID = s.leastID(&row); rows[row.ID].Table != nil; {
 			row.ID += "@" + row.place()
-			row.Document["id"] = row.ID
 		}
+		row.Document["id"] = row.ID
 		rows[row.ID] = row
 	}
 	return rows

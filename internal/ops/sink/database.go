@@ -187,6 +187,9 @@ func (db *database) create(ctx context.Context, tx pgx.Tx, o owner) error {
 	for _, t := range db.tables {
 		statements = append(statements, t.create)
 	}
+	for _, t := range db.tables {
+		statements = append(statements, t.index)
+	}
 	if err == nil {
 		_, err = tx.Exec(ctx, strings.Join(statements, "; "))
 	}

@@ -226,3 +226,16 @@ func TestARecordThatIsTooLargeToSendStopsNoOther(t *testing.T) {
 		t.Errorf("after the erasure, the rows are %s", o.selects(orderIDs))
 	}
 }
+
+// PostgreSQL names an index after its table, and tables and indexes share their names.
+func TestACollectionMayHaveTheNameThatAnIndexWouldGet(t *testing.T) {
+	t.Parallel()
+	steps, name := customers+", {create: customers_id_idx}", "orders"
+	for range 9 { // the tables are made in any order
+		name += "_pkey"
+		steps += ", {create: " + name + "}"
+	}
+	o := newOfficeWith(t, fmt.Sprintf(orders, ""), steps)
+	o.write("north:a", 1, create("orders", "a", fields{"customer": "Wile"}))
+	o.copyOnce()
+}

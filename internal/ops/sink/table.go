@@ -44,14 +44,15 @@ type table struct {
 	fields       *object
 	longIDs      bool // its ids come from values, so they may be of any length
 	parts        []part
-	create       string
+	// Indexes are made after all tables, so that PostgreSQL gives none the name of one.
+	create, index string
 }
 
 // A part stores some of the columns of a table, and has the statements that write them.
 type part struct {
 	from, to int
 
-	create, upsert, remove, clear, clearThrough string
+	create, index, upsert, remove, clear, clearThrough string
 }
 
 // An object says where each key of a JSON object goes: to a column, or to another object.
@@ -113,14 +114,14 @@ func newTable(columns []schema.Column) *table {
 func (t *table) layOut(name string, partName func(number int) string) {
 	if len(t.names) <= maxPartColumns {
 		t.parts = []part{t.newPart(name, 0, len(t.names))}
-		t.create = t.parts[0].create
+		t.create, t.index = t.parts[0].create, t.parts[0].index
 		return
 	}
 	var joined string
 	for from := 0; from < len(t.names); from += maxPartColumns {
 		stored := partName(len(t.parts) + 1)
 		p := t.newPart(stored, from, min(from+maxPartColumns, len(t.names)))
-		if t.parts, t.create = append(t.parts, p), t.create+p.create+"; "; from == 0 {
+		if t.parts, t.create, t.index = append(t.parts, p), t.create+p.create+"; ", t.index+p.index+"; "; from == 0 {
 			joined = stored
 		} else {
 			joined += " LEFT JOIN " + stored + " USING (space, id)"
@@ -142,14 +143,14 @@ func (t *table) newPart(name string, from, to int) part {
 		}
 		sets, olds, news = sets+fmt.Sprintf(", %s = excluded.%[1]s", names[i]), olds+", t."+names[i], news+", excluded."+names[i]
 	}
-	key, primary, indexes := "space, id", ", PRIMARY KEY (space, id)", ""
+	key := "space, id"
+	p.index = "ALTER TABLE " + name + " ADD PRIMARY KEY (space, id)"
 	if t.longIDs { // the second index is for the owner's joins
-		key, primary = hashedKey, ""
-		indexes = fmt.Sprintf("; CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %[1]s USING hash (id); ALTER TABLE %[1]s REPLICA IDENTITY FULL", name, key)
+		key = hashedKey
+		p.index = fmt.Sprintf("CREATE UNIQUE INDEX ON %s (%s); CREATE INDEX ON %[1]s USING hash (id); ALTER TABLE %[1]s REPLICA IDENTITY FULL", name, key)
 	}
 	// Ids sort by their bytes, as the feed's ranges do. The room left in each page lets most updates skip the index.
-	p.create = fmt.Sprintf(`CREATE TABLE %s (space text COLLATE "C" NOT NULL, id text COLLATE "C" NOT NULL%s%s) WITH (fillfactor = 80)%s`,
-		name, definitions, primary, indexes)
+	p.create = fmt.Sprintf(`CREATE TABLE %s (space text COLLATE "C" NOT NULL, id text COLLATE "C" NOT NULL%s) WITH (fillfactor = 80)`, name, definitions)
 	conflict := "NOTHING"
 	if len(names) > 0 { // comparing images tells 1.5 from 1.50
 		conflict = fmt.Sprintf("UPDATE SET %s WHERE record_image_ne(ROW(%s), ROW(%s))", sets[2:], olds[2:], news[2:])

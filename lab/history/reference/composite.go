@@ -46,8 +46,11 @@ func (s *Space) compose(t *Translator, v *schema.Version, sources []*schema.Tabl
 	}
 	for _, own := range []bool{true, false} {
 		for _, r := range rows {
-			if id := r.doc["id"].(string); r.own == own && !own && (found[id] != nil || uses[id] > 1) {
-				r.doc["id"] = id + "@" + r.place
+			if id := r.doc["id"].(string); r.own == own && !own {
+				for shared := uses[id] > 1; shared || found[id] != nil; shared = false {
+					id += "@" + r.place
+				}
+				r.doc["id"] = id
 			}
 			if r.own == own {
 				found[r.doc["id"].(string)] = r.doc

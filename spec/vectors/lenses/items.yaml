@@ -241,6 +241,27 @@ vectors:
     - v2 reads lines/1@b: {text: Mine}
     - v1 updates jobs/a: {lines: []}
     - v2 lists lines: ["1"]
+  an item that has moved keeps its mark, so a newcomer takes another:
+    - v1 creates jobs/a: {lines: [{id: "1", text: Moved}]}
+    - v1 creates jobs/b: {lines: [{id: "1", text: Other}]}
+    - v2 updates lines/1@b: {job: a}
+    - v1 updates jobs/b: {lines: [{id: "1", text: New}]}
+    - v2 lists lines: [1@a, 1@b, 1@b@b]
+    - v2 updates lines/1@b@b: {text: Newer}
+    - v2 reads lines/1@b: {text: Other}
+    - v1 reads jobs/b: {lines: [{id: "1", text: Newer}]}
+  a row takes as many marks as it needs:
+    - v1 creates jobs/a: {lines: [{id: "1", text: A}, {id: 1@b, text: B}, {id: 1@b@b, text: C}]}
+    - v1 creates jobs/b: {lines: [{id: "1", text: D}]}
+    - v2 lists lines: [1@a, 1@b, 1@b@b, 1@b@b@b]
+  an id with a mark names the row that is listed under it:
+    - v1 creates calls/7: {text: First}
+    - v1 creates emails/7: {text: Second}
+    - v1 creates calls/7@emails: {text: Third}
+    - v2 lists contacts: ["7", 7@emails, 7@emails@calls]
+    - v2 reads contacts/7@emails: {text: Second}
+    - v2 updates contacts/7@emails: {text: Changed}
+    - v1 reads emails/7: {text: Changed}
   in a union the older record keeps it, even while it is deleted:
     - v1 creates emails/7: {text: Mine}
     - v1 creates calls/7: {text: Theirs}

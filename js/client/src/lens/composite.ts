@@ -101,7 +101,7 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
     // It does so even while it is deleted.
     const isOlder = (other: Shape) => (space.born(other, record) || Infinity) < born(row);
     let id = idOf(row) + (sources!.some(isOlder) || uses.get(idOf(row))! > 1 ? mark : "");
-    if (rows.has(id)) id += mark;
+    while (rows.has(id)) id += mark;
     if (id !== idOf(row)) row = { ...row, view: { ...view, fields: { ...view.fields, id } } };
     rows.set(idOf(row), row);
   }
