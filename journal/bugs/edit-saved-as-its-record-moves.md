@@ -9,3 +9,5 @@
 **Test.** "a job that moves while an edit to it is being saved is not shown without the edit" in `js/client/test/consistency.test.ts`.
 
 **Cost.** One lookup for each op, on a device with several spaces.
+
+**Review.** The new copy still showed without the edit until that had been saved. The views now hide it meanwhile, and the test watches for it.

@@ -321,13 +321,14 @@ test("a job that moves while an edit to it is being saved is not shown without t
   disk = new Promise((resolve) => (write = resolve));
   await line.say(move(PURGE, 2));
   const saved = jobs.update("a", { hours: 5 });
+  const [there, shown] = [db.space(other).jobs, new Set()];
+  there.watchOne("a", (record) => record && shown.add(record.hours));
   write();
   await saved;
   await pass();
-  const there = db.space(other).jobs;
   expect(there.get("a")).toBeUndefined();
   for (let barrier = 0; barrier < 2; barrier++) await line.level(2);
-  expect(there.get("a").hours).toBe(5);
+  expect([there.get("a").hours, [...shown]]).toEqual([5, [5]]);
 });
 
 test("a brief connection lists only the newest unfinished frames", () => {

@@ -295,3 +295,30 @@ test.each(Object.keys(COVERED).flatMap((kind) => [[kind, true] as const, [kind, 
     expect(jobs.get("j")[field]).toEqual(stored ?? expect.stringMatching(/^pump is .*fine/));
   },
 );
+
+test("a form that is open across an amendment has no conflict with the write that it showed", async () => {
+  const convert = (factor: string) =>
+    `{version: 2, steps: [{convert: jobs.cm, to: {mm: number}, up: cm * ${factor}, down: mm / ${factor}}]}`;
+  const [dir, amendment] = [scratchDir(), join(scratchDir(), "002.yaml")];
+  writeFileSync(
+    join(dir, "001.yaml"),
+    "{version: 1, steps: [{create: jobs, fields: {cm: number}}]}",
+  );
+  writeFileSync(join(dir, "002.yaml"), convert("100.0"));
+  writeFileSync(amendment, convert("10.0"));
+  const node = await startCluster("--migrations", dir);
+  onTestFinished(() => node.stop());
+  const open = (version: number) =>
+    launch(version, { url: node.url, schema: generate(version, dir) });
+  const [old, { db, jobs }] = [await open(1), await open(2)];
+  await old.jobs.create({ id: "j", cm: 4 });
+  await old.jobs.update("j", { cm: 5 });
+  for (const each of [old.db, db]) await each.synced();
+  const shown = jobs.get("j");
+  await node.migrate("amend", amendment);
+  await db.synced();
+  expect([shown.mm, jobs.get("j").mm]).toEqual([500, 50]);
+  await jobs.update(shown, { ...shown, mm: 70 });
+  await db.synced();
+  expect([jobs.get("j").mm, db.conflicts]).toEqual([70, []]);
+});

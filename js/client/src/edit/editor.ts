@@ -109,7 +109,7 @@ export class Editor {
       sight.missed.size + sight.covered.size > 0 && views.seenBy(space, ops) === Infinity;
     const logged = isStale ? shownSince(shown.view, edit, sight) : undefined;
     const followed = this.followed(store.rows, { edit, followed: logged });
-    const held = heldRecords(store.rows, edit, views.lenses.reader);
+    const held = (shown.held = heldRecords(store.rows, edit, views.lenses.reader));
     const saved = new Promise<Edit>((resolve, reject) => {
       this.unsaved.push({ edit, followed, held, shown, restores, resolve, reject });
     });

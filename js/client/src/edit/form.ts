@@ -15,7 +15,7 @@
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";
 import { items, MAX_OPS, put } from "../lens/index.js";
-import type { Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
+import type { Cell, Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { device, DISMISSED, REJECTED } from "../store/layout.js";
 import { traceOf } from "../store/queue.js";
@@ -161,6 +161,7 @@ export class Form {
         equal(shown, valueAt(reader.view(shape, id, cells.slice(0, end), this.view).fields, keys))
       )
         return;
+      if (this.wasShownBefore(shape, id, field, cells.slice(0, end), shown)) return;
       if (this.wasCovered(cells[end - 1], id, field, shown)) return;
       // The device's own write may have been merged with somebody else's, whose cell has then gone. That is the
       // one that was missed, whether the merge was made here or, since the form was opened, by the server.
@@ -176,6 +177,27 @@ export class Form {
       if (wasShown) this.seen = Math.min(this.seen, position - 1);
       else this.miss(logged);
     }
+  }
+
+  /**
+   * Reports whether some cells read as they were shown under lenses that have since been amended. A field with a
+   * rule is left to merge, so that only the user's change to the mistaken value is saved.
+   */
+  private wasShownBefore(
+    shape: Shape,
+    id: string,
+    field: ShapeField,
+    cells: Cell[],
+    shown: unknown,
+  ): boolean {
+    const { reader, version, formerReaders } = this.view.lenses;
+    if (reader.rule(field.slot, { version, revision: Infinity })) return false;
+    return formerReaders.some((former) => {
+      const then = former.shape(version, shape.name);
+      return (
+        then && equal(shown, valueAt(former.view(then, id, cells, this.view).fields, field.keys))
+      );
+    });
   }
 
   /**

@@ -32,6 +32,7 @@ export class Lenses {
   private readonly writers = new Map<string, Translator>();
   private readonly lacksBundle: boolean;
   private plain?: Translator;
+  private earlier?: Translator[];
 
   constructor(
     private readonly rows: Rows,
@@ -63,6 +64,17 @@ export class Lenses {
       .map(({ kind, number, version }) => [kind, number, version && functionsOf(version)]);
     const causes = [this.firstForeignSlot, this.tooNew, device(rows)?.restores, amendments];
     this.signature = `${this.fingerprint}.${hashText(JSON.stringify([causes, functions]))}`;
+  }
+
+  /** Returns the readers that the app had before each amendment or rollback. */
+  get formerReaders(): Translator[] {
+    const entries = this.tooNew ? [] : [...this.rows.all(CATALOG).values()];
+    return (this.earlier ??= entries.flatMap(({ kind }, i) => {
+      if (kind !== "amend" && kind !== "rollback") return [];
+      const catalog = new Catalog(entries.slice(0, i));
+      const versions = new Map([...this.versions, ...catalog.versions]);
+      return new Translator(versions.values(), catalog.eras);
+    }));
   }
 
   /** Returns the lenses for one space, whose records may be from before a restore. */

@@ -11,18 +11,22 @@ import {
   FORMER,
   QUEUE,
   READERS,
+  SPACES,
   type QueuedEdit,
 } from "../store/layout.js";
 import { Lenses } from "../store/lenses.js";
 import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
+import type { Key } from "../wire/pages.js";
 import { SpaceView, type Layer } from "./space-view.js";
 
 /** An edit as a view shows it. */
 export interface Shown {
   readonly view: SpaceView;
   layer: Layer;
+  /** While it is unsaved, the records that it needs and that its space then held. */
+  held?: readonly Key[];
 }
 
 const pinKey = (space: string, { table, id }: Op) => `${space} ${table} ${id}`;
@@ -38,6 +42,8 @@ export class Views {
   /** The keys of the edits that are on show in a space to which their records have moved. */
   readonly late = new Set<string>();
   private lastKey = "";
+  /** Unsaved layers that hide the new copy of a record which has moved while an edit to it is being saved. */
+  private veils: Shown[] = [];
   /** By record, an unsaved layer that shows it as the device last edited it: see `Database.steady`. */
   private readonly pins = new Map<string, Shown>();
 
@@ -117,6 +123,7 @@ export class Views {
   discard(shown: Shown): void {
     this.unsaved.delete(shown);
     shown.view.removeLayer(shown.layer);
+    if (shown.held) this.veil();
   }
 
   /** Takes in writes that have reached the rows, and who the user now is. */
@@ -140,6 +147,23 @@ export class Views {
       else if (bucket === QUEUE && !restack) restack = !this.updateEdit(key);
     }
     if (restack) this.restack();
+    this.veil();
+  }
+
+  /** Once such an edit is in the queue, the store withholds the copy itself. */
+  private veil(): void {
+    for (const veil of this.veils) this.discard(veil);
+    const { rows, lenses } = this;
+    const stored = (space: string, { table, id }: Key) => rows.copy(space).table(table).get(id);
+    const gone = [...this.unsaved].flatMap(({ view, held = [] }) =>
+      held.filter((key) => !stored(view.name, key)?.length),
+    );
+    this.veils = [...(gone.length > 0 ? rows.all(SPACES).keys() : [])].map((space) => {
+      const arrived = gone.filter((key) => lenses.decode(stored(space, key)).arrived);
+      const ops = arrived.map((key): Op => ({ ...key, kind: PURGE, sets: [] }));
+      return this.show({ space, version: lenses.version, ops, seen: 0 });
+    });
+    for (const veil of this.veils) this.unsaved.add(veil);
   }
 
   /** Returns false if the edit should be on show, but not on top. */
