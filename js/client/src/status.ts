@@ -42,12 +42,12 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
     return { status: "held", reason };
   }
   if (catalog.withdrawn.has(version)) return { status: "withdrawn" };
-  const isDownloading = situation.spaces.some(
-    (space) => rows.get(SPACES, space)?.download && !(space in (report.denied ?? {})),
-  );
-  const isWhole =
-    isCaughtUp(situation) && !isDownloading && withheld(rows, report.caughtUp ?? []).length === 0;
-  return { status: isWhole && !front && !saving ? "synced" : "syncing" };
+  const isDownloading = () =>
+    situation.spaces.some(
+      (space) => rows.get(SPACES, space)?.download && !(space in (report.denied ?? {})),
+    );
+  const isWhole = isCaughtUp(situation) && withheld(rows, report.caughtUp ?? []).length === 0;
+  return { status: isWhole && !front && !saving && !isDownloading() ? "synced" : "syncing" };
 }
 
 /** Reports whether queries show all that the cursors stand for. */

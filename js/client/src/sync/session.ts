@@ -203,6 +203,7 @@ export class Session {
     const due = [...tx.all(ARRIVALS)].filter(
       ([key, { space, left }]) => !left && this.feeds.get(space)?.caughtUp && !awaited.has(key),
     );
+    if (due.length === 0) return [];
     const state = [
       device(tx).lastDecided,
       this.rows.all(QUEUE).size,
