@@ -39,17 +39,31 @@ func (t *Translator) Rows(version uint32, collection string, src Space) []Row {
 	return t.sortedRows(version, collection, src, &selection{wants: func(string) bool { return true }})
 }
 
-// RowsAmong returns those records of a composite that have one of some ids, in order of id.
-func (t *Translator) RowsAmong(version uint32, collection string, ids []string, src Space) []Row {
+// RowsAmong returns those records of a composite that have one of some ids, in order of id. It also returns those of the ids
+// that several items share, and so no record has.
+func (t *Translator) RowsAmong(version uint32, collection string, ids []string, src Space) (rows []Row, shared []string) {
 	ids = slices.Sorted(slices.Values(ids))
-	rows := t.sortedRows(version, collection, src, &selection{wants: func(id string) bool {
+	s := &selection{wants: func(id string) bool {
 		i, _ := slices.BinarySearch(ids, id)
 		return i < len(ids) && strings.HasPrefix(ids[i], id)
-	}})
-	return slices.DeleteFunc(rows, func(row Row) bool {
+	}}
+	rows = slices.DeleteFunc(t.sortedRows(version, collection, src, s), func(row Row) bool {
 		_, found := slices.BinarySearch(ids, row.ID)
 		return !found
 	})
+	return rows, slices.DeleteFunc(ids, func(id string) bool { return s.uses[id] < 2 })
+}
+
+// CreatesOverItem reports whether an op creates an item of an extracted array that its record has already, and so updates that.
+func (t *Translator) CreatesOverItem(version uint32, n *NamedOp, src Space) bool {
+	c := t.composite(version, n.Collection)
+	if c == nil || c.kind != schema.Items || n.Op != Create.String() {
+		return false
+	}
+	sh := c.sources[0]
+	parent := cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent)
+	rows := t.rowsOf(sh, subject{parent, src.Record(sh.Slot, parent), src})
+	return slices.ContainsFunc(rows, func(row Row) bool { return row.ID == n.ID || row.ID+"@"+parent == n.ID })
 }
 
 // RowsAfter returns the first records of a composite whose ids follow one, in order of id. If it stops short of the

@@ -34,7 +34,7 @@ func checkParts(t *testing.T, name string, s *lens.State) {
 			}
 			for i, row := range whole {
 				alone, _ := tr.Row(v.Number, collection, row.ID, s)
-				among := tr.RowsAmong(v.Number, collection, []string{row.ID, "none"}, s)
+				among, _ := tr.RowsAmong(v.Number, collection, []string{row.ID, "none"}, s)
 				if !reflect.DeepEqual(alone.Document, row.Document) || !reflect.DeepEqual(among, whole[i:i+1]) {
 					t.Fatalf("%s: by id, %s has %v and %v, and not %v", name, collection, alone, among, row)
 				}

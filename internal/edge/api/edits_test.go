@@ -241,3 +241,20 @@ func TestAnEditThatMayOnlyCreateLeavesARecordThatHasMovedAlone(t *testing.T) {
 	s.do("POST", crew+"/edits", body).verdicts("id_taken")
 	s.get("/v1/spaces/south:crew/records/inspections/i1?version=1").has(`{"title": "mine"}`)
 }
+
+func TestAnImportLeavesAloneAnItemOfAnArrayThatSharesItsID(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {lines: {type: array, of: {id: string, text: string}}}}`, `{extract: jobs.lines, into: lines, parent: job}`)
+	const lines = `{"lines": [{"id": "1", "text": "mine"}]}`
+	s.write(1, "tablet", 1, op("create", "jobs", "a", lines), op("create", "jobs", "b", lines)).verdicts("applied", "applied")
+	if known := must.Get(s.client().Known(t.Context(), "north:crew", "lines", 2, []string{"1", "2"})); !slices.Equal(known, []string{"1"}) {
+		t.Errorf("the ids that are taken are %v", known)
+	}
+	const imported = `{"job": "a", "text": "imported"}`
+	body := fmt.Sprintf(`{"version": 2, "writer": "import", "onlyNew": true, "edits": [{"seq": 1, "ops": [%s]}, {"seq": 2, "ops": [%s]}]}`,
+		op("create", "lines", "1", imported), op("create", "lines", "2", imported))
+	for range 2 { // the second is a retry
+		s.do("POST", crew+"/edits", body).verdicts("id_taken", "applied")
+	}
+	s.get(crew + "/records/jobs/a?version=1").has(`{"lines": [{"text": "mine"}, {"text": "imported"}]}`)
+}

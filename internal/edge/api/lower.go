@@ -98,7 +98,7 @@ func (s *Server) lowerFirst(c *call, name string, in *submission, edits []unread
 	if !edit.needsRecords {
 		return edits, nil
 	}
-	named := &reads.NamedEdit{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}, Seq: edit.Seq, Seen: edit.Seen.Position}
+	named := &reads.NamedEdit{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}, Seq: edit.Seq, Seen: edit.Seen.Position, OnlyNew: in.OnlyNew}
 	if err := c.compute(weight, func() error { named.Ops, _ = edit.readOps(); return nil }); err != nil {
 		return nil, err
 	}

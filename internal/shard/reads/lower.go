@@ -3,6 +3,7 @@ package reads
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -23,6 +24,8 @@ type NamedEdit struct {
 	Seq    uint64
 	Seen   uint64
 	Ops    []lens.NamedOp
+	// OnlyNew is that of [space.Batch]. To a shard, a new item of an array is only a write to that.
+	OnlyNew bool `json:",omitempty"`
 	// Sought is what [Fetch] is to find, and Holders what it is to return only if it holds an item that an op names.
 	Sought, Holders []space.Sought
 	// Fetched is what [Lower] is to take as part of its space.
@@ -56,7 +59,7 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	}
 	l := s.lowering()
 	lowered.Next = next
-	ops, err := s.t.ResolveIn(s.Version, s.Edit.Ops, l, true)
+	ops, err := l.resolveEdit()
 	if lowered.Refused, _ = errors.AsType[*lens.Error](err); err == nil {
 		edit := wire.Edit{Ops: ops, Seen: s.sightOf(s.Edit.Writer).next(s.Version, ops)}
 		lowered.Body = edit.Append(nil)
@@ -88,6 +91,15 @@ func (s *scene) lowering() *lowering {
 		}
 	}
 	return l
+}
+
+func (l *lowering) resolveEdit() ([]lens.Op, error) {
+	for i := 0; i < len(l.Edit.Ops) && l.Edit.OnlyNew; i++ {
+		if op := &l.Edit.Ops[i]; l.t.CreatesOverItem(l.Version, op, l) {
+			return nil, &lens.Error{Code: lens.IDTaken, Reason: fmt.Sprintf("%s %.80q exists already", op.Collection, op.ID)}
+		}
+	}
+	return l.t.ResolveIn(l.Version, l.Edit.Ops, l, true)
 }
 
 func (l *lowering) Record(table schema.Slot, id string) *lens.Record {

@@ -181,7 +181,11 @@ var Known = define("known", func(s *scene) (model.IDs, *model.Problem) {
 	tables, rows := []*schema.Table{s.table}, map[string]bool{}
 	if s.table == nil {
 		tables = s.t.Catalog().Version(s.Version).Sources(s.Collection)
-		for _, row := range s.t.RowsAmong(s.Version, s.Collection, s.IDs, s) {
+		among, shared := s.t.RowsAmong(s.Version, s.Collection, s.IDs, s)
+		for _, id := range shared {
+			rows[id] = true
+		}
+		for _, row := range among {
 			rows[row.ID] = s.View.Record(row.Table.Slot, row.Record) != nil // an entity may be only implied
 		}
 	}
