@@ -129,7 +129,7 @@ test-audit: build $(SDK) $(SQLITE)
 
 # The open bugs that need real devices. Each test is expected to fail, so none fails the run.
 test-known: build $(SDK)
-	cd lab/bugs && node --test --test-reporter=spec --test-concurrency=2 *.test.js
+	cd lab/bugs && node --test --test-reporter=spec --test-concurrency=2
 
 SEED ?= 1
 audit: PROBES = $(filter-out probes/leaders.test.js,$(patsubst lab/audit/%,%,$(wildcard lab/audit/probes/*.test.js)))
