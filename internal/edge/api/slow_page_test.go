@@ -3,10 +3,12 @@ package api_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 )
@@ -77,5 +79,22 @@ func TestASlowReplayIsDoneInSteps(t *testing.T) {
 			t.Errorf("after %d steps, the change is %s, want %s", steps, answer.Bytes, want)
 		}
 		break
+	}
+}
+
+func TestAReplayThatTheCacheCannotHoldIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	s := start(t, func(config *node.Config) { config.CacheBytes = 64 << 10 })
+	s.write(1, "w", 1, create("a", fmt.Sprintf(`{"title": %q}`, strings.Repeat("x", 100_000)))).verdicts("applied")
+	for n := range 9 {
+		s.write(1, "w", 2+n, update("a", fmt.Sprintf(`{"address": "%d High St, Leeds, LS1"}`, n)))
+	}
+	q := reads.Question{Space: "north:crew", Version: 5, Epoch: s.node.Cluster.Identity().Epoch, Limit: 1, Wait: time.Nanosecond, Collection: "inspections", ID: "a", After: 8}
+	for steps := 0; ; steps++ {
+		if problem := must.Get(routing.AskAbout(t.Context(), s.node.Shards, q.Space, reads.History, q)).Problem; problem == nil {
+			break
+		} else if steps > 10 {
+			t.Fatalf("the history gets no further: %v", problem)
+		}
 	}
 }

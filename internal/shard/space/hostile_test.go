@@ -118,6 +118,24 @@ func TestTheTracesOfARejectedEditAreInProportionToIt(t *testing.T) {
 	}
 }
 
+// A request's names are read without regard to case, and "parent" has 64 spellings.
+func TestAnOpThatSpellsItsParentInEveryWayLeavesFewTraces(t *testing.T) {
+	r := startRig(t, fernhollow())
+	op := map[string]any{"set": map[string]any{"notes": fileRefs(0, 2000)}}
+	for spelling := range 64 {
+		name := []byte("parent")
+		for i := range name {
+			name[i] -= byte(spelling >> i & 1 * ('a' - 'A'))
+		}
+		op[string(name)] = fmt.Sprintf("%0*d", lens.MaxIDBytes, spelling)
+	}
+	b := r.refused(mallory, lens.Invalid, Draft{JSON: string(must.Get(json.Marshal([]any{op})))})
+	b.Quotas.Rejected = 1
+	if size, written := len(b.Command()), r.bytesWritten(b); written > 25*size {
+		t.Errorf("a command of %d bytes has written %d", size, written)
+	}
+}
+
 func TestADraftWithAHostOfIDsIsNotSearchedForErasedRecords(t *testing.T) {
 	r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure}})
 	t.Cleanup(r.close)

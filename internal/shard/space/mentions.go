@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -190,8 +191,9 @@ func (s *state) keepTraces(kept *Kept) {
 		isBare := bareIn(kept.JSON)
 		slots := slotsByName(s.machine.catalog().Version(kept.Version))
 		for _, op := range ops {
+			own := fewIDsIn(op)
 			find.eachNamedFile(op, "", nil, func(hash, name string, item []string) {
-				for _, id := range slices.Concat(idsIn(op), item) {
+				for _, id := range slices.Concat(own, item) {
 					s.keepMention(mention{kept.Position, hash, 0, wire.Key{ID: id}, isBare(hash)})
 				}
 				for _, slot := range slots[name] {
@@ -200,6 +202,20 @@ func (s *state) keepTraces(kept *Kept) {
 			})
 		}
 	}
+}
+
+// fewIDsIn is idsIn, but with one spelling of each name: that in lower case, if it is there. Each id costs a row for each file.
+func fewIDsIn(item any) []string {
+	object, _ := item.(map[string]any)
+	var id, parent string
+	for name := range object {
+		if strings.EqualFold(name, "id") {
+			id = max(id, name)
+		} else if strings.EqualFold(name, "parent") {
+			parent = max(parent, name)
+		}
+	}
+	return idsIn(map[string]any{id: object[id], parent: object[parent]})
 }
 
 // eachNamedFile gives f each file in an HTTP writer's JSON, with its key and the ids of the innermost item around it.
@@ -214,7 +230,7 @@ func (find fileFinder) eachNamedFile(v any, name string, item []string, f func(h
 			find.eachNamedFile(each, name, item, f)
 		}
 	case map[string]any:
-		if ids := idsIn(v); ids != nil {
+		if ids := fewIDsIn(v); ids != nil {
 			item = ids
 		}
 		for name, each := range v {

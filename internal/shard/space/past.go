@@ -54,8 +54,10 @@ func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64, late 
 			if position <= from || position > to {
 				continue
 			} else if from < reached && reached < position && late() {
-				v.keepReplayed(unfinished, then, reached)
-				return nil
+				if v.keepReplayed(unfinished, then, reached); v.reader.machine.store.unpacked.get(unfinished) != nil {
+					return nil
+				}
+				late = func() bool { return false } // the cache is too small, so the next call would have to start again
 			}
 			if reached = position; v.reader.mayReplay(t) {
 				v.reader.translator.Update(then, &t.op, t.index, t.from)
