@@ -468,7 +468,7 @@ export function tamper(events, { violations }) {
     [
       "an edit is rejected with no ground",
       /no ground/,
-      (all) => (find(all, "rejected")[0].code = "invalid"),
+      (all) => find(all, "rejected").forEach((x) => (x.code = "invalid")),
     ],
     [
       "a rejected edit has an effect",
