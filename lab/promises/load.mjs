@@ -148,7 +148,7 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
       ws.on("open", () =>
         ws.send(
           Buffer.concat([
-            frame(1, 4, token, noise(16).replace(/\W/g, "x"), 2, fingerprint, 1000, 0, 0, 0, "", 0),
+            frame(1, 5, token, noise(16).replace(/\W/g, "x"), 2, fingerprint, 1000, 0, 0, 0, "", 0),
             frame(2, BIG[i % BIG.length], 0, "", 0),
           ]),
         ),

@@ -26,7 +26,7 @@ type Hello struct {
 }
 
 // Understood reports whether this release speaks the device's protocol.
-func (f *Hello) Understood() bool { return f.Protocol == Protocol || f.Protocol == PushOnlyProtocol }
+func (f *Hello) Understood() bool { return PushOnlyProtocol <= f.Protocol && f.Protocol <= Protocol }
 
 func (*Hello) kind() byte { return kindHello }
 

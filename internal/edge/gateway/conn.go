@@ -227,7 +227,7 @@ func (c *conn) handle(frame wire.Frame) error {
 	case *wire.Push:
 		return c.push(frame)
 	case *wire.Follow:
-		if c.hello.Protocol == wire.PushOnlyProtocol {
+		if c.hello.Protocol < wire.Protocol {
 			return upgradeRequired("this server speaks protocol %d, not %d", wire.Protocol, c.hello.Protocol)
 		}
 		return c.follow(frame)
