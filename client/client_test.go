@@ -407,12 +407,12 @@ func TestADeleterIsToldOfEachEditOfAnHTTPRequestThatItTurnsAway(t *testing.T) {
 	must.Get(hers.Delete(inspections, "x"))
 	w.sync(ana)
 	request := model.Edits{Version: 1, Writer: "office"}
-	for i, notes := range []string{"first", "second"} {
+	for i, notes := range []string{"first", "second", "second", "second"} {
 		ops := []lens.NamedOp{{Op: "update", Collection: inspections, ID: "x", Set: fields{"notes": notes}}}
 		request.Edits = append(request.Edits, model.Edit{Seq: uint64(i + 1), Ops: ops})
 	}
 	must.Get(admin.New(w.url, "").Submit(w.ctx, w.space, request))
-	if w.sync(ana); len(ana.Conflicts()) != 2 {
+	if w.sync(ana); len(ana.Conflicts()) != len(request.Edits) {
 		t.Errorf("the conflicts are %v", ana.Conflicts())
 	}
 }

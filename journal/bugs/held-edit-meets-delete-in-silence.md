@@ -4,8 +4,10 @@
 
 **Cause.** A held edit that was rejected again took no place in the log.
 
-**Fix.** If a delete is to blame, it now logs the refusal as any edit would. Its ops have its ticket, so they count once, whoever makes them again. There is none if its own device has since deleted a record that it changes.
+**Fix.** If a delete is to blame, it now logs the refusal as any edit would. Its ops have its ticket, so they count once, whoever makes them again.
 
 **Test.** `TestADeleterIsToldOfAHeldEditThatItsDeleteTurnsAway` and `TestAHeldEditThatADeleteHasTurnedAwayCountsOnce` in `internal/shard/space/held_test.go`.
 
 **Cost.** A refusal may be logged under the launch of held edits.
+
+**Review.** A delete of the parent, and a delete that was undone, were tried. [Both went wrong](held-edit-blames-the-wrong-delete.md), and are fixed.

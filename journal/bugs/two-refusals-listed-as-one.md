@@ -4,8 +4,10 @@
 
 **Cause.** [A device lists one copy of a conflict](moved-conflict-listed-again.md), and names an HTTP writer's edit by its time and its lost value. The edits of one request have one time, and a refusal has no lost value.
 
-**Fix.** The name of such a conflict includes its work, but for the positions of items, which a move changes. Two edits of one request that write the very same are still listed once.
+**Fix.** The name of such a conflict includes its work, but for the positions of items, which a move changes.
 
 **Test.** `TestADeleterIsToldOfEachEditOfAnHTTPRequestThatItTurnsAway` in `client/client_test.go`, and "a delete that turns away two edits of one HTTP request is listed with each" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** Edits that write the very same were still listed once. [That is fixed](twin-refusals-listed-as-one.md).

@@ -317,7 +317,7 @@ func (p *process) fetch(t replica.Task, finish func(cluster.Fetcher)) {
 			} else if offered, err := r.Offer(t.Index); err == nil {
 				source.enqueue(group, func(done func()) {
 					base = offered
-					write, _ = source.worker(group).Capture()
+					write, _ = source.worker(group).Capture(nil)
 					done()
 				})
 			}

@@ -62,9 +62,11 @@ func writesIn(cells []Cell) []Cell {
 	return all
 }
 
-// refusal appends the conflict of a rejected edit with the delete that it had not seen.
+// refusal appends the conflict of a rejected edit with the delete that it had not seen. A device that has itself
+// deleted what its held edit needs has given that work up.
 func refusal(r *Record, op *Op, from *Origin, conflicts []Conflict) []Conflict {
-	if !r.Deleted || from.saw(&r.Deletion, "") {
+	givenUp := from.Launch == RetryLaunch && from.Subject == r.Deletion.Subject && from.Author == r.Deletion.Author
+	if !r.Deleted || givenUp || from.saw(&r.Deletion, "") {
 		return conflicts
 	}
 	return append(conflicts, Conflict{

@@ -197,6 +197,9 @@ func (a *Applier) refill(t replica.Task, fetch Fetcher) (Outcome, error) {
 	err = a.replace(a.damage.Load() != nil, func() error { return a.machine.Restore(in) })
 	switch {
 	case err == nil:
+		if c, ok := stream.(*copier); ok {
+			base = c.base // the sender may have gone on from a later state
+		}
 		return Outcome{Tell: func() { t.Replica.Refilled(base) }, Refilled: true}, nil
 	case errors.Is(err, errNoRoomToCopy) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		// The old state is of no use, since no log follows on from it. The next try deletes it first.
@@ -234,17 +237,30 @@ func (a *Applier) Query(generation uint64, req []byte) (answer []byte, err error
 	return answer, err
 }
 
+func (a *Applier) snapshot() (snapshot Snapshot, err error) {
+	err = a.use(func() (err error) { snapshot, err = a.machine.Snapshot(); return err })
+	return snapshot, err
+}
+
 // Capture returns what writes the present state out for another replica, and then lets go of it. That may run
-// beside later tasks, and must be called once.
-func (a *Applier) Capture() (write func(io.Writer) error, err error) {
-	var snapshot Snapshot
-	if err := a.use(func() (err error) { snapshot, err = a.machine.Snapshot(); return err }); err != nil {
+// beside later tasks, and must be called once. It calls renew for a later state whenever it gets [ErrOutdated].
+func (a *Applier) Capture(renew func() (Snapshot, error)) (write func(io.Writer) error, err error) {
+	snapshot, err := a.snapshot()
+	if err != nil {
 		return nil, err
 	}
 	generation := a.generation.Load()
 	return func(w io.Writer) error {
 		out := &trailingWriter{to: w, trusted: func() bool { return a.damage.Load() == nil && a.generation.Load() == generation }}
-		err := a.use(func() error { _, err := snapshot.WriteTo(out); return err })
+		writeOn := func() error { _, err := snapshot.WriteTo(out); return err }
+		err := a.use(writeOn)
+		for errors.Is(err, ErrOutdated) {
+			var later Snapshot
+			if later, err = renew(); err == nil {
+				snapshot.(Resumable).Resume(later)
+				err = a.use(writeOn)
+			}
+		}
 		if err = errors.Join(err, snapshot.Close()); err != nil {
 			return err
 		}

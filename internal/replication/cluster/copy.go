@@ -20,6 +20,11 @@ import (
 // a stream to a node that has the state, and sends its group and the index that the state must have reached. It is
 // sent a replica.Base, the state in compressed chunks, and then an empty message if all of that was sound. It
 // acknowledges each chunk once it has taken it in.
+//
+// The sender may go on from a later state: see [Resumable]. It then first sends laterBase, and the replica.Base of that state.
+
+// laterBase is the first byte of no chunk, since it would say that the chunk is empty.
+const laterBase = 0
 
 const (
 	// copyWindow is how many chunks may be on their way.
@@ -28,6 +33,8 @@ const (
 	// under pressure, it slows down towards pressedBytesPerSecond.
 	copyBytesPerSecond    = 64 << 20
 	pressedBytesPerSecond = 16 << 20
+	// renewPause is the pause before a sender asks its replica again for a later state.
+	renewPause = 100 * time.Millisecond
 	// offerTimeout bounds the wait for a copy to begin, and chunkTimeout each wait after that.
 	offerTimeout = 5 * time.Second
 	chunkTimeout = time.Minute
@@ -53,6 +60,8 @@ func receiveWithin(ctx context.Context, stream *peer.Stream, limit time.Duration
 type copier struct {
 	node          *Node
 	group         uint64
+	replica       *replica.Replica
+	base          replica.Base
 	stream        *peer.Stream
 	chunk, unread []byte
 	ended         bool
@@ -70,9 +79,14 @@ func (c *copier) fetch(t replica.Task) (base replica.Base, _ io.Reader, err erro
 	if err != nil {
 		return base, nil, err
 	}
-	r := wire.NewReader(wire.Freeze(offer))
-	base = replica.ReadBase(&r)
-	return base, c, r.Done()
+	c.replica, err = t.Replica, c.readBase(offer)
+	return c.base, c, err
+}
+
+func (c *copier) readBase(encoded []byte) error {
+	r := wire.NewReader(wire.Freeze(encoded))
+	c.base = replica.ReadBase(&r)
+	return r.Done()
 }
 
 func (c *copier) Read(p []byte) (int, error) {
@@ -86,6 +100,13 @@ func (c *copier) Read(p []byte) (int, error) {
 		pause.For(c.node.ctx, time.Until(c.due))
 		packed, err := receiveWithin(c.node.ctx, c.stream, chunkTimeout)
 		if c.ended = err == nil && len(packed) == 0; c.ended {
+			continue
+		} else if err == nil && packed[0] == laterBase {
+			if err := c.readBase(packed[1:]); err != nil {
+				return 0, err
+			}
+			index := c.base.Index
+			c.node.loop.soon(func() { c.replica.RefillAdvanced(index) })
 			continue
 		}
 		if err == nil {
@@ -118,7 +139,13 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 	sent := make(chan struct{})
 	// The state is captured between two tasks, and sent beside the later ones.
 	send := func(w *worker, base replica.Base) {
-		write, err := w.applier.Capture()
+		write, err := w.applier.Capture(func() (later Snapshot, err error) {
+			if later, base, err = n.laterState(ctx, w, base.Index); err == nil {
+				n.logger.Info("a copy goes on from a later state, so that it keeps no erased values", "group", group, "index", base.Index)
+				_ = stream.Send(base.Append([]byte{laterBase})) // if this fails, so does the next chunk
+			}
+			return later, err
+		})
 		n.workers.Go(func() {
 			defer close(sent)
 			if err == nil {
@@ -145,6 +172,47 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 	select {
 	case <-sent:
 	case <-ctx.Done():
+	}
+}
+
+// laterState captures the state of a worker's replica again, between two tasks, provided that it has reached an index.
+func (n *Node) laterState(ctx context.Context, w *worker, index uint64) (Snapshot, replica.Base, error) {
+	type captured struct {
+		state Snapshot
+		base  replica.Base
+		err   error
+	}
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	done := make(chan captured)
+	capture := func(base replica.Base) {
+		state, err := w.applier.snapshot()
+		select {
+		case done <- captured{state, base, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = state.Close()
+			}
+		}
+	}
+	for offered := false; !offered; {
+		err := n.loop.do(func() {
+			if r := n.loop.core.Replica(w.group); r != nil && n.loop.worker(w.group) == w {
+				base, err := r.Offer(index)
+				if offered = err == nil; offered {
+					w.enqueue(job{run: func() { capture(base) }})
+				}
+			}
+		})
+		if err != nil || !offered && !pause.For(ctx, renewPause) {
+			return nil, replica.Base{}, replica.ErrNotHere
+		}
+	}
+	select {
+	case c := <-done:
+		return c.state, c.base, c.err
+	case <-ctx.Done():
+		return nil, replica.Base{}, ctx.Err()
 	}
 }
 

@@ -52,6 +52,16 @@ type Snapshot interface {
 	io.Closer
 }
 
+// ErrOutdated is how the WriteTo of a [Resumable] says that it has stopped, because it should not keep so old a state.
+var ErrOutdated = errors.New("the snapshot is to go on from a later moment")
+
+// A Resumable is a Snapshot that can go on from a later one.
+type Resumable interface {
+	Snapshot
+	// Resume takes over a later Snapshot of the same Machine. The next WriteTo continues the stream, which is then one of that state.
+	Resume(later Snapshot)
+}
+
 // Machines gives a node the Machine of each shard that is placed on it.
 type Machines interface {
 	// Machine returns a shard's Machine, not yet opened. It may be called again once the last one

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
 
@@ -144,6 +146,36 @@ func TestAFollowerCatchesUpWithOneCopyHoweverLongThatTakes(t *testing.T) {
 			time.Sleep(5 * time.Second)
 		}
 		if !f.node(follower).Current(0) || copies.Load() != 1 {
+			f.t.Errorf("it has begun %d copies, and has not caught up", copies.Load())
+		}
+	})
+}
+
+// The toy panics if it is given an entry that its state includes.
+func TestACopyGoesOnFromALaterStateAndTheLeaderLetsGoOfWhatIsOlder(t *testing.T) {
+	simulated(t, 3, cluster.Config{Shards: 1, TrimBytes: 1 << 10, LogAge: 10 * time.Second}, func(f *fleet) {
+		leader, follower, _ := f.roles(0)
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		var copies atomic.Int32
+		f.leaveBehind(follower, func() { copies.Add(1) })
+		f.toys[leader].outdated.Store(new(func() { pause.For(ctx, 30*time.Second) }))
+		f.toys[follower].whileRestoring.Store(new(func() { pause.For(ctx, 3*time.Minute) }))
+		f.start(follower)
+		time.Sleep(15 * time.Second)
+		must.Get(f.node(leader).Propose(ctx, 0, []byte("before secret")))
+		for range 30 {
+			f.write(leader, 2)
+			time.Sleep(5 * time.Second)
+		}
+		logs := "/data/log"
+		for _, name := range must.Get(f.disks[leader].List(logs)) {
+			if content, _ := readFile(f.disks[leader], logs+"/"+name); bytes.Contains(content, []byte("secret")) {
+				f.t.Errorf("the leader's %s has an entry from before the later state", name)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		if f.verifyReplicas(); !f.node(follower).Current(0) || copies.Load() != 1 || f.toys[leader].outdated.Load() != nil {
 			f.t.Errorf("it has begun %d copies, and has not caught up", copies.Load())
 		}
 	})

@@ -33,6 +33,10 @@ type toys struct {
 	discards atomic.Int64
 	// beforeRestore, if set, runs as a Restore begins.
 	beforeRestore atomic.Pointer[func()]
+	// outdated, if set, runs once in a copy, which then goes on from a later state.
+	outdated atomic.Pointer[func()]
+	// whileRestoring, if set, runs when a Restore has read its stream.
+	whileRestoring atomic.Pointer[func()]
 	// restoreError, if set, fails every Restore, until the state is discarded.
 	restoreError atomic.Pointer[error]
 }
@@ -139,12 +143,24 @@ func (t *toy) Close() error {
 	return nil
 }
 
-type toySnapshot struct{ *bytes.Reader }
+type toySnapshot struct {
+	toys  *toys
+	state []byte
+}
 
-func (toySnapshot) Close() error { return nil }
+func (s *toySnapshot) WriteTo(w io.Writer) (int64, error) {
+	if hook := s.toys.outdated.Swap(nil); hook != nil {
+		(*hook)()
+		return 0, cluster.ErrOutdated
+	}
+	return bytes.NewReader(s.state).WriteTo(w)
+}
+
+func (s *toySnapshot) Resume(later cluster.Snapshot) { s.state = later.(*toySnapshot).state }
+func (*toySnapshot) Close() error                    { return nil }
 
 func (t *toy) Snapshot() (cluster.Snapshot, error) {
-	return toySnapshot{bytes.NewReader(t.encode())}, nil
+	return &toySnapshot{t.toys, t.encode()}, nil
 }
 
 func (t *toy) Restore(r io.Reader) error {
@@ -157,6 +173,9 @@ func (t *toy) Restore(r io.Reader) error {
 	var state toyState
 	if err := json.NewDecoder(r).Decode(&state); err != nil {
 		return err
+	}
+	if hook := t.whileRestoring.Load(); hook != nil {
+		(*hook)()
 	}
 	t.mu.Lock()
 	t.state = state

@@ -254,7 +254,7 @@ func (r *Replica) pulse(to func(address string) *Beat) {
 	p := Pulse{Group: r.Group, From: r.ID, To: r.leader, Term: r.head.Term}
 	if !r.leads() {
 		if p.Current = r.current(); r.refilling {
-			p.Copy = r.copies
+			p.Copy, p.Goal = r.copies, r.advanced
 		}
 		beat := to(r.leaderAddress)
 		beat.Pulses = append(beat.Pulses, p)
@@ -289,6 +289,7 @@ func (r *Replica) onPulse(from string, p *Pulse) {
 				f.currentUntil = now + recentTicks + 1
 			}
 			r.noteCopy(f, p.Copy)
+			f.from = max(f.from, p.Goal)
 			r.probe(f)
 		}
 		return

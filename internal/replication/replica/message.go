@@ -75,7 +75,8 @@ type Pulse struct {
 	Group, From, To, Term uint64
 	Leads                 bool
 	// Commit is a committed entry that the member should have. Base is set if it seems to lack what the leader's
-	// log begins after. Goal is the leader's own commit index, once it is sure of that.
+	// log begins after. Goal is the leader's own commit index, once it is sure of that. From a member, it is the later index
+	// from which its copy of the state has gone on, if it has.
 	Commit, Base Position
 	Goal         uint64
 	// Vouched is how far a learner may apply, and Barred is the latest entry that the leader knows to be barred. See refusal.go.

@@ -83,6 +83,7 @@ type state struct {
 	flushed, flushing flushPoint
 	trimTo            uint64
 
+	advanced  uint64 // see [Replica.RefillAdvanced]
 	needed    uint64 // the index that a copy must have reached, for the leader's log to follow on from it
 	refilling bool
 	refillAt  int
@@ -345,13 +346,17 @@ func (r *Replica) tickState() {
 		consider(member.Address)
 	}
 	if len(sources) > 0 {
-		if r.refilling, r.copies = true, r.copies+1; r.sound {
+		if r.refilling, r.copies, r.advanced = true, r.copies+1, 0; r.sound {
 			c.replacing++
 		}
 		r.task(Task{Kind: Refill, Source: sources[r.refills%len(sources)], Index: max(r.needed, r.log.base.Index, genesis.Index)})
 	}
 	r.refills++
 }
+
+// RefillAdvanced says that the copy under way has gone on from the state at a later index. So the leader need not keep
+// the entries up to that, whose values may have been erased.
+func (r *Replica) RefillAdvanced(index uint64) { r.advanced = index }
 
 // RefillFailed says that a Refill task left the state as it was, or that it is still not to be trusted.
 func (r *Replica) RefillFailed() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -252,4 +253,40 @@ func TestAnErasureEndsInNoSpaceBeforeItIsDoneInAll(t *testing.T) {
 			t.Error("the last space has finished, and the first has not begun")
 		}
 	}))
+}
+
+// The photos' ids are so long that they take two rounds in each space that has had them. Two nodes are asked at once.
+func TestAnErasureOfSeveralRoundsReachesEverySpace(t *testing.T) {
+	const photos = 3500
+	d := start(t, 1)[0]
+	for _, way := range []string{"b", "bab"} {
+		j := d.beginJourney("rounds-" + way)
+		root, all := wire.Key{Table: j.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}, space.ErasedQuestion{Reads: true}
+		var ops []lens.NamedOp
+		for seq := uint64(2); len(all.Records) < photos; {
+			id := fmt.Sprintf("%0250d", len(all.Records))
+			ops, all.Records = append(ops, lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: id, Parent: "x"}), append(all.Records, wire.Key{Table: j.photo.Table, ID: id})
+			if len(ops) == 500 {
+				j.submit(j.run(j.space('a'), seq, string((&wire.Edit{Ops: must.Get(j.Translator().Resolve(1, ops))}).Append(nil))))
+				ops, seq = nil, seq+1
+			}
+		}
+		j.move(way)
+		var erasers sync.WaitGroup
+		for _, askedAt := range []byte("ab") {
+			erasers.Go(func() {
+				_, err := j.Erase(t.Context(), j.space(askedAt), root, "ops", false)
+				j.check(err)
+				for _, letter := range []byte("ab") {
+					q := all
+					q.Space = j.space(letter)
+					erased := must.Get(routing.AskAbout(t.Context(), j.Client, q.Space, space.ReadErased, q))
+					if found := len(slices.Compact(erased.Keys)); found != photos {
+						t.Errorf("once %c has answered, %s has erased %d photos", askedAt, q.Space, found)
+					}
+				}
+			})
+		}
+		erasers.Wait()
+	}
 }

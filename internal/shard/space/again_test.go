@@ -468,3 +468,40 @@ func TestAHeldEditLeavesOutWhatItsDeviceHasTakenBack(t *testing.T) {
 		})
 	}
 }
+
+// An HTTP writer's edit goes by its position, which a move renumbers if a conflict has it. The first move is refused, once its marks have gone ahead.
+func TestAnHTTPEditCountsOnceThoughItsMarksHaveGoneAhead(t *testing.T) {
+	for _, code := range []lens.Code{lens.RuleRefused, lens.RecordDeleted} {
+		y, clerk := startYard(t, "j"), Writer{"clerk", "http", 0}
+		edit := y.edit(crew, add("j", 10, 15, "notes", "n"))
+		if y.publishRules(closedNotes); code == lens.RecordDeleted {
+			y.gets("", office, crew, y.edit(crew, remove("j")))
+		}
+		y.gets(code, clerk, crew, edit)
+		y.publishRules()
+		y.gets("", office, crew, y.edit(crew, restore("j")))
+		again := y.edit(crew)
+		again.Ops = y.translator.Load().Again(edit.Ops, 1, y.keptIn(crew)[0].Ticket(crew))
+		y.gets("", office, crew, again)
+		for i := range 3 {
+			var ops []lens.NamedOp
+			for j := range 3000 {
+				ops = append(ops, photoOf(fmt.Sprintf("%0250d", j), "j"))
+				ops[j].Set = map[string]any{"url": fmt.Sprint(i)}
+			}
+			y.gets("", van, crew, y.retried(van, crew, wire.Rejection{Seq: uint64(100 + i)}, y.edit(crew, ops...)))
+		}
+		refused := y.begin(y.moveOf("j", crew, otherCrew))
+		if !refused.marksAhead {
+			t.Fatal("the marks fit")
+		}
+		must.Get(refused.SendMarks(func(q MarksQuestion) (MarksPage, error) {
+			return ReadMarks.Answer(must.Get(y.Query(must.Get(ReadMarks.Query(q)))))
+		}, func(command []byte) (Result, error) { return y.execute(command), nil }, 0))
+		y.execute(refused.Finish(must.Get(DecodeReply(y.execute(refused.Arrive(OverQuota, 0)))), 0))
+		y.holds(crew, "j", "used", "15")
+		y.tour("j", crew, otherCrew)
+		y.reapply(crew, y.keptIn(crew)[0])
+		y.holds(otherCrew, "j", "used", "15")
+	}
+}

@@ -2,10 +2,12 @@ package space
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,16 +27,89 @@ func (r *Reader) applied() (index uint64) {
 	return index
 }
 
-// Backup writes this node's replica of a shard as it is at one moment, in the form in which it
-// would be sent to another replica, provided that it has applied the entry at index.
+var errSlowBackup = errors.New("the backup takes so long over one space that it would keep values which have been erased: take it over a faster link")
+
+// Backup writes this node's replica of a shard in the form of a [transfer], provided that it has applied the entry at index.
+//
+// It goes a space at a time, and each is as it is at one moment. So a slow backup need not keep erased values on the disk:
+// it takes the spaces that are left from a later moment, as it would if they were in another shard.
 func (s *Store) Backup(shard uint32, index uint64, w io.Writer) error {
-	return s.read(shard, func(r *Reader) error {
-		if r.applied() < index {
-			return ErrStale
+	b := backup{transferWriter: transferWriter{out: bufio.NewWriterSize(w, transferBufferBytes)}}
+	for done := false; !done; {
+		next := s.nextCompaction.Load()
+		err := s.read(shard, func(r *Reader) (err error) {
+			if r.applied() < index {
+				return ErrStale
+			}
+			done, err = b.write(moment{r, next})
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		_, err := transfer{Reader: r}.WriteTo(w)
-		return err
-	})
+	}
+	return b.end()
+}
+
+type backup struct {
+	transferWriter
+	loading uint64 // of the replica, or 0 before the first moment
+	bounds  Bounds
+	from    key // what follows the kind in the keys of the spaces that are left, at the least
+}
+
+// write goes on until there is no more, or the moment is too old.
+func (b *backup) write(m moment) (done bool, _ error) {
+	if b.loading == 0 {
+		b.loading, b.bounds = m.loading, m.shardBounds
+		for _, kind := range shardsOwnKinds {
+			if err := b.putAll(m, shardKey(m.shard, kind)); err != nil {
+				return false, err
+			}
+		}
+	} else if b.loading != m.loading || b.bounds != m.shardBounds {
+		return false, errors.New("the replica was replaced or split during the backup")
+	}
+	next := map[byte]key{} // for each kind, the first space that is left and has it
+	look := func(kind byte) {
+		prefix := shardKey(m.shard, kind)
+		delete(next, kind)
+		for k := range m.scan(prefix, append(prefix.clone(), b.from...)) {
+			next[kind] = slices.Clone(k[kindEnd : kindEnd+hashBytes+len(k.space())+1])
+			break
+		}
+	}
+	for kind := range byte(0xff) {
+		if kind != kindName && !slices.Contains(shardsOwnKinds, kind) {
+			look(kind)
+		}
+	}
+	for len(next) > 0 && m.err == nil {
+		space := slices.MinFunc(slices.Collect(maps.Values(next)), func(a, b key) int { return bytes.Compare(a, b) })
+		b.from = space.clone().end()
+		err := b.putAll(m, append(shardKey(m.shard, kindName), space[hashBytes:]...))
+		for _, kind := range slices.Sorted(maps.Keys(next)) {
+			if err == nil && bytes.Equal(next[kind], space) {
+				err = b.putAll(m, append(shardKey(m.shard, kind), space...))
+				look(kind)
+			}
+		}
+		if err != nil || m.hasOutlasted(1) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (b *backup) putAll(m moment, prefix key) error {
+	for k, stored := range m.scan(prefix, nil) {
+		if m.hasOutlasted(3) {
+			return errSlowBackup
+		} else if err := b.put(k, stored); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // An Item is one key of a space, without its shard, and its value.

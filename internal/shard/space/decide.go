@@ -39,11 +39,14 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	if *standing, err = m.standingOf(b.Subject, b.Time); err != nil {
 		return Result{}, err
 	}
-	d.partsRoom = wire.MaxDeviceMessageBytes
+	d.partsRoom, d.refusedWork = wire.MaxDeviceMessageBytes, nil
 	for i := range b.Runs {
 		run := &b.Runs[i]
 		m.save()
-		*d = decision{machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came, partsRoom: d.partsRoom}
+		*d = decision{
+			machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came,
+			partsRoom: d.partsRoom, refusedWork: d.refusedWork,
+		}
 		if m.bounds.reached(Frozen, run.Space) {
 			result.Refusal = Moved
 		} else if run.Forbidden {
@@ -83,6 +86,8 @@ type decision struct {
 	firstSeq, firstPosition uint64
 
 	neverCreated map[wire.Key]lens.Op // records whose creates a delete has turned away, and which delete
+	// refusedWork counts the batch's HTTP edits that a delete has turned away, by a digest: see [decision.refusalTime].
+	refusedWork map[uint64]uint64
 
 	guests map[wire.Key]uint64 // the records that the edit just decoded would make guests, each with its move
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -17,8 +18,9 @@ import (
 //
 // A late edit to an erased record names files too, which its device will upload. But any writer can send such an edit,
 // and name any file in it. So such a file is erased only if nothing else in the space's history names it, and everybody who has
-// offered it has named it in such an edit: another's own edit may yet be on its way. It is announced
-// only if it has been offered to the space: otherwise its device hears of the erasure when the upload is refused.
+// offered it has named it in such an edit: another's own edit may yet be on its way. An admin uploads for others too, so
+// its own edit is awaited for only half of [Config.EraseWithin]. The file is announced only if it has been offered to the
+// space: otherwise its device hears of the erasure when the upload is refused.
 const (
 	addedFiles     = 32 << 10 // by one command
 	announcedFiles = lens.MaxOps
@@ -100,9 +102,11 @@ func (v *View) waitingFiles(open *Erasure) (f WaitingFiles) {
 	if open.Position != 0 {
 		room = 0
 	}
-	take := func(prefix key) (hashes []string) {
+	take := func(prefix key, mustWait func(hash string) bool) (hashes []string) {
 		for k := range v.reader.scan(prefix, nil) {
-			if room--; room < 0 {
+			if mustWait(string(k[len(prefix):])) {
+				continue
+			} else if room--; room < 0 {
 				f.Others = true
 				break
 			}
@@ -110,10 +114,10 @@ func (v *View) waitingFiles(open *Erasure) (f WaitingFiles) {
 		}
 		return hashes
 	}
-	if f.Named = take(v.waitingKey(open.Root)); open.Root != (wire.Key{}) {
+	if f.Named = take(v.waitingKey(open.Root), func(string) bool { return false }); open.Root != (wire.Key{}) {
 		return f
 	}
-	late := take(v.erasureKey(erasureLateFile))
+	late := take(v.erasureKey(erasureLateFile), v.awaitsAdmin)
 	named := v.everNamed(late)
 	for _, hash := range late {
 		if named[hash] {
@@ -123,6 +127,13 @@ func (v *View) waitingFiles(open *Erasure) (f WaitingFiles) {
 		}
 	}
 	return f
+}
+
+// awaitsAdmin reports whether an admin has so lately offered a file that the edit which names it may yet come.
+func (v *View) awaitsAdmin(hash string) bool {
+	var row File
+	v.reader.decode(v.fileKey(fileRowKey).rest(hash), row.read)
+	return time.Since(time.UnixMilli(int64(row.Entrusted))).Abs() < v.reader.machine.store.config.EraseWithin/2
 }
 
 // everNamed says of each of some files whether the space names it now, or has done in its history.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -179,5 +180,23 @@ func TestALateEditSparesAFileThatSomebodyElseHasOffered(t *testing.T) {
 	r.write(van, note("gone", fileRefs(1, 1)))
 	if announced := r.eraseWholly(wire.Key{}); !slices.Equal(announced, []string{shared}) {
 		t.Errorf("his edit erases %v", announced)
+	}
+}
+
+// lateEditErasesAdminsFile reports whether Mallory's late edit erases a file that an admin uploaded some time ago.
+func lateEditErasesAdminsFile(t *testing.T, ago time.Duration) bool {
+	r, files := startErasedRig(t), []File{{Hash: hashNumber(0), Generation: 1}}
+	for _, payer := range []string{"", mallory.Subject} {
+		r.execute((&FileCommand{Step: ClaimFile, Space: crew, Payer: payer, Time: uint64(time.Now().Add(-ago).UnixMilli()), Files: files}).Command())
+	}
+	r.write(mallory, note("gone", fileRefs(0, 1)))
+	return r.eraseWholly(wire.Key{}) != nil
+}
+
+func TestAnAdminHasHalfAnHourToNameAFileThatALateEditNamesToo(t *testing.T) {
+	if lateEditErasesAdminsFile(t, time.Minute) {
+		t.Error("the file is erased before the admin's edit can arrive")
+	} else if !lateEditErasesAdminsFile(t, 31*time.Minute) {
+		t.Error("the file of an erased record stays")
 	}
 }

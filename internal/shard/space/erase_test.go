@@ -2,9 +2,7 @@ package space
 
 import (
 	"bytes"
-	"context"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -384,41 +382,5 @@ func TestALateChildOfARecordThatHasComeBackIsErasedWithIt(t *testing.T) {
 		for _, kept := range y.keptIn(last) {
 			t.Errorf("by the way %v, the space keeps %q", way, kept.Body)
 		}
-	}
-}
-
-// copyOutlastsErasure begins a copy of the shard, erases a record, and reports whether the copy goes on past its time.
-func (r *rig) copyOutlastsErasure(id string) bool {
-	r.write(office, create(id))
-	snapshot := must.Get(r.Snapshot())
-	defer snapshot.Close()
-	r.eraseWholly(r.inspection(id))
-	r.steps()
-	r.check(r.store.compactRedacted(context.Background()))
-	_, err := snapshot.WriteTo(io.Discard)
-	return err == nil
-}
-
-// startHastyRig returns a rig that has no time at all to be rid of erased values.
-func startHastyRig(t *testing.T) *rig {
-	r := newRig(t, fernhollow(), Config{Reads: []Runner{PlanErasure}, EraseWithin: 1})
-	t.Cleanup(r.close)
-	return r
-}
-
-func TestACopyThatKeepsErasedValuesTooLongIsGivenUp(t *testing.T) {
-	r := startHastyRig(t)
-	for _, id := range []string{"x", "y"} {
-		if r.copyOutlastsErasure(id) {
-			t.Errorf("a copy keeps the values of %s", id)
-		}
-		r.transferred() // the next has none
-	}
-}
-
-func TestAShardIsCopiedThoughErasuresGoOn(t *testing.T) {
-	r := startHastyRig(t)
-	if !r.copyOutlastsErasure("x") && !r.copyOutlastsErasure("y") && !r.copyOutlastsErasure("z") {
-		t.Error("every copy is given up")
 	}
 }

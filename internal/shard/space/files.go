@@ -51,6 +51,8 @@ type File struct {
 	Stored bool
 	// Uploaders are the first few subjects that have offered it: see erase_files.go. An admin is none, since it uploads for others.
 	Uploaders []string
+	// Entrusted is when an admin or the cluster last offered it, in Unix milliseconds, or 0.
+	Entrusted uint64
 }
 
 // keptUploaders is how many of those a row has.
@@ -62,7 +64,8 @@ func readText(s *string, r *wire.Reader)    { *s = r.Text() }
 func (f *File) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Generation), f.Size), f.Offered)
 	b = wire.AppendList(wire.AppendBool(wire.AppendUint(b, f.IdleSince), f.Erased), f.Owed, appendText)
-	return wire.AppendList(wire.AppendBool(wire.AppendString(b, f.Mover), f.Stored), f.Uploaders, appendText)
+	b = wire.AppendList(wire.AppendBool(wire.AppendString(b, f.Mover), f.Stored), f.Uploaders, appendText)
+	return wire.AppendUint(b, f.Entrusted)
 }
 
 func (f *File) read(r *wire.Reader) {
@@ -70,6 +73,9 @@ func (f *File) read(r *wire.Reader) {
 	f.Owed, f.Mover = wire.ReadList(r, readText), r.Text()
 	if f.Stored = r.More() && r.Bool(); r.More() {
 		f.Uploaders = wire.ReadList(r, readText)
+	}
+	if r.More() {
+		f.Entrusted = r.Uint()
 	}
 }
 
@@ -257,7 +263,9 @@ func (c *fileChange) apply(given *File) (Refusal, error) {
 			}
 		}
 		row.Size, row.IdleSince = max(row.Size, given.Size), 0
-		if c.Step == ClaimFile && c.Payer != "" && len(row.Uploaders) < keptUploaders {
+		if c.Step == ClaimFile && c.Payer == "" {
+			row.Entrusted = c.Time
+		} else if c.Step == ClaimFile && len(row.Uploaders) < keptUploaders {
 			row.Uploaders = union(row.Uploaders, []string{c.Payer})
 		}
 		if c.Step == OweFile && !slices.Contains(row.Owed, c.To) {

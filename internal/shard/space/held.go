@@ -156,14 +156,10 @@ func (d *decision) rejectAgain(code lens.Code, reason string) {
 	d.space.keep(d.again)
 }
 
-// heldRefusal is [decision.refusal] for a held edit that has been tried again. A device that has itself deleted the record
-// since has given that work up.
+// heldRefusal is [decision.refusal] for a held edit that has been tried again.
 func (d *decision) heldRefusal(version *schema.Version, code lens.Code) string {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
-		if replaced := d.replacedIn(op); replaced != nil && replaced(deletedSlot) {
-			return ""
-		}
 		op.SetRepeats(d.ticketOf(op)) // the deleter can make it again too
 	}
 	return d.refusal(version, code)
@@ -209,9 +205,6 @@ func (m *machine) finishAgain(s *state, position uint64, verdict *wire.Rejection
 //   - one counts the device's edits to the record that have been held;
 //   - each of those has one with its place in that count;
 //   - each field that the device then replaces has one with the count at that time.
-
-// deletedSlot stands, in a mark, for a delete of the record.
-const deletedSlot = 0
 
 func watchMark(record wire.Key, w Writer, how byte, slot schema.Slot, ticket uint64) mark {
 	return mark{record: record, what: digestOf(key{how}.slot(slot).text(w.Subject).rest(w.Author)), ticket: ticket}
@@ -264,9 +257,6 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 			continue
 		}
 		var slots []schema.Slot
-		if op.Kind == lens.Delete {
-			slots = append(slots, deletedSlot)
-		}
 		for j := range op.Sets {
 			slots = append(slots, d.translator.Load().Replaces(op, &op.Sets[j])...)
 			for _, name := range d.translator.Load().TakenBack(op, &op.Sets[j]) {

@@ -26,7 +26,7 @@ func TestADeleterIsToldOfAHeldEditThatItsDeleteTurnsAway(t *testing.T) {
 		y.gets("", deleter, crew, y.edit(crew, remove("j")))
 		y.mend()
 		y.mend(closedNotes)
-		refusals := slices.DeleteFunc(y.conflictsIn(crew), func(c lens.Conflict) bool { return c.Kind != lens.Refusal })
+		refusals := y.refusalsIn(crew)
 		if kept := y.keptIn(crew); len(kept) != 1 || kept[0].Code != lens.RecordDeleted || kept[0].Reapplied != 0 || len(refusals) != want {
 			t.Fatalf("after a delete by %s the space keeps %+v, with the conflicts %+v", deleter.Author, kept[0], refusals)
 		}
@@ -123,4 +123,35 @@ func TestAWriteThatFollowsItsRecordBackKeepsItsBase(t *testing.T) {
 	y.gets(lens.RuleRefused, van, otherCrew, rejected)
 	y.gets("", van, otherCrew, second)
 	y.holds(crew, "j", "notes", "zero one two three four five")
+}
+
+// The van's edit to a job and to a photo of another is held. Only a delete by somebody else is then a conflict.
+func TestAHeldEditConflictsWithEveryDeleteButItsOwnDevices(t *testing.T) {
+	type step struct {
+		by Writer
+		op lens.NamedOp
+	}
+	for name, c := range map[string]struct {
+		steps []step
+		want  int
+	}{
+		"the van deletes the photo's job":             {[]step{{van, remove("k")}}, 0},
+		"the office deletes the photo's job":          {[]step{{office, remove("k")}}, 1},
+		"the van undoes a delete before the office's": {[]step{{van, remove("j")}, {van, restore("j")}, {office, remove("j")}}, 1},
+	} {
+		y := startYard(t, "j", "k")
+		y.publishRules(riskyNotes)
+		y.gets(lens.RuleUndecided, van, crew, y.edit(crew, note("j", "held"), photoOf("p", "k")))
+		for _, s := range c.steps {
+			y.gets("", s.by, crew, y.edit(crew, s.op))
+		}
+		y.mend()
+		if got := y.refusalsIn(crew); len(got) != c.want || y.keptIn(crew)[0].Code != lens.RecordDeleted {
+			t.Errorf("if %s, the conflicts are %+v", name, got)
+		}
+	}
+}
+
+func (y *yard) refusalsIn(space string) []lens.Conflict {
+	return slices.DeleteFunc(y.conflictsIn(space), func(c lens.Conflict) bool { return c.Kind != lens.Refusal })
 }

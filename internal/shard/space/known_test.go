@@ -2,16 +2,23 @@ package space
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
 
-// A slow copy of a shard is given up for one erasure, and another comes during the next copy (P18).
-func TestASecondCopyDoesNotKeepErasedValuesEither(t *testing.T) {
-	r := startHastyRig(t)
-	if r.copyOutlastsErasure("x"); r.copyOutlastsErasure("y") {
-		must.KnownBug(t, "the second copy keeps the erased values for as long as it takes")
+// Each write of the copy takes a quarter of an hour, in which all that has been sent changes (P18).
+func TestACopyOfAShardThatChangesFasterThanItIsSentKeepsNoErasedValues(t *testing.T) {
+	if longest := everyRowKeepsChanging(t); longest > 3 {
+		must.KnownBug(t, "the copy keeps erased values for as long as it takes to send the changes twice")
+	}
+}
+
+// An admin uploads a file, and will name it in an edit tomorrow. Mallory knows its hash.
+func TestALateEditSparesAFileThatAnAdminUploadedLongAgo(t *testing.T) {
+	if lateEditErasesAdminsFile(t, 31*time.Minute) {
+		must.KnownBug(t, "the file is erased")
 	}
 }

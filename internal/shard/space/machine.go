@@ -42,12 +42,10 @@ type machine struct {
 	stopPatrol context.CancelFunc // nil until it is open
 	heldSince  atomic.Pointer[time.Time]
 	unblocked  atomic.Bool // see [Store.TakeUnblocked]
-	// gaveUpTransfer says that the last [transfer] to end was given up.
-	gaveUpTransfer atomic.Bool
-	recent         recent
-	follows        atomic.Bool // it folds seldom, and leaves downloads to the leader
-	pending        pending
-	faults         faults
+	recent     recent
+	follows    atomic.Bool // it folds seldom, and leaves downloads to the leader
+	pending    pending
+	faults     faults
 	// handedOver is the hash from which spaces have been deleted, until the store has compacted them away.
 	handedOver atomic.Pointer[uint32]
 	// fieldsErased is a loading, and how many erased slots all the spaces had been found to be rid of then.

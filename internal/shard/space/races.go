@@ -1,8 +1,11 @@
 package space
 
 import (
+	"cmp"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -34,7 +37,32 @@ func (d *decision) refusal(version *schema.Version, code lens.Code) string {
 			d.neverCreated[wire.Key{Table: refused.Table, ID: refused.ID}] = lens.Op{Kind: op.Kind, Table: op.Table, ID: op.ID}
 		}
 	}
-	return wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: []lens.Op{op}}).Append(nil))
+	return wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.refusalTime(), Ops: []lens.Op{op}}).Append(nil))
+}
+
+// refusalTime returns the time of the edit just decoded. An HTTP writer's edit has no number that outlasts a move, so a device
+// knows its conflict by its time and its work. Each edit of a batch that repeats both is therefore a millisecond later.
+func (d *decision) refusalTime() uint64 {
+	if d.run.Launch != 0 {
+		return d.edit.Time
+	}
+	work := key{}.number(d.edit.Time)
+	for _, op := range d.edit.Ops {
+		work = work.slot(op.Table).text(op.ID)
+		for _, set := range op.Sets {
+			if !d.translator.Load().IsOrder(set.Slot) {
+				work = work.slot(set.Slot).text(string(set.Value))
+			}
+		}
+	}
+	if d.refusedWork == nil {
+		d.refusedWork = map[uint64]uint64{}
+	}
+	digest := digestOf(work)
+	if d.refusedWork[digest]++; d.refusedWork[digest] == 1 {
+		return d.edit.Time
+	}
+	return min(cmp.Or(d.edit.Time, d.time)+d.refusedWork[digest]-1, value.MaxSafeInt)
 }
 
 // needsBases reports whether the edit just decoded must come again with the bases that its device left out, and if so

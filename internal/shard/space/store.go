@@ -102,8 +102,8 @@ type Config struct {
 	Stepped bool
 
 	// These are the constants of the same names, unless a test sets them.
-	rewriteBytes, pageBytes, pieceBytes, indexBlockBytes, keptDeletes int
-	lookupIDs, conflictRetentionEdits                                 uint64
+	rewriteBytes, pageBytes, pieceBytes, indexBlockBytes, keptDeletes, transferFileBytes int
+	lookupIDs, conflictRetentionEdits                                                    uint64
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -203,6 +203,7 @@ func (c *Config) setDefaults() {
 	c.IndexedIDs = cmp.Or(c.IndexedIDs, DefaultIndexedIDs)
 	c.rewriteBytes = cmp.Or(c.rewriteBytes, rewriteBytes)
 	c.keptDeletes = cmp.Or(c.keptDeletes, keptDeletes)
+	c.transferFileBytes = cmp.Or(c.transferFileBytes, transferFileBytes)
 	c.pageBytes = cmp.Or(c.pageBytes, pageBytes)
 	c.indexBlockBytes = cmp.Or(c.indexBlockBytes, indexBlockBytes)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)

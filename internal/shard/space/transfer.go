@@ -3,6 +3,7 @@ package space
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,70 +25,152 @@ import (
 
 // A shard is sent to another replica as its keys and values in order, each with its length; then
 // an empty key; then a checksum of all that.
+//
+// A transfer keeps the store's tables as they were when it began, with any values that have been erased since, in any shard.
+// So once it has outlasted an erasure, it goes on from a later moment. It then begins a new pass over the keys, which has
+// only what has changed until it reaches the point where the last pass stopped. The receiver merges each pass into what it has.
 const (
 	maxTransferItemBytes = 1 << 30
 	transferFileBytes    = 64 << 20
 	transferBufferBytes  = 256 << 10
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+// These keys are too short to be a shard's.
+const (
+	transferPass    = "p" // a new pass begins
+	transferDelete  = "d" // the value is a key that an earlier pass has sent, and that is gone
+	transferPadding = "-" // the value is to be ignored
+)
 
-// A transfer keeps the store's tables as they were when it began, with any values that have been erased since, in any shard.
-// So it is given up once it has outlasted an erasure by a quarter of [Config.EraseWithin]. The next transfer of that shard is
-// not, or a large shard could never be repaired while erasures went on.
-type transfer struct {
-	*Reader
-	next *compaction // nil in a backup, which is never given up
-}
+// A pass sends a byte of padding for so many that it passes over. So neither end works for long without a word to the other.
+const passedPerPadding = 64
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A compaction is one that has taken erased values out of the store's tables, or the next that will.
 type compaction struct{ ended atomic.Pointer[time.Time] }
 
-var errKeepsErased = errors.New("the copy was given up, because it keeps values that have been erased")
+// A moment is a reader that may be open for long.
+type moment struct {
+	*Reader
+	next *compaction
+}
+
+// hasOutlasted reports whether it has kept erased values on the disk for so many quarters of [Config.EraseWithin].
+func (m moment) hasOutlasted(quarters time.Duration) bool {
+	ended := m.next.ended.Load()
+	return ended != nil && time.Since(*ended) >= quarters*m.machine.store.config.EraseWithin/4
+}
+
+// A transferWriter writes that stream.
+type transferWriter struct {
+	out     *bufio.Writer
+	item    []byte
+	sum     uint32
+	written int64
+}
+
+func (w *transferWriter) put(k, stored []byte) error {
+	w.item = wire.AppendString(wire.AppendString(w.item[:0], wire.Freeze(k)), wire.Freeze(stored))
+	w.sum, w.written = crc32.Update(w.sum, castagnoli, w.item), w.written+int64(len(w.item))
+	_, err := w.out.Write(w.item)
+	return err
+}
+
+// end must not follow a failed read. Without it, a stream cut short by a damaged block cannot be taken for a whole one.
+func (w *transferWriter) end() error {
+	end := binary.BigEndian.AppendUint32([]byte{0}, crc32.Update(w.sum, castagnoli, []byte{0}))
+	w.written += int64(len(end))
+	_, err := w.out.Write(end)
+	return cmp.Or(err, w.out.Flush())
+}
+
+type transfer struct {
+	moment
+	transferWriter
+	earlier *Reader // what the last pass was of, until the changes since have been sent
+	from    key     // the first key that no pass has reached
+}
 
 func (m *machine) Snapshot() (cluster.Snapshot, error) {
 	next := m.store.nextCompaction.Load()
 	r, err := m.newReader()
-	return transfer{r, next}, err
+	return &transfer{moment: moment{r, next}, from: shardKey(m.shard, 0)}, err
 }
 
-func (t transfer) mustEnd() bool {
-	if t.next == nil {
-		return false
-	}
-	ended := t.next.ended.Load()
-	return ended != nil && time.Since(*ended) >= t.machine.store.config.EraseWithin/4 && !t.machine.gaveUpTransfer.Load()
+func (t *transfer) Resume(later cluster.Snapshot) {
+	t.earlier, t.moment = t.Reader, later.(*transfer).moment
 }
 
-func (t transfer) Close() error { return t.close() }
+func (t *transfer) Close() error { return errors.Join(t.closeEarlier(), t.close()) }
 
-func (t transfer) WriteTo(w io.Writer) (written int64, err error) {
-	sum := crc32.New(castagnoli)
-	out := bufio.NewWriterSize(io.MultiWriter(w, sum), transferBufferBytes)
-	var item []byte
-	for k, stored := range t.scan(shardKey(t.shard, 0)[:4], nil) {
-		if t.mustEnd() {
-			t.machine.gaveUpTransfer.Store(true)
-			return written, errKeepsErased
-		}
-		item = wire.AppendString(wire.AppendString(item[:0], wire.Freeze(k)), wire.Freeze(stored))
-		if _, err := out.Write(item); err != nil {
-			return written, err
-		}
-		written += int64(len(item))
+func (t *transfer) closeEarlier() (err error) {
+	if t.earlier != nil {
+		err, t.earlier = t.earlier.close(), nil
 	}
-	// Without its end, a stream cut short by a damaged block cannot be taken for a whole one.
+	return err
+}
+
+func (t *transfer) WriteTo(w io.Writer) (int64, error) {
+	t.out, t.written = bufio.NewWriterSize(w, transferBufferBytes), 0
+	err := t.writePass()
+	return t.written, err
+}
+
+// writePass does not stop before it has sent more that is new than it has sent again. Otherwise a shard that changes fast
+// could never be repaired while erasures went on.
+func (t *transfer) writePass() error {
+	if t.earlier != nil {
+		if err := errors.Join(t.writeChanges(), t.closeEarlier()); err != nil {
+			return err
+		}
+	}
+	again := t.written
+	for k, stored := range t.scan(shardKey(t.shard, 0)[:4], t.from) {
+		if t.written > 2*again && t.hasOutlasted(1) {
+			t.from = k.clone()
+			return cmp.Or(t.out.Flush(), cluster.ErrOutdated)
+		} else if err := t.put(k, stored); err != nil {
+			return err
+		}
+	}
 	if t.err != nil {
-		return written, classify(t.err)
+		return classify(t.err)
 	}
-	if err := errors.Join(out.WriteByte(0), out.Flush()); err != nil {
-		return written, err
-	}
-	if t.next != nil {
-		t.machine.gaveUpTransfer.Store(false)
-	}
-	n, err := w.Write(sum.Sum(nil))
-	return written + 1 + int64(n), err
+	return t.end()
+}
+
+// writeChanges begins a pass, with the differences between the two moments in the keys that have been sent.
+func (t *transfer) writeChanges() error {
+	err, passed := t.put([]byte(transferPass), nil), 0
+	padding, start := make([]byte, transferBufferBytes), shardKey(t.shard, 0)
+	t.earlier.within(start, t.from, func(was *pebble.Iterator) {
+		t.within(start, t.from, func(is *pebble.Iterator) {
+			hasOld, hasNew := was.First(), is.First()
+			for err == nil && (hasOld || hasNew) && cmp.Or(t.err, t.earlier.err, was.Error(), is.Error()) == nil {
+				isOld := hasOld && (!hasNew || bytes.Compare(was.Key(), is.Key()) <= 0)
+				isNew := hasNew && (!hasOld || bytes.Compare(is.Key(), was.Key()) <= 0)
+				before, _ := t.earlier.value(was, isOld)
+				now, _ := t.value(is, isNew)
+				if !isNew {
+					err = t.put([]byte(transferDelete), was.Key())
+				} else if !isOld || !bytes.Equal(before, now) {
+					err = t.put(is.Key(), now)
+				}
+				if isOld {
+					passed += len(was.Key()) + len(before)
+					hasOld = was.Next()
+				}
+				if isNew {
+					hasNew = is.Next()
+				}
+				if err == nil && passed >= len(padding)*passedPerPadding {
+					err, passed = t.put([]byte(transferPadding), padding), 0
+				}
+			}
+		})
+	})
+	return cmp.Or(err, classify(t.err))
 }
 
 // Restore writes the stream to table files, and swaps them for the shard's keys in one step.
@@ -95,16 +178,20 @@ func (m *machine) Restore(r io.Reader) error {
 	s := m.store
 	in := incoming{store: s, span: shardSpan(m.shard), dir: s.config.FS.PathJoin(s.incomingDir(), fmt.Sprint(m.shard))}
 	defer s.config.FS.RemoveAll(in.dir)
-	if err := errors.Join(in.receive(bufio.NewReaderSize(r, transferBufferBytes)), in.closeFile()); err != nil {
+	if err := errors.Join(in.receive(bufio.NewReaderSize(r, transferBufferBytes)), in.closeFile(), in.closeMerged()); err != nil {
 		return err
 	}
 	m.applying.Lock()
 	defer m.applying.Unlock()
 	return m.swap(func() (err error) {
-		if len(in.paths) == 0 {
+		var paths []string
+		for _, table := range in.tables {
+			paths = append(paths, table.path)
+		}
+		if len(paths) == 0 {
 			err = s.Discard(m.shard)
 		} else {
-			_, err = s.db.IngestAndExcise(context.Background(), in.paths, nil, nil, shardSpan(m.shard))
+			_, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, shardSpan(m.shard))
 		}
 		if err != nil {
 			return err
@@ -123,21 +210,122 @@ type incoming struct {
 	store     *Store
 	span      pebble.KeyRange
 	dir       string
-	paths     []string
+	tables    []incomingTable // of this pass, in order
+	made      int
 	file      *sstable.Writer
 	fileBytes int
+
+	earlier []incomingTable // of the last pass, which this one has yet to reach
+	merged  *mergedTable    // the one that it is in, if any
+}
+
+// An incomingTable is a file, with its first and last keys.
+type incomingTable struct {
+	path        string
+	first, last key
+}
+
+// A mergedTable is one that is being copied, with the changes of a later pass.
+type mergedTable struct {
+	path     string
+	reader   *sstable.Reader
+	iterator sstable.Iterator
+	next     func() error // moves k and stored on
+	k        []byte       // nil at the end
+	stored   []byte
 }
 
 func (in *incoming) receive(r *bufio.Reader) error {
 	if err := in.store.config.FS.MkdirAll(in.dir, 0o755); err != nil {
 		return err
 	}
-	return readTransfer(r, func(k, stored []byte) error {
+	err := readTransfer(r, func(k, stored []byte) error {
+		isDeleted := false
+		switch string(k) {
+		case transferPadding:
+			return nil
+		case transferPass:
+			err := errors.Join(in.keepBelow(in.span.End), in.closeFile())
+			in.earlier, in.tables = in.tables, nil
+			return err
+		case transferDelete:
+			k, isDeleted = stored, true
+		}
 		if bytes.Compare(k, in.span.Start) < 0 || bytes.Compare(k, in.span.End) >= 0 {
 			return fmt.Errorf("%w: an incoming key is outside the shard", wire.ErrMalformed)
+		} else if err := in.keepBelow(k); err != nil || isDeleted {
+			return err
 		}
 		return in.add(k, stored)
 	})
+	if err != nil {
+		return err
+	}
+	return in.keepBelow(in.span.End)
+}
+
+// keepBelow takes over what the last pass has before a key, and drops what it has for the key itself.
+func (in *incoming) keepBelow(k []byte) (err error) {
+	for err == nil {
+		switch m := in.merged; {
+		case m == nil && (len(in.earlier) == 0 || bytes.Compare(k, in.earlier[0].first) < 0):
+			return nil
+		case m == nil && bytes.Compare(in.earlier[0].last, k) < 0: // nothing in it has changed
+			err = in.closeFile()
+			in.tables, in.earlier = append(in.tables, in.earlier[0]), in.earlier[1:]
+		case m == nil:
+			err, in.earlier = in.openMerged(in.earlier[0].path), in.earlier[1:]
+		case m.k == nil:
+			err = in.closeMerged()
+		case bytes.Compare(m.k, k) > 0:
+			return nil
+		case bytes.Equal(m.k, k):
+			err = m.next()
+		default:
+			if err = in.add(m.k, m.stored); err == nil {
+				err = m.next()
+			}
+		}
+	}
+	return err
+}
+
+func (in *incoming) openMerged(path string) error {
+	file, err := in.store.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	m := &mergedTable{path: path}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		m.reader, err = sstable.NewReader(context.Background(), readable, in.store.options.MakeReaderOptions())
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if m.iterator, err = m.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err != nil {
+		return errors.Join(err, m.reader.Close())
+	}
+	in.merged = m
+	step := m.iterator.First
+	m.next = func() (err error) {
+		found := step()
+		if step, m.k = m.iterator.Next, nil; found == nil {
+			return m.iterator.Error()
+		}
+		m.k = found.K.UserKey
+		m.stored, _, err = found.Value(nil)
+		return err
+	}
+	return m.next()
+}
+
+func (in *incoming) closeMerged() error {
+	m := in.merged
+	if in.merged = nil; m == nil {
+		return nil
+	}
+	return errors.Join(m.iterator.Close(), m.reader.Close(), in.store.config.FS.Remove(m.path))
 }
 
 // readTransfer calls f with each key and value of a stream, which are valid until the next.
@@ -197,19 +385,21 @@ func (in *transferReader) item(buffer []byte) ([]byte, error) {
 func (in *incoming) add(k, stored []byte) error {
 	if in.file == nil {
 		s := in.store
-		path := s.config.FS.PathJoin(in.dir, fmt.Sprintf("%d.sst", len(in.paths)))
+		path := s.config.FS.PathJoin(in.dir, fmt.Sprintf("%d.sst", in.made))
 		file, err := s.config.FS.Create(path, IncomingFile)
 		if err != nil {
 			return err
 		}
 		options := s.options.MakeWriterOptions(len(s.options.Levels)-1, s.db.TableFormat())
 		in.file = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-		in.paths = append(in.paths, path)
+		in.tables, in.made = append(in.tables, incomingTable{path: path, first: bytes.Clone(k)}), in.made+1
 	}
+	table := &in.tables[len(in.tables)-1]
+	table.last = append(table.last[:0], k...)
 	if err := in.file.Set(k, stored); err != nil {
 		return err
 	}
-	if in.fileBytes += len(k) + len(stored); in.fileBytes >= transferFileBytes {
+	if in.fileBytes += len(k) + len(stored); in.fileBytes >= in.store.config.transferFileBytes {
 		return in.closeFile()
 	}
 	return nil

@@ -6,15 +6,18 @@ import { losses } from "../src/lens/conflict.js";
 import { Deletions } from "../src/lens/deletion.js";
 import {
   CREATE,
+  DELETE,
   DELETION,
   ERASE,
   makeDiff,
   NOBODY,
+  REFUSE,
   Translator,
   UPDATE,
 } from "../src/lens/index.js";
 import type { Conflict, OpKind, StoredRecord, Version } from "../src/lens/index.js";
 import { merged } from "../src/lens/merge.js";
+import { RETRY_LAUNCH } from "../src/lens/rebase.js";
 import { addConflicts, byArrival, ChainedReader } from "../src/store/conflicts.js";
 import { erase } from "../src/store/erase.js";
 import { CONFLICTS, ERASING, updateDevice } from "../src/store/layout.js";
@@ -255,4 +258,22 @@ test("changes that follow each other in one space are applied together", () => {
   expect(changesAt(backlog, 0)).toHaveLength(128);
   for (const next of [change(4), change(3, "other"), change(3, "crew", "moved from")])
     expect(changesAt([change(1), change(2), next], 0)).toHaveLength(2);
+});
+
+test("a held edit conflicts with every delete but that of its own device", () => {
+  const { translator, table } = new Device();
+  const refusals = (deleter: string, launch: number) => {
+    const record: StoredRecord = { born: 1, deleted: false, cells: [] };
+    const found: Conflict[] = [];
+    const from = { ...NOBODY, version: 1, seen: 1, revision: 1, seq: 1 };
+    const op = { table, id: "i", sets: [] };
+    const deletion = { ...from, position: 2, author: deleter, launch: 7 };
+    translator.apply(record, { ...op, kind: DELETE }, 0, deletion);
+    const held = { ...from, position: 3, author: "van", launch };
+    translator.apply(record, { ...op, kind: REFUSE, refused: [] }, 0, held, found);
+    return found.length;
+  };
+  expect(refusals("van", RETRY_LAUNCH)).toBe(0);
+  expect(refusals("office", RETRY_LAUNCH)).toBe(1);
+  expect(refusals("van", 8)).toBe(1);
 });

@@ -13,6 +13,7 @@ import { compareText } from "../expr/index.js";
 import type { Slot, Version } from "./catalog.js";
 import { BURIAL, DELETION, makeCell, REFUSAL, saw, writersOf, type Conflict } from "./conflict.js";
 import type { Source } from "./family.js";
+import { RETRY_LAUNCH } from "./rebase.js";
 import { CREATE, MAX_OPS, NOBODY, text, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Stamp, StoredRecord } from "./record.js";
 import { parentsOf } from "./shape.js";
@@ -71,9 +72,14 @@ export class Deletions {
     return [{ kind: DELETION, table, id, lost, won, seen: from.seen, follows }];
   }
 
-  /** Returns the conflict of a rejected edit with the delete that it had not seen. */
+  /**
+   * Returns the conflict of a rejected edit with the delete that it had not seen. A device that has
+   * itself deleted what its held edit needs has given that work up.
+   */
   refusal({ deletion }: StoredRecord, { table, id, refused }: Op, from: Origin): Conflict[] {
     if (!deletion || saw(from, deletion)) return [];
+    const isOwn = from.subject === deletion.subject && from.author === deletion.author;
+    if (isOwn && from.launch === RETRY_LAUNCH) return [];
     const [lost, won] = [stampOnly(from), stampOnly(deletion)];
     return [{ kind: REFUSAL, table, id, lost, won, work: refused, seen: from.seen }];
   }

@@ -1,0 +1,309 @@
+package space
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+)
+
+// outlast makes it seem that the readers which are open have kept erased values for some time.
+func (r *rig) outlast(by time.Duration) {
+	r.store.nextCompaction.Swap(new(compaction)).ended.Store(new(time.Now().Add(-by)))
+}
+
+// A slowLink calls a function before each write, and then passes the bytes on.
+type slowLink struct {
+	io.Writer
+	meanwhile func()
+}
+
+func (l slowLink) Write(p []byte) (int, error) {
+	l.meanwhile()
+	return l.Writer.Write(p)
+}
+
+// copySlowly sends the shard as package cluster does, and returns how often the copy went on from a later moment.
+func (r *rig) copySlowly(to io.Writer, meanwhile func()) (renewals int) {
+	snapshot := must.Get(r.Snapshot()).(cluster.Resumable)
+	for ; ; renewals++ {
+		if _, err := snapshot.WriteTo(slowLink{to, meanwhile}); !errors.Is(err, cluster.ErrOutdated) {
+			r.check(errors.Join(err, snapshot.Close()))
+			return renewals
+		}
+		snapshot.Resume(must.Get(r.Snapshot()))
+	}
+}
+
+// setRow writes a row that means nothing to the replica, or deletes it.
+func (r *rig) setRow(number int, stored []byte) {
+	if k := shardKey(r.shard, 'Y').number(uint64(number)); stored == nil {
+		r.check(r.store.db.Delete(k, pebble.NoSync))
+	} else {
+		r.check(r.store.db.Set(k, stored, pebble.NoSync))
+	}
+}
+
+func (r *rig) allRows() map[string]string {
+	rows := map[string]string{}
+	r.check(r.read(func(reader *Reader) error {
+		for k, stored := range reader.scan(shardKey(r.shard, 0)[:4], nil) {
+			rows[string(k)] = string(stored)
+		}
+		return nil
+	}))
+	return rows
+}
+
+func startRigWith(t *testing.T, config Config) *rig {
+	r := newRig(t, fernhollow(), config)
+	t.Cleanup(r.close)
+	return r
+}
+
+func TestACopyThatGoesOnFromLaterMomentsEndsAsTheLast(t *testing.T) {
+	const rows, rowBytes = 400, 16 << 10
+	for seed := range uint64(12) {
+		random, sender := rand.New(rand.NewPCG(seed, 0)), startRigWith(t, Config{})
+		write := func() {
+			sender.setRow(random.IntN(rows), bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(rowBytes)))
+		}
+		for range rows {
+			write()
+		}
+		var stream bytes.Buffer
+		var want map[string]string
+		snapshot, renewals := must.Get(sender.Snapshot()).(cluster.Resumable), 0
+		for err := cluster.ErrOutdated; err != nil; renewals++ {
+			if renewals > 0 {
+				snapshot.Resume(must.Get(sender.Snapshot()))
+			}
+			want = sender.allRows()
+			_, err = snapshot.WriteTo(slowLink{&stream, func() {
+				for range random.IntN(8) {
+					write()
+					sender.setRow(random.IntN(rows), nil)
+				}
+				sender.outlast(16 * time.Minute)
+			}})
+			if !errors.Is(err, cluster.ErrOutdated) {
+				sender.check(err)
+			}
+		}
+		sender.check(snapshot.Close())
+		receiver := startRigWith(t, Config{transferFileBytes: 1 << (12 + seed)})
+		if receiver.check(receiver.Restore(&stream)); !maps.Equal(receiver.allRows(), want) || renewals < 3 {
+			t.Errorf("seed %d: after %d passes the receiver has %d rows, want %d", seed, renewals, len(receiver.allRows()), len(want))
+		}
+	}
+}
+
+// incomingHas reports whether the files of a copy that is being received have some text.
+func (r *rig) incomingHas(text string) (found bool) {
+	files, dir := r.config.FS, r.config.FS.PathJoin(r.store.incomingDir(), fmt.Sprint(r.shard))
+	for _, name := range must.Get(files.List(dir)) {
+		file := must.Get(files.Open(files.PathJoin(dir, name)))
+		found = found || bytes.Contains(must.Get(io.ReadAll(file)), []byte(text))
+		r.check(file.Close())
+	}
+	return found
+}
+
+// Three rows are erased in turn, each after it has been sent.
+func TestACopyGoesOnFromALaterMomentAfterEachErasure(t *testing.T) {
+	const rows, rowBytes = 200, 32 << 10
+	sender, receiver := startRigWith(t, Config{}), startRigWith(t, Config{transferFileBytes: 100 << 10})
+	content := func(row int) string { return noise(uint64(row), rowBytes) }
+	for row := range rows {
+		sender.setRow(row, []byte(content(row)))
+	}
+	from, to := io.Pipe()
+	restored := make(chan error)
+	go func() { restored <- receiver.Restore(from) }()
+	writes := 0
+	renewals := sender.copySlowly(to, func() {
+		if writes++; writes > 18 || writes%6 != 0 {
+			return
+		}
+		sender.setRow(writes/6, nil)
+		sender.outlast(16 * time.Minute)
+	})
+	if receiver.check(<-restored); renewals != 3 || !maps.Equal(receiver.allRows(), sender.allRows()) {
+		t.Errorf("the copy has gone on from %d later moments, and has %d rows", renewals, len(receiver.allRows()))
+	}
+}
+
+// A readThen calls a function when it is read, and has no bytes.
+type readThen func()
+
+func (f readThen) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
+func TestTheReceiverOfACopyDropsAnErasedValueBeforeTheCopyEnds(t *testing.T) {
+	const rows, rowBytes = 60, 32 << 10
+	sender, receiver := startRigWith(t, Config{}), startRigWith(t, Config{transferFileBytes: 100 << 10})
+	for row := range rows {
+		sender.setRow(row, []byte(noise(uint64(row), rowBytes)))
+	}
+	var stream bytes.Buffer
+	before := 0
+	sender.copySlowly(&stream, func() {
+		if before == 0 && stream.Len() > 0 {
+			before = stream.Len()
+			sender.setRow(1, nil)
+			sender.outlast(16 * time.Minute)
+		}
+	})
+	holds := func(want bool) io.Reader {
+		return readThen(func() {
+			text, found := noise(1, rowBytes), false
+			for at := 0; at < 1000; at += 8 { // compression leaves some as it is
+				found = found || receiver.incomingHas(text[at:at+24])
+			}
+			if found != want {
+				t.Errorf("the receiver has the value: %v", found)
+			}
+		})
+	}
+	receiver.check(receiver.Restore(io.MultiReader(
+		bytes.NewReader(stream.Next(before)), holds(true), bytes.NewReader(stream.Next(stream.Len()-1)), holds(false), &stream)))
+}
+
+func TestAnErasureMakesACopyGoOnFromALaterMoment(t *testing.T) {
+	r := startRigWith(t, Config{Reads: []Runner{PlanErasure}, EraseWithin: 1})
+	r.write(office, create("x"))
+	snapshot := must.Get(r.Snapshot())
+	defer snapshot.Close()
+	r.eraseWholly(r.inspection("x"))
+	r.steps()
+	r.check(r.store.compactRedacted(context.Background()))
+	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, cluster.ErrOutdated) {
+		t.Errorf("the copy ends with %v", err)
+	}
+}
+
+// everyRowKeepsChanging copies a shard whose rows all change, and are erased, faster than they are sent. It returns the most
+// writes that the copy has made with erased values.
+func everyRowKeepsChanging(t *testing.T) (longest int) {
+	const rows, rowBytes = 256, 16 << 10
+	r, writes := startRigWith(t, Config{}), 0
+	rewrite := func() {
+		for row := range rows {
+			r.setRow(row, bytes.Repeat([]byte{byte(writes)}, rowBytes))
+		}
+	}
+	rewrite()
+	snapshot := must.Get(r.Snapshot()).(cluster.Resumable)
+	defer snapshot.Close()
+	for began := 0; writes < 100; began = writes {
+		_, err := snapshot.WriteTo(slowLink{io.Discard, func() {
+			writes++
+			rewrite()
+			r.outlast(16 * time.Minute)
+		}})
+		if longest = max(longest, writes-began); err == nil {
+			return longest
+		}
+		snapshot.Resume(must.Get(r.Snapshot()))
+	}
+	t.Fatal("the copy does not end")
+	return 0
+}
+
+func TestAShardIsCopiedThoughErasuresGoOn(t *testing.T) { everyRowKeepsChanging(t) }
+
+// Each end of a copy waits only a minute for the other.
+func TestAPassOverRowsThatHaveNotChangedIsNotSilent(t *testing.T) {
+	const rows, rowBytes = 40, 1 << 20
+	r := startRigWith(t, Config{})
+	for row := range rows {
+		r.setRow(row, make([]byte, rowBytes))
+	}
+	var stream bytes.Buffer
+	r.copySlowly(&stream, func() {
+		if stream.Len() > (rows-4)*rowBytes && stream.Len() < (rows-2)*rowBytes {
+			r.outlast(16 * time.Minute)
+		}
+	})
+	padding := 0
+	r.check(readTransfer(bufio.NewReader(&stream), func(k, stored []byte) error {
+		if string(k) == transferPadding {
+			padding += len(stored)
+		}
+		return nil
+	}))
+	if padding < 2*transferBufferBytes {
+		t.Errorf("the copy has %d bytes of padding", padding)
+	}
+}
+
+// startSpacesRig has some spaces, each with more than a backup writes at once.
+func startSpacesRig(t *testing.T) (y *yard, spaces []string) {
+	y = startYard(t)
+	for i := range 5 {
+		name := fmt.Sprintf("north-%d:crew", i)
+		y.gets("", office, name, y.edit(name, create("x"), note("x", noise(uint64(i), 3*transferBufferBytes))))
+		spaces = append(spaces, name)
+	}
+	return y, spaces
+}
+
+func TestASlowBackupTakesEachSpaceFromOneMomentAndKeepsNoErasedValues(t *testing.T) {
+	y, spaces := startSpacesRig(t)
+	var backup bytes.Buffer
+	var moments []map[string]string
+	moments = append(moments, y.allRows())
+	y.check(y.store.Backup(y.shard, 0, slowLink{&backup, func() {
+		for _, name := range spaces {
+			y.gets("", office, name, y.edit(name, create(fmt.Sprint(len(moments)))))
+		}
+		y.outlast(16 * time.Minute)
+		moments = append(moments, y.allRows())
+	}}))
+	taken := map[string][]Item{}
+	y.check(ReadBackup(&backup, func(item Item) error {
+		taken[item.Space()] = append(taken[item.Space()], item)
+		return nil
+	}))
+	used := map[int]bool{}
+	for _, name := range spaces {
+		slices.SortFunc(taken[name], func(a, b Item) int { return strings.Compare(a.Key, b.Key) })
+		used[slices.IndexFunc(moments, func(rows map[string]string) bool {
+			var items []Item
+			for _, k := range slices.Sorted(maps.Keys(rows)) {
+				if item := (Item{k[kindEnd-1:], rows[k]}); !slices.Contains(shardsOwnKinds, item.Key[0]) && item.Space() == name {
+					items = append(items, item)
+				}
+			}
+			return slices.Equal(items, taken[name])
+		})] = true
+	}
+	if used[-1] || len(used) != len(spaces) {
+		t.Errorf("the spaces are from the moments %v", used)
+	}
+}
+
+func TestABackupFailsRatherThanKeepErasedValuesPastTheHour(t *testing.T) {
+	y, _ := startSpacesRig(t)
+	var backup bytes.Buffer
+	if err := y.store.Backup(y.shard, 0, slowLink{&backup, func() { y.outlast(46 * time.Minute) }}); !errors.Is(err, errSlowBackup) {
+		t.Errorf("the backup ends with %v", err)
+	} else if ReadBackup(&backup, func(Item) error { return nil }) == nil {
+		t.Error("it passes for whole")
+	}
+}
