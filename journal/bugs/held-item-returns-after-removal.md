@@ -4,8 +4,10 @@
 
 **Cause.** The removal found nothing to remove, and the held edit [merges with later writes](rejected-change-comes-along.md).
 
-**Fix.** While a device has a held edit to a record, the shard notes what its writes on top of pending edits remove or change, and the held edit leaves that out. It notes at most 32 pieces for one write, and only for the same version's field.
+**Fix.** While a device has a held edit to a record, the shard notes what its writes on top of pending edits remove or change, and the held edit leaves that out.
 
 **Test.** `TestAHeldEditLeavesOutWhatItsDeviceHasTakenBack` in `internal/shard/space/again_test.go`.
 
 **Cost.** One mark for each such piece.
+
+**Review.** Fifteen other backlogs were tried, and thirteen [ended wrongly](held-edit-undoes-what-was-put-back.md), several with a loss. The notes were redesigned.

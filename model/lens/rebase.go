@@ -153,7 +153,8 @@ func (t *Translator) Replaces(op *Op, set *Set) (slots []schema.Slot) {
 		return []schema.Slot{set.Slot}
 	}
 	w := write{Translator: t, slot: s, from: Origin{Revision: t.catalog.Revision()}}
-	if set.Base != "" && t.rule(s, &w.from) != Last || op.Kind == Create && set.IsFill() || s.hasPieces() && !set.Clears() {
+	isRebased := set.Base != "" && op.followsPending() // it then clears only what its base has
+	if set.Base != "" && t.rule(s, &w.from) != Last || op.Kind == Create && set.IsFill() || s.hasPieces() && (isRebased || !set.Clears()) {
 		return nil
 	}
 	parts := w.parts(w.horizon())

@@ -1,6 +1,8 @@
 package lens
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,113 +12,316 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// Ana adds a part in an edit that is held, and removes it again before she knows that. Her removal finds nothing to remove. So a
-// server notes which pieces it named, and leaves those out when it comes to apply the held edit.
+// Ana adds a part in an edit that is held, and removes it again before she knows that. Her removal finds nothing to remove. Or she
+// removes a part and puts it back, and her second edit finds it there. So a server notes what her later writes do to each item,
+// member and word. When it comes to apply the held edit, it leaves out the changes that those have overruled.
 
-// mostTakenBack bounds the pieces that one write can have a server note.
-const mostTakenBack = 32
+// A Piece names something that a write has done to one item, member or word of a field.
+type Piece [16]byte
 
-// pieceNames returns a name for each item or word of a value, in order.
-func pieceNames(v any) (names []string) {
-	if words, isText := v.(string); isText {
-		return strings.Split(words, " ")
+// What a write can do to a piece.
+const (
+	pieceItself  = ' ' // nothing: this is the name under which its own pieces are
+	pieceAdded   = '+'
+	pieceRemoved = '-' // or, for a member, replaced
+	pieceChanged = '~' // some piece of its own has changed
+)
+
+func (p Piece) inner(name string) Piece { return p.with(pieceItself, name) }
+
+func (p Piece) with(what byte, name string) Piece {
+	sum := sha256.Sum256(append(append(p[:], what), name...))
+	return Piece(sum[:len(p)])
+}
+
+func pieceOf(s *slot) Piece { return Piece{}.inner(fmt.Sprint(s.id)) }
+
+// numbered tells equal names apart, as the first of two and the second of two.
+func numbered(names []string) []string {
+	totals, counts := map[string]int{}, map[string]int{}
+	for _, name := range names {
+		totals[name]++
 	}
-	items, _ := v.([]any)
+	for i, name := range names {
+		counts[name]++
+		names[i] = fmt.Sprint(counts[name], "/", totals[name], " ", name)
+	}
+	return names
+}
+
+func itemNames(items []any) (names []string) {
 	for _, item := range items {
 		if object, _ := item.(map[string]any); object["id"] != nil {
 			item = object["id"]
 		}
 		names = append(names, expr.ToJSON(item))
 	}
-	return names
+	return numbered(names)
 }
 
-// surplus returns the indexes of the pieces that one value has more often than another. Of equal ones, those are the last.
-func surplus(v, other any) (indexes []int) {
-	counts := map[string]int{}
-	for _, name := range pieceNames(other) {
-		counts[name]++
-	}
-	for i, name := range pieceNames(v) {
-		if counts[name]--; counts[name] < 0 {
-			indexes = append(indexes, i)
+// wordNames returns two names for each word. A write between the held one and that which overrules it can change either: the first if it
+// adds the same word elsewhere, and the second if it changes a neighbour.
+func wordNames(words []threeway.Word) (names [2][]string) {
+	text := func(i int) string {
+		if i < 0 || i == len(words) {
+			return ""
 		}
+		return words[i].Text
 	}
-	return indexes
+	for i := range words {
+		names[0], names[1] = append(names[0], text(i)), append(names[1], text(i-1)+" "+text(i)+" "+text(i+1))
+	}
+	return [2][]string{numbered(names[0]), numbered(names[1])}
 }
 
-// sidesOf returns the base and the value of a set whose field merges by items, members or words.
-func (t *Translator) sidesOf(set *Set) (base, ours any, ok bool) {
-	s := t.slot(set.Slot)
-	if s == nil || set.Base == "" || !s.hasPieces() && t.rule(s, &Origin{Revision: t.catalog.Revision()}) != Text {
-		return nil, nil, false
+// unpaired returns the indexes, among so many former pieces, of those that no piece is paired with.
+func unpaired(pairs []int, former int) (gone []int) {
+	kept := make([]bool, former+1)
+	for _, at := range pairs {
+		kept[at+1] = true
 	}
-	return set.Base.Apply(set.Value).Decode(), set.Value.Decode(), true
+	for i := range former {
+		if !kept[i+1] {
+			gone = append(gone, i)
+		}
+	}
+	return gone
 }
 
-// TakenBack returns the names of the items and words that a write on top of a pending edit removes or changes, and of the members that it replaces.
-func (t *Translator) TakenBack(op *Op, set *Set) (names []string) {
-	base, ours, ok := t.sidesOf(set)
-	if !ok || !op.followsPending() {
-		return nil
-	}
-	all := pieceNames(base)
-	for _, i := range surplus(base, ours) {
-		names = append(names, all[i])
-	}
-	// To change an item that the record lacks brings it in, so the held edit must not add it again.
-	former, _ := base.([]any)
-	items, _ := ours.([]any)
-	for i, at := range threeway.Pair(items, former) {
-		if at >= 0 && !same(items[i], former[at]) {
-			names = append(names, all[at])
+// pairPieces is [threeway.Pair], but an item that is not an object is only ever the same as an equal one.
+func pairPieces(items, former []any) []int {
+	pairs := threeway.Pair(items, former)
+	for i, at := range pairs {
+		if _, isObject := items[i].(map[string]any); at >= 0 && !isObject && !same(items[i], former[at]) {
+			pairs[i] = -1
 		}
 	}
-	was, _ := base.(map[string]any)
-	is, _ := ours.(map[string]any)
-	for _, name := range slices.Sorted(maps.Keys(was)) {
-		if !same(was[name], is[name]) && itemsIn(is[name]) == 0 { // one with pieces of its own merges
-			names = append(names, name)
-		}
-	}
-	return names[max(len(names)-mostTakenBack, 0):]
+	return pairs
 }
 
-// WithoutPieces returns a write without some of the items, words and members that it adds or sets. It reports whether that changed the write.
-func (t *Translator) WithoutPieces(set Set, isLeftOut func(name string) bool) (_ Set, changed bool) {
-	base, ours, ok := t.sidesOf(&set)
-	if !ok {
-		return set, false
+// asBoth returns two values as arrays or as objects. A field with no value is an empty map, although a missing member is not.
+func asBoth[T []any | map[string]any](base, ours any, mayBeNull bool) (was, is T, ok bool) {
+	was, wasOne := base.(T)
+	is, isOne := ours.(T)
+	return was, is, wasOne && isOne || mayBeNull && (wasOne && ours == nil || isOne && base == nil)
+}
+
+// sidesOf returns the slot, the base and the value of a set whose field merges by items, members or words.
+func (t *Translator) sidesOf(set *Set) (s *slot, base, ours value.Raw, ok bool) {
+	if s = t.slot(set.Slot); s == nil || set.Base == "" || !s.hasPieces() && t.rule(s, &Origin{Revision: t.catalog.Revision()}) != Text {
+		return nil, "", "", false
 	}
-	names := pieceNames(ours)
-	items, _ := ours.([]any)
-	former, _ := base.([]any)
-	pairs := threeway.Pair(items, former) // an item that the write only changes must stay
-	for _, i := range slices.Backward(surplus(ours, base)) {
-		if items != nil && pairs[i] >= 0 || !isLeftOut(names[i]) {
-			continue
-		} else if changed, names = true, slices.Delete(names, i, i+1); items != nil {
-			items = slices.Delete(items, i, i+1)
+	base = set.Base.Apply(set.Value)
+	return s, base, set.Value, base == value.Null || s.def.Type.Holds(base)
+}
+
+// Pieces returns what a write does to the pieces of its field, in each version that has its items. Words have no identity, so they
+// count only if the write's base may show a held edit. It stops soon after it has found more than most.
+func (t *Translator) Pieces(set *Set, mayShowHeld bool, most int) []Piece {
+	s, base, ours, ok := t.sidesOf(set)
+	list := pieceList{most: most}
+	switch {
+	case ok && s.hasPieces():
+		forms := []*slot{s}
+		for _, h := range s.route {
+			if h.to[0].hasPieces() && slices.Contains(forms, h.from[0]) {
+				forms = append(forms, h.to[0])
+			}
 		}
+		for _, form := range forms {
+			read := func(v value.Raw) state { return t.stateOf(form, []Cell{{Set: Set{Slot: s.id, Value: v}}}) }
+			if was, is := read(base), read(ours); !was.untranslated && !is.untranslated {
+				list.addChanges(pieceOf(form), was.value, is.value, true)
+			}
+		}
+	case ok && mayShowHeld:
+		list.addWords(pieceOf(s), threeway.Words(text(base.Decode())), threeway.Words(text(ours.Decode())))
 	}
-	switch is := ours.(type) {
-	case string:
-		ours = strings.Join(names, " ")
-	case []any:
-		ours = items
-	case map[string]any:
-		was, _ := base.(map[string]any)
-		for name := range is {
-			if same(was[name], is[name]) || !isLeftOut(name) {
-				continue
-			} else if changed, is[name] = true, was[name]; is[name] == nil {
-				delete(is, name)
+	return list.pieces
+}
+
+type pieceList struct {
+	pieces []Piece
+	most   int
+}
+
+func (l *pieceList) add(at Piece, what byte, name string) {
+	if len(l.pieces) <= l.most {
+		l.pieces = append(l.pieces, at.with(what, name))
+	}
+}
+
+func (l *pieceList) addChanges(at Piece, base, ours any, isField bool) {
+	if same(base, ours) || len(l.pieces) > l.most {
+		return
+	}
+	if was, is, ok := asBoth[map[string]any](base, ours, isField); ok {
+		l.add(at, pieceChanged, "")
+		for _, name := range memberNames(was, is) {
+			l.addChanges(at.inner(name), was[name], is[name], false)
+		}
+	} else if was, is, ok := asBoth[[]any](base, ours, true); ok {
+		pairs, oldNames, names := pairPieces(is, was), itemNames(was), itemNames(is)
+		for i, former := range pairs {
+			if former < 0 {
+				l.add(at, pieceAdded, names[i])
+			} else if !same(was[former], is[i]) {
+				l.add(at, pieceChanged, oldNames[former])
+				l.addChanges(at.inner(oldNames[former]), was[former], is[i], false)
+			}
+		}
+		for _, former := range unpaired(pairs, len(was)) {
+			l.add(at, pieceRemoved, oldNames[former])
+		}
+	} else {
+		l.add(at, pieceRemoved, "")
+	}
+}
+
+func memberNames(a, b map[string]any) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)))))
+}
+
+func (l *pieceList) addWords(at Piece, was, is []threeway.Word) {
+	pairs := threeway.PairWords(is, was)
+	for _, names := range wordNames(is) {
+		for i, former := range pairs {
+			if former < 0 {
+				l.add(at, pieceAdded, names[i])
 			}
 		}
 	}
-	if !changed {
+	for _, names := range wordNames(was) {
+		for _, former := range unpaired(pairs, len(was)) {
+			l.add(at, pieceRemoved, names[former])
+		}
+	}
+}
+
+// WithoutPieces returns a write without the changes that later ones have overruled, given the [Translator.Pieces] of those. It reports
+// whether that changed the write.
+func (t *Translator) WithoutPieces(set Set, isNoted func(Piece) bool) (_ Set, changed bool) {
+	s, base, ours, ok := t.sidesOf(&set)
+	if !ok {
 		return set, false
 	}
-	raw, _ := value.Encode(ours) // it came from a set
-	return Set{set.Slot, raw, value.MakeDiff(set.Base.Apply(set.Value), raw)}, true
+	var rest any
+	if later := laterWrites(isNoted); s.hasPieces() {
+		rest = later.without(pieceOf(s), base.Decode(), ours.Decode(), true)
+	} else if rest, changed = later.withoutWords(pieceOf(s), text(base.Decode()), text(ours.Decode())); !changed {
+		return set, false
+	}
+	raw, err := value.Encode(rest)
+	if err != nil || raw == ours || raw != value.Null && !s.def.Type.Holds(raw) {
+		return set, false
+	}
+	return Set{set.Slot, raw, value.MakeDiff(base, raw)}, true
+}
+
+// laterWrites reports whether a device's later writes have done something.
+type laterWrites func(Piece) bool
+
+func (did laterWrites) without(at Piece, base, ours any, isField bool) any {
+	if same(base, ours) || did(at.with(pieceRemoved, "")) {
+		return base
+	}
+	if was, is, ok := asBoth[map[string]any](base, ours, isField); ok {
+		rest := map[string]any{}
+		for _, name := range memberNames(was, is) {
+			_, has := is[name]
+			if v := did.without(at.inner(name), was[name], is[name], false); v != nil || has && is[name] == nil {
+				rest[name] = v
+			}
+		}
+		if len(rest) > 0 || ours != nil {
+			return rest
+		}
+	} else if was, is, ok := asBoth[[]any](base, ours, true); ok {
+		if rest := did.withoutItems(at, was, is); len(rest) > 0 || ours != nil {
+			return rest
+		}
+	} else if did(at.with(pieceChanged, "")) {
+		return base // to change an object that the record lacks has brought it in
+	}
+	return ours
+}
+
+func (did laterWrites) withoutItems(at Piece, was, is []any) []any {
+	pairs, oldNames, names := pairPieces(is, was), itemNames(was), itemNames(is)
+	rest := []any{}
+	interleave(pairs, len(was), func(former int) {
+		if did(at.with(pieceAdded, oldNames[former])) {
+			rest = append(rest, was[former])
+		}
+	}, func(i, former int) {
+		switch {
+		case former < 0:
+			// To change an item that the record lacks brings it in, so the held edit must not add it again.
+			if !did(at.with(pieceRemoved, names[i])) && !did(at.with(pieceChanged, names[i])) {
+				rest = append(rest, is[i])
+			}
+		case same(was[former], is[i]) || did(at.with(pieceRemoved, names[i])):
+			rest = append(rest, was[former])
+		default:
+			rest = append(rest, did.without(at.inner(names[i]), was[former], is[i], false))
+		}
+	})
+	return rest
+}
+
+// interleave visits some paired pieces in order, and each former one that has gone as soon as its place has been reached.
+func interleave(pairs []int, former int, gone func(former int), present func(i, former int)) {
+	left, next := unpaired(pairs, former), 0 // next is the first former piece whose place has not been reached
+	for i := 0; i <= len(pairs); i++ {
+		if i == len(pairs) {
+			next = former
+		} else {
+			next = max(next, pairs[i])
+		}
+		for ; len(left) > 0 && left[0] <= next; left = left[1:] {
+			gone(left[0])
+			next = max(next, left[0]+1)
+		}
+		if i < len(pairs) {
+			present(i, pairs[i])
+			next = max(next, pairs[i]+1)
+		}
+	}
+}
+
+func (did laterWrites) withoutWords(at Piece, base, ours string) (rest string, changed bool) {
+	was, is := threeway.Words(base), threeway.Words(ours)
+	oldNames, names := wordNames(was), wordNames(is)
+	befell := func(what byte, names [2][]string, i int) bool {
+		return did(at.with(what, names[0][i])) || did(at.with(what, names[1][i]))
+	}
+	var out strings.Builder
+	write := func(words []threeway.Word, i int) {
+		switch spaces := words[i].Spaces; {
+		case out.Len() == 0 && i > 0: // the words before it have been left out
+		case out.Len() > 0 && i == 0 && spaces == "" && threeway.NeedsSpace(words[i].Text):
+			out.WriteByte(' ')
+		default:
+			out.WriteString(spaces)
+		}
+		out.WriteString(words[i].Text)
+	}
+	pairs := threeway.PairWords(is, was)
+	overruled := 0
+	interleave(pairs, len(was), func(former int) {
+		if befell(pieceAdded, oldNames, former) {
+			write(was, former)
+			overruled++
+		}
+	}, func(i, former int) {
+		if former >= 0 || !befell(pieceRemoved, names, i) {
+			write(is, i)
+		} else {
+			overruled++
+		}
+	})
+	if kept := len(was) - len(unpaired(pairs, len(was))); overruled == len(was)+len(is)-2*kept {
+		return base, overruled > 0 // with its own spaces
+	}
+	return out.String(), overruled > 0
 }

@@ -50,8 +50,9 @@ const (
 	markAnyBase  = 'a' // slot, value: the same, for a retry that has lost its base
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
+	markLastHeld = 'n' // device
 	markReplaced = 'r' // device, slot
-	markPiece    = 't' // 'r' or 'l', device, slot, name: an item, a member or a word that the device has taken back
+	markPiece    = 't' // 'r' or 'l', device, piece: what the device has done to an item, a member or a word
 	markLate     = 'l' // device, slot: the same, by an edit that has followed the record to another space
 )
 

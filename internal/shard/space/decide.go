@@ -285,6 +285,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.Invalid, "the edit is malformed"
 		case d.again == nil && gone.mayHaveHad(&d.edit):
 			code, reason = lens.Forgotten, forgottenReason
+		case d.isOverruled():
+			code, reason = lens.TooLarge, overruledReason
 		default:
 			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
@@ -359,7 +361,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.admitGuests(kept)
 			d.space.noteItemMoves(moves)
-			d.noteReplaced(kept, markReplaced)
+			d.noteReplaced(kept, d.edit.Seen, markReplaced)
 			if d.ruling.accept(); altered {
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))
 			}

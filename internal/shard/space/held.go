@@ -204,15 +204,24 @@ func (m *machine) finishAgain(s *state, position uint64, verdict *wire.Rejection
 //
 //   - one counts the device's edits to the record that have been held;
 //   - each of those has one with its place in that count;
-//   - each field that the device then replaces has one with the count at that time.
+//   - each field that the device then replaces has one with the count at that time, and so has each [lens.Piece];
+//   - one has the position of the last that was held, since a device that has got so far no longer shows them.
+
+// maxPieces bounds the marks that one edit leaves for pieces. If it would take more, the earlier held edits are only kept.
+const maxPieces = 16 << 10
+
+// tooManyPieces stands, in a mark, for all the pieces of such an edit.
+var tooManyPieces lens.Piece
+
+const overruledReason = "its device has since changed too much of the same record for this edit to be merged"
 
 func watchMark(record wire.Key, w Writer, how byte, slot schema.Slot, ticket uint64) mark {
 	return mark{record: record, what: digestOf(key{how}.slot(slot).text(w.Subject).rest(w.Author)), ticket: ticket}
 }
 
 // pieceMark is a [watchMark] for one item, member or word of a field.
-func pieceMark(record wire.Key, w Writer, how byte, slot schema.Slot, name string) mark {
-	return mark{record: record, what: digestOf(key{markPiece, how}.slot(slot).text(w.Subject).text(w.Author).rest(name))}
+func pieceMark(record wire.Key, w Writer, how byte, piece lens.Piece) mark {
+	return mark{record: record, what: digestOf(key{markPiece, how}.text(w.Subject).text(w.Author).rest(string(piece[:])))}
 }
 
 func (s *state) beginWatching() {
@@ -241,11 +250,16 @@ func (s *state) watch(kept *Kept) {
 		holds.count, held.count = counts[holds.record], counts[holds.record]
 		s.addMark(holds)
 		s.addMark(held)
+		last := watchMark(holds.record, kept.Writer, markLastHeld, 0, 0)
+		last.count = kept.Position
+		s.addMark(last)
 	}
 }
 
 // noteReplaced notes the fields that some applied ops have replaced, if their device has had an edit to the same record held.
-func (d *decision) noteReplaced(ops []lens.Op, how byte) {
+// Their author had seen the log as far as seen.
+func (d *decision) noteReplaced(ops []lens.Op, seen uint64, how byte) {
+	room := maxPieces
 	for i := 0; i < len(ops) && d.space.aging.watching; i++ {
 		op := &ops[i]
 		asOf := watchMark(recordOf(op), d.writer, markHolds, 0, 0)
@@ -257,10 +271,16 @@ func (d *decision) noteReplaced(ops []lens.Op, how byte) {
 			continue
 		}
 		var slots []schema.Slot
+		mayShowHeld := seen < d.space.countOf(watchMark(recordOf(op), d.writer, markLastHeld, 0, 0))
 		for j := range op.Sets {
 			slots = append(slots, d.translator.Load().Replaces(op, &op.Sets[j])...)
-			for _, name := range d.translator.Load().TakenBack(op, &op.Sets[j]) {
-				taken := pieceMark(recordOf(op), d.writer, how, op.Sets[j].Slot, name)
+			pieces := d.translator.Load().Pieces(&op.Sets[j], mayShowHeld, room)
+			if len(pieces) > room {
+				pieces = []lens.Piece{tooManyPieces}
+			}
+			room = max(room-len(pieces), 0)
+			for _, piece := range pieces {
+				taken := pieceMark(recordOf(op), d.writer, how, piece)
 				taken.count = count
 				d.space.addMark(taken)
 			}
@@ -305,7 +325,7 @@ func (d *decision) isReplaced(op *lens.Op, set *lens.Set) bool {
 }
 
 // dropReplacedParts takes out of a held edit its changes to those parts of a field that its device has since replaced,
-// in another version, and the pieces that it has taken back. It returns the ops that it has changed, as they were.
+// in another version, and those to pieces that it has overruled. It returns the ops that it has changed, as they were.
 func (d *decision) dropReplacedParts() (before []lens.Op) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -313,8 +333,8 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 		for j := 0; replaced != nil && j < len(op.Sets); j++ {
 			held, how := d.heldAs(op)
 			rest, lostParts := d.translator.Load().WithoutParts(op.Sets[j], replaced)
-			rest, lostPieces := d.translator.Load().WithoutPieces(rest, func(name string) bool {
-				return d.space.countOf(pieceMark(recordOf(op), d.writer, how, rest.Slot, name)) >= held
+			rest, lostPieces := d.translator.Load().WithoutPieces(rest, func(piece lens.Piece) bool {
+				return d.space.countOf(pieceMark(recordOf(op), d.writer, how, piece)) >= held
 			})
 			if lostParts || lostPieces {
 				before = append(before, *op)
@@ -323,6 +343,14 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 		}
 	}
 	return before
+}
+
+// isOverruled reports whether the edit just decoded is a held one, and its device has since changed more pieces than were noted.
+func (d *decision) isOverruled() bool {
+	return slices.ContainsFunc(d.edit.Ops, func(op lens.Op) bool {
+		held, how := d.heldAs(&op)
+		return held != 0 && d.space.countOf(pieceMark(recordOf(&op), d.writer, how, tooManyPieces)) >= held
+	})
 }
 
 // HeldQuestion asks for a shard's held edits that are due.

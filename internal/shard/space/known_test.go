@@ -22,3 +22,11 @@ func TestALateEditSparesAFileThatAnAdminUploadedLongAgo(t *testing.T) {
 		must.KnownBug(t, "the file is erased")
 	}
 }
+
+// A held edit removes the last word. The next adds a word and then types that one again, which the record still has.
+func TestAWordThatAHeldEditRemovedIsThereOnceIfItIsTypedAgain(t *testing.T) {
+	y := holdFirst(t, mergedText, "Seal is worn", "Seal is", "Seal is badly worn")
+	if y.mend(); y.field(crew, "j", "f") != "Seal is badly worn" {
+		must.KnownBug(t, "the text is %q", y.field(crew, "j", "f"))
+	}
+}
