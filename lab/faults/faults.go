@@ -15,8 +15,8 @@ import (
 
 const (
 	longestClockJump = 10 * 365 * 24 * time.Hour
-	// longFault is longer than a node waits for a disk that hangs.
-	longFault = 90 * time.Second
+	// DefaultLasting is longer than a node waits for a disk that hangs.
+	DefaultLasting = 90 * time.Second
 )
 
 // A fault breaks something and lets it last. The nemesis then repairs whatever is still broken.
@@ -55,19 +55,22 @@ var faults = []fault{
 	{"old-disk-worst-case", (*nemesis).loseOnlyOtherCopy, true},
 }
 
-// longFaults last for longFault, and leave every shard a healthy quorum, so none may stall. A run has them only if they are named.
-var longFaults = []fault{
+// A run has namedFaults only if they are named. The long ones leave every shard a healthy quorum, so none may stall.
+var namedFaults = []fault{
+	{"replaced-machine-wakes", (*nemesis).wakeReplacedMachine, true},
 	{"long-dead-node", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.leader(ctx)) }), true},
 	{"long-paused-node", lasting(func(n *nemesis, ctx context.Context) { pause(n, ctx, n.leader(ctx)) }), true},
 	{"long-one-link", lasting((*nemesis).cutOneLink), true},
 	{"long-stuck-store", lasting((*nemesis).hangTables), true},
+	{"long-dead-zone", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.zone(ctx)) }), true},
+	{"long-dead-minority", lasting(func(n *nemesis, ctx context.Context) { kill(n, ctx, n.minorityOfReplicas(ctx)) }), true},
 }
 
 // lasting lets a fault go on, and fails if a shard stalls meanwhile.
 func lasting(begin func(*nemesis, context.Context)) func(*nemesis, context.Context) {
 	return func(n *nemesis, ctx context.Context) {
 		begin(n, ctx)
-		for end := time.Now().Add(longFault); time.Now().Before(end) && n.err == nil && ctx.Err() == nil; sleep(ctx, awaitInterval) {
+		for end := time.Now().Add(n.config.Lasting); time.Now().Before(end) && n.err == nil && ctx.Err() == nil; sleep(ctx, awaitInterval) {
 			if err := n.ackedSince(time.Now().Add(-stallLimit)); err != nil {
 				n.must(fmt.Errorf("for %v with a healthy quorum, %w", stallLimit, err))
 			}
@@ -77,7 +80,7 @@ func lasting(begin func(*nemesis, context.Context)) func(*nemesis, context.Conte
 
 // Kinds returns the name of every kind of fault on nodes.
 func Kinds() (kinds []string) {
-	for _, f := range slices.Concat(faults, longFaults) {
+	for _, f := range slices.Concat(faults, zoneFaults, minorityFaults, namedFaults) {
 		kinds = append(kinds, f.kind)
 	}
 	return kinds
@@ -136,21 +139,22 @@ func (n *nemesis) awaitExit(ctx context.Context, nodes []*local.Node) {
 
 // separate gives every link from a node of one side to a node of the other this state.
 func (n *nemesis) separate(side, other []*local.Node, link rig.Link) {
-	set := func(from, to *local.Node, link rig.Link) {
-		c := n.conditions[from]
-		if c.Links == nil {
-			c.Links = map[string]rig.Link{}
-		}
-		c.Links[to.Peer] = link
-		n.impose(from, c)
-	}
 	n.strike(side, func(*local.Node) error { return nil })
 	for _, a := range side {
 		for _, b := range other {
-			set(a, b, link)
-			set(b, a, rig.Link{CutOut: link.CutIn, CutIn: link.CutOut, Delay: link.Delay})
+			n.setLink(a, b.Peer, link)
+			n.setLink(b, a.Peer, rig.Link{CutOut: link.CutIn, CutIn: link.CutOut, Delay: link.Delay})
 		}
 	}
+}
+
+func (n *nemesis) setLink(from *local.Node, to string, link rig.Link) {
+	c := n.conditions[from]
+	if c.Links == nil {
+		c.Links = map[string]rig.Link{}
+	}
+	c.Links[to] = link
+	n.impose(from, c)
 }
 
 func (n *nemesis) allBut(nodes []*local.Node) []*local.Node {
@@ -214,6 +218,7 @@ func (n *nemesis) restartInTurn(ctx context.Context) {
 func (n *nemesis) replaceNode(ctx context.Context) {
 	order, joiner, operator := shuffled(n.dice, n.members), n.spare, n.operator()
 	leaver := order[0]
+	n.place(joiner, n.zones[leaver])
 	n.strike([]*local.Node{joiner}, func(node *local.Node) error {
 		return errors.Join(os.RemoveAll(node.Dir), node.Start())
 	})

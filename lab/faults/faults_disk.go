@@ -37,11 +37,7 @@ func (n *nemesis) fillDisk(ctx context.Context) {
 	n.hold(ctx)
 }
 
-func (n *nemesis) emptyDisk(ctx context.Context) {
-	victim := n.leader(ctx)
-	kill(n, ctx, victim)
-	n.must(os.RemoveAll(victim[0].Dir))
-}
+func (n *nemesis) emptyDisk(ctx context.Context) { emptyDisks(n, ctx, n.leader(ctx)) }
 
 func (n *nemesis) corruptDisk(ctx context.Context) {
 	victim := n.leader(ctx)

@@ -48,6 +48,7 @@ type nemesis struct {
 	dice     dice
 	members  []*local.Node
 	spare    *local.Node // down, and not a member
+	zones    map[*local.Node]string
 	outcomes []Outcome
 
 	conditions map[*local.Node]rig.Conditions
@@ -89,9 +90,15 @@ func (n *nemesis) deal() (deck []fault, err error) {
 	if n.config.Moves {
 		faults = slices.Concat(faults, stepFaults())
 	}
+	if n.config.Zones > 0 {
+		faults = slices.Concat(faults, zoneFaults)
+	}
+	if n.config.Replicas > 3 {
+		faults = slices.Concat(faults, minorityFaults)
+	}
 	kinds := faults
 	if len(n.config.Kinds) > 0 {
-		kinds, faults = nil, slices.Concat(faults, longFaults)
+		kinds, faults = nil, slices.Concat(faults, zoneFaults, minorityFaults, namedFaults)
 	}
 	for _, kind := range n.config.Kinds {
 		i := slices.IndexFunc(faults, func(f fault) bool { return f.kind == kind })

@@ -3,7 +3,7 @@
 //
 // The load is real clients with replicas, on several versions at once, and HTTP writers and
 // readers. The catalog changes throughout. Faults stay inside the fault model of docs/testing.md:
-// anything may happen to any number of processes and links, and to one disk at a time.
+// anything may happen to any number of processes and links, and to the disks of a minority of each shard.
 //
 // A seed fixes the cluster's size, the faults and their order, and each client's dice. It does not
 // fix how processes are scheduled, so a failed run keeps its history, its logs and its disks.
@@ -71,12 +71,18 @@ type Config struct {
 	Node string // the faultnode binary
 	Dir  string // where the cluster and the history go; it must not hold an earlier run
 	Seed uint64
-	// Nodes is the size of the cluster. The default is 3, 4 or 5, by the seed.
+	// Nodes is the size of the cluster. The default is 3, 4 or 5, by the seed, and at least one for each replica and zone.
 	Nodes int
+	// Replicas is how many each shard has. The default is 3.
+	Replicas int
+	// Zones is how many zones the nodes are dealt into. The default is none.
+	Zones int
 	// Faults is how many faults the nodes suffer. Devices have their own on top.
 	Faults int
-	// Kinds are the kinds of fault to draw from. The default is all of [Kinds].
+	// Kinds are the kinds of fault to draw from. The default is those of [Kinds] that need not be named.
 	Kinds []string
+	// Lasting is how long each of the long faults lasts. The default is [DefaultLasting].
+	Lasting time.Duration
 	// Rate is how many edits a second the devices try to make, all together.
 	Rate int
 	// Splits has shards split throughout, on top of the faults.
@@ -120,6 +126,7 @@ type run struct {
 // Run makes one run and checks its history.
 func Run(ctx context.Context, config Config) *Result {
 	started := time.Now()
+	config.Replicas, config.Lasting = cmp.Or(config.Replicas, 3), cmp.Or(config.Lasting, DefaultLasting)
 	result := &Result{Seed: config.Seed, Report: &history.Report{}}
 	r := &run{config: config, spaces: spaceInEachShard(), transport: &http.Transport{}}
 	err := r.run(ctx, result)
@@ -179,9 +186,9 @@ func (r *run) run(ctx context.Context, result *Result) error {
 
 func (r *run) start(ctx context.Context) (n *nemesis, err error) {
 	d := newDice(r.config.Seed, faultStream)
-	size, key := cmp.Or(r.config.Nodes, pick(d, []int{3, 4, 5})), filepath.Join(r.config.Dir, "token.key")
+	size, key := cmp.Or(r.config.Nodes, max(pick(d, []int{3, 4, 5}), r.config.Replicas, r.config.Zones)), filepath.Join(r.config.Dir, "token.key")
 	r.cluster, err = local.New(local.Config{
-		Binary: r.config.Node, Dir: r.config.Dir, Nodes: size, Shards: shardCount, Replicas: 3, AuthKey: key,
+		Binary: r.config.Node, Dir: r.config.Dir, Nodes: size, Shards: shardCount, Replicas: r.config.Replicas, AuthKey: key,
 		Args: []string{"--log-bytes", strconv.Itoa(logBytes), "--dead-after", deadAfter.String(), "--steer", "--auth-max-lifetime=0"},
 	})
 	if err != nil {
@@ -191,6 +198,10 @@ func (r *run) start(ctx context.Context) (n *nemesis, err error) {
 		return nil, err
 	}
 	n = &nemesis{run: r, dice: d, members: slices.Clone(r.cluster.Nodes), conditions: map[*local.Node]rig.Conditions{}}
+	n.zones = map[*local.Node]string{}
+	for i := 0; i < size && r.config.Zones > 0; i++ {
+		n.place(n.members[i], fmt.Sprint("zone-", i%r.config.Zones))
+	}
 	if err := r.cluster.Start(); err != nil {
 		return nil, err
 	}

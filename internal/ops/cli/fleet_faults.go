@@ -46,8 +46,11 @@ func newFleetFaultsCommand() *cobra.Command {
 	flags.IntVar(&suite.Runs, "runs", 1, "how many runs to make, with consecutive seeds")
 	flags.IntVar(&suite.Parallel, "parallel", runtime.GOMAXPROCS(0), "how many runs to make at once")
 	flags.IntVar(&suite.Nodes, "nodes", 0, "nodes in each cluster (default: 3, 4 or 5, by the seed)")
+	flags.IntVar(&suite.Replicas, "replicas", 3, "replicas of each shard; more than 3 adds faults that take several disks at once")
+	flags.IntVar(&suite.Zones, "zones", 0, "deal the nodes into this many zones, and add faults that strike a whole zone")
+	flags.DurationVar(&suite.Lasting, "lasting", faults.DefaultLasting, "how long each of the long faults lasts")
 	flags.IntVar(&suite.Faults, "faults", 25, "faults on nodes in each run")
-	flags.StringSliceVar(&suite.Kinds, "kinds", nil, "the kinds of fault (default: all)")
+	flags.StringSliceVar(&suite.Kinds, "kinds", nil, "the kinds of fault (default: all that need not be named)")
 	flags.BoolVar(&suite.Moves, "moves", false, "also move records between spaces, and kill leaders at each step of that")
 	flags.BoolVar(&suite.Splits, "splits", false, "also split shards throughout")
 	flags.IntVar(&suite.Rate, "rate", 6000, "edits a second that each run's devices try to make")
@@ -59,8 +62,11 @@ func prepareSuite(suite *faults.Suite) (err error) {
 	if min(suite.Runs, suite.Parallel, suite.Faults, suite.Rate) < 1 {
 		return errors.New("--runs, --parallel, --faults and --rate must be at least 1")
 	}
-	if suite.Nodes != 0 && suite.Nodes < 3 {
-		return errors.New("--nodes must be at least 3")
+	if suite.Replicas < 3 || suite.Zones != 0 && suite.Zones < 3 {
+		return errors.New("--replicas and --zones must be at least 3")
+	}
+	if least := max(suite.Replicas, suite.Zones); suite.Nodes != 0 && suite.Nodes < least {
+		return fmt.Errorf("--nodes must be at least %d", least)
 	}
 	if suite.Node == "" {
 		self, err := os.Executable()

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -20,11 +21,19 @@ type Link struct {
 	// late if it heals before either side has given up.
 	CutOut, CutIn bool
 	Delay         time.Duration // each way
+	// To, if set, is where the peer's address leads instead. A connection that was made to somewhere else is cut.
+	To string
 }
 
 // Dial connects to another node.
 func (r *Rig) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return Dial(ctx, addr, func() Link { return r.conditions.Load().Links[addr] })
+	to := r.conditions.Load().Links[addr].To
+	return Dial(ctx, cmp.Or(to, addr), func() Link {
+		if link := r.conditions.Load().Links[addr]; link.To == to {
+			return link
+		}
+		return Link{CutOut: true, CutIn: true}
+	})
 }
 
 // Dial makes a TCP connection that is subject, from moment to moment, to what state returns.
