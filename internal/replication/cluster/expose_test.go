@@ -33,3 +33,6 @@ func (n *Node) AbandonWithID(id uint64) error {
 func (n *Node) Recovering() bool {
 	return n.directive.Load().conditions().UnsafeRecovery || n.layout.Load().Revision < n.recovered().latest()
 }
+
+// Knows reports whether the node's map lists an address.
+func (n *Node) Knows(addr string) bool { return n.layout.Load().Node(addr) != nil }

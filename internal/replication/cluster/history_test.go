@@ -103,6 +103,40 @@ func TestFoundersThatArePutBackWaitForASeedThatJoinedLater(t *testing.T) {
 	f.verifyReplicas()
 }
 
+// The copies know of the other zones' nodes, but are from before any replica moved there.
+func TestFoundersThatArePutBackWaitForASeedThatHadNoReplicaYet(t *testing.T) {
+	t.Parallel()
+	f := planFleet(t, 3, cluster.Config{Shards: 1})
+	f.zones = map[int]string{0: "first", 1: "first", 2: "first"}
+	f.start(0, 1, 2)
+	f.settle()
+	must.Do(t, f.node(0).AddNode(f.context(), address(3)))
+	must.Do(t, f.node(0).AddNode(f.context(), address(4)))
+	f.eventually(func() error {
+		if slices.ContainsFunc(f.running(), func(i int) bool { return !f.node(i).Knows(address(4)) }) {
+			return errors.New("a node has an old map")
+		}
+		return nil
+	})
+	early := []*disk{f.disks[0].synced(), f.disks[1].synced(), f.disks[2].synced()}
+	f.spreadOverZones()
+	f.write(0, 3)
+	f.base.Seeds = append(f.base.Seeds, address(3), address(4))
+	f.crash(0, 1, 2)
+	f.wires.isolate(address(3), true)
+	f.wires.isolate(address(4), true)
+	for i := range 3 {
+		f.disks[i] = early[i]
+	}
+	f.start(0, 1, 2)
+	f.awaitUnready(0, address(4)+" to answer, or to be taken off the seeds")
+	f.wires.isolate(address(3), false)
+	f.wires.isolate(address(4), false)
+	f.verify()
+	f.settle()
+	f.verifyReplicas()
+}
+
 // The history that was given up has more elections behind it, and a map with a higher revision.
 func TestADiskFromBeforeARecoveryDoesNotOverruleTheOthers(t *testing.T) {
 	f := newFleet(t, 3, cluster.Config{Shards: 8})

@@ -117,11 +117,14 @@ func (n *Node) pullMapSince(ctx context.Context, revision uint64, addrs ...strin
 	return greetings
 }
 
-// strangers returns those of the seeds that the map does not know. Either they have yet to join, or the disk is from before they did.
+// strangers returns those of the seeds to which replicas may have moved, if the disk is an old copy: those that the map
+// does not know and, while it has yet to spread a group out of this node's zone, those of the other zones.
 func (n *Node) strangers(seeds []string) []string {
 	m := n.layout.Load()
+	crowded := n.config.Zone != "" && m.Crowds(n.config.Advertise)
 	return slices.DeleteFunc(slices.Clone(seeds), func(addr string) bool {
-		return addr == n.config.Advertise || m.Node(addr) != nil || slices.Contains(m.Removed, addr)
+		seed := m.Node(addr)
+		return addr == n.config.Advertise || seed != nil && (!crowded || seed.Zone == n.config.Zone) || slices.Contains(m.Removed, addr)
 	})
 }
 

@@ -47,7 +47,7 @@ import (
 //
 //  7. If no member that answers is past its own fence, the group is starting cold. The replica then waits until its own
 //     node and each of theirs has listened for a newer map, and has any that it heard of. It must also hear from each
-//     voter in the map that none of their logs has heard of. A node is still listening while a seed that its map does not know is silent.
+//     voter in the map that none of their logs has heard of. A node is still listening while a seed to which replicas may have moved is silent.
 //
 // # Why that is safe
 //
@@ -89,6 +89,7 @@ import (
 // grew and has lost power. That one must start, so no rule can keep these from starting while they hear nobody else.
 // But the other nodes call them at every tick. Rule 7 gives those calls time to arrive, and the newer map leads to a good log.
 // A node's flags are not on its disk. If they list a seed that joined later, they show that there is somebody to wait for.
+// So does a seed in another zone, if the stored map has yet to spread a group out of this one.
 //
 // # After an unsafe recovery
 //
