@@ -2,8 +2,11 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,6 +24,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -112,6 +116,66 @@ func TestAnOperatorCanEndTheWaitForAReplicaThatIsGone(t *testing.T) {
 	must.Do(t, nodes[0].Cluster.Abandon(ctx, []string{gone.Self().Address}))
 	if proposeCreate(ctx, nodes[0], 0); ctx.Err() != nil {
 		t.Error("the shard takes no edit")
+	}
+}
+
+// The node's state is from before a command that is in its log. For all it knows, it applied and acknowledged that before it stopped.
+func TestANodeThatFailsOnACommandAsItReplaysItsLogRefusesItOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	dir, earlier := t.TempDir(), t.TempDir()
+	state := filepath.Join(dir, "state")
+	start := func(watch logWatcher) nodetest.Node {
+		return nodetest.Node{Node: must.Get(node.Start(node.Config{Verifier: auth.Open{}, Migrations: must.Get(migration.Load(fernhollowMigrations)),
+			Cluster: cluster.Config{Dir: dir, Shards: 1, Logger: slog.New(slog.NewTextHandler(watch, nil))}}))}
+	}
+	n := start(func(string) {})
+	proposeCreate(ctx, n, 0)
+	must.Do(t, n.Close())
+	must.Do(t, os.CopyFS(earlier, os.DirFS(state)))
+	n = start(func(string) {})
+	if result := proposeCreate(ctx, n, 1); result.Refusal != space.Faulted {
+		t.Errorf("a new command gets %+v", result)
+	}
+	must.Do(t, errors.Join(n.Close(), os.RemoveAll(state), os.CopyFS(state, os.DirFS(earlier))))
+
+	said := make(chan string, 8)
+	n = start(func(line string) {
+		if strings.Contains(line, "cannot be applied") {
+			said <- line
+		}
+	})
+	defer n.Close()
+	select {
+	case line := <-said:
+		if !strings.Contains(line, "may have been acknowledged") {
+			t.Fatal(line)
+		}
+	case <-ctx.Done():
+		t.Fatal("it has not replayed the command")
+	}
+	must.Do(t, n.Cluster.Abandon(ctx, nil))
+	if proposeCreate(ctx, n, 0); ctx.Err() != nil {
+		t.Error("the shard takes no edit")
+	}
+}
+
+func TestAVoterThatWaitsForACopyDoesNotHoldUpARefusal(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	nodes := startOneShard(t, nil)
+	proposeCreate(ctx, nodes[0], 0)
+	follower := slices.IndexFunc(nodes, func(n nodetest.Node) bool { return !n.Cluster.Leads(0) })
+	for _, n := range nodes {
+		n.Cluster.Peers().HandleStream("cluster.copy", func(context.Context, *peer.Stream) {})
+	}
+	must.Do(t, nodes[follower].Cluster.Rebuild(0))
+	for nodes[follower].Cluster.Current(0) && pause.For(ctx, time.Millisecond) {
+	}
+	if result := proposeCreate(ctx, nodes[(follower+1)%3], 1); result.Refusal != space.Faulted {
+		t.Errorf("the result is %+v", result)
 	}
 }
 

@@ -31,7 +31,7 @@ func openStore(config Config, events *observer, shared *budget.Node) (*space.Sto
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
 		CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs, EraseWithin: config.EraseWithin,
 		Reads:  slices.Concat(routing.Reads, space.FileReads, scrub.Reads, expiry.Reads, check.Reads, presence.Reads, reads.All()),
-		Budget: shared, Observer: events, Siblings: events.askSiblings, Logger: logger,
+		Budget: shared, Observer: events, Siblings: events.askSiblings, MayHaveApplied: events.mayHaveApplied, Logger: logger,
 	}
 	store, err := space.Open(settings)
 	if errors.Is(err, syscall.EAGAIN) { // from the store's lock
@@ -98,4 +98,9 @@ func (o *observer) askSiblings(ctx context.Context, shard uint32, entry uint64, 
 		return member.AskDeciders(ctx, shard, entry, query)
 	}
 	return nil, false, nil
+}
+
+func (o *observer) mayHaveApplied(shard uint32, entry uint64) bool {
+	member := o.member.Load()
+	return member == nil || member.MayHaveApplied(shard, entry)
 }

@@ -16,6 +16,8 @@ type poison struct {
 	// at is zero until a replica has met it.
 	at             replica.Position
 	refused, fixed bool
+	// triedBy are the nodes that have come to it with no doubt, and so might have applied it.
+	triedBy []string
 }
 
 // poisonNext makes a poison of the next command of a group that no replica has applied yet.
@@ -33,6 +35,7 @@ func (w *world) poisonAny(*node) {
 // applyOrRefuse calls apply once the task may be carried out.
 func (p *process) applyOrRefuse(t replica.Task, apply func()) {
 	w, group := p.world, t.Replica.Group
+	p.checkEarlierLives(t)
 	for i := 0; i < len(t.Entries) && len(w.poisons) > 0 && p.worker(group).Damage() == nil && !w.recovered; i++ {
 		e := &t.Entries[i]
 		at := replica.Position{Term: e.Term, Index: e.Index}
@@ -46,6 +49,27 @@ func (p *process) applyOrRefuse(t replica.Task, apply func()) {
 	apply()
 }
 
+// A memberOf names one member of one group.
+type memberOf struct{ group, id uint64 }
+
+// An appliedIn is the last entry that a member has been given to apply, and the process in which that was.
+type appliedIn struct {
+	index   uint64
+	process *process
+}
+
+// checkEarlierLives checks that a replica would refuse nothing which it was given to apply in an earlier process.
+func (p *process) checkEarlierLives(t replica.Task) {
+	w, member, last := p.world, memberOf{t.Replica.Group, t.Replica.ID}, t.Entries[len(t.Entries)-1].Index
+	before := w.handed[member]
+	if before.process != nil && before.process != p && !w.recovered && w.Seed >= firstPoisonSeed {
+		w.must(t.Replica.MayHaveApplied(before.index), "%s has forgotten that it may have applied entry %d of group %d", p.address, before.index, member.group)
+	}
+	if last > before.index {
+		w.handed[member] = appliedIn{last, p}
+	}
+}
+
 // meet reports whether the process must wait at a poison.
 func (p *process) meet(x *poison, at replica.Position, doubted bool) bool {
 	w, state := p.world, p.machines.(*counters).open[uint32(x.group)]
@@ -53,6 +77,9 @@ func (p *process) meet(x *poison, at replica.Position, doubted bool) bool {
 		w.tracef("entry %d of group %d cannot be applied", at.Index, x.group)
 		x.at = at
 		w.after(x.fixedAfter, func() { x.fixed = !x.refused })
+	}
+	if !doubted && !x.refused && !slices.Contains(x.triedBy, p.address) {
+		x.triedBy = append(x.triedBy, p.address)
 	}
 	switch {
 	case x.fixed:
@@ -79,10 +106,17 @@ func (p *process) decidersHaveBarred(x *poison) bool {
 			return false
 		}
 		r := n.process.core.Replica(x.group)
+		if r.Abstain(x.at) {
+			p.world.must(!slices.Contains(x.triedBy, n.address), "%s abstains from entry %d of group %d, which it has tried", n.address, x.at.Index, x.group)
+			continue
+		}
 		if s := r.Status(); !s.Running || !s.Sound || n.process.worker(x.group).Barred() < x.at.Index {
 			return false
 		}
 		deciders = append(deciders, slices.DeleteFunc(r.Deciders(x.at.Index), func(a string) bool { return slices.Contains(deciders, a) })...)
+	}
+	for _, address := range x.triedBy {
+		p.world.must(slices.Contains(deciders, address), "entry %d of group %d is refused without %s, which has tried it", x.at.Index, x.group, address)
 	}
 	return true
 }

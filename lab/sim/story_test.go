@@ -102,6 +102,10 @@ func (s *story) act(words []string) {
 		for s.newestMap().Node(addresses[0]) == nil {
 			s.run(time.Millisecond)
 		}
+	case "until-running": // past the fence
+		for end := s.now + recoveryLimit; !s.isRunning(nodes[0]); s.run(20 * time.Microsecond) {
+			s.must(s.now < end, "it stays fenced")
+		}
 	case "until-copied": // the shard's state, and before it has any entry that follows
 		for end := s.now + recoveryLimit; !nodes[0].process.core.Replica(shard).Status().Sound; s.run(20 * time.Microsecond) {
 			s.must(s.now < end, "it copies nothing")
@@ -169,6 +173,13 @@ func (s *story) act(words []string) {
 	default:
 		s.must(false, "there is no such action")
 	}
+}
+
+func (s *story) isRunning(n *node) bool {
+	if n.process == nil || n.process.core == nil || n.process.core.Replica(shard) == nil {
+		return false
+	}
+	return n.process.core.Replica(shard).Status().Running
 }
 
 // writeAll writes commands one after another, and gives each two seconds.

@@ -63,6 +63,7 @@ type world struct {
 	checker
 	queues  queues
 	poisons []*poison
+	handed  map[memberOf]appliedIn
 	// leastTerm follows from the unsafe recoveries so far. Nodes learn of those before they hear anything else.
 	leastTerm uint64
 	// seeds are nodes that the operator has listed as seeds, beside the founders.
@@ -96,7 +97,7 @@ func (q *eventQueue) Pop() any   { *q = (*q)[:len(*q)-1]; return nil }
 func newWorld(config Config) *world {
 	w := &world{
 		Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), digest: fnv.New64a(),
-		byAddress: map[string]*node{}, links: map[[2]*node]*link{},
+		byAddress: map[string]*node{}, links: map[[2]*node]*link{}, handed: map[memberOf]appliedIn{},
 	}
 	for i := range config.Nodes {
 		n := newNode(w, i)

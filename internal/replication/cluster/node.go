@@ -200,7 +200,7 @@ func (n *Node) serve() {
 	n.peers.Handle(methodPropose, n.serveReplica((*worker).propose))
 	n.peers.Handle(methodQuery, n.serveReplica((*worker).query))
 	n.peers.Handle(methodPeek, n.serveReplica((*worker).peek))
-	n.peers.Handle(methodDecider, n.serveReplica((*worker).answerDecider))
+	n.peers.Handle(methodDecider, n.answerDecider)
 	n.peers.Handle(methodLeads, n.serveReplica((*worker).claim))
 	n.peers.Handle(methodRelay, n.serveRelay)
 	n.peers.Handle(methodHeartbeat, serveJSON(n.answerHeartbeat))

@@ -423,6 +423,7 @@ func (r *Replica) decide(round round) {
 			r.obstacle = "an operator: a quorum of the replicas have lost their data"
 			return
 		}
+		r.noteEarlierLives(round.reports, term)
 		term = max(term, r.core.conditions.LeastTerm)
 		if !led && (round.cold && r.core.layout.Replicas > 1 || len(round.reports) < len(r.others())) {
 			term += 1 + r.core.config.Random.Uint64N(maxTermLeap)
@@ -607,7 +608,7 @@ func (r *Replica) recover(round round, term uint64) {
 
 // decree appends a change of members that no leader has proposed, in a term that none has had.
 func (r *Replica) decree(term uint64, members Members) {
-	members.Barred = r.barred()
+	members.Barred, members.Demoted, members.Told = r.barred(), 0, 0
 	entries := []Entry{{Term: term, Index: r.log.last.Index + 1, Type: EntryMembers, Data: members.Append(nil)}}
 	r.head.Term, r.head.Vote = term, r.ID
 	r.log.append(entries)

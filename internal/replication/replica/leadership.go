@@ -63,6 +63,7 @@ type follower struct {
 	acked      Position
 	ackedUntil int // the tick up to which that shows that its node both hears and is heard
 	counted    uint64
+	permitted  uint64   // the last entry that it has been told is committed
 	probeAt    int      // when it may next be sent again what it lacks
 	hint       Position // where it last said that its log ends
 	hintUntil  int
@@ -269,7 +270,7 @@ func (r *Replica) pulse(to func(address string) *Beat) {
 			return
 		}
 		p.To, p.Commit, p.Base = id, Position{}, Position{}
-		if commit := min(progress.Match, r.head.Commit); commit >= r.log.base.Index {
+		if commit := min(progress.Match, r.permit(r.follower(id))); commit >= r.log.base.Index {
 			p.Commit = r.log.at(commit)
 		}
 		if progress.Next <= r.log.base.Index {
@@ -366,6 +367,7 @@ func (r *Replica) onAcknowledgement(id, index uint64) {
 		f.acked, f.ackedUntil, f.probeAt = r.log.at(index), r.core.now+recentTicks+1, r.core.now+probeTicks
 	}
 	r.count(f, index)
+	r.extendPermit(f)
 	r.orderTransfer()
 	if r.leads() && r.latest().role(id) != Voter {
 		r.reshape()

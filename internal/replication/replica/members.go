@@ -43,6 +43,9 @@ type Members struct {
 	// Barred is the latest entry that was known to be barred when the change was proposed (see refusal.go). It is stored
 	// only in the entry, since a state that is past that knows as much.
 	Barred Position
+	// Demoted is the member that the change turns into a learner, if any, and Told is the last entry that it can have been
+	// told is committed. They too are stored only in the entry.
+	Demoted, Told uint64
 }
 
 // Found returns the records that begin the log of each group which a process was chosen to found. The host
@@ -318,6 +321,9 @@ func (r *Replica) changeRole(member Member) {
 	assert(max(had, member.Role)-min(had, member.Role) <= 1, "a role changes by one step at a time")
 	next := r.latest().with(member)
 	next.Barred = r.barred()
+	if had == Interim && member.Role == Learner {
+		next.Demoted, next.Told = member.ID, max(r.follower(member.ID).acked.Index, r.tenure.first-1)
+	}
 	assert(len(next.voters()) >= min(len(r.latest().voters()), fewestVoters(r.core.layout.Replicas)), "enough voters are left")
 	if had == Voter || member.Role == Voter {
 		r.logger.Info("changing the voters", "member", member.Address, "votes", member.Role == Voter)

@@ -13,7 +13,7 @@ type Kind uint8
 
 const (
 	kindBeat      Kind = iota + 1 // Beat
-	kindRaft                      // Raft and Notice
+	kindRaft                      // Raft, Notice and Permit
 	kindQuestion                  // the fence's question: Read.Life, and the round in Read.Number
 	kindReport                    // its answer: the same, and Report
 	kindAskIndex                  // a follower asks for a read's index: Read.Life, and the ticket in Read.Number
@@ -36,6 +36,8 @@ type Message struct {
 	Raft raftpb.Message
 	// Notice marks a message that only says what has been committed. It can wait to share a packet with another.
 	Notice bool
+	// Permit is how much a follower may take to be committed, however much more its leader has. See refusal.go.
+	Permit uint64
 	Read   Read
 	Report *Report
 	Beat   *Beat
@@ -109,7 +111,7 @@ func (m *Message) Append(b []byte) []byte {
 		return m.Beat.append(b)
 	case kindRaft:
 		r := &m.Raft
-		b = appendNumbers(b, uint64(r.Type), r.Term, r.LogTerm, r.Index, r.Commit, r.RejectHint)
+		b = appendNumbers(b, uint64(r.Type), r.Term, r.LogTerm, r.Index, r.Commit, r.RejectHint, m.Permit)
 		b = wire.AppendString(wire.AppendBool(wire.AppendBool(b, r.Reject), m.Notice), string(r.Context))
 		b = wire.AppendUint(b, len(r.Entries))
 		for i := range r.Entries {
@@ -136,7 +138,7 @@ func (m *Message) Decode(encoded []byte) error {
 	case kindRaft:
 		raft := &m.Raft
 		raft.Type = raftpb.MessageType(r.Uint())
-		readNumbers(r, &raft.Term, &raft.LogTerm, &raft.Index, &raft.Commit, &raft.RejectHint)
+		readNumbers(r, &raft.Term, &raft.LogTerm, &raft.Index, &raft.Commit, &raft.RejectHint, &m.Permit)
 		raft.Reject, m.Notice, raft.Context = r.Bool(), r.Bool(), []byte(r.Text())
 		raft.Entries = make([]Entry, r.Count())
 		for i := range raft.Entries {
@@ -198,8 +200,11 @@ func readPosition(r *wire.Reader) Position { return Position{r.Uint(), r.Uint()}
 
 // Append appends the members as the data of an entry, which gives them their position.
 func (m *Members) Append(b []byte) []byte {
-	if b = m.appendList(b); m.Barred.Index != 0 {
+	if b = m.appendList(b); m.Barred.Index != 0 || m.Demoted != 0 {
 		b = m.Barred.append(b)
+	}
+	if m.Demoted != 0 {
+		b = appendNumbers(b, m.Demoted, m.Told)
 	}
 	return b
 }
@@ -233,6 +238,9 @@ func decodeMembers(e *Entry) (Members, error) {
 	members := readMembers(&r, Position{e.Term, e.Index})
 	if r.More() {
 		members.Barred = readPosition(&r)
+	}
+	if r.More() {
+		readNumbers(&r, &members.Demoted, &members.Told)
 	}
 	return members, r.Done()
 }

@@ -269,6 +269,7 @@ func (r *Replica) onRaft(from string, envelope *Message) {
 		if r.core.conditions.Full && r.Group != placement.Directory && slices.ContainsFunc(m.Entries, isCommand) || r.forked(&m) {
 			return
 		}
+		m.Commit = min(m.Commit, envelope.Permit)
 		r.step(m)
 		if m.Term == r.head.Term {
 			r.heardAt = r.core.now
@@ -424,6 +425,15 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgApp:
 		// Nobody waits for a message that only says what has been committed, and it needs no answer.
 		e.Notice = r.quietly && len(m.Entries) == 0
+		if r.leads() {
+			f := r.follower(m.To)
+			e.Permit = r.permit(f)
+			if told := min(e.Permit, m.Index+uint64(len(m.Entries))); told > f.permitted {
+				f.permitted = told
+			} else if e.Notice {
+				return // extendPermit will send one that says more
+			}
+		}
 	case raftpb.MsgAppResp:
 		if r.quietly && !m.Reject && m.Index > 0 {
 			return

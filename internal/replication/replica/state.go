@@ -163,6 +163,7 @@ func (r *Replica) Damaged(why error) {
 		return
 	}
 	r.noteBarred(r.barred()) // before that goes with the state
+	r.forgotten = max(r.forgotten, r.handed)
 	r.state = state{damage: why, refilling: r.refilling, refillAt: r.core.now + refillTicks}
 	r.changed()
 }

@@ -31,6 +31,9 @@ import (
 //
 // If another replica turns out to have applied the command, this one is damaged after all, and is rebuilt.
 //
+// A command that fails as the log is replayed may have succeeded the first time, with other caches or on another release, and
+// may have been acknowledged. So the replica does not take the first step, and the shard waits for a release that can apply it.
+//
 // A replica that had no vote, or whose disk has been put back, may come to a refused command without having stored anything.
 // Package replica sees to it that such an entry is marked as doubted. The replica then asks the others first, and if it has
 // missed a refusal it takes a copy of their state.
@@ -125,6 +128,9 @@ func (m *machine) carryOut(command []byte, doubted bool) (result Result, err err
 		}
 		failed.saves = max(failed.saves, m.saves)
 	}
+	if err := m.awaitLeave(err); err != nil {
+		return Result{}, err
+	}
 	if err := m.bar(failed, err); err != nil {
 		return Result{}, err
 	}
@@ -159,6 +165,23 @@ func (m *machine) Barred() uint64 {
 		return barred[len(barred)-1].entry
 	}
 	return 0
+}
+
+// awaitLeave waits for as long as this replica may have applied the entry before. Another that has barred it shows that it had not.
+func (m *machine) awaitLeave(cause error) error {
+	mayHave := m.store.config.MayHaveApplied
+	if mayHave == nil || !mayHave(m.shard, m.entry) {
+		return nil
+	}
+	m.store.config.Logger.Error("a command that may have been acknowledged cannot be applied again, so the shard waits for a release "+
+		"that fixes this bug, or for `shapeshift cluster abandon`", "shard", m.shard, "entry", m.entry, "error", cause)
+	return m.poll(func(others []fate, _ bool) (bool, error) {
+		if slices.ContainsFunc(others, func(other fate) bool { return other.stage == entryApplied }) {
+			return true, corrupt(cause)
+		}
+		barred := func(other fate) bool { return other.stage >= entryBarred }
+		return slices.ContainsFunc(others, barred) || !mayHave(m.shard, m.entry), nil
+	})
 }
 
 // bar waits until every replica has failed as this one has, and then stores that it will never apply the entry.

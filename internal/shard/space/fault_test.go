@@ -155,6 +155,28 @@ func TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused(t *testing.T) {
 	}
 }
 
+// The command is applied and acknowledged. The node loses power before its state is durable, and fails on the command as it replays it.
+func TestACommandThatMayHaveBeenAcknowledgedIsNotRefusedOnReplay(t *testing.T) {
+	failed, barred := poll{entryFailed, entryFailed}, poll{entryBarred, entryBarred}
+	for name, c := range map[string]struct {
+		script []poll
+		want   error
+	}{
+		"the others fail too":           {[]poll{failed, failed, failed}, errStopping},
+		"another has applied it":        {[]poll{{entryFailed, entryApplied}}, cluster.ErrCorrupt},
+		"it had agreed before it began": {[]poll{{entryBarred, entryFailed}, barred, barred}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRig(t, fernhollow()).containing()
+			entry := r.applied + 1
+			r.store.config.MayHaveApplied = func(uint32, uint64) bool { return true }
+			if _, err := r.meet(r.poison(), c.script...); !errors.Is(err, c.want) || (r.stageOf(entry) == entryAhead) != (c.want != nil) {
+				t.Errorf("Apply gives %v, and the replica says %d", err, r.stageOf(entry))
+			}
+		})
+	}
+}
+
 // The replica is on a release that can apply the command, and has stored no promise, as when its disk has been put back.
 func TestADoubtedCommandIsAppliedOnlyIfItCannotHaveBeenRefused(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -95,6 +95,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Siblings is nil if there are no other replicas to ask about a fault.
 	Siblings Siblings
+	// MayHaveApplied, if set, reports whether the replica may have applied an entry before, to a state that has since lost it.
+	MayHaveApplied func(shard uint32, entry uint64) bool
 
 	// Uncontained lets a panic through, and makes any other fault in Apply an error. It is for tests, which must not miss a bug.
 	Uncontained bool
