@@ -67,3 +67,14 @@ func TestACopyThatContradictsACommittedEntryIsDistrusted(t *testing.T) {
 		t.Errorf("the replica is %+v, with the head %+v", s, r.head)
 	}
 }
+
+func TestMembersAreChangingWhileOneIsHalfwayToItsVote(t *testing.T) {
+	r := stored(5)
+	if r.Status().Changing {
+		t.Error("three voters are changing")
+	}
+	r.log.base.Members = r.latest().with(Member{3, "c", Interim})
+	if s := r.Status(); !s.Changing {
+		t.Errorf("the replica is %+v", s)
+	}
+}
