@@ -9,3 +9,5 @@
 **Test.** `TestEmptySeedsThatMayNotFoundWaitForTheirCluster` and `TestFoundersThatArePutBackWaitForASeedThatJoinedLater` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/unheard_seed.txt`. What is left is expected to fail in `internal/replication/cluster/known_test.go` and `lab/sim/known_test.go`.
 
 **Cost.** One more step in a first deployment. A cluster that restarts as a whole waits for any seed that has never joined it, until that answers or is taken off the list.
+
+**Review.** Copies from just after the other zones' nodes were added [still began a second history](old-copies-that-know-their-seeds.md). The proof for empty seeds assumed that founding takes no further step, and now says so. Real processes with the systemd settings were founded, restarted with `--found=false` and without the flag, emptied one at a time and all together, and widened from one node. All did as the guides say. The tests of `--found` fail without it. That of the later seed passes without the wait, since it sees only the message, and the story fails.

@@ -9,3 +9,5 @@
 **Test.** `TestTwoNodesOfThreeServeAlthoughOneHadLostItsVote` in `lab/sim/known_test.go` is expected to fail. `TestTakingASilentVoterForDestroyedWouldLoseWrites` in `lab/sim/story_test.go` is the attempt.
 
 **Cost.** None.
+
+**Review.** The proof was only read. It restarted B in the takeover, which the case does not, so it left room for a protocol that goes on only while B keeps running. It now plays the case itself, and lists that protocol with its price. No sound fix was found.

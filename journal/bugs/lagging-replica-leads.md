@@ -9,3 +9,5 @@
 **Test.** The story `lab/sim/testdata/stuck_state.txt`.
 
 **Cost.** If every follower lags, an election begins a second later.
+
+**Review.** The story fails if a replica that lags is not held back. With real processes, a leader's store was stuck for six minutes, and no shard stalled.

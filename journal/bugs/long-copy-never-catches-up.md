@@ -9,3 +9,5 @@
 **Test.** `TestAFollowerCatchesUpWithOneCopyHoweverLongThatTakes` in `internal/replication/cluster/stalls_test.go`.
 
 **Cost.** The leader's log grows for as long as a copy runs, unless its disk is short. An erased value stays there as long as it stays in that copy. A heartbeat has one more field.
+
+**Review.** The test fails if the leader takes no note of a copy.

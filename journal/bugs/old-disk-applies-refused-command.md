@@ -9,3 +9,5 @@
 **Test.** `TestADoubtedCommandIsAppliedOnlyIfItCannotHaveBeenRefused` in `internal/shard/space/fault_test.go`, the story `lab/sim/testdata/refusal.txt`, and the simulator's seeds from 4,000,000.
 
 **Cost.** Reports, pulses and some changes of members have one more position. A replica that has missed a refusal copies the whole shard.
+
+**Review.** The unit test fails if a doubted entry is applied without asking. 3,000 further seeds with commands that cannot be applied passed. A replica could also forget that it had [applied a command](replay-refuses-an-acknowledged-command.md).

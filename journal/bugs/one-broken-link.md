@@ -9,3 +9,5 @@
 **Test.** `TestOneBrokenLinkLeavesNoShardOutOfReach` in `internal/replication/cluster/stalls_test.go`.
 
 **Cost.** One more method between nodes, and one more hop while a link is down.
+
+**Review.** The test fails if calls are not relayed.

@@ -9,3 +9,5 @@
 **Test.** `TestAHandlerThatPanicsBreaksOnlyItsStream` in `internal/replication/peer/peer_test.go`.
 
 **Cost.** None.
+
+**Review.** The test panics if the recovery is taken out.

@@ -9,3 +9,5 @@
 **Test.** `TestADiskFromARecoveryThatTheOthersKnowNothingOfIsKeptApart` and `TestAFurtherRecoveryJoinsNodesThatAreEstranged` in `internal/replication/cluster/history_test.go`. They replace a test in the simulator, which played the merging of the sets by hand.
 
 **Cost.** The operator must empty such a disk, where with right clocks it used to be refilled by itself. A directive lists the earlier recoveries.
+
+**Review.** The first test fails if nodes merge any two sets, and the second if `cluster abandon` does not gather the others' recoveries.

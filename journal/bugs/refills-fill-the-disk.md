@@ -9,3 +9,5 @@
 **Test.** `TestANodeThatReturnsReplacesOnlyAFewStatesAtOnce` and `TestAStateThatLeavesNoRoomForItsCopyIsDeletedFirst` in `internal/replication/cluster/stalls_test.go`.
 
 **Cost.** A node that is far behind catches up on at most 20 shards a second.
+
+**Review.** The first test fails without the limit, and the second if the old state is kept.

@@ -1,11 +1,13 @@
-# After a bug in Apply, a shard waits for a node that has only just died
+# After a bug in Apply, a shard waits if a voter fails just after it has stored the command
 
-**How it showed.** A node died, and within 2.5 s a bug made both others fail on a command. The shard took no edit until that node was back. It also waits for a voter that has lost its data, since no copy is sent meanwhile.
+**How it showed.** A bug made two replicas fail on a command. The third had stored it, and died before it had said what it made of it. The shard took no edit. It also waits if that voter restarts or loses its data in that moment, or if a voter is down and the leader changes before it is demoted.
 
-**Cause.** That node still had its vote, so it may have applied the command and acknowledged it.
+**Cause.** That node may have applied the command and acknowledged it.
 
-**Fix.** None yet. The attempt was to [do without the replicas that have no vote](refusal-waits-for-every-replica.md). That works, and cannot be stretched to a voter. Take a leader that applies the command, perhaps on a fixed release, acknowledges it and dies, and one that fails on it and dies. The others see the same in both runs, and to refuse would lose an acknowledged edit in the first. Only a second durable round of replication, before every verdict and every read, could tell the two apart. We have not built that. An operator can end the wait with a fixed release, or with `cluster abandon`.
+**Fix.** None yet. The attempts were to do without [the replicas that have no vote](refusal-waits-for-every-replica.md), and without [the voters that cannot have applied the command](refusal-waits-for-a-voter-that-knows-nothing.md). Both work, and neither can be stretched further. Take a leader that applies the command, perhaps on a fixed release, acknowledges it and dies, and one that fails on it and dies. The others see the same in both runs, and to refuse would lose an acknowledged edit in the first. So no fix is possible while a verdict takes one round of replication. A second durable round, before every verdict and every read, could tell the two apart. We have not built that. An operator can end the wait with a fixed release, or with `cluster abandon`.
 
-**Test.** `TestACommandIsRefusedAlthoughAVoterHasJustDied` in `lab/sim/known_test.go` is expected to fail.
+**Test.** `TestACommandIsRefusedAlthoughAVoterDiesJustAfterItHasStoredIt` in `lab/sim/known_test.go` is expected to fail.
 
 **Cost.** None.
+
+**Review.** The argument was read, and holds only for a voter that has stored the command. The cases that this entry first described, a voter that had died beforehand and one that had lost its data, [could be fixed](refusal-waits-for-a-voter-that-knows-nothing.md). The same argument showed that [a replay could refuse an acknowledged command](replay-refuses-an-acknowledged-command.md).

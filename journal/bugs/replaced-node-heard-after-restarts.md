@@ -9,3 +9,5 @@
 **Test.** `TestAReplacedNodeIsToldToStopAlthoughEveryOtherHasRestarted` in `internal/replication/cluster/history_test.go`, and `TestAReplacedProcessIsNotHeardAfterItsWitnessRestarts` in `internal/replication/peer/peer_test.go`.
 
 **Cost.** One fsync before the first link to a node that has restarted, and about 20 bytes in the log for each restart of a peer, for ever.
+
+**Review.** Both tests fail if a node does not recall what it stored. The fault suite now plays this with real processes under load, as `replaced-machine-wakes`, with and without a restart of every other node. The old machine stopped each time, and nothing was lost.

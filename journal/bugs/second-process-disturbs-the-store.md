@@ -9,3 +9,5 @@
 **Test.** `TestAStoreThatIsInUseIsLeftAlone` in `internal/replication/integrity/manifest_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the lock.

@@ -9,3 +9,5 @@
 **Test.** `TestAGroupIsNotSettledWhileItsVotesAreChanging` in `internal/replication/cluster/status_test.go`.
 
 **Cost.** One more field in a heartbeat.
+
+**Review.** The test fails if a change of votes is ignored.

@@ -9,3 +9,5 @@
 **Test.** `TestThousandsOfSlowDownloadsLeaveRoomForALargeEdit` in `internal/budget/budget_test.go`.
 
 **Cost.** Transfers have 6% less memory to share.
+
+**Review.** The test fails if transfers leave nothing free.

@@ -9,3 +9,5 @@
 **Test.** `TestAReplicaThatStaysFarBehindItsOwnLogAsksForACopy` in `internal/replication/replica/state_test.go`.
 
 **Cost.** Such a follower copies its shard again and again.
+
+**Review.** The test fails if such a follower asks for no copy.

@@ -9,3 +9,5 @@
 **Test.** `TestASplitIsPlacedOnlyOnNodesThatAnswerAndHaveRoom` and `TestASplitBeginsAlthoughANodeDiesJustAfterItIsChosen` in `internal/replication/cluster/stalls_test.go`.
 
 **Cost.** Beginning a split calls every node, and waits up to 2 s for one that is silent.
+
+**Review.** The first test fails if every node counts as fit, and the second if a new replica does not begin its log by itself.

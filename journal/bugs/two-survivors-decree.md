@@ -9,3 +9,5 @@
 **Test.** The story `lab/sim/testdata/one_decree.txt`. From 4,000,000 on, the simulator's seeds also delay reports.
 
 **Cost.** One more round trip after `cluster destroyed`, and one more flag in a report.
+
+**Review.** The story fails if logs are compared before they are sealed. 300 further seeds with five to seven replicas and several destroyed disks passed.

@@ -9,3 +9,5 @@
 **Test.** The story `lab/sim/testdata/slow_return.txt`.
 
 **Cost.** None.
+
+**Review.** The story fails if an interim member is not waited for.

@@ -9,3 +9,5 @@
 **Test.** Seed 2500574 of `TestRandomFaults` in `lab/sim/sim_test.go`.
 
 **Cost.** None.
+
+**Review.** The simulator's check of a whole cluster is stricter by this: a member that stays halfway now fails a run. An ordeal no longer begins at that moment, but `loseAVoterWhileAnotherIsAway` still strikes at any step of a promotion. A seed is no lasting test of it, so `TestMembersAreChangingWhileOneIsHalfwayToItsVote` was added, and fails without the fix.

@@ -9,3 +9,5 @@
 **Test.** The story `lab/sim/testdata/zone_during_a_move.txt`, and `loseAZone` in `lab/sim/ordeals.go`.
 
 **Cost.** None.
+
+**Review.** The story fails without the fix. The fault suite now kills, cuts off, empties and puts back whole zones of real processes, and nothing was lost. It does not aim those at a move.
