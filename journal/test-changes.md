@@ -126,3 +126,24 @@ A reader who wrote none of them checked each, up to `8805572`. Four were weaker 
 | `2ace2a3`, and part of `6de3dcd`: an addition is read with its cell kept apart from the one that it absorbed | **Weaker** | It checked cells that the record did not hold, to step round the same bug. It is removed |
 | `6de3dcd`: an addition to a sum that its author could not read need not read back | Stands | The author saw a default in place of a figure. The difference is added to the true figure, as a sum must |
 | `58d6b8c`: a reading may be one nearer to zero if the sum changes sign | Stands | 2.3 less 9 is -6.7. It now holds only for real lenses, since a hash keeps no remainder |
+
+## The changes to the cluster's tests since `343d60c`
+
+A reader who wrote none of them checked these.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `98a7f2a`: the simulator's `whole` fails while a member is halfway to its vote | As strict | It asks more of a cluster that has recovered. The fault that an ordeal no longer begins with was a second one, and another ordeal still has it |
+| `f4c8e9f`: two tests on real nodes replace the simulator's test of two recoveries | Stricter | The old one merged the sets by hand, and the nodes' own code now does. Each fails without its part of the fix |
+| `f4c8e9f`: the test of a replaced process gives the witness its stored state | As strict | A restarted node has that. It fails if the state is ignored, and a test on whole nodes checks that it is stored |
+| `b11c5b9`: the test of a missing replica silences a voter, where it closed one | As strict | A closed one loses its vote, and may then be done without. A silent voter must still be waited for |
+| `b11c5b9`: the scripted siblings in `fault_test.go` say how far they have applied | As strict | The scripts and the results that they expect are the same |
+| `b11c5b9`: seeds from 4,000,000 on have three to five replicas and new faults | As strict | No test or target used a seed from there on |
+
+These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-voter-that-knows-nothing.md), which changes the messages and so every seed's random numbers. **Nobody else has checked them yet.**
+
+| Change | Why |
+|---|---|
+| `fork.txt` has the seed 34, where it had 19 | That story needs random terms with which the other history wins. Of the first 40 seeds, 3 gave those before, and 1 does now. It expects the same |
+| In `learner_tail.txt`, the muted learner still lists itself as a voter | It cannot acknowledge its demotion, so it is not told of the commit. The story still catches the planted bug `learners-count` |
+| `refusal.txt` expects a refusal without a voter that has just died, and counts one more write | That is the fix. The expected failure that it replaces passed as it stood |

@@ -88,7 +88,7 @@ var bugs = []bug{
 	{name: "no-demotion", changes: in("replica/members.go", "if (silent || replaced) &&", "if (silent && false || replaced) &&")},
 	{name: "broken-copy-completed", changes: append(
 		in("cluster/applier.go", "if !w.trusted() {", "if false {"),
-		in("cluster/applier.go", "err := a.use(func() error { _, err := snapshot.WriteTo(out); return err })", "_, err := snapshot.WriteTo(out)")...)},
+		in("cluster/applier.go", "err := a.use(writeOn)", "err := writeOn()")...)},
 	{name: "probes-not-throttled", changes: in("replica/leadership.go", "f.acked.Index < r.log.last.Index && now >= f.probeAt {", "f.acked.Index < r.log.last.Index {")},
 	{name: "rejections-not-throttled", from: 1000811, changes: in("replica/leadership.go", "if hint == f.hint && r.core.now < f.hintUntil {", "if false {")},
 	{name: "laggards-not-spared", changes: in("replica/state.go", "index = r.spareFollowers(index)", "r.spareFollowers(index)")},
