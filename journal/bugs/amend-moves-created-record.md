@@ -4,7 +4,7 @@
 
 **Cause.** The create wrote only the kind that the condition then asked for. Nothing recorded that the app had chosen the side, and not the kind.
 
-**Fix.** A create that gives nothing which the condition reads also writes the condition's own slot. That holds until somebody writes a field that the condition reads, so the record keeps both its side and its kind. A record whose kind somebody gave is sorted by the amended condition, which is what an amendment is for. So is any record, if the condition reads other records or a formula, since it can then change sides with no write at all.
+**Fix.** A create that gives nothing which the condition reads also writes the condition's own slot. That holds until somebody writes a field that the condition reads, so the record keeps both its side and its kind. A record whose kind somebody gave is sorted by the amended condition, which is what an amendment is for. [A later fix](amend-moves-record-with-wider-condition.md) covers a condition that reads other records or a formula.
 
 **Test.** The stories "the side of a partition on which a record was created" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and "an amendment leaves a record on the side of a partition where it was created" in `js/client/test/merging.test.ts`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The compiler tries each lens between two numbers on a range of figures, and the catalog says which direction rounds. An addition keeps its base if some lens rounds on the way to its slot. It goes by the catalog at the edit's place in the log, so an amendment takes effect from there on. A lens that only clamps does not round, so writes through it are plain. If a second try has boxes of another size, both are added as single items.
 
-If a third version makes boxes into single items again, it never sees the first version's loose ones. A count of its own that is not in whole boxes replaces them, since the two cannot both be right.
+If a third version makes boxes into single items again, it never sees the first version's loose ones. [Each then keeps its own](loose-items-on-both-sides-of-boxes.md).
 
 **Test.** The stories "a sum whose newer units are the coarser" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and `TestEveryAdditionInPacksKeepsTheLooseItems` in `model/lens/sums_test.go`.
 

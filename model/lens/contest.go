@@ -181,10 +181,18 @@ func (t *trial) choose() outcome {
 		return outcome{t.ours, t.base} // any addition beats a clearing, so several that cancel out must too
 	}
 	best, ok := t.mergeOwn()
-	if !ok || !t.keepsAll(best) {
-		if other := t.mergeByParts(); !ok || t.keepsAll(other) && !t.hidesAddition(other) {
-			return other
+	if ok && t.keepsAll(best) {
+		return best
+	}
+	other := t.mergeByParts()
+	if ok && t.ownRule == Sum {
+		// An addition that fills a box as its author saw it need not fill one now, so its own units know best.
+		if best = t.withRemainders(best); t.keepsAll(best) && !same(t.at(best.after, t.own), t.at(other.after, t.own)) {
+			return best
 		}
+	}
+	if !ok || t.keepsAll(other) && !t.hidesAddition(other) {
+		return other
 	}
 	return best
 }

@@ -135,11 +135,16 @@ func (t *Translator) Computes(version uint32, stored schema.Slot) bool {
 // started returns the cells of a record, after one for each of these formulas that has a value.
 func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	cells, count := of.Cells, 0
+	var informed []*formula
 	for _, f := range formulas {
-		if f.slot.condition != nil {
-			cells = t.withoutLapsedPin(f, cells)
+		inputs := t.inputs(f, of, cells)
+		if f.isInformed(inputs) {
+			informed = append(informed, f)
 		}
-		if v, _ := f.run(t.inputs(f, of, cells)); v != value.Null {
+		if f.slot.condition != nil {
+			cells = t.withoutLapsedPin(f, cells, informed)
+		}
+		if v, _ := f.run(inputs); v != value.Null {
 			cells = slices.Insert(slices.Clip(cells), count, Cell{Set: Set{Slot: f.Slot, Value: v}})
 			count++
 		}

@@ -314,8 +314,7 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 			}
 		}
 	}
-	// To add it to an earlier sum may round it, unless all the figures are whole. And a hash can make a huge figure of a small one, as no
-	// change of units does, so that an addition on top of a rejected edit overflows.
+	// To add it to an earlier sum may round it, unless all the figures are whole.
 	for _, set := range op.Sets {
 		for _, c := range lacking(before.Cells, onTop.Cells) {
 			at := slices.IndexFunc(before.Cells, func(other lens.Cell) bool { return sameWrite(c, other) })
@@ -325,10 +324,8 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 			}
 			read := func(r *lens.Record) any { return w.translator().Values(op.ID, r, nil, []schema.Slot{set.Slot})[0] }
 			figures := []any{under, c.Value.Decode(), c.Base.Apply(c.Value).Decode(), set.Value.Decode(), read(before)}
-			n, _ := under.(float64)
-			overflows := w.arbitrary && len(c.Merge.Contested) == 1 && math.Abs(n) > 1<<50
-			if overflows || mayRound(figures...) {
-				w.expect(aloneIsPlain, overflows || isNear(read(onTop), set.Value.Decode(), figures), true, step.Position, read(onTop), figures)
+			if mayRound(figures...) {
+				w.expect(aloneIsPlain, isNear(read(onTop), set.Value.Decode(), figures), true, step.Position, read(onTop), figures)
 				slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool { return w.translator().Moves(set.Slot, slot) })
 			}
 		}

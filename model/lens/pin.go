@@ -9,7 +9,8 @@ import (
 
 // An app creates a record in `repairs`, and gives it no kind. Only the collection says which side of the partition it is on, and the
 // create writes whatever kind the condition asks for. If the condition is then amended, the record must stay a repair.
-// So the create also writes the condition's own slot. That pin holds until somebody writes a field that the condition reads.
+// So the create also writes the condition's own slot. That pin holds until somebody writes a field that the condition reads,
+// and for as long as the condition finds nothing in other records.
 
 // pin has a create write each of the table's conditions that its fills alone decide.
 func (t *Translator) pin(sh *shape) {
@@ -23,7 +24,7 @@ func (t *Translator) pin(sh *shape) {
 	for _, condition := range sh.Where {
 		s := t.slot(condition.Slot)
 		s.condition = s.graph.formulas[slices.IndexFunc(s.graph.formulas, func(f *formula) bool { return f.slot == s })]
-		if sh.Part == nil && s.condition.readsOnlyCells() && t.values(s.graph.newReading(s), subject{Record: &Record{Cells: cells}})[0] == condition.Is {
+		if sh.Part == nil && !s.condition.restsOn((*formula).readsID) && t.values(s.graph.newReading(s), subject{Record: &Record{Cells: cells}})[0] == condition.Is {
 			is, _ := value.Encode(condition.Is)
 			sh.fills = append(sh.fills, Set{Slot: s.id, Value: is, Base: value.MakeDiff(is, is)})
 		}
@@ -36,19 +37,48 @@ func (sh *shape) unpins(id schema.Slot, given []Set) bool {
 	return f != nil && slices.ContainsFunc(given, func(set Set) bool { return f.reads(sh.bySlot[set.Slot].slot) })
 }
 
-// withoutLapsedPin returns some cells without the one that pins a condition, unless that still holds.
-func (t *Translator) withoutLapsedPin(f *formula, cells []Cell) []Cell {
+// pinsLast returns the sets of a create with its pins at the end, so that its own fills are not taken for later writes.
+func (t *Translator) pinsLast(sets []Set) []Set {
+	isPin := func(set Set) bool { s := t.slot(set.Slot); return s != nil && s.condition != nil }
+	if !slices.ContainsFunc(sets, isPin) {
+		return sets
+	}
+	pins := slices.DeleteFunc(slices.Clone(sets), func(set Set) bool { return !isPin(set) })
+	return append(slices.DeleteFunc(slices.Clone(sets), isPin), pins...)
+}
+
+// withoutLapsedPin returns some cells without the one that pins a condition, unless that still holds. informed are the formulas that have
+// something to go by besides the record's cells.
+func (t *Translator) withoutLapsedPin(f *formula, cells []Cell, informed []*formula) []Cell {
 	pin := slices.IndexFunc(cells, func(c Cell) bool { return c.Slot == f.Slot })
-	if pin < 0 || f.readsOnlyCells() && !slices.ContainsFunc(cells[pin:], func(c Cell) bool { return f.reads(t.slot(c.Slot)) }) {
+	if pin < 0 || !f.restsOn(func(other *formula) bool { return slices.Contains(informed, other) }) &&
+		!slices.ContainsFunc(cells[pin:], func(c Cell) bool { return f.reads(t.slot(c.Slot)) }) {
 		return cells
 	}
 	return slices.Delete(slices.Clone(cells), pin, pin+1)
 }
 
-// readsOnlyCells reports whether the value of f can change only by a write to its own record.
-func (f *formula) readsOnlyCells() bool {
-	return len(f.own.formulas) == 0 && !slices.ContainsFunc(f.Inputs, func(in schema.Operand) bool { return in.From != schema.FromRecord })
+// isInformed reports whether some inputs of f hold the record's id, or anything from another record.
+func (f *formula) isInformed(inputs []any) bool {
+	for i, in := range f.Inputs {
+		children, _ := inputs[i].([]any)
+		if in.From == schema.FromID || in.From == schema.FromReferenced && inputs[i] != nil || in.From == schema.FromChildren && len(children) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
-// reads reports whether a write to s, which may be nil, sets an input of f.
-func (f *formula) reads(s *slot) bool { return s != nil && slices.ContainsFunc(f.own.slots, s.sets) }
+// restsOn reports whether a test holds for f, or for a formula on which its inputs in the record may depend.
+func (f *formula) restsOn(test func(*formula) bool) bool {
+	return test(f) || slices.ContainsFunc(f.own.formulas, test)
+}
+
+func (f *formula) readsID() bool {
+	return slices.ContainsFunc(f.Inputs, func(in schema.Operand) bool { return in.From == schema.FromID })
+}
+
+// reads reports whether a write to s, which may be nil, sets something on which f depends.
+func (f *formula) reads(s *slot) bool {
+	return s != nil && f.restsOn(func(f *formula) bool { return slices.ContainsFunc(f.own.slots, s.sets) })
+}

@@ -57,6 +57,9 @@ func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list list
 	case Refuse:
 		return refusal(r, op, from, conflicts)
 	}
+	if op.Kind == Create {
+		sets = t.pinsLast(sets)
+	}
 	var lensed *graph
 	atEnd := true // no cell has been absorbed, but for the last
 	r.Cells = slices.Grow(r.Cells, len(sets))

@@ -164,7 +164,8 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 	// Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
 	alone := i == last && len(c.Merge.Contested) == 1 && len(cells[i].Merge.Contested) == 1
 	scale := w.era(&w.from).scale(s, c.Merge.Horizon)
-	if alone {
+	// Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
+	if alone && cells[i].Position > w.from.Seen {
 		scale = max(scale, 1)
 	}
 	total, first, under := c.figures(), last, last
@@ -194,6 +195,42 @@ func (c *Cell) figures() float64 { return figure(c.Value) + figure(c.Base.Apply(
 func figure(v value.Raw) float64 {
 	n, _ := v.Decode().(float64)
 	return math.Abs(n)
+}
+
+// withRemainders returns an outcome with what it dropped from the other sums put back, if it then loses nothing. Say that single items
+// became boxes, and then single items again. Each side has loose items that the boxes hide from the other, so no plain write can keep both.
+func (t *trial) withRemainders(o outcome) outcome {
+	next := o
+	for _, r := range t.others {
+		was, left, now := t.at(t.before, r.slot), t.at(next.theirs, r.slot), t.at(next.after, r.slot)
+		if r.rule != Sum || t.keeps(next, r.slot) || was.untranslated || left.untranslated || now.untranslated {
+			continue
+		} else if sum, _, ok := Sum.merge(r.slot, left.value, was.value, now.value); ok {
+			next = outcome{t.nudge(next.after, r.slot, sum), t.nudge(next.theirs, r.slot, was.value)}
+		}
+	}
+	for _, s := range t.from { // only the contested sums may differ
+		if !slices.Contains(t.others, rival{s, Sum}) && !same(t.at(next.after, s), t.at(o.after, s)) {
+			return o
+		}
+	}
+	if !t.keepsAll(next) {
+		return o
+	}
+	return next
+}
+
+// nudge is a write that goes only as far as it changes something.
+func (t *trial) nudge(w world, s *slot, v any) world {
+	t.load(w)
+	t.f.states[s.index] = state{value: v}
+	changed := func(s *slot) bool { return !same(t.f.states[s.index], t.at(w, s)) }
+	for _, h := range s.route {
+		if t.within(h) && slices.ContainsFunc(h.from, changed) {
+			t.run(h)
+		}
+	}
+	return t.save()
 }
 
 // hidesAddition reports whether an author who added to a sum as it stood would read another value than it wrote, because of a newer

@@ -17,7 +17,7 @@ type formula struct {
 
 // values returns the slots of a record as the first so many formulas and then its cells leave them.
 func (s *Space) values(t *Translator, k Key, formulas int) slots {
-	r, first := t.unpinned(s.record(k)), []*cell(nil)
+	r, first, informed := s.record(k), []*cell(nil), []schema.Slot(nil)
 	for i, f := range t.formulas[:formulas] {
 		if t.slot(f.Slot).Table != k.Table {
 			continue
@@ -25,12 +25,15 @@ func (s *Space) values(t *Translator, k Key, formulas int) slots {
 		own, inputs := r.foldAfter(t, k.Table, first), make([]any, len(f.Inputs))
 		for j, in := range f.Inputs {
 			inputs[j] = s.operand(t, in, k.ID, own, i)
+			if in.From == schema.FromReferenced && inputs[j] != nil || in.From == schema.FromChildren && len(inputs[j].([]any)) > 0 {
+				informed = append(informed, f.Slot)
+			}
 		}
 		if v, err := f.program.Eval(inputs); err == nil && holds(t.slot(f.Slot).Type, v) {
 			first = append(first, &cell{Stamp: Stamp{Version: f.version}, slot: f.Slot, value: v})
 		}
 	}
-	return r.foldAfter(t, k.Table, first)
+	return t.unpinned(r, informed).foldAfter(t, k.Table, first)
 }
 
 func (s *Space) operand(t *Translator, in schema.Operand, id string, own slots, formulas int) any {
@@ -117,23 +120,33 @@ func (t *Translator) meet(table *schema.Table, op *Op) {
 	}
 }
 
-// pinned returns the slots that a condition reads, if nothing but a write to one of them can change it.
-func (t *Translator) pinned(condition schema.Slot) (inputs []schema.Slot, ok bool) {
-	i := slices.IndexFunc(t.formulas, func(f formula) bool { return f.Slot == condition })
-	for _, in := range t.formulas[i].Inputs {
-		if inputs = append(inputs, in.Slot); in.From != schema.FromRecord {
-			return nil, false
+// pinned returns the formulas on which a condition rests, itself among them, and the slots that they read in the record. It is
+// not ok if any reads the id.
+func (t *Translator) pinned(condition schema.Slot) (basis, inputs []schema.Slot, ok bool) {
+	joined := []schema.Slot{condition}
+	for _, f := range slices.Backward(t.formulas) {
+		if !slices.Contains(joined, f.Slot) {
+			continue
 		}
-	}
-	joined := slices.Clone(inputs)
-	for j := 0; j < len(joined); j++ {
-		for _, l := range t.lenses {
-			if sides := slices.Concat(l.Consumes, l.Introduces); slices.Contains(sides, joined[j]) {
-				joined = append(joined, slices.DeleteFunc(sides, func(s schema.Slot) bool { return slices.Contains(joined, s) })...)
+		basis = append(basis, f.Slot)
+		for _, in := range f.Inputs {
+			if in.From == schema.FromID {
+				return nil, nil, false
+			}
+			own := map[schema.OperandSource]schema.Slot{schema.FromRecord: in.Slot, schema.FromReferenced: in.Via, schema.FromChildren: in.Key}[in.From]
+			if own != 0 {
+				inputs, joined = append(inputs, own), append(joined, own)
+			}
+		}
+		for j := 0; j < len(joined); j++ {
+			for _, l := range t.lenses {
+				if sides := slices.Concat(l.Consumes, l.Introduces); slices.Contains(sides, joined[j]) {
+					joined = append(joined, slices.DeleteFunc(sides, func(s schema.Slot) bool { return slices.Contains(joined, s) })...)
+				}
 			}
 		}
 	}
-	return inputs, !slices.ContainsFunc(t.formulas[:i], func(f formula) bool { return slices.Contains(joined, f.Slot) })
+	return basis, inputs, true
 }
 
 func (t *Translator) marksAny(slot schema.Slot, others []schema.Slot) bool {
@@ -148,22 +161,36 @@ func (t *Translator) pin(table *schema.Table, given []Set, op *Op) {
 	}
 	trial.records[op.Key] = r
 	for _, c := range table.Where {
-		inputs, ok := t.pinned(c.Slot)
+		_, inputs, ok := t.pinned(c.Slot)
 		if ok && !slices.ContainsFunc(given, func(set Set) bool { return t.marksAny(set.Slot, inputs) }) && trial.values(t, op.Key, len(t.formulas))[c.Slot].value == c.Is {
 			op.Sets = append(op.Sets, Set{Slot: c.Slot, Value: c.Is, Base: new(any(c.Is))})
 		}
 	}
 }
 
-// unpinned returns a record without the pins that have lapsed.
-func (t *Translator) unpinned(r *record) *record {
+// pinsLast returns an op's sets in the order in which they are applied.
+func (t *Translator) pinsLast(op Op) (sets []Set) {
+	var pins []Set
+	for _, set := range op.Sets {
+		if op.Kind == Create && t.conditions[set.Slot] {
+			pins = append(pins, set)
+		} else {
+			sets = append(sets, set)
+		}
+	}
+	return append(sets, pins...)
+}
+
+// unpinned returns a record without the pins that have lapsed, given the formulas that have found something in other records.
+func (t *Translator) unpinned(r *record, informed []schema.Slot) *record {
 	for i := 0; r != nil && i < len(r.cells); i++ {
 		if !t.conditions[r.cells[i].slot] {
 			continue
 		}
-		inputs, ok := t.pinned(r.cells[i].slot)
-		if !ok || slices.ContainsFunc(r.cells[i:], func(c *cell) bool { return t.marksAny(c.slot, inputs) }) {
-			return t.unpinned(&record{cells: slices.Concat(r.cells[:i], r.cells[i+1:])})
+		basis, inputs, ok := t.pinned(r.cells[i].slot)
+		if !ok || slices.ContainsFunc(basis, func(f schema.Slot) bool { return slices.Contains(informed, f) }) ||
+			slices.ContainsFunc(r.cells[i:], func(c *cell) bool { return t.marksAny(c.slot, inputs) }) {
+			return t.unpinned(&record{cells: slices.Concat(r.cells[:i], r.cells[i+1:])}, informed)
 		}
 	}
 	return r

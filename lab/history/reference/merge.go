@@ -270,7 +270,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		if c.current = c.sums() && !raced && (!onTop || c.extends(met)) && then.scale(c) == 0; c.sums() {
 			then.contestCommon(c, from)
 		}
-		if earlier := then.absorb(c, met, r.alive, raced); earlier != nil {
+		if earlier := then.absorb(c, met, r.alive, raced, from.Seen); earlier != nil {
 			c.include(earlier, from)
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
@@ -419,12 +419,12 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 }
 
 // absorb makes c stand for the earlier cell that it continues, and returns that cell, or nil.
-func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool) *cell {
+func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, seen uint64) *cell {
 	if len(met) == 0 {
 		return nil
 	}
 	earlier, sum := met[len(met)-1], any(nil)
-	if addend := t.addend(c, met); addend != nil {
+	if addend := t.addend(c, met, seen); addend != nil {
 		if total, ok := t.merge(schema.MergeSum, c.slot, c.base, addend.value, c.value); ok {
 			earlier, sum = addend, total
 		}
@@ -594,6 +594,21 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			}
 		}
 	}
+	withRemainders := func(after, theirs slots) (slots, slots) {
+		isSum := func(slot schema.Slot) bool { return c.sums() && slot != own && c.contested[slot] == schema.MergeSum }
+		a, th := after, theirs
+		for _, slot := range c.starts() {
+			if !isSum(slot) || keeps(th, slot) || before[slot].untranslated || th[slot].untranslated || a[slot].untranslated {
+				continue
+			} else if sum, ok := t.merge(schema.MergeSum, slot, th[slot].value, before[slot].value, a[slot].value); ok {
+				a, th = t.nudge(a, slot, sum, c.horizon), t.nudge(th, slot, before[slot].value, c.horizon)
+			}
+		}
+		if keepsAll(th) && !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !isSum(slot) && !same(a[slot], after[slot]) }) {
+			return a, th
+		}
+		return after, theirs
+	}
 	onto := before[own].value
 	if onto == nil && c.base != nil && c.contested[own] == schema.MergeSum && len(c.contested) == 1 {
 		onto = 0.0
@@ -608,8 +623,9 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		read, _ := after[own].value.(float64)
 		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || is == 0 || read != is-math.Copysign(1, is) || t.scale(c) == 0) &&
 			slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return slot > own || t.finer(slot, own) })
-		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
-			after, theirs = write(before, own, merged), ownTheirs
+		a, th := withRemainders(write(before, own, merged), ownTheirs)
+		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden || keepsAll(th) && !same(a[own], after[own]) {
+			after, theirs = a, th
 		}
 	}
 	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) {

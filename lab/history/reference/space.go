@@ -195,7 +195,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			op.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set Set) bool { return set.Base != nil && reflect.DeepEqual(*set.Base, set.Value) })
 		}
 		r := s.begin(t, op, i, from)
-		for _, set := range op.Sets {
+		for _, set := range t.pinsLast(op) {
 			m := r.join(t, op.Table, set, op.OnTop, from)
 			r.cells[len(r.cells)-1].fill = op.Kind == Create && len(m.met) == 0 && t.fillsPart(set)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -105,8 +106,21 @@ func (c *cell) extends(met []*cell) bool {
 	return len(met) > 0 && met[len(met)-1].current && met[len(met)-1].slot == c.slot && reflect.DeepEqual(met[len(met)-1].value, c.base)
 }
 
+// nudge writes a slot, and runs only those hops of its route whose inputs have changed.
+func (t *Translator) nudge(s slots, slot schema.Slot, v any, horizon uint32) slots {
+	next := maps.Clone(s)
+	next[slot] = held{value: v}
+	t.carry(slot, func(l lens, up bool) {
+		from, _ := l.sides(up)
+		if l.version <= horizon && slices.ContainsFunc(from, func(in schema.Slot) bool { return !reflect.DeepEqual(next[in], s[in]) }) {
+			t.runAfresh(l, up, next)
+		}
+	})
+	return next
+}
+
 // addend returns the earlier addition that a new one may be added to, or nil.
-func (t *Translator) addend(c *cell, met []*cell) *cell {
+func (t *Translator) addend(c *cell, met []*cell, seen uint64) *cell {
 	if c.current && c.value != nil && c.extends(met) {
 		return met[len(met)-1]
 	}
@@ -122,7 +136,7 @@ func (t *Translator) addend(c *cell, met []*cell) *cell {
 	}
 	isLast, scale, under := earlier == met[len(met)-1], t.scale(c), t.slot(t.origin(c.slot)).Default
 	alone := isLast && len(c.contested) == 1 && len(earlier.contested) == 1
-	if alone {
+	if alone && earlier.Position > seen {
 		scale = max(scale, 1)
 	}
 	if first > 0 {

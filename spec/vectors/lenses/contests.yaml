@@ -401,6 +401,74 @@ vectors:
     - bo v1 writes: {units: 30}
     - v2 reads: {boxes: 365}
 ---
+about: a sum in single items, then boxes, then single items again
+migrations:
+  - {version: 1, steps: [{create: c, fields: {units: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.units, to: {boxes: int}, up: units / 12, down: boxes * 12}]}
+  - {version: 3, steps: [{convert: c.boxes, to: {items: int}, up: boxes * 12, down: items / 12}]}
+bases: true
+given:
+  - v1 creates: {units: 29}
+vectors:
+  each side keeps the loose items that the other cannot see:
+    - ana v3 writes: {items: 25}
+    - v1 reads: {units: 29}
+    - bo v1 writes: {units: 42}
+    - v3 reads: {items: 37}
+    - cy v2 writes: {boxes: 5}
+    - v1 reads: {units: 66}
+    - v3 reads: {items: 61}
+    - ana v3 writes: {items: 72}
+    - v1 reads: {units: 78}
+  additions that race all count:
+    - ana goes offline
+    - bo v1 writes: {units: 42}
+    - ana v3 writes: {items: 37}
+    - conflicts: []
+    - v1 reads: {units: 54}
+    - v3 reads: {items: 49}
+  an addition that filled a box as its author saw it need not fill one:
+    - ana v3 writes: {items: 35}
+    - ana goes offline
+    - bo v3 writes: {items: 24}
+    - ana v3 writes: {items: 36}
+    - conflicts: []
+    - v3 reads: {items: 25}
+    - v1 reads: {units: 29}
+---
+about: a sum behind a lens that rounds in an unusual way
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {fives: {type: int, merge: sum}, close: {type: int, merge: sum}, band: {type: int, merge: sum}, gap: {type: int, merge: sum}}}
+  - version: 2
+    steps:
+      - {alter: c.fives, from: fives / 5 * 5}
+      - {convert: c.close, to: {close: int}, up: close * 1000 / 1001, down: close * 1001 / 1000}
+      - {convert: c.band, to: {band: int}, up: "band >= 40 && band < 100 ? band / 10 * 10 : band", down: band}
+      - {convert: c.gap, to: {gap: int}, up: "gap > 40 && gap < 100 ? 80 : gap * 2", down: gap / 2}
+bases: true
+given:
+  - v1 creates: {fives: 29, close: 1002, band: 47, gap: 20}
+vectors:
+  to the nearest five below:
+    - ana v2 writes: {fives: 30}
+    - v1 reads: {fives: 34}
+  by a ratio that is close to one:
+    - bo v1 writes: {close: 1}
+    - ana v2 writes: {close: 1000}
+    - v1 reads: {close: 1002}
+  only between two figures:
+    - ana v2 writes: {band: 60}
+    - v1 reads: {band: 67}
+  a lens that is flat between two figures does more than change the units:
+    - ana goes offline
+    - cy goes offline
+    - bo v1 writes: {gap: 30}
+    - ana v2 writes: {gap: 70}
+    - cy v2 writes: {gap: 42}
+    - v1 keeps: [v1 band, v1 close, v1 fives, v1 gap, v2 gap, v2 gap]
+---
 about: additions that are not kept as one
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}, stock: {type: int, merge: sum}}}]}
@@ -517,6 +585,51 @@ vectors:
     - v1 updates jobs/old: {kind: repiar}
     - v2 creates jobs/old: {title: Seal}
     - v2 lists repairs: [old, r]
+---
+about: the side of a partition whose condition reads a formula or other records
+migrations:
+  - version: 1
+    steps:
+      - {create: jobs, fields: {title: string, code: string, parts: {type: list, of: {price: int}}}}
+      - {create: sites, fields: {name: string}}
+      - {create: visits, fields: {note: string, site: {type: ref, to: sites}}}
+  - version: 2
+    steps:
+      - {add: jobs.kind, type: string, from: code.lowerAscii()}
+      - {partition: jobs, into: repairs, where: 'kind == "repiar" || size(parts.price) > 0', set: {kind: repiar}}
+      - {partition: visits, into: remote, where: 'site.name == "far"'}
+given:
+  - v2 creates repairs/r: {title: Pump}
+  - v2 creates jobs/j: {title: Valve}
+  - v2 creates visits/v: {note: Soon}
+vectors:
+  an amendment does not move the record:
+    - amend:
+        version: 2
+        steps:
+          - {add: jobs.kind, type: string, from: code.lowerAscii()}
+          - {partition: jobs, into: repairs, where: 'kind == "repair" || size(parts.price) > 0', set: {kind: repair}}
+          - {partition: visits, into: remote, where: 'site.name == null || site.name == "far"'}
+    - v2 lists repairs: [r]
+    - v2 lists visits: [v]
+  a write to what the formula reads moves it:
+    - v1 updates jobs/j: {code: REPIAR}
+    - v2 lists repairs: [j, r]
+  so does a write to another record:
+    - v1 creates jobs.parts/p in j: {price: 3}
+    - v2 lists repairs: [j, r]
+---
+about: the side of a partition, when a later version has converted what the condition reads
+migrations:
+  - {version: 1, steps: [{create: jobs, fields: {title: string, kind: string}}]}
+  - {version: 2, steps: [{partition: jobs, into: repairs, where: 'kind == "repiar"'}]}
+  - {version: 3, steps: [{convert: jobs.kind, to: {sort: {type: string, default: SURVEY}}, up: kind.upperAscii(), down: sort.lowerAscii()}]}
+given:
+  - v3 creates jobs/j: {title: Valve}
+vectors:
+  the default that the create took is no write by anybody:
+    - amend: {version: 2, steps: [{partition: jobs, into: repairs, where: 'kind != "job"'}]}
+    - v3 lists jobs: [j]
 ---
 about: a filter for older versions is rolled back
 migrations:

@@ -131,10 +131,37 @@ export class Contest {
     const cancels = this.ownRule === SUM && this.others.size > 0 && equal(base, ours);
     if (cancels && base.value !== null && before.value === null)
       return { after: this.ours, theirs: this.base };
-    const best = this.mergeOwn();
+    let best = this.mergeOwn();
     if (best && this.keepsAll(best)) return best;
     const other = this.mergeByParts();
+    if (best && this.ownRule === SUM) {
+      // An addition that fills a box as its author saw it need not fill one now, so its own units know best.
+      best = this.withRemainders(best);
+      const differs = !equal(best.after.get(this.own), other.after.get(this.own));
+      if (differs && this.keepsAll(best)) return best;
+    }
     return !best || (this.keepsAll(other) && !this.hidesAddition(other)) ? other : best;
+  }
+
+  /**
+   * Returns an outcome with what it dropped from the other sums put back, if it then loses nothing. Say
+   * that single items became boxes, and then single items again. Each side has loose items that the boxes
+   * hide from the other, so no plain write can keep both.
+   */
+  private withRemainders(outcome: Outcome): Outcome {
+    let next = outcome;
+    for (const [node, rule] of this.others) {
+      const sides = [next.theirs, this.before, next.after].map((world) => world.get(node)!);
+      if (rule !== SUM || this.keeps(next, node) || sides.some((s) => s.untranslated)) continue;
+      const [left, was, now] = sides.map(({ value }) => value);
+      const sum = merge(SUM, node.def.type, left, was, now);
+      if (!sum) continue;
+      const after = this.write(next.after, node, sum[0], true);
+      next = { after, theirs: this.write(next.theirs, node, was, true) };
+    }
+    const isFine = (node: SlotNode) =>
+      this.others.get(node) === SUM || equal(next.after.get(node), outcome.after.get(node));
+    return this.from.every(isFine) && this.keepsAll(next) ? next : outcome;
   }
 
   /**
@@ -406,11 +433,14 @@ export class Contest {
     return [this.own, ...this.others.keys()].every((node) => this.keeps(outcome, node));
   }
 
-  /** Returns a world after an ordinary write to a slot. */
-  private write(world: World, node: SlotNode, value: Value): World {
+  /** Returns a world after a write to a slot. One that nudges goes only as far as it changes something. */
+  private write(world: World, node: SlotNode, value: Value, nudges = false): World {
     this.load(world);
     [node.value, node.untranslated] = [value, false];
-    for (const hop of node.route) if (this.within(hop)) this.cross(hop);
+    const changed = (n: SlotNode) =>
+      !equal({ value: n.value, untranslated: n.untranslated }, world.get(n));
+    for (const hop of node.route)
+      if (this.within(hop) && (!nudges || hop.from.some(changed))) this.cross(hop);
     return this.save();
   }
 

@@ -27,6 +27,9 @@ interface Compiled extends Formula {
  */
 type Recall = Map<Reading, Map<string, Value>>;
 
+/** Returns a formula, and those on which its inputs in the record may depend. */
+const basisOf = (formula: Compiled) => [formula, ...formula.own.formulas];
+
 /** The formulas of a catalog. */
 export class Formulas {
   /** Oldest first. */
@@ -46,11 +49,11 @@ export class Formulas {
     }
   }
 
-  /** Returns the slots that a formula reads, if its value can change only by a write to one of them. */
+  /** Returns the slots of its own record on which a formula depends, unless it depends on the id. */
   cellsRead(slot: Slot): Slot[] | undefined {
-    const { inputs, own } = this.all.find((formula) => formula.slot === slot)!;
-    const isPlain = !own.computes && inputs.every(({ from }) => from === "record");
-    return isPlain ? inputs.map((input) => input.slot!) : undefined;
+    const basis = basisOf(this.all.find((formula) => formula.slot === slot)!);
+    if (basis.some(({ inputs }) => inputs.some(({ from }) => from === "id"))) return undefined;
+    return basis.flatMap(({ own }) => own.slots);
   }
 }
 
@@ -58,15 +61,19 @@ export class Formulas {
 export class Reading {
   /** The other tables whose records the values may depend on. */
   readonly tables = new Set<Slot>();
+  /** Those on which the values may depend, oldest first. */
+  readonly formulas: Compiled[] = [];
 
   private readonly nodes: ReadonlyMap<Slot, SlotNode>;
   private readonly shown: { node: SlotNode }[];
-  private readonly formulas: Compiled[] = [];
-  /** For each condition among them, the slots that it reads, if it can be pinned. */
+  /** For each condition among the formulas, the slots that it reads, if it can be pinned. */
   private readonly pins = new Map<Slot, Slot[] | undefined>();
 
   /** It takes in the formulas so far. For an input of one those are older, so there are no cycles. */
-  constructor(formulas: Formulas, slots: Slot[]) {
+  constructor(
+    formulas: Formulas,
+    readonly slots: Slot[],
+  ) {
     const { nodes, all } = formulas;
     this.nodes = nodes;
     this.shown = slots.map((slot) => ({ node: nodes.get(slot)! }));
@@ -88,9 +95,16 @@ export class Reading {
   /** Returns the cells of a record, after one for each formula that has a value. */
   started(id: string, cells: readonly Cell[], source: Source, recall?: Recall): readonly Cell[] {
     let count = 0;
+    const informed: Compiled[] = [];
     for (const formula of this.formulas) {
-      if (this.pins.has(formula.slot)) cells = this.withoutLapsedPin(formula.slot, cells);
-      const value = this.compute(formula, id, cells, source, (recall ??= new Map()));
+      const inputs = this.inputs(formula, id, cells, source, (recall ??= new Map()));
+      const informs = ({ from }: Formula["inputs"][number], i: number) =>
+        from === "children"
+          ? (inputs[i] as Value[]).length > 0
+          : from === "referenced" && inputs[i] !== null;
+      if (formula.inputs.some(informs)) informed.push(formula);
+      if (this.pins.has(formula.slot)) cells = this.withoutLapsedPin(formula, cells, informed);
+      const value = this.compute(formula, inputs);
       if (value === null) continue;
       const first = makeCell(NOBODY, formula.slot, value);
       cells = [...cells.slice(0, count), first, ...cells.slice(count++)];
@@ -102,20 +116,22 @@ export class Reading {
     return this.valuesIn(this.started(id, cells, source, recall));
   }
 
-  /** Whether the values may depend on a formula. */
-  get computes(): boolean {
-    return this.formulas.length > 0;
-  }
-
-  /** A create may pin a condition (see shape.ts). That holds until somebody writes a field that it reads. */
-  private withoutLapsedPin(condition: Slot, cells: readonly Cell[]): readonly Cell[] {
-    const [pin, read] = [
-      cells.findIndex(({ slot }) => slot === condition),
-      this.pins.get(condition),
-    ];
+  /**
+   * A create may pin a condition (see shape.ts). That holds until somebody writes a field that it reads,
+   * and for as long as it rests on no formula that has found something in another record.
+   */
+  private withoutLapsedPin(
+    condition: Compiled,
+    cells: readonly Cell[],
+    informed: Compiled[],
+  ): readonly Cell[] {
+    const pin = cells.findIndex(({ slot }) => slot === condition.slot);
+    if (pin < 0) return cells;
+    const read = this.pins.get(condition.slot);
     const ends = ({ slot }: Cell, i: number) =>
       i > pin && read!.some((input) => this.nodes.get(slot)?.marks.has(input));
-    return pin < 0 || (read && !cells.some(ends)) ? cells : cells.filter((_, i) => i !== pin);
+    const stands = read && !basisOf(condition).some((f) => informed.includes(f));
+    return stands && !cells.some(ends) ? cells : cells.filter((_, i) => i !== pin);
   }
 
   private get table(): Slot {
@@ -127,15 +143,15 @@ export class Reading {
     return this.shown.map(({ node }) => node.value);
   }
 
-  private compute(
+  private inputs(
     formula: Compiled,
     id: string,
     cells: readonly Cell[],
     source: Source,
     recall: Recall,
-  ): Value {
+  ): Value[] {
     const own = formula.own.valuesIn(cells);
-    const inputs = formula.inputs.map(({ from, via, key }, i) => {
+    return formula.inputs.map(({ from, via, key }, i) => {
       const other = formula.others[i];
       if (!other) return from === "id" ? id : own.shift()!;
       const target = from === "children" && !key ? id : (own.shift() as string | null);
@@ -149,6 +165,9 @@ export class Reading {
       known.set(target, value);
       return value;
     });
+  }
+
+  private compute(formula: Compiled, inputs: Value[]): Value {
     try {
       const value = (formula.run ??= compile(formula.value))(inputs);
       return holds(this.nodes.get(formula.slot)!.def.type, value) ? value : null;

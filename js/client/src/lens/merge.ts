@@ -365,7 +365,8 @@ class Write {
       const areDifferences = adds(earlier) && adds(cell);
       if (
         total &&
-        (extend || (areDifferences && addsUp(this.measured, node, cell, earlier, met)))
+        (extend ||
+          (areDifferences && addsUp(this.measured, node, cell, earlier, met, this.from.seen)))
       ) {
         cells.push(cell);
         return absorb(cells, i, total[0]);

@@ -90,10 +90,13 @@ export function addsUp(
   cell: Cell,
   earlier: Cell,
   met: Cell[],
+  seen: number,
 ): boolean {
   // Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
   const isAlone = earlier === met.at(-1) && [cell, earlier].every((c) => c.contested!.length === 1);
-  const scale = Math.max(scaleOf(measured, node, cell.horizon!), isAlone ? 1 : 0);
+  // Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
+  const least = isAlone && earlier.position > seen ? 1 : 0;
+  const scale = Math.max(scaleOf(measured, node, cell.horizon!), least);
   if (!(scale > 0)) return false;
   let [total, under, origin] = [figures(cell), met.length - 1, node];
   for (; adds(met[under]); under--) total += figures(met[under]);

@@ -259,7 +259,9 @@ export class Translator {
       conflicts?.push(...this.deletions.deletion(record, op, from, this.era(from).latest));
     }
     let atEnd = true; // no cell has been absorbed, but for the last
-    for (const set of sets) {
+    // A create's pins go last, so that its own fills are not taken for later writes.
+    const rank = ({ slot }: SlotValue) => Number(!!this.nodes.get(slot)?.condition);
+    for (const set of op.kind === CREATE ? [...sets].sort((a, b) => rank(a) - rank(b)) : sets) {
       const [had, follows] = [cells.length, cells.at(-1)?.slot === set.slot];
       join(this, cells, set, op, index, from, conflicts);
       atEnd &&= cells.length > had || follows;
