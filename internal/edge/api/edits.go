@@ -64,12 +64,12 @@ func (s *Server) edits(c *call) error {
 			}
 		}
 		if c.grant.CanWrite(space) {
-			if err := s.inferCursors(c, space, in.Writer, edits, weight); err != nil {
+			if err := s.inferCursors(c, space, &in, edits, weight); err != nil {
 				return err
 			}
 		}
 		err := c.compute(weight, func() error {
-			proposal.Runs = s.runsOf(space, !c.grant.CanWrite(space), edits)
+			proposal.Runs = s.runsOf(space, !c.grant.CanWrite(space), edits, &in.earlier)
 			return nil
 		})
 		if err == nil {
@@ -174,7 +174,7 @@ func nextEdits(edits []unreadEdit) (_ []unreadEdit, weight int) {
 }
 
 // runsOf encodes edits for a shard.
-func (s *Server) runsOf(space string, forbidden bool, edits []unreadEdit) (runs []routing.Run) {
+func (s *Server) runsOf(space string, forbidden bool, edits []unreadEdit, earlier *earlierEdits) (runs []routing.Run) {
 	t := s.Shards.Translator()
 	var bodies [][]string
 	for i := range edits {
@@ -185,7 +185,7 @@ func (s *Server) runsOf(space string, forbidden bool, edits []unreadEdit) (runs 
 			})
 			bodies = append(bodies, nil)
 		}
-		e, last := edit.encode(t), len(runs)-1
+		e, last := edit.encode(t, earlier), len(runs)-1
 		bodies[last], runs[last].Digests = append(bodies[last], e.body), append(runs[last].Digests, e.digest)
 		if e.refused != nil {
 			runs[last].Refused = append(runs[last].Refused,

@@ -153,7 +153,7 @@ func takeSought(all []space.Sought, name string) (there, others []space.Sought) 
 }
 
 // inferCursors gives a cursor to each edit that has none, if one of those has a base that a lens could make it merge by.
-func (s *Server) inferCursors(c *call, name, writer string, edits []unreadEdit, weight int) error {
+func (s *Server) inferCursors(c *call, name string, in *submission, edits []unreadEdit, weight int) error {
 	lacksCursor := func(e unreadEdit) bool { // it spares most edits that have no base a second decoding
 		return e.Seen.Position == 0 && e.lowered == nil && bytes.Contains(e.Ops, []byte(`"base"`))
 	}
@@ -161,11 +161,11 @@ func (s *Server) inferCursors(c *call, name, writer string, edits []unreadEdit, 
 		return nil
 	}
 	t, needed := s.Shards.Translator(), false
-	all := &reads.Uncursored{Writer: space.Writer{Subject: c.grant.Subject, Author: writer}}
+	all := &reads.Uncursored{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}}
 	err := c.compute(weight, func() error {
 		var decoded wire.Edit
 		for i := range edits {
-			body := edits[i].encode(t).body
+			body := edits[i].encode(t, &in.earlier).body
 			all.Versions, all.Bodies = append(all.Versions, edits[i].Version), append(all.Bodies, []byte(body))
 			needed = needed || lacksCursor(edits[i]) && decoded.Decode(body) == nil &&
 				slices.ContainsFunc(decoded.Ops, func(op lens.Op) bool { return t.MayContest(&op) })

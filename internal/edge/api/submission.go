@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -37,6 +39,35 @@ type submission struct {
 	Edits       unreadEdits `json:"edits"`
 
 	created map[string]bool // the ids that the edits examined so far create with whole lists
+	earlier earlierEdits
+}
+
+// earlierEdits are those of a request that have been encoded. A later edit's base may show what one of them wrote, although
+// that is then rejected. So its op says that it is on top of that edit, as a device's does, and makes only its own change.
+type earlierEdits struct {
+	first      map[string]uint64 // by the id of a record, the number of the first that names it
+	unreadable uint64            // the number of the first whose records are not known
+}
+
+func (all *earlierEdits) note(id string, seq uint64) {
+	if all.first == nil {
+		all.first = map[string]uint64{}
+	}
+	if all.first[id] == 0 && lens.IsID(id) {
+		all.first[strings.Clone(id)] = seq
+	}
+}
+
+// follow notes the ops of an edit, and marks those that are on top of an earlier one.
+func (all *earlierEdits) follow(ops []lens.Op, seq uint64) {
+	for i := range ops {
+		op := &ops[i]
+		all.note(op.ID, seq)
+		earlier := min(all.first[op.ID], cmp.Or(all.unreadable, seq))
+		if earlier != 0 && earlier < seq && op.Kind == lens.Update && slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" }) {
+			op.Follows = lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
+		}
+	}
 }
 
 type unreadEdit struct {
@@ -114,7 +145,7 @@ type encoded struct {
 }
 
 // encode needs t to have the edit's version.
-func (e *unreadEdit) encode(t *lens.Translator) encoded {
+func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
 	named, refused := e.readOps()
 	content := []byte(e.Ops)
 	if refused == nil {
@@ -124,10 +155,14 @@ func (e *unreadEdit) encode(t *lens.Translator) encoded {
 	}
 	out := encoded{refused: refused, digest: xxh3.HashSeed(content, uint64(e.Version))}
 	if refused != nil {
+		earlier.unreadable = cmp.Or(earlier.unreadable, e.Seq)
 		return out
 	}
 	edit, err := e.resolve(t, named)
-	if err != nil {
+	if earlier.follow(edit.Ops, e.Seq); err != nil {
+		for _, op := range named {
+			earlier.note(op.ID, e.Seq)
+		}
 		if out.refused, _ = errors.AsType[*lens.Error](err); out.refused == nil {
 			out.refused = invalid(err.Error())
 		}
