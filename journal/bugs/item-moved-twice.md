@@ -15,3 +15,6 @@ And a record remembers only its last 64 KiB of departures, and none once it has 
 **Test.** `TestAMovedItemEndsInOnePlaceWithEveryChange` in `model/lens/relocate_test.go` plays random moves, changes, removals and rejections. `js/client/test/arrays.test.ts` has the three races on real devices.
 
 **Cost.** A new kind of row. An edit that moves an item, or may concern one that has moved, takes a second proposal, in which the shard reads the records while its other spaces wait.
+
+**Review.** Random edits of many alike items [made it panic](relocation-panics-on-twin-items.md). Its work [had no bound](relocation-has-no-bound.md), it [kept memory that a read gives back](relocation-keeps-wiped-memory.md), and the promise check
+[doubled an item](item-shown-twice-doubles.md). All four are fixed. A shard that read the records from the log, and one that read them from a page after a crash, noted the same rows.

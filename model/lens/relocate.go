@@ -26,12 +26,18 @@ type Departure struct {
 	Undone bool
 	// Changed says that the item has come from To, with changes made there that its mover had not seen.
 	Changed bool
+	// Lingers says that the item had left already, and that the edit changed it here. Until that has its verdict, its
+	// device shows the item here as well as where it is, even once it has seen the move.
+	Lingers bool
 }
 
 // Supersedes reports whether a record that has d needs an older departure no longer.
 func (d Departure) Supersedes(old Departure) bool {
-	return d.Item == old.Item && d.Changed == old.Changed && d.Undone == old.Undone && (!d.Undone || d.Author == old.Author)
+	return d.Item == old.Item && d.Changed == old.Changed && d.Undone == old.Undone && d.Lingers == old.Lingers && (!d.isPrivate() || d.Author == old.Author)
 }
+
+// isPrivate reports whether d concerns only its author.
+func (d Departure) isPrivate() bool { return d.Undone || d.Lingers }
 
 // An ItemMove is a departure from some record.
 type ItemMove struct {
@@ -93,20 +99,30 @@ func rowID(record string, item any) string {
 	return record + text(object["id"])
 }
 
+// itemSource returns the slot from which some version shows the items of a write as records, or nil if there is none or it has no base.
+func (t *Translator) itemSource(op *Op, set *Set) *slot {
+	if s := t.slot(set.Slot); op.Kind == Update && set.Base != "" && s != nil && s.def.Type.Kind == schema.Array {
+		if at := slices.IndexFunc(t.extracted, s.sets); at >= 0 {
+			return t.extracted[at]
+		}
+	}
+	return nil
+}
+
 // arrayWrites returns the writes of an edit that have bases, and whose items may have moved.
 func (t *Translator) arrayWrites(ops []Op) (writes []*arrayWrite) {
 	taken := map[string]arrival{} // by row id, with an index in the base
 	for i := range ops {
 		for j, set := range ops[i].Sets {
-			s := t.slot(set.Slot)
-			if ops[i].Kind != Update || set.Base == "" || s == nil || s.def.Type.Kind != schema.Array {
+			s, rows := t.slot(set.Slot), t.itemSource(&ops[i], &set)
+			if rows == nil {
 				continue
 			}
-			at, base := slices.IndexFunc(t.extracted, s.sets), set.Base.Apply(set.Value)
-			if at < 0 || base != value.Null && !s.def.Type.Holds(base) {
+			base := set.Base.Apply(set.Value)
+			if base != value.Null && !s.def.Type.Holds(base) {
 				continue
 			}
-			w := &arrayWrite{op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: t.extracted[at], goesTo: map[int]arrival{}, arrived: map[int]bool{}}
+			w := &arrayWrite{op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: rows, goesTo: map[int]arrival{}, arrived: map[int]bool{}}
 			w.base, _ = base.Decode().([]any)
 			w.ours, _ = set.Value.Decode().([]any)
 			if writes = append(writes, w); !s.def.Type.Keyed {
@@ -168,6 +184,16 @@ func (w *arrayWrite) added() (added []int) {
 	return added
 }
 
+// changed returns the indexes in the base of the items that the write changes or removes.
+func (w *arrayWrite) changed() (changed []int) {
+	for n, at := range w.fates() {
+		if at < 0 || !same(w.base[n], w.ours[at]) {
+			changed = append(changed, n)
+		}
+	}
+	return changed
+}
+
 // putBack returns the indexes in ours of the items that the write adds under an id with which one has left its record before.
 // To keep the lost side of two moves is such a write.
 func (w *arrayWrite) putBack(left []Departure) []int {
@@ -199,34 +225,51 @@ func (t *Translator) ItemMoves(ops []Op, by *Stamp, rejected bool) (moves []Item
 	return moves
 }
 
+// Other spaces wait while an edit is relocated, so its steps are counted. One is about a byte of an array that is read or written.
+const (
+	maxRelocationSteps = 32 << 20
+	contestedSteps     = 8       // for each byte of a cell that the fold merges
+	departureSteps     = 32      // to decode a departure, or look at an item's id
+	maxUnpaidSteps     = 8 << 10 // comparisons of departures with items, after which [Translator.MayRelocate] gives up and says yes
+)
+
+// MayRemoveMoved reports whether an edit takes an item from a record, as a move does too, which some item has left unseen.
+func (t *Translator) MayRemoveMoved(ops []Op, from *Origin, known DepartureLog) bool {
+	return slices.ContainsFunc(t.arrayWrites(ops), func(w *arrayWrite) bool {
+		return slices.Contains(w.fates(), -1) && len(unseenDepartures(known.Departures(w.record.table, w.record.id), from, &ops[w.op])) > 0
+	})
+}
+
 // MayRelocate reports whether [Translator.Relocate] could change an edit. It reads no record.
 func (t *Translator) MayRelocate(ops []Op, from *Origin, known DepartureLog) bool {
-	writesTo := func(op Op) bool { return op.Kind == Update && len(known.Departures(op.Table, op.ID)) > 0 }
-	if len(ops) == 1 && !writesTo(ops[0]) {
-		return false
+	if len(ops) == 1 {
+		writesItems := slices.ContainsFunc(ops[0].Sets, func(set Set) bool { return t.itemSource(&ops[0], &set) != nil })
+		if !writesItems || len(known.Departures(ops[0].Table, ops[0].ID)) == 0 {
+			return false
+		}
 	}
+	steps := 0
 	return slices.ContainsFunc(t.arrayWrites(ops), func(w *arrayWrite) bool {
 		left := known.Departures(w.record.table, w.record.id)
+		if len(left) > 0 {
+			if steps += len(left) * (1 + len(w.added()) + len(w.changed())); steps > maxUnpaidSteps {
+				return true
+			}
+		}
 		if len(w.goesTo) > 0 && (from.Seen+1 < from.Position || ops[w.op].followsPending()) || len(left) > 0 && len(w.putBack(left)) > 0 {
 			return true
 		}
 		left = unseenDepartures(left, from, &ops[w.op])
-		if len(left) == 0 {
-			return false
-		}
-		for n, at := range w.fates() {
-			if (at < 0 || !same(w.base[n], w.ours[at])) && slices.ContainsFunc(left, func(d Departure) bool { return w.mayBe(n, d.Item) }) {
-				return true
-			}
-		}
-		return false
+		return len(left) > 0 && slices.ContainsFunc(w.changed(), func(n int) bool {
+			return slices.ContainsFunc(left, func(d Departure) bool { return w.mayBe(n, d.Item) })
+		})
 	})
 }
 
 // unseenDepartures returns those that the author of an op may have missed. The base of an op that is made again is older than its cursor.
 func unseenDepartures(all []Departure, from *Origin, op *Op) []Departure {
 	return slices.DeleteFunc(slices.Clone(all), func(d Departure) bool {
-		return d.Position <= from.Seen && op.Repeats() == 0 || d.Undone && d.Author != from.Author
+		return d.Position <= from.Seen && op.Repeats() == 0 || d.isPrivate() && d.Author != from.Author
 	})
 }
 
@@ -242,8 +285,35 @@ type relocation struct {
 	from    *Origin
 	records map[key]*Record // after the ops so far
 	arrays  map[arrayKey][]any
+	left    map[key][]Departure
 	ops     []Op
 	moves   []ItemMove
+	steps   int
+}
+
+// isSpent reports whether the work must be given up. Its results are then of no use.
+func (r *relocation) isSpent() bool { return r.steps > maxRelocationSteps }
+
+// departures returns those from a record.
+func (r *relocation) departures(record key) []Departure {
+	all, known := r.left[record]
+	if !known {
+		all = r.Departures(record.table, record.id)
+		r.left[record], r.steps = all, r.steps+departureSteps*len(all)
+	}
+	r.steps += 1 + len(all)
+	return all
+}
+
+// weigh counts the steps to fold a slot. Other fields do not count, since replicas may not yet agree on those that have been erased.
+func (r *relocation) weigh(record key, s *slot) {
+	for _, c := range r.record(record).Cells {
+		if bytes := departureSteps + len(c.Value) + len(c.Base); s.sets(r.slot(c.Slot)) && c.contested() {
+			r.steps += contestedSteps * bytes
+		} else if s.sets(r.slot(c.Slot)) {
+			r.steps += bytes
+		}
+	}
 }
 
 type arrayKey struct {
@@ -252,9 +322,10 @@ type arrayKey struct {
 }
 
 // Relocate returns an edit's ops with each change to an item made where the item now is, and the moves that they then make.
-// An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it.
-func (t *Translator) Relocate(ops []Op, from *Origin, space Whereabouts) ([]Op, []ItemMove) {
-	r := relocation{Translator: t, Whereabouts: space, from: from, records: map[key]*Record{}, arrays: map[arrayKey][]any{}}
+// An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it. It reports false if
+// that would take too long.
+func (t *Translator) Relocate(ops []Op, from *Origin, space Whereabouts) (_ []Op, _ []ItemMove, ok bool) {
+	r := relocation{Translator: t, Whereabouts: space, from: from, records: map[key]*Record{}, arrays: map[arrayKey][]any{}, left: map[key][]Departure{}}
 	writes := t.arrayWrites(ops)
 	moves := movesOf(writes, &from.Stamp)
 	for i, op := range ops {
@@ -271,9 +342,14 @@ func (t *Translator) Relocate(ops []Op, from *Origin, space Whereabouts) ([]Op, 
 				*set = arraySet(w.slot, w.base, w.ours)
 			}
 		}
-		r.emit(op)
+		if r.emit(op); r.isSpent() {
+			return nil, nil, false
+		}
 	}
-	return r.ops, append(moves, r.moves...)
+	for i := range r.moves { // an id may be part of a record, whose memory is not the caller's to keep
+		r.moves[i].Item = strings.Clone(r.moves[i].Item)
+	}
+	return r.ops, append(moves, r.moves...), true
 }
 
 func (r *relocation) record(k key) *Record {
@@ -287,6 +363,9 @@ func (r *relocation) record(k key) *Record {
 func (r *relocation) array(record key, s *slot) []any {
 	array, known := r.arrays[arrayKey{record, s}]
 	if !known && r.record(record).Status() == Live {
+		if r.weigh(record, s); r.isSpent() {
+			return nil
+		}
 		array, _ = r.stateOf(s, r.record(record).Cells).value.([]any)
 		r.arrays[arrayKey{record, s}] = array
 	}
@@ -294,7 +373,13 @@ func (r *relocation) array(record key, s *slot) []any {
 }
 
 func (r *relocation) emit(op Op) {
+	if r.isSpent() {
+		return
+	}
 	record := key{op.Table, op.ID}
+	for _, set := range op.Sets {
+		r.steps += len(set.Value) + len(set.Base)
+	}
 	r.Update(r.record(record), &op, len(r.ops), r.from)
 	maps.DeleteFunc(r.arrays, func(k arrayKey, _ []any) bool { return k.record == record })
 	r.ops = append(r.ops, op)
@@ -320,19 +405,23 @@ type place struct {
 	record key
 	id     string // of its row
 	undone bool   // no edit has really moved it
+	// lingers says that the writer has seen it move, and still shows it in the old record too.
+	lingers bool
+	// content is the item without its id, once it has been found. Alike items have their ids from their order, which a removal changes.
+	content string
 }
 
 // find follows an item from record to record.
 func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
-	queue, visited := []place{{key{w.record.table, d.To}, d.Item, d.Undone}}, map[string]bool{d.To: true}
-	for ; len(queue) > 0; queue = queue[1:] {
+	queue, visited := []place{{record: key{w.record.table, d.To}, id: d.Item, undone: d.Undone, lingers: d.Lingers}}, map[string]bool{d.To: true}
+	for ; len(queue) > 0 && !r.isSpent(); queue = queue[1:] {
 		at := queue[0]
 		if r.indexAt(w, at) >= 0 {
 			return at, true
 		}
-		for _, next := range r.Departures(at.record.table, at.record.id) {
+		for _, next := range r.departures(at.record) {
 			if next.Item == d.Item && !visited[next.To] {
-				queue, visited[next.To] = append(queue, place{key{at.record.table, next.To}, d.Item, at.undone && next.Undone}), true
+				queue, visited[next.To] = append(queue, place{record: key{at.record.table, next.To}, id: d.Item, undone: at.undone && next.Undone, lingers: d.Lingers}), true
 			}
 		}
 	}
@@ -341,36 +430,55 @@ func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
 
 // indexAt returns the index of an item in its record's array, as the writer's version shows that, or -1.
 func (r *relocation) indexAt(w *arrayWrite, at place) int {
-	rows := r.array(at.record, w.rows)
-	if len(rows) != len(r.array(at.record, w.slot)) {
+	rows, items := r.array(at.record, w.rows), r.array(at.record, w.slot)
+	if r.steps += departureSteps * len(rows); len(rows) != len(items) {
 		return -1
 	}
-	return slices.IndexFunc(rows, func(item any) bool { return rowID(at.record.id, item) == at.id })
+	byID := slices.IndexFunc(rows, func(item any) bool { return rowID(at.record.id, item) == at.id })
+	holds := func(item any) bool { return w.contentOf(item) == at.content }
+	if at.content == "" || byID >= 0 && holds(items[byID]) {
+		return byID
+	} else if byContent := slices.IndexFunc(items, holds); byContent >= 0 {
+		return byContent
+	}
+	return byID
+}
+
+func (w *arrayWrite) contentOf(item any) string {
+	if w.slot.def.Type.Keyed {
+		item = withID(item, nil)
+	}
+	return expr.ToJSON(item)
 }
 
 // places returns where some items of a write's base are: in its own record, or where they have gone unseen.
 func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	var all []place
 	for _, item := range r.array(w.record, w.rows) {
-		all = append(all, place{w.record, rowID(w.record.id, item), false})
+		all = append(all, place{record: w.record, id: rowID(w.record.id, item)})
 	}
 	items := slices.Clone(r.array(w.record, w.slot))
 	if len(items) != len(all) {
 		return nil
 	}
 	consider := func(at place) {
-		if i := r.indexAt(w, at); i >= 0 && at.record != w.record && !slices.Contains(all, at) {
+		r.steps += len(all)
+		if known := slices.IndexFunc(all, func(other place) bool { return other.record == at.record && other.id == at.id }); known >= 0 {
+			all[known].lingers = all[known].lingers && at.lingers
+		} else if i := r.indexAt(w, at); i >= 0 && at.record != w.record {
 			all, items = append(all, at), append(items, r.array(at.record, w.slot)[i])
 		}
 	}
 	renamed := map[string]bool{} // those that never left a record in which their ids have since changed
-	for _, d := range unseenDepartures(r.Departures(w.record.table, w.record.id), r.from, op) {
+	for _, d := range unseenDepartures(r.departures(w.record), r.from, op) {
 		if at, ok := r.find(w, d); ok {
 			consider(at)
 		} else if home := (key{w.record.table, d.To}); d.Undone && expr.IsGuessed(strings.TrimPrefix(d.Item, d.To)) {
 			renamed[d.Item] = true
 			for _, item := range r.array(home, w.rows) {
-				consider(place{home, rowID(d.To, item), true})
+				if !r.isSpent() {
+					consider(place{record: home, id: rowID(d.To, item), undone: true})
+				}
 			}
 		}
 	}
@@ -390,6 +498,7 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 		}
 		for n, i := range w.follow(former, candidates) {
 			if i >= 0 {
+				all[is[i]].content = w.contentOf(items[is[i]])
 				found[ns[n]], taken[is[i]] = all[is[i]], true
 			}
 		}
@@ -421,12 +530,18 @@ func (w *arrayWrite) like(item, other any) any {
 
 // relocate takes out of a write the changes to items that are elsewhere, and adds ops that make them there.
 func (r *relocation) relocate(w *arrayWrite, op *Op) {
-	left := r.Departures(w.record.table, w.record.id)
+	left := r.departures(w.record)
+	if r.steps += len(left) * len(w.added()); r.isSpent() {
+		return
+	}
 	for _, n := range w.putBack(left) {
 		d := left[slices.IndexFunc(left, func(d Departure) bool { return d.Item == rowID("", w.ours[n]) })]
 		if at, ok := r.find(w, d); ok && at.record != w.record {
 			r.remove(w, op, at, r.array(at.record, w.slot)[r.indexAt(w, at)], w.record.id)
 		}
+	}
+	if len(w.changed()) == 0 {
+		return
 	}
 	places, base, ours := r.places(w, op), []any{}, slices.Clone(w.ours)
 	var gone []int
@@ -434,8 +549,17 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		was := w.base[n]
 		to, moves := w.goesTo[n]
 		at, found := places[n]
+		isUnchanged := fate >= 0 && same(was, ours[fate])
+		i := -1
+		if found && !isUnchanged {
+			i = r.indexAt(w, at)
+		}
+		found = i >= 0
 		switch {
-		case places == nil || fate >= 0 && same(was, ours[fate]) || !found && !moves:
+		case r.isSpent():
+			return
+		// Whoever sees an item twice, and removes it from its old record, means only that copy.
+		case places == nil || isUnchanged || !moves && (!found || at.lingers && fate < 0):
 			base = append(base, was)
 			continue
 		case !found:
@@ -445,7 +569,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			base = append(base, was)
 			continue
 		}
-		present, i := r.array(at.record, w.slot), r.indexAt(w, at)
+		present := r.array(at.record, w.slot)
 		is := present[i]
 		was = w.like(was, is)
 		var changed any // is nil if the write removes the item
@@ -490,6 +614,8 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			replaced := func(item any) []any { return slices.Replace(slices.Clone(present), i, i+1, item) }
 			r.emitWrite(op, at.record, arraySet(w.slot, replaced(was), replaced(changed)))
 			gone = append(gone, fate)
+			lingers := Departure{Item: at.id, To: at.record.id, Position: r.from.Position, Author: r.from.Author, Lingers: true}
+			r.moves = append(r.moves, ItemMove{w.record.table, w.record.id, lingers})
 		}
 	}
 	for _, n := range slices.Backward(slices.Sorted(slices.Values(gone))) {
@@ -501,14 +627,14 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 // cameBack reports whether an item is where the author of an op saw it only through somebody's unseen move. They may have
 // moved it away and back, or have made the same move as the author, whose own may have been rejected.
 func (r *relocation) cameBack(op *Op, at place) bool {
-	return slices.ContainsFunc(unseenDepartures(r.Departures(at.record.table, at.record.id), r.from, op), func(d Departure) bool {
-		return d.Item == at.id && (d.Author != r.from.Author || d.Undone) && !d.Changed
+	return slices.ContainsFunc(unseenDepartures(r.departures(at.record), r.from, op), func(d Departure) bool {
+		return d.Item == at.id && (d.Author != r.from.Author || d.Undone) && !d.Changed && !d.Lingers
 	})
 }
 
 // changedIn returns the record that has the writes which changed an item unseen.
 func (r *relocation) changedIn(op *Op, at place) key {
-	for _, d := range unseenDepartures(r.Departures(at.record.table, at.record.id), r.from, op) {
+	for _, d := range unseenDepartures(r.departures(at.record), r.from, op) {
 		if from := (key{at.record.table, d.To}); d.Changed && d.Item == at.id && r.record(from).Status() == Live {
 			return from
 		}
@@ -539,6 +665,9 @@ func (r *relocation) clashIn(record key, w *arrayWrite, op *Op, id string, was, 
 // and so is a conflict with that.
 func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to string) {
 	present, i := r.array(at.record, w.slot), r.indexAt(w, at)
+	if i < 0 {
+		return // the steps have run out, or a clash has removed it
+	}
 	set := arraySet(w.slot, slices.Replace(slices.Clone(present), i, i+1, was), slices.Delete(slices.Clone(present), i, i+1))
 	if !at.undone {
 		set.Base = ""

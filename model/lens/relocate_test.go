@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A stockroom is a server whose jobs a, b and c hold parts, and which relocates each edit before it logs it.
@@ -32,8 +35,12 @@ func (d *stockroom) copy(name string, version uint32) *tablet {
 }
 
 func (d *stockroom) log(by *tablet, named lens.NamedOp, rejected bool) {
+	d.logAll(by, []lens.NamedOp{named}, rejected)
+}
+
+func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 	t := d.Translator()
-	ops := must.Get(t.ResolveIn(by.version, []lens.NamedOp{named}, by.State, true))
+	ops := must.Get(t.ResolveIn(by.version, edit, by.State, true))
 	d.position++
 	from := &lens.Origin{Seen: by.seen, Revision: t.Catalog().Revision(), Stamp: lens.Stamp{Position: d.position, Version: by.version, Author: by.name, Launch: 1}}
 	for i := range ops {
@@ -42,7 +49,7 @@ func (d *stockroom) log(by *tablet, named lens.NamedOp, rejected bool) {
 	must.Get(by.Edit(ops, from))
 	moves := t.ItemMoves(ops, &from.Stamp, rejected)
 	if !rejected && t.MayRelocate(ops, from, d) {
-		ops, moves = t.Relocate(ops, from, d)
+		ops, moves, _ = t.Relocate(ops, from, d)
 	}
 	for _, m := range moves {
 		d.left[m.From] = append(slices.DeleteFunc(d.left[m.From], m.Supersedes), m.Departure)
@@ -183,4 +190,113 @@ func playMoves(translator *lens.Translator, guesses bool, random *rand.Rand) (st
 		return story, "a merge is told as a conflict"
 	}
 	return story, ""
+}
+
+// Edits move, change, add and remove many parts at once, of which some are alike. Whatever a server has been sent, it must be able to relocate it.
+func TestAnyEditCanBeRelocated(t *testing.T) {
+	const fields = "sku: string, size: int"
+	for _, versions := range [][]string{
+		{"{create: jobs, fields: {parts: {type: array, of: {" + fields + "}}}}", "{extract: jobs.parts, into: parts, parent: job, key: sku}"},
+		{"{create: jobs, fields: {parts: {type: array, of: {" + fields + "}}}}", "{extract: jobs.parts, into: parts, parent: job}"},
+		{"{create: jobs, fields: {parts: {type: array, of: {" + fields + ", id: string}}}}", "{extract: jobs.parts, into: parts, parent: job}"},
+	} {
+		t.Run(strings.Join(versions, " "), func(t *testing.T) {
+			t.Parallel()
+			translator := extend(schema.NewCatalog(), versions...)
+			for seed := range uint64(100) {
+				playCrowdedMoves(t, translator, strings.Contains(versions[0], "id: string"), seed)
+			}
+		})
+	}
+}
+
+func playCrowdedMoves(t *testing.T, translator *lens.Translator, hasIDs bool, seed uint64) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, cause, debug.Stack())
+		}
+	}()
+	random := rand.New(rand.NewPCG(seed, 4))
+	d, jobs := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}, []string{"a", "b", "c"}
+	somePart := func() any {
+		part := map[string]any{"sku": fmt.Sprint(random.IntN(3)), "size": random.IntN(2)}
+		if hasIDs && random.IntN(3) > 0 {
+			part["id"] = fmt.Sprint("p", random.IntN(4))
+		}
+		return part
+	}
+	for _, job := range jobs {
+		d.log(d.copy("office", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: job, Set: map[string]any{"parts": []any{somePart(), somePart(), somePart()}}}, false)
+	}
+	tablets := []*tablet{d.copy("ana", 2), d.copy("bo", 2), d.copy("cy", 1)}
+	for range 8 {
+		who := random.IntN(len(tablets))
+		if random.IntN(5) == 0 {
+			tablets[who] = d.copy(tablets[who].name, tablets[who].version)
+		}
+		var edit []lens.NamedOp
+		if by := tablets[who]; by.version == 1 {
+			job, _ := by.Get(1, "jobs", jobs[random.IntN(3)])
+			parts := append([]any{}, asArray(job["parts"])...)
+			for i := range slices.Backward(parts) {
+				if fate := random.IntN(3); fate == 0 {
+					parts = slices.Delete(parts, i, i+1)
+				} else if fate == 1 {
+					part := maps.Clone(parts[i].(map[string]any))
+					part["size"], parts[i] = random.IntN(3), part
+				}
+			}
+			edit = append(edit, lens.NamedOp{Op: "update", Collection: "jobs", ID: job["id"].(string), Set: map[string]any{"parts": parts}, Base: job})
+		} else {
+			for _, row := range translator.List(2, "parts", by.State) {
+				named := lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Base: row}
+				switch random.IntN(8) {
+				case 0:
+					named.Op = "delete"
+				case 1:
+					named.Set = map[string]any{"size": random.IntN(3)}
+				case 2, 3, 4:
+					named.Set = map[string]any{"job": jobs[random.IntN(3)]}
+				default:
+					continue
+				}
+				if _, err := translator.ResolveIn(2, append(edit, named), by.State, true); err == nil {
+					edit = append(edit, named)
+				}
+			}
+		}
+		if edit != nil {
+			d.logAll(tablets[who], edit, random.IntN(8) == 0)
+		}
+	}
+}
+
+// A server wipes the memory of a page when its read ends, and whether a record came from a page differs between replicas.
+func TestTheMovesOfARelocationOutlastItsRecords(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "p"}]}`, `"b"`, `"c"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	moveTo := func(job string) lens.NamedOp {
+		return lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"job": job}}
+	}
+	bo := d.copy("bo", 2)
+	d.log(d.copy("ana", 2), moveTo("b"), false)
+	d.log(d.copy("ana", 2), moveTo("a"), false)
+	var page [][]byte
+	for _, record := range d.Records(translator.Catalog().Version(1).Tables[0].Slot) {
+		for i := range record.Cells {
+			page = append(page, []byte(record.Cells[i].Value))
+			record.Cells[i].Value = value.Raw(wire.Freeze(page[len(page)-1]))
+		}
+	}
+	from := &lens.Origin{Seen: bo.seen, Revision: 2, Stamp: lens.Stamp{Position: d.position + 1, Version: 2, Author: "bo", Launch: 1}}
+	_, moves, _ := translator.Relocate(must.Get(translator.ResolveIn(2, []lens.NamedOp{moveTo("c")}, bo.State, true)), from, d)
+	for _, bytes := range page {
+		clear(bytes)
+	}
+	if slices.ContainsFunc(moves, func(m lens.ItemMove) bool { return m.Item != "p" }) {
+		t.Errorf("the moves are %#v", moves)
+	}
 }

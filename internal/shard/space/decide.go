@@ -290,11 +290,13 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		default:
 			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
-			if moves, written, refusal = d.followItems(seq); refusal != NotRefused {
+			var fits bool
+			if moves, written, fits, refusal = d.followItems(seq); refusal != NotRefused {
 				break
 			}
-			whole = append(whole, written...)
-			if reason = d.trespass(); reason != "" {
+			if whole = append(whole, written...); !fits {
+				code, reason = lens.TooLarge, unfollowedReason
+			} else if reason = d.trespass(); reason != "" {
 				code = lens.Forbidden
 			} else if reason = d.takenID(version); reason != "" {
 				code = lens.IDTaken

@@ -20,12 +20,13 @@ type itemDepartures []lens.Departure
 
 func appendItemDeparture(d *lens.Departure, b []byte) []byte {
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, d.Item), d.To), d.Position)
-	return wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed), d.Lingers)
 }
 
 func (all *itemDepartures) read(r *wire.Reader) {
 	*all = wire.ReadList(r, func(d *lens.Departure, r *wire.Reader) {
 		d.Item, d.To, d.Position, d.Author, d.Undone, d.Changed = r.Text(), r.Text(), r.Uint(), r.Text(), r.Bool(), r.Bool()
+		d.Lingers = r.Bool()
 	})
 }
 
@@ -79,30 +80,33 @@ type whereabouts struct {
 	lens.DepartureLog
 }
 
+const unfollowedReason = "items that it moves or removes may have moved already, and it would take too much to follow them: make it again in smaller edits"
+
 // followItems rewrites the edit just decoded, if it may concern an item that has moved. It returns the moves of items that the
-// edit then makes, and its ops as they were if it has rewritten them.
-func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []lens.Op, _ Refusal) {
+// edit then makes, and its ops as they were if it has rewritten them. It reports false if the edit is too large for that.
+func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []lens.Op, fits bool, _ Refusal) {
 	t := d.translator.Load()
 	if !t.ExtractsItems() {
-		return nil, nil, NotRefused
+		return nil, nil, true, NotRefused
 	}
 	from := d.origin(seq)
 	if !t.MayRelocate(d.edit.Ops, from, d.space) {
-		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, NotRefused
+		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, true, NotRefused
 	} else if !d.mayRead || seq != d.firstSeq {
-		return nil, nil, Costly
+		return nil, nil, true, Costly
 	}
 	var ops []lens.Op
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
 		r.essential = true
-		ops, moves = t.Relocate(d.edit.Ops, from, whereabouts{r.Space(d.run.Space), d.space})
+		ops, moves, fits = t.Relocate(d.edit.Ops, from, whereabouts{r.Space(d.run.Space), d.space})
 		return nil
 	}), d.space.err)
 	if d.space.err != nil {
-		return nil, nil, Costly
-	} else if body := (&wire.Edit{Ops: ops}).Append(nil); len(ops) > lens.MaxOps || len(body) > wire.MaxEditBytes {
-		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, NotRefused // its changes then meet the removal, as a conflict
+		return nil, nil, true, Costly
+	} else if body := (&wire.Edit{Ops: ops}).Append(nil); !fits || len(ops) > lens.MaxOps || len(body) > max(wire.MaxEditBytes, len(d.edit.Append(nil))) {
+		// A change then meets the item's removal, as a conflict. But a second move would leave it in two records, and nobody would be told.
+		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, !t.MayRemoveMoved(d.edit.Ops, from, d.space), NotRefused
 	}
 	written, d.edit.Ops = d.edit.Ops, ops
-	return moves, written, d.loadExcerpts(ops)
+	return moves, written, true, d.loadExcerpts(ops)
 }
