@@ -123,7 +123,9 @@ func TestTablesOfAnEarlierLayoutAreRefusedAndKept(t *testing.T) {
 	o.write("north:a", 1, create("orders", "a", fields{"customer": "Wile"}))
 	o.copyOnce()
 	o.execute("ALTER TABLE v2._shapeshift DROP COLUMN layout")
-	if err := o.sink(2).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "earlier release") || o.selects(customerIDs) != "Wile" {
+	s := o.sink(2)
+	s.Once = true
+	if err := s.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "earlier release") || o.selects(customerIDs) != "Wile" {
 		t.Errorf("got %v, and the customers are %q", err, o.selects(customerIDs))
 	}
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -29,6 +30,18 @@ func (c *Client) MoveHalfWay(ctx context.Context, mv space.Move, head uint64) er
 		_, _, err = c.carry(ctx, space.DeliveryOf(mv.From, space.Writer{}), nil)
 	}
 	return err
+}
+
+// ArriveFor begins a move, and has an account pay for nothing but the records' arrival.
+func (c *Client) ArriveFor(ctx context.Context, mv space.Move, head uint64, account *budget.Account) (space.Reply, error) {
+	if _, err := c.proposeAbout(ctx, mv.From, mv.Begin(head, now())); err != nil {
+		return space.Reply{}, err
+	}
+	d, _, err := c.pickUp(ctx, space.DeliveryOf(mv.From, space.Writer{}), nil)
+	if err != nil || d == nil { // the leader has been quicker
+		return space.Reply{}, err
+	}
+	return c.carryRecords(ctx, d, account)
 }
 
 // Pin fixes the way of a writer's forwarded edits, as a carrier does that then stalls.

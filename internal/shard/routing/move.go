@@ -50,7 +50,7 @@ var (
 	ErrNoRecord  = errors.New("the record does not exist, is deleted, or has moved elsewhere")
 	ErrHasParent = errors.New("the record belongs to another: move that one")
 	ErrIDTaken   = errors.New("the other space has a record with the same id, or with that of one of its children")
-	ErrTooLarge  = errors.New("a move carries at most 4,096 records, and 4 MiB with their conflicts")
+	ErrTooLarge  = errors.New("a move carries at most 4,096 records, 4 MiB with their conflicts, and 64 MiB of notes on retried writes")
 	ErrOverQuota = errors.New("the other space is full, or the subject has written its quota for today")
 )
 
@@ -262,13 +262,13 @@ func (c *Client) pickUp(ctx context.Context, name space.DeliveryName, account *b
 
 func (c *Client) carryRecords(ctx context.Context, d *space.Delivery, account *budget.Account) (space.Reply, error) {
 	ask := func(q space.MarksQuestion) (space.MarksPage, error) {
-		q.Payer = account.Subject()
 		return AskAbout(ctx, c, q.Space, space.ReadMarks, q)
 	}
+	// The records are frozen, so whoever reads them would wait for the subject's budget too. It pays for its marks afterwards.
+	var work time.Duration
+	defer func() { account.Spend(work) }()
 	found, err := d.SendMarks(ask, func(command []byte) (space.Result, error) {
-		if err := account.Pace(ctx, budget.Move(0, len(command))); err != nil {
-			return space.Result{}, err
-		}
+		work += budget.Query + budget.Edits(1, 0, len(command))
 		return c.proposeAbout(ctx, d.Move.To, command)
 	}, now())
 	if err != nil {

@@ -1,15 +1,18 @@
 package routing_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
@@ -167,5 +170,26 @@ func TestRacingOperatorsAllGetTheirEntriesIntoEveryShard(t *testing.T) {
 		if _, err := d.Submit(t.Context(), late); !errors.Is(err, routing.ErrRetired) {
 			t.Errorf("shard %d answered a retired app with %v", d.Of(name), err)
 		}
+	}
+}
+
+func TestFrozenRecordsDoNotWaitForTheirMoverToPayForMarks(t *testing.T) {
+	d, id := start(t, 1)[0], strings.Repeat("i", lens.MaxIDBytes)
+	mv := space.Move{From: "g:a", To: "g:b", Record: wire.Key{Table: d.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}}
+	d.submit(d.run(mv.From, 1, d.create(id, "Pump")))
+	for edit := range uint64(4) {
+		ops := slices.Repeat([]lens.Op{{Kind: lens.Update, Table: mv.Record.Table, ID: id}}, 3600)
+		for i := range ops {
+			ops[i].SetRepeats(1 + 3600*edit + uint64(i))
+		}
+		d.submit(d.run(mv.From, 2+edit, string((&wire.Edit{Seen: 1, Ops: ops}).Append(nil))))
+	}
+	account := budget.New(budget.MinBytes).Open("mallory")
+	defer account.Close()
+	account.Spend(time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if reply, err := d.ArriveFor(ctx, mv, d.head(mv.From), account); err != nil || reply.Obstacle != space.NoObstacle {
+		t.Errorf("got %+v and %v", reply, err)
 	}
 }

@@ -162,20 +162,36 @@ func TestADraftWithAHostOfIDsIsNotSearchedForErasedRecords(t *testing.T) {
 	}
 }
 
-func TestAMoveWhoseMarksWouldNotFitInACommandIsRefused(t *testing.T) {
-	r, id := startRig(t, fernhollow()), strings.Repeat("i", lens.MaxIDBytes)
+// markMuch has a record take so many edits, each of which leaves thousands of marks.
+func (r *rig) markMuch(id string, edits uint64) {
 	r.write(office, create(id))
-	for edit := range uint64(9) {
+	for edit := range edits {
 		ops := slices.Repeat([]lens.Op{{Kind: lens.Update, Table: r.inspection(id).Table, ID: id}}, 3600)
 		for i := range ops {
 			ops[i].SetRepeats(1 + 3600*edit + uint64(i))
 		}
 		r.follow(r.nextBatch(mallory, bodyOf(1, ops...)))
 	}
+}
+
+func TestAMoveWithMarksThatWouldTakeLongToSendIsRefusedAtOnce(t *testing.T) {
+	r, id := startRig(t, fernhollow()), strings.Repeat("i", lens.MaxIDBytes)
+	r.markMuch(id, maxAheadBytes/(movedMarkBytes+lens.MaxIDBytes)/3600+1)
+	d := r.begin(r.moveOf(id, crew, otherCrew))
+	if d.marksAhead {
+		t.Fatal("the marks are to be sent")
+	} else if reply := must.Get(DecodeReply(r.execute(d.Arrive(NoObstacle, 0)))); reply.Obstacle != TooLarge {
+		t.Errorf("the reply is %+v", reply)
+	}
+}
+
+func TestAMoveWhoseMarksWouldNotFitInACommandIsRefused(t *testing.T) {
+	r, id := startRig(t, fernhollow()), strings.Repeat("i", lens.MaxIDBytes)
+	r.markMuch(id, 9)
 	d := r.begin(r.moveOf(id, crew, otherCrew))
 	arrive := d.Arrive(NoObstacle, 0)
-	if len(arrive) > cluster.MaxCommandBytes {
-		t.Fatalf("the command has %d bytes", len(arrive))
+	if len(arrive) > cluster.MaxCommandBytes || !d.marksAhead {
+		t.Fatalf("the command has %d bytes, and that marks go ahead is %v", len(arrive), d.marksAhead)
 	}
 	r.execute(d.Finish(must.Get(DecodeReply(r.execute(arrive))), 0)) // as a carrier would that had sent no marks ahead
 	if result := r.write(office, note(id, "thawed")); result.Refusal != NotRefused || len(r.holders(d.Move)) != 1 {

@@ -17,6 +17,9 @@ import (
 // A page has at most so many marks, of so many records.
 const pageMarks, pageMarkedRecords = 2048, 256
 
+// maxAheadBytes bounds the marks that go ahead, and so the time for which any writer can have records frozen.
+const maxAheadBytes = 64 << 20
+
 // cargoMarks returns the marks that go with some records, if those fit in so many bytes, and whether others must go ahead.
 func (v *View) cargoMarks(arrivals []lens.Op, room int) (marks []mark, othersAhead, fit bool) {
 	if marks, fit = v.marksWithin(arrivals, room, func(mark) bool { return true }); fit {
@@ -28,7 +31,12 @@ func (v *View) cargoMarks(arrivals []lens.Op, room int) (marks []mark, othersAhe
 			stays[op.Carried.Conflicts[i].Position()] = true
 		}
 	}
-	marks, fit = v.marksWithin(arrivals, room, func(k mark) bool { return stays[k.ticket] })
+	bytes := 0
+	marks, fit = v.marksWithin(arrivals, room, func(k mark) bool {
+		bytes += movedMarkBytes + len(k.record.ID)
+		return stays[k.ticket] || bytes > maxAheadBytes // which soon ends the search
+	})
+	fit = fit && bytes <= maxAheadBytes
 	return marks, fit, fit
 }
 
@@ -47,7 +55,6 @@ func (v *View) marksWithin(arrivals []lens.Op, room int, wanted func(mark) bool)
 
 // A MarksQuestion asks for a page of the marks of some records, from one of the first record's on.
 type MarksQuestion struct {
-	PaidFor
 	Space        string
 	Records      []wire.Key
 	What, Ticket uint64
@@ -62,7 +69,6 @@ type MarksPage struct {
 
 // ReadMarks reads it.
 var ReadMarks = Read[MarksQuestion, MarksPage]{Name: "marks", Run: func(r *Reader, q MarksQuestion) (page MarksPage, _ error) {
-	r.essential = true // edits wait for it
 	v, from, count := r.Space(q.Space), mark{what: q.What, ticket: q.Ticket}, 0
 	for _, from.record = range q.Records {
 		for k := range v.marks(from) {
