@@ -147,3 +147,21 @@ These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-
 | `fork.txt` has the seed 34, where it had 19 | That story needs random terms with which the other history wins. Of the first 40 seeds, 3 gave those before, and 1 does now. It expects the same |
 | In `learner_tail.txt`, the muted learner still lists itself as a voter | It cannot acknowledge its demotion, so it is not told of the commit. The story still catches the planted bug `learners-count` |
 | `refusal.txt` expects a refusal without a voter that has just died, and counts one more write | That is the fix. The expected failure that it replaces passed as it stood |
+
+## The changes to the tests of the sink, the gateway and hostile input since `343d60c`
+
+A reader who wrote none of these compared each with what it replaced.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `4f91b68`: PostgreSQL refuses a record because of an index that the owner has added | As strict | The assertions are the same. The old inputs must now be stored, and each has a test of that |
+| `4f91b68`: the comparison of tables also reads views | Stricter | It still reads every table that it did |
+| `3110d4f`: what is too large to read is one entity, where it was all of a collection's sources | As strict | The assertions are the same, and the old input must now be copied |
+| `f797d9f`: the flood of pings turns pacing off | As strict | It sends the same pings, and expects the same bound. Pacing has a test of its own |
+| `f797d9f`: the search of hostile sequences plays each seed at two sizes, and checks time | Stricter | The first size draws the same numbers as before, under the same limit on memory |
+| `8620690`: the pacer's bare connections have a gateway | As strict | Only the logger is read from it |
+| `8620690`: `bareSocket` holds early frames, and the probe of tickets fails on a silent close | Stricter | No frame is dropped, and what had hung now fails |
+| `6bc7a0a`: the test of a move with too many marks | **Weaker**, and mended | It passed with a mark's id left uncounted. It now asks that the marks go ahead |
+
+The reader made two changes that nobody else has checked. A large composite that is read with no time to spare must now [be answered](bugs/slow-composite-is-too-large.md), where 413 was expected.
+And the test of an earlier layout runs the sink once, so that without its fix it fails, where it hung.

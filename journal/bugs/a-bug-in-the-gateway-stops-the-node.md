@@ -12,3 +12,5 @@ its lock, its memory and its place among its subject's. The workers of the feed 
 **Test.** `TestABugEndsOnlyTheConnectionThatMeetsIt` in `internal/edge/gateway/panic_test.go`.
 
 **Cost.** None.
+
+**Review.** This was only read, for locks that a panic could leave held. The few that no deferred call releases guard only simple statements.

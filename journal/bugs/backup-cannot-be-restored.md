@@ -13,4 +13,4 @@ file of which another space or the linked backup has a sound copy is kept, with 
 
 **Cost.** None.
 
-**Review.** The test fails if the sizes are not compared, and also if no sound copy is put in a damaged file's place.
+**Review.** The test fails if the sizes are not compared, and also if no sound copy is put in a damaged file's place. The original case passes.

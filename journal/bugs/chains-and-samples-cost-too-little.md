@@ -13,3 +13,5 @@ took, and the asker is charged for that.
 
 **Cost.** One subject can make fewer such edits in a second, however shallow its folders are. The answer to a dry run between nodes has one more
 optional field.
+
+**Review.** Each test fails with its charge taken out. The prices were not measured again.

@@ -14,6 +14,7 @@ record entered. Its copy stayed wrong. From cursor 0 the same edit had the right
 **Cost.** Following such a table replays each edited record, mostly from a cache. Once a record's first edit has been trimmed, a follower reads it
 again after each update.
 
-**Review.** The property test was run on some 70 further seeds, with variants that add trimmed logs, expiry, edits of several ops, stale writers and a
-follower of the space to which records move. That found [changes-miss-items-older-than-their-record](changes-miss-items-older-than-their-record.md)
-and [changes-miss-an-expired-child](changes-miss-an-expired-child.md). Splits were not tried.
+**Review.** The property test was run on some 70 further seeds, with variants that add trimmed logs, expiry, edits of several ops, stale writers and a follower of
+the space to which records move. That found [changes-miss-items-older-than-their-record](changes-miss-items-older-than-their-record.md) and
+[changes-miss-an-expired-child](changes-miss-an-expired-child.md). Splits were not tried. Eight more seeds passed once shards had begun to rewrite edits that race
+with an item's move.

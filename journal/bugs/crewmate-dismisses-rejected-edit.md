@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** The SDK's test fails if the subject is not compared, and the gateway's if it takes that launch. Nothing else was tried.
+**Review.** The SDK's test fails if the subject is not compared, and the gateway's if it takes that launch. Both original cases pass. No variant was tried.

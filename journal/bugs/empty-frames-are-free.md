@@ -12,3 +12,6 @@ library, with the same gap.
 
 **Cost.** A peer that cuts its messages into fragments of under 64 bytes is read slowly. The socket for files closes with the normal status where it
 gave 1008 or 1009.
+
+**Review.** The socket for files, which this moved to our own code, carried a file of 12 MB up and down in Chromium, Firefox and WebKit. The tests of files pass in
+Node and in Go. The pacing itself was only read.

@@ -10,3 +10,5 @@ rejected edit that expired, or moved away. Erasing the record then left the phot
 **Test.** `TestAnErasureFindsTheFilesThatWereOnceNamedByBareHashes` in `internal/shard/space/mentions_test.go`.
 
 **Cost.** A space that has files opens each entry of its log before it trims it.
+
+**Review.** The test fails if bare hashes are passed over. A rejected edit with 5,000 hashes of files that the space lacks left no mention.

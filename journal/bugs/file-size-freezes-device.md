@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Review.** The test fails if the stated size is believed. Nothing else was tried.
+**Review.** The test fails if the stated size is believed. A real photo's hash with the sizes 0, 1, one byte off either way, 2^53 - 1 and 400 digits gave an error
+each time. The true reference could then still be fetched.

@@ -12,4 +12,5 @@ every replica took its log for corrupt.
 
 **Cost.** A launch is now from 1 to 2^53 - 2.
 
-**Review.** Each test fails with its own half of the fix taken out. Nothing else was tried.
+**Review.** Each test fails with its own half of the fix taken out. The original case passes. Twenty more seeds of the search of hostile sequences, each at two
+sizes, found nothing.

@@ -13,4 +13,5 @@ edit it had decoded last.
 
 **Cost.** None.
 
-**Review.** The first test panics if the ops are not cleared. The search of hostile sequences finds this bug on the old code, and not on the new.
+**Review.** The first test panics if the ops are not cleared. The search of hostile sequences finds this bug on the old code, and not on the new. Twenty more seeds
+of the search of hostile sequences, each at two sizes, found nothing.

@@ -11,3 +11,5 @@ through a type that holds nanoseconds.
 **Test.** `TestACellKeepsItsLineEndings` and `TestATimeKeepsAllOfItsFraction` in `internal/ops/importer/source_test.go`.
 
 **Cost.** None.
+
+**Review.** This was only read. Looking for other ways in which an import changes data found [one](import-overwrites-an-item-of-an-array.md).

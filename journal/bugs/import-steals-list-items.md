@@ -13,4 +13,5 @@ imported edit that creates a live id, which closes the time between the check an
 
 **Cost.** One more request for each thousand items. HTTP writers have a new option, `onlyNew`.
 
-**Review.** The script fails if items' ids are not checked. An item whose id is a number made its row bad, and changed nothing.
+**Review.** The script fails if items' ids are not checked. An item whose id is a number made its row bad, and changed nothing. The items of an extracted array
+[could still be overwritten](import-overwrites-an-item-of-an-array.md).

@@ -15,3 +15,7 @@ may share an id. A request [waits for a long pass](slow-composite-is-too-large.m
 
 **Cost.** Each page of such a collection still reads all of its sources, at its subject's expense. A page of a search can be
 empty and have a `next`, as in other collections. On a busy machine, a page made from 560 MB of orders took 1.8 s and 52 MB of memory.
+
+**Review.** The sink's test fails if a pass keeps its records, and that of parts if the prefixes of a key are dropped. The limit of 5 s was [a
+bug](slow-composite-is-too-large.md). Of 4,000 random spaces whose ids look like marked ones, some [lost a row](marked-id-hides-a-row.md); parts now equal the whole
+in all of them.

@@ -11,4 +11,5 @@ back, and declared itself corrupt.
 
 **Cost.** None.
 
-**Review.** The test fails if columns are used whatever their size. Nothing else was tried.
+**Review.** The test fails if columns are used whatever their size. Runs of 1 to 1,000 edits, of one op or eight, at eight sizes up to the limit, could all be read
+back once they were packed.

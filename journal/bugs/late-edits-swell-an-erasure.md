@@ -10,4 +10,5 @@
 
 **Cost.** Two new kinds of row, and a longer command to announce an erasure.
 
-**Review.** The search of hostile sequences finds this bug on the old code, and not on the new. The fix was not taken out of its own test.
+**Review.** The search of hostile sequences finds this bug on the old code, and not on the new. The fix was not taken out of its own test. Late edits that each name
+the same files, or each make a child, wrote less than twice their size, for 500 edits and for 2,000.

@@ -9,3 +9,5 @@
 **Test.** "a delete is searched for hidden work to any depth" in `js/client/test/chains.test.ts`.
 
 **Cost.** None.
+
+**Review.** With the recursive search put back, the test gets a RangeError. The original case passes. The search in Go was only read.

@@ -10,3 +10,5 @@ refuse. A very long key made a header as long.
 **Test.** `TestNoKeyOfAMapCanSpoilTheHeaderThatNamesUntranslatedFields` in `internal/edge/api/follower_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if the path goes into the header as it is. Nothing else was tried.

@@ -11,3 +11,6 @@ That also ends a move that is stuck already.
 **Test.** `TestAMoveWhoseMarksWouldNotFitInACommandIsRefused` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** The original case [failed again](marks-ahead-freeze-a-move.md) after a later change, and now passes. The test had come to pass without the fix. It now
+also asks that the marks go ahead, and fails if their ids are not counted.

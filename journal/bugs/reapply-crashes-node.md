@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** The test fails if the edit is not validated. Nothing else was tried.
+**Review.** The test fails if the edit is not validated. Both original cases pass. No variant was tried.

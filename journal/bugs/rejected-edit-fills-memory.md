@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Review.** The test fails if ids are not checked. The search of hostile sequences finds this bug on the old code, and not on the new.
+**Review.** The test fails if ids are not checked. The search of hostile sequences finds this bug on the old code, and not on the new. Nine other shapes of draft,
+with long ids, items, parents and deep nesting, wrote at most 22 times their size. A tenth wrote [600 times](spellings-of-parent-fill-memory.md).

@@ -11,3 +11,5 @@ then asks again by itself. A history answers 503, and the same request goes on f
 **Test.** `TestASlowReplayIsDoneInSteps` in `internal/edge/api/slow_page_test.go`.
 
 **Cost.** A page of history whose replay takes over 2.5 s now needs more than one request.
+
+**Review.** With a cache smaller than the record, the steps [made no progress](replay-never-ends-in-a-small-cache.md).

@@ -10,3 +10,5 @@ retention, and `migrate status` showed old versions as unused.
 **Test.** `TestARestoredClusterKnowsOfTheDevicesThatAreAway` in `internal/ops/backup/devices_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if a restore passes over sightings. Nothing else was tried.

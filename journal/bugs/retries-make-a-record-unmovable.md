@@ -9,3 +9,5 @@
 **Test.** `TestARecordMovesHoweverManyOfItsWritesHaveBeenRetried` in `internal/shard/space/again_test.go`.
 
 **Cost.** A new command and a new read between nodes. The records stay frozen while the marks are sent, so [those are limited to 64 MiB](marks-ahead-freeze-a-move.md).
+
+**Review.** A writer could use this to [keep records frozen](marks-ahead-freeze-a-move.md).

@@ -14,3 +14,7 @@ stored in several tables, which a view of its name joins. A record is now refuse
 
 **Cost.** The tables of shared-value and array collections have no primary key, and one more index. The sink refuses a schema in which an earlier
 release made such a table, or a wide one, and leaves it as it is.
+
+**Review.** The tests of wide rows and of the earlier layout fail without their halves of the fix. The extremes of every type of value were stored. An index could
+[take a table's name](sink-index-takes-a-tables-name.md). An array whose items have 1,700 fields stops the sink before it writes anything, since no view can have so
+many columns.

@@ -10,4 +10,4 @@
 
 **Cost.** A fold with over 64 MiB of conflicts applies its edits more than once.
 
-**Review.** The first test fails if an op may copy without limit. The fold's half was not examined.
+**Review.** The first test fails if an op may copy without limit. The second test fails if a fold may hold any number. The original case passes.
