@@ -205,6 +205,7 @@ simulate:
 	go run ./lab/sim/simulate -seeds 100000 -seed 1000000
 	go run ./lab/sim/simulate -seeds 10000 -seed 2000000
 	go run ./lab/sim/simulate -seeds 2000 -seed 3000000
+	go run ./lab/sim/simulate -seeds 2000 -seed 4000000
 	go run ./lab/sim/simulate -seeds 300 -real
 	go run ./lab/sim/simulate -seeds 1000 -moves
 	go run ./lab/sim/simulate -seeds 10 -steps

@@ -6,6 +6,6 @@
 
 **Fix.** A leader tells a follower that an entry is committed only once that follower has acknowledged it. So it knows how much a member can have applied, and records that when it takes the member's vote. Later commands do not wait for that member. A voter that needs a copy, and cannot have applied the command, abstains. `internal/replication/replica/refusal.go` has the argument.
 
-**Test.** The story `lab/sim/testdata/refusal.txt`, and `TestAVoterThatWaitsForACopyDoesNotHoldUpARefusal` in `internal/node/fault_test.go`. From seed 4,000,000 on, the simulator checks that no command is refused without a replica that has tried it.
+**Test.** The story `lab/sim/testdata/refusal.txt`, `internal/replication/replica/refusal_test.go`, and `TestAVoterThatWaitsForACopyDoesNotHoldUpARefusal` in `internal/node/fault_test.go`. From seed 4,000,000 on, the simulator checks that no command is refused without a replica that has tried it.
 
 **Cost.** A follower that is slower than the quorum applies each entry up to one round trip later. Raft's messages have one more number, and the log entry of a demotion has two.

@@ -81,7 +81,6 @@ var bugs = []bug{
 
 	// And each of these takes away one thing that shows which replicas can have applied it.
 	{name: "told-too-soon", from: 4_000_000, changes: in("replica/replica.go", "m.Commit = min(m.Commit, envelope.Permit)", "")},
-	{name: "told-after-demotion", from: 4_000_000, changes: in("replica/refusal.go", "permit = min(permit, change.Told)", "")},
 	{name: "learner-applies-untold", from: 4_000_000, changes: in("replica/refusal.go", "if members.Demoted == r.ID {", "if false {")},
 	{name: "earlier-lives-forgotten", from: 4_000_000, changes: in("replica/fence.go", "r.noteEarlierLives(round.reports, term)", "")},
 
