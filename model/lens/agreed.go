@@ -15,13 +15,14 @@ import (
 // remove it without having seen a share is a conflict with whoever has that.
 //
 // Every addition to a set has a share, since Bo may also have the member from an edit that was rejected, or from before somebody
-// removed it. A text repeats its words, so there only those have one that a merge has kept once.
+// removed it. A text repeats its words, so there only those have such a share that a merge has kept once. See additions.go for the others.
 
 // A Share says that a write added some words or members.
 type Share struct {
 	Stamp
 	Slot schema.Slot
 	// Pieces is an array of those words or members. It is null if there was no room for them, and then stands for any.
+	// In an addition to a text it is a string.
 	Pieces value.Raw
 }
 
@@ -50,12 +51,8 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 	if rule != Members && (rule != Text || !w.cell.merges()) || s.def.Type.Keyed {
 		return nil
 	}
-	var base any
-	if set.Base != "" {
-		base = set.Base.Apply(set.Value).Decode()
-	} else if i := w.lastOverwritten(cells, s); i >= 0 && cells[i].Slot == s.id && !cells[i].contested() {
-		base = cells[i].Value.Decode()
-	} else {
+	base, isKnown := w.knownBase(cells, set)
+	if !isKnown {
 		return nil
 	}
 	ours := set.Value.Decode()
@@ -102,6 +99,16 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 		shares = append(shares, Share{w.cell.Stamp, s.id, raw})
 	}
 	return shares
+}
+
+// knownBase returns the value that a write changes: its base, or else what its slot holds, if that takes no lens to tell.
+func (w *write) knownBase(cells []Cell, set *Set) (base any, isKnown bool) {
+	if set.Base != "" {
+		return set.Base.Apply(set.Value).Decode(), true
+	} else if i := w.lastOverwritten(cells, w.slot); i >= 0 && cells[i].Slot == w.slot.id && !cells[i].contested() {
+		return cells[i].Value.Decode(), true
+	}
+	return nil, false
 }
 
 // spellsLike reports whether two slots hold the same pieces, given those of a value of each. They do if only alters lie between
@@ -155,14 +162,17 @@ func sharesOf(all []Share) *Shares {
 }
 
 // sharesLeft returns the shares of a write's cell: its new ones, and what is left of the old. set is as it was written.
-func sharesLeft(c *Cell, set *Set, fresh, old []Share, isWords bool) *Shares {
-	ended, has := map[any]bool{}, map[any]int(nil)
+func (w *write) sharesLeft(c *Cell, set *Set, fresh, old []Share) []Share {
+	if len(fresh)+len(old) == 0 {
+		return nil
+	}
+	ended, undone, has := map[any]bool{}, map[any]bool{}, map[any]int(nil)
 	if c.merges() {
-		ended = removedBy(set)
+		ended, undone = takenBack(c, set), removedBy(set)
 	} else {
 		has = count(c.Value.Decode())
 	}
-	for i := 0; i < len(fresh) && isWords; i++ { // the last two who add a word answer for the others
+	for i := 0; i < len(fresh) && w.slot.def.Type.Kind == schema.String; i++ { // the last two who add a word answer for the others
 		for key := range count(fresh[i].Pieces.Decode()) {
 			ended[key] = true
 		}
@@ -170,7 +180,11 @@ func sharesLeft(c *Cell, set *Set, fresh, old []Share, isWords bool) *Shares {
 	left := slices.Clone(fresh)
 	for _, share := range old {
 		pieces, isNamed := share.Pieces.Decode().([]any)
-		pieces = slices.DeleteFunc(pieces, func(p any) bool { return ended[keyOf(p)] || has != nil && share.Slot == c.Slot && has[keyOf(p)] == 0 })
+		isOwn := share.Position > w.from.Seen && w.saw(&share.Stamp)
+		pieces = slices.DeleteFunc(pieces, func(p any) bool {
+			key := keyOf(p)
+			return ended[key] || isOwn && undone[key] || has != nil && share.Slot == c.Slot && has[key] == 0
+		})
 		if len(pieces) > 0 {
 			share.Pieces, _ = value.Encode(pieces)
 		}
@@ -187,22 +201,17 @@ func sharesLeft(c *Cell, set *Set, fresh, old []Share, isWords bool) *Shares {
 			left[i].Pieces = value.Null
 		}
 	}
-	return sharesOf(left)
+	return left
 }
 
-// listTaken appends a conflict for each share that the write's author has removed unseen, unless one from the index first on
-// is sure to tell of that already. The lost side is the write's base, so to keep it puts back just what was removed.
-func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
-	if !c.merges() {
-		return conflicts
+// takenShares returns the shares that the write's author has removed unseen.
+func (w *write) takenShares(c *Cell, set *Set, shares []Share) (found []Share) {
+	if !c.merges() || len(shares) == 0 {
+		return nil
 	}
-	removed := removedBy(set)
-	if c.contested() { // a backlog that adds a piece and removes it again may have become one cell, which removes nothing
-		net := removedBy(&c.Set)
-		maps.DeleteFunc(removed, func(key any, _ bool) bool { return !net[key] })
-	}
+	removed := takenBack(c, set)
 	if len(removed) == 0 {
-		return conflicts
+		return nil
 	}
 	taken, holders, takesBack := make([][]any, len(shares)), map[any]int{}, false
 	for i, share := range shares {
@@ -214,12 +223,23 @@ func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflic
 	}
 	// An HTTP writer may have given no cursor. If only one write has added a piece, its base shows that it saw that one.
 	isMissed := func(p any) bool { return w.from.Launch != 0 || holders[keyOf(p)] > 1 }
-	most := len(conflicts) + maxTakenShares
 	for i, share := range shares {
 		isRespelled := takesBack && w.slot.def.Type.Kind == schema.Array && w.Translator.slot(share.Slot).unaltered() != w.slot.unaltered()
 		isTaken := share.Pieces == value.Null || isRespelled || slices.ContainsFunc(taken[i], isMissed)
+		if isTaken && !w.saw(&share.Stamp) {
+			found = append(found, share)
+		}
+	}
+	return found
+}
+
+// listTaken appends a conflict for each of some shares that the write has taken, unless one from the index first on is sure to tell
+// of that already. The lost side is the write's base, so to keep it puts back just what was removed.
+func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
+	most := len(conflicts) + maxTakenShares
+	for _, share := range shares {
 		tells := func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() }
-		if isTaken && !w.saw(&share.Stamp) && len(conflicts) < most && !slices.ContainsFunc(conflicts[first:], tells) {
+		if len(conflicts) < most && !slices.ContainsFunc(conflicts[first:], tells) {
 			conflicts = append(conflicts, Conflict{
 				Table: w.op.Table, ID: w.op.ID,
 				Lost: Cell{Stamp: share.Stamp, Set: Set{Slot: set.Slot, Value: set.Base.Apply(set.Value)}},
@@ -228,6 +248,17 @@ func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflic
 		}
 	}
 	return conflicts
+}
+
+// takenBack returns the keys of the pieces that a write removes. A backlog that adds a piece and removes it again may have become
+// one cell, which removes nothing.
+func takenBack(c *Cell, set *Set) map[any]bool {
+	removed := removedBy(set)
+	if c.contested() {
+		net := removedBy(&c.Set)
+		maps.DeleteFunc(removed, func(key any, _ bool) bool { return !net[key] })
+	}
+	return removed
 }
 
 // removedBy returns the keys of the pieces that a value has less often than its base.

@@ -56,16 +56,26 @@ func TestClearingAConvertedArrayDropsItsCopies(t *testing.T) {
 	}
 }
 
-// Bo adds a sentence in an edit that is rejected, and has removed it again before he learns that. Ana has written the same words in
-// the same place. Hers go, and nobody is told.
-func TestToTakeBackRejectedWordsLeavesAColleagues(t *testing.T) {
-	c := newCrew(map[string]any{"notes": "Pump 7."}, "{create: c, fields: {notes: {type: string, merge: text}}}")
-	c.write(c.tablet("ana", 1), "update", map[string]any{"notes": "Pump 7. Seal replaced."})
-	named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"notes": "Pump 7."}, Base: map[string]any{"notes": "Pump 7. Seal replaced."}}
-	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{named}))
-	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
-	conflicts := must.Get(c.Edit(ops, &lens.Origin{Seen: 1, Revision: 1, Stamp: lens.Stamp{Position: 4, Version: 1, Author: "bo", Launch: 1, Seq: 2}}))
-	if got := c.tablet("", 1).read()["notes"]; got == "Pump 7." && len(conflicts) == 0 {
-		must.KnownBug(t, "the notes are %q, with no conflict", got)
+// Cy removes a member and Ana puts it back, in a version that spells it otherwise. Bo, who has seen neither edit, removes it too.
+func TestToRemoveARespelledMemberThatWasPutBackIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": []any{"7", "gas"}}, mergedTags, upperTags)
+	bo := c.tablet("bo", 1)
+	c.write(c.tablet("cy", 2), "update", map[string]any{"f": []any{"7"}})
+	c.write(c.tablet("ana", 2), "update", map[string]any{"f": []any{"7", "GAS"}})
+	c.write(bo, "update", map[string]any{"f": []any{"7"}})
+	if got := c.tablet("", 1).read()["f"]; len(got.([]any)) == 1 && !c.isTold("ana") {
+		must.KnownBug(t, "the members are %v, with no conflict", got)
+	}
+}
+
+// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied.
+func TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected(t *testing.T) {
+	c := newCrew(map[string]any{"f": "Pump 7. Leaks."}, mergedNotes, markedNotes)
+	bo := c.tablet("bo", 2)
+	c.draft(bo, "# Pump 7.", true)
+	c.draft(bo, "# Pump 7. Leaks.", false)
+	c.draft(bo, "# Pump 7.", false)
+	if got := c.tablet("", 1).read()["f"]; got != "Pump 7." {
+		must.KnownBug(t, "the notes are %q", got)
 	}
 }

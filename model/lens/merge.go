@@ -203,7 +203,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 
 // finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
 func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
-	fresh, old := w.newShares(cells, set, index), w.takeShares(cells)
+	fresh, old, change := w.newShares(cells, set, index), w.takeShares(cells), w.reword(cells, set)
 	var replaced *Merge
 	for i := len(cells) - 1; w.cell.merges() && i >= 0; i-- {
 		if cells[i].Slot == w.slot.id {
@@ -221,12 +221,15 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		c.Merge = new(*c.Merge)
 		c.Merge.Earlier = w.earlier(replaced, &c.Merge.With)
 	}
-	if old != nil {
-		conflicts = w.listTaken(c, set, old, conflicts, first)
+	if fresh == nil && old == nil && change == nil {
+		return cells, conflicts
 	}
-	if fresh != nil || old != nil {
-		c.Shares = sharesLeft(c, set, fresh, old, w.slot.def.Type.Kind == schema.String)
-	}
+	taken, words := w.takenAdditions(cells, set, index, old)
+	additions := slices.DeleteFunc(slices.Clone(old), func(s Share) bool { return !s.isAddition() })
+	old = slices.DeleteFunc(old, func(s Share) bool { return s.isAddition() })
+	conflicts = w.listTaken(c, set, append(w.takenShares(c, set, old), taken...), conflicts, first)
+	shares := w.sharesLeft(c, set, fresh, old)
+	c.Shares = sharesOf(append(shares, w.additionsLeft(c, change, fresh, additions, words)...))
 	return cells, conflicts
 }
 

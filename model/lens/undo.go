@@ -17,17 +17,24 @@ import (
 // takesBack reports whether a contested cell, which goes from middle to last, must stay apart from its author's last one, which
 // started at first. Where rules merge all of it, the two are better as one: to type a word and delete it again should leave alone
 // a colleague's unseen copy. But a member that is put back into a set must be there, even if a colleague has removed it too.
+// So must a word, which the record may never have held if it first came from a rejected edit.
 func (t *Translator) takesBack(c *Cell, first, middle, last any) bool {
-	kind, isSet := t.slot(c.Slot).def.Type.Kind, false
+	kind, isSet, isWords := t.slot(c.Slot).def.Type.Kind, false, false
 	for _, k := range c.Merge.Contested {
 		if k.Slot != c.Slot && c.ownRule() != Last {
 			continue
 		} else if s := t.slot(k.Slot); k.Rule == Last || k.Rule == rebasing || s == nil || s.def.Type.Keyed {
 			return mayTakeBack(kind, first, middle, last)
 		}
-		isSet = isSet || k.Rule == Members || k.Rule == List
+		isSet, isWords = isSet || k.Rule == Members || k.Rule == List, isWords || k.Rule == Text
 	}
-	return isSet && !onlyRemoves(middle, last) && mayTakeBack(kind, first, middle, last)
+	return isSet && !onlyRemoves(middle, last) && mayTakeBack(kind, first, middle, last) || isWords && putsBack(text(first), text(middle), text(last))
+}
+
+// putsBack reports whether the second of two changes to a text adds a word that the first removed.
+func putsBack(first, middle, last string) bool {
+	removed := rewordingOf(first, middle).removed
+	return slices.ContainsFunc(rewordingOf(middle, last).added, func(word string) bool { return removed[word] > 0 })
 }
 
 // onlyRemoves reports whether a change adds no item to an array, or cuts one piece out of a text.

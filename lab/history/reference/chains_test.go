@@ -26,22 +26,35 @@ func TestTheReferenceAgreesOnTheConflictsOfLongChains(t *testing.T) {
 					chained, longest = chained+1, max(longest, len(c.Before))
 				}
 			}
-			shown := w.player.State.Translator().Unmerged(w.player.Conflicts...)
-			for _, c := range shown {
-				if !slices.ContainsFunc(possible, func(p reference.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
-					t.Errorf("seed %d: the write at %d has not lost to that at %d", seed, c.Lost.Position, step.Position)
-				}
-			}
-			for _, p := range possible {
-				if p.Required && !slices.ContainsFunc(shown, func(c lens.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
-					t.Errorf("seed %d: nobody is told that the write at %d has lost to that at %d", seed, p.Lost.Position, step.Position)
-				}
-			}
+			w.compareConflicts(seed, step, possible)
 		}
 		w.play(lenstest.CrowdedHistory(rand.New(rand.NewPCG(seed, 1)).IntN, 150))
 	}
 	if chained < 100 || longest < 64 {
 		t.Errorf("there were %d chained conflicts, of at most %d cells", chained, longest)
+	}
+}
+
+func TestTheReferenceAgreesOnTheConflictsOfWordsAndMembers(t *testing.T) {
+	for seed := range *histories {
+		w := newWorld(t)
+		w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(seed, step, possible) }
+		w.play(lenstest.WordsHistory(rand.New(rand.NewPCG(seed, 1)).IntN, []int{40, 40, 200}[seed%3]))
+	}
+}
+
+// compareConflicts checks that the last edit's conflicts are among those that the reference allows, and include all that it requires.
+func (w *world) compareConflicts(seed uint64, step story.Step, possible []reference.Conflict) {
+	shown := w.player.State.Translator().Unmerged(w.player.Conflicts...)
+	for _, c := range shown {
+		if !slices.ContainsFunc(possible, func(p reference.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
+			w.Errorf("seed %d: the write at %d has not lost to that at %d", seed, c.Lost.Position, step.Position)
+		}
+	}
+	for _, p := range possible {
+		if p.Required && !slices.ContainsFunc(shown, func(c lens.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
+			w.Errorf("seed %d: nobody is told that the write at %d has lost to that at %d", seed, p.Lost.Position, step.Position)
+		}
 	}
 }
 

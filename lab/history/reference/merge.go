@@ -297,7 +297,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
 	set.Base = given
-	m.taken = r.share(t, c, set, met, from)
+	m.taken = r.share(t, c, set, met, onTop, from)
 	return m
 }
 

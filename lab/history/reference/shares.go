@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -34,10 +35,17 @@ func pieces(v any) map[string]int {
 }
 
 // share brings the record's shares up to date with a write, whose cell is c. It returns the writes whose shares that removed unseen.
-func (r *record) share(t *Translator, c *cell, set Set, met []*cell, from *Origin) (taken []Stamp) {
+func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool, from *Origin) (taken []Stamp) {
 	marks, def := t.marks(c.slot), t.slot(c.slot)
 	merges := (c.with != nil || c.contested != nil) && !c.tracked()
 	fresh, o := t.newShares(c, set, met, merges, from), pieces(set.Value)
+	told := map[string]bool{}
+	if merges && from.Launch != 0 {
+		taken = r.takeAdditions(t, c, set, met, onTop, from, told)
+		slices.SortFunc(taken, func(a, b Stamp) int { return cmp.Compare(b.Position, a.Position) })
+		taken = slices.Compact(taken)
+	}
+	r.add(t, c, set, met, fresh, from, told)
 	if !merges {
 		r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool { return s.slot == c.slot && o[s.piece] == 0 })...)
 		return nil
@@ -56,7 +64,8 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, from *Origi
 	}
 	r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool {
 		again := def.Type.Kind == schema.String && slices.ContainsFunc(fresh, func(f share) bool { return f.piece == s.piece })
-		return slices.Contains(marks, s.slot) && (o[s.piece] < b[s.piece] || again)
+		ends := slices.Contains(undone, s) || s.Position > from.Seen && from.Saw(s.Stamp) && o[s.piece] < b[s.piece]
+		return slices.Contains(marks, s.slot) && (ends || again)
 	})...)
 	return taken
 }

@@ -48,6 +48,8 @@ type record struct {
 	cells    []*cell // in a layer, only those that had survived when it began, and its own
 	alive    []*cell // those that survive pruning
 	shares   []share // the latest first
+	// additions are the other shares of its texts, the latest of each field first.
+	additions []addition
 	// writers has, for each slot, the last cell that marked it and did not leave its value in place.
 	writers map[schema.Slot]*cell
 	// folds keeps each translator's fold so far. It saves starting again for each read, no more.

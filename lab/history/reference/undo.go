@@ -31,6 +31,14 @@ func (t *Translator) takesBack(c *cell, first any) bool {
 		now, _ := c.value.([]any)
 		onlyRemoves = len(lacking(now, was)) == 0
 	}
+	if last, ok := c.value.(string); ok && slices.ContainsFunc(deciding, func(s schema.Slot) bool { return c.contested[s] == schema.MergeText }) {
+		had, has := pieces(first), pieces(c.base)
+		for word, n := range pieces(last) {
+			if has[word] < min(n, had[word]) {
+				return true
+			}
+		}
+	}
 	return slices.ContainsFunc(deciding, isSet) && !onlyRemoves && mayTakeBack(kind, first, c.base, c.value)
 }
 

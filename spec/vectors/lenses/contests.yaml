@@ -293,6 +293,26 @@ vectors:
     - bo v1 writes: {tags: [gas]}
     - conflicts: []
 ---
+about: a word is removed by somebody who has not seen its last addition
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
+bases: true
+given:
+  - v1 creates: {notes: The pump leaks.}
+  - bo goes offline
+vectors:
+  that is a conflict with whoever wrote it anew:
+    - ana v1 writes: {notes: The pump.}
+    - cy v1 writes: {notes: The old pump leaks.}
+    - bo v1 writes: {notes: The pump.}
+    - conflicts: [v1 notes over v1 notes]
+    - v1 reads: {notes: The old pump.}
+  to remove another copy of it is not:
+    - ana v1 writes: {notes: The pump leaks. The hose leaks.}
+    - bo v1 writes: {notes: pump leaks.}
+    - conflicts: []
+    - v1 reads: {notes: pump leaks. The hose leaks.}
+---
 about: two versions make the same addition
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}

@@ -3,7 +3,8 @@
 // others write there meanwhile, and to remove it without having seen a share is a conflict with whoever has that.
 //
 // Every addition to a set has a share, since Bo may also have the member from an edit that was rejected, or from
-// before somebody removed it. A text repeats its words, so there only those have one that a merge has kept once.
+// before somebody removed it. A text repeats its words, so there only those have such a share that a merge has
+// kept once. See additions.ts for the others.
 
 import type { Value } from "./catalog.js";
 import { stampOf } from "./conflict.js";
@@ -83,17 +84,25 @@ export function takeShares(cells: Cell[], { slot, marks }: SlotNode): Share[] {
 }
 
 /** Returns the shares of a write's cell: its new ones, and what is left of the old. `set` is as it was written. */
-export function sharesLeft(cell: Cell, set: SlotValue, fresh: Share[], old: Share[]): Share[] {
-  const ended = merges(cell) ? removedBy(set) : new Set<string>();
+export function sharesLeft(
+  cell: Cell,
+  set: SlotValue,
+  fresh: Share[],
+  old: Share[],
+  isOwn: (share: Share) => boolean,
+): Share[] {
+  const [ended, undone] = [takenBack(cell, set), merges(cell) ? removedBy(set) : undefined];
   const has = merges(cell) ? undefined : counter(cell.value);
   // The last two who add a word answer for the others.
   for (const { pieces } of typeof cell.value === "string" ? fresh : [])
-    for (const piece of pieces!) ended.add(keyOf(piece));
+    for (const piece of piecesOf(pieces)) ended.add(keyOf(piece));
   const left = [...fresh];
   for (const share of old) {
     const isGone = (key: string) =>
-      ended.has(key) || (share.slot === cell.slot && has?.(key) === 0);
-    const pieces = share.pieces?.filter((piece) => !isGone(keyOf(piece))) ?? null;
+      ended.has(key) ||
+      (undone?.has(key) && isOwn(share)) ||
+      (share.slot === cell.slot && has?.(key) === 0);
+    const pieces = share.pieces && piecesOf(share.pieces).filter((piece) => !isGone(keyOf(piece)));
     if (pieces?.length !== 0) left.push({ ...share, pieces });
   }
   // Two stand for those that have no place, since one may be the remover's own.
@@ -115,7 +124,7 @@ export function takenBack(cell: Cell, set: SlotValue): Set<string> {
 }
 
 /** Returns the keys of the pieces that a value has less often than its base. */
-function removedBy({ base, value }: SlotValue): Set<string> {
+export function removedBy({ base, value }: SlotValue): Set<string> {
   const was = applyDiff(base!, value);
   const [had, has] = [was, value].map(counter);
   return new Set(
@@ -126,10 +135,10 @@ function removedBy({ base, value }: SlotValue): Set<string> {
 }
 
 /** Returns the words of a text, or the members of a set. */
-const piecesOf = (v: Value): Value[] =>
+export const piecesOf = (v: Value): Value[] =>
   Array.isArray(v) ? v : typeof v === "string" ? contentWords(v) : [];
 
-function counter(v: Value): (key: string) => number {
+export function counter(v: Value): (key: string) => number {
   const counts = new Map<string, number>();
   for (const key of piecesOf(v).map(keyOf)) counts.set(key, (counts.get(key) ?? 0) + 1);
   return (key) => counts.get(key) ?? 0;

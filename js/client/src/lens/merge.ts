@@ -8,7 +8,16 @@
 //   to make at once.
 
 import { entry, equal } from "../data.js";
-import { merges, newShares, sharesLeft, takenBack, takeShares, unaltered } from "./agreed.js";
+import { additionsLeft, isAddition, reword, takenAdditions, type Rewording } from "./additions.js";
+import {
+  merges,
+  newShares,
+  piecesOf,
+  sharesLeft,
+  takenBack,
+  takeShares,
+  unaltered,
+} from "./agreed.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import {
   Chain,
@@ -115,16 +124,44 @@ export function join(
   // and a caller that wants none does not keep its cells.
   const fresh = write && conflicts ? write.newShares(set, index, merges(kept)) : [];
   const old = conflicts ? takeShares(cells, node) : [];
+  const change = conflicts && rewording(rules, cells, node, set, from);
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (write && sums(kept)) write.pushSum();
   else if (write && kept.contested && !isTracked(kept)) write.append();
   else push(rules.nodes, cells, kept);
   const pushed = cells.at(-1)!;
   if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
-  if (write && conflicts && old[0])
-    write.listTaken(old, takenBack(pushed, set), set, conflicts, earlier!);
-  const shares = fresh[0] || old[0] ? sharesLeft(pushed, set, fresh, old) : [];
+  if (!fresh[0] && !old[0] && !change) return;
+  const [others, words] = [old.filter((share) => !isAddition(share)), new Set<string>()];
+  if (write && merges(pushed)) {
+    const taken = others[0] ? write.takenShares(others, takenBack(pushed, set)) : [];
+    taken.push(...write.takenAdditions(old, set, index, words));
+    write.listTaken(taken, set, conflicts!, earlier!);
+  }
+  const ends = (share: Share, key: string) => words.has(key) || saw(from, share, op.follows);
+  const isOwn = (share: Share) => share.position > from.seen && saw(from, share, op.follows);
+  const shares = fresh[0] || others[0] ? sharesLeft(pushed, set, fresh, others, isOwn) : [];
+  shares.push(...additionsLeft(pushed, change, fresh, old.filter(isAddition), ends));
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
+}
+
+/** Returns the value that a write changes: its base, or else what its slot holds, if that takes no lens to tell. */
+function knownBase(cells: Cell[], node: SlotNode, { base, value }: SlotValue): Value | undefined {
+  if (base) return applyDiff(base, value);
+  const last = cells[lastOverwritten(cells, node)];
+  return last?.slot === node.slot && !last.contested ? last.value : undefined;
+}
+
+/** Returns what a write does to a text, if that is known. */
+function rewording(
+  rules: Rules,
+  cells: Cell[],
+  node: SlotNode,
+  set: SlotValue,
+  from: Origin,
+): Rewording | undefined {
+  const base = rules.rule(node.slot, from) === TEXT ? knownBase(cells, node, set) : undefined;
+  return base === undefined ? base : reword(base, set.value);
 }
 
 function lastOfSlot(cells: readonly Cell[], slot: Slot): Cell | undefined {
@@ -240,14 +277,20 @@ class Write {
   }
 
   /** Returns the shares that come of the write, once it has been merged or contested, if it is. */
-  newShares({ base, value }: SlotValue, index: number, isMerged: boolean): Share[] {
+  newShares(set: SlotValue, index: number, isMerged: boolean): Share[] {
     const { rules, cells, node, from } = this;
     const rule = rules.rule(node.slot, from);
     if ((rule !== SET && (rule !== TEXT || !isMerged)) || node.def.type.keyed) return [];
-    const last = cells[lastOverwritten(cells, node)];
-    if (!base && (last?.slot !== node.slot || last.contested)) return [];
-    const change = [base ? applyDiff(base, value) : last.value, value];
-    return newShares(from, change, node, rule, index, isMerged ? this.unseenValues() : []);
+    const base = knownBase(cells, node, set);
+    if (base === undefined) return [];
+    return newShares(
+      from,
+      [base, set.value],
+      node,
+      rule,
+      index,
+      isMerged ? this.unseenValues() : [],
+    );
   }
 
   /** Ranges over the values that the write meets unseen, the latest first. */
@@ -269,22 +312,14 @@ class Write {
     if (earlier[0]) cell.earlier = earlier.slice(-MAX_EARLIER);
   }
 
-  /**
-   * Appends a conflict for each share that the write's author has removed unseen, unless one from the index `first` on is
-   * sure to tell of that already. The lost side is the write's base, so to keep it puts back just what was removed.
-   */
-  listTaken(
-    shares: Share[],
-    removed: Set<string>,
-    { slot, value, base }: SlotValue,
-    conflicts: Conflict[],
-    first: number,
-  ): void {
-    const [{ table, id }, most] = [this.op, conflicts.length + MAX_TAKEN_SHARES];
+  /** Returns the shares that the write's author has removed unseen. */
+  takenShares(shares: Share[], removed: Set<string>): Share[] {
     const { rules, node, from } = this;
-    if (removed.size === 0) return;
+    if (removed.size === 0) return [];
     const taken = shares.map(({ pieces }) =>
-      (pieces ?? []).map(keyOf).filter((key) => removed.has(key)),
+      piecesOf(pieces)
+        .map(keyOf)
+        .filter((key) => removed.has(key)),
     );
     const holders = new Map<string, number>();
     for (const key of taken.flat()) holders.set(key, (holders.get(key) ?? 0) + 1);
@@ -293,15 +328,38 @@ class Write {
     );
     // An HTTP writer may have given no cursor. If only one write has added a piece, its base shows that it saw that one.
     const isMissed = (key: string) => from.launch !== 0 || holders.get(key)! > 1;
-    for (const [i, share] of shares.entries()) {
+    return shares.filter((share, i) => {
       const isRespelled =
         takesBack &&
         node.def.type.kind === "array" &&
         unaltered(rules.nodes.get(share.slot)!) !== unaltered(node);
-      if (share.pieces && !isRespelled && !taken[i].some(isMissed)) continue;
+      return (!share.pieces || isRespelled || taken[i].some(isMissed)) && !this.saw(share);
+    });
+  }
+
+  takenAdditions(old: Share[], set: SlotValue, index: number, words: Set<string>): Share[] {
+    const [{ rules, cells, from }, isOnTop] = [this, this.isOnTop()];
+    const rule = rules.rule(set.slot, from);
+    if (from.launch === 0 || (rule !== TEXT && (rule !== SET || !isOnTop))) return [];
+    const saw = (stamp: Stamp) => this.saw(stamp);
+    const write = { nodes: rules.nodes, cells, set, index, rule, seen: from.seen, isOnTop, saw };
+    return takenAdditions(write, old, words);
+  }
+
+  /**
+   * Appends a conflict for each of some shares that the write has taken, unless one from the index `first` on is sure to
+   * tell of that already. The lost side is the write's base, so to keep it puts back just what was removed.
+   */
+  listTaken(
+    shares: Share[],
+    { slot, value, base }: SlotValue,
+    conflicts: Conflict[],
+    first: number,
+  ): void {
+    const [{ table, id }, most] = [this.op, conflicts.length + MAX_TAKEN_SHARES];
+    for (const share of shares) {
       const tells = ({ lost, won }: Conflict) => lost.position === share.position && !won.contested;
-      if (this.saw(share) || conflicts.length >= most || conflicts.slice(first).some(tells))
-        continue;
+      if (conflicts.length >= most || conflicts.slice(first).some(tells)) continue;
       const lost = makeCell(share, slot, applyDiff(base!, value));
       conflicts.push({ kind: OVERWRITE, table, id, lost, won: makeCell(this.from, slot, value) });
     }

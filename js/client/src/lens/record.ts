@@ -154,8 +154,8 @@ export interface Cell extends Stamp, SlotValue {
 /** Says that a write added some words or members. */
 export interface Share extends Stamp {
   slot: Slot;
-  /** Null if there was no room for them, and then it stands for any. */
-  pieces: Value[] | null;
+  /** Null if there was no room for them, and then it stands for any. In an addition to a text it is a string. */
+  pieces: Value[] | string | null;
 }
 
 /** The cells that still matter, in log order. A list item is a record too. */

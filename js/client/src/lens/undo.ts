@@ -4,17 +4,19 @@
 // writes become one cell only if the second plainly takes back nothing of the first.
 
 import { equal, isPlain } from "../data.js";
+import { reword } from "./additions.js";
 import type { Slot, Value } from "./catalog.js";
 import { REBASING } from "./rebase.js";
 import type { Cell } from "./record.js";
 import type { SlotNode } from "./route.js";
-import { keyOf, LAST, LIST, SET } from "./rules.js";
+import { keyOf, LAST, LIST, SET, TEXT } from "./rules.js";
 
 /**
  * Reports whether a contested cell, whose base is `middle`, must stay apart from its author's last one,
  * which started at `first`. Where rules merge all of it, the two are better as one: to type a word and
  * delete it again should leave alone a colleague's unseen copy. But a member that is put back into a set
- * must be there, even if a colleague has removed it too.
+ * must be there, even if a colleague has removed it too. So must a word, which the record may never have
+ * held if it first came from a rejected edit.
  */
 export function takesBack(
   nodes: ReadonlyMap<Slot, SlotNode>,
@@ -29,8 +31,16 @@ export function takesBack(
       rule !== LAST && rule !== REBASING && nodes.has(s) && !nodes.get(s)!.def.type.keyed,
   );
   const isSet = ruling.some(([, rule]) => rule === SET || rule === LIST);
+  const isWords = isRuled && ruling.some(([, rule]) => rule === TEXT);
+  if (isWords && putsBack(first, middle, value)) return true;
   if (isRuled && (!isSet || onlyRemoves(middle, value))) return false;
   return mayTakeBack(nodes.get(slot)!.def.type.kind, first, middle, value);
+}
+
+/** Reports whether the second of two changes to a text adds a word that the first removed. */
+function putsBack(first: Value, middle: Value, last: Value): boolean {
+  const [[, removed], [added]] = [reword(first, middle), reword(middle, last)];
+  return added.some((word) => removed.has(word));
 }
 
 /** Reports whether a change adds no item to an array, or cuts one piece out of a text. */

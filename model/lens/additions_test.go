@@ -1,0 +1,199 @@
+package lens_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+const (
+	mergedNotes = "{create: c, fields: {f: {type: string, merge: text}}}"
+	mergedTags  = "{create: c, fields: {f: {type: array, of: string, merge: set}}}"
+	markedNotes = `{convert: c.f, to: {f: string}, up: '"# " + f', down: f.substring(2)}`
+	upperNotes  = "{convert: c.f, to: {f: string}, up: f.upperAscii(), down: f.lowerAscii()}"
+	upperTags   = "{convert: c.f, to: {f: {type: array, of: string}}, up: 'f.map(h, h.upperAscii())', down: 'f.map(h, h.lowerAscii())'}"
+)
+
+// draft makes an edit on a tablet, on top of its earlier ones. It reaches the record unless it is rejected.
+func (c *crew) draft(t *tablet, to any, isRejected bool) {
+	ops := must.Get(c.Translator().Resolve(t.version, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"f": to}, Base: t.read()}}))
+	c.position++
+	from := &lens.Origin{Seen: t.seen, Revision: c.Translator().Catalog().Revision(),
+		Stamp: lens.Stamp{Position: c.position, Version: t.version, Author: t.name, Launch: 1}}
+	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	if must.Get(t.Edit(ops, from)); !isRejected {
+		c.shown = append(c.shown, c.Translator().Unmerged(must.Get(c.Edit(ops, from))...)...)
+	}
+}
+
+// typeOn has a tablet add words to the notes, one in each edit.
+func (c *crew) typeOn(t *tablet, words ...string) {
+	for _, word := range words {
+		c.write(t, "update", map[string]any{"f": fmt.Sprint(t.read()["f"], " ", word)})
+	}
+}
+
+func numbered(prefix string, count int) (words []string) {
+	for n := range count {
+		words = append(words, fmt.Sprint(prefix, n))
+	}
+	return words
+}
+
+func (c *crew) isTold(author string) bool {
+	return slices.ContainsFunc(c.shown, func(c lens.Conflict) bool { return c.Lost.Author == author })
+}
+
+// Bo adds something in an edit that is rejected, and removes it again before he learns that. Ana has made the same addition.
+func TestToTakeBackARejectedAdditionLeavesAColleaguesOrIsAConflict(t *testing.T) {
+	type story struct {
+		versions            []string
+		start, hers, his, x any // x is his copy after an edit in between, or at the end
+		after               []string
+	}
+	long := strings.Join(numbered("word", 4000), " ")
+	for name, s := range map[string]story{
+		"words":                    {[]string{mergedNotes}, "Pump 7.", "Pump 7. Seal replaced.", "Pump 7. Seal replaced.", "Pump 7.", nil},
+		"words that it has twice":  {[]string{mergedNotes}, "Seal ok. Pump 7.", "Seal ok. Pump 7. Seal ok.", "Seal ok. Pump 7. Seal ok.", "Seal ok. Pump 7.", nil},
+		"after many more words":    {[]string{mergedNotes}, "Pump 7.", "Pump 7. Seal replaced.", "Pump 7. Seal replaced.", "Pump 7.", numbered("w", 400)},
+		"after too many to name":   {[]string{mergedNotes}, "Pump 7.", "Pump 7. Seal replaced.", "Pump 7. Seal replaced.", "Pump 7.", []string{long}},
+		"in another version":       {[]string{mergedNotes, markedNotes}, "Pump 7.", "# Pump 7. Seal replaced.", "Pump 7. Seal replaced.", "Pump 7.", nil},
+		"words that are respelled": {[]string{mergedNotes, upperNotes}, "pump 7.", "PUMP 7. SEAL REPLACED.", "pump 7. seal replaced.", "pump 7.", nil},
+		"a respelled member":       {[]string{mergedTags, upperTags}, []any{"7"}, []any{"7", "GAS"}, []any{"7", "gas"}, []any{"7"}, nil},
+	} {
+		for _, isAtOnce := range []bool{true, false} {
+			c := newCrew(map[string]any{"f": s.start}, s.versions...)
+			ana, bo := c.tablet("ana", uint32(len(s.versions))), c.tablet("bo", 1)
+			c.write(ana, "update", map[string]any{"f": s.hers})
+			c.typeOn(ana, s.after...)
+			c.draft(bo, s.his, true)
+			if text, isText := s.his.(string); isText && !isAtOnce {
+				c.draft(bo, "old "+text, false)
+				s.x = fmt.Sprint("old ", s.x)
+			}
+			if len(c.shown) > 0 {
+				t.Errorf("%s: an addition is a conflict", name)
+			}
+			if c.draft(bo, s.x, false); !c.isTold("ana") || len(c.shown) > 2 {
+				t.Errorf("%s: there are %d conflicts, and the field reads %.60v", name, len(c.shown), c.tablet("", 1).read()["f"])
+			}
+		}
+	}
+}
+
+func TestToRemoveAWordThatWasWrittenAnewIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": "Pump 7. Seal leaks."}, mergedNotes)
+	bo := c.tablet("bo", 1)
+	c.write(c.tablet("cy", 1), "update", map[string]any{"f": "Pump 7."})
+	c.write(c.tablet("ana", 1), "update", map[string]any{"f": "Pump 7. Seal leaks."})
+	if c.write(bo, "update", map[string]any{"f": "Pump 7."}); !c.isTold("ana") || len(c.shown) != 1 {
+		t.Errorf("the conflicts are %v", c.shown)
+	}
+}
+
+// Bo is away while Ana types on, key by key. He then types too, and cuts words that he has seen, among them some that she uses again.
+func TestToRemoveOtherCopiesOfAWordIsNoConflict(t *testing.T) {
+	for _, versions := range [][]string{{mergedNotes}, {mergedNotes, markedNotes}} {
+		c := newCrew(map[string]any{"f": "Pump 7: the seal is worn."}, versions...)
+		ana := c.tablet("ana", uint32(len(versions)))
+		c.typeOn(ana, numbered("a", 150)...)
+		c.position += 1000 // a day passes
+		bo := c.tablet("bo", 1)
+		for _, key := range " There the seal is new, then " + strings.Join(numbered("b", 150), " ") {
+			c.write(ana, "update", map[string]any{"f": fmt.Sprint(ana.read()["f"], string(key))})
+		}
+		for _, cut := range []string{"the ", "a20 ", "a148 ", "seal is "} {
+			c.draft(bo, strings.Replace(bo.read()["f"].(string), cut, "", 1), false)
+		}
+		for typed, rest := "", bo.read()["f"]; len(typed) < len("then b1"); {
+			typed = "then b1"[:len(typed)+1]
+			c.draft(bo, fmt.Sprint(typed, " ", rest), false)
+		}
+		notes := c.tablet("", 1).read()["f"].(string)
+		if size := len(wire.AppendRecord(nil, c.record())); len(c.shown) > 0 || len(versions) == 1 && size > 3*len(notes) {
+			t.Errorf("there are %d conflicts, and notes of %d bytes take %d", len(c.shown), len(notes), size)
+		}
+	}
+}
+
+// Tablets add and remove words of their own and one that they all know, and some of their edits are rejected.
+func TestNoAppliedWordGoesUnseenAndInSilence(t *testing.T) {
+	for seed := range uint64(500) {
+		random, c := rand.New(rand.NewPCG(seed, 3)), newCrew(map[string]any{"f": "pump"}, mergedNotes, markedNotes)
+		versions, tablets := 1+random.Uint32N(2), make([]*tablet, 3)
+		var adder string // of the last "gas" that was applied
+		var addedAt uint64
+		var story []string
+		for n := range 30 {
+			who := random.IntN(len(tablets))
+			if tablets[who] == nil || random.IntN(5) == 0 {
+				tablets[who] = c.tablet(fmt.Sprint("tablet-", who), 1+random.Uint32N(versions))
+			}
+			tablet, has := tablets[who], func(t *tablet) bool { return strings.Contains(t.read()["f"].(string), " gas") }
+			notes, removes := tablet.read()["f"].(string), false
+			if random.IntN(3) == 0 {
+				notes = strings.Replace(notes, "pump", fmt.Sprint("w", n, " pump"), 1)
+			} else if removes = has(tablet); removes {
+				notes = strings.ReplaceAll(notes, " gas", "")
+			} else {
+				notes += " gas"
+			}
+			had, adds := has(c.tablet("", 1)), !has(tablet) && strings.Contains(notes, " gas")
+			isRejected := random.IntN(4) == 0
+			c.shown = nil
+			c.draft(tablet, notes, isRejected)
+			story = append(story, fmt.Sprintf("%d: %s at version %d, who saw %d, writes %q (rejected: %v); it reads %q",
+				c.position, tablet.name, tablet.version, tablet.seen, notes, isRejected, c.tablet("", 1).read()["f"]))
+			if stays := has(c.tablet("", 1)); adds && stays && !had {
+				adder, addedAt = tablet.name, c.position
+			} else if had && !stays && adder != tablet.name && addedAt > tablet.seen && len(c.shown) == 0 {
+				t.Fatalf("seed %d: the word of %s goes in silence, after\n%s", seed, adder, strings.Join(story, "\n"))
+			}
+		}
+	}
+}
+
+// Cy's two writes become one cell, which leaves Ana's member. Bo has it only from a rejected edit.
+func TestAnAdditionThatIsTakenBackAtOnceLeavesAColleaguesShare(t *testing.T) {
+	c := newCrew(map[string]any{"f": []any{"old"}}, mergedTags, "{alter: c.f, default: []}")
+	bo, cy := c.tablet("bo", 1), c.tablet("cy", 1)
+	c.write(c.tablet("ana", 2), "update", map[string]any{"f": []any{"old", "gas"}})
+	c.draft(cy, []any{"old", "gas"}, false)
+	c.draft(cy, []any{"old"}, false)
+	c.draft(bo, []any{"old", "gas"}, true)
+	if c.draft(bo, []any{"old"}, false); !c.isTold("ana") || len(c.shown) != 1 {
+		t.Errorf("there are %d conflicts, and the field reads %v", len(c.shown), c.tablet("", 1).read()["f"])
+	}
+}
+
+// Bo writes a word in an edit that is rejected, cuts it, and writes it again. The last two are applied.
+func TestAWordThatIsWrittenAgainArrivesThoughItsFirstEditWasRejected(t *testing.T) {
+	c := newCrew(map[string]any{"f": "Pump 7."}, mergedNotes, markedNotes)
+	bo := c.tablet("bo", 2)
+	c.draft(bo, "# Pump 7. Leaks.", true)
+	c.draft(bo, "# Pump 7.", false)
+	c.draft(bo, "# Pump 7. Leaks.", false)
+	if got := c.tablet("", 1).read()["f"]; got != "Pump 7. Leaks." || len(c.shown) > 0 {
+		t.Errorf("the notes are %q, with %d conflicts", got, len(c.shown))
+	}
+}
+
+// Bo adds a sentence in an edit that is rejected, and has removed it again before he learns that. Ana has written the same words in
+// the same place.
+func TestToTakeBackRejectedWordsIsAConflictWithAColleagues(t *testing.T) {
+	c := newCrew(map[string]any{"notes": "Pump 7."}, "{create: c, fields: {notes: {type: string, merge: text}}}")
+	c.write(c.tablet("ana", 1), "update", map[string]any{"notes": "Pump 7. Seal replaced."})
+	named := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"notes": "Pump 7."}, Base: map[string]any{"notes": "Pump 7. Seal replaced."}}
+	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{named}))
+	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	conflicts := must.Get(c.Edit(ops, &lens.Origin{Seen: 1, Revision: 1, Stamp: lens.Stamp{Position: 4, Version: 1, Author: "bo", Launch: 1, Seq: 2}}))
+	if got := c.tablet("", 1).read()["notes"]; got == "Pump 7." && len(conflicts) == 0 {
+		t.Errorf( "the notes are %q, with no conflict", got)
+	}
+}

@@ -1,0 +1,87 @@
+package lenstest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/story"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// WordsHistory is a [History] of one text or set, in which backlogs add and remove words that often repeat. Some of their
+// edits never reach the log, as if they had been rejected. A second version may spell the words otherwise.
+func WordsHistory(d Dice, edits int) []story.Step {
+	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
+	isSet := d.oneIn(3)
+	field, lenses := object{"type": "string", "merge": "text"}, [][2]string{{"f", "f"}, {"f.upperAscii()", "f.lowerAscii()"}}
+	if isSet {
+		field, lenses[1] = object{"type": "array", "of": "string", "merge": "set"}, [2]string{"f.map(w, w.upperAscii())", "f.map(w, w.lowerAscii())"}
+	}
+	g.publish(1, 0, []object{{"create": "c", "fields": object{"f": field}}})
+	if functions := choose(d, lenses...); d.oneIn(2) {
+		g.publish(2, 1, []object{{"convert": "c.f", "to": object{"f": field}, "up": functions[0], "down": functions[1]}})
+	}
+	type tablet struct {
+		step    story.Step
+		shows   value.Raw
+		follows lens.Follows
+	}
+	tablets, away := make([]*tablet, choose(d, 3, 3, 90)), choose(d, 4, 40)
+	for n := range edits {
+		who := d(len(tablets))
+		isNew := tablets[who] == nil || d.oneIn(away)
+		if isNew {
+			step := story.Step{Do: story.Edit, Version: uint32(1 + d(int(g.catalog.Latest()))), Author: fmt.Sprint("tablet-", who), Launch: 1, Seen: g.edits}
+			tablets[who] = &tablet{step: step}
+		}
+		t := tablets[who]
+		t.step.Position, t.step.Revision = g.edits+1, g.catalog.Revision()
+		table := g.catalog.Version(t.step.Version).Tables[0]
+		op := lens.Op{Kind: lens.Update, Table: table.Slot, ID: ids[0], Sets: []lens.Set{{Slot: table.Fields[0].Slot}}, Follows: t.follows}
+		if isNew {
+			t.shows = story.BaseOf(g.translator, story.ShownTo(&t.step, g.translator, g.steps, op.Table, op.ID), op.Sets[0].Slot)
+		}
+		base := t.shows
+		t.shows = d.changeWords(base.Decode(), fmt.Sprint("w", n), isSet)
+		t.follows = lens.MakeFollows(lens.Followed{Launch: 1, Seq: g.edits + 1, Shown: true})
+		if op.Sets[0].Value = t.shows; n == 0 {
+			op.Kind = lens.Create
+		} else if d.oneIn(6) {
+			continue
+		} else if !isNew || !d.oneIn(8) {
+			op.Sets[0].Base = value.MakeDiff(base, t.shows)
+		}
+		t.step.Ops = []lens.Op{op}
+		g.edits, g.steps = g.edits+1, append(g.steps, t.step)
+	}
+	return g.steps
+}
+
+// changeWords adds a word to a text or a set, or removes one, or does both.
+func (d Dice) changeWords(old any, fresh string, isSet bool) value.Raw {
+	text, _ := old.(string)
+	words := strings.Fields(text)
+	members, _ := old.([]any)
+	for _, member := range members {
+		words = append(words, member.(string))
+	}
+	choice := d(8)
+	if choice < 3 && len(words) > 0 {
+		at := choose(d, d(len(words)), len(words)-1)
+		words = slices.Delete(words, at, at+1)
+	}
+	if word := choose(d, fresh, fresh, "gas", "the"); choice > 1 && !(isSet && slices.Contains(words, word)) {
+		words = slices.Insert(words, choose(d, d(len(words)+1), len(words)), word)
+	}
+	raw, _ := value.Encode(strings.Join(words, " ")) // any text can be encoded
+	if members = []any{}; isSet {
+		for _, word := range words {
+			members = append(members, word)
+		}
+		raw, _ = value.Encode(members)
+	}
+	return raw
+}
