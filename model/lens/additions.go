@@ -78,7 +78,7 @@ func changedWords(a, b string) (_, _ string) {
 
 // A removal is the work of finding which unseen additions a write has removed.
 type removal struct {
-	*write
+	write
 	rule       Rule
 	base, ours any
 	// pieces has the key of each piece that it removes. That is true if the piece may be from a rejected edit.
@@ -102,7 +102,7 @@ func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share) (
 	if c.contested() {
 		change = &c.Set
 	}
-	r := removal{write: w, rule: rule, base: change.Base.Apply(change.Value).Decode(), ours: change.Value.Decode(), taken: map[any]bool{}}
+	r := removal{write: *w, rule: rule, base: change.Base.Apply(change.Value).Decode(), ours: change.Value.Decode(), taken: map[any]bool{}}
 	r.room = slackOf(index) + bulk(r.base) + 2*bulk(r.ours)
 	if r.findPieces(set, change, old); len(r.pieces) == 0 {
 		return nil, nil

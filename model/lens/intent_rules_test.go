@@ -181,7 +181,13 @@ func (d *depot) toggle(t *tablet, field string) error {
 			return fmt.Errorf("law 3: nobody is told of losing %s", word)
 		}
 	}
-	if len(told) > 0 && word != "gas" && !(takesBack && isRespelled) {
+	spellsAlike := func(author string) bool {
+		return !slices.ContainsFunc(d.changes, func(c change) bool {
+			adds := strings.HasPrefix(c.fact, "hazards") && !strings.HasSuffix(c.fact, " goes")
+			return adds && c.author == author && c.position > t.seen && c.version != t.version && (l.upper || d.layouts[c.version].upper)
+		})
+	}
+	if len(told) > 0 && word != "gas" && !(takesBack && isRespelled && !slices.ContainsFunc(told, spellsAlike)) {
 		return fmt.Errorf("law 4: %v are told", told)
 	} else if !adds {
 		fact += " goes"

@@ -1,12 +1,14 @@
 package lens_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // Launch 1 of a tablet writes a job as its edit 8 to one space, and the job moves. A copy of that tablet, as launch 2,
@@ -104,6 +106,48 @@ func TestAMoveKeepsTheOrderOfAList(t *testing.T) {
 	for i := range arrivals[1:] {
 		if a, b := arrivals[i].Carried.Position(order), arrivals[i+1].Carried.Position(order); a >= b {
 			t.Errorf("item %d is at %q, and the next at %q", i, a, b)
+		}
+	}
+}
+
+// Ana, Cy and Di each add a word and a member, unaware of each other. The record then moves twice, to spaces with shorter and longer logs.
+// Bo, who is told what he would have been told at home, then takes back a rejected addition of Ana's word, or deletes the record.
+func TestAMoveKeepsWhoAddedWhat(t *testing.T) {
+	c := newCrew(map[string]any{"notes": "Pump.", "tags": []any{"old"}},
+		"{create: c, fields: {notes: {type: string, merge: text}, tags: {type: array, of: string, merge: set}}}")
+	for _, t := range []*tablet{c.tablet("ana", 1), c.tablet("cy", 1), c.tablet("di", 1)} {
+		c.position += 100
+		c.write(t, "update", map[string]any{"notes": "Pump. " + t.name, "tags": []any{"old", t.name}})
+	}
+	table := c.Translator().Catalog().Version(1).Tables[0].Slot
+	undo := lens.NamedOp{Op: "update", Set: map[string]any{"notes": "Pump.", "tags": []any{"old"}}, Base: map[string]any{"notes": "Pump. ana", "tags": []any{"old", "ana"}}}
+	for _, story := range []struct {
+		op   lens.NamedOp
+		seen uint64
+		want string
+	}{{undo, 101, "[ana ana]"}, {undo, 102, "[]"}, {lens.NamedOp{Op: "delete"}, 101, "[ana cy di]"}, {lens.NamedOp{Op: "delete"}, 102, "[cy di]"}} {
+		for _, bases := range [][]uint64{nil, {5}, {5, 9000}} {
+			arrival, seen := lens.Op{Kind: lens.Arrive, Carried: &lens.Carried{Record: *c.record().Clone()}}, story.seen
+			for i, base := range bases {
+				n := c.Translator().Renumber([]lens.Op{arrival}, fmt.Sprint("a:", i), fmt.Sprint("a:", i+1), base)
+				seen = n.Position(seen)
+			}
+			s, moved := lens.NewState(c.Translator()), new(lens.Record)
+			if err := wire.DecodeRecord(string(wire.AppendRecord(nil, &arrival.Carried.Record)), moved); err != nil {
+				t.Fatal(err)
+			}
+			s.Put(table, "r", moved)
+			story.op.Collection, story.op.ID = "c", "r"
+			from := &lens.Origin{Seen: seen, Revision: 1, Stamp: lens.Stamp{Position: 10_000, Version: 1, Author: "bo", Launch: 1}}
+			var told []string
+			for _, conflict := range must.Get(s.Edit(must.Get(c.Translator().Resolve(1, []lens.NamedOp{story.op})), from)) {
+				for loss := range c.Translator().Expand(conflict, s) {
+					told = append(told, loss.Lost.Author)
+				}
+			}
+			if fmt.Sprint(told) != story.want {
+				t.Errorf("after moves to %v, an %s that saw %d tells %v, and not %s", bases, story.op.Op, story.seen, told, story.want)
+			}
 		}
 	}
 }

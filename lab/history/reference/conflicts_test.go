@@ -11,7 +11,7 @@ import (
 )
 
 // Di saves the city unchanged, so she loses nothing to the last write, and an earlier writer of the city may have to be told instead.
-// That is Ana, unless Cy has replaced her city before, and she was told then.
+// That is Ana, unless Cy has replaced her city before, and she was told then. An edit that is only pending, in a layer, excuses nothing.
 func TestAValueThatHasBeenReplacedIsNotLostAgain(t *testing.T) {
 	catalog := schema.NewCatalog()
 	for _, source := range []string{
@@ -43,6 +43,12 @@ func TestAValueThatHasBeenReplacedIsNotLostAgain(t *testing.T) {
 			}
 			from := &reference.Origin{Stamp: reference.Stamp{Position: uint64(i + 1), Version: version, Author: w.author, Launch: 1}, Seen: 1, Head: 2, Latest: 2,
 				Saw: func(s reference.Stamp) bool { return s.Position == 1 || s.Author == w.author }}
+			if w.author == "di" {
+				pending := reference.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"city": "pending"}}
+				seenAll := *from
+				seenAll.Seen, seenAll.Saw = uint64(i), func(reference.Stamp) bool { return true }
+				space.Layer().Apply(translator, must.Get(translator.Resolve(2, []reference.NamedOp{pending})), &seenAll)
+			}
 			for _, c := range space.Apply(translator, must.Get(translator.Resolve(version, []reference.NamedOp{op})), from) {
 				if c.Required && c.Lost.Author == "ana" {
 					told = append(told, c.Won.Position)

@@ -293,7 +293,10 @@ func (s *Space) begin(t *Translator, op Op, index int, at *Origin) *record {
 	if r == nil {
 		r = &record{writers: map[schema.Slot]*cell{}}
 		if under := s.record(op.Key); under != nil {
-			r.born, r.deletion, r.cells, r.alive = under.born, under.deletion, slices.Clone(under.alive), slices.Clone(under.alive)
+			for _, c := range under.alive {
+				r.cells = append(r.cells, new(*c)) // a copy, since an edit marks the cells that it meets
+			}
+			r.born, r.deletion, r.alive = under.born, under.deletion, slices.Clone(r.cells)
 		}
 		s.records[op.Key] = r
 	}
