@@ -165,3 +165,20 @@ A reader who wrote none of these compared each with what it replaced.
 
 The reader made two changes that nobody else has checked. A large composite that is read with no time to spare must now [be answered](bugs/slow-composite-is-too-large.md), where 413 was expected.
 And the test of an earlier layout runs the sink once, so that without its fix it fails, where it hung.
+
+## The changes to the tests of text, sets and the reference since `343d60c`
+
+A reader who wrote none of them checked these.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| `a1ae799`: the reference excuses a lost write whose cell is `done` | **Weaker** than it should be, and mended | The rule is sound: the author has had to be told, or somebody who had seen the write has replaced it. With no excuse, the test of long chains fails, and with every write excused, a unit test does. But [a pending edit could set the mark](bugs/pending-edit-excuses-a-conflict.md) |
+| `4c51312`: each op is on top or not by itself | As strict | It is what the server does. With the mark spread over a record's ops again, `TestEachOpIsOnTopOrNotByItself` fails |
+| `06f95ee`: law 13 allows a conflict for a removal that saw the words in another order | Weaker, and it stands | That conflict is [the fix](bugs/moved-word-drops-not.md). The values are checked as before, and any other conflict still fails |
+| `06f95ee`: three vectors and a corner case of moved words expect a conflict | As strict | Each still expects one exact value. In one, the moved word now stays |
+| `c02ed9c`: the test of large clashes has 100 edits, and demands both sides | Stricter | It allows each edit the same 1,000 bytes, and one copy of the text in all |
+| `c02ed9c`: a kept member comes last in one vector | As strict | The set has the same members, and the order is still exact |
+| Law 9 leaves out shares | As strict | They are new, and change no value. The law still compares conflicts |
+| Law 3 of the merging fields covers every removal | Stricter | It covered only a take-back in the very next edit |
+| Law 4 allows a conflict for a take-back if any version respells the members | **Weaker**, and mended | It excused any loser. Each must now have added a member unseen, in another version, and one of the two versions must respell. That much is [the cost of a fix](bugs/late-undo-removes-addition.md) |
+| The second audit allows the conflict over a moved word | Weaker, and it stands | We read it. It needs a removal by the winner, of a word that the loser has on the other side of another |

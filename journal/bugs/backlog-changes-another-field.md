@@ -9,3 +9,5 @@
 **Test.** The vector "a write does not continue a cell that a later one has read" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** Such a backlog keeps a cell for each turn between the two fields.
+
+**Review.** With the fix taken out of Go, the vector fails. We tried nothing more.

@@ -9,3 +9,5 @@
 **Test.** The story "each further loss has a conflict, and no other write does" in `spec/vectors/lenses/contests.yaml`, and `TestAClashOverOneItemLeavesTheClaimsOnOthers` in `model/lens/losers_test.go`.
 
 **Cost.** One more fold to read such a conflict.
+
+**Review.** With every continuing write taken for a repeat, the story fails. We did not take out the claims on items.

@@ -9,3 +9,5 @@
 **Test.** `TestAChangeThatNoDeviceMadeHasNoDeviceTime` in `internal/edge/api/changes_test.go`.
 
 **Cost.** Encoding a change is somewhat slower. We did not measure it.
+
+**Review.** With the quicker encoder put back, the test fails. We tried nothing more.

@@ -9,3 +9,5 @@
 **Test.** The story "two changes that only look the same are a conflict" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** None.
+
+**Review.** With the fix taken out of Go, the story fails. We tried nothing more.

@@ -11,3 +11,5 @@ did absorb the addition, and was judged as another merge than the one that had b
 **Test.** `TestNoConflictIsShownThatTheReferenceRulesOut` in `lab/history/reference/chains_test.go`.
 
 **Cost.** None. Conflicts that are stored already are shown as before.
+
+**Review.** With the last reader left out of the context, the test now passes, and some 800 crowded histories of 50 edits show the same conflicts. The likely reason is that a conflict's write is no longer added to an earlier sum when it is read. The rule stays for a write that continues a cell, but **no test shows that it is needed**.

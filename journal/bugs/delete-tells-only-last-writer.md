@@ -9,3 +9,5 @@
 **Test.** `TestEverybodyWhoseMergedWorkIsLostIsTold` in `model/lens/merging_test.go`, and "a delete tells everybody whose merged words it hid" in `js/client/test/merging.test.ts`.
 
 **Cost.** A new flag of a cell, with a stamp for each such writer until somebody who has seen them writes the field. It keeps the last 256, so that a counter which thousands of devices share stays small.
+
+**Review.** With no earlier writers named, the Go test fails. A delete after two moves tells just the writers whom it had not seen: `TestAMoveKeepsWhoAddedWhat` in `model/lens/move_test.go`, which fails if a move does not renumber them.

@@ -9,3 +9,5 @@
 **Test.** `TestAnEditOnTopTakesNothingBackThatItsAuthorHasSeenMerged` in `model/lens/ontop_test.go`.
 
 **Cost.** One more cell, until a plain write ends the chain.
+
+**Review.** The test passes with this rule alone taken out, because [a later fix](removal-cancelled-by-applied-addition.md) covers its case too. It fails with both taken out.

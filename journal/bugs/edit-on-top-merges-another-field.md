@@ -9,3 +9,5 @@
 **Test.** `TestAnEditOnTopThatHasMissedNothingMergesNoOtherField` in `model/lens/ontop_test.go`. The law also compared what lies beyond a lens over items, which section 8.8 of the specification lets differ in a contest. For a write that only feeds such a lens, it now compares the written field. Nor does it demand exact figures of a sum that is added to an earlier one and may round. The laws' own log also kept two equal cells of one edit after one had been absorbed.
 
 **Cost.** Such cells name fewer slots.
+
+**Review.** With the fix taken out of Go, the test fails. We tried nothing more.

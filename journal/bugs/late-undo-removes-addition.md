@@ -9,3 +9,5 @@
 **Test.** The stories "two people make the same addition" and "two versions make the same addition" in `spec/vectors/lenses/contests.yaml`, and `TestALargeSharedAdditionIsNotTakenBackInSilence` in `model/lens/merging_test.go`. Law 3 of `model/lens/intent_rules_test.go` now covers every take-back before a sync.
 
 **Cost.** A new flag of a cell, with at most 256 stamps and 16 KiB. Past that a share stands for any word, so a removal by somebody who has not seen it is a needless conflict. To take back an addition can also be one if it raced through a lens that respells the members, such as one to capitals, since applying an edit runs no lens. A write to a field that has shares is cut into words.
+
+**Review.** With shares no longer passing to a plain cell, the vectors fail. Random backlogs with rejected edits found [a take-back that ended a colleague's share](take-back-ends-colleagues-share.md), which is fixed. Shares survive two moves (`TestAMoveKeepsWhoAddedWhat` in `model/lens/move_test.go`). They go with an erased record or field, also from a cell of another version (`TestAnErasureLeavesNoValueInTheSharesOfACell` in `internal/shard/space/erase_shares_test.go`). A member that another version has removed can stay in them until such an erasure, or until newer shares push it out.

@@ -9,3 +9,5 @@
 **Test.** The story "a part that has lost to a value which its version cannot read" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play. The laws in `model/lens/intent_test.go` no longer excuse this.
 
 **Cost.** None.
+
+**Review.** With the new clause taken out of Go, the vector fails. The reference still agrees on the conflicts of long chains.

@@ -9,3 +9,5 @@
 **Test.** The story "a member that is put back stays" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play. `TestEveryMergingEditDoesWhatItsAuthorMeant` in `model/lens/intent_rules_test.go` found it.
 
 **Cost.** One more cell for each such change of mind.
+
+**Review.** With the rule for sets taken out of Go, the vector fails. A text had [the same fault](word-written-again-is-lost.md) after a rejected edit, which is fixed.

@@ -9,3 +9,5 @@
 **Test.** `TestEveryTabletsItemArrivesAndNobodyIsTold` in `model/lens/losers_test.go`.
 
 **Cost.** As for the limit of 32 merges.
+
+**Review.** With a context of four or more cells left out of its conflict, the test fails. We tried nothing more.

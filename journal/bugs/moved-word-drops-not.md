@@ -9,3 +9,5 @@
 **Test.** `TestWordsThatMayBeNewAreNeverDroppedInSilence` in `model/threeway/text_test.go`, and the vectors on moved words in `spec/vectors/lenses/merging.yaml`. The two tests of repeated words beside it check their number and order, which nothing did. They found no further fault.
 
 **Cost.** More conflicts. To cut and paste words that a colleague changes is one. So is an edit in 9 of the 300 crowded histories of law 13, whose texts still end exactly right.
+
+**Review.** With the earlier merge put back, the first test fails. We read the changed vectors and law 13, which excuses a conflict only for a removal that saw the words in another order. Random backlogs of repeated words gave the same conflicts in Go, TypeScript and the reference.

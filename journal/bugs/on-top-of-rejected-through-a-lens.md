@@ -9,3 +9,5 @@
 **Test.** `TestAnEditOnTopOfARejectedOneLeavesThatOut` in `model/lens/ontop_test.go`, in the cases with a field that a lens introduces.
 
 **Cost.** None.
+
+**Review.** With such a write left plain, the test fails. We tried nothing more with a field that has no value.

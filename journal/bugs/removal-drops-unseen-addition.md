@@ -9,3 +9,5 @@
 **Test.** `TestToTakeBackARejectedAdditionIsAConflictWithAColleagues` in `model/lens/merging_test.go`, the story "a member is removed by somebody who has not seen its last addition" in `spec/vectors/lenses/contests.yaml`, and law 3 of `model/lens/intent_rules_test.go`.
 
 **Cost.** A set keeps a stamp and a second copy of the members for each edit whose additions it still has, up to 256 edits and 16 KiB. One who removes a member while further behind than that gets a needless conflict.
+
+**Review.** With no share for a lone addition, the test and the vectors fail. We tried the same with [words, and with members that a lens respells](rejected-words-taken-back.md), which are fixed but for [one case](respelled-member-put-back.md).

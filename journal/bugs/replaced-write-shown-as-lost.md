@@ -9,3 +9,5 @@
 **Test.** The vector "a part that is changed again is lost only by the last to have changed it" in `spec/vectors/lenses/chains.yaml`.
 
 **Cost.** None.
+
+**Review.** With the fix taken out of Go, the vector fails. We tried nothing more.

@@ -9,3 +9,5 @@
 **Test.** `TestSentencesThatEndAlikeKeepTheirOwnWords` in `model/threeway/text_test.go`, and the stories "sentences that end alike" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** Some texts merge differently, so nodes and devices must be upgraded together.
+
+**Review.** With the fix taken out of Go, the Go test fails. We tried nothing more.

@@ -13,3 +13,5 @@ Only a cell in the context can show that its change stands. Chained conflicts an
 "a change stands although the write does not read its cell" in `js/client/test/chains.test.ts`.
 
 **Cost.** None. Conflicts that are stored already are shown as before.
+
+**Review.** With the fix taken out of Go, the Go test fails. We tried nothing more.

@@ -9,3 +9,5 @@
 **Test.** `TestClashesHaveBothSidesAndAreBoundedByTheirEdits` in `model/lens/merging_test.go`. It replaces a test that demanded the omission, and bounds the bytes of 100 such edits where that bounded one.
 
 **Cost.** Such a clash starts a chain, which lasts until somebody who has seen it writes the field. Its conflict stores the large text once.
+
+**Review.** With the merge no longer deferred, the test fails. It allows each edit the 1,000 bytes that the old one did, besides one copy of the text. We tried nothing more.

@@ -9,3 +9,5 @@
 **Test.** The stories "a value that does not convert still merges" and "so does one that the newest version rounds off" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** A contested cell names one more slot for each part that has been converted.
+
+**Review.** With the fix taken out of Go, the first story fails. We tried nothing more.

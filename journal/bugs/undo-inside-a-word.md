@@ -9,3 +9,5 @@
 **Test.** The stories "a backlog that takes back a part of one word, number or choice" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Such a backlog over an unseen write keeps a small cell for each edit, until somebody writes the field who has seen them all.
+
+**Review.** With changes to a number or a choice joined again, the stories fail. We did not take out the rule for words.

@@ -9,3 +9,5 @@
 **Test.** The story "additions that cancel out, over a sum that was cleared" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** None.
+
+**Review.** With the fix taken out of Go, the story fails. We tried nothing more.

@@ -9,3 +9,5 @@
 **Test.** The story "to take back an addition leaves a colleague's, though only the other version has the rule" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** None.
+
+**Review.** With the two writes kept apart in Go, the vector fails. Random backlogs with rejected edits showed that to join them [can leave a word that was cut](word-cut-again-stays.md).

@@ -9,3 +9,5 @@
 **Test.** "an edit of many writes to ... does not look at every cell for each" in `js/client/test/chains.test.ts`, and `TestASurveyChangesNoResultAndServesManyWrites` in `model/lens/survey_test.go`.
 
 **Cost.** A long record holds its survey in memory. Ops that each follow other pending edits share no answers, and cost what they did.
+
+**Review.** With the survey turned off, the Go test fails. We did not repeat the timings.

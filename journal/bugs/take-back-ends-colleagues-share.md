@@ -1,0 +1,11 @@
+# After one person took back a tag, another could remove a colleague's in silence
+
+**How it showed.** Ana added the tag "gas" in one version. Cy added it in another and took it back, which rightly left Ana's. Bo, who had it only from a rejected edit, then removed it. It went, and Ana was not told.
+
+**Cause.** Cy's removal ended [every share](late-undo-removes-addition.md) in the tag, although his two writes had become one cell that removed nothing.
+
+**Fix.** Such a removal ends only its author's own share.
+
+**Test.** `TestAnAdditionThatIsTakenBackAtOnceLeavesAColleaguesShare` in `model/lens/additions_test.go`.
+
+**Cost.** None.
