@@ -194,6 +194,6 @@ func TestToTakeBackRejectedWordsIsAConflictWithAColleagues(t *testing.T) {
 	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
 	conflicts := must.Get(c.Edit(ops, &lens.Origin{Seen: 1, Revision: 1, Stamp: lens.Stamp{Position: 4, Version: 1, Author: "bo", Launch: 1, Seq: 2}}))
 	if got := c.tablet("", 1).read()["notes"]; got == "Pump 7." && len(conflicts) == 0 {
-		t.Errorf( "the notes are %q, with no conflict", got)
+		t.Errorf("the notes are %q, with no conflict", got)
 	}
 }

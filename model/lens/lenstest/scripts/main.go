@@ -50,7 +50,7 @@ func main() {
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, sums %d", *seed, i), lenstest.SumsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/4))
 		check(err)
 		check(encoder.Encode(script))
-		script, err = lenstest.Answered(fmt.Sprintf("seed %d, words %d", *seed, i), lenstest.WordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/5))
+		script, err = lenstest.Answered(fmt.Sprintf("seed %d, words %d", *seed, i), lenstest.WordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript))
 		check(err)
 		check(encoder.Encode(script))
 		script, err = lenstest.Texts(dice, editsPerScript)
