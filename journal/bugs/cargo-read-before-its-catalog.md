@@ -9,3 +9,5 @@
 **Test.** `TestNoCargoIsReadFromBeforeItsCatalog` in `internal/shard/space/move_test.go`. It shows that the read is refused at that moment, and not the whole race.
 
 **Cost.** None.
+
+**Review.** Without the guard, the test fails. Nothing else was run against it.

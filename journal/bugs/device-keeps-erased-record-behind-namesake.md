@@ -10,3 +10,5 @@ A device that has left the space gets the same answer when it asks. An erased ch
 **Test.** `TestADeviceForgetsAnErasedRecordWhoseIDIsInUseAgain` in `client/erase_test.go`, and "a device forgets an erased record whose id is in use again" in `js/client/test/erasure.test.ts`.
 
 **Cost.** An erase op has a new meaning. A rejected edit whose author had seen nothing of the space loses its values on the device even if it was for the namesake. The server keeps that edit.
+
+**Review.** With the Go client blind to the last position, or dropping all the id's conflicts, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestRulesAreNotTriedOnTheOpsOfAMove` in `internal/edge/api/rules_test.go`.
 
 **Cost.** None.
+
+**Review.** With every kind of op judged, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestALeaderDeletesTheBytesOfAnErasedFileThatADeadNodeHasLeft` in `internal/edge/files/files_test.go`.
 
 **Cost.** The leader lists the files of each space that has trash twice a minute.
+
+**Review.** With leaders deleting nothing, the test fails. Nothing else was run against it.

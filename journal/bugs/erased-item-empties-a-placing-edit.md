@@ -9,3 +9,5 @@
 **Test.** `TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces` in `client/erase_test.go`, and one of nearly that name in `js/client/test/erasure.test.ts`.
 
 **Cost.** None.
+
+**Review.** With the Go client emptying the op, the test fails. Nothing else was run against it.

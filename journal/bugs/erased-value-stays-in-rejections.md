@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureLeavesNoValueInARejection` in `internal/shard/space/erase_test.go`.
 
 **Cost.** The reasons of some rejections that had nothing to do with the record are erased too. Their codes stay.
+
+**Review.** With the reasons of edits that are not kept left alone, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestToEraseANamesakeThatHasMovedInSparesTheEarlierRecord` in `internal/shard/space/erase_test.go`. The model in `once_test.go` no longer excuses the case. It also demands that an erasure takes all of its job's kept edits, and no others. On devices, `TestAPendingEditOutlivesTheErasureOfANamesakeThatHasComeBack` in `client/erase_test.go`, and the same in `js/client/test/erasure.test.ts`.
 
 **Cost.** A move carries one more number for each record, and writes one more row for it in both spaces. Those rows never expire.
+
+**Review.** With every edit taken to be for the last record of its id, the test fails. Nothing else was run against it.

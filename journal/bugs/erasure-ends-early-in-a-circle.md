@@ -10,3 +10,5 @@ A call that named an earlier space, in which the erasure was under way, finished
 **Test.** `TestAnErasureEndsInNoSpaceBeforeItIsDoneInAll` in `internal/shard/routing/erase_test.go`.
 
 **Cost.** One more step of the erasure's command. An erasure of over 4,096 files searches its space once for each 4,096.
+
+**Review.** With each space closed at once, the test fails. Two callers erased a record that had gone to and fro, and whose photos took two rounds in each space. Both spaces had erased all when either call returned (`TestAnErasureOfSeveralRoundsReachesEverySpace`).

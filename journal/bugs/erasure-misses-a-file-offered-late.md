@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureFindsAFileThatWasOfferedAfterItsBareHashHadLeftTheLog` in `internal/shard/space/mentions_test.go`.
 
 **Cost.** With such a catalog, every space opens each entry of its log before it trims it, and keeps a row for each value that has 64 hexadecimal digits. That row has one more field.
+
+**Review.** With mentions only for the files that a space has, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureEndsThoughARejectedEditGaveItsRecordAChildWithNoProperID` in `internal/shard/space/erase_files_test.go`.
 
 **Cost.** None.
+
+**Review.** With an improper id planned as any other, the test fails. Nothing else was run against it.

@@ -13,3 +13,5 @@ Both cases now take under a minute, and the other group's longest wait was 0.5 s
 `TestALateAnnouncementDoesNotEndAnErasureBetweenItsRounds` in `internal/shard/space/erase_test.go`.
 
 **Cost.** The command that announces an erasure has one more field. Records of a collection that can itself have children, such as folders, needed [another fix](erasure-of-many-folders-crawls.md), which also made rounds smaller.
+
+**Review.** With rounds of any size, the test fails. [A later entry](erasure-of-many-folders-crawls.md) has measurements.

@@ -10,3 +10,6 @@ On a busy machine, with ids of 250 bytes, announcing a round took about 50 ms.
 **Test.** `TestAnErasureOfVeryManyFoldersGoesInRounds` in `internal/shard/space/erase_rounds_test.go`.
 
 **Cost.** There are two to ten times as many rounds. Each still reads the space's history, so the time grows with the number of rounds times the size of that.
+
+**Review.** With rounds of any size, the test fails. Another group sent 100 edits a second to the same shard, on one node, at a load average of 20 to 70 on 32 cores.
+While 200,000 children of one folder were erased, in 30 s, its ack p99 was 58 ms. For a tree of 100,000 with ids of 200 bytes, in 20 s, it was 52 ms. Children that had been rejected [broke P17](erasure-of-rejected-children-stalls-a-shard.md), which is fixed.

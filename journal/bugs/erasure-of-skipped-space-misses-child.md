@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit` in `internal/shard/routing/erase_test.go`.
 
 **Cost.** One more row for each child in each skipped space, which expires with its address. Such an erasure needs the first space's shard.
+
+**Review.** Without the wait, the test passed. It now also demands that nothing is erased before the edit has arrived, and fails that way.

@@ -12,3 +12,5 @@ A record that has been in one space twice met this case too, and has [its own en
 **Test.** `TestAnErasureIsNotTakenOverFromAnEarlierSpace` in `internal/shard/routing/erase_test.go`.
 
 **Cost.** None.
+
+**Review.** With an erasure let into a space that sent it none of its records, the test fails. Nothing else was run against it.

@@ -10,3 +10,5 @@ first crew then overwrote one of the new job's photos by a late edit, and put it
 **Test.** `TestAGuestThatHasGoneForGoodGivesNoClaimOnItsID` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** With the note never dropped, the test fails. Nothing else was run against it.

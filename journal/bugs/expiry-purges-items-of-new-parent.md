@@ -9,3 +9,5 @@
 **Test.** `TestAnItemDoesNotExpireWithANamesakeOfItsParent` in `internal/shard/space/links_test.go`.
 
 **Cost.** None.
+
+**Review.** With only the slot compared, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAnyNumberOfWritersCanBeForbidden` in `internal/shard/space/standing_test.go`.
 
 **Cost.** One small row for each further writer, which stays unless its access returns.
+
+**Review.** With no entry moved to a row of its own, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAForwardedEditIsAppliedOnceHoweverLongItsDeliveryTakes` in `internal/shard/space/again_test.go`.
 
 **Cost.** One small row, with any rejections, stays for each launch and move that had late edits.
+
+**Review.** With such a writer forgotten as any other, the test fails. Nothing else was run against it.

@@ -6,6 +6,8 @@
 
 **Fix.** Each write has a mark of its own.
 
-**Test.** `TestAHeldEditAndItsRetryCountOnceThoughOneHasLostAField` in `internal/shard/space/again_test.go`.
+**Test.** `TestAHeldEditAndItsRetryCountOnceThoughOneHasLostAField` and `TestARetryCountsOnceAfterItsHeldEditWasAppliedWithoutAField` in `internal/shard/space/again_test.go`.
 
 **Cost.** A retried edit leaves one or two marks for each field, where it left one for each op. Older marks match no retry.
+
+**Review.** With marks that depend on the whole op, the first test passed, since neither copy loses a field in it any more. The second was added, and fails that way.

@@ -10,4 +10,4 @@
 
 **Cost.** A refusal may be logged under the launch of held edits.
 
-**Review.** A delete of the parent, and a delete that was undone, were tried. [Both went wrong](held-edit-blames-the-wrong-delete.md), and are fixed.
+**Review.** Without the fix, the test fails. A delete of the parent, and a delete that was undone, were tried. [Both went wrong](held-edit-blames-the-wrong-delete.md), and are fixed.

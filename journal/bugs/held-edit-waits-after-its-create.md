@@ -9,3 +9,5 @@
 **Test.** `TestAHeldEditIsDueOnceTheRecordThatItAwaitsIsThere` in `internal/shard/space/held_test.go`.
 
 **Cost.** A held edit's row may name a record.
+
+**Review.** With no record noted, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAHeldLateEditIsStillALateEdit` in `internal/shard/space/again_test.go`.
 
 **Cost.** A kept edit has an optional last field.
+
+**Review.** With the move left out of the kept edit, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAHeldWriteToAWholeFieldLeavesThePartThatItsDeviceHasWrittenSince` in `internal/shard/space/again_test.go`.
 
 **Cost.** None.
+
+**Review.** With no part taken out, the test fails. Nothing else was run against it.

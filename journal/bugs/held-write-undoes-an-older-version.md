@@ -9,3 +9,5 @@
 **Test.** `TestAHeldWriteYieldsToWhatItsDeviceHasSinceChangedInAnOlderVersion` in `internal/shard/space/held_test.go`.
 
 **Cost.** None.
+
+**Review.** With the parts of older versions passed over, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestANumberThatCannotBeComparedIsNotAcknowledged` in `internal/shard/space/decide_test.go`.
 
 **Cost.** A true repeat from more than 65,536 edits ago is refused too. An idle HTTP writer keeps its digests.
+
+**Review.** With a number that has no digest taken to match, the test fails. Nothing else was run against it.

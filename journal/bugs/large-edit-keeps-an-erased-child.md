@@ -9,3 +9,5 @@
 **Test.** `TestALargeDraftLosesTheChildThatAnEarlierEditGaveAnErasedRecord` in `internal/shard/space/erase_search_test.go`.
 
 **Cost.** None.
+
+**Review.** With the run's other edits ignored, the test fails. Nothing else was run against it.

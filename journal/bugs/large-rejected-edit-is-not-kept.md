@@ -10,3 +10,5 @@ If another erasure has been announced in between, it is searched again.
 **Test.** `TestARejectedEditOfAnySizeIsKeptInASpaceWithAnErasedRecord` in `internal/edge/api/erase_test.go`, and `internal/shard/space/erase_search_test.go`.
 
 **Cost.** A new refusal, a new read, and an optional part of a batch. Such an edit is proposed twice.
+
+**Review.** With what is left of the draft dropped, the test fails. Nothing else was run against it.

@@ -11,4 +11,4 @@ An admin is not listed, since a back office uploads files for others' edits, and
 
 **Cost.** Two rows have a new field. A file that one subject uploads, and that only another's late edit names, is left to the collector.
 
-**Review.** A file that an admin had just uploaded could still be erased, even if the writer offered it too. [That is narrowed](late-edit-erases-an-admins-file.md).
+**Review.** Without the fix, the test fails. A file that an admin had just uploaded could still be erased, even if the writer offered it too. [That is narrowed](late-edit-erases-an-admins-file.md).

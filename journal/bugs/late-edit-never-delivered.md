@@ -10,3 +10,5 @@ as `too_large`, and kept.
 **Test.** `TestALateEditThatGrowsOnItsWayGetsAVerdict` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** With both limits lifted, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAnEditFromBeforeAForgottenMoveNeverReachesANamesake` in `internal/shard/space/erase_test.go`. The model in `once_test.go` no longer drops such edits.
 
 **Cost.** An edit from before a space's last departure reads one more row for each record that it names.
+
+**Review.** With such an edit let through, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestALateChildOfAnErasedRecordIsErasedWhereItsParentWent` in `internal/shard/space/erase_test.go`.
 
 **Cost.** None.
+
+**Review.** With no edit let past an erased record, the test fails. Nothing else was run against it.

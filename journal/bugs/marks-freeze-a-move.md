@@ -13,4 +13,4 @@ That also ends a move that is stuck already.
 **Cost.** None.
 
 **Review.** The original case [failed again](marks-ahead-freeze-a-move.md) after a later change, and now passes. The test had come to pass without the fix. It now
-also asks that the marks go ahead, and fails if their ids are not counted.
+also asks that the marks go ahead, and fails if their ids are not counted. With all the marks put in the command, it fails without the refusal too.

@@ -11,3 +11,5 @@ record always name the same parent. Go, TypeScript, the reference and the specif
 **Test.** "text that merges becomes a reference that cascades" in `spec/vectors/lenses/merging.yaml`.
 
 **Cost.** Two racing writes to such a field are a conflict, where they were merged.
+
+**Review.** With the rule left on such a slot in Go, the test fails. Nothing else was run against it.

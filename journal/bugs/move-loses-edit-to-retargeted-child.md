@@ -9,3 +9,5 @@
 **Test.** `TestAChildIsFrozenByAReferenceThatAMigrationHasRedirected` in `internal/shard/space/links_test.go`.
 
 **Cost.** None.
+
+**Review.** With only a field's first table kept, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestAReferenceToAnErasedIDIsNoParent` in `internal/shard/space/links_test.go`.
 
 **Cost.** None.
+
+**Review.** With an erased id taken for a parent, the test fails. Nothing else was run against it.

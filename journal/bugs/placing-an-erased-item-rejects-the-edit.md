@@ -9,3 +9,5 @@
 **Test.** `TestToPlaceAnErasedItemDoesNotRejectAnEdit` in `internal/shard/space/erase_test.go`.
 
 **Cost.** None.
+
+**Review.** With a position taken for a write, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestNoExcerptIsPreparedFromBeforeItsCatalog` in `internal/shard/space/rules_test.go`.
 
 **Cost.** None.
+
+**Review.** Without the wait for the catalog's row, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestARedactionThatAQuarantinePutOffIsMadeOnRelease` in `internal/shard/space/erase_test.go`.
 
 **Cost.** None.
+
+**Review.** With nothing queued by a release, the test fails. Nothing else was run against it.

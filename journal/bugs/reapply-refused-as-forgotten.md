@@ -9,3 +9,5 @@
 **Test.** `TestAnAdminCanApplyAnEditAgainLongAfterTheLastTime` in `internal/shard/space/again_test.go`.
 
 **Cost.** None.
+
+**Review.** With an admin's repeat checked as a device's edit is, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** "a second try restores a parent that has moved", in `TestMoves` in `internal/edge/api/move_test.go`.
 
 **Cost.** None.
+
+**Review.** With no restores added by the new space, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestASecondTryRestoresTheRecordsToWhichReferencesCascade` in `internal/edge/api/move_test.go`.
 
 **Cost.** None.
+
+**Review.** With either space following only parents, the test fails. Nothing else was run against it.

@@ -10,4 +10,4 @@
 
 **Cost.** A new command and a new read between nodes. The records stay frozen while the marks are sent, so [those are limited to 64 MiB](marks-ahead-freeze-a-move.md).
 
-**Review.** A writer could use this to [keep records frozen](marks-ahead-freeze-a-move.md).
+**Review.** A writer could use this to [keep records frozen](marks-ahead-freeze-a-move.md). With no marks sent ahead, the test fails. An HTTP writer's edit, with a conflict and without, still counted once after a move that was refused when its marks had gone ahead, and a second that succeeded (`TestAnHTTPEditCountsOnceThoughItsMarksHaveGoneAhead`).

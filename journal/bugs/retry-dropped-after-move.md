@@ -9,3 +9,5 @@
 **Test.** `TestTheTicketsOfTwoSpacesAreNotConfused` and `TestALateEditThatIsRetriedAndAppliedAgainCountsOnce` in `internal/shard/space/again_test.go`.
 
 **Cost.** A kept edit has an optional last field.
+
+**Review.** With tickets left as they are by a move, the test fails. Nothing else was run against it.

@@ -9,3 +9,5 @@
 **Test.** `TestARecordThatComesBackAfterTheRulesHaveLookedDoesNotMove` in `internal/shard/routing/erase_test.go`.
 
 **Cost.** None.
+
+**Review.** With the position ignored, the test fails. Nothing else was run against it.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** Edits that write the very same were still listed once. [That is fixed](twin-refusals-listed-as-one.md).
+**Review.** Without the fix in Go, the test fails. Edits that write the very same were still listed once. [That is fixed](twin-refusals-listed-as-one.md).

@@ -146,8 +146,11 @@ func TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit(t *testing.T) {
 			j.check(j.LayTrail(t.Context(), j.space('a'), ana, j.space(letter)))
 		}
 		j.check(j.HoldMoves(t.Context(), true))
+		waited := false
 		j.erase(told[len(told)-1], func(plan space.ErasurePlan) {
-			if plan.Busy {
+			if waited = waited || plan.Busy; !waited && !plan.More.IsEmpty() {
+				t.Errorf("by way of %s, the erasure begins before the edit has arrived", way)
+			} else if plan.Busy {
 				j.check(j.HoldMoves(t.Context(), false))
 				j.check(j.addPhoto())
 			}

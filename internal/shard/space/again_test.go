@@ -226,6 +226,18 @@ func TestAHeldEditAndItsRetryCountOnceThoughOneHasLostAField(t *testing.T) {
 	y.holds(crew, "j", "used", "15")
 }
 
+func TestARetryCountsOnceAfterItsHeldEditWasAppliedWithoutAField(t *testing.T) {
+	y := startYard(t, "j")
+	y.publishRules(riskyNotes)
+	edit := y.edit(crew, add("j", 10, 15, "notes", "n", "title", "Pmup"))
+	verdict := y.gets(lens.RuleUndecided, van, crew, edit)
+	y.gets("", van, crew, y.edit(crew, change("j", map[string]any{"title": "Pump"})))
+	y.mend()
+	y.holds(crew, "j", "title", "Pump")
+	y.gets("", van, crew, y.retried(van, crew, verdict, edit))
+	y.holds(crew, "j", "used", "15")
+}
+
 // Mallory names the held edit's ticket in writes that change nothing, and that the rule therefore allows.
 func TestAForgedTicketStopsNoOtherWrite(t *testing.T) {
 	y := startYard(t, "j")

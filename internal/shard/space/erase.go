@@ -23,7 +23,8 @@ import (
 //
 // A record can have millions of children, which would not fit in one row or one answer. So the steps are taken in rounds
 // of roundBytes. A round has the root, and other records only together with all that is below them. After a full round, Close
-// forgets all but the root, and the erasure goes on from there.
+// forgets all but the root, and the erasure goes on from there. The root is announced only in the last round, since that redacts
+// its conflicts, which may be all that names a child that was never created.
 //
 // An erased field is an entry in the catalog, after which every space goes through the same steps with no records.
 // journal/erasure.md has the alternatives.
@@ -354,14 +355,17 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 	m.set(s.key(kindName), wire.AppendUint(nil, s.records))
 }
 
-func (s *state) announce(e *Erasure, now uint64) error {
-	m := s.machine
+func (s *state) announce(open *Erasure, now uint64) error {
+	m, e := s.machine, *open
+	if roomInRound(e.Records) <= 0 {
+		e.Records = slices.DeleteFunc(slices.Clone(e.Records), func(record ErasedRecord) bool { return record.Key == e.Root })
+	}
 	ops := e.ops(s.spared)
 	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
 		s.logOwn(now, ops[:announcedOps])
 	}
 	s.logOwn(now, ops)
-	e.Position = s.head
+	e.Position, open.Position = s.head, s.head
 	m.set(s.erasureKey(erasureDone).number(s.head), e.append(nil))
 
 	var summary erasures

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -210,7 +211,7 @@ func (v *View) leftFor(q *ErasureQuestion) (left []ErasedRecord) {
 }
 
 // withDescendants adds the records that are bound to some, at any depth. Those include records that exist only in the
-// past: an item that has expired, or one whose create was rejected. Of the records that are now below the root, it adds only
+// past: an item that has expired, or one whose create was rejected. Of those that only the root leads to, it adds only
 // as many as the round has room for, the lowest first. So the root still leads to the rest.
 func (v *View) withDescendants(root wire.Key, records []ErasedRecord) []ErasedRecord {
 	if len(records) == 0 {
@@ -250,54 +251,58 @@ func (v *View) withDescendants(root wire.Key, records []ErasedRecord) []ErasedRe
 	for _, record := range records {
 		known[record.Key] = max(known[record.Key], record.Through)
 	}
-	room := roomInRound(records)
-	add := func(child wire.Key, through uint64) {
-		if known[child] < through && lens.IsID(child.ID) && !v.hasErased(child, through) { // see [redaction.orphans]
-			known[child], records = through, append(records, ErasedRecord{Key: child, Through: through})
-			room -= records[len(records)-1].size()
-		}
+	isNew := func(child ErasedRecord) bool { // see [redaction.orphans]
+		return known[child.Key] < child.Through && lens.IsID(child.ID) && !v.hasErased(child.Key, child.Through)
 	}
-	completed := 0
-	complete := func() { // adds all that is below the records, but for the root's present children
-		for ; completed < len(records); completed++ {
-			parent := records[completed]
-			if parent.Through == forEver && parent.Key != root {
-				for _, child := range v.childrenOf(parent.Key) {
-					add(child, forEver)
-				}
-			}
-			for _, child := range formerly[parent.Key] {
-				switch {
-				case child.position > parent.Through || known[child.record] == forEver:
-				case parent.Through == forEver && v.isVacant(&child):
-					add(child.record, forEver)
-				case child.expired: // another record may have its id now
-					add(child.record, child.position)
-				}
+	childrenOf := func(parent ErasedRecord) (children []ErasedRecord) {
+		if parent.Through == forEver {
+			for _, child := range v.childrenOf(parent.Key) {
+				children = append(children, ErasedRecord{Key: child, Through: forEver})
 			}
 		}
-	}
-	complete()
-	// The path is from the root down, since a writer can make the tree deeper than a stack.
-	type step struct {
-		record    wire.Key
-		unvisited []wire.Key
-	}
-	var path []step
-	if known[root] == forEver && room > 0 {
-		path = append(path, step{root, v.childrenOf(root)})
-	}
-	for visited := map[wire.Key]bool{}; len(path) > 0 && room > 0; {
-		last := &path[len(path)-1]
-		if len(last.unvisited) == 0 {
-			add(last.record, forEver)
-			complete()
-			path = path[:len(path)-1]
-			continue
+		for _, former := range formerly[parent.Key] {
+			child := ErasedRecord{Key: former.record, Through: forEver}
+			if former.position > parent.Through || known[child.Key] == forEver {
+				continue
+			} else if parent.Through != forEver || !v.isVacant(&former) {
+				if child.Through = former.position; !former.expired { // if it has expired, another record may have its id now
+					continue
+				}
+			}
+			if isNew(child) {
+				children = append(children, child)
+			}
 		}
-		child := last.unvisited[0]
-		if last.unvisited = last.unvisited[1:]; !visited[child] && known[child] != forEver {
-			visited[child], path = true, append(path, step{child, v.childrenOf(child)})
+		return children
+	}
+	room, visited := roomInRound(records), maps.Clone(known)
+	addBelow := func(top ErasedRecord) {
+		// The path is from the top down, since a writer can make the tree deeper than a stack.
+		type step struct {
+			record    ErasedRecord
+			unvisited []ErasedRecord
+		}
+		for path := []step{{top, childrenOf(top)}}; len(path) > 0 && (room > 0 || top.Key != root); {
+			last := &path[len(path)-1]
+			if len(last.unvisited) == 0 {
+				if done := last.record; isNew(done) {
+					known[done.Key], records, room = done.Through, append(records, done), room-done.size()
+				}
+				path = path[:len(path)-1]
+				continue
+			}
+			child := last.unvisited[0]
+			if last.unvisited = last.unvisited[1:]; visited[child.Key] < child.Through {
+				visited[child.Key], path = child.Through, append(path, step{child, childrenOf(child)})
+			}
+		}
+	}
+	given := slices.Clone(records)
+	for _, isRoot := range []bool{false, true} {
+		for _, record := range given {
+			if isRoot == (record.Key == root) {
+				addBelow(record)
+			}
 		}
 	}
 	return records

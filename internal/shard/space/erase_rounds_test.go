@@ -2,10 +2,12 @@ package space
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // However the folders are nested, and however long their ids, no command has to go through more than about a round of them.
@@ -26,26 +28,70 @@ func TestAnErasureOfVeryManyFoldersGoesInRounds(t *testing.T) {
 			}
 		}
 		y.foldAll()
-		largest, question := 0, must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: y.inspection(id(0))}))
-		for done := false; !done; {
-			plan := must.Get(PlanErasure.Answer(must.Get(y.Query(question))))
-			switch largest = max(largest, len(plan.Open.Records)); {
-			case !plan.More.IsEmpty():
-				for more := true; more; more = plan.Added() {
-					y.execute(plan.Add(crew, "ops", 1))
-				}
-			case plan.Open.Position == 0:
-				y.execute(plan.Announce(crew, 1))
-			default:
-				y.execute(plan.Open.Close(crew))
-				y.steps()
-				done = !plan.Partial
-			}
-		}
+		largest := y.eraseInRounds(y.inspection(id(0)))
 		y.view(crew, func(v *View) {
 			if v.Count() != 1 || largest > lens.MaxOps {
 				t.Errorf("%s: %d records are left, and a round has had %d", shape, v.Count(), largest)
 			}
 		})
 	}
+}
+
+// Half of the folders were never created, since their parent had been deleted. Only the refusals say whose they are.
+// The others are in those.
+func TestAnErasureOfVeryManyRejectedChildrenGoesInRounds(t *testing.T) {
+	const folders = 2 * lens.MaxOps
+	y := startYardOf(t, `{create: inspections, fields: {notes: string, within: {type: ref, to: inspections, on_delete: cascade}}}`)
+	id := func(i int) string { return fmt.Sprintf("%0250d", i) }
+	y.gets("", office, crew, y.edit(crew, op("create", "inspections", id(0), nil), remove(id(0))))
+	var creates, updates []lens.NamedOp
+	for i := 1; i <= folders; i++ {
+		creates = append(creates, op("create", "inspections", id(i), map[string]any{"within": id(max(i-folders/2, 0))}))
+		if updates = append(updates, note(id(i), "secret")); len(creates) == 1024 {
+			body := string(new(y.edit(crew, creates...)).Append(nil))
+			unkept := batchOf(mallory, Run{Space: crew, Seq: uint64(i / 1024), Version: 1, Edits: wire.MakeEdits(body)})
+			unkept.Quotas.Rejected = 1
+			y.follow(unkept)
+			y.send(van, crew, y.edit(crew, updates...))
+			creates, updates = nil, nil
+		}
+	}
+	largest := y.eraseInRounds(y.inspection(id(0)))
+	if kept := len(y.keptIn(crew)); kept != 0 || largest > lens.MaxOps {
+		t.Errorf("%d edits are kept, and a round has had %d records", kept, largest)
+	}
+	y.view(crew, func(v *View) {
+		rounds := v.erasuresIn(0, v.head)
+		if at := slices.IndexFunc(rounds, func(e Erasure) bool {
+			return slices.ContainsFunc(e.Records, func(record ErasedRecord) bool { return record.ID == id(0) })
+		}); at != len(rounds)-1 {
+			t.Errorf("the root's conflicts are redacted in round %d of %d, while others may need them", at+1, len(rounds))
+		}
+		for i := range folders + 1 {
+			if !v.IsErased(y.inspection(id(i))) {
+				t.Fatalf("folder %d is not erased", i)
+			}
+		}
+	})
+}
+
+// eraseInRounds returns how many records the largest round had.
+func (y *yard) eraseInRounds(root wire.Key) (largest int) {
+	question := must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))
+	for done := false; !done; {
+		plan := must.Get(PlanErasure.Answer(must.Get(y.Query(question))))
+		switch largest = max(largest, len(plan.Open.Records)); {
+		case !plan.More.IsEmpty():
+			for more := true; more; more = plan.Added() {
+				y.execute(plan.Add(crew, "ops", 1))
+			}
+		case plan.Open.Position == 0:
+			y.execute(plan.Announce(crew, 1))
+		default:
+			y.execute(plan.Open.Close(crew))
+			y.steps()
+			done = !plan.Partial
+		}
+	}
+	return largest
 }
