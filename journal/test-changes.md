@@ -182,3 +182,29 @@ A reader who wrote none of them checked these.
 | Law 3 of the merging fields covers every removal | Stricter | It covered only a take-back in the very next edit |
 | Law 4 allows a conflict for a take-back if any version respells the members | **Weaker**, and mended | It excused any loser. Each must now have added a member unseen, in another version, and one of the two versions must respell. That much is [the cost of a fix](bugs/late-undo-removes-addition.md) |
 | The second audit allows the conflict over a moved word | Weaker, and it stands | We read it. It needs a removal by the winner, of a word that the loser has on the other side of another |
+
+## The changes for moves, held edits and erasure since `343d60c`
+
+A reader who wrote none of these checked them, by reading except where a row gives a run. One was weaker, and was mended.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| `6784eea`: the checker expects `partly_applied` when the logs show one part applied and another rejected | Stricter | It used to accept `applied`. It works this out from the logs, fails on a difference either way, and demands that the device keeps the edit. No hand-made history has such an edit, so nothing shows that this rule can fail |
+| `6784eea`: such an edit stays among a read's pending edits after its verdict | As strict | It did so under its old verdict too |
+| `6784eea`: the checker lets only text lose its base on top of a rejected edit | Stricter | Any write could before. None can now |
+| `07dd423`, `5bbcf76`, `4c51312`: the checker is told which ops were made on top of a pending edit | As strict | The specification merges those otherwise. A read must still equal one value exactly, and `TestEachOpIsOnTopOrNotByItself` shows that the other is refused |
+| `6784eea`: the test of scattered rejections in `races_test.go` writes text, where it wrote an address | As strict | Only text still lost its base. The counts and the numbers that it tries are the same. It now asserts that no base is lost |
+| `4f7b021`: in `standing_test.go` the 1,025th forbidden writer gets a verdict | As strict | That is the fix. The old refusal is still asserted once the day's quota is spent, and the oldest writers keep their verdicts across a crash. It fails without the fix |
+| `6bc7a0a`: the test of a move whose marks would not fit sends none ahead | **Weaker** | Its command then had no marks, and it passed with the check of the size taken out. It has them all again, and fails that way |
+| `572c696`: the test of a late announcement uses the new size of a round | As strict | It still has more children than one round takes |
+| `572c696`: the yard has a larger cache, and retries a held edit in its own version | As strict | No test of it is about the cache, and a leader uses that version |
+| `351ddbb`, `572c696`: three expected failures became ordinary tests | Stricter | Each has the same story, asserts more, and fails without its fix |
+| `4685eeb`: a test of chains follows a new signature | As strict | It passes an empty set, and asserts the same |
+
+That reader also changed these, which **nobody else has checked yet**.
+
+| Change | Why |
+|---|---|
+| The tests that a slow copy is given up, and the expected failure of a second copy, are gone | No copy is given up now. `transfer_test.go` shows that each goes on from a later state, and still that a copy ends while erasures go on |
+| The cluster's toy can have its snapshot go on from a later one | It does so only in the test that asks for it |
+| The tests of a skipped space and of an HTTP request's refusals assert more | The first passed without its fix |

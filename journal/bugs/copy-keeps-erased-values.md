@@ -16,4 +16,4 @@ A shard that is never repaired loses acknowledged edits at a later failure, whic
 
 **Cost.** The peers' protocol changes. A copy of over 15 minutes reads again what it has sent, and may send up to about three times as much.
 
-**Review.** The first mend gave up one copy, and let the next keep the values. It was replaced by the design above. That has run in tests of the store and of the cluster, each with the other stood in for.
+**Review.** The first mend gave up one copy, and let the next keep the values. It was replaced by the design above. On three nodes with `--erase-within 6s`, a shard of 600 MB was copied while edits and erasures went on. The copy went on from five later states and ended, and the scrub then compared 24 of its spaces with no mismatch.

@@ -10,4 +10,4 @@
 
 **Cost.** A held edit's row may name a record.
 
-**Review.** With no record noted, the test fails. Nothing else was run against it.
+**Review.** With no record noted, the test fails. On a whole node whose leader had gone quiet, the held edit was applied once an admin had applied its create, and was not if the leader ignored the replica. That run waits on the clock, so it is no test.

@@ -189,10 +189,13 @@ func TestAMoveWhoseMarksWouldNotFitInACommandIsRefused(t *testing.T) {
 	r, id := startRig(t, fernhollow()), strings.Repeat("i", lens.MaxIDBytes)
 	r.markMuch(id, 9)
 	d := r.begin(r.moveOf(id, crew, otherCrew))
+	if !d.marksAhead {
+		t.Fatal("no marks are to go ahead")
+	}
 	r.view(crew, func(v *View) { d.marks, d.marksAhead = slices.Collect(v.marks(mark{record: d.Move.Record})), false }) // as if none could go ahead
 	arrive := d.Arrive(NoObstacle, 0)
-	if len(arrive) > cluster.MaxCommandBytes || !d.marksAhead {
-		t.Fatalf("the command has %d bytes, and that marks go ahead is %v", len(arrive), d.marksAhead)
+	if len(arrive) > cluster.MaxCommandBytes {
+		t.Fatalf("the command has %d bytes", len(arrive))
 	}
 	r.execute(d.Finish(must.Get(DecodeReply(r.execute(arrive))), 0))
 	if result := r.write(office, note(id, "thawed")); result.Refusal != NotRefused || !slices.Equal(r.holders(d.Move), []string{crew}) {
