@@ -11,3 +11,5 @@ lower one left no trace.
 **Test.** `TestAMoveBelowALostPositionIsNotMissed` in `internal/ops/backup/moves_test.go`.
 
 **Cost.** A space may have one more row, of an existing kind.
+
+**Review.** The test fails if news in a later round is ignored. Nothing else was tried.

@@ -10,3 +10,5 @@ restore.
 **Test.** `TestAFileStopsWhenItsTokenExpires` in `internal/edge/api/revoke_test.go`.
 
 **Cost.** A caller must go on with a new token: an upload from its offset, and a download with `Range`.
+
+**Review.** The upload and the download both finish, and the test fails, if the expiry is not checked. Nothing else was tried.

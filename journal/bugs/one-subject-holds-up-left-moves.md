@@ -10,3 +10,5 @@ to a minute for its subject's budget. So a subject that was over its budget, and
 **Test.** `TestOneSubjectsDeliveriesHoldUpNobodyElses` in `internal/shard/routing/carriers_test.go`.
 
 **Cost.** One subject's left deliveries are finished two at a time.
+
+**Review.** The test fails if one subject may take all eight places. Nothing else was tried.

@@ -10,3 +10,5 @@ job's first stay. The departure listed one write under `overwritten`, or none if
 **Test.** `TestAPagedHistorySaysWhatAnEarlierDepartureOverwrote` in `internal/edge/api/move_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if a record's earlier stay is not replayed. Nothing else was tried.
