@@ -207,4 +207,5 @@ That reader also changed these, which **nobody else has checked yet**.
 |---|---|
 | The tests that a slow copy is given up, and the expected failure of a second copy, are gone | No copy is given up now. `transfer_test.go` shows that each goes on from a later state, and still that a copy ends while erasures go on |
 | The cluster's toy can have its snapshot go on from a later one | It does so only in the test that asks for it |
+| The script `drafts_erased` waits for the erasure to be logged | It raced with the leader, and passed only if it won |
 | The tests of a skipped space and of an HTTP request's refusals assert more | The first passed without its fix |

@@ -144,6 +144,7 @@ func (k *Keeper) readLogs(ctx context.Context) error {
 				return err
 			}
 			for _, logged := range page.Edits {
+				logged.Ops = slices.DeleteFunc(logged.Ops, erasesField)
 				if i := slices.IndexFunc(logged.Ops, isSpecial); i >= 0 {
 					return cannotRebuild("the log of %s has an op that no app can make, %q", space.Name, logged.Ops[i].Op)
 				}
@@ -159,6 +160,9 @@ func cannotRebuild(format string, args ...any) error {
 	return fmt.Errorf("%s, so the cluster cannot be rebuilt\n  fix: undo the change and make it in a new version, "+
 		"or start from a new --dir", fmt.Sprintf(format, args...))
 }
+
+// erasesField reports whether an op only announces what the catalog says: see [dropErased].
+func erasesField(op lens.NamedOp) bool { return op.Op == lens.Erase.String() && op.ID == "" }
 
 // isSpecial reports whether an op can be neither made again nor left out.
 func isSpecial(op lens.NamedOp) bool {
