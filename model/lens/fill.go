@@ -42,13 +42,13 @@ func (s *slot) fills() bool {
 
 // findPart notes whether s has a default and is only a part of an older field, and whether its fill is then idle.
 func (s *slot) findPart() {
-	isPart, isEmpty := false, true
+	isEmpty := false
 	for _, older := range s.graph.slots {
-		if s.fallback != value.Null && older.id.Version() < s.id.Version() && s.sets(older) {
-			isPart, isEmpty = isPart || older.origin != s.origin, isEmpty && older.initial == value.Null
+		if s.fallback != value.Null && older.id.Version() < s.id.Version() && s.sets(older) && older.origin != s.origin {
+			s.part, isEmpty = true, isEmpty || older.initial == value.Null
 		}
 	}
-	s.part, s.idle = isPart, isPart && isEmpty && s.initial == s.fallback
+	s.idle = isEmpty && s.initial == s.fallback
 }
 
 // keepsFill reports whether a set fills in the default of a part, and so keeps its base.

@@ -160,6 +160,8 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
+	} else if w.slot.condition != nil { // a pin, which only follows from the create's other sets
+		return append(cells, w.cell), conflicts
 	} else if w.keepsFill(cells, set) {
 		return append(cells, Cell{Stamp: from.Stamp, Set: *set}), conflicts
 	}
@@ -375,7 +377,9 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 			continue
 		}
 		rule := w.rule(other, &w.from)
-		if !meant {
+		if ownRule == Sum && w.comesFromFiner(other) {
+			rule = Sum
+		} else if !meant {
 			rule = w.sharedRule(other)
 		}
 		merge.Contested = append(merge.Contested, Contest{other.id, rule})

@@ -37,6 +37,26 @@ func (sh *shape) unpins(id schema.Slot, given []Set) bool {
 	return f != nil && slices.ContainsFunc(given, func(set Set) bool { return f.reads(sh.bySlot[set.Slot].slot) })
 }
 
+// createAgain returns the sets that a create writes to a record which exists. It leaves out its fills, but for a pin whose condition its
+// other sets decide. Those would otherwise end the pin of the first create.
+func (t *Translator) createAgain(cells []Cell, sets []Set) []Set {
+	written := WithoutFills(sets)
+	isWritten := func(s *slot) bool {
+		return slices.ContainsFunc(written, func(set Set) bool { return set.Slot == s.id })
+	}
+	isInDoubt := func(s *slot) bool {
+		marks := func(set Set) bool { from := t.slot(set.Slot); return from != nil && from.sets(s) }
+		return !isWritten(s) && (slices.ContainsFunc(sets, marks) || slices.ContainsFunc(cells, func(c Cell) bool { return marks(c.Set) }))
+	}
+	for _, set := range sets {
+		if s := t.slot(set.Slot); s != nil && s.condition != nil && set.IsFill() && !s.condition.restsOn((*formula).readsID) &&
+			s.condition.watches(isWritten) && !s.condition.watches(isInDoubt) {
+			written = append(written, set)
+		}
+	}
+	return written
+}
+
 // pinsLast returns the sets of a create with its pins at the end, so that its own fills are not taken for later writes.
 func (t *Translator) pinsLast(sets []Set) []Set {
 	isPin := func(set Set) bool { s := t.slot(set.Slot); return s != nil && s.condition != nil }
@@ -50,12 +70,15 @@ func (t *Translator) pinsLast(sets []Set) []Set {
 // withoutLapsedPin returns some cells without the one that pins a condition, unless that still holds. informed are the formulas that have
 // something to go by besides the record's cells.
 func (t *Translator) withoutLapsedPin(f *formula, cells []Cell, informed []*formula) []Cell {
-	pin := slices.IndexFunc(cells, func(c Cell) bool { return c.Slot == f.Slot })
+	isPin, pin := func(c Cell) bool { return c.Slot == f.Slot }, len(cells)-1
+	for pin >= 0 && !isPin(cells[pin]) {
+		pin--
+	}
 	if pin < 0 || !f.restsOn(func(other *formula) bool { return slices.Contains(informed, other) }) &&
 		!slices.ContainsFunc(cells[pin:], func(c Cell) bool { return f.reads(t.slot(c.Slot)) }) {
 		return cells
 	}
-	return slices.Delete(slices.Clone(cells), pin, pin+1)
+	return slices.DeleteFunc(slices.Clone(cells), isPin)
 }
 
 // isInformed reports whether some inputs of f hold the record's id, or anything from another record.
@@ -79,6 +102,9 @@ func (f *formula) readsID() bool {
 }
 
 // reads reports whether a write to s, which may be nil, sets something on which f depends.
-func (f *formula) reads(s *slot) bool {
-	return s != nil && f.restsOn(func(f *formula) bool { return slices.ContainsFunc(f.own.slots, s.sets) })
+func (f *formula) reads(s *slot) bool { return s != nil && f.watches(s.sets) }
+
+// watches reports whether a test holds for some slot of its own record on which f depends.
+func (f *formula) watches(test func(*slot) bool) bool {
+	return f.restsOn(func(f *formula) bool { return slices.ContainsFunc(f.own.slots, test) })
 }

@@ -42,7 +42,7 @@ func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list list
 		if r.Born == 0 {
 			r.Born = from.Position*MaxOps + uint64(index)
 		} else {
-			sets = WithoutFills(sets)
+			sets = t.createAgain(r.Cells, sets)
 		}
 	case Delete:
 		r.Deleted, r.Deletion = true, from.Stamp

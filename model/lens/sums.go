@@ -115,7 +115,7 @@ func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
 	}
 	isFiner := func(id schema.Slot) bool {
 		other := w.Translator.slot(id)
-		return era.isFiner(other, s) && w.rule(other, &w.from) == Sum
+		return era.isFiner(other, s) && (w.rule(other, &w.from) == Sum || w.comesFromFiner(other))
 	}
 	i := w.lastOverwritten(cells, s)
 	if i >= 0 && (isFiner(cells[i].Slot) || cells[i].sums() && slices.ContainsFunc(cells[i].Merge.Contested, func(k Contest) bool { return isFiner(k.Slot) })) {
@@ -128,6 +128,12 @@ func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
 		}
 	}
 	return start
+}
+
+// comesFromFiner reports whether the write's slot was made from a finer number. If it is a sum, then so is that in this
+// record, although the other side of a partition may give it another rule.
+func (w *write) comesFromFiner(other *slot) bool {
+	return w.slot.comesFrom(other) && schema.MergeSum.Suits(&other.def.Type) && w.era(&w.from).isFiner(other, w.slot)
 }
 
 // extends reports whether the last cell that the write overwrites is current, and holds its base. That shows that the record does.

@@ -136,7 +136,7 @@ func (c *Catalog) narrows(condition Slot, v *Version) bool {
 	})
 }
 
-// used returns the slots that v shows, and those that its lenses consume.
+// used returns the slots that v shows, those that its lenses consume, and those that its formulas read.
 func (v *Version) used() (slots []Slot) {
 	for _, t := range v.Tables {
 		for _, f := range t.Fields {
@@ -145,6 +145,13 @@ func (v *Version) used() (slots []Slot) {
 	}
 	for _, l := range v.Lenses {
 		slots = append(slots, l.Consumes...)
+	}
+	for _, f := range v.Formulas {
+		for _, in := range f.Inputs {
+			if in.Slot != 0 {
+				slots = append(slots, in.Slot)
+			}
+		}
 	}
 	return slots
 }

@@ -3,6 +3,7 @@ package reference
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
@@ -92,7 +93,7 @@ func (s *Space) meets(t *Translator, v *schema.Version, table *schema.Table, id 
 	return !slices.ContainsFunc(conditions, func(c schema.Condition) bool { return values[c.Slot].value != c.Is })
 }
 
-// knowsInputs reports whether a version, or an ancestor, shows or consumes a slot that a condition reads.
+// knowsInputs reports whether a version, or an ancestor, shows, consumes or reads a slot that a condition reads.
 func (t *Translator) knowsInputs(v *schema.Version, condition schema.Slot) bool {
 	var used []schema.Slot
 	for ; v != nil; v = t.versions[v.Parent] {
@@ -101,6 +102,13 @@ func (t *Translator) knowsInputs(v *schema.Version, condition schema.Slot) bool 
 		}
 		for _, l := range v.Lenses {
 			used = append(used, l.Consumes...)
+		}
+		for _, f := range v.Formulas {
+			for _, in := range f.Inputs {
+				if in.From != schema.FromID {
+					used = append(used, in.Slot)
+				}
+			}
 		}
 	}
 	return slices.ContainsFunc(t.formulas, func(f formula) bool {
@@ -166,6 +174,27 @@ func (t *Translator) pin(table *schema.Table, given []Set, op *Op) {
 			op.Sets = append(op.Sets, Set{Slot: c.Slot, Value: c.Is, Base: new(any(c.Is))})
 		}
 	}
+}
+
+// createAgain returns the sets of a create whose record exists.
+func (t *Translator) createAgain(r *record, sets []Set) []Set {
+	isFill := func(set Set) bool { return set.Base != nil && reflect.DeepEqual(*set.Base, set.Value) }
+	return slices.DeleteFunc(slices.Clone(sets), func(set Set) bool {
+		if !isFill(set) || !t.conditions[set.Slot] {
+			return isFill(set)
+		}
+		_, watched, _ := t.pinned(set.Slot)
+		decides := false
+		for _, slot := range watched {
+			marks := func(other schema.Slot) bool { return slices.Contains(t.marks(other), slot) }
+			if slices.ContainsFunc(sets, func(s Set) bool { return s.Slot == slot && !isFill(s) }) {
+				decides = true
+			} else if slices.ContainsFunc(sets, func(s Set) bool { return marks(s.Slot) }) || slices.ContainsFunc(r.cells, func(c *cell) bool { return marks(c.slot) }) {
+				return true
+			}
+		}
+		return !decides
+	})
 }
 
 // pinsLast returns an op's sets in the order in which they are applied.

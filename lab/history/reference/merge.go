@@ -214,7 +214,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	c, marks := &cell{Stamp: from.Stamp, slot: set.Slot, value: set.Value}, t.marks(set.Slot)
 	var met []*cell // the surviving cells that it overwrites
 	for _, other := range r.alive {
-		if slices.Contains(marks, other.slot) {
+		if slices.Contains(marks, other.slot) && !t.conditions[set.Slot] {
 			met = append(met, other)
 			if other.Position > from.Seen && (other.contested != nil && !other.tracked() || other.with != nil || !from.Saw(other.Stamp) || from.Launch == 0 && other.slot != set.Slot) {
 				m.rivals = append(m.rivals, other)
@@ -407,6 +407,9 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 		contested[slot], horizon = t.sharedRule(slot, from), max(horizon, slot.Version())
 		if slices.ContainsFunc(rivals, func(rival *cell) bool { return rival.slot == slot || rival.contested[slot] != "" }) {
 			contested[slot] = t.rule(slot, from)
+		}
+		if own == schema.MergeSum && cmp.Or(from.Then, t).madeFromFiner(c.slot, slot) {
+			contested[slot] = own
 		}
 		hasParts = hasParts || contested[slot] != "" || t.origin(slot) != t.origin(c.slot)
 	}

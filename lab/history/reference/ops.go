@@ -181,10 +181,11 @@ func (t *Translator) whole(slot schema.Slot) []schema.Slot {
 	return older
 }
 
-// idle reports whether a record with no cells has the default of a part, and nothing in its whole.
+// idle reports whether a record with no cells has the default of a part, and nothing in some form of its whole.
 func (t *Translator) idle(part schema.Slot) bool {
 	blank := t.blank(t.slot(part).Table)
-	return reflect.DeepEqual(blank[part].value, t.slot(part).Default) && !slices.ContainsFunc(t.whole(part), func(s schema.Slot) bool { return blank[s].value != nil })
+	return reflect.DeepEqual(blank[part].value, t.slot(part).Default) &&
+		slices.ContainsFunc(t.whole(part), func(s schema.Slot) bool { return t.origin(s) != t.origin(part) && blank[s].value == nil })
 }
 
 // fillsPart reports whether a set of a create fills in the default of a part.

@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -194,7 +193,7 @@ func (s *Space) deletedAncestor(v *schema.Version, table *schema.Table, r *recor
 func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Conflict) {
 	for i, op := range ops {
 		if was := s.record(op.Key); op.Kind == Create && was != nil && was.born != 0 {
-			op.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set Set) bool { return set.Base != nil && reflect.DeepEqual(*set.Base, set.Value) })
+			op.Sets = t.createAgain(was, op.Sets)
 		}
 		r := s.begin(t, op, i, from)
 		for _, set := range t.pinsLast(op) {

@@ -25,6 +25,12 @@ func (t *Translator) finer(other, slot schema.Slot) bool {
 	return t.slot(slot).Type.Kind == schema.Int && t.origin(other) == t.origin(slot) && t.rounds(other, slot)
 }
 
+// madeFromFiner reports whether an int comes from another slot that is a finer number.
+func (t *Translator) madeFromFiner(slot, other schema.Slot) bool {
+	kind := t.slot(other).Type.Kind
+	return slices.Contains(t.lineage(slot), other) && (kind == schema.Int || kind == schema.Number) && t.finer(other, slot)
+}
+
 // rounds reports whether some lens rounds on the way between two slots of a field.
 func (t *Translator) rounds(other, slot schema.Slot) bool {
 	isInt := func(s schema.Slot) bool { return t.slot(s).Type.Kind == schema.Int }
@@ -76,7 +82,9 @@ func (t *Translator) contestCommon(c *cell, from *Origin) {
 
 // finerSum returns the last cell, or a default in its place, if a write adds whole numbers to a sum which that may hold in finer units.
 func (t *Translator) finerSum(c *cell, base any, met []*cell, from *Origin) *cell {
-	isFiner := func(slot schema.Slot) bool { return t.finer(slot, c.slot) && t.rule(slot, from) == schema.MergeSum }
+	isFiner := func(slot schema.Slot) bool {
+		return t.finer(slot, c.slot) && t.rule(slot, from) == schema.MergeSum || t.madeFromFiner(c.slot, slot)
+	}
 	if t.rule(c.slot, from) != schema.MergeSum || c.value == nil || base == nil {
 		return nil
 	} else if len(met) > 0 {

@@ -207,6 +207,9 @@ func (r *restoration) adopt(p place, slot schema.Slot) {
 			err = fmt.Errorf("it is made from %s, and an earlier step consumed that", r.def(input).Name)
 		}
 		for _, t := range r.tables {
+			if t.is(schema.Items) && shows(t, input) != "" {
+				err = fmt.Errorf("it is made from %s, whose items are a collection now", r.def(input).Name)
+			}
 			// Another side of a partition keeps the field, as it did then.
 			if then := r.source.byID(t.id); then == nil || shows(then, input) == "" {
 				maps.DeleteFunc(t.fields, func(_ string, s schema.Slot) bool { return s == input })

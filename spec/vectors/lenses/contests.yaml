@@ -169,6 +169,29 @@ vectors:
     - conflicts: []
     - v2 reads stock/s: {count: 14, n: 14}
 ---
+about: a sum in boxes on one side of a partition
+migrations:
+  - {version: 1, steps: [{create: c, fields: {kind: string, n: int}}]}
+  - version: 2
+    steps:
+      - {partition: c, into: stock, where: 'kind == "stock"'}
+      - {convert: stock.n, to: {boxes: {type: int, merge: sum}}, up: n / 12, down: boxes * 12}
+bases: true
+given:
+  - v1 creates c/s: {kind: stock, n: 29}
+  - ana v2 updates stock/s: {boxes: 3}
+vectors:
+  the loose items stay:
+    - v1 reads c/s: {n: 41}
+    - bo v2 updates stock/s: {boxes: 5}
+    - v1 reads c/s: {n: 65}
+  a record that has left that side is not added:
+    - bo v1 updates c/s: {kind: reading}
+    - ana goes offline
+    - bo v2 updates c/s: {n: 12}
+    - ana v2 updates c/s: {n: 12}
+    - v1 reads c/s: {n: 12}
+---
 about: what a withdrawn version wrote still merges
 migrations:
   - {version: 1, steps: [{create: c, fields: {lead: string, photos: {type: array, of: {url: string}}}}]}
@@ -581,6 +604,11 @@ vectors:
     - v2 reads c/measured: {amount: "12", unit: m}
     - v1 reads c/measured: {depth: 12 m}
     - v2 reads c/old: {unit: ft}
+  nor does it reach the empty field once a later version has converted the part:
+    - publish: {version: 3, steps: [{convert: c.unit, to: {unit: {type: string, default: M}}, up: unit.upperAscii(), down: unit.lowerAscii()}]}
+    - v3 creates c/new: {title: Seal}
+    - v1 flags c/new: {}
+    - v3 reads c/new: {unit: M}
 ---
 about: the side of a partition on which a record was created
 migrations:
@@ -605,6 +633,14 @@ vectors:
     - v1 updates jobs/old: {kind: repiar}
     - v2 creates jobs/old: {title: Seal}
     - v2 lists repairs: [old, r]
+  a second create pins the record again:
+    - ana goes offline
+    - bo v2 creates repairs/r: {title: Pump}
+    - ana v2 creates repairs/j: {title: Valve}
+    - amend: {version: 2, steps: [{partition: jobs, into: repairs, where: 'kind == "repair"'}]}
+    - v2 lists repairs: [j, named, old, r]
+    - v1 updates jobs/r: {kind: survey}
+    - v2 lists repairs: [j, named, old]
 ---
 about: the side of a partition whose condition reads a formula or other records
 migrations:
@@ -672,6 +708,12 @@ vectors:
     - v3 lists c: [a, b]
     - v2 lists c: [a, b]
     - v1 lists c: []
+  so does one that only starts another field from it:
+    - publish:
+        version: 3
+        parent: 1
+        steps: [{restore: c.is_template, from: 2}, {add: c.sort, type: string, from: 'is_template ? "template" : "job"'}, {remove: c.is_template}]
+    - v3 lists c: [a]
   a version that cannot tell templates from other records does not show them:
     - publish: {version: 3, parent: 1, steps: [{add: c.note, type: string}]}
     - v3 lists c: []

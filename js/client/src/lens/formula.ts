@@ -7,9 +7,10 @@ import { entry } from "../data.js";
 import { compile } from "../expr/index.js";
 import type { Formula, Slot, Value, Version } from "./catalog.js";
 import { makeCell } from "./conflict.js";
+import { isFill } from "./diff.js";
 import type { Source } from "./family.js";
 import { fold } from "./fold.js";
-import { NOBODY, text, type Cell } from "./record.js";
+import { NOBODY, text, type Cell, type SlotValue } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { holds } from "./values.js";
 
@@ -54,6 +55,21 @@ export class Formulas {
     const basis = basisOf(this.all.find((formula) => formula.slot === slot)!);
     if (basis.some(({ inputs }) => inputs.some(({ from }) => from === "id"))) return undefined;
     return basis.flatMap(({ own }) => own.slots);
+  }
+
+  /**
+   * Returns the sets that a create writes to a record which exists. It leaves out its fills, but for a pin
+   * whose condition its other sets decide. Those would otherwise end the pin of the first create.
+   */
+  createAgain(cells: readonly Cell[], sets: readonly SlotValue[]): SlotValue[] {
+    const isWritten = (slot: Slot) => sets.some((set) => set.slot === slot && !isFill(set));
+    const isInDoubt = (slot: Slot) =>
+      !isWritten(slot) && [...sets, ...cells].some((c) => this.nodes.get(c.slot)?.marks.has(slot));
+    return sets.filter((set) => {
+      if (!isFill(set)) return true;
+      const read = this.nodes.get(set.slot)?.condition ? this.cellsRead(set.slot) : undefined;
+      return read?.some(isWritten) && !read.some(isInDoubt);
+    });
   }
 }
 
@@ -125,13 +141,15 @@ export class Reading {
     cells: readonly Cell[],
     informed: Compiled[],
   ): readonly Cell[] {
-    const pin = cells.findIndex(({ slot }) => slot === condition.slot);
+    const pin = cells.map(({ slot }) => slot).lastIndexOf(condition.slot);
     if (pin < 0) return cells;
     const read = this.pins.get(condition.slot);
     const ends = ({ slot }: Cell, i: number) =>
       i > pin && read!.some((input) => this.nodes.get(slot)?.marks.has(input));
     const stands = read && !basisOf(condition).some((f) => informed.includes(f));
-    return stands && !cells.some(ends) ? cells : cells.filter((_, i) => i !== pin);
+    return stands && !cells.some(ends)
+      ? cells
+      : cells.filter(({ slot }) => slot !== condition.slot);
   }
 
   private get table(): Slot {

@@ -41,7 +41,17 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
 import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
-import { adds, addsUp, figure, finest, formsOf, isFiner, scaleOf, sums } from "./sums.js";
+import {
+  adds,
+  addsUp,
+  comesFromFiner,
+  figure,
+  finest,
+  formsOf,
+  isFiner,
+  scaleOf,
+  sums,
+} from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
 import { surveyOf, type Survey } from "./survey.js";
 import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
@@ -98,6 +108,7 @@ export function join(
 ): void {
   const cell = makeCell(from, set.slot, set.value);
   const node = rules.nodes.get(set.slot);
+  if (node?.condition) return void cells.push(cell); // a pin, which only follows from the create's other sets
   const fillsPart =
     node?.part && op.kind === CREATE && equal(set.value, node.def.default) && isFill(set);
   if (fillsPart && lastOverwritten(cells, node) < 0)
@@ -392,7 +403,8 @@ class Write {
     if (node.def.type.kind !== "int" || rules.rule(node.slot, from) !== SUM) return [];
     if (cell.value === null || applyDiff(base, cell.value) === null) return [];
     const finer = (slot: Slot) =>
-      isFiner(this.measured, rules.nodes.get(slot), node) && rules.rule(slot, from) === SUM;
+      isFiner(this.measured, rules.nodes.get(slot), node) &&
+      (rules.rule(slot, from) === SUM || comesFromFiner(this.measured, node, slot));
     const last = cells[lastOverwritten(cells, node)];
     const holdsFiner = sums(last) && last.contested!.some(([slot]) => finer(slot));
     if (last) return holdsFiner || finer(last.slot) ? [last] : [];
@@ -633,6 +645,7 @@ class Write {
     // Two old apps write the same slot. They can still merge by the fields that it has become.
     const tables = rules.shape(head, node.def.table)?.siblings ?? [];
     const ruleOf = (slot: Slot) => {
+      if (ownRule === SUM && comesFromFiner(this.measured, node, slot)) return SUM;
       const isMeant = (c: Cell) =>
         c.slot === slot || c.contested?.some(([s, r]) => s === slot && r);
       const isShared = slot === node.slot || rivals.some(isMeant) || this.sharesRule(tables, slot);

@@ -237,7 +237,8 @@ export function fillOf(node: SlotNode, formulas: readonly { slot: Slot }[]): Val
 function findPart(node: SlotNode): void {
   const first = node.slot - (node.slot % MAX_SLOTS);
   const older = node.route.flatMap(({ to }) => to.filter(({ slot }) => slot < first));
-  const isEmpty = older.every(({ initial }) => initial === null);
-  node.part = older.some(({ origin }) => origin !== node.origin);
-  node.idle = node.part && isEmpty && equal(node.initial, node.def.default);
+  const wholes = older.filter(({ origin }) => origin !== node.origin);
+  node.part = wholes.length > 0;
+  node.idle =
+    wholes.some(({ initial }) => initial === null) && equal(node.initial, node.def.default);
 }

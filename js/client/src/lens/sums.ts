@@ -25,6 +25,17 @@ const isInt = ({ def }: SlotNode) => def.type.kind === "int";
 export const isFiner = (measured: Measured, other: SlotNode | undefined, node: SlotNode) =>
   other?.origin === node.origin && isInt(node) && roundsBetween(measured, other, node);
 
+/**
+ * Reports whether a slot was made from a finer number. If it is a sum, then so is that in the same
+ * record, although the other side of a partition may give it another rule.
+ */
+export function comesFromFiner(measured: Measured, node: SlotNode, slot: number): boolean {
+  let older = node.source;
+  while (older && older.slot !== slot) older = older.source;
+  const isNumber = !!older && (isInt(older) || older.def.type.kind === "number");
+  return isNumber && isFiner(measured, older, node);
+}
+
 /** Reports whether a lens drops a remainder on the way from one slot of a field to another. */
 function roundsBetween(measured: Measured, other: SlotNode, node: SlotNode): boolean {
   const rounds = (from: SlotNode, to: SlotNode, does = false) =>

@@ -3,7 +3,6 @@ import { MAX_SLOTS, type Era, type Field, type Slot, type Value, type Version } 
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
-import { isFill } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, LONG_CHAIN, prune, pruneEnd } from "./fold.js";
 import { at } from "./itemwise.js";
@@ -36,6 +35,7 @@ import { put, zero } from "./values.js";
 export class Translator {
   readonly nodes: ReadonlyMap<Slot, SlotNode>;
   readonly deletions: Deletions;
+  private readonly formulas: Formulas;
 
   private readonly versions = new Map<number, Map<Slot | string, Shape>>();
   private readonly ordered = new Map<number, Shape[]>();
@@ -57,7 +57,7 @@ export class Translator {
     const oldestFirst = [...versions].sort((a, b) => a.number - b.number);
     this.nodes = compileSlots(oldestFirst);
     this.deletions = new Deletions(oldestFirst);
-    const formulas = new Formulas(this.nodes, oldestFirst);
+    const formulas = (this.formulas = new Formulas(this.nodes, oldestFirst));
     const all = oldestFirst.flatMap((v) => v.narrows ?? []);
     const inherited = new Map<number, Slot[]>();
     for (const v of oldestFirst) {
@@ -65,6 +65,7 @@ export class Translator {
       const used = [
         ...v.tables.flatMap((t) => t.fields.map((f) => f.slot)),
         ...v.lenses.flatMap((l) => l.consumes),
+        ...(v.formulas ?? []).flatMap((f) => f.inputs.flatMap((i) => i.slot ?? [])),
       ];
       const knows = (slot: Slot) =>
         formulas.all.find((f) => f.slot === slot)!.inputs.some((i) => used.includes(i.slot!));
@@ -242,7 +243,8 @@ export class Translator {
     if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
     const { cells } = record;
-    const sets = op.kind === CREATE && record.born ? op.sets.filter((s) => !isFill(s)) : op.sets;
+    const sets =
+      op.kind === CREATE && record.born ? this.formulas.createAgain(cells, op.sets) : op.sets;
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;
     if (op.kind === PURGE)
       Object.assign(record, {
