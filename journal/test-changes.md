@@ -209,3 +209,21 @@ That reader also changed these, which **nobody else has checked yet**.
 | The cluster's toy can have its snapshot go on from a later one | It does so only in the test that asks for it |
 | The script `drafts_erased` waits for the erasure to be logged | It raced with the leader, and passed only if it won |
 | The tests of a skipped space and of an HTTP request's refusals assert more | The first passed without its fix |
+
+## The changes to the laws and the tests of sums since `8805572`
+
+A reader who wrote none of them checked each. One exception was needless, and one change had lost a case.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| Law 9 excuses an overflow behind a hash, under a write on top | **Weaker**, and removed | It hid [a real bug](bugs/write-after-an-overflow-on-top.md), which is fixed |
+| `94eeab0`, `37f979f`: law 9 allows the conflict of a rebased write | As strict | The first commit excused any such conflict that had no context, which was too wide. Since the second, it must be hidden when it is read |
+| `72e2490`: law 9 lets the fill of a part keep its base | As strict | Only a create's set of the slot's own default may. It must still read as written |
+| `72e2490`: the model passes over idle fills, and is compared for records that have them | As strict | It asks the code which fills are idle, but the reference decides that for itself, and stories pin down the result |
+| `2e49419`: an addition over an older, finer int need only read back | As strict | That cell is the fix. The exception needs a lens that rounds, and other tests check the remainder exactly |
+| `2e49419`: hashed lenses have no scale | As strict | A scale says that a lens only multiplies, which is false of a hash. Real lenses keep theirs |
+| `c02ed9c`: law 9 leaves out shares, and laws 3 and 4 of the merging fields changed | We agree with the rows above | The old case of law 3 implies the new one. The bound on law 4 is now tighter than the one that we had written |
+| `134da2e`: law 4 of intents no longer excuses an unreadable part | Stricter | An exception is gone |
+| `2e49419`: a vector expects no conflict with a second clearing | Right, but it lost a case | That clearing changed nothing, and with no lens there is no conflict either. But no vector then showed that a backlog tells only once of a clearing, so we added one |
+| The reference judges units by the catalog at the edit's place | As strict | The specification says so, and a story with an amendment checks it |
+| The scripts of the commands choose ports that differ | As strict | No limit, timing or expectation changed |

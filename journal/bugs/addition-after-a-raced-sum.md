@@ -9,3 +9,5 @@
 **Test.** `TestAWriteAfterARacedSumReadsAsWritten` in `model/lens/sums_test.go`, and the stories "additions that are not kept as one" in `spec/vectors/lenses/contests.yaml`. `TestLawsOnSums` in `model/lens/laws_test.go` plays random histories of one sum in several units, and found three flaws in the first form of this fix. TypeScript and the reference play such histories too.
 
 **Cost.** A cell has one more flag. Behind a lens that does more than change units, or with figures of over 10^15, each race adds a cell to the record, as it does for a text.
+
+**Review.** With any two additions joined again, the test and the stories fail. The laws held in 1,200 more histories of one sum. Two cases had been left, and are now fixed: [a piecewise lens that passed for a change of units](rounding-lens-is-not-noticed.md), and [an overflow on top of a rejected edit](write-after-an-overflow-on-top.md).

@@ -9,3 +9,5 @@
 **Test.** The stories "the default of a part that a create took" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** One more cell for each such part that a create leaves out. Nodes and devices must upgrade together.
+
+**Review.** Without the fill, the story of the amendment fails. A second create, a racing write by an old app, and an amendment that is taken back did no harm. A later version that converts the part [did](converted-part-fills-an-empty-field.md), and that is fixed.

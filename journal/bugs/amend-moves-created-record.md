@@ -9,3 +9,5 @@
 **Test.** The stories "the side of a partition on which a record was created" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and "an amendment leaves a record on the side of a partition where it was created" in `js/client/test/merging.test.ts`.
 
 **Cost.** One more cell for each such condition. Nodes and devices must upgrade together.
+
+**Review.** Without the pin, the story fails. A union of the two sides did no harm. Three variants were still moved, and are now fixed: [a condition that reads a formula or other records](amend-moves-record-with-wider-condition.md), [a later convert with a default](create-ends-its-own-pin.md), and [a second create](second-create-ends-a-pin.md).

@@ -12,3 +12,5 @@ fingerprints hash them. Both SDKs read the same bundles.
 **Test.** `TestABundleHasTheRolledBackVersionThatAFormulaReads` in `model/schema/catalog_test.go`.
 
 **Cost.** None.
+
+**Review.** With the sources alone, the test fails. Go could open the bundle of each of 956 versions, from 120 random histories with formulas and rollbacks.

@@ -9,3 +9,5 @@
 **Test.** `TestAChainOfFormulasReadsEachRecordAFewTimes` in `model/lens/formula_test.go`, and "a chain of formulas lists a group a few times" in `js/client/test/lens.test.ts`.
 
 **Cost.** None.
+
+**Review.** With nothing remembered, the Go test fails. A chain of eleven formulas over 100 readings gave the right figures, and listed the readings 15 times.

@@ -10,3 +10,5 @@ failure.
 **Test.** `TestAnAmendmentIsTriedOnWhatTheNewVersionWrote` in `internal/edge/api/lifecycle_test.go`.
 
 **Cost.** None.
+
+**Review.** Without the way down, the test fails. Records that a later version had written through a split were sent down too, and their failures refused the amendment.

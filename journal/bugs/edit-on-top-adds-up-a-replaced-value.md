@@ -10,3 +10,5 @@
 **Test.** `TestAnEditOnTopDoesNotAddUpAWriteFromBeforeTheRule` in `model/lens/ontop_test.go`.
 
 **Cost.** One more cell, until a plain write ends the chain.
+
+**Review.** The test no longer fails without this fix alone, since [a write with no rival continues no cell](removal-cancelled-by-applied-addition.md). Without both, Ana reads 8 again. `TestLaws` passed 12,000 fresh histories in each of its modes.

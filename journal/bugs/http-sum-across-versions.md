@@ -9,3 +9,5 @@
 **Test.** `TestAnHTTPWritersAdditionsAtTwoVersionsBothCount` in `model/lens/merging_test.go`.
 
 **Cost.** None.
+
+**Review.** Without the fix, the test fails. In 300 random runs of five additions by one writer, in three units and with old and fresh bases, each counted once and there was no conflict.

@@ -10,3 +10,5 @@ values out of sight.
 **Test.** `TestAnImpactHasTheFieldsThatOnlyRetiredVersionsShare` in `internal/edge/api/lifecycle_test.go`.
 
 **Cost.** None.
+
+**Review.** Without the fix, the test fails. With two older versions that have the field under different names, it was listed only once both were retired.

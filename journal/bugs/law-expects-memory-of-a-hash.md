@@ -11,3 +11,5 @@ A write that only feeds a lens over items had been compared in its own slot alon
 **Test.** `TestLaws` in `model/lens/laws_test.go`. `TestAnEditOnTopOfADefaultArrayReadsAsAPlainOneDoes` in `model/lens/ontop_test.go` shows that real lenses agree in this case.
 
 **Cost.** None.
+
+**Review.** With hashes held to the law again, it failed after 101 histories. The exception covers a write of the array only if the functions are hashes, and real lenses passed 12,000 fresh histories.

@@ -9,3 +9,5 @@
 **Test.** `TestARemovalOnTopIsNotCancelledByAnAdditionThatItsAuthorHasSeenApplied` in `model/lens/ontop_test.go`.
 
 **Cost.** Each such write adds a cell, until the field is written by somebody who has no edit pending on the record.
+
+**Review.** With such a write continuing a cell again, the test fails. `TestLaws`, which had found it, passed 12,000 fresh histories in each of its modes.

@@ -9,3 +9,5 @@
 **Test.** The stories "a filter for older versions is rolled back" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** None.
+
+**Review.** Without the fix, two of the stories fail. It held for a field that is restored two versions later, renamed and converted, and after a second rollback. It did not for [one that only a formula reads](filter-hides-records-from-a-formula.md), which is now fixed.

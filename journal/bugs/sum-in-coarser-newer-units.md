@@ -11,3 +11,5 @@ If a third version makes boxes into single items again, it never sees the first 
 **Test.** The stories "a sum whose newer units are the coarser" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and `TestEveryAdditionInPacksKeepsTheLooseItems` in `model/lens/sums_test.go`.
 
 **Cost.** A lens has one more optional member. Such a field keeps two cells, and is merged when it is read, until somebody writes the finer units.
+
+**Review.** With no lens taken to round upwards, the stories and the test fail. We tried piecewise lenses, ratios near 1, a partition, and boxes that become single items again. Each broke it, and is now fixed: [lenses that round in other ways](rounding-lens-is-not-noticed.md), [one side of a partition](one-sided-sum-loses-its-remainder.md), [loose items at both ends](loose-items-on-both-sides-of-boxes.md) and [an item that counted as a box](one-item-counts-as-a-box.md).

@@ -9,3 +9,5 @@
 **Test.** The story "a sum in three units" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play. `TestEveryMergingEditDoesWhatItsAuthorMeant` in `model/lens/intent_rules_test.go` found it.
 
 **Cost.** A few more runs of the lenses, in a merge that would otherwise have been a conflict.
+
+**Review.** With the fold no longer trying each slot alone, `TestEveryAdditionInPacksKeepsTheLooseItems` fails. The story then still passes, since [remainders are now also put back](loose-items-on-both-sides-of-boxes.md). Three units that are not in order of size did lose a remainder, which is that bug.

@@ -9,3 +9,5 @@
 **Test.** The stories "the sides of a partition have rules of their own" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Two apps from before the partition that both change such a field have a conflict, since only a lens could tell which side the record is on. A file that gives one side a rule compiles to one more slot.
+
+**Review.** The stories fail if the nearest form does not give the rule, and also if a one-sided rule counts for every record. A reading was not added after a rollback, in a backlog, or once its record had left the stock. But stock in boxes [lost its loose items](one-sided-sum-loses-its-remainder.md), which is now fixed.

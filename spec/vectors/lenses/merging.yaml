@@ -358,6 +358,13 @@ vectors:
     - eve v1 writes: {cm: 7}
     - conflicts: []
     - v1 reads: {cm: 7}
+  a backlog tells only once of a clearing that it has replaced:
+    - bo v2 writes: {m: null}
+    - ana v1 writes: {cm: 105}
+    - conflicts: [v1 cm over v2 m]
+    - ana v1 writes: {cm: 107}
+    - conflicts: []
+    - v1 reads: {cm: 107}
   a sum that is too large is a conflict:
     - bo v1 writes: {n: 9007199254740991}
     - ana v1 writes: {n: 11}

@@ -1,0 +1,11 @@
+# A box of stock replaced the loose items, if only one side of a partition was a sum
+
+**How it showed.** One side of a partition converted a count to boxes, with `merge: sum`. A new app added a box to 29 items, and the old app read 36.
+
+**Cause.** A remainder was kept only in a slot that has the rule itself. The old field took its rule from the other side, which has none.
+
+**Fix.** For a write to a sum, the finer number from which its slot was made counts as a sum too. The write shows which side its record is on.
+
+**Test.** The stories "a sum in boxes on one side of a partition" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
+
+**Cost.** Such a field keeps two cells. Nodes and devices must upgrade together.
