@@ -11,6 +11,8 @@ This page says what became of each.
 - **A check can be made to compile for long.** We timed 20 shapes of expression at 5 KB and 20 KB, and the time grew in proportion to the size. The slowest took 1.6 s for 20 KB, which is the most that an expression may have, so a file takes about 5 s at most.
   The checks of one subject run in turn, and need a token that an admin has given.
 - **A lost quorum, or another admin's entry, leaves a publish that cannot be finished.** Not since [the fix](bugs/interrupted-publish-cannot-resume.md) for a kill at that point. The mark is in the catalog, so it does not matter why a run stopped.
+- **Synced additions lengthen a chain, and its quota does not refuse them.** They do, if each version has a remainder that another cannot see: 200 additions by two such versions in turn left 200 cells, as [the limits](../docs/limits.md) say.
+  Both figures were right. We left it, since the alternative is to reject an ordinary edit.
 - **The Go client cannot open a bundle that lacks a rolled-back version.** The fix is in `Catalog.Bundle`, which makes the bundles of both clients.
 - **The gateway counts rolled-back versions when it compares levels, and does not count rules.** The first is right, since a device still runs those lenses on what the version's apps write. Neither can matter yet: there is one level, and a catalog refuses a lens or a rule of any other.
 

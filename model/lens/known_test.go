@@ -79,3 +79,13 @@ func TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected(t *testing.T) {
 		must.KnownBug(t, "the notes are %q", got)
 	}
 }
+
+// Single items became boxes, and then single items again. The newest app takes away more than there are.
+func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
+	c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+		"{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}", "{convert: c.n, to: {n: int}, up: n * 12, down: n / 12}")
+	c.write(c.tablet("ana", 3), "update", map[string]any{"n": 24 - 36})
+	if got := c.tablet("", 1).read()["n"]; got != -7.0 && len(c.shown) == 0 {
+		must.KnownBug(t, "29 less 36 are %v", got)
+	}
+}
