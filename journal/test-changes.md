@@ -146,6 +146,7 @@ These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-
 |---|---|
 | `fork.txt` has the seed 34, where it had 19 | That story needs random terms with which the other history wins. Of the first 40 seeds, 3 gave those before, and 1 does now. It expects the same |
 | In `learner_tail.txt`, the muted learner still lists itself as a voter | It cannot acknowledge its demotion, so it is not told of the commit. The story still catches the planted bug `learners-count` |
+| The search for the planted bug `any-log-decrees` begins at seed 3000099 | A story caught it before, and no longer does. The seed given for `rejections-not-throttled` had already stopped catching that bug, and 500 seeds tried since did not catch it either |
 | `refusal.txt` expects a refusal without a voter that has just died, and counts one more write | That is the fix. The expected failure that it replaces passed as it stood |
 
 ## The changes to the tests of the sink, the gateway and hostile input since `343d60c`

@@ -65,7 +65,7 @@ var bugs = []bug{
 	{name: "interim-not-awaited", changes: in("replica/members.go", "case planned.Voter && member.Role == Interim &&", "case false &&")},
 	{name: "stuck-state-leads", changes: in("replica/leadership.go", " || r.lags()", "")},
 	{name: "no-vacancies", changes: in("replica/members.go", "return max(q.replicas-1-voters, 0)", "return 0")},
-	{name: "any-log-decrees", changes: append(
+	{name: "any-log-decrees", from: 3000099, changes: append(
 		in("replica/fence.go", "if report.stands(id) && (r.log.last.Less", "if false && report.stands(id) && (r.log.last.Less"),
 		in("replica/fence.go", "r.settingAside || !r.mayStand() {", "r.settingAside || r.log.empty() {")...)},
 	{name: "unsealed-logs-compared", changes: append(
