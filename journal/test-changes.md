@@ -228,3 +228,20 @@ A reader who wrote none of them checked each. One exception was needless, and on
 | `2e49419`: a vector expects no conflict with a second clearing | Right, but it lost a case | That clearing changed nothing, and with no lens there is no conflict either. But no vector then showed that a backlog tells only once of a clearing, so we added one |
 | The reference judges units by the catalog at the edit's place | As strict | The specification says so, and a story with an amendment checks it |
 | The scripts of the commands choose ports that differ | As strict | No limit, timing or expectation changed |
+
+## The changes to the tests of arrays since `343d60c`
+
+A reader who wrote none of them checked these, by reading except where a run is named.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| `ee05129`, `b486c5d`: the reference allows a conflict for a doubt about which item is which | **Weaker** than it had to be, and mended | It ignored the lens's key, and so allowed a doubt where the key leaves none. It now goes by each lens's key. It still only allows a doubt and never requires one, allows any for a write with no base, and shares `threeway.Sure` with the code. Only the vectors and `items_test.go` hold a doubt to be shown |
+| `94eeab0`: three tests expect a text on top of a rejected edit to keep its base | As strict | That is the fix. The SDK's test asks for the exact text, and for one conflict fewer |
+| `94eeab0`: four checkers lose their excuse for such a text | Stricter | The log must now hold every base that the catalog can use |
+| `94eeab0`, `37f979f`: law 9 allows the conflict of a write on top | As strict | It must be hidden. The first commit excused one with no context, and the second took that away |
+| `94eeab0`: the reference follows section 8.9 | **A little weaker** | It shares `threeway.Changes` with the code, and only allows the conflict. The random test of rejected edits does not use that merge, and we saw it fail without the fix |
+| `94eeab0`: the planted bug `bases-dropped` replaces `bases-void-for-ever` | As strict | The code that the old one changed is gone. The new one also drops bases, and must break the same promise. It needs no rejection, so it is easier to catch |
+| `6679659`: the rig proposes a costly batch again as prepaid | As strict | A node does so. No test of a shard followed a moved item, and `items_test.go` now does |
+| `ce3fe3c`: the SDK may take 115,000 bytes, where it had 110,000 | **Weaker** | It is a cost of the fixes, and no fault test |
+
+That reader made one change, which nobody else has checked. When a write empties a converted array, the laws' own log forgets the pruned cells of that array too, as it does an absorbed cell. A new check says that with real lenses this changes no view.

@@ -4,9 +4,9 @@
 
 **Cause.** Each write reads what the other version last wrote, and pruning takes every output of a lens to depend on all of its inputs. An amendment needs the copies to repair the items that an author left alone.
 
-**Fix.** None yet. A write that clears the array was made plain, and 42 of 42 cells still stayed: the memory that it leaves counts as depending on the other side's. To drop them, pruning must follow each output of a lens apart,
-and the untranslated flag must stop passing through a memory. To stop tracking after some number of cells would drop none either.
+**Fix.** To make such a write plain was not enough: 42 of 42 cells stayed, since the memories still depended on them. So the write itself now drops every cell that it overwrites, and the memories start again from null.
+It does so only if it merges with nothing, and no lens joins the array to another field. The specification's section 8.8 has the rule.
 
-**Test.** `TestClearingAConvertedArrayDropsItsCopies` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestClearingAConvertedArrayDropsItsCopies` in `model/lens/items_test.go`, and "to empty a converted array drops the cells before it" in `spec/vectors/lenses/items.yaml`. The laws check that no version reads anything else for it.
 
-**Cost.** None.
+**Cost.** An item that is added again to an array that was emptied never regains what only another version had of it. The copies still grow until somebody empties the array.

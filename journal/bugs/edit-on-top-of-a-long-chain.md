@@ -9,3 +9,5 @@
 **Test.** `TestALongChainDoesNotMakeAnEditOnTopAConflict` in `model/lens/rebase_test.go`.
 
 **Cost.** One more chained conflict for such a write.
+
+**Review.** Its test fails when the fix is taken out of the Go code. The code was read, and no other case was run.

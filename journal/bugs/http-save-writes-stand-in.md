@@ -9,3 +9,5 @@
 **Test.** `TestAStandInThatIsSentBackWithItsBaseIsNotWritten` in `model/lens/lower_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails when the fix is taken out of the Go code. The code was read, and no other case was run.

@@ -9,3 +9,5 @@
 **Test.** `TestAnItemDoesNotMoveWhileAnOlderAppHasMoreOfIt` in `model/lens/lower_test.go`, and its twin in `js/client/test/arrays.test.ts`.
 
 **Cost.** Until the older version is retired, only an app that shows the value can move such an item.
+
+**Review.** Its test fails when the Go code's check of what a move would lose is taken out. The code was read, and no other case was run.

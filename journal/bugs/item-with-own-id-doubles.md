@@ -10,3 +10,5 @@ The random test of writes on top of rejected edits found it.
 **Test.** "two old apps that change an item with an id of its own do not make two of it" in `spec/vectors/lenses/rebasing.yaml`.
 
 **Cost.** Such a race keeps one more cell.
+
+**Review.** The vectors fail when the fix is taken out of the Go code. A run of 249 random episodes on real devices, which changed and moved items and had edits rejected, broke no promise.

@@ -9,3 +9,5 @@
 **Test.** "an old app writes an array several times, inside another value" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript; `TestNestedItemsKeepTheirFieldsOrAreInDoubt` in `model/lens/items_test.go`.
 
 **Cost.** Such a field keeps a few more cells.
+
+**Review.** Its test fails when the fix is taken out of the Go code. The code was read, and no other case was run.

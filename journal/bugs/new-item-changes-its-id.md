@@ -9,3 +9,5 @@
 **Test.** "an old app adds an item that has no key, and then changes it" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** The array keeps one more copy for each item that old apps add and then change, until a newer app writes it.
+
+**Review.** Its test fails when the fix is taken out of the Go code. The code was read, and no other case was run.

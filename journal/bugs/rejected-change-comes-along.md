@@ -14,3 +14,6 @@ A list that no new app had written also took a rejected field from the base, whe
 `js/client/test/arrays.test.ts` has the case that first showed it.
 
 **Cost.** Cells have a new rule number, 6. A device sends the base of an array or a map that it writes on top of a pending edit. A writer's row on a shard has lost two fields.
+
+**Review.** The random test fails without the fix. The same edits over HTTP [still brought the change along](http-batch-carries-rejected-change.md), held edits [undid later ones](held-edit-undoes-what-was-put-back.md), and
+the conflict [can name a bystander](carried-item-tells-a-bystander.md). After the first two were fixed, 249 random episodes on real devices and over HTTP, with 174 rejections, broke no promise.

@@ -9,3 +9,5 @@
 **Test.** "an item has come back to its record" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** None.
+
+**Review.** The vectors fail when the fix is taken out of the Go code. A run of 249 random episodes on real devices, which changed and moved items and had edits rejected, broke no promise.

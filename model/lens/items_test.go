@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -279,5 +280,21 @@ func TestToKeepTheLostSideOfADoubtLeavesOtherEdits(t *testing.T) {
 	got := fmt.Sprint(lens.Keeping(c.Translator(), c.record().Cells, doubt, &doubt.Lost)[0].Value.Decode())
 	if want := "[map[maker:Acme qty:1 sku:seal] map[finding:worn maker:Brio qty:2 sku:hose] map[maker:Cato qty:3 sku:nut] map[maker:Dyne qty:4 sku:bolt]]"; got != want {
 		t.Errorf("to keep the lost side writes %s", got)
+	}
+}
+
+// A record that has reached its quota takes only writes that clear a field.
+func TestClearingAConvertedArrayDropsItsCopies(t *testing.T) {
+	for version := range uint32(2) {
+		c := newParts(convertedParts)
+		alternate(c, 40)
+		late := c.tablet("cy", 1)
+		if c.write(c.tablet("bo", version+1), "update", map[string]any{"f": []any{}}); len(c.record().Cells) != 1 {
+			t.Errorf("after version %d has cleared it, the record has %d cells", version+1, len(c.record().Cells))
+		}
+		c.write(late, "update", map[string]any{"f": append(late.read()["f"].([]any), part("nut", "Acme", "3"))})
+		if got := fmt.Sprint(c.tablet("", 2).read()["f"]); !strings.Contains(got, "qty:3 sku:nut") || len(c.shown) != 1 {
+			t.Errorf("a late write leaves %s, with %d conflicts", got, len(c.shown))
+		}
 	}
 }

@@ -44,18 +44,6 @@ func TestAnAmendmentRepairsAnItemThatWasMoved(t *testing.T) {
 	}
 }
 
-// A record that has reached its quota takes only writes that clear a field.
-func TestClearingAConvertedArrayDropsItsCopies(t *testing.T) {
-	c := newParts(convertedParts)
-	alternate(c, 40)
-	for _, version := range []uint32{1, 2} {
-		c.write(c.tablet("bo", version), "update", map[string]any{"f": []any{}})
-	}
-	if cells := len(c.record().Cells); cells > 2 {
-		must.KnownBug(t, "the record has %d cells", cells)
-	}
-}
-
 // Cy removes a member and Ana puts it back, in a version that spells it otherwise. Bo, who has seen neither edit, removes it too.
 func TestToRemoveARespelledMemberThatWasPutBackIsAConflict(t *testing.T) {
 	c := newCrew(map[string]any{"f": []any{"7", "gas"}}, mergedTags, upperTags)
@@ -87,5 +75,13 @@ func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
 	c.write(c.tablet("ana", 3), "update", map[string]any{"n": 24 - 36})
 	if got := c.tablet("", 1).read()["n"]; got != -7.0 && len(c.shown) == 0 {
 		must.KnownBug(t, "29 less 36 are %v", got)
+	}
+}
+
+// Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
+func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
+	if told := carry([]any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
+		must.KnownBug(t, "%q are told", told)
+>>>>>>> b97aba2 (Drop the copies of a converted array when it is emptied, and record the review of the fixes to arrays)
 	}
 }

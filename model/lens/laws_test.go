@@ -212,6 +212,7 @@ func (w *world) edit(step story.Step) {
 		absorbed := lacking(before[k].Cells, joined[:len(joined)-len(op.Sets)])
 		w.log[k] = append(lacking(w.log[k], absorbed), joined[len(joined)-len(op.Sets):]...)
 		w.device[k] = lacking(w.device[k], absorbed)
+		w.forgetEmptied(k, before[k].Cells, joined[len(joined)-len(op.Sets):], absorbed)
 		after := before[k].Clone()
 		w.translator().Apply(after, &op, i, step.Origin(), nil)
 		w.checkWrite(step.Version, &op, joined, w.view(step.Version, k, before[k].Cells), w.view(step.Version, k, after.Cells))
@@ -223,6 +224,26 @@ func (w *world) edit(step story.Step) {
 		w.checkRecord(k)
 		if step.Position%7 == 0 {
 			w.catchUp(k)
+		}
+	}
+}
+
+// forgetEmptied follows a write that empties a converted array. That absorbs all the cells which it overwrites, and so also those
+// that had been pruned. With real lenses, no version may read anything else for that.
+func (w *world) forgetEmptied(k recordKey, before, added, absorbed []lens.Cell) {
+	for _, c := range added {
+		overwrites := func(other lens.Cell) bool { return w.translator().Moves(c.Slot, other.Slot) }
+		if c.Merge != nil || !c.Clears() || !slices.ContainsFunc(absorbed, overwrites) {
+			continue
+		}
+		old := len(w.log[k]) - len(added)
+		w.log[k] = append(slices.DeleteFunc(slices.Clone(w.log[k][:old]), overwrites), added...)
+		w.device[k] = slices.DeleteFunc(w.device[k], overwrites)
+		for _, v := range w.model.catalog.Versions() {
+			if v.TableBySlot(k.table) != nil && !w.arbitrary {
+				with, without := append(slices.Clone(before), c), append(slices.DeleteFunc(slices.Clone(before), overwrites), c)
+				w.expect(pruningIsSafe, w.view(v.Number, k, without).fields, w.view(v.Number, k, with).fields, k, v.Number)
+			}
 		}
 	}
 }

@@ -213,7 +213,10 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 			break
 		}
 	}
-	if w.cell.sums() {
+	if w.empties() {
+		w.cell.Base, w.cell.Merge = "", nil
+		cells = append(slices.DeleteFunc(cells, func(c Cell) bool { return w.overwrites(&c) }), w.cell)
+	} else if w.cell.sums() {
 		cells = w.pushSum(cells)
 	} else {
 		cells = w.append(cells)

@@ -64,6 +64,17 @@ func (w *write) track(cells []Cell, base value.Diff) {
 	}
 }
 
+// empties reports whether the write leaves nothing of an array whose items a lens converts. The earlier cells, which an
+// amendment would have needed, are then dropped. Pruning would keep them all, since each lens goes on to read its memory.
+func (w *write) empties() bool {
+	s := w.slot
+	if s.def.Type.Of == nil || !w.cell.Clears() || w.cell.Merge != nil && !w.cell.tracked() {
+		return false
+	}
+	horizon := w.horizon()
+	return s.converts(horizon) && !slices.ContainsFunc(s.route, func(h *hop) bool { return h.version() <= horizon && h.items == nil && len(h.from) > 1 })
+}
+
 // pushTracked appends a tracked cell. It takes the place of the one that it follows, whoever wrote that, if one
 // change from that cell's base says as much as the two.
 func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {

@@ -51,13 +51,30 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 	return last
 }
 
+// empties reports whether a plain cell leaves nothing of an array whose items a lens converts, and so drops the cells before it.
+func (t *Translator) empties(c *cell, horizon uint32) bool {
+	items, _ := c.value.([]any)
+	members, _ := c.value.(map[string]any)
+	isAlone := true
+	t.carry(c.slot, func(l lens, up bool) {
+		from, _ := l.sides(up)
+		isAlone = isAlone && (l.version > horizon || l.Kind == schema.Itemwise || len(from) == 1)
+	})
+	return t.slot(c.slot).Type.Of != nil && len(items)+len(members) == 0 && c.contested == nil && c.with == nil && isAlone && t.memories(c.slot, horizon) > 1
+}
+
 // doubts returns the last cell of another slot that c overwrites, if a lens may have to guess which item is which.
 func (t *Translator) doubts(c *cell, met []*cell) *cell {
 	if t.memories(c.slot, c.horizon) == 0 {
 		return nil
 	}
-	_, doubt := threeway.Sure(c.base, c.value)
-	doubt = doubt || c.contested == nil && threeway.HasStrangers(c.value)
+	doubt := c.contested == nil && threeway.HasStrangers(c.value)
+	t.carry(c.slot, func(l lens, up bool) {
+		if from, _ := l.sides(up); l.Kind == schema.Itemwise && l.version <= c.horizon && len(from) > 1 {
+			_, guessed := threeway.Sure(c.base, c.value, l.itemsUp.Key)
+			doubt = doubt || guessed
+		}
+	})
 	for _, other := range slices.Backward(met) {
 		if doubt && other.slot != c.slot {
 			return other

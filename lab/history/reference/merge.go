@@ -291,7 +291,10 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if set.Base == nil {
 		m.doubts = t.doubts(&cell{slot: c.slot, value: c.value, horizon: max(from.Latest, from.Version)}, met)
 	}
-	if earlier := t.track(c, alone, met, from, &m); earlier != nil {
+	if t.empties(c, max(from.Latest, from.Version)) {
+		isMet := func(other *cell) bool { return slices.Contains(marks, other.slot) }
+		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isMet), slices.DeleteFunc(r.alive, isMet), nil
+	} else if earlier := t.track(c, alone, met, from, &m); earlier != nil {
 		isEarlier := func(other *cell) bool { return other == earlier }
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 	}

@@ -588,3 +588,22 @@ vectors:
     - v2 lists photos: [r~lkt86x, r~lkt86x+]
     - v2 updates photos/r~lkt86x+: {caption: Twin}
     - v1 reads: {photos: [{url: a.jpg}, {url: a.jpg, caption: Twin}]}
+---
+about: to empty a converted array drops the cells before it
+migrations:
+  - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {name: string, qty: string}}}}]}
+  - {version: 2, steps: [{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}]}
+given:
+  - v1 creates: {parts: [{name: seal, qty: "01"}]}
+  - v2 updates: {parts: [{name: seal, qty: 1}, {name: hose, qty: 2}]}
+  - v1 updates: {parts: [{name: seal, qty: "01"}, {name: hose, qty: "3"}]}
+vectors:
+  an old app empties it:
+    - v1 updates: {parts: []}
+    - v1 keeps: [v1 parts]
+    - v2 reads: {parts: []}
+  a new app clears it, and an item that returns has no past:
+    - v2 updates: {parts: null}
+    - v1 keeps: [v2 parts]
+    - v2 updates: {parts: [{name: seal, qty: 1}]}
+    - v1 reads: {parts: [{name: seal, qty: "1"}]}

@@ -54,7 +54,7 @@ import {
 } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
 import { surveyOf, type Survey } from "./survey.js";
-import { isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
+import { empties, isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
 import { takesBack } from "./undo.js";
 import { holds } from "./values.js";
 
@@ -137,7 +137,10 @@ export function join(
   const old = conflicts ? takeShares(cells, node) : [];
   const change = conflicts && rewording(rules, cells, node, set, from);
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
-  if (write && sums(kept)) write.pushSum();
+  if (horizon && empties(node, kept, horizon)) {
+    const others = cells.filter(({ slot }) => !node.marks.has(slot));
+    cells.splice(0, cells.length, ...others, makeCell(from, set.slot, kept.value));
+  } else if (write && sums(kept)) write.pushSum();
   else if (write && kept.contested && !isTracked(kept)) write.append();
   else push(rules.nodes, cells, kept);
   const pushed = cells.at(-1)!;

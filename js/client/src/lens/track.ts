@@ -22,8 +22,11 @@ export const TRACKING = 5;
 export const isTracked = (cell: Cell | undefined) => cell?.contested?.[0][1] === TRACKING;
 
 /** Reports whether a hop is of a lens over items that reads a memory, and was published by some version. */
-export const remembers = ({ items, from, to }: Hop, horizon: number) =>
-  !!items && from.length > 1 && Math.max(from[0].slot, to[0].slot) < (horizon + 1) * MAX_SLOTS;
+export const remembers = (hop: Hop, horizon: number) =>
+  !!hop.items && hop.from.length > 1 && isPublished(hop, horizon);
+
+const isPublished = ({ from, to }: Hop, horizon: number) =>
+  Math.max(from[0].slot, to[0].slot) < (horizon + 1) * MAX_SLOTS;
 
 /** Reports whether a lens that was published by some version converts the items of a slot. Only such a lens has two memories. */
 export const converts = ({ route }: SlotNode, horizon: number) =>
@@ -42,6 +45,16 @@ export function track(cells: Cell[], cell: Cell, node: SlotNode, horizon: number
   }
   return { ...cell, base, contested: [[node.slot, TRACKING] as const], horizon };
 }
+
+/**
+ * Reports whether a cell leaves nothing of an array whose items a lens converts. The earlier cells, which an amendment
+ * would have needed, are then dropped. Pruning would keep them all, since each lens goes on to read its memory.
+ */
+export const empties = (node: SlotNode, cell: Cell, horizon: number) =>
+  converts(node, horizon) &&
+  (isTracked(cell) || !(cell.contested || cell.with)) &&
+  Object.keys(cell.value ?? {}).length === 0 &&
+  !node.route.some((hop) => !hop.items && hop.from.length > 1 && isPublished(hop, horizon));
 
 /**
  * Appends a tracked cell. It takes the place of the one that it follows, whoever wrote that, if one
