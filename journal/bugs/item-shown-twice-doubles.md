@@ -5,8 +5,8 @@
 **Cause.** A change [followed its item](item-moved-twice.md) only through moves that its author had not seen.
 
 **Fix.** When a shard sends a change after its item, it notes a departure at that edit's position, for its device alone. Until the device has seen that, its changes follow too. To remove the spare copy removes nothing.
-A device that shows an item twice because of an edit that is then rejected can still double it, as a conflict.
+A rejected change leaves such a departure too.
 
-**Test.** `TestAnItemThatADeviceShowsTwiceStaysOne` in `internal/shard/space/items_test.go`.
+**Test.** `TestAnItemThatADeviceShowsTwiceStaysOne` and `TestAnItemThatARejectedEditShowsTwiceStaysOne` in `internal/shard/space/items_test.go`.
 
 **Cost.** One more flag in a departure.

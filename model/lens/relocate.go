@@ -225,6 +225,24 @@ func (t *Translator) ItemMoves(ops []Op, by *Stamp, rejected bool) (moves []Item
 	return moves
 }
 
+// Lingering returns the departures of those moved items that a rejected edit may show in their old records. It reads no record.
+func (t *Translator) Lingering(ops []Op, from *Origin, known DepartureLog) (moves []ItemMove) {
+	steps := 0
+	for _, w := range t.arrayWrites(ops) {
+		all, fates := known.Departures(w.record.table, w.record.id), w.fates()
+		shown := slices.DeleteFunc(w.changed(), func(n int) bool { return fates[n] < 0 })
+		if steps += len(all) * (1 + len(shown)); steps > maxUnpaidSteps {
+			break
+		}
+		for _, d := range unseenDepartures(all, from, &ops[w.op]) {
+			if !d.Changed && !d.Undone && slices.ContainsFunc(shown, func(n int) bool { return w.mayBe(n, d.Item) }) {
+				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, Position: from.Position, Author: from.Author, Lingers: true}})
+			}
+		}
+	}
+	return moves
+}
+
 // Other spaces wait while an edit is relocated, so its steps are counted. One is about a byte of an array that is read or written.
 const (
 	maxRelocationSteps = 32 << 20

@@ -48,7 +48,9 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 	}
 	must.Get(by.Edit(ops, from))
 	moves := t.ItemMoves(ops, &from.Stamp, rejected)
-	if !rejected && t.MayRelocate(ops, from, d) {
+	if rejected {
+		moves = append(t.Lingering(ops, from, d), moves...)
+	} else if t.MayRelocate(ops, from, d) {
 		ops, moves, _ = t.Relocate(ops, from, d)
 	}
 	for _, m := range moves {

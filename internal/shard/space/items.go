@@ -70,8 +70,9 @@ func (s *state) noteItemMoves(moves []lens.ItemMove) {
 
 // noteRejectedMoves is for an edit that has just been rejected.
 func (d *decision) noteRejectedMoves(body string, seq uint64) {
-	if edit, t := new(wire.Edit), d.translator.Load(); t.ExtractsItems() && len(d.edit.Ops) > 1 && edit.Decode(body) == nil {
-		d.space.noteItemMoves(t.ItemMoves(edit.Ops, &d.origin(seq).Stamp, true))
+	if edit, t := new(wire.Edit), d.translator.Load(); t.ExtractsItems() && len(d.edit.Ops) > 0 && edit.Decode(body) == nil {
+		from := d.origin(seq)
+		d.space.noteItemMoves(append(t.Lingering(edit.Ops, from, d.space), t.ItemMoves(edit.Ops, &from.Stamp, true)...))
 	}
 }
 

@@ -151,3 +151,15 @@ func TestHundredsOfItemsMoveInOneEdit(t *testing.T) {
 	}
 	d.holds(crew, "c", "parts", "[]")
 }
+
+// The same, but the first change is rejected.
+func TestAnItemThatARejectedEditShowsTwiceStaysOne(t *testing.T) {
+	d := startDepot(t, part("p", ""))
+	first := d.edit(crew, replacing([]any{part("p", "")}, part("p", "first")), change("none", nil))
+	d.sendNew(ana, d.lowered(moving("p", "b")))
+	second := onTopOf(1, d.edit(crew, replacing([]any{part("p", "first")}, part("p", "second"))))
+	d.gets(lens.RecordMissing, van, crew, first)
+	d.gets("", van, crew, second)
+	d.holds(crew, "a", "parts", "[]")
+	d.holds(crew, "b", "parts", "[map[id:p note:second]]")
+}
