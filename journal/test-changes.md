@@ -244,4 +244,4 @@ A reader who wrote none of them checked these, by reading except where a run is 
 | `6679659`: the rig proposes a costly batch again as prepaid | As strict | A node does so. No test of a shard followed a moved item, and `items_test.go` now does |
 | `ce3fe3c`: the SDK may take 115,000 bytes, where it had 110,000 | **Weaker** | It is a cost of the fixes, and no fault test |
 
-That reader made one change, which nobody else has checked. When a write empties a converted array, the laws' own log forgets the pruned cells of that array too, as it does an absorbed cell. A new check says that with real lenses this changes no view.
+That reader made two changes, which nobody else has checked. The SDK may now take 116,000 bytes, since further fixes took it to 115,189. When a write empties a converted array, the laws' own log forgets the pruned cells of that array too, as it does an absorbed cell. A new check says that with real lenses this changes no view.

@@ -82,6 +82,5 @@ func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
 	if told := carry([]any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
 		must.KnownBug(t, "%q are told", told)
->>>>>>> b97aba2 (Drop the copies of a converted array when it is emptied, and record the review of the fixes to arrays)
 	}
 }
