@@ -10,4 +10,4 @@
 
 **Cost.** One more fold to read such a conflict.
 
-**Review.** With every continuing write taken for a repeat, the story fails. We did not take out the claims on items.
+**Review.** With every continuing write taken for a repeat, the story fails. With claims that name no items, the Go test fails.

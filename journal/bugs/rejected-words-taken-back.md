@@ -10,7 +10,7 @@ A first try kept a share for each edit, and took 6.6 KB for a note of 1.4 KB. Pa
 
 **Test.** `TestToTakeBackARejectedAdditionLeavesAColleaguesOrIsAConflict`, `TestToRemoveAWordThatWasWrittenAnewIsAConflict`, `TestToRemoveOtherCopiesOfAWordIsNoConflict` and `TestNoAppliedWordGoesUnseenAndInSilence` in `model/lens/additions_test.go`. Go, TypeScript and the reference play the random histories of `model/lens/lenstest/words.go`, which have rejected edits.
 
-**Cost.** A text keeps a second copy of its added words, up to 16 KiB, and up to 64 stamps. A note of 300 words that were typed one by one takes under three times its size. Each write that removes a word looks through those. A removal can be a needless conflict in four cases:
+**Cost.** A text keeps a second copy of its added words, up to 16 KiB, and up to 64 stamps. A note of 300 words that were typed one by one takes under three times its size. Each write that removes a word looks through those. The SDK's core grew past its budget of 115,000 bytes gzipped, which has been raised. A removal can be a needless conflict in four cases:
 
 - It is made on top of a pending edit, and an unseen colleague has removed one copy of that word and added another.
 - The same holds behind a lens that respells the words or members, if the colleague has removed any and added any.

@@ -12,3 +12,5 @@ cell with a claim on the city, if that cell was a write to the city itself. Here
 `TestTheReferenceAgreesOnRacesForOneRecord` in `lab/faults/races_test.go` finds it too, with `-first-race 24`.
 
 **Cost.** None.
+
+**Review.** With Go asking only about the latest claim, the vector fails. We tried nothing more.
