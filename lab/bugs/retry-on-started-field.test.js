@@ -35,3 +35,27 @@ knownBug(
     assert.ok(left === 51 && label === "Main valve north", `it reads ${show({ left, label })}`);
   },
 );
+
+knownBug(
+  "a write on top of a rejected one adds to the value that the field starts from",
+  async () => {
+    const w = await World.start([
+      `{create: jobs, fields: {stock: int}}`,
+      `{add: jobs.left, type: int, from: stock, merge: sum}`,
+    ]);
+    const [ana, bo] = [await w.device(2), await w.device(1)];
+    await ana.s.jobs.create({ id: "j", stock: 44 });
+    await ana.s.jobs.create({ id: "gone" });
+    await w.settle();
+    await ana.off().db.transact("g:s", ({ jobs }) => {
+      jobs.update("j", { left: 50 });
+      jobs.update("gone", { stock: 1 });
+    });
+    await ana.s.jobs.update("j", { left: 51 });
+    await bo.s.jobs.delete("gone");
+    await bo.sync();
+    await w.settle();
+    const { left } = await w.get(2, "jobs", "j");
+    assert.ok(left === 45, `one more than 44 reads ${left}`);
+  },
+);

@@ -28,3 +28,21 @@ knownBug("a merge keeps all of a part that holds the separator", async () => {
     `the address is ${show(address)}, with no conflict`,
   );
 });
+
+knownBug("a merge keeps all of a surname that has two words", async () => {
+  const w = await World.start([
+    `{create: people, fields: {first: string, last: string}}`,
+    `{merge: people, from: [first, last], into: name, separator: " ", rest: first}`,
+  ]);
+  const [old, current] = [await w.device(1), await w.device(2)];
+  await old.s.people.create({ id: "p", first: "Ada", last: "van Dyke" });
+  await w.settle();
+  await current.off().s.people.update("p", { name: "Ada van Dijk" });
+  await old.s.people.update("p", { first: "Ida" });
+  await w.settle();
+  const { name } = await w.get(2, "people", "p");
+  assert.ok(
+    name === "Ida van Dijk" || (await w.conflicts(2)).length > 0,
+    `the name is ${show(name)}, with no conflict`,
+  );
+});
