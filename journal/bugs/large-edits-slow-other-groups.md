@@ -12,7 +12,7 @@ With the fix, all twenty cases ran once on 32 cores at a load average of about 7
 others was 186 ms. At a load of about 30, three runs of those two gave 98 to 115 ms and 68 to 112 ms. It has not been tried on a newly started
 virtual machine, where it first showed.
 
-**Test.** `make bench-contain FLAGS='-attacks bytes'`. It is a measurement, so no test asserts it.
+**Test.** `make bench-contain FLAGS='-attacks bytes'`. It fails if the p99 is over 250 ms.
 
 **Cost.** More CPU for each live edit. [The earlier measurements](../live-edits.md#the-results) put huge pages at 7%, and the collector's pace was one
 of five changes that together saved 12%. Published figures of throughput were measured with both.

@@ -176,21 +176,20 @@ func (m *monitor) read(ctx context.Context) (b bill, debt float64, err error) {
 // awaitFold waits until no node that is up has edits left to fold, and returns the bill as of then.
 // That must hold twice running, since a follower may not have applied the last edits yet. The
 // second look also gives every other worker time to take its bill before this one makes more work.
-// The debt need not fall before the time from which no worker makes edits.
+// No worker makes edits from the time that is quiet.
 func (m *monitor) awaitFold(ctx context.Context, workers int, quiet time.Time) (paid bill, _ error) {
-	least, progressed := math.Inf(1), time.Now()
+	watch := foldWatch{quiet: quiet, least: math.Inf(1), fell: time.Now(), moved: time.Now()}
 	for {
 		now, debt, err := m.read(ctx)
 		switch {
-		case err != nil && time.Since(progressed) > downAfter:
+		case err != nil && time.Since(watch.fell) > downAfter:
 			return now, fmt.Errorf("no node shows its metrics: %w", err)
-		case min(time.Since(progressed), time.Since(quiet)) > patience:
+		case watch.hasStalled(time.Now()):
 			return now, fmt.Errorf("%.0f edits are not folded, and that has not fallen in %v", debt, patience)
 		case err != nil:
 		case debt > 0:
-			if paid = (bill{}); debt < least {
-				least, progressed = debt, now.at
-			}
+			paid = bill{}
+			watch.note(now.at, debt)
 		case paid.at.IsZero():
 			paid = now
 		default:
@@ -200,4 +199,24 @@ func (m *monitor) awaitFold(ctx context.Context, workers int, quiet time.Time) (
 			return now, ctx.Err()
 		}
 	}
+}
+
+// A foldWatch tells when folding has stalled. The debt must always move, and must fall once no worker makes edits.
+type foldWatch struct {
+	quiet       time.Time
+	least, last float64
+	fell, moved time.Time
+}
+
+func (w *foldWatch) note(now time.Time, debt float64) {
+	if debt < w.least {
+		w.least, w.fell = debt, now
+	}
+	if debt != w.last {
+		w.last, w.moved = debt, now
+	}
+}
+
+func (w *foldWatch) hasStalled(now time.Time) bool {
+	return now.Sub(w.moved) > patience || min(now.Sub(w.fell), now.Sub(w.quiet)) > patience
 }

@@ -105,6 +105,10 @@ var badHistories = []struct {
 		s.events["north audit"].Audit.Conflicts[0].Value = "Hull"
 	}},
 	{NoQuietOverwrite, "a seen write is called a conflict", func(s *story) { s.events["address logged"].Logged.Seen = 2 }},
+	{NoQuietOverwrite, "a device claims to have seen what it overwrites", func(s *story) {
+		s.events["address"].Edit.Seen, s.events["address logged"].Logged.Seen, s.events["north audit"].Audit.Conflicts = 2, 2, nil
+		s.events["ana settled"].Settled.Kept.Conflicts, s.events["bo settled"].Settled.Kept.Conflicts = nil, nil
+	}},
 
 	{Incomplete, "the witness missed a position", func(s *story) { s.drop("city logged") }},
 	{Incomplete, "the witness did not finish", func(s *story) { s.drop("east audit") }},

@@ -15,11 +15,14 @@ import (
 // and all below it, and joins its stays in the spaces into one log. It then replays that as a space in which nothing
 // ever moved. What each author had seen of that log it works out for itself, from the cursor that the author sent.
 //
-// Two things are held to less than elsewhere. A device may withhold a family that has arrived, until it has synced. And its
-// read is not checked while one of its edits to the family is on its way, if it made that edit without having the family.
+// Two things are held to less than elsewhere. A device that may know a family from another space may withhold it as it arrives, until
+// it has synced. And it need not show an edit that it has sent to another space, if its copy of that lacked the record.
 
 // opForward holds the place of an op that has gone on to another space.
 const opForward = "forward"
+
+// maxBlind is how many edits of that kind a read may have, and be checked. Each doubles the states that it may show.
+const maxBlind = 6
 
 // A family is a record, and those below it. It is named by one of their ids, which must be unique across spaces.
 type family struct {
@@ -402,7 +405,7 @@ func (r *replay) hears(device string, o *collision) bool {
 	if o.delete && o.Lost.Position < o.Won.Position {
 		in = r.endsIn
 	}
-	return a.settled != nil && a.settled.Kept != nil && slices.ContainsFunc(r.spaces[in].reads, func(rd *read) bool { return rd.Author == device })
+	return a.settled != nil && a.settled.Kept != nil && r.spaces[in].isReadBy(device)
 }
 
 // shareReads gives each family the reads of it, and checks that no space shows a record that it does not hold.
@@ -430,23 +433,48 @@ func (j *journeys) shareReads(s *space) {
 			at, onItsWay := f.stayAt(s.name, rd.Cursor), j.onItsWay(f, rd)
 			isHere := at != nil && rd.Cursor < at.to
 			switch {
-			case isHere && len(shown[name]) == 0 && j.mayWithhold(due, at, rd, len(onItsWay) > 0):
-			case !isHere && slices.ContainsFunc(onItsWay, func(e *edit) bool { return !j.hadFinished(e, rd) }):
-			case isHere && slices.ContainsFunc(onItsWay, func(e *edit) bool { return f.seenOf(e.Space, e.Seen) == 0 || f.partOf(e) == nil }):
+			case isHere && len(shown[name]) == 0 && j.mayWithhold(due, f, at, rd, len(onItsWay) > 0):
+			case !isHere && slices.ContainsFunc(onItsWay, func(e *edit) bool { return !j.hadFinished(e, rd) && e.creates(rd.Space, shown[name]) }):
 			case isHere:
 				if len(shown[name]) > 0 {
 					due[withholding{rd.Author, at}] = rd
 				}
 				for _, e := range onItsWay {
-					part.onItsWay = append(part.onItsWay, f.partOf(e))
+					own := f.partOf(e)
+					if own == nil { // it was never decided where the family was
+						own = new(*e)
+						own.Ops, _ = json.Marshal(j.opsIn(f, decodeOps(e.Ops)))
+						own.Seen, own.place, own.made = f.seenOf(e.Space, e.Seen), nil, e
+						own.refusedElsewhere, own.partlyApplied = e.place != nil, false
+					}
+					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (own.Seen == 0 || j.namesAStranger(own)) {
+						part.blind = append(part.blind, own)
+					}
 				}
 				part.Records, _ = json.Marshal(shown[name])
-				f.reads = append(f.reads, &part)
+				if len(part.blind) <= maxBlind {
+					f.reads = append(f.reads, &part)
+				}
 			case len(shown[name]) > 0:
 				j.fail(WorkIsKept, fmt.Sprintf("%s shows %q, which is in another space", s.name, name), rd)
 			}
 		}
 	}
+}
+
+// namesAStranger reports whether a family's part of an edit changes a record that its device had not received.
+func (j *journeys) namesAStranger(part *edit) bool {
+	return slices.ContainsFunc(decodeOps(part.Ops), func(op Op) bool {
+		entered := j.entered[[2]string{part.Space, op.ID}]
+		return op.Op != reference.Create && (entered == 0 || entered > part.made.Seen)
+	})
+}
+
+// creates reports whether an edit to a space creates one of some records.
+func (e *edit) creates(space string, records []reference.Document) bool {
+	return e.Space == space && slices.ContainsFunc(decodeOps(e.Ops), func(op Op) bool {
+		return op.Op == reference.Create && slices.ContainsFunc(records, func(doc reference.Document) bool { return doc["id"] == op.ID })
+	})
 }
 
 // hadFinished reports whether a device had an edit's verdict before a read, and had passed its place if that is in the same space.
@@ -462,17 +490,34 @@ type withholding struct {
 	*stay
 }
 
-// mayWithhold reports whether a device's read may lack a family that has arrived. It may not if it follows a sync that began
-// after the arrival. Nor may it once the device has shown the family, unless the device has since been put back to an old copy, or
+// mayWithhold reports whether a device's read may lack a family that has arrived. The device must have followed another
+// space that has had the family, or have edited it. It may not lack it if the read follows a sync that began after the arrival.
+// Nor may it after any such sync, or once it has shown the family, unless it has since been put back to an old copy, or
 // has an edit on its way, which a download may hold or not.
-func (j *journeys) mayWithhold(shown map[withholding]*read, at *stay, rd *read, onItsWay bool) bool {
+func (j *journeys) mayWithhold(shown map[withholding]*read, f *family, at *stay, rd *read, onItsWay bool) bool {
 	if rd.Author == "" || at.from == 0 {
 		return false
-	} else if arrival := j.moving[at.space].log[at.from-1]; !rd.Local && arrival.part == rd.part && arrival.Time != 0 && arrival.Time < rd.Start {
+	}
+	a, arrival := j.authors[rd.Author], j.moving[at.space].log[at.from-1]
+	followsArrival := func(r *read) bool {
+		return r.Author == rd.Author && !r.Local && r.End <= rd.End && arrival.part == r.part && arrival.Time != 0 && arrival.Time < r.Start
+	}
+	knows := slices.ContainsFunc(a.touches[f.name], func(e *edit) bool { return e.Start < rd.End }) ||
+		slices.ContainsFunc(f.stays, func(s stay) bool { return s.space != at.space && j.moving[s.space].isReadBy(rd.Author) })
+	if !knows || followsArrival(rd) {
 		return false
 	}
-	before := shown[withholding{rd.Author, at}]
-	return before == nil || onItsWay || j.authors[rd.Author].forgot(before.End, rd.launches)
+	binds := func(r *read) bool { return r != nil && !onItsWay && !a.forgot(r.End, rd.launches) }
+	for _, s := range j.moving {
+		if slices.ContainsFunc(s.reads, func(r *read) bool { return followsArrival(r) && binds(r) }) {
+			return false
+		}
+	}
+	return !binds(shown[withholding{rd.Author, at}])
+}
+
+func (s *space) isReadBy(device string) bool {
+	return slices.ContainsFunc(s.reads, func(rd *read) bool { return rd.Author == device })
 }
 
 // partOf returns an edit as the family's log has it, or nil.

@@ -93,21 +93,24 @@ func (r *replay) revisionsOf(rd *read) (oldest, newest uint64) {
 
 // statesOf returns the states that a read may show: the log so far, under the device's own edits
 // that it does not hold yet. Those that will be rejected show until their verdicts arrive, which
-// they do in order, so there is one state for each number of them that is gone.
+// they do in order, so there is one state for each number of them that is gone. It may show any of its blind edits.
 func (r *replay) statesOf(rd *read) iter.Seq[*reference.Space] {
-	pending := r.pendingOf(rd)
+	oldest, newest := r.revisionsOf(rd)
 	return func(yield func(*reference.Space) bool) {
-		for oldest, newest := r.revisionsOf(rd); ; {
-			for revision := oldest; revision <= newest; revision++ { // the catalog says how they merge
-				if !yield(r.overlay(pending, revision)) {
-					return
+		for shown := range 1 << len(rd.blind) { // it has a bit for each
+			isLeftOut := func(e *edit) bool { i := slices.Index(rd.blind, e); return i >= 0 && shown&(1<<i) == 0 }
+			for pending := slices.DeleteFunc(r.pendingOf(rd), isLeftOut); ; {
+				for revision := oldest; revision <= newest; revision++ { // the catalog says how they merge
+					if !yield(r.overlay(pending, revision)) {
+						return
+					}
 				}
+				i := slices.IndexFunc(pending, (*edit).rejected)
+				if i < 0 {
+					break
+				}
+				pending = slices.Delete(pending, i, i+1)
 			}
-			i := slices.IndexFunc(pending, (*edit).rejected)
-			if i < 0 {
-				return
-			}
-			pending = slices.Delete(pending, i, i+1)
 		}
 	}
 }
@@ -143,7 +146,11 @@ func (r *replay) overlay(pending []*edit, revision uint64) *reference.Space {
 	for i, e := range pending {
 		at := reference.Stamp{Position: r.position + uint64(i) + 1, Version: e.Version, Author: e.Author, Launch: e.Launch}
 		saw := func(s reference.Stamp) bool {
-			return s.Position > r.position || !r.unseen(r.log[s.Position-1], e.Seen, e.Author, e)
+			if s.Position <= r.position {
+				return !r.unseen(r.log[s.Position-1], e.Seen, e.Author, e)
+			}
+			earlier := pending[s.Position-r.position-1]
+			return earlier.Space == e.Space || earlier.made.wasShownTo(e)
 		}
 		state.Apply(t, r.opsOf(e), r.origin(at, e.Seen, revision, saw))
 	}

@@ -64,6 +64,7 @@ func (c *checker) checkTiming(s *space) {
 		return r.Cursor > s.audit.Head
 	})
 	c.checkCursors(s)
+	c.checkSeen(s)
 	s.boundByEdits()
 	for part, b := range s.bounds {
 		if p := b.spread(); p != 0 {
@@ -180,6 +181,24 @@ func (c *checker) checkCursors(s *space) {
 			c.fail(Visible, "a device's view went back", before, r)
 		}
 		last[r.Author] = r
+	}
+}
+
+// checkSeen checks that no edit claims to have seen more of the log than its device showed when it next read. A device that
+// claimed too much would overwrite others' work with no conflict. The replay holds each read to the view at its cursor.
+func (c *checker) checkSeen(s *space) {
+	checked := map[string]int{} // by device, how many of its edits
+	for _, r := range s.reads {
+		for _, e := range s.byAuthor[r.Author][checked[r.Author]:r.made] {
+			seen := e.Seen
+			if e.place != nil {
+				seen = max(seen, e.place.Seen)
+			}
+			if seen > r.Cursor && !c.authors[r.Author].forgot(e.Start, r.launches) {
+				c.fail(NoQuietOverwrite, "an edit claims to have seen more than its device showed afterwards", e, e.place, r)
+			}
+		}
+		checked[r.Author] = r.made
 	}
 }
 

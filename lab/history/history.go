@@ -62,6 +62,7 @@ type (
 		launches int // how many times its device had been launched
 		// onItsWay has, in the read of a family, the device's edits that its copy did not hold.
 		onItsWay []*edit
+		blind    []*edit // those of them that it sent to another space, in which it did not have the record
 	}
 )
 

@@ -8,6 +8,7 @@ import { report } from "./lib/check.js";
 import { Cluster, MIGRATIONS, owned } from "./lib/cluster.js";
 import { deviceFaults, nodeFaults } from "./lib/faults.js";
 import { relay } from "./lib/relay.js";
+import { holds } from "./lib/search.js";
 import { Office } from "./lib/sink.js";
 import { dice, HERE, now, range, recorder, sha256, sleep, within } from "./lib/util.js";
 import * as workload from "./lib/workload.js";
@@ -265,7 +266,7 @@ try {
     const read = (name) => fs.readFileSync(`${dir}/device-${w}/${name}`);
     const holdsSecret = fs
       .readdirSync(`${dir}/device-${w}`)
-      .filter((name) => read(name).includes(SECRET));
+      .filter((name) => holds(read(name), SECRET));
     record("storage", { w, holdsSecret });
   }
   record("complete");

@@ -35,6 +35,8 @@ const (
 	bystanderPatience = 10 * time.Second
 	// bystandersVariable is set in the environment of the bystanders' process.
 	bystandersVariable = "SHAPESHIFT_BENCH_BYSTANDERS"
+	// promisedP99 is the most that P17 allows.
+	promisedP99 = 250 * time.Millisecond
 	// slowAck is the time beyond which -v lists an edit.
 	slowAck = 125 * time.Millisecond
 	// fatalMemory is the size at which a node is killed, so that the benchmark cannot take the machine with it.
@@ -42,8 +44,9 @@ const (
 )
 
 // measureContainment runs each attack on three fresh nodes with one shard, so that the attacker shares
-// everything with the group whose acks are timed.
+// everything with the group whose acks are timed. It fails if any attack breaks P17.
 func measureContainment() {
+	var broken []string
 	fmt.Printf("%-12s %9s %9s %9s  %s\n", "attack", "ack p50", "ack p99", "memory", "what the attacker got")
 	for _, a := range attacks {
 		if *attackNames != "" && !slices.Contains(strings.Split(*attackNames, ","), a.name) {
@@ -65,6 +68,12 @@ func measureContainment() {
 		all.Wait()
 		fmt.Printf("%-12s %9s %9s %6d MB  %s\n", a.name, percentile(acks, 50), percentile(acks, 99), peak.Load()>>20, mallory.summary())
 		c.remove()
+		if acks[len(acks)*99/100] > promisedP99 || peak.Load() > fatalMemory {
+			broken = append(broken, a.name)
+		}
+	}
+	if len(broken) > 0 {
+		check(fmt.Errorf("P17 is broken by: %s", strings.Join(broken, ", ")))
 	}
 }
 

@@ -176,9 +176,9 @@ func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots,
 	sides := func(slot schema.Slot) [3]any { return [3]any{base[slot].value, theirs[slot].value, ours[slot].value} }
 	after = maps.Clone(ours)
 	for _, slot := range family {
-		merged, clashes, ok := threeway.Items(base[slot].value, theirs[slot].value, ours[slot].value)
+		merged, clashes, ok := mergeKeyed(base[slot].value, theirs[slot].value, ours[slot].value)
 		if !t.slot(slot).Type.Keyed {
-			merged, clashes, ok = threeway.ItemsLike(sides(slot), sides(starts[i]))
+			merged, clashes, ok = mergeLike(sides(slot), sides(starts[i]))
 		}
 		if ok && !base[slot].untranslated && !theirs[slot].untranslated && !ours[slot].untranslated {
 			after[slot], clashed = held{value: merged}, clashed || clashes

@@ -139,7 +139,7 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 	case rule == "", rule == tracking:
 		return nil, false
 	case rule == rebasing:
-		merged, _ = threeway.Changes(base, theirs, ours)
+		merged, _ = mergeChanges(base, theirs, ours)
 		kind := reflect.ValueOf(ours).Kind()
 		ok = kind == reflect.Slice || kind == reflect.Map
 	case reflect.DeepEqual(theirs, base):
@@ -147,11 +147,12 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 	case reflect.DeepEqual(ours, base), reflect.DeepEqual(ours, theirs) && rule != schema.MergeSum && rule != schema.MergeList && !t.slot(slot).Type.Keyed:
 		return theirs, true
 	case rule == schema.MergeText:
-		merged, ok = mergeText(base, theirs, ours), true
+		merged, _ = mergeText(base, theirs, ours)
+		ok = true
 	case rule == schema.MergeSum:
 		merged, ok = mergeSum(base, theirs, ours)
 	case t.slot(slot).Type.Keyed:
-		merged, _, ok = threeway.Items(base, theirs, ours)
+		merged, _, ok = mergeKeyed(base, theirs, ours)
 	case rule == schema.MergeList:
 		merged, ok = mergeList(base, theirs, ours), true
 	default:
@@ -163,17 +164,17 @@ func (t *Translator) merge(rule schema.MergeRule, slot schema.Slot, base, theirs
 // clashes reports whether a merge that gave a result may still lack one of the changes.
 func (t *Translator) clashes(rule schema.MergeRule, slot schema.Slot, base, theirs, ours any) bool {
 	if rule == rebasing {
-		_, trouble := threeway.Changes(base, theirs, ours)
-		return trouble.Clashed
+		_, clashed := mergeChanges(base, theirs, ours)
+		return clashed
 	} else if t.slot(slot).Type.Kind == schema.String {
-		_, clashed, _ := threeway.Text(base, theirs, ours)
+		_, clashed := mergeText(base, theirs, ours)
 		return clashed && rule == schema.MergeText && !reflect.DeepEqual(ours, theirs)
 	}
 	if items, _ := base.([]any); rule == schema.MergeList && !t.slot(slot).Type.Keyed {
 		thins := func(side, item any) bool { return count(side, item) > 0 && count(side, item) < count(base, item) }
 		return slices.ContainsFunc(items, func(item any) bool { return thins(theirs, item) && thins(ours, item) })
 	}
-	_, clashed, _ := threeway.Items(base, theirs, ours)
+	_, clashed, _ := mergeKeyed(base, theirs, ours)
 	return clashed && t.slot(slot).Type.Keyed
 }
 

@@ -1,17 +1,14 @@
 package reference
 
 import (
-	"fmt"
 	"math"
 	"reflect"
-	"regexp"
 	"slices"
-
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
 
 // This file has the merge rules of the spec's section 8.5. A rule that the reference took from the server
-// would agree with the server's bugs. So sums and sets are written again, and the server's text merge is tested.
+// would agree with the server's bugs. So sums, sets and lists are written again here, and arrays with ids in keyed.go.
+// The server's merges of text and of rebased writes are held to the bounds in bounds.go.
 
 func mergeSum(base, theirs, ours any) (any, bool) {
 	if theirs == nil || ours == nil {
@@ -82,21 +79,4 @@ func distinct(array any) []any {
 
 func shared(items, others []any) []any {
 	return slices.DeleteFunc(slices.Clone(items), func(item any) bool { return !has(others, item) })
-}
-
-// plainWord matches what no merge may cut or join.
-var plainWord = regexp.MustCompile(`[A-Za-z0-9]+`)
-
-// mergeText takes the order of the words from the server's own function. But the result must have each word that a side
-// added, and none that both sides lack. If not, the result is a complaint, which no read can equal.
-func mergeText(base, theirs, ours any) any {
-	merged, _, _ := threeway.Text(base, theirs, ours)
-	words := func(v any) []string { text, _ := v.(string); return plainWord.FindAllString(text, -1) }
-	old, sides, result := words(base), slices.Concat(words(theirs), words(ours)), words(merged)
-	for _, word := range slices.Concat(sides, result) {
-		if !slices.Contains(sides, word) || !slices.Contains(old, word) && !slices.Contains(result, word) {
-			return fmt.Sprintf("(%q and %q were merged from %q into %q, which is wrong about %q)", theirs, ours, base, merged, word)
-		}
-	}
-	return merged
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
 
 // This file is "Shares" in section 8.2 of the spec. It keeps them in the record, and has no limit on their number or size.
@@ -23,7 +22,7 @@ type share struct {
 func pieces(v any) map[string]int {
 	all, _ := v.([]any)
 	text, _ := v.(string)
-	for word := range threeway.ContentWords(text) {
+	for _, word := range contentWords(text) {
 		all = append(all, word)
 	}
 	counts := map[string]int{}

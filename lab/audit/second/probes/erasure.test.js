@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import fs from "node:fs";
+import { holds } from "../lib/search.js";
 import {
   create,
   hasFile,
@@ -22,13 +23,15 @@ const flags = ["--erase-within", "20s"];
 
 const erase = (s, space, id) => s.admin.ok(`${s.path(space, id)}/erase?version=2`, {});
 
-/** The files under the run's directory, with names that match, which hold the secret as plain bytes. */
-function filesWithSecret({ dir }, pattern) {
+/** The files under the run's directory, with names that match, which hold the secret. */
+function filesWithSecret({ dir }, pattern, search = holds) {
   return fs.readdirSync(dir, { recursive: true }).filter((name) => {
     try {
-      return pattern.test(name) && fs.readFileSync(`${dir}/${name}`).includes(SECRET);
-    } catch {
-      return false; // A directory, or a file that the node has just deleted.
+      return pattern.test(name) && search(fs.readFileSync(`${dir}/${name}`), SECRET);
+    } catch (error) {
+      // A directory, or a file that the node has just deleted.
+      if (["EISDIR", "ENOENT"].includes(error.code)) return false;
+      throw error;
     }
   });
 }
@@ -69,6 +72,21 @@ async function expectGone(s, ids, devices) {
   }
   assert.deepEqual(filesWithSecret(s.cluster, /^node-|^files|\.db/), []);
 }
+
+story("P18: a value that is stored only in compressed form", { size: 3, flags }, async (s) => {
+  const ana = await s.device("ana", 1, [A]);
+  // Compression writes the secret as references to its two halves.
+  const notes = `${SECRET.slice(0, 9)} ${SECRET.slice(7)} ${SECRET} ${"and so on ".repeat(200)}`;
+  await ana.space(A).tickets.create({ id: "x", title: "x", notes });
+  await sync(ana);
+  assert.deepEqual(
+    filesWithSecret(s.cluster, /^node-/, (bytes) => bytes.includes(SECRET)),
+    [],
+  );
+  assert.ok(filesWithSecret(s.cluster, /^node-/).length > 0);
+  await erase(s, A, "x");
+  await expectGone(s, ["x"], [ana]);
+});
 
 story(
   "P18: a record that moved, with conflicts, rejections, files and late edits",

@@ -1,0 +1,62 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+)
+
+// newJourney returns a story in which a record moves from the north to the east. Bo follows both, and has two late edits on
+// their way, of which he made the second after the record had left. Cy follows only the east, and Di both.
+func newJourney(t *testing.T) *story {
+	s := &story{events: map[string]*Event{}}
+	for _, entry := range incident(t)[:6] {
+		s.add(fmt.Sprint("publish ", entry.Number), Event{Catalog: &Catalog{Entry: entry, Start: 1, End: 2}})
+	}
+	valve := fields{"title": "Valve", "depth_cm": 250, "address": "5 High St"}
+	s.edit("create", EditID{north, "ana", 7, 1}, 1, Op{Op: "create", ID: "i1", Set: valve}, 1, 0, 10, 20)
+	moved := []Op{{Op: "create", Collection: "inspections", ID: "i1"}}
+	s.add("leave", Event{Logged: &Logged{EditID: EditID{Space: north}, Position: 2, Version: 1, Revision: 6, Ops: moved, MovedTo: east, Time: 40}})
+	s.add("arrive", Event{Logged: &Logged{EditID: EditID{Space: east}, Position: 1, Version: 1, Revision: 6, Ops: moved, MovedFrom: north, Time: 40}})
+	for i, set := range []fields{{"address": "9 Low Rd"}, {"fax": "0113"}} {
+		name, n := fmt.Sprint("late ", i), uint64(i)
+		s.edit(name, EditID{north, "bo", 8, n + 1}, 1, Op{Op: "update", ID: "i1", Set: set}, n+3, n+1, Time(50+i), 500)
+		sent := s.events[name+" logged"].Logged
+		s.events[name].Edit.Seen = sent.Seen
+		forwarded := *sent
+		forwarded.Space, forwarded.Via, forwarded.Position, forwarded.Seen = east, north, n+2, 0
+		sent.Ops = []Op{{Op: opForward, Collection: "inspections", ID: "i1"}}
+		s.add(name+" forwarded", Event{Logged: &forwarded})
+	}
+	look := func(name, author, space string, cursor uint64, start Time, docs ...fields) {
+		s.read(name, author, 1, cursor, start, docs...)
+		s.events[name].Read.Space, s.events[name].Read.Local = space, true
+	}
+	look("bo north", "bo", north, 2, 60)
+	look("bo east", "bo", east, 1, 70, atVersion1("9 Low Rd"))
+	look("cy east", "cy", east, 1, 70, atVersion1("5 High St"))
+	look("di north", "di", north, 2, 60)
+	look("di east", "di", east, 1, 70)
+	s.add("north audit", Event{Audit: &Audit{Space: north, Head: 4, Revision: 6}})
+	s.add("east audit", Event{Audit: &Audit{Space: east, Head: 3, Revision: 6}})
+	return s
+}
+
+func TestReadsAreCheckedWhileEditsAreOnTheirWay(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(s *story)
+		breaks Promise
+	}{
+		"as it is":                      {func(*story) {}, ""},
+		"a blind edit is shown":         {func(s *story) { s.doc("bo east")["fax"] = "0113" }, ""},
+		"the other edit is not":         {func(s *story) { s.doc("bo east")["address"] = "5 High St" }, OwnReads},
+		"the old copy is still shown":   {func(s *story) { s.events["bo north"].Read.Records = s.events["bo east"].Read.Records }, WorkIsKept},
+		"the only copy is withheld":     {func(s *story) { s.events["cy east"].Read.Records = nil }, Visible},
+		"a copy is withheld after sync": {func(s *story) { s.events["di north"].Read.Local = false }, Visible},
+	} {
+		s := newJourney(t)
+		test.change(s)
+		if report := s.check(t, 1); test.breaks == "" && !report.OK() || test.breaks != "" && report.Broken[test.breaks] == 0 {
+			t.Errorf("%s: %s", name, report)
+		}
+	}
+}
