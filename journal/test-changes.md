@@ -52,8 +52,7 @@ These were judged by reading, except where a row says otherwise.
 | A device may leave out a base that the catalog cannot use | The reference decides that for itself, and then merges with the bases that are logged |
 | A device need not hear of a delete from before its first edit | Such a delete can have hidden nothing of that device's |
 
-Three allowances remain. The checker takes the order of a merged text's words, and the merge of arrays with ids, from the server's functions. It lets a merged conflict be
-shown on a crowded record. And it does not check that a value which one conflict omits is held by another.
+Three allowances remained then, for the server's merges, for conflicts on a crowded record, and for omitted values. [All three have since been taken up](suspicions.md#what-the-checkers-excused).
 
 ## The changes since `4dc4246`
 
@@ -245,3 +244,17 @@ A reader who wrote none of them checked these, by reading except where a run is 
 | `ce3fe3c`: the SDK may take 115,000 bytes, where it had 110,000 | **Weaker** | It is a cost of the fixes, and no fault test |
 
 That reader made two changes, which nobody else has checked. The SDK may now take 116,000 bytes, since further fixes took it to 115,189. When a write empties a converted array, the laws' own log forgets the pruned cells of that array too, as it does an absorbed cell. A new check says that with real lenses this changes no view.
+
+## The changes since `343d60c`
+
+A reader who wrote none of them checked the changes to the second audit's checker, the first audit's oracle and the history checker, up to `7dd1a92`. Two excused more than they had to, and were mended.
+Each mend has a falsified recording in `lab/audit/second/probes/checker.test.js` that passed before.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| `7150403`: a missing file is excused only if its device was put back, and the file was never confirmed | Stricter, but **not enough** | Only the launch that added a file noted its confirmation. A file that another device has fetched now counts as confirmed too |
+| `7150403`: restored devices' reads and rejected edits, absent tickets, quiet overwrites, trimmed feeds and stalls are checked | Stricter | Each condition implies the one that it replaced. The check of overwrites has found [a bug](bugs/overwrite-under-a-rejected-edit.md) |
+| `6447f4b`: a conflict over the notes is allowed if its winner removed a word that had moved | **Weaker** | The promise allows that conflict. But any edit by the winner's subject excused it, even a rejected one. It must now be the winning edit, wherever the log names that, and otherwise an applied one |
+| `94eeab0`: the notes of a rough ticket are compared, and a logged write may no longer lack its base because of a rejection | Stricter | Both take an exception away |
+| The oracle of the first audit rebases a write on top of a pending edit | As strict | It follows section 8.9 of the specification, and a read must still equal its one answer |
+| `8620690`: the probe of tickets fails if a connection closes with no reason | Stricter | It used to wait for its timeout |

@@ -194,7 +194,7 @@ func (c *checker) checkSeen(s *space) {
 			if e.place != nil {
 				seen = max(seen, e.place.Seen)
 			}
-			if seen > r.Cursor && !c.authors[r.Author].forgot(e.Start, r.launches) {
+			if seen > max(r.Cursor, r.CursorAfter) && !c.authors[r.Author].forgot(e.Start, r.launches) {
 				c.fail(NoQuietOverwrite, "an edit claims to have seen more than its device showed afterwards", e, e.place, r)
 			}
 		}

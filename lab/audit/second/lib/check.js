@@ -473,10 +473,14 @@ class Check {
    * Whether the winner of a conflict over the notes removed a word, and had seen that word on the other side of some word
    * than the loser has it. The word may then have been written anew, and the promises allow a conflict for that doubt.
    */
-  removedAMovedWord(id, { fields, lost, won }) {
+  removedAMovedWord(id, { space, fields, lost, won }) {
     if (!["notes", "remarks", "story"].includes(won.field) || fields.length > 1) return false;
     const [theirs, ours] = [lost, won].map(({ value }) => value.split(" ").filter(Boolean));
-    return this.editsTo(id).some(({ w, dropWord, sawNotes }) => {
+    // The log names the winner, unless it has been trimmed or the conflict has come from another space.
+    const isAtIts = (entry) => entry.space === space && entry.position === won.position;
+    const applied = this.editsTo(id).filter((edit) => edit.applied || edit.unsure);
+    const winner = applied.find((edit) => this.logged(stampOf(edit)).some(isAtIts));
+    return (winner ? [winner] : applied).some(({ w, dropWord, sawNotes }) => {
       if (won.subject !== `user${w}` || !theirs.includes(dropWord)) return false;
       const isBefore = (words, word) => words.indexOf(word) < words.indexOf(dropWord);
       const swapped = (word) =>
@@ -497,11 +501,15 @@ class Check {
   }
 
   files() {
-    const wasConfirmed = (ref) => this.of("confirmed").some((each) => each.ref.includes(ref));
+    // Its device was told that the server had it, or another device got it from there.
+    const wasConfirmed = (ref, owner) =>
+      [...this.of("confirmed"), ...this.of("fetched").filter(({ w }) => w !== owner.w)].some(
+        (each) => each.ref.includes(ref),
+      );
     for (const { space, ref, status, hash } of this.of("file")) {
       const owner = [...this.edits.values()].find((e) => `${e.photo}${e.scan}`.includes(ref));
       // A device that is put back to an older copy loses the files that it had added since, and not sent.
-      if (status === 404 && owner.forgotten && !wasConfirmed(ref)) continue;
+      if (status === 404 && owner.forgotten && !wasConfirmed(ref, owner)) continue;
       const what = () => `${ref} of ${stampOf(owner)} (${owner.id} via ${owner.space}) in ${space}`;
       this.expect(status === 200 && ref.endsWith(hash), "P16 files", () => `${what()}: ${status}`);
     }

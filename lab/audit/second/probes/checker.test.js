@@ -65,6 +65,32 @@ const subtler = [
     },
   ],
   [
+    "P16 files",
+    "a file that another device has fetched is lost, and its own device is later put back",
+    (events) => {
+      const file = last(events, "file");
+      const { w } = ownerOf(events, file);
+      for (const event of events) if (event.type === "confirmed") event.ref = "";
+      events.push({ type: "fetched", w: w + 1, ref: file.ref, hash: file.hash });
+      restore(events, w, 0, end);
+      file.status = 404;
+    },
+  ],
+  [
+    "P12 needless conflict",
+    "the winner of a conflict has removed a moved word, but in another edit",
+    (events) => {
+      const { id, space } = last(events, "state");
+      const { log, conflicts } = last(events, "space", (each) => each.space === space);
+      const edit = { type: "edit", at: 0, w: 0, id, space };
+      events.push({ ...edit, n: 0.25, dropWord: "a", sawNotes: ["a", "b"] }, { ...edit, n: 0.5 });
+      log.push({ stamp: "0/0.25", position: -2 }, { stamp: "0/0.5", position: -1 });
+      const won = { subject: "user0", field: "notes", value: "b", position: -1 };
+      const lost = { subject: "user1", field: "notes", value: "b a" };
+      conflicts.push({ id, kind: "overwrite", fields: ["notes"], won, lost });
+    },
+  ],
+  [
     "P2 absent",
     "a rough ticket is absent before anybody has deleted it",
     (events) => events.push({ type: "absent", id: "t6", began: 0, at: 1 }),
