@@ -16,6 +16,8 @@ type pendingWrites struct {
 	byRecord map[replica.Key][]pendingWrite
 	// launches has the last edit of each launch.
 	launches []lens.Followed
+	// first has the first write to each slot.
+	first map[replica.Key][]firstWrite
 }
 
 type pendingWrite struct {
@@ -29,6 +31,7 @@ func isWith(a, b lens.Followed) bool {
 }
 
 func (p *pendingWrites) add(e *Edit) {
+	p.noteFirst(e)
 	if e.entry.Resent { // it may yet get another launch
 		p.addAs(lens.Followed{Launch: nextLaunch(e.entry.Launch), Seq: e.entry.Seq}, e)
 	}

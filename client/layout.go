@@ -19,7 +19,7 @@ import (
 
 // format is the number of the layout below. A change that another release would misread needs a new one.
 // Storage from oldestFormat on is read as it is, and gets the present number.
-const format, oldestFormat = 2, 1
+const format, oldestFormat = 3, 1
 
 // The first part of each key in storage, and what follows it.
 const (

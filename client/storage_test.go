@@ -43,12 +43,14 @@ func TestStorageOfAnotherFormat(t *testing.T) {
 		return was
 	}
 
-	renumber(1)
-	c, s = w.open(w.config(1, storage))
-	w.shows(s, "a", "title", "Pending")
-	c.Close()
-	if was := renumber(3); was != 2.0 {
-		t.Errorf("the format is %v, which a client that knows only format 1 must refuse", was)
+	for _, older := range []int{1, 2} {
+		renumber(older)
+		c, s = w.open(w.config(1, storage))
+		w.shows(s, "a", "title", "Pending")
+		c.Close()
+	}
+	if was := renumber(4); was != 3.0 {
+		t.Errorf("the format is %v, which a client that knows only format 2 must refuse", was)
 	}
 	later := must.Get(storage.Load())
 	if _, err := client.Open(w.config(1, storage)); err == nil || !reflect.DeepEqual(must.Get(storage.Load()), later) {

@@ -37,8 +37,9 @@ const (
 // question reads the parameters of a request.
 func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 	q.Epoch = s.Cluster.Identity().Epoch
-	if q.Collection, q.ID = c.r.PathValue("collection"), c.r.PathValue("id"); q.ID == slashID {
-		q.ID = "/"
+	q.Collection, q.ID = c.r.PathValue("collection"), c.r.PathValue("id")
+	if id, _ := strings.CutPrefix(q.ID, idShield); id == "/" || id == "." || id == ".." {
+		q.ID = id
 	}
 	if !utf8.ValidString(q.ID) || !utf8.ValidString(c.after()) {
 		return q, model.BadRequest.With("an id is UTF-8 text")

@@ -116,16 +116,16 @@ func New(config Config) *Server {
 	return s
 }
 
-// The router takes an escaped slash, alone in its segment, for the end of a path. But "/" is a good id, so it is
-// routed as slashID, which is not UTF-8 and so is no id.
-const slashID = "\xff/"
+// The router takes an escaped slash, alone in its segment, for the end of a path, and a browser resolves "." and ".."
+// however they are escaped. But all three are good ids, so they may follow idShield, which is not UTF-8 and so begins no id.
+const idShield = "\xff"
 
 var loneSlash = regexp.MustCompile(`^(/v1/spaces/[^/]+/records/[^/]+/)%2[fF](/|$)`)
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if loneSlash.MatchString(r.URL.RawPath) {
 		r = r.Clone(r.Context())
-		r.URL.RawPath = loneSlash.ReplaceAllString(r.URL.RawPath, "${1}"+url.PathEscape(slashID)+"${2}")
+		r.URL.RawPath = loneSlash.ReplaceAllString(r.URL.RawPath, "${1}"+url.PathEscape(idShield+"/")+"${2}")
 		r.URL.Path, _ = url.PathUnescape(r.URL.RawPath) // the server has checked its escapes
 	}
 	s.handler.ServeHTTP(w, r)

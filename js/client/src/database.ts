@@ -373,7 +373,9 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       return isBack() ? given : token();
     };
     await this.synced();
-    const path = `/v1/spaces/${record.map(encodeURIComponent).join("/")}/move?version=${this.version}`;
+    // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
+    const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
+    const path = `/v1/spaces/${parts.join("/")}/move?version=${this.version}`;
     await askToMove(this.urls, path, to, token);
     await this.synced();
   }

@@ -4,7 +4,7 @@ import { randomBytes } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import fc from "fast-check";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir } from "./support/device.js";
@@ -296,7 +296,8 @@ test.each(Object.keys(COVERED).flatMap((kind) => [[kind, true] as const, [kind, 
   },
 );
 
-test("a form that is open across an amendment has no conflict with the write that it showed", async () => {
+/** A job of 5 cm, which a lens shows as 500 mm until it is amended. */
+async function mistaken() {
   const convert = (factor: string) =>
     `{version: 2, steps: [{convert: jobs.cm, to: {mm: number}, up: cm * ${factor}, down: mm / ${factor}}]}`;
   const [dir, amendment] = [scratchDir(), join(scratchDir(), "002.yaml")];
@@ -314,11 +315,70 @@ test("a form that is open across an amendment has no conflict with the write tha
   await old.jobs.create({ id: "j", cm: 4 });
   await old.jobs.update("j", { cm: 5 });
   for (const each of [old.db, db]) await each.synced();
+  return { old, db, jobs, amend: () => node.migrate("amend", amendment).then(() => db.synced()) };
+}
+
+test("a form that is open across an amendment has no conflict with the write that it showed", async () => {
+  const { db, jobs, amend } = await mistaken();
   const shown = jobs.get("j");
-  await node.migrate("amend", amendment);
-  await db.synced();
+  await amend();
   expect([shown.mm, jobs.get("j").mm]).toEqual([500, 50]);
   await jobs.update(shown, { ...shown, mm: 70 });
   await db.synced();
   expect([jobs.get("j").mm, db.conflicts]).toEqual([70, []]);
+});
+
+test("a form that was opened after an amendment conflicts with a write that the old lens would read as shown", async () => {
+  const { old, db, jobs, amend } = await mistaken();
+  await amend();
+  const shown = jobs.get("j");
+  await old.jobs.update("j", { cm: 0.5 });
+  for (const each of [old.db, db]) await each.synced();
+  expect([shown.mm, jobs.get("j").mm]).toEqual([50, 5]);
+  await jobs.update(shown, { ...shown, mm: 70 });
+  await db.synced();
+  expect(db.conflicts).toMatchObject([{ lost: { value: 0.5 }, won: { value: 70 } }]);
+});
+
+test.each([true, false])(
+  "a form that showed a rejected write does not conflict with its author, whose clock has gone back (dismissed: %s)",
+  async (dismissed) => {
+    const now = Date.now;
+    const clock = vi.spyOn(Date, "now").mockImplementation(() => now() + 86_400_000);
+    onTestFinished(() => clock.mockRestore());
+    const options = { url: cluster.url, spaces: [`north:clock-${dismissed}`], storage: memory() };
+    const [before, bo] = [
+      await launch(2, options),
+      await launch(2, { ...options, storage: memory() }),
+    ];
+    for (const id of ["x", "gone"]) await before.inspections.create({ id, title: "Pump" });
+    await before.inspections.update("x", { street: "First" });
+    for (const { db } of [before, bo]) await db.synced();
+    await before.db.close();
+    await bo.inspections.delete("gone");
+    await bo.db.synced();
+    clock.mockRestore();
+    const { db, inspections } = await launch(2, { ...options, connect: false });
+    await db.transact(db.spaces[0], (space) => {
+      for (const id of ["x", "gone"]) space.inspections.update(id, { street: "Rejected" });
+    });
+    const shown = inspections.get("x");
+    db.connect();
+    await db.synced();
+    if (dismissed) await db.rejected[0].dismiss();
+    await inspections.update(shown, { ...shown, street: "Second" });
+    await db.synced();
+    expect(db.conflicts.filter(({ id }) => id === "x")).toEqual([]);
+  },
+);
+
+test("a form that showed a rejected write conflicts with another tab's later one, although the clock has gone back", async () => {
+  const { ana, options, save } = await formOnRejected("north:clock-back", "logged");
+  const now = Date.now;
+  const clock = vi.spyOn(Date, "now").mockImplementation(() => now() - 86_400_000);
+  onTestFinished(() => clock.mockRestore());
+  const other = await launch(1, options);
+  await other.inspections.update("x", { notes: "Theirs" });
+  for (const { db } of [other, ana]) await db.synced();
+  expect(await save()).toEqual(["Theirs"]);
 });

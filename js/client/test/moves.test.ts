@@ -451,3 +451,13 @@ test.each([
     expect([await cluster.records(south, 1), ana.db.conflicts]).toMatchObject([[{ address }], []]);
   },
 );
+
+test.each([".", "..", "/"])("a job whose id is %s can move", async (id) => {
+  const [north, south] = ["north", "south"].map(
+    (group) => `${group}:dots-${id.length}${id > ".."}`,
+  );
+  const { db, inspections } = await device(1, north, south);
+  await inspections.create({ id, title: "Pump" });
+  await inspections.move(id, south);
+  expect([inspections.list(), db.space(south).inspections.list()]).toMatchObject([[], [{ id }]]);
+});

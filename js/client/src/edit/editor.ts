@@ -19,6 +19,7 @@ import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
+import { coveredWrites } from "./covered.js";
 import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
 import type { Form } from "./form.js";
 
@@ -209,6 +210,12 @@ export class Editor {
         if (ops.length > 0) check(shown, ops);
         for (const position of form?.missed ?? []) sight?.missed.add(position);
         for (const position of form?.covered ?? []) sight?.covered.add(position);
+        for (const op of ops) {
+          for (const position of coveredWrites(shown.view, shown.layer, op, this.options.user())) {
+            sight?.missed.add(position);
+            shown.layer.seen = Math.min(shown.layer.seen, position - 1);
+          }
+        }
         shown.layer.seen = Math.min(
           shown.layer.seen,
           form?.seen ?? Infinity,

@@ -14,13 +14,14 @@
 
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";
-import { items, MAX_OPS, put } from "../lens/index.js";
+import { items, MAX_OPS, put, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
-import { device, DISMISSED, REJECTED } from "../store/layout.js";
+import { device, DISMISSED, REJECTED, type Trace } from "../store/layout.js";
 import { traceOf } from "../store/queue.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
 import { detach } from "./draft.js";
+import { tagOf } from "./follows.js";
 import { match } from "./match.js";
 import { checkNames, type Bases } from "./ops.js";
 
@@ -192,10 +193,16 @@ export class Form {
   ): boolean {
     const { reader, version, formerReaders } = this.view.lenses;
     if (reader.rule(field.slot, { version, revision: Infinity })) return false;
-    return formerReaders.some((former) => {
+    const { author } = device(this.view.rows);
+    const theirs = cells.filter((c) => c.author !== author && reader.marks(c.slot, field.slot));
+    return formerReaders.some(([former, cursors]) => {
       const then = former.shape(version, shape.name);
+      // A write that came after the amendment was never shown under the lenses before it.
+      const hadCome = theirs.every((c) => c.position <= (cursors[this.view.name] ?? 0));
       return (
-        then && equal(shown, valueAt(former.view(then, id, cells, this.view).fields, field.keys))
+        then &&
+        hadCome &&
+        equal(shown, valueAt(former.view(then, id, cells, this.view).fields, field.keys))
       );
     });
   }
@@ -207,9 +214,23 @@ export class Form {
   private wasEditedSince(write: Stamp, id: string, field: Slot): boolean {
     const [{ rows, lenses }, record] = [this.view, hashText(id)];
     return [...[...rows.all(REJECTED).values()].map(traceOf), ...rows.all(DISMISSED).values()].some(
-      ({ time = 0, wrote = [] }) =>
-        time >= write.time &&
-        wrote.some(([each, slot]) => each === record && lenses.reader.marks(slot, field)),
+      (trace) =>
+        this.wasMadeAfter(trace, write) &&
+        trace.wrote?.some(([each, slot]) => each === record && lenses.reader.marks(slot, field)),
+    );
+  }
+
+  /** Reports whether a rejected edit was made on top of one of the device's own writes. A clock could not tell. */
+  private wasMadeAfter({ space, seen = 0, after = [] }: Partial<Trace>, write: Stamp): boolean {
+    const { name } = this.view;
+    const numberOf = (seq: number) =>
+      space === name || seq >= SEQ_SPAN ? seq : seq + tagOf(space!) * SEQ_SPAN;
+    return (
+      (space === name && write.position <= seen) ||
+      after.some(([launch, seq]) => {
+        const ahead = numberOf(seq) - write.seq;
+        return launch === write.launch && ahead >= 0 && ahead <= seq % SEQ_SPAN;
+      })
     );
   }
 
@@ -221,15 +242,14 @@ export class Form {
     const { rows, name, lenses } = this.view;
     if (lenses.reader.mayMerge(field.node)) return false;
     const isOwn = write.author === device(rows).author;
-    for (const { space, seen, time, ops } of rows.all(REJECTED).values()) {
+    for (const rejected of rows.all(REJECTED).values()) {
+      const { space, seen, ops } = rejected;
       for (const op of space === name ? ops : []) {
         if (op.id !== id) continue;
         if (!op.sets.some(({ slot, value }) => slot === field.slot && equal(value, shown)))
           continue;
-        // A rejected edit does not keep its launch, which it calls 0.
-        const isOf = (launch: number) => (launch ? launch === write.launch : write.time <= time);
-        const followed = op.follows?.some(([launch, seq]) => seq === write.seq && isOf(launch));
-        if (write.position <= seen || (isOwn && followed)) return true;
+        if (write.position <= seen || (isOwn && this.wasMadeAfter(traceOf(rejected), write)))
+          return true;
       }
     }
     return false;

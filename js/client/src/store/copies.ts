@@ -3,6 +3,7 @@
 import type { Version } from "../lens/index.js";
 import { doubtApplied } from "./applied.js";
 import {
+  AMENDED,
   ARRIVALS,
   BUNDLES,
   CATALOG,
@@ -62,6 +63,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   if (known.length > 0) tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
   const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
   tx.clear(CATALOG);
+  tx.clear(AMENDED);
   tx.clear(ARRIVALS);
   for (const [space] of tx.all(SPACES)) {
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);

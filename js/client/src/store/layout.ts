@@ -8,7 +8,7 @@ import type { Key, Range } from "../wire/pages.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** The number of this layout. An SDK refuses a store with a later one, rather than wiping it. */
-const FORMAT = 3;
+const FORMAT = 4;
 /** A store from this number on is read as it is, and gets the present one when the device's row is next written. */
 const OLDEST_FORMAT = 2;
 
@@ -99,7 +99,10 @@ export interface Grounds {
 
 /** What a form still needs of a rejected edit that it may have shown. It holds no values, since no erasure reaches it. */
 export interface Trace {
-  time: number;
+  space: string;
+  seen: number;
+  /** Its own launch and number, and those of the edits that it followed. */
+  after: [launch: number, seq: number][];
   /** The first slots that it wrote, each with a hash of its record's id. */
   wrote: [record: number, slot: number][];
 }
@@ -107,6 +110,8 @@ export interface Trace {
 export interface StoredRejection extends WrittenEdit, Grounds {
   /** Names the edit if it is made again. It is unset if the server may have applied the edit after all. */
   ticket?: number;
+  /** The launch and the number that it had in the queue. */
+  number?: [launch: number, seq: number];
 }
 
 export interface StoredConflict extends Conflict {
@@ -178,6 +183,8 @@ export interface StoredFile {
 export const DEVICE: Bucket<Device> = "device";
 /** By revision. */
 export const CATALOG: Bucket<Entry> = "catalog";
+/** By the revision of an amendment or a rollback, how far the device had read each space when that came. */
+export const AMENDED: Bucket<{ cursors: Record<string, number> }> = "amended";
 /** Of every app that has opened this store, so that any of them can read the others' edits. */
 export const BUNDLES: Bucket<Bundle> = "bundles";
 /** By the order in which the edits were made. */

@@ -7,7 +7,8 @@ import { Catalog, functionsOf, MAX_SLOTS, Translator } from "../lens/index.js";
 import type { Bundle, Shape, Slot, StoredRecord, Version } from "../lens/index.js";
 import { decodeRecord } from "../wire/bodies.js";
 import { hashText } from "./chunk.js";
-import { bundleKey, BUNDLES, CATALOG, device, FORMER, type WrittenEdit } from "./layout.js";
+import { AMENDED, bundleKey, BUNDLES, CATALOG, device, FORMER, numbered } from "./layout.js";
+import type { WrittenEdit } from "./layout.js";
 import type { Rows, Transaction } from "./rows.js";
 
 /** A new one is made whenever the catalog or the bundles change. */
@@ -32,7 +33,7 @@ export class Lenses {
   private readonly writers = new Map<string, Translator>();
   private readonly lacksBundle: boolean;
   private plain?: Translator;
-  private earlier?: Translator[];
+  private earlier?: [Translator, Record<string, number>][];
 
   constructor(
     private readonly rows: Rows,
@@ -66,14 +67,15 @@ export class Lenses {
     this.signature = `${this.fingerprint}.${hashText(JSON.stringify([causes, functions]))}`;
   }
 
-  /** Returns the readers that the app had before each amendment or rollback. */
-  get formerReaders(): Translator[] {
+  /** Returns the readers that the app had before each amendment or rollback, with how far they had read each space. */
+  get formerReaders(): [Translator, Record<string, number>][] {
     const entries = this.tooNew ? [] : [...this.rows.all(CATALOG).values()];
-    return (this.earlier ??= entries.flatMap(({ kind }, i) => {
-      if (kind !== "amend" && kind !== "rollback") return [];
+    return (this.earlier ??= entries.flatMap(({ revision }, i) => {
+      const amended = this.rows.get(AMENDED, numbered(revision));
+      if (!amended) return [];
       const catalog = new Catalog(entries.slice(0, i));
       const versions = new Map([...this.versions, ...catalog.versions]);
-      return new Translator(versions.values(), catalog.eras);
+      return [[new Translator(versions.values(), catalog.eras), amended.cursors]];
     }));
   }
 

@@ -97,7 +97,7 @@ export function reject(tx: Transaction, key: string, { code, reason }: Grounds):
     edit.ops = edit.ops.map((op) => ({ ...op, sets: [] }));
     noteErasure(tx);
   }
-  tx.put(REJECTED, key, { ...edit, code, reason, ticket });
+  tx.put(REJECTED, key, { ...edit, code, reason, ticket, number: [queued.launch, queued.seq] });
   tx.delete(QUEUE, key);
 }
 
@@ -114,7 +114,8 @@ export function rejectParts(tx: Transaction, key: string, verdict: Rejection, th
     .map((op) => (codeOf(op) === "record_erased" ? { ...op, sets: [] } : op));
   if ([...codes.values()].includes("record_erased")) noteErasure(tx);
   const { code, reason } = verdict;
-  tx.put(REJECTED, key, { ...asWritten(queued), ops, code, reason, ticket: ticketOf(queued) });
+  const rejected = { ...asWritten(queued), ops, code, reason, ticket: ticketOf(queued) };
+  tx.put(REJECTED, key, { ...rejected, number: [queued.launch, queued.seq] });
   tx.put(QUEUE, key, without(queued, ops));
   acknowledge(tx, key, through);
 }
@@ -140,11 +141,16 @@ export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
 
 const MAX_TRACED_WRITES = 256;
 
-export function traceOf({ time, ops }: WrittenEdit): Trace {
+export function traceOf({ space, seen, number, ops }: StoredRejection): Trace {
   const wrote = ops.flatMap(({ id, sets }): Trace["wrote"] =>
     sets.map(({ slot }) => [hashText(id), slot]),
   );
-  return { time, wrote: wrote.slice(0, MAX_TRACED_WRITES) };
+  const followed = ops.flatMap(({ follows = [] }) => follows.filter(([launch]) => launch));
+  const after = followed
+    .slice(-MAX_FOLLOWS)
+    .map(([launch, seq]): Trace["after"][0] => [launch, seq]);
+  if (number) after.push(number);
+  return { space, seen, after, wrote: wrote.slice(0, MAX_TRACED_WRITES) };
 }
 
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */

@@ -13,6 +13,7 @@ import { erase, erasureQuestions, noteErased } from "../store/erase.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import {
   ARRIVALS,
+  AMENDED,
   CATALOG,
   cursorOf,
   device,
@@ -500,6 +501,9 @@ function recordEntry(tx: Transaction, entry: Entry): void {
     throw new ProtocolError(`catalog entry ${entry.revision} has come too soon`);
   }
   tx.put(CATALOG, numbered(entry.revision), entry);
+  if (entry.kind !== "amend" && entry.kind !== "rollback") return;
+  const cursors = [...tx.all(SPACES)].map(([space, { cursor }]) => [space, cursor]);
+  tx.put(AMENDED, numbered(entry.revision), { cursors: Object.fromEntries(cursors) });
 }
 
 /** How many frames one transaction takes at most, so that the app's own writes get their turn. */

@@ -113,6 +113,11 @@ export class SpaceView implements Source {
     return record;
   }
 
+  /** Returns the layers that write to a record, oldest first, with the indexes of their ops. */
+  layersOf(table: Slot, id: string): ReadonlyMap<Layer, readonly number[]> | undefined {
+    return this.table(table).layers.get(id);
+  }
+
   children(table: Slot, link: Slot, parent: string): Child[] {
     const shapes = this.shapes.filter((each) => each.slot === table && each.link?.slot === link);
     const ids = shapes[0] ? this.childIds(shapes[0], parent) : this.referrers(table, link, parent);

@@ -211,30 +211,33 @@ test("an SDK that reads only bytes finds the format of an encrypted store", asyn
     objects.map(([bucket, key]) => [bucket, key, undefined]),
   );
   const read = await (await encrypted(plain, key).open()).load();
-  expect(read.rows).toContainEqual(["device", "", expect.objectContaining({ format: 3 })]);
+  expect(read.rows).toContainEqual(["device", "", expect.objectContaining({ format: 4 })]);
 });
 
-test("a store of the last format is read and renumbered, and a later one is left alone", async () => {
-  const storage = memory();
-  const { db, inspections } = await launch(1, { storage });
-  await inspections.create({ title: "Pending" });
-  await db.close();
-  const raw = await storage.open();
-  const renumber = async (format: number) => {
-    const { revision, rows } = await raw.load();
-    const [, , device] = rows.find(([bucket]) => bucket === "device")!;
-    await raw.commit(revision, [["device", "", { ...device, format }]]);
-    return device;
-  };
-  await renumber(2);
-  const upgraded = (await launch(1, { storage })).db;
-  expect(upgraded.pending).toHaveLength(1);
-  await upgraded.close();
-  expect(await renumber(4)).toMatchObject({ format: 3 });
-  const later = await raw.load();
-  await expect(launch(1, { storage })).rejects.toMatchObject({ code: "upgrade_required" });
-  expect(await raw.load()).toEqual(later);
-});
+test.each([2, 3])(
+  "a store of format %d is read and renumbered, and a later one is left alone",
+  async (older) => {
+    const storage = memory();
+    const { db, inspections } = await launch(1, { storage });
+    await inspections.create({ title: "Pending" });
+    await db.close();
+    const raw = await storage.open();
+    const renumber = async (format: number) => {
+      const { revision, rows } = await raw.load();
+      const [, , device] = rows.find(([bucket]) => bucket === "device")!;
+      await raw.commit(revision, [["device", "", { ...device, format }]]);
+      return device;
+    };
+    await renumber(older);
+    const upgraded = (await launch(1, { storage })).db;
+    expect(upgraded.pending).toHaveLength(1);
+    await upgraded.close();
+    expect(await renumber(5)).toMatchObject({ format: 4 });
+    const later = await raw.load();
+    await expect(launch(1, { storage })).rejects.toMatchObject({ code: "upgrade_required" });
+    expect(await raw.load()).toEqual(later);
+  },
+);
 
 test("a tab whose commits have no guards cannot share an IndexedDB", async () => {
   const name = randomUUID();

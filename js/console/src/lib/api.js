@@ -80,10 +80,11 @@ export const get = async (path, query) => (await call(path, query)).json();
 export const post = async (path, body) => (await call(path, {}, body)).json();
 
 /**
- * Returns the path of something in a space.
+ * Returns the path of something in a space. A URL can hold the ids "." and ".." only after a byte that the server ignores.
  * @param {string[]} parts the space's name, and the rest
  */
-export const inSpace = (...parts) => `spaces/${parts.map(encodeURIComponent).join("/")}`;
+export const inSpace = (...parts) =>
+  `spaces/${parts.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&")).join("/")}`;
 
 /**
  * Returns the query for a read at a version. An operator may look through a retired one too.

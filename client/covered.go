@@ -1,0 +1,116 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Ana has a pending edit to some notes when Bo's write to them arrives. Her edit covers his, so she never sees it. If she
+// edits the notes again and the first edit is rejected, only the second can tell Bo that his write has been replaced.
+// So the second does not claim to have seen his. The TypeScript SDK does the same, in edit/covered.ts.
+
+// A firstWrite is the first pending write to a slot of a record.
+type firstWrite struct {
+	lens.Set
+	seen, launch uint64
+	follows      lens.Follows
+}
+
+// missed reports whether the write's author had not seen a cell.
+func (w *firstWrite) missed(cell *lens.Cell) bool {
+	for e := range w.follows.All {
+		if e.Launch != 0 && e.Launch == cell.Launch {
+			return false
+		}
+	}
+	return cell.Position > w.seen && cell.Launch != w.launch
+}
+
+func (p *pendingWrites) noteFirst(e *Edit) {
+	if p.first == nil {
+		p.first = map[replica.Key][]firstWrite{}
+	}
+	for i := range e.ops {
+		key := keyOf(&e.ops[i])
+		for _, set := range e.ops[i].Sets {
+			if !slices.ContainsFunc(p.first[key], func(w firstWrite) bool { return w.Slot == set.Slot }) {
+				p.first[key] = append(p.first[key], firstWrite{set, e.seen, e.entry.Launch, e.ops[i].Follows})
+			}
+		}
+	}
+}
+
+// uncovered lowers a cursor to just before the writes which some ops replace, and which pending edits have kept off the
+// screen. The ops then have to follow the writes that the device's other launches have logged since.
+func (s *Space) uncovered(ops []lens.Op, cursor uint64) (seen uint64) {
+	seen = cursor
+	for i := range ops {
+		if position := s.firstCovered(&ops[i]); position > 0 {
+			seen = min(seen, position-1)
+		}
+	}
+	for i := 0; i < len(ops) && seen < cursor; i++ {
+		op := &ops[i]
+		var followed []lens.Followed
+		for _, cell := range s.storedCells(op) {
+			if cell.Position > seen+1 && cell.Position <= cursor && s.isOwn(&cell) && s.replaces(op, cell.Slot) {
+				followed = append(followed, lens.Followed{Launch: cell.Launch, Seq: cell.Seq})
+			}
+		}
+		followed = slices.AppendSeq(slices.Compact(followed), op.Follows.All)
+		op.Follows = lens.MakeFollows(followed[max(0, len(followed)-lens.MaxFollows):]...)
+	}
+	return seen
+}
+
+// firstCovered returns the position of the first such write that one op replaces, or 0.
+func (s *Space) firstCovered(op *lens.Op) (position uint64) {
+	t, view, stored := s.client.translator, s.view(), s.stored(keyOf(op))
+	if stored == nil {
+		return 0
+	}
+	from := lens.Origin{Stamp: lens.Stamp{Version: s.client.version.Number}, Revision: s.client.catalog.Revision()}
+	for _, first := range view.pending.first[keyOf(op)] {
+		sets := op.Sets
+		if op.Kind == lens.Delete {
+			sets = []lens.Set{{Slot: first.Slot, Value: value.Null}}
+		}
+		for _, set := range sets {
+			var covered uint64
+			for i := 0; i < len(stored.Cells) && t.Moves(set.Slot, first.Slot); i++ {
+				cell := &stored.Cells[i]
+				// After a move the cursor says nothing, but the base tells whether there has been a write.
+				if first.missed(cell) && t.Moves(cell.Slot, set.Slot) && (covered == 0 || stored.Arrived > first.seen) {
+					covered = cell.Position
+				}
+			}
+			if covered == 0 || position != 0 && position <= covered {
+				continue
+			}
+			held, _ := value.Encode(t.Values(op.ID, stored, view, []schema.Slot{first.Slot})[0]) // it came from a fold
+			if (first.Base == "" || first.Base.Apply(first.Value) != held) && t.Covers(stored.Cells, view.Record(op.Table, op.ID).Cells, set, &from) {
+				position = covered
+			}
+		}
+	}
+	return position
+}
+
+func (s *Space) storedCells(op *lens.Op) []lens.Cell {
+	if record := s.stored(keyOf(op)); record != nil {
+		return record.Cells
+	}
+	return nil
+}
+
+func (s *Space) isOwn(cell *lens.Cell) bool {
+	return cell.Author == s.client.identity.Author && cell.Subject == s.view().subject
+}
+
+func (s *Space) replaces(op *lens.Op, slot schema.Slot) bool {
+	return op.Kind == lens.Delete || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return s.client.translator.Moves(set.Slot, slot) })
+}

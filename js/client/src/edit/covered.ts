@@ -1,0 +1,72 @@
+// Ana has a pending edit to some notes when Bo's write to them arrives. Her edit covers his, so she never sees it.
+// If she edits the notes again and the first edit is rejected, only the second can tell Bo that his write has
+// been replaced. So the second does not claim to have seen his.
+
+import { equal } from "../data.js";
+import { applyDiff, DELETE, NOBODY, type Cell, type Op, type Slot } from "../lens/index.js";
+import type { SlotValue, Translator } from "../lens/index.js";
+import { mergeChanges } from "../lens/rebase.js";
+import { LAST } from "../lens/rules.js";
+import { device, LAUNCHES } from "../store/layout.js";
+import type { Layer, SpaceView } from "../view/space-view.js";
+
+/** Returns the positions of the writes which an op of a new layer replaces, and which pending edits have kept off the screen. */
+export function coveredWrites(view: SpaceView, layer: Layer, op: Op, user: string): number[] {
+  const { rows, lenses, name } = view;
+  const [{ reader }, { table, id }] = [lenses, op];
+  const pending = view.layersOf(table, id);
+  if (!pending) return [];
+  const { cells, arrived = 0 } = lenses.decode(rows.copy(name).table(table).get(id));
+  const isOwn = ({ author, launch }: Cell) => {
+    const known = author === device(rows).author && rows.get(LAUNCHES, String(launch));
+    return known && [user, ""].includes(known.user);
+  };
+  const [[{ seen: earliest }]] = pending;
+  const others = cells.filter((cell) => cell.position > earliest && !isOwn(cell));
+  if (others.length === 0) return [];
+
+  const firsts = new Map<Slot, [SlotValue, number]>();
+  for (const [{ ops, seen }, indexes] of pending) {
+    for (const set of indexes.flatMap((i) => ops[i].sets))
+      if (!firsts.has(set.slot)) firsts.set(set.slot, [set, seen]);
+  }
+  return [...firsts.values()].flatMap(([{ slot, value, base }, seen]) =>
+    (op.kind === DELETE ? [{ slot, value: null }] : op.sets).flatMap((set) => {
+      const unseen = others.filter((c) => c.position > seen && reader.marks(c.slot, set.slot));
+      const isCovered =
+        unseen.length > 0 &&
+        reader.marks(set.slot, slot) &&
+        !(base && equal(applyDiff(base, value), reader.slotValue(slot, cells))) &&
+        covers(reader, layer.version, cells, view.record(table, id).cells, set);
+      // After a move the cursor says nothing, but the base has told that there was a write.
+      return isCovered ? unseen.slice(arrived > seen ? -1 : 0).map((c) => c.position) : [];
+    }),
+  );
+}
+
+/** Reports whether a write replaces something that the stored cells hold and the shown ones do not. One that merges replaces nothing. */
+function covers(
+  reader: Translator,
+  version: number,
+  stored: readonly Cell[],
+  shown: readonly Cell[],
+  { slot, value }: SlotValue,
+): boolean {
+  const own = reader.nodes.get(slot)!;
+  const written = [...shown, { ...NOBODY, slot, value }];
+  const replaces = (each: Slot) => {
+    const [theirs, base, ours] = [stored, shown, written].map((c) => reader.slotValue(each, c));
+    return (
+      reader.rule(each, { version, revision: Infinity }) === LAST &&
+      !equal(theirs, base) &&
+      !equal(theirs, ours) &&
+      (each === slot || !equal(base, ours)) &&
+      (mergeChanges(reader.nodes.get(each)!, base, theirs, ours)?.[1] ?? true)
+    );
+  };
+  // A field that lenses have cut up merges by its parts.
+  const parts = [...own.marks].filter(
+    (s) => s > slot && reader.nodes.get(s)!.origin !== own.origin,
+  );
+  return replaces(slot) && (parts.length === 0 || parts.some(replaces));
+}

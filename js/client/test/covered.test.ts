@@ -1,0 +1,141 @@
+// A colleague's write that reaches a device while a pending edit of its own covers it, so that it is never on the screen.
+
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import WebSocket from "ws";
+import { memory } from "../src/storage/memory.js";
+import { startCluster, type Cluster } from "./support/cluster.js";
+import { launch } from "./support/device.js";
+import { generate } from "./support/schemas.js";
+
+const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
+let cluster: Cluster;
+beforeAll(async () => {
+  const steps = [
+    "{create: jobs, fields: {note: string, other: string, address: string, extra: json, hours: {type: int, merge: sum}}}",
+    '{split: jobs.address, into: [street, city], separator: ", ", rest: street}',
+  ];
+  for (const [i, step] of steps.entries())
+    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
+  cluster = await startCluster("--migrations", dir);
+});
+afterAll(() => cluster.stop().then(() => rmSync(dir, { recursive: true })));
+
+let spaces = 0;
+
+/** Ana hears everything, but nothing that she sends arrives until `release` is called. */
+async function oneWay(version = 1) {
+  let held: (() => void)[] | undefined;
+  class Held extends WebSocket {
+    override send(message: Uint8Array) {
+      if (held) held.push(() => super.send(message));
+      else super.send(message);
+    }
+  }
+  const online = { url: cluster.url, spaces: [`north:${++spaces}`] };
+  const options = { ...online, schema: generate(version, dir), storage: memory() };
+  const ana = await launch(version, { ...options, WebSocket: Held as never });
+  const bo = await launch(1, { ...online, schema: generate(1, dir) });
+  const first = { note: "first", address: "Elm, York", extra: { a: 0, b: 0 }, hours: 0 };
+  for (const id of ["j", "gone"]) await bo.jobs.create({ id, ...first });
+  for (const { db } of [bo, ana]) await db.synced();
+  held = [];
+  return {
+    ana,
+    bo,
+    options,
+    /** Makes an edit that Bo's next will get rejected, if it is doomed. */
+    edit: (values: object, doomed: boolean) =>
+      ana.db.transact(online.spaces[0], ({ jobs }) => {
+        jobs.update("j", values);
+        if (doomed) jobs.update("gone", { note: "Too late" });
+      }),
+    async hear(values: object) {
+      await bo.jobs.update("j", values);
+      await bo.jobs.delete("gone");
+      await new Promise<void>((resolve) => ana.jobs.watchOne("gone", (job) => job || resolve()));
+    },
+    /** Returns the values that Bo is told he has lost. */
+    async release(device = ana) {
+      for (const send of held!.splice(0)) if (device === ana) send();
+      held = undefined;
+      for (const { db } of [device, bo]) await db.synced();
+      const lost = bo.db.conflicts.filter((c) => c.id === "j" && c.outcome === "lost");
+      return lost.map((c) => c.lost.value);
+    },
+  };
+}
+
+/** Each has Ana's version, her first edit, Bo's, her second, and whether that replaces something of Bo's which she never saw. */
+const CASES = {
+  "a plain field": [1, { note: "one" }, { note: "Bo's" }, { note: "two" }, true],
+  "a part": [2, { street: "Oak" }, { address: "Ash, York" }, { street: "Yew" }, true],
+  "a field with parts": [
+    1,
+    { address: "Oak, York" },
+    { address: "Ash, Hull" },
+    { address: "Yew, Hull" },
+    true,
+  ],
+  "a member": [
+    1,
+    { extra: { a: 1, b: 0 } },
+    { extra: { a: 2, b: 0 } },
+    { extra: { a: 3, b: 0 } },
+    true,
+  ],
+  "a part that she saw": [
+    1,
+    { address: "Oak, York" },
+    { address: "Elm, Hull" },
+    { address: "Oak, Ely" },
+    false,
+  ],
+  "another part": [2, { street: "Oak" }, { address: "Elm, Hull" }, { street: "Yew" }, false],
+  "a field that she saw": [1, { note: "one" }, { other: "Bo's" }, { other: "two" }, false],
+  "a sum": [1, { hours: 1 }, { hours: 10 }, { hours: 12 }, false],
+} as const;
+
+test.each(Object.keys(CASES).flatMap((name) => [[name, true] as const, [name, false] as const]))(
+  "a write on top of a pending edit tells a colleague once of what that covered (%s, rejected: %s)",
+  async (name, rejected) => {
+    const [version, first, theirs, second, isLost] = CASES[name as keyof typeof CASES];
+    const { ana, edit, hear, release } = await oneWay(version);
+    await edit(first, rejected);
+    await hear(theirs);
+    await ana.jobs.update("j", second);
+    const lost = await release();
+    expect(ana.db.rejected).toHaveLength(Number(rejected));
+    expect([...new Set(lost)]).toEqual(isLost ? Object.values(theirs) : []);
+  },
+);
+
+test("a write on top of a rejected edit still merges with a member that it leaves alone", async () => {
+  const { ana, edit, hear, release } = await oneWay();
+  await edit({ extra: { a: 1, b: 0 } }, true);
+  await hear({ extra: { a: 2, b: 0 } });
+  await ana.jobs.update("j", { extra: { a: 1, b: 3 } });
+  expect([await release(), ana.jobs.get("j").extra]).toEqual([[], { a: 2, b: 3 }]);
+});
+
+test("a delete on top of a rejected edit tells a colleague of what that covered", async () => {
+  const { ana, edit, hear, release } = await oneWay();
+  await edit({ note: "one" }, true);
+  await hear({ note: "Bo's" });
+  await ana.jobs.delete("j");
+  expect(await release()).toHaveLength(1);
+});
+
+test("such a write does not conflict with its author's earlier launch", async () => {
+  const { ana, options, edit, hear, release } = await oneWay();
+  await edit({ note: "one" }, true);
+  await hear({ note: "Bo's" });
+  await ana.db.close();
+  const again = await launch(1, { ...options, connect: false });
+  for (const note of ["two", "three"]) await again.jobs.update("j", { note });
+  again.db.connect();
+  expect(await release(again)).toEqual(["Bo's"]);
+  expect(again.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
+});
