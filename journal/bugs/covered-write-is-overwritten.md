@@ -1,0 +1,16 @@
+# A colleague's value that was never on the screen was overwritten with no conflict
+
+**How it showed.** In the second audit, with seed 3 and erasure. Ana had a pending edit to a reading when Bo's write to it arrived. Her
+edit covered his, and she changed the reading again. The first edit was rejected. The second replaced Bo's value, and nobody was told.
+
+**Cause.** An edit said that its author had seen the log as far as the device's cursor. Only the first edit had missed Bo's write, so the
+conflict went with its rejection. The same held for a delete, a part of a split field, and a member of a map.
+
+**Fix.** In both clients, an edit that replaces a write which pending edits had kept off the screen says that its author had seen the log
+only up to that write. It is then judged as it would be if the device had been offline. A change to a part that did show, a change that
+merges by pieces, and a field with a merge rule are as before.
+
+**Test.** `js/client/test/covered.test.ts`, and `TestAWriteOnTopTellsAColleagueOfWhatWasCovered` in `client/covered_test.go`.
+
+**Cost.** An edit has one `seen`. So if such an edit also replaces another field that a colleague has written since, that is listed as a
+conflict too, although its author saw it. The same is true of a form.
