@@ -4,6 +4,7 @@
 import { expect, test, vi } from "vitest";
 import { positionBetween, type Storage } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
+import { Transaction } from "../src/store/rows.js";
 import { Inbox } from "../src/sync/inbox.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import { Writer } from "../src/wire/codec.js";
@@ -329,6 +330,24 @@ test("a job that moves while an edit to it is being saved is not shown without t
   expect(there.get("a")).toBeUndefined();
   for (let barrier = 0; barrier < 2; barrier++) await line.level(2);
   expect([there.get("a").hours, [...shown]]).toEqual([5, [5]]);
+});
+
+test("a job that moves has the device read only a little of a backlog of other edits", async () => {
+  const [server, schema, backlog] = [scripted(), inline(JOBS), 500];
+  const { db, jobs, line } = await connected(server, schema, memory());
+  await db.follow("south:depot");
+  await Promise.all(Array.from({ length: backlog }, () => jobs.create({ hours: 1 })));
+  let reads = 0;
+  const { all } = Transaction.prototype;
+  vi.spyOn(Transaction.prototype, "all").mockImplementation(function* (this: Transaction, bucket) {
+    for (const row of all.call(this, bucket)) yield (reads++, row);
+  });
+  const ops = [{ ...job(schema, ARRIVE, "a", "status", ""), sets: [] }];
+  const body = new Writer().raw(encodeEdit({ seen: 0, time: 0, ops }));
+  body.bytes(encodeRecord({ ...decodeRecord(undefined), born: 4096 })).number(0);
+  await line.say({ ...logged(schema, 1, []), edits: [body.finish()], author: "", via: "east:a" });
+  expect(jobs.get("a")).toBeDefined();
+  expect(reads).toBeLessThan(backlog / 2);
 });
 
 test("a brief connection lists only the newest unfinished frames", () => {

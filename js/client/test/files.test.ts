@@ -383,7 +383,9 @@ test("a tab that does not hold the connection has refused files tried again, and
   const [leader, other] = [await device("ana", 1, options), await device("ana", 1, options)];
   await leader.jobs.create({ photo: await leader.db.files.add(photo(3_000_001)) });
   await expect(leader.db.files.uploaded()).rejects.toMatchObject({ code: "upload_failed" });
+  const asks = vi.spyOn(Pipe.prototype, "ask");
   await expect(other.db.files.uploaded()).rejects.toMatchObject({ cause: { code: "too_large" } });
+  expect(asks).toHaveBeenCalled();
 });
 
 test("photos are sent while a tab with no code for files holds the connection", async () => {

@@ -237,6 +237,26 @@ test.each(["logged", "pending"] as const)(
   },
 );
 
+test("a form that showed a rejected write does not conflict with the colleague's that it covered", async () => {
+  const online = { url: cluster.url, spaces: ["north:covered-theirs"] };
+  const [ana, bo] = [await launch(1, online), await launch(1, online)];
+  for (const id of ["x", "gone"]) await bo.inspections.create({ id, title: "Pump" });
+  await bo.inspections.update("x", { notes: "Bo's" });
+  for (const { db } of [bo, ana]) await db.synced();
+  ana.db.disconnect();
+  await bo.inspections.delete("gone");
+  await bo.db.synced();
+  await ana.db.transact(online.spaces[0], ({ inspections }) => {
+    for (const id of ["x", "gone"]) inspections.update(id, { notes: "Rejected" });
+  });
+  const shown = ana.inspections.get("x");
+  ana.db.connect();
+  await ana.db.synced();
+  await ana.inspections.update(shown, { ...shown, notes: "Second" });
+  await ana.db.synced();
+  expect(ana.db.conflicts.filter(({ id }) => id === "x")).toEqual([]);
+});
+
 test.each(["a colleague", "another tab"])(
   "a form that showed a rejected write still conflicts with what %s has written since",
   async (who) => {

@@ -1,4 +1,5 @@
 import { openDB, unwrap, type IDBPDatabase } from "idb";
+import { startCommitter, type Request } from "./committer.js";
 import { compacting } from "./compaction.js";
 import { UNREADABLE } from "./storage.js";
 import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
@@ -36,12 +37,14 @@ export function indexeddb(name = "shapeshift"): Storage {
       globalThis.navigator?.storage?.persist?.().catch(() => {});
       const channel = globalThis.navigator?.locks && new BroadcastChannel(`shapeshift ${name}`);
       const mayHurry = await abortsAfterCommit(db);
+      const committer = mayHurry ? undefined : await startCommitter(name, VERSION, STORES);
+      const run = committer?.run ?? ((requests: Request[]) => runHere(db, requests, mayHurry));
       const withRoom = compacting(name);
       void lost.then(() => channel?.close());
       return {
         lost,
         load: () => load(db),
-        commit: (expected, writes) => withRoom(() => commit(db, expected, writes, mayHurry)),
+        commit: (expected, writes) => withRoom(() => commit(db, expected, writes, run)),
         discard: (rows) =>
           withRoom(async () => {
             const tx = db.transaction("rows", "readwrite");
@@ -51,6 +54,7 @@ export function indexeddb(name = "shapeshift"): Storage {
           }),
         async close() {
           channel?.close();
+          committer?.close();
           db.close();
         },
         files: {
@@ -119,21 +123,40 @@ async function commit(
   db: IDBPDatabase,
   expected: number,
   writes: readonly RowWrite[],
-  mayHurry: boolean,
+  run: (requests: Request[]) => Promise<void>,
 ) {
-  const tx = db.transaction(STORES, "readwrite", { durability: "strict" });
-  const [rows, revision] = STORES.map((name) => unwrap(tx.objectStore(name)));
   const block = ["block", Math.floor(expected / BLOCK_REVISIONS)];
-  const guards: IDBRequest[] = [];
+  const isLast = (expected + 1) % BLOCK_REVISIONS === 0;
+  const requests: Request[] = [
+    ["revision", "add", 0, block],
+    ["revision", "add", 0, ["past", expected]],
+    isLast ? ["revision", "delete", ["past"], ["past", expected]] : ["revision", "delete", block],
+    ["revision", "put", expected + 1, 0],
+  ];
+  for (const row of writes) {
+    const key = [row[0], row[1]];
+    requests.push(row[2] ? ["rows", "put", row, key] : ["rows", "delete", key]);
+  }
   try {
-    for (const key of [block, ["past", expected]]) guards.push(revision.add(0, key));
-    const isLast = (expected + 1) % BLOCK_REVISIONS === 0;
-    revision.delete(isLast ? IDBKeyRange.bound(["past"], ["past", expected]) : block);
-    revision.put(expected + 1, 0);
-    for (const row of writes) {
-      const key = [row[0], row[1]];
-      if (row[2]) rows.put(row, key);
-      else rows.delete(key);
+    await run(requests);
+    return expected;
+  } catch (error) {
+    if ((error as Error)?.name !== "ConstraintError") throw error;
+    return db.get("revision", 0) as Promise<number>;
+  }
+}
+
+async function runHere(db: IDBPDatabase, requests: Request[], mayHurry: boolean): Promise<void> {
+  const tx = db.transaction(STORES, "readwrite", { durability: "strict" });
+  const stores = Object.fromEntries(STORES.map((name) => [name, unwrap(tx.objectStore(name))]));
+  // A request fails before its transaction says why.
+  let failed: DOMException | null | undefined;
+  const note = ({ target }: Event) => (failed ??= (target as IDBRequest).error);
+  unwrap(tx).addEventListener("error", note, true);
+  try {
+    for (const [name, method, a, b] of requests) {
+      if (method !== "delete") stores[name][method](a, b as IDBValidKey);
+      else stores[name].delete(b ? IDBKeyRange.bound(a, b) : (a as IDBValidKey));
     }
     if (mayHurry) tx.commit(); // or else it waits until the page has heard of every request
   } catch (error) {
@@ -142,15 +165,9 @@ async function commit(
     await tx.done.catch(() => {});
     throw error;
   }
-  return tx.done.then(
-    () => expected,
-    async (error) => {
-      const isPast = (guard: IDBRequest) =>
-        guard.readyState === "done" && guard.error?.name === "ConstraintError";
-      if (!guards.some(isPast) && tx.error?.name !== "ConstraintError") throw tx.error ?? error;
-      return db.get("revision", 0) as Promise<number>;
-    },
-  );
+  await tx.done.catch((error) => {
+    throw failed && failed.name !== "AbortError" ? failed : (tx.error ?? error);
+  });
 }
 
 /** Reports whether a request that fails still aborts its transaction once `commit()` has been called. In Firefox it does not. */

@@ -4,7 +4,7 @@ import { launchBrowser, launchProfile } from "@shapeshift-sync/browser";
 import { build, type Plugin } from "esbuild";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -128,10 +128,10 @@ test.each((process.env.ENGINES ?? "chromium").split(","))(
   },
 );
 
-// A known bug. The worker stands for a tab, and is stuck for 20 s just after it has asked for a commit.
-test
-  .runIf(process.env.ENGINES?.includes("firefox"))
-  .fails("in Firefox, a tab that stops in the middle of a commit holds up no other", async () => {
+// The worker stands for a tab, and is stuck for 20 s just after it has asked for a commit.
+test.runIf(process.env.ENGINES?.includes("firefox"))(
+  "in Firefox, a tab that stops in the middle of a commit holds up no other",
+  async () => {
     const program = `
     import { indexeddb } from "../../src/storage/indexeddb.js";
     indexeddb().open().then(async (storage) => {
@@ -148,7 +148,36 @@ test
     });`;
     const visit = (url: string) => start("firefox-esr", "--headless", "--no-remote", url);
     expect((await inBrowser(null, visit, program)).failures).toEqual([]);
-  });
+  },
+);
+
+test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])(
+  "in Firefox, a commit that is stale or over the quota leaves nothing, if the page %s workers",
+  async (policy) => {
+    const program = `
+    import { indexeddb } from "../../src/storage/indexeddb.js";
+    const meta = { httpEquiv: "Content-Security-Policy", content: "worker-src 'none'" };
+    if (${policy === "forbids"}) document.head.append(Object.assign(document.createElement("meta"), meta));
+    const noise = () => new Uint8Array(8 << 20).map(() => Math.random() * 256);
+    indexeddb().open().then(async (storage) => {
+      const found = [];
+      for (let i = 0; i < 300; i++) await storage.commit(i, [["rows", "first", {}]]);
+      for (const stale of [3, 299]) found.push(await storage.commit(stale, [["rows", "stale", {}]]));
+      const writes = [["rows", "a", {}], ["rows", "large", { noise: noise() }], ["rows", "first", undefined]];
+      found.push(await storage.commit(300, writes).catch(({ name }) => name));
+      found.push(await storage.files.put("large", noise()).catch(({ name }) => name));
+      const { revision, rows } = await storage.load();
+      return [...found, revision, ...rows.map(([, key]) => key)];
+    }).catch(String).then((failures) => fetch("/report", { method: "POST", body: JSON.stringify({ failures }) }));`;
+    const profile = scratchDir();
+    const limit = 'user_pref("dom.quotaManager.temporaryStorage.fixedLimit", 4096);';
+    writeFileSync(join(profile, "user.js"), limit);
+    const visit = (url: string) =>
+      start("firefox-esr", "--headless", "--no-remote", "--profile", profile, url);
+    const { failures } = await inBrowser(null, visit, program);
+    expect(failures).toEqual([300, 300, "QuotaExceededError", "QuotaExceededError", 300, "first"]);
+  },
+);
 
 describe.runIf(!process.env.ENGINES)("in Chromium", () => {
   const MEDIA = join(import.meta.dirname, "../media");

@@ -15,8 +15,10 @@ import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { Pages } from "../../src/storage/pages.js";
 import { sqlite } from "../../src/storage/sqlite.js";
+import { ALONE } from "../../src/storage/storage.js";
 import { hashText } from "../../src/store/chunk.js";
 import { numbered } from "../../src/store/layout.js";
+import { Reserve } from "../../src/store/reserve.js";
 import { startCluster, type Cluster } from "../support/cluster.js";
 import { intercept, launch, scratchDir, until } from "../support/device.js";
 import { likeExpo } from "../support/expo.js";
@@ -377,4 +379,11 @@ test("a file that is rebuilt while it is open gets from memory the edits that it
   expect((await launch(1, { ...device.options, connect: false })).db.pending).toHaveLength(
     PENDING + 1,
   );
+});
+
+test("a device with nothing to send makes do with a small reserve", async () => {
+  const reserve = new Reserve((await quota(200_000).open()).files, ALONE);
+  for (let i = 0; i < 2; i++) await expect(reserve.hold(false)).rejects.toThrow();
+  await reserve.hold(true);
+  expect(reserve.missing).toBe(false);
 });
