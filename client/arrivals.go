@@ -387,7 +387,7 @@ func (s *Space) mayHaveGone(e *Edit) bool {
 func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
-	part.entry.Erased, part.entry.Saw = e.entry.Erased, e.entry.Saw
+	part.entry.Erased, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Saw, e.entry.Behind
 	for _, i := range e.entry.Over[space] {
 		part.ops = append(part.ops, e.ops[i])
 	}

@@ -16,18 +16,7 @@ import (
 // A firstWrite is the first pending write to a slot of a record.
 type firstWrite struct {
 	lens.Set
-	seen, launch uint64
-	follows      lens.Follows
-}
-
-// missed reports whether the write's author had not seen a cell.
-func (w *firstWrite) missed(cell *lens.Cell) bool {
-	for e := range w.follows.All {
-		if e.Launch != 0 && e.Launch == cell.Launch {
-			return false
-		}
-	}
-	return cell.Position > w.seen && cell.Launch != w.launch
+	edit *Edit
 }
 
 func (p *pendingWrites) noteFirst(e *Edit) {
@@ -38,26 +27,41 @@ func (p *pendingWrites) noteFirst(e *Edit) {
 		key := keyOf(&e.ops[i])
 		for _, set := range e.ops[i].Sets {
 			if !slices.ContainsFunc(p.first[key], func(w firstWrite) bool { return w.Slot == set.Slot }) {
-				p.first[key] = append(p.first[key], firstWrite{set, e.seen, e.entry.Launch, e.ops[i].Follows})
+				p.first[key] = append(p.first[key], firstWrite{set, e})
 			}
 		}
 	}
 }
 
+// otherLaunches returns the last pending edit of each launch but one.
+func (p *pendingWrites) otherLaunches(launch uint64) []lens.Followed {
+	return slices.DeleteFunc(slices.Clone(p.launches), func(f lens.Followed) bool { return f.Launch == launch })
+}
+
+// wasBehind reports whether a write was ahead of the edit in the device's queue. One by a copy of the device was not.
+// Numbers in different spaces cannot be compared, and there the launch decides.
+func (e *Edit) wasBehind(cell *lens.Cell) bool {
+	write := lens.Followed{Launch: cell.Launch, Seq: cell.Seq}
+	reaches := func(f lens.Followed) bool {
+		return f.Launch == write.Launch && (f.Seq >= write.Seq || !isWith(f, write))
+	}
+	return reaches(lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}) || slices.ContainsFunc(e.entry.Behind, reaches)
+}
+
 // uncovered lowers a cursor to just before the writes which some ops replace, and which pending edits have kept off the
-// screen. The ops then have to follow the writes that the device's other launches have logged since.
-func (s *Space) uncovered(ops []lens.Op, cursor uint64) (seen uint64) {
-	seen = cursor
+// screen. The ops then have to follow the device's own writes that have been logged since.
+func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
+	var cover *Edit
 	for i := range ops {
-		if position := s.firstCovered(&ops[i]); position > 0 {
-			seen = min(seen, position-1)
+		if position, by := s.firstCovered(&ops[i]); by != nil && position <= seen {
+			seen, cover = position-1, by
 		}
 	}
-	for i := 0; i < len(ops) && seen < cursor; i++ {
+	for i := 0; i < len(ops) && cover != nil; i++ {
 		op := &ops[i]
 		var followed []lens.Followed
 		for _, cell := range s.storedCells(op) {
-			if cell.Position > seen+1 && cell.Position <= cursor && s.isOwn(&cell) && s.replaces(op, cell.Slot) {
+			if cell.Position > seen && cover.wasBehind(&cell) && s.replaces(op, cell.Slot) {
 				followed = append(followed, lens.Followed{Launch: cell.Launch, Seq: cell.Seq})
 			}
 		}
@@ -67,11 +71,11 @@ func (s *Space) uncovered(ops []lens.Op, cursor uint64) (seen uint64) {
 	return seen
 }
 
-// firstCovered returns the position of the first such write that one op replaces, or 0.
-func (s *Space) firstCovered(op *lens.Op) (position uint64) {
+// firstCovered returns the position of the first such write that one op replaces, and the edit that covers it, if any.
+func (s *Space) firstCovered(op *lens.Op) (position uint64, by *Edit) {
 	t, view, stored := s.client.translator, s.view(), s.stored(keyOf(op))
 	if stored == nil {
-		return 0
+		return 0, nil
 	}
 	from := lens.Origin{Stamp: lens.Stamp{Version: s.client.version.Number}, Revision: s.client.catalog.Revision()}
 	for _, first := range view.pending.first[keyOf(op)] {
@@ -84,7 +88,7 @@ func (s *Space) firstCovered(op *lens.Op) (position uint64) {
 			for i := 0; i < len(stored.Cells) && t.Moves(set.Slot, first.Slot); i++ {
 				cell := &stored.Cells[i]
 				// After a move the cursor says nothing, but the base tells whether there has been a write.
-				if first.missed(cell) && t.Moves(cell.Slot, set.Slot) && (covered == 0 || stored.Arrived > first.seen) {
+				if cell.Position > first.edit.seen && !first.edit.wasBehind(cell) && t.Moves(cell.Slot, set.Slot) && (covered == 0 || stored.Arrived > first.edit.seen) {
 					covered = cell.Position
 				}
 			}
@@ -93,11 +97,11 @@ func (s *Space) firstCovered(op *lens.Op) (position uint64) {
 			}
 			held, _ := value.Encode(t.Values(op.ID, stored, view, []schema.Slot{first.Slot})[0]) // it came from a fold
 			if (first.Base == "" || first.Base.Apply(first.Value) != held) && t.Covers(stored.Cells, view.Record(op.Table, op.ID).Cells, set, &from) {
-				position = covered
+				position, by = covered, first.edit
 			}
 		}
 	}
-	return position
+	return position, by
 }
 
 func (s *Space) storedCells(op *lens.Op) []lens.Cell {
@@ -105,10 +109,6 @@ func (s *Space) storedCells(op *lens.Op) []lens.Cell {
 		return record.Cells
 	}
 	return nil
-}
-
-func (s *Space) isOwn(cell *lens.Cell) bool {
-	return cell.Author == s.client.identity.Author && cell.Subject == s.view().subject
 }
 
 func (s *Space) replaces(op *lens.Op, slot schema.Slot) bool {

@@ -83,6 +83,8 @@ type entry struct {
 	Read *place `json:"read,omitempty"`
 	// Saw names some of the writes that its author had seen: see sight.go.
 	Saw []string `json:"saw,omitempty"`
+	// Behind has the last edit of each other launch that was pending when it was made: see covered.go.
+	Behind []lens.Followed `json:"behind,omitempty"`
 	journey
 }
 
@@ -244,7 +246,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	e, err := c.newEdit(c.lastID+1, entry{
 		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,
 		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Fitted(c.translator),
-		Saw: s.writesSeenBy(ops, body.Seen),
+		Saw: s.writesSeenBy(ops, body.Seen), Behind: s.view().pending.otherLaunches(c.launch),
 	})
 	if err != nil {
 		return nil, err
