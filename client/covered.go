@@ -33,9 +33,13 @@ func (p *pendingWrites) noteFirst(e *Edit) {
 	}
 }
 
-// otherLaunches returns the last pending edit of each launch but one.
-func (p *pendingWrites) otherLaunches(launch uint64) []lens.Followed {
-	return slices.DeleteFunc(slices.Clone(p.launches), func(f lens.Followed) bool { return f.Launch == launch })
+// maxBehind is how many launches an edit remembers. A write of an earlier one may be listed as a conflict.
+const maxBehind = 64
+
+// otherLaunches returns the last pending edit of each launch but one, encoded as a [lens.Follows].
+func (p *pendingWrites) otherLaunches(launch uint64) []byte {
+	latest := slices.Clone(p.launches[max(0, len(p.launches)-maxBehind):])
+	return []byte(lens.MakeFollows(slices.DeleteFunc(latest, func(f lens.Followed) bool { return f.Launch == launch })...))
 }
 
 // wasBehind reports whether a write was ahead of the edit in the device's queue. One by a copy of the device was not.
@@ -45,7 +49,8 @@ func (e *Edit) wasBehind(cell *lens.Cell) bool {
 	reaches := func(f lens.Followed) bool {
 		return f.Launch == write.Launch && (f.Seq >= write.Seq || !isWith(f, write))
 	}
-	return reaches(lens.Followed{Launch: e.entry.Launch, Seq: e.entry.Seq}) || slices.ContainsFunc(e.entry.Behind, reaches)
+	own := []lens.Followed{{Launch: e.entry.Launch, Seq: e.entry.Seq}}
+	return slices.ContainsFunc(slices.AppendSeq(own, lens.Follows(e.entry.Behind).All), reaches)
 }
 
 // uncovered lowers a cursor to just before the writes which some ops replace, and which pending edits have kept off the

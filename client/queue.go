@@ -84,7 +84,7 @@ type entry struct {
 	// Saw names some of the writes that its author had seen: see sight.go.
 	Saw []string `json:"saw,omitempty"`
 	// Behind has the last edit of each other launch that was pending when it was made: see covered.go.
-	Behind []lens.Followed `json:"behind,omitempty"`
+	Behind []byte `json:"behind,omitempty"`
 	journey
 }
 

@@ -202,3 +202,31 @@ func TestAConflictThatComesAgainWithItsMovedRecordIsListedOnce(t *testing.T) {
 	c = offline(t, storage, bundle(t, 1))
 	download("a:third", 21, 0)
 }
+
+func TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy(t *testing.T) {
+	storage := NewMemory()
+	c := offline(t, storage, bundle(t, 1), "a:b")
+	update := func(set map[string]any) *Edit { return must.Get(c.Space("a:b").Update("inspections", "i1", set)) }
+	log := func(author string, launch uint64, e *Edit) {
+		must.Do(t, (*device)(c).Change(&wire.Change{Space: "a:b", Position: c.Space("a:b").Cursor() + 1, Version: 1,
+			Author: author, Launch: launch, Seq: e.entry.Seq, Edits: wire.MakeEdits(string(e.entry.Body))}))
+	}
+	elsewhere := func(field string) *Edit {
+		other := offline(t, NewMemory(), bundle(t, 1))
+		return must.Get(other.Space("a:b").Update("inspections", "i1", map[string]any{field: "Theirs"}))
+	}
+	create(t, c.Space("a:b"), map[string]any{"title": "Valve"})
+	log(c.Author(), c.launch, c.Pending()[0])
+	earlier := update(map[string]any{"title": "Earlier"})
+	c = offline(t, storage, bundle(t, 1))
+	update(map[string]any{"notes": "Covers"})
+	log("bo", 7, elsewhere("notes"))
+	log(c.Author(), earlier.entry.Launch, earlier)
+	log(c.Author(), 8, elsewhere("fax"))
+
+	e := update(map[string]any{"notes": "Again", "title": "Again", "fax": "Again"})
+	want := []lens.Followed{{Launch: earlier.entry.Launch, Seq: 2}, {Seq: 1, Shown: true}}
+	if got := slices.Collect(e.Follows()[0].All); e.Seen() != 1 || !slices.Equal(got, want) {
+		t.Errorf("it has seen %d and follows %v, want 1 and %v", e.Seen(), got, want)
+	}
+}

@@ -258,3 +258,17 @@ Each mend has a falsified recording in `lab/audit/second/probes/checker.test.js`
 | `94eeab0`: the notes of a rough ticket are compared, and a logged write may no longer lack its base because of a rejection | Stricter | Both take an exception away |
 | The oracle of the first audit rebases a write on top of a pending edit | As strict | It follows section 8.9 of the specification, and a read must still equal its one answer |
 | `8620690`: the probe of tickets fails if a connection closes with no reason | Stricter | It used to wait for its timeout |
+
+## The changes to the tests of devices since `343d60c`
+
+A reader who wrote none of them checked these.
+
+| Change | Verdict | Why, and what was done |
+|---|---|---|
+| `1352f60`, `db7251a`: two expected failures become ordinary tests | As strict | Each new test plays the same story, and fails without its fix |
+| `d20d504`: the core may take 110,000 bytes, where it had 105,000 | Weaker, and it stands | The limit only keeps growth from going unnoticed, and the growth is that of fixes |
+| `ac48527`: the stand-in for a quota always lets `discard` through | As strict | Chromium does too, and the test in real Chromium covers it |
+| `e287c38`: one more edit fits in "a full storage gives up its indexes" | As strict | It takes the room of the edits that were kept for a restore. The next is still refused |
+| `2fb54f3`: the test of a job that moves while an edit is saved watches every state | Stricter | It fails if the new copy is not hidden meanwhile |
+
+The reader raised the numbers in the two tests of a store's format, which now open both older ones. The expected failure in Firefox is now an ordinary test. Nobody else has checked those.

@@ -12,3 +12,5 @@ by as much.
 the random tests in `js/client/test/roaming.test.ts` and `client/roaming_test.go`.
 
 **Cost.** None.
+
+**Review.** If the SDK keeps showing the ops of an earlier stay, the test reads 10 for 5.

@@ -14,3 +14,5 @@ subject, since anybody can claim a device's id.
 `TestAnotherUsersDownloadTakesAnEditOutOfTheOverlay` in `client/queue_test.go`.
 
 **Cost.** Protocol: optional fields at the end of a Snapshot.
+
+**Review.** The shared marks were taken out of the SDK, the Go client and the server in turn. Each one's test fails.

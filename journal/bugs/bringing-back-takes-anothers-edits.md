@@ -10,3 +10,5 @@ retried without her, and Bo's verdict could wait until she signed in.
 **Test.** "to bring back a record leaves another user's rejected edits alone" in `js/client/test/users.test.ts`.
 
 **Cost.** None.
+
+**Review.** If every user's rejected edits are taken, the test finds the other user's edit made again.

@@ -10,3 +10,5 @@
 **Test.** "a tab whose database has been deleted lets a new tab sync" in `js/client/test/engines/engines.test.ts`, in Chromium.
 
 **Cost.** None.
+
+**Review.** If the storage does not say that it is lost, the test never ends in Chromium.

@@ -12,3 +12,5 @@ its file nowhere fails with `not_arrived`, and is kept.
 **Test.** "a photo that no edit has named outlasts any jump of the clock…" in `js/client/test/files.test.ts`.
 
 **Cost.** A device that is seldom used keeps abandoned files for longer.
+
+**Review.** With a file's age taken from the clock again, the test finds the photo gone.

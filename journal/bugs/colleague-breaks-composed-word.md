@@ -11,3 +11,5 @@ anything later. So they merge with the colleague's as offline edits do. `Shapesh
 **Test.** "a word that is being composed is not disturbed…" in `js/react/test/typing.test.tsx`.
 
 **Cost.** A colleague's change to that record shows only when the word is done.
+
+**Review.** If the record is not held steady, the test sees the colleague's text in the middle of the composition.

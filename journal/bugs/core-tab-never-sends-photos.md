@@ -9,3 +9,5 @@
 **Test.** "photos are sent while a tab with no code for files holds the connection" in `js/client/test/files.test.ts`.
 
 **Cost.** Several such tabs may send the same file.
+
+**Review.** If only the leading tab may send files, the test never ends.

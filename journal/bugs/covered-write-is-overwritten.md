@@ -8,9 +8,11 @@ conflict went with its rejection. The same held for a delete, a part of a split 
 
 **Fix.** In both clients, an edit that replaces a write which pending edits had kept off the screen says that its author had seen the log
 only up to that write. It is then judged as it would be if the device had been offline. A change to a part that did show, a change that
-merges by pieces, and a field with a merge rule are as before.
+merges by pieces, and a field with a merge rule are as before. The edit names its device's own writes that have been logged since, so
+that it does not conflict with those. At first the Go client also named those of a copy of the device, which a fault run caught.
 
-**Test.** `js/client/test/covered.test.ts`, and `TestAWriteOnTopTellsAColleagueOfWhatWasCovered` in `client/covered_test.go`.
+**Test.** `js/client/test/covered.test.ts`, `TestAWriteOnTopTellsAColleagueOfWhatWasCovered` in `client/covered_test.go`, and
+`TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy` in `client/queue_test.go`.
 
 **Cost.** An edit has one `seen`. So if such an edit also replaces another field that a colleague has written since, that is listed as a
-conflict too, although its author saw it. The same is true of a form.
+conflict too, although its author saw it. The same is true of a form. A queued edit in the Go client lists the launches that were ahead of it.

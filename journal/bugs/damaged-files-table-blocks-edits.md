@@ -9,3 +9,5 @@
 **Test.** "that has lost the root of its files keeps long edits and photos, and takes more" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** None.
+
+**Review.** If calls on files start no repair, the test fails for the plain, the encrypted and the Expo file.

@@ -10,3 +10,5 @@
 `js/client/test/storage/damage.test.ts`.
 
 **Cost.** None.
+
+**Review.** If a download reports damage in every chunk, the test never ends.

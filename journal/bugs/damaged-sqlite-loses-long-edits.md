@@ -9,3 +9,5 @@
 **Test.** "that has lost the header keeps long edits and photos, and takes more" and its variants in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** One more optional argument. An edit is still lost if the damage is in one of its own pages.
+
+**Review.** If the repair takes no rows from the leaf pages, six variants of the test fail. One keeps 1 edit of 21.

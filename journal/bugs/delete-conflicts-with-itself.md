@@ -10,3 +10,5 @@ herself.
 **Test.** "a delete does not conflict with the device's own photo…" in `js/client/test/moves.test.ts`.
 
 **Cost.** None.
+
+**Review.** If a delete does not name the edits that have arrived from another space, the test finds the conflict.

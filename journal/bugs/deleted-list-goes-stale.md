@@ -9,3 +9,5 @@
 **Test.** "a deleted record follows the records that its fields read" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** If a deleted record does not note what it reads, the test sees the old value.

@@ -11,3 +11,5 @@ record from the later space, and the earlier space's slow feed then brought an o
 `js/client/test/consistency.test.ts`, and `TestADownloadNotesTheMovedRecordsThatItRemoves` in `client/queue_test.go`.
 
 **Cost.** A device with several spaces reads the headers of its old records once more at the end of a download.
+
+**Review.** If a download leaves no note of what it removed, the test of either client fails.

@@ -15,3 +15,6 @@ again when a write is refused. And a new edit or file that finds no room takes, 
 
 **Cost.** A write that is refused can take half a second to fail, and at most 4 s. A full device may lose its copies of acknowledged edits sooner, which matter only
 after a restore.
+
+**Review.** Without compaction the test in Chromium does not end in 70 s. If an edit cannot take the room of those kept for a restore, the other
+test fails.

@@ -10,3 +10,5 @@ restore, the edit was never set aside.
 **Test.** "if a restored cluster was backed up before it…" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** If a Close shares its transaction, the test finds that the lost edit is not set aside.

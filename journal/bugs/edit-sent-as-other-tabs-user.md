@@ -9,3 +9,5 @@
 **Test.** "an edit that waits for a new token to name its user is not sent by another user's tab" in `js/client/test/tabs.test.ts`.
 
 **Cost.** One optional field in a queued edit. If the tab closes first, the edit waits for the next launch or `setToken`.
+
+**Review.** If the edit does not name its tab, the test sees it sent by the other user.

@@ -9,3 +9,6 @@
 **Test.** "an encrypted SQLite file with no header" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** Those rows take twice the room, and can be told from the others. An older SDK would take them for damage.
+
+**Review.** The test passes without this fix, because [a later one](damaged-sqlite-loses-long-edits.md) finds the same rows in the leaf pages.
+With both out, it recovers none of 20 edits.

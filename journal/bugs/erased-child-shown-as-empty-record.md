@@ -10,3 +10,5 @@
 `TestAPendingCreateOfAnErasedRecordIsNotShown` in `client/queue_test.go`.
 
 **Cost.** None.
+
+**Review.** If either client keeps the op in its overlay, its test sees the record.

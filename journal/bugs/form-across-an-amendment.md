@@ -11,3 +11,6 @@ before.
 **Test.** "a form that is open across an amendment has no conflict with the write that it showed" in `js/client/test/forms.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. But the fix [hid a real conflict](old-lens-hides-a-forms-conflict.md) when an old lens read a later
+write as the shown value. That is mended.

@@ -11,3 +11,5 @@ queue, so nothing named it.
 **Test.** "a form does not conflict with the edit of an earlier launch that it showed" in `js/client/test/forms.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the edit does not name its device's later writes, the test finds the conflict with "First".

@@ -11,3 +11,5 @@ for a pending one. A write that is merged through a lens keeps its value, and co
 **Test.** "a form does not conflict with its author's edit that has been merged", and "… through a lens", in `js/client/test/forms.test.ts`.
 
 **Cost.** None.
+
+**Review.** Each half of the fix was taken out in turn, and a test fails for each.

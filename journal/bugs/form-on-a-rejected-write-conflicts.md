@@ -12,3 +12,6 @@ covers a rejection that has been dismissed, and fields that merge.
 **Test.** "a form that showed a rejected write does not conflict with the … one that it covered" in `js/client/test/forms.test.ts`.
 
 **Cost.** None.
+
+**Review.** The tests passed without this fix, since the second one covers the author's own writes. A new test has a colleague's write under the
+rejected one, and fails without it. The fix also [trusted the clock](form-trusts-the-clock.md), which is mended.

@@ -11,3 +11,5 @@ over has the new lock to itself for half a second.
 **Test.** "a leader that answers messages but whose timers have stopped is replaced" in `js/client/test/tabs.test.ts`.
 
 **Cost.** A leader whose thread is blocked is replaced after 6 s, where it had 8.
+
+**Review.** If any answer counts, whatever its beat, no tab takes over and the test never ends.

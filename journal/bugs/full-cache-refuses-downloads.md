@@ -9,3 +9,5 @@
 **Test.** "a cache that fills the storage gives way to the next download" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the write of a file's part makes no room, the test fails with a full storage.

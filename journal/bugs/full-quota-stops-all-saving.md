@@ -11,3 +11,5 @@ tries again.
 **Test.** "a storage that is far over its quota gives up its cache for an edit" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** If eviction stops at the first row that cannot be deleted, the test fails with a full storage.

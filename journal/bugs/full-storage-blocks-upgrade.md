@@ -9,3 +9,5 @@
 **Test.** "an upgraded app opens a storage that has no room, and sends its edits" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** None.
+
+**Review.** If `open` insists on storing the bundle, the test fails with a full storage.

@@ -11,3 +11,5 @@ would not be set aside.
 **Test.** "a gap is skipped only for the run that met it" in `js/client/test/sync.test.ts`.
 
 **Cost.** None.
+
+**Review.** If any run may skip the gap, the test fails.

@@ -10,3 +10,5 @@ queued edits frees the reserve, and is tried again.
 **Test.** `TestAStorageThatIsFullOfEditsDrains` in `client/storage_test.go`.
 
 **Cost.** Format: the storage takes 1 MiB more, and an older client refuses it.
+
+**Review.** If a failed commit does not free the reserve, the test never ends.

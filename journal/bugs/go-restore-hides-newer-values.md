@@ -9,3 +9,5 @@
 **Test.** `TestAfterARestoreOldRecordsAreReadThroughTheFormerCatalog` in `client/versions_test.go`.
 
 **Cost.** Format: one more bundle in the store.
+
+**Review.** If the former catalog is not kept, the test finds the values missing.

@@ -9,3 +9,5 @@
 **Test.** "a leader that answers messages but whose timers have stopped is replaced" in `js/client/test/tabs.test.ts`.
 
 **Cost.** None.
+
+**Review.** If any answer counts, whatever its beat, no tab takes over and the test never ends. A real browser's throttling was not tried.

@@ -13,3 +13,6 @@ no such call.
 **Test.** "the side that … can be kept once its job is in a space that the device …" in `js/client/test/moves.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails if `keep` writes to the old space, and also if it does not work from the conflict's cells. It passes without the
+lowered cursor, which it therefore does not guard.

@@ -11,3 +11,5 @@ device's cursor, and the device had dropped that.
 `TestADeviceSaysHowFarItHadReadASpaceThatItHasLeft` in `client/client_test.go`.
 
 **Cost.** A queued edit has one more optional field.
+
+**Review.** If either client does not send the cursor, its test fails.

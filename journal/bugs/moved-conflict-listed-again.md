@@ -11,3 +11,5 @@ new ones.
 `js/client/test/consistency.test.ts`, and `TestAConflictThatComesAgainWithItsMovedRecordIsListedOnce` in `client/queue_test.go`.
 
 **Cost.** Format: a device stores a short row for each dismissed conflict, up to 10,000. An older Go client refuses a store that has one.
+
+**Review.** If either client lists every copy, its test finds two.

@@ -9,3 +9,5 @@
 **Test.** `TestAPendingEditShowsInItsNewSpaceAsItWillBeApplied` in `client/move_test.go`, and "a pending edit shows as it will be applied" in `js/client/test/moves.test.ts`.
 
 **Cost.** An update decodes its stored record once more. A queued edit has an optional field, `saw`, which is never sent. One that was queued by an earlier build shows as before.
+
+**Review.** If either client ignores the names, its test reads -79 for 11.

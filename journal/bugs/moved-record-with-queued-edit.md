@@ -14,3 +14,6 @@ while its own spaces cannot answer, is still withheld: the device has nothing tr
 longer answer" in `js/client/test/moves.test.ts`, and `TestAMovedRecordShowsWithItsUnsentEdit` in `client/move_test.go`.
 
 **Cost.** Protocol: Sync and Synced have an optional field each. Queued edits and arrivals on a device have one more optional field.
+
+**Review.** The SDK's tests never end without the shortcut for an unchanged record, nor without the early answer. The Go client's never ends
+without the shortcut.

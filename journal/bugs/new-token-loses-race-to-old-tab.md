@@ -9,3 +9,6 @@
 **Test.** "a tab that has yet to hear of the leader still sends its edit with its new token" and its variant in `js/client/test/tabs.test.ts`.
 
 **Cost.** One commit for each `setToken` in a browser.
+
+**Review.** If `setToken` does not take over, both variants of the test fail. If the takeover counts only once it is committed, the slow one
+does.

@@ -10,3 +10,5 @@ kept.
 **Test.** "after a sign-out has removed a space…" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** If a verdict does not keep its space, the test finds that the edit has vanished.

@@ -13,3 +13,6 @@ followed" in `js/client/test/files.test.ts`.
 
 **Cost.** Format: a new bucket in the store. `uploaded()` now rejects for a reference to a file that exists nowhere, until the app
 discards it.
+
+**Review.** Each half of the fix was taken out in turn: the failure with `not_arrived`, and the memory of where a file was sent. The test of each
+half fails.

@@ -11,3 +11,5 @@ at 10.5 s.
 
 **Cost.** After a time in which no node answered, a device is slower to give up on a silent connection, until it has measured the
 link again.
+
+**Review.** Without the doubling for the socket of files, the test counts 17 attempts where it allows 5.

@@ -9,3 +9,5 @@
 **Test.** "a photo does not wait for the edits that are made after its own" in `js/client/test/files.test.ts`.
 
 **Cost.** A backlog may share the link with photos from before it.
+
+**Review.** If a photo waits for every later edit, the test fails.

@@ -9,3 +9,5 @@
 **Test.** "a download leaves no piece of a page that was then sent whole" in `js/client/test/sync.test.ts`.
 
 **Cost.** None.
+
+**Review.** If installing does not clear the pieces, the test finds one.

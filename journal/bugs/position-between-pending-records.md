@@ -10,3 +10,5 @@
 
 **Cost.** A create carries some 30 more bytes. The record goes after those that its device had seen, and no longer after all that
 reached the server first.
+
+**Review.** If a create writes no position, the test finds the middle record last.

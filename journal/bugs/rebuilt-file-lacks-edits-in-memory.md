@@ -10,3 +10,5 @@ app closed before sending them.
 **Test.** "a file that is rebuilt while it is open gets from memory the edits that it has lost" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the store does not write again, the test finds 1 edit of 21.

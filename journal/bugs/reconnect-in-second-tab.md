@@ -9,3 +9,5 @@
 **Test.** "a tab that does not hold the connection can ask for a new one" in `js/client/test/tabs.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the tab only restarts its own link, the test fails.

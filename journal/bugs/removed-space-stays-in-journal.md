@@ -9,3 +9,5 @@
 **Test.** "a space that is removed leaves the journal too" in `js/client/test/erasure.test.ts`.
 
 **Cost.** To leave or lose a space rewrites the device's file.
+
+**Review.** If the SDK does not note the removal as an erasure, the test finds the value in the file. The Go client's part was only read.

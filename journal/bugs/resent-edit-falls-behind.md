@@ -9,3 +9,5 @@
 **Test.** "a resent edit stays between the edits that came before and after it" and the next in `js/client/test/operations.test.ts`, and `TestAResentEditStaysBetweenTheEditsBeforeAndAfterIt` in `client/queue_test.go`.
 
 **Cost.** Up to two round trips for each run of resent edits.
+
+**Review.** If a push does not end with the resent edits, the test of either client fails.

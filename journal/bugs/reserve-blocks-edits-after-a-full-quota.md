@@ -13,3 +13,6 @@ and was worse: a Blob that has been read keeps its file until it is garbage coll
 `js/client/test/engines/engines.test.ts`, in Chromium.
 
 **Cost.** None.
+
+**Review.** The test in Chromium now passes without this fix, since [compaction](drained-quota-refuses-edits.md) frees the room. "a device with
+nothing to send makes do with a small reserve", in `js/client/test/storage/damage.test.ts`, is new and fails without it.

@@ -12,3 +12,5 @@ lost. The Go client keeps no applied edits.
 **Test.** "if a restored cluster had forgotten its launch…" in `js/client/test/consistency.test.ts`.
 
 **Cost.** Protocol: optional fields at the end of a Snapshot.
+
+**Review.** If the reach of forgotten launches is ignored, the test finds the edit set aside.

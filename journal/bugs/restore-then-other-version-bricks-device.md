@@ -12,3 +12,5 @@ version that has since been replaced are not read, in the SDK or the Go client. 
 **Test.** "after a restore, the cells of a lost version are not read as those of its successor" in `js/client/test/consistency.test.ts`.
 
 **Cost.** Format: a new bucket in the store.
+
+**Review.** If the SDK ignores the former fingerprints, the test fails on reading a lost version's cell.

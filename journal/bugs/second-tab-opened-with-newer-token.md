@@ -12,3 +12,5 @@ connection over before its first edit is saved.
 
 **Cost.** Opening such a tab drops the connection once. A token function is now called at `open` even if `user` is given, though `open` does
 not wait for it.
+
+**Review.** If the tab does not take over, the test sees the edit go with the older token.

@@ -10,3 +10,5 @@ would have sent it again, and it would have been applied twice.
 **Test.** "an edit in a tab that has signed out is not sent by another user's tab" in `js/client/test/tabs.test.ts`.
 
 **Cost.** None.
+
+**Review.** If a tab that has signed out does not mark its edit, the test sees it sent.

@@ -11,3 +11,5 @@ from its first page on, where it used to be sent all that had been written since
 `TestABriefConnectionListsOnlyTheNewestUnfinishedFrames` in `model/flow/inbox_test.go`.
 
 **Cost.** None.
+
+**Review.** With the limit of two taken out of either client, its test fails. The change to downloads was not taken out.

@@ -10,3 +10,5 @@
 `js/client/test/consistency.test.ts`.
 
 **Cost.** Indexes that older SDKs saved are built again, once.
+
+**Review.** Without the hash of the lenses in the index's name, the test finds the stale record.

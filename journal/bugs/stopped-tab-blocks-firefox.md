@@ -6,12 +6,11 @@ lost.
 **Cause.** Without `commit()`, a transaction waits for its page. Firefox cannot be trusted with `commit()`: it goes on to commit although a
 request has failed.
 
-**Fix.** None yet. Firefox does abort if the *last* request fails, so the guard on the revision was tried in that place, and it worked. But
-in the same trial a write that the quota refused was left out, and the rest of its transaction committed. That could lose an edit, which is
-worse than a wait. A commit that is a single request would need a journal, which some tab must then apply in a transaction that has the same
-fault.
+**Fix.** In such a browser a small worker makes the requests, without `commit()`. It goes on while its page stands still. A first attempt
+had put the guard on the revision last, where Firefox does abort. But a write that the quota refused was then left out, and the rest committed.
 
-**Test.** "in Firefox, a tab that stops in the middle of a commit holds up no other" in `js/client/test/engines/engines.test.ts`, which
-`make test-browsers` runs, and which is expected to fail.
+**Test.** "in Firefox, a tab that stops in the middle of a commit holds up no other", and the test after it, in
+`js/client/test/engines/engines.test.ts`. `make test-browsers` runs them.
 
-**Cost.** None.
+**Cost.** In Firefox each tab has a worker, and rows are copied once more. A page whose content security policy forbids workers from `blob:`
+commits as before, and can still hold up the others.

@@ -9,3 +9,5 @@
 **Test.** "a device is not synced while it is sent a download" in `js/client/test/sync.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the status ignores downloads, the test reads `synced` throughout.

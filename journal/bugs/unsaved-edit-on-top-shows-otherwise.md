@@ -9,3 +9,5 @@
 **Test.** "an edit on top of a pending one shows the same before it is saved as after" in `js/client/test/arrays.test.ts`.
 
 **Cost.** None.
+
+**Review.** If an unsaved op is not shown as on top, the test fails.

@@ -10,3 +10,5 @@ although the server had the photos.
 **Test.** "a photo that has arrived is not reported as failed for want of room to note that" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the want of room is thrown, the test sees the upload fail.

@@ -9,3 +9,6 @@
 **Test.** "a tab that does not hold the connection has refused files tried again…" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test still passed when the stored errors were not cleared. It now also asks that the file is offered again, and fails without
+that.

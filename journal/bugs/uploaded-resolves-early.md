@@ -10,3 +10,5 @@ yet.
 **Test.** "uploaded waits for the files of whoever called it…" in `js/client/test/files.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails if the call does not first wait for unsaved edits, and also if it counts the uploads of whoever is signed in now.

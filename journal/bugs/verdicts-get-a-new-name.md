@@ -11,3 +11,5 @@ could not continue from the last one's.
 **Test.** `TestARepeatedPushGetsTheSameWait` in `internal/edge/gateway/push_test.go`.
 
 **Cost.** None.
+
+**Review.** With a random wait again, the test finds eight different waits.

@@ -9,3 +9,5 @@
 **Test.** "a write follows the edit that shows again once a later one has been rejected" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** If only each launch's last edit is kept, the test finds that the write follows nothing.
