@@ -23,12 +23,42 @@ export function placeSight(run, edit) {
   edit.cursors = [log[index - 1]?.position ?? 0, (log[next]?.position ?? PENDING) - 1];
   if (!edit.index) return;
 
-  if (edit.seen < edit.cursors[0] || edit.seen > edit.cursors[1]) {
+  if ((edit.seen < edit.cursors[0] && !stopsAtCovered(log, edit)) || edit.seen > edit.cursors[1]) {
     run.fail("P15", `${edit.tag} is logged as having seen ${edit.seen}, and saw ${edit.cursors}`);
   }
   if (needsBase(run, edit) && !edit.idle && !edit.based) {
     run.fail("P15", `${edit.tag} is logged without its bases`);
   }
+}
+
+/**
+ * An edit may claim less than its device had, to leave out a write that it replaces and that a pending edit kept off
+ * the screen. Reports whether the first write that it leaves out is such a one.
+ */
+function stopsAtCovered(log, edit) {
+  const covered = log.find(({ position }) => position === edit.seen + 1);
+  if (!covered || holds(edit, covered) || !meet(edit, covered)) return false;
+  for (let own = edit.previous; own; own = own.previous) {
+    const wasPending = !own.index || own.position > edit.cursors[0];
+    const missed = (own.seen ?? own.cursors?.[0]) < covered.position;
+    if (wasPending && missed && meet(edit, own)) return true;
+  }
+  return false;
+}
+
+/** Reports whether an edit replaces what another wrote: the same fact of a record, or one that lenses join to it. */
+function meet(edit, other) {
+  if (edit.op.id !== other.op.id) return false;
+  const factsOf = ({ version, op }) =>
+    Object.keys(op.set ?? {}).map((path) => fieldsOf(version, op.kind)[path]);
+  const reached = new Set(factsOf(edit));
+  for (const fact of reached) {
+    for (const { older, newer } of LENSES) {
+      const joined = [...older, ...newer];
+      if (joined.includes(fact)) joined.forEach((each) => reached.add(each));
+    }
+  }
+  return edit.op.op === "delete" || factsOf(other).some((fact) => reached.has(fact));
 }
 
 /** Reports whether an edit has a base for a fact that a lens joined to another when the edit was logged. */
