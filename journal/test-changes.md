@@ -271,4 +271,6 @@ A reader who wrote none of them checked these.
 | `e287c38`: one more edit fits in "a full storage gives up its indexes" | As strict | It takes the room of the edits that were kept for a restore. The next is still refused |
 | `2fb54f3`: the test of a job that moves while an edit is saved watches every state | Stricter | It fails if the new copy is not hidden meanwhile |
 
-The reader raised the numbers in the two tests of a store's format, which now open both older ones. The expected failure in Firefox is now an ordinary test. Nobody else has checked those.
+The reader raised the numbers in the two tests of a store's format, which now open both older ones. The expected failure in Firefox is now an ordinary test. The core may take 118,000 bytes.
+And the first audit, which demanded that an edit's `seen` be its device's cursor, now allows [one exception](bugs/covered-write-is-overwritten.md): the next write in the log is another's, the edit replaces it,
+and a pending edit of the device to that field had missed it. All 116 lower cursors of a short run met that. Nobody else has checked these changes.
