@@ -253,7 +253,7 @@ Each mend has a falsified recording in `lab/audit/second/probes/checker.test.js`
 | Change | Verdict | Why, and what was done |
 |---|---|---|
 | `7150403`: a missing file is excused only if its device was put back, and the file was never confirmed | Stricter, but **not enough** | Only the launch that added a file noted its confirmation. A file that another device has fetched now counts as confirmed too |
-| `7150403`: restored devices' reads and rejected edits, absent tickets, quiet overwrites, trimmed feeds and stalls are checked | Stricter | Each condition implies the one that it replaced. The check of overwrites has found [a bug](bugs/overwrite-under-a-rejected-edit.md) |
+| `7150403`: restored devices' reads and rejected edits, absent tickets, quiet overwrites, trimmed feeds and stalls are checked | Stricter | Each condition implies the one that it replaced. The check of overwrites has found a bug, in which a write that a pending edit had covered was overwritten |
 | `6447f4b`: a conflict over the notes is allowed if its winner removed a word that had moved | **Weaker** | The promise allows that conflict. But any edit by the winner's subject excused it, even a rejected one. It must now be the winning edit, wherever the log names that, and otherwise an applied one |
 | `94eeab0`: the notes of a rough ticket are compared, and a logged write may no longer lack its base because of a rejection | Stricter | Both take an exception away |
 | The oracle of the first audit rebases a write on top of a pending edit | As strict | It follows section 8.9 of the specification, and a read must still equal its one answer |
