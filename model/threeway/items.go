@@ -42,8 +42,11 @@ func Items(base, theirs, ours any) (merged any, clashed, ok bool) {
 		clashed = clashed || revived || o[id] == nil && t[id] != nil && differ(t[id], b[id])
 		return revived
 	})
-	order, _, _ := Set(ids[0], ids[1], ids[2])
-	items := order.([]any)
+	items := append([]any{}, ids[2]...) // each new item stays where we put it, unless they have added, removed or moved some
+	if !slices.Equal(ids[0], ids[1]) {
+		order, _, _ := Set(ids[0], ids[1], ids[2])
+		items = order.([]any)
+	}
 	for i, id := range items {
 		if t[id] == nil || o[id] == nil {
 			items[i] = either(t[id], o[id])

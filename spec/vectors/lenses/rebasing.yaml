@@ -29,6 +29,10 @@ vectors:
     - v1 reads: {tags: [y, a, b, z]}
     - ana v1 updates: {tags: [y, x, z]}
     - v1 reads: {tags: [y, a, z]}
+  an item stays where its author put it, if nothing was rejected:
+    - ana v1 updates: {bolts: [{id: m8, qty: 1}, {id: m12, qty: 1}]}
+    - ana v2 updates: {bolts: [{id: m8, qty: 1}, {id: m10, qty: 1}, {id: m12, qty: 1}]}
+    - v1 reads: {bolts: [{id: m8, qty: 1}, {id: m10, qty: 1}, {id: m12, qty: 1}]}
   an item that replaces a rejected one comes first, as an app that sees only the first must read it:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {tags: [x]}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing

@@ -154,7 +154,11 @@ export function mergeItems(...sides: Value[]): Merged | undefined {
     clashed ||= revived || (!o.has(id) && changes(item, t.get(id)).length > 0);
     return !revived;
   });
-  const order = mergeSet([...new Map(old).keys()], [...t.keys()], [...o.keys()])[0] as Value[];
+  // Each new item stays where we put it, unless they have added, removed or moved some.
+  const [oldIds, theirIds, ourIds] = [new Map(old), t, o].map((side) => [...side.keys()]);
+  const order = equal(oldIds, theirIds)
+    ? ourIds
+    : (mergeSet(oldIds, theirIds, ourIds)[0] as Value[]);
   const items = order.map((id) => {
     const [base = {}, theirs, ours] = [b, t, o].map((side) => side.get(id));
     if (!theirs || !ours) return theirs ?? ours!;
