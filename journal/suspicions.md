@@ -136,3 +136,10 @@ The review listed twelve things that a checker let pass, C1 to C12.
 | C11 | The second audit's search for erased values saw only plain bytes | It unpacks whatever is compressed, at any offset and depth, as the Go tests do. A probe has a value that the old search did not see. The promise check's search is still of plain bytes, since to unpack takes minutes for its files |
 | C11 | The third audit allows `record_missing` for an expired item whose parent has moved | That stays. The edit must still be rejected, and both codes are true of the space that answers |
 | C12 | Some things had never run under faults | The fault suite now has zones and five replicas. The promise check restores a backup that was taken under faults, and fills a device's storage. **Still never run under faults:** nodes that fail during a restore; S3; IndexedDB and tabs while nodes fail; and the TypeScript SDK when its device loses power, where it is only killed |
+
+## Following the guides
+
+- Random edits by three devices on most of the cookbook's recipes gave the same records whether the late ones were applied at once, held, rejected and retried, sent after an upgrade, or sent after a move there and back. The exceptions were reported as conflicts, or are bugs: [a wrong retry](bugs/retry-on-started-field.md), [a child that comes back](bugs/move-revives-hidden-child.md) and [a needless rejection](bugs/returned-record-forbids-child.md).
+- With the recipe for two fields that become child rows, two bindings can be given the same `side`. An old app's next write to the arrow then drops one of them, with no conflict. That recipe's `up` does not read `was.bindings`, so this is what its lens says.
+- To clear a field that is unwrapped from child rows deletes the first row, so the writer then reads the second row's value, and not null. Nothing else is lost.
+- An HTTP update that sends back a whole record writes every field in `set`, even one that equals its `base`, and so can replace a more detailed value of another version. The guide says that `set` names only the fields to change.
