@@ -274,3 +274,7 @@ A reader who wrote none of them checked these.
 The reader raised the numbers in the two tests of a store's format, which now open both older ones. The expected failure in Firefox is now an ordinary test. The core may take 118,000 bytes.
 And the first audit, which demanded that an edit's `seen` be its device's cursor, now allows [one exception](bugs/covered-write-is-overwritten.md): the next write in the log is another's, the edit replaces it,
 and a pending edit of the device to that field had missed it. All 116 lower cursors of a short run met that. Nobody else has checked these changes.
+
+That reader changed one expectation of the checker of moves, and nobody else has checked it yet. An edit may now say that it has seen the log only up to
+[a write that a pending edit had covered](bugs/covered-write-is-overwritten.md), and that write may have come along with a moved record. The checker took such an edit to have seen none of the record,
+and in one run demanded a delete's conflict with a write that its author had seen. It now finds the covered write's place in the record's own log. A conflict with any earlier write is then a failure.

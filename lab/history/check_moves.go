@@ -298,6 +298,21 @@ func (f *family) seenOf(space string, position uint64) uint64 {
 	return s.before + uint64(sort.Search(len(s.edits), func(i int) bool { return s.edits[i].Position > position }))
 }
 
+// seenBy is [family.seenOf] for an edit. If a pending edit hid a write from its author, it has seen only up to that write, which
+// may be one of those that came along with the family.
+func (j *journeys) seenBy(f *family, space string, seen uint64) uint64 {
+	cameAlong := func(position uint64) uint64 {
+		if p := j.original(space, position); p != nil && p != j.moving[space].log[position-1] {
+			return j.numbers[p][f]
+		}
+		return 0
+	}
+	if last, next := cameAlong(seen), cameAlong(seen+1); last > 0 && next > last {
+		return next - 1
+	}
+	return f.seenOf(space, seen)
+}
+
 // join makes the family's log, and checks that it has each author's edits to a record in the order made.
 func (j *journeys) join(f *family) {
 	count := uint64(0)
@@ -322,7 +337,7 @@ func (j *journeys) join(f *family) {
 				continue
 			}
 			e, made := *real.edit, decodeOps(real.edit.Ops)
-			if e.Seen = f.seenOf(e.Space, cmp.Or(e.place.Seen, e.Seen)); len(j.opsIn(f, made)) < len(made) {
+			if e.Seen = j.seenBy(f, e.Space, cmp.Or(e.place.Seen, e.Seen)); len(j.opsIn(f, made)) < len(made) {
 				e.Ops, _ = json.Marshal(j.opsIn(f, made))
 			}
 			p.edit, p.Seen, e.place, e.made, e.refusedElsewhere = &e, e.Seen, p, real.edit, false
@@ -444,7 +459,7 @@ func (j *journeys) shareReads(s *space) {
 					if own == nil { // it was never decided where the family was
 						own = new(*e)
 						own.Ops, _ = json.Marshal(j.opsIn(f, decodeOps(e.Ops)))
-						own.Seen, own.place, own.made = f.seenOf(e.Space, e.Seen), nil, e
+						own.Seen, own.place, own.made = j.seenBy(f, e.Space, e.Seen), nil, e
 						own.refusedElsewhere, own.partlyApplied = e.place != nil, false
 					}
 					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (own.Seen == 0 || j.namesAStranger(own)) {
