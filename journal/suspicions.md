@@ -88,6 +88,8 @@ These were not:
 - **A device did not report one conflict that the history has.** Not reproduced. `client/roaming_test.go` and `js/client/test/roaming.test.ts` compare each device's conflicts with the server's, on a split field, with moves, trimming and links that keep dropping. In some 90 runs none was missing. They found [conflicts that were listed twice](bugs/moved-conflict-listed-again.md). They do not put a device back to a backup, as the first run did.
 - **Devices on bad links did not drain.** Not reproduced: in the same runs every device drained while its link went on dropping. [A backlog with many moves](bugs/backlog-and-moves-stall-a-device.md) could stall a device for minutes, and may have been the cause.
 - **Wrong reads of merged fields on devices.** The same tests found a cause: [addition-shown-twice-after-return](bugs/addition-shown-twice-after-return.md).
+- **A conflict is missing under `fleet faults --moves`.** One run of seed 7302 had seven. Five were the checker's, which took a cursor among the writes that came along with a record to have seen nothing. That is mended.
+  The other two are one event, and are not settled. A postcode that its pattern cannot split lost to a write of `district`, and the history says so, with the value. The checker also wants it listed against a later such write. By reading, that is because it excuses a loser only if the first conflict was one that it had demanded.
 - **A record shows without the device's edit after two moves and a download.** A bug: [download-forgets-moved-record](bugs/download-forgets-moved-record.md).
 
 ## HTTP, feeds, backups and hostile input

@@ -278,3 +278,4 @@ and a pending edit of the device to that field had missed it. All 116 lower curs
 That reader changed one expectation of the checker of moves, and nobody else has checked it yet. An edit may now say that it has seen the log only up to
 [a write that a pending edit had covered](bugs/covered-write-is-overwritten.md), and that write may have come along with a moved record. The checker took such an edit to have seen none of the record,
 and in one run demanded a delete's conflict with a write that its author had seen. It now finds the covered write's place in the record's own log. A conflict with any earlier write is then a failure.
+A second version of that change was written independently. On a recorded run both cleared five of seven reports, and left the same two.

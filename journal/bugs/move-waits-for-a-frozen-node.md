@@ -9,3 +9,5 @@
 **Test.** "a move is asked of the next node if one never answers" in `js/client/test/asking.test.ts`.
 
 **Cost.** None.
+
+**Review.** If the request is never given up, the test finds that the next node is not asked.
