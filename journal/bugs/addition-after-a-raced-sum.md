@@ -10,4 +10,4 @@
 
 **Cost.** A cell has one more flag. Behind a lens that does more than change units, or with figures of over 10^15, each race adds a cell to the record, as it does for a text.
 
-**Review.** With any two additions joined again, the test and the stories fail. The laws held in 1,200 more histories of one sum. Two cases had been left, and are now fixed: [a piecewise lens that passed for a change of units](rounding-lens-is-not-noticed.md), and [an overflow on top of a rejected edit](write-after-an-overflow-on-top.md).
+**Review.** With any two additions joined again, the test and the stories fail. About 10,000 more histories of one sum showed [an addition that is short by a default](addition-to-an-empty-sum-is-short.md), which is fixed, and [one that is one off](truncated-sum-is-one-off.md), which is open. Two other cases had been left, and are now fixed: [a piecewise lens that passed for a change of units](rounding-lens-is-not-noticed.md), and [an overflow on top of a rejected edit](write-after-an-overflow-on-top.md).

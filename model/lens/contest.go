@@ -151,6 +151,9 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 		t.leave(t.write(t.before, k.own, ours)) // nothing was rejected, whatever a lens makes of the base
 		return func(*slot) bool { return false }, func(*slot, any) bool { return false }
 	}
+	if k.ownRule == Sum && !k.current && base == nil && ours != nil && t.at(t.before, k.own).value != nil {
+		base = 0.0 // null would become the default of other units, and the addition would be short by that
+	}
 	t.base = t.write(t.before, k.own, base)
 	t.ours = t.write(t.base, k.own, ours)
 

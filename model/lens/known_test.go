@@ -2,10 +2,12 @@ package lens_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -82,5 +84,13 @@ func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
 	if told := carry([]any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
 		must.KnownBug(t, "%q are told", told)
+	}
+}
+
+// A lens makes twelfths of a count, and truncates on the way back. After two races, somebody who has seen everything writes -757.
+func TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(12190, 0)).IntN, 30))[aloneIsPlain]; broken {
+		must.KnownBug(t, "%s", evidence)
 	}
 }

@@ -71,7 +71,7 @@ func TestLawsOnArrays(t *testing.T) {
 }
 
 func TestLawsOnSums(t *testing.T) {
-	seeds := []uint64{2389} // where a float rounds a huge addition away from zero
+	seeds := []uint64{2389, 6634, 7884} // a float rounds a huge addition away from zero; one starts from an empty sum; a null is no remainder
 	for seed := range uint64(200) {
 		seeds = append(seeds, seed)
 	}

@@ -209,7 +209,7 @@ func (t *trial) withRemainders(o outcome) outcome {
 	next := o
 	for _, r := range t.others {
 		was, left, now := t.at(t.before, r.slot), t.at(next.theirs, r.slot), t.at(next.after, r.slot)
-		if r.rule != Sum || t.keeps(next, r.slot) || was.untranslated || left.untranslated || now.untranslated {
+		if r.rule != Sum || t.keeps(next, r.slot) || was.value == nil || was.untranslated || left.untranslated || now.untranslated {
 			continue
 		} else if sum, _, ok := Sum.merge(r.slot, left.value, was.value, now.value); ok {
 			next = outcome{t.nudge(next.after, r.slot, sum), t.nudge(next.theirs, r.slot, was.value)}

@@ -548,6 +548,9 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	same, own, before := reflect.DeepEqual, c.slot, maps.Clone(s)
 	reads, changes := t.reach(c)
 	base := write(before, own, c.base)
+	if c.adds() && c.base == nil && before[own].value != nil {
+		base = write(before, own, 0.0)
+	}
 	ours := write(base, own, c.value)
 	keeps := func(theirs slots, slot schema.Slot) bool {
 		was, is := before[slot], theirs[slot]
@@ -605,7 +608,7 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		isSum := func(slot schema.Slot) bool { return c.sums() && slot != own && c.contested[slot] == schema.MergeSum }
 		a, th := after, theirs
 		for _, slot := range c.starts() {
-			if !isSum(slot) || keeps(th, slot) || before[slot].untranslated || th[slot].untranslated || a[slot].untranslated {
+			if !isSum(slot) || keeps(th, slot) || before[slot].value == nil || before[slot].untranslated || th[slot].untranslated || a[slot].untranslated {
 				continue
 			} else if sum, ok := t.merge(schema.MergeSum, slot, th[slot].value, before[slot].value, a[slot].value); ok {
 				a, th = t.nudge(a, slot, sum, c.horizon), t.nudge(th, slot, before[slot].value, c.horizon)

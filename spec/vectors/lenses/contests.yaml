@@ -421,6 +421,12 @@ vectors:
   the loose units of a default stay:
     - ana v2 writes: {packs: 3}
     - v1 reads: {spare: 41}
+  an addition to an empty sum starts from 0, and not from the default of other units:
+    - bo v2 writes: {packs: null}
+    - ana goes offline
+    - bo v1 writes: {spare: -100}
+    - ana v2 writes: {packs: 20}
+    - v1 reads: {spare: 140}
   the loose units stay when the sum goes below zero:
     - ana v2 writes: {boxes: -1}
     - v1 reads: {units: -7}

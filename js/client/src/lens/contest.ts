@@ -104,7 +104,10 @@ export class Contest {
       this.leave(this.write(this.before, own, cell.value));
       return () => false;
     }
-    this.base = this.write(this.before, own, base);
+    // A null base would become the default of other units, and an addition would be short by that.
+    const adds = this.ownRule === SUM && !cell.current && cell.value !== null;
+    const isFromZero = adds && base === null && this.before.get(own)!.value !== null;
+    this.base = this.write(this.before, own, isFromZero ? 0 : base);
     this.ours = this.write(this.base, own, cell.value);
 
     const [merged, clashed] = this.mergeItems() ?? [];
@@ -154,7 +157,7 @@ export class Contest {
       const sides = [next.theirs, this.before, next.after].map((world) => world.get(node)!);
       if (rule !== SUM || this.keeps(next, node) || sides.some((s) => s.untranslated)) continue;
       const [left, was, now] = sides.map(({ value }) => value);
-      const sum = merge(SUM, node.def.type, left, was, now);
+      const sum = was !== null && merge(SUM, node.def.type, left, was, now);
       if (!sum) continue;
       const after = this.write(next.after, node, sum[0], true);
       next = { after, theirs: this.write(next.theirs, node, was, true) };
