@@ -76,8 +76,11 @@ func mergeKeyed(base, theirs, ours any) (merged any, clashed, ok bool) {
 		old = append(old, was["id"])
 		clashed = clashed || our == nil && their != nil && len(changedFields(was, their)) > 0
 	}
-	items := []any{}
-	for _, id := range mergeSet(old, t.ids(), o.ids()).([]any) {
+	items, order := []any{}, o.ids()
+	if !slices.Equal(old, t.ids()) {
+		order = mergeSet(old, t.ids(), order).([]any)
+	}
+	for _, id := range order {
 		was, item, our := b.find(id), t.find(id), o.find(id)
 		if item == nil {
 			item = our
