@@ -39,7 +39,8 @@ func (c *Client) space(name string) *Space {
 }
 
 // Edit makes an atomic edit, and returns once it is safe on the device. An edit that is invalid
-// for the app's version, or too large, is an error, a *lens.Error. All else is for the server to decide.
+// for the app's version, or too large, or that creates or deletes a record which its collection hides, is an error, a *lens.Error.
+// All else is for the server to decide.
 func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
 	if err := wire.CheckSpace(s.name); err != nil {
 		return nil, err
@@ -48,8 +49,8 @@ func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
 	defer c.session.Wake()
 	err = c.update(func() error {
 		ops, err := c.translator.Resolve(c.version.Number, named)
-		mayRepeat := func(n lens.NamedOp) bool { return c.translator.NamesItemsByContent(c.version.Number, &n) }
-		if errors.Is(err, lens.ErrNeedsRecords) || slices.ContainsFunc(named, mayRepeat) {
+		presumes := func(n lens.NamedOp) bool { return len(c.translator.Presumes(c.version.Number, &n)) > 0 }
+		if errors.Is(err, lens.ErrNeedsRecords) || slices.ContainsFunc(named, presumes) {
 			ops, err = c.translator.ResolveIn(c.version.Number, named, s.view(), false)
 		}
 		if err == nil {

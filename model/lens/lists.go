@@ -152,6 +152,8 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp, _ error) {
 			continue // a colleague has removed it, and the author has not worked on it
 		case n.ID == "":
 			n.ID = d.freeID(w.shape, w.parent, i, item)
+		case was.fields == nil:
+			n.ID, n.Set = d.copyIfTaken(w, n.ID, item)
 		}
 		if !inOrder {
 			n.Position = "d" + BornKey(uint64(i))[6:] // in a fractional index, 'd' announces four digits
@@ -195,6 +197,8 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
 			r := d.Record(w.Slot, id)
 			return r.Status() != Missing && (r.Deleted || r.Text(w.Link.Slot) != w.parent || !d.meets(w.shape, subject{id, r, d}))
 		})
+	} else {
+		n.ID, n.Set = d.copyIfTaken(w, n.ID, n.Set)
 	}
 	return []NamedOp{n}
 }
@@ -242,15 +246,86 @@ func (d *draft) freeID(list *shape, parent string, index int, item map[string]an
 	return id
 }
 
-// NamesItemsByContent reports whether an op is a create that holds a list with an item that has no id. If its record
-// exists, only [Translator.ResolveIn] can tell which of that record's items such an item is.
-func (t *Translator) NamesItemsByContent(version uint32, n *NamedOp) bool {
-	sh := t.shapeNamed(version, n.Collection)
-	return sh != nil && n.Op == Create.String() && slices.ContainsFunc(sh.lists, func(list *shape) bool {
-		v, _ := lookUp(n.Set, list.List.Path)
-		items, _ := list.asItems(v)
-		return slices.ContainsFunc(items, isAnonymous)
-	})
+// copyIfTaken returns the id and the fields with which a whole list creates an item. If another record has that item, and the
+// edit does not take it out of there, this is a copy. Its id is the same each time, so to send the list again makes no second one.
+func (d *draft) copyIfTaken(w *wholeList, id string, item map[string]any) (string, map[string]any) {
+	if d.look() != nil {
+		return id, item
+	}
+	r := d.Record(w.Slot, id)
+	holder := r.Text(w.Link.Slot)
+	if r.Status() == Missing || !d.isHidden(w.shape, id) && (holder == w.parent || !r.Deleted && d.takesOut(w.shape, holder, id)) {
+		return id, item
+	}
+	for r.Status() != Missing {
+		id = mintID(w.shape, w.parent+"/"+id, 0)
+		if r = d.Record(w.Slot, id); r.Status() == Live && r.Text(w.Link.Slot) == w.parent && !d.isHidden(w.shape, id) {
+			break
+		}
+	}
+	item = maps.Clone(item)
+	delete(item, "id")
+	return id, item
+}
+
+// takesOut reports whether the edit writes the whole of one record's list, and leaves an item out.
+func (d *draft) takesOut(list *shape, parent, id string) bool {
+	if d.listed == nil {
+		d.listed = map[key]map[string]bool{}
+		for _, n := range d.named {
+			d.shapeNamed(d.version, n.Collection).visitLists(n.ID, n.Set, func(list *shape, parent string, items []map[string]any) {
+				ids := map[string]bool{}
+				for _, item := range items {
+					ids[text(item["id"])] = true
+				}
+				d.listed[key{list.Slot, parent}] = ids
+			})
+		}
+	}
+	ids, written := d.listed[key{list.Slot, parent}]
+	return written && !ids[id]
+}
+
+// visitLists visits each whole list in what an op sets, at any depth. sh may be nil.
+func (sh *shape) visitLists(id string, set map[string]any, visit func(list *shape, parent string, items []map[string]any)) {
+	for i := 0; sh != nil && i < len(sh.lists); i++ {
+		list := sh.lists[i]
+		if v, given := lookUp(set, list.List.Path); given {
+			items, _ := list.asItems(v)
+			visit(list, id, items)
+			for _, item := range items {
+				list.visitLists(text(item["id"]), item, visit)
+			}
+		}
+	}
+}
+
+// A Name is a record, as a version names it.
+type Name struct{ Collection, ID string }
+
+// Presumes returns the records that [Translator.Resolve] takes to be missing. If one exists, only [Translator.ResolveIn]
+// can tell what the op means. They are:
+//   - the op's own, if it creates a list with an item that has no id, which may be one of that record's items;
+//   - the op's own, if it is a create or a delete in a collection that may not show it;
+//   - each item that the lists of a create name, which may be another record's.
+func (t *Translator) Presumes(version uint32, n *NamedOp) (names []Name) {
+	sh, creates := t.shapeNamed(version, n.Collection), n.Op == Create.String()
+	own := sh != nil && sh.hides() && (creates || n.Op == Delete.String())
+	if creates {
+		sh.visitLists(n.ID, n.Set, func(list *shape, _ string, items []map[string]any) {
+			for _, item := range items {
+				if !isAnonymous(item) {
+					names = append(names, Name{list.Name, text(item["id"])})
+				} else if list.parent == sh {
+					own = true
+				}
+			}
+		})
+	}
+	if own {
+		names = append(names, Name{n.Collection, n.ID})
+	}
+	return names
 }
 
 func isAnonymous(item map[string]any) bool {

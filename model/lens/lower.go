@@ -34,10 +34,14 @@ func (t *Translator) Lowers(version uint32) bool {
 type draft struct {
 	*Translator
 	version uint32
+	named   []NamedOp // the whole edit
 	ops     []Op
 	under   Space // may be nil
 	// blind says that the author may not have seen the records, but only named some of them.
 	blind bool
+
+	// listed has, once an item has needed them, the ids in each whole list that the edit writes, by the list and its parent.
+	listed map[key]map[string]bool
 
 	// Overlay has, once an op has needed it, the space after so many of the ops.
 	Overlay

@@ -220,7 +220,7 @@ const (
 	Forgotten     Code = "writer_forgotten"
 	Overtaken     Code = "overtaken"
 	QuotaExceeded Code = "quota_exceeded"
-	IDTaken       Code = "id_taken" // only for an HTTP writer that asks for it
+	IDTaken       Code = "id_taken" // by a record that the collection does not show, or by any if an HTTP writer asks for that
 	RuleRefused   Code = "rule_refused"
 	// RuleUndecided rejects an edit only for now. The server holds it, and applies it once the rules can allow it.
 	RuleUndecided Code = "rule_undecided"

@@ -49,7 +49,7 @@ func (t *Translator) ResolveIn(version uint32, named []NamedOp, space Space, bli
 	if t.version(version) == nil {
 		return nil, invalid("version %d is not published", version)
 	}
-	d := &draft{Translator: t, version: version, under: space, blind: blind, ops: make([]Op, 0, len(named))}
+	d := &draft{Translator: t, version: version, named: named, under: space, blind: blind, ops: make([]Op, 0, len(named))}
 	for i := range named {
 		n := &named[i]
 		if t.shapeNamed(version, n.Collection) == nil && t.composite(version, n.Collection) == nil {
@@ -96,6 +96,9 @@ func (d *draft) resolve(n *NamedOp) error {
 		for i := 0; i < len(lowered) && err == nil; i++ {
 			err = d.resolve(&lowered[i])
 		}
+		return err
+	}
+	if err := d.checkShown(sh, OpKind(kind), n.ID); err != nil {
 		return err
 	}
 	r := resolver{draft: d, shape: sh, base: n.Base, op: Op{Kind: OpKind(kind), Table: sh.Slot, ID: n.ID}}
@@ -302,6 +305,8 @@ func (r *resolver) list(list *shape, v any) error {
 			first := contentID(list, r.op.ID, 0, set)
 			id = contentID(list, r.op.ID, equals[first], set)
 			equals[first]++
+		} else {
+			id, set = r.copyIfTaken(&w, id, set)
 		}
 		r.items = append(r.items, NamedOp{Op: Create.String(), Collection: list.Name, ID: id, Parent: r.op.ID, Set: set})
 		r.paths = append(r.paths, fmt.Sprint(path, ".", i))

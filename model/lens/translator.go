@@ -2,6 +2,8 @@ package lens
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -24,6 +26,7 @@ type version struct {
 	shapes     map[schema.Slot]*shape
 	composites map[string]*composite
 	chained    map[schema.Slot]bool // see [Translator.MayChain]
+	hides      bool                 // see [Translator.Hides]
 	parent     uint32
 	rules      map[*slot][]ruling // by origin, for every field that it shows
 }
@@ -51,6 +54,7 @@ func New(c *schema.Catalog) (*Translator, error) {
 		t.versions[v.Number].shapes = t.compileShapes(v, graphs)
 		t.versions[v.Number].composites = compileComposites(v, t.versions[v.Number].shapes)
 		t.versions[v.Number].chained = chainedTables(v)
+		t.versions[v.Number].hides = slices.ContainsFunc(slices.Collect(maps.Values(t.versions[v.Number].shapes)), (*shape).hides)
 	}
 	t.extracted = t.itemSources()
 	return t, nil

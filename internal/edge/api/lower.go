@@ -23,22 +23,22 @@ const maxFetches = 256
 // mayLower reports, without decoding it, whether an edit may need the records of its space.
 func mayLower(t *lens.Translator, e *unreadEdit) bool {
 	holdsList := bytes.Contains(e.Ops, []byte(`"create"`)) && bytes.Count(e.Ops, []byte("[")) > 1
-	return holdsList || t.Lowers(e.Version)
+	return holdsList || t.Lowers(e.Version) || t.Hides(e.Version)
 }
 
-// A createdRecord is one that an edit creates with whole lists, as the edit names it.
+// A createdRecord is one that an edit presumes to be missing, as the edit names it.
 type createdRecord struct {
 	version        uint32
 	collection, id string
 }
 
-// findNeeds notes which edits need the records. A create with whole lists does if its record exists already.
+// findNeeds notes which edits need the records. One does if a record that it presumes to be missing exists.
 func (s *Server) findNeeds(c *call, name string, in *submission, edits []unreadEdit, weight int) error {
 	t, creators := s.Shards.Translator(), map[createdRecord]*unreadEdit{}
 	err := c.compute(weight, func() error {
 		for i := range edits {
 			e := &edits[i]
-			if e.examined || !mayLower(t, e) {
+			if e.examined {
 				continue
 			}
 			named, _ := e.readOps()
@@ -47,9 +47,16 @@ func (s *Server) findNeeds(c *call, name string, in *submission, edits []unreadE
 				e.needsRecords = errors.Is(err, lens.ErrNeedsRecords)
 			}
 			for _, op := range named {
-				if record := (createdRecord{e.Version, op.Collection, op.ID}); !in.OnlyNew && t.NamesItemsByContent(e.Version, &op) {
-					e.needsRecords = e.needsRecords || in.created[op.ID]
-					creators[record], in.created[op.ID] = cmp.Or(creators[record], e), true
+				if in.OnlyNew {
+					break
+				}
+				for _, presumed := range t.Presumes(e.Version, &op) {
+					record := createdRecord{e.Version, presumed.Collection, presumed.ID}
+					e.needsRecords = e.needsRecords || in.created[record.id]
+					creators[record], in.created[record.id] = cmp.Or(creators[record], e), true
+				}
+				if op.Op == lens.Create.String() {
+					in.created[op.ID] = true
 				}
 			}
 		}

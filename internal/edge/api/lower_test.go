@@ -52,6 +52,23 @@ func TestWritesOfWholeLists(t *testing.T) {
 		s.desk("office", a).send(2, create("j", `{"photos": [{"url": "a", "caption": "A"}]}`), create("j", `{"photos": [{"url": "new"}, {"url": "a"}]}`))
 		s.job(a, "j", 2).has(`{"photos": [{"url": "new", "caption": null}, {"url": "a", "caption": "A"}]}`)
 	})
+	run("a copy of a record leaves the original its items", func(s *server, a, _, _ string) {
+		office, items := s.desk("office", a), `{"photos": [{"id": "p", "url": "a"}]}`
+		office.send(2, create("j", items), create("twin", items))
+		office.send(2, create("copy", items))
+		office.send(2, create("copy", `{"photos": [{"id": "p", "url": "b"}]}`)).verdicts("applied")
+		office.send(2, create("j", items)).verdicts("applied")
+		s.job(a, "j", 2).has(items)
+		s.job(a, "twin", 2).has(`{"photos": [{"url": "a"}]}`)
+		s.job(a, "copy", 2).has(`{"photos": [{"url": "b"}]}`)
+	})
+	run("an edit that writes both lists moves the item", func(s *server, a, _, _ string) {
+		office := s.desk("office", a)
+		office.send(2, create("j", `{"photos": [{"id": "p", "url": "a", "caption": "A"}]}`))
+		office.send(1, create("k", `{"photos": [{"id": "p", "url": "a"}]}`)+","+create("j", `{"photos": []}`)).verdicts("applied")
+		s.job(a, "j", 2).has(`{"photos": []}`)
+		s.job(a, "k", 2).has(`{"photos": [{"id": "p", "caption": "A"}]}`)
+	})
 	run("a cursor spares what came after it", func(s *server, a, _, _ string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("j", `{"tags": ["gas", "old"]}`))

@@ -38,7 +38,7 @@ type submission struct {
 	OnlyNew     bool        `json:"onlyNew"`
 	Edits       unreadEdits `json:"edits"`
 
-	created map[string]bool // the ids that the edits examined so far create with whole lists
+	created map[string]bool // the ids that the edits examined so far create
 	earlier earlierEdits
 }
 

@@ -2,6 +2,7 @@ package space
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -381,6 +383,49 @@ func (d *decision) routeOf(record wire.Key, needed bool) uint64 {
 		return address[i]
 	}
 	return 0
+}
+
+// orphans says why the edit just diverted is rejected, if it would give a record to a parent that a move has put in another
+// space. Either of the two may be the one that moved. Applied, it would take the record from one parent and give it to none.
+func (d *decision) orphans(version *schema.Version) (reason string) {
+	s := d.space
+	if s.moves.departed == 0 && !d.isLate() {
+		return ""
+	}
+	created := map[wire.Key]bool{}
+	for i := range d.edit.Ops {
+		if op := &d.edit.Ops[i]; op.Kind == lens.Create {
+			created[recordOf(op)] = true
+		}
+	}
+	for i := range d.edit.Ops {
+		op := &d.edit.Ops[i]
+		table := version.TableBySlot(op.Table)
+		for j := 0; table != nil && j < len(table.Refs); j++ { // [lens.Decide] sees to it that the parent of a link exists
+			ref := table.Refs[j]
+			parent := wire.Key{Table: ref.Table, ID: parentIn(op, ref.Slot)}
+			if !ref.Cascade || parent.ID == "" || created[parent] || s.Status(parent.Table, parent.ID) != lens.Missing ||
+				version.TableBySlot(ref.Table).Source != nil { // an entity is implied wherever a record refers to it
+				continue
+			}
+			exists := s.has(recordOf(op))
+			if exists && s.Parent(op.Table, op.ID, ref.Slot) == parent.ID {
+				continue
+			}
+			// A new child of two parents goes with one of them, as it would have if it had come before the move.
+			if exists && d.isLate() || d.hasLeft(parent) {
+				return fmt.Sprintf("%s %.60q cannot belong to %.60q, since a move has left them in different spaces", table.Name, op.ID, parent.ID)
+			}
+		}
+	}
+	return ""
+}
+
+// hasLeft reports whether a record that is not here has moved away, or is being created elsewhere by the edit just diverted.
+func (d *decision) hasLeft(record wire.Key) bool {
+	all := d.space.tenuresOf(record)
+	return len(all) > 0 && all.present() == nil && !all[len(all)-1].died || len(d.space.address(record)) > 0 ||
+		d.forwarding.diverted() && slices.ContainsFunc(d.forwarding.away, func(op lens.Op) bool { return recordOf(&op) == record })
 }
 
 // missedDeparture reports whether an op would have followed a departure, had the space known its subject by then.

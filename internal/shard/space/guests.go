@@ -51,7 +51,7 @@ func (d *decision) trespass() (reason string) {
 		isGuest, mayTouch := move != 0, move != 0 || d.isFree(record)
 		for _, parent := range parents {
 			parentsMove := d.moveOf(parent)
-			if parentsMove == 0 && !d.isFree(parent) {
+			if parentsMove == 0 && !d.isFree(parent) && !d.isAtHome(parent) {
 				return trespassOn(parent)
 			} else if parentsMove != 0 && !isGuest {
 				// Somebody here may have made the same child, which has since left with its parent.
@@ -107,6 +107,12 @@ func (d *decision) moveOf(record wire.Key) (move uint64) {
 		}
 	}
 	return 0
+}
+
+// isAtHome reports whether the run's edits have come back to the space that their author sent them to, and so may write,
+// and a record stays there.
+func (d *decision) isAtHome(record wire.Key) bool {
+	return d.of.Via == d.run.Space && d.onwardRoute(record) == 0
 }
 
 // isFree reports whether an id names no record: neither one that is here, nor one that the edit would follow.

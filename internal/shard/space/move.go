@@ -239,10 +239,21 @@ func (v *View) loadOf(root wire.Key) load {
 			}
 		}
 	}
-	about := func(table schema.Slot, id string) bool { return carried[wire.Key{Table: table, ID: id}] != nil }
+	buried := v.bury(ops, carried)
+	about := func(table schema.Slot, id string) bool {
+		k := wire.Key{Table: table, ID: id}
+		return carried[k] != nil || buried[k] != nil
+	}
 	read, written := lens.Chains{}, lens.Chains{} // each fold began its chains afresh, and a move need not
 	for c := range v.ConflictsAbout(max(oldest, 1)-1, about) {
-		if c.Kind == lens.Chained && !read.Of(&c).Read(&c) {
+		for _, k := range buried[placeOf(&c).record] { // each takes along the conflict of the delete that hides it
+			if own := carried[k]; c.Kind == lens.Deletion && c.Position() == own.Deletion.Position {
+				deletion := c
+				deletion.Table, deletion.ID = k.Table, k.ID
+				own.Conflicts, size = append(own.Conflicts, deletion), size+movedConflictBytes
+			}
+		}
+		if carried[placeOf(&c).record] == nil || c.Kind == lens.Chained && !read.Of(&c).Read(&c) {
 			continue
 		}
 		// An older conflict is from an earlier stay in this space. The record has brought a copy of it back.

@@ -4,6 +4,7 @@ export type ErrorCode =
   | "too_large"
   | "record_missing"
   | "record_deleted"
+  | "id_taken"
   | "refused"
   | "storage"
   | "file_unavailable"

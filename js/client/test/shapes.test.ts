@@ -64,6 +64,29 @@ test("both versions write offline to collections that were split by rows and by 
   expect((await http("records/downloads?version=2")).records).toEqual(now.downloads.list());
 });
 
+test("no create or delete reaches a record on the other side of a partition", async () => {
+  const { v2, now, sync, http } = await pair();
+  await now.patients.create({ id: "ada", name: "Ada", kind: "adult" });
+  await expect(now.children.create({ id: "ada" })).rejects.toMatchObject({ code: "id_taken" });
+  await expect(now.children.delete("ada")).rejects.toMatchObject({ code: "record_missing" });
+  await sync();
+
+  const post = async (writer: string, op: object) => {
+    const edits = [{ seq: 1, ops: [op] }];
+    return (await http("edits", { version: 2, writer, edits })).verdicts[0];
+  };
+  const child = { collection: "children", id: "ada" };
+  expect(await post("a", { op: "create", ...child })).toMatchObject({ code: "id_taken" });
+  expect(await post("b", { op: "delete", ...child })).toMatchObject({ code: "record_missing" });
+
+  v2.disconnect();
+  const { verdict } = await now.children.create({ id: "bo", name: "Little Bo" });
+  await post("c", { op: "create", collection: "patients", id: "bo", set: { name: "Bo" } });
+  await sync();
+  expect(await verdict).toMatchObject({ status: "rejected", code: "id_taken" });
+  expect(now.patients.list().map(({ name }) => name)).toEqual(["Ada", "Bo"]);
+});
+
 test("what is read from other records follows them", async () => {
   const { old, now, sync, http } = await pair();
   await old.patients.create({ id: "ada", kind: "adult", name: "Ada" });

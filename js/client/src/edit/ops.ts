@@ -4,10 +4,10 @@
 // alone what its version cannot see: hidden fields, and items that it has not heard of yet.
 
 import { equal, isPlain, valueAt, type Plain } from "../data.js";
-import { invalid } from "../errors.js";
+import { invalid, ShapeshiftError } from "../errors.js";
 import { CREATE, DELETE, MAX_OPS, RESTORE, UPDATE } from "../lens/index.js";
 import { checkOp, holds, items, keyed, makeDiff, position, SUM } from "../lens/index.js";
-import { text, visible, zero } from "../lens/index.js";
+import { meets, text, visible, zero } from "../lens/index.js";
 import type { Item, Op, OpKind, Shape, ShapeField, SlotValue, Value } from "../lens/index.js";
 import { newId } from "../random.js";
 import { device } from "../store/layout.js";
@@ -41,6 +41,7 @@ export class OpBuilder {
   /** `links` are the parent and the position of a list's item. */
   create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): this {
     checkNames(shape, id, wanted);
+    this.mustShow(shape, id, "id_taken");
     const sets = new Map(shape.fills);
     const { cells } = this.view.record(shape.slot, id);
     const { reader } = this.view.lenses;
@@ -77,6 +78,7 @@ export class OpBuilder {
 
   /** A part's record belongs to another collection, so to delete a part is to clear its fields. */
   delete(shape: Shape, id: string): this {
+    this.mustShow(shape, id, "record_missing");
     const blank = ({ slot, def }: ShapeField) => {
       return { slot, value: def.default ?? (def.required ? zero(def.type) : null) };
     };
@@ -221,6 +223,14 @@ export class OpBuilder {
     if (!shape.list || record.deleted) return false;
     const parent = text(record, shape.link!.slot);
     return this.removed.has(keyOf(shape, id)) || this.isLeaving(shape.parent!, parent);
+  }
+
+  /** Throws if an id is that of a live record on the other side of a partition or a filter. */
+  private mustShow(shape: Shape, id: string, code: "id_taken" | "record_missing"): void {
+    const { born, deleted, cells } = this.view.record(shape.slot, id);
+    if (!born || deleted || shape.part || meets(shape, id, cells, this.view)) return;
+    const reason = `"${id}" is the id of a record that ${shape.name} does not show`;
+    throw new ShapeshiftError(code, reason);
   }
 
   private push(kind: OpKind, shape: Shape, id: string, sets: SlotValue[]): void {

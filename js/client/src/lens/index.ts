@@ -18,7 +18,7 @@ export { Translator } from "./translator.js";
 export type { Shape, ShapeField } from "./shape.js";
 export { checkOp } from "./shape.js";
 export * from "./composite.js";
-export { decide, items, NO_RECORDS, position, visible } from "./family.js";
+export { decide, items, meets, NO_RECORDS, position, visible } from "./family.js";
 export type { Child, Item, Source } from "./family.js";
 export { keeping } from "./keep.js";
 export { isRebased } from "./rebase.js";

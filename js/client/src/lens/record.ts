@@ -49,6 +49,7 @@ export type Code =
   | "record_missing"
   | "record_deleted"
   | "record_erased"
+  | "id_taken"
   | "partly_applied"
   | "forbidden"
   | "too_large"

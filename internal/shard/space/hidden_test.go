@@ -1,0 +1,36 @@
+package space
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+func TestACreateTakesNoRecordThatItsCollectionHides(t *testing.T) {
+	y := startYardOf(t, `{create: extras, fields: {kind: string, value: string}}`,
+		`{partition: extras, into: alarms, where: 'kind == "alarm"'}, {remove: alarms.kind},
+		 {partition: extras, into: tags, where: 'kind == "tag"'}, {remove: tags.kind}, {drop: extras}`,
+		`{add: tags.private, type: bool, default: false}, {filter: tags, for: older, where: '!private'}`)
+	send := func(want lens.Code, w Writer, version uint32, seen uint64, named lens.NamedOp) {
+		t.Helper()
+		y.sent[yardWriter{w, crew}]++
+		run := y.run(y.sent[yardWriter{w, crew}], version)
+		run.Edits = wire.MakeEdits(bodyOf(seen, must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named}))...))
+		if got := append(y.follow(batchOf(w, run)).Rejections, wire.Rejection{})[0]; got.Code != want {
+			t.Errorf("%+v got %+v, want the code %q", named, got, want)
+		}
+	}
+	value := map[string]any{"value": "new"}
+	send("", office, 2, 0, op("create", "alarms", "a", nil))
+	send(lens.IDTaken, van, 2, 0, op("create", "tags", "a", value))
+	send(lens.IDTaken, van, 2, y.head(), op("create", "tags", "a", value))
+	send("", van, 2, 0, op("create", "alarms", "a", value))
+
+	send("", office, 3, 0, op("create", "tags", "t", nil))
+	shown := y.head()
+	send("", office, 3, shown, op("update", "tags", "t", map[string]any{"private": true}))
+	send(lens.IDTaken, van, 2, 0, op("create", "tags", "t", value))
+	send("", van, 2, shown, op("create", "tags", "t", value)) // this one is a late update
+}

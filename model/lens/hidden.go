@@ -1,0 +1,91 @@
+package lens
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// The two sides of a partition share their ids, and so do the records on either side of a filter. To create a live id is to
+// update it, so an app that creates the tag "task-7" would overwrite the alarm "task-7", which that collection does not show.
+// Such a create is refused: by its writer if that has the record, and otherwise by the server.
+
+// Hides reports whether some collection of a version shows only part of its table's records.
+func (t *Translator) Hides(version uint32) bool {
+	v := t.version(version)
+	return v != nil && v.hides
+}
+
+func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
+
+// checkShown refuses a create or a delete of a live record that a collection does not show, if the draft has the records.
+func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
+	if kind != Create && kind != Delete || !sh.hides() || d.look() != nil || !d.isHidden(sh, id) {
+		return nil
+	} else if kind == Delete {
+		return &Error{RecordMissing, fmt.Sprintf("%s does not show a record %s", sh.Name, quote(id))}
+	}
+	return &Error{IDTaken, takenReason(sh, id)}
+}
+
+func (d *draft) isHidden(sh *shape, id string) bool {
+	r := d.Record(sh.Slot, id)
+	return r.Status() == Live && !d.meets(sh, subject{id, r, d})
+}
+
+func takenReason(sh *shape, id string) string {
+	return fmt.Sprintf("%s is the id of a record that %s does not show: choose another", quote(id), sh.Name)
+}
+
+// MayTake reports whether [Translator.Takes] must look at the record of an op.
+func (t *Translator) MayTake(version uint32, op *Op, index Index) bool {
+	if op.Kind != Create || !slices.ContainsFunc(t.shapesOf(version, op.Table), (*shape).hides) {
+		return false
+	}
+	// Two writers who both give a list its first item choose one id on purpose.
+	if sh := t.shape(version, op.Table); sh.List != nil && sh.List.Form == schema.AsFirst {
+		if parent, _ := op.find(sh.Link.Slot); strings.HasPrefix(op.ID, parent.Text()+derivedMark) {
+			return false
+		}
+	}
+	return index.Status(op.Table, op.ID) == Live
+}
+
+// Takes returns why a create must be rejected, if no collection through which it can have been written shows its record.
+// A record that may have left the collection since its author saw it is spared, since the create is then a late update.
+func (t *Translator) Takes(op *Op, from *Origin, src Source) (reason string) {
+	r := src.Record(op.Table, op.ID)
+	if r.Status() != Live {
+		return ""
+	}
+	for _, sh := range t.shapesOf(from.Version, op.Table) {
+		if !sh.mayHaveCreated(op) {
+			continue
+		} else if t.meets(sh, subject{op.ID, r, src}) || t.mayHaveLeft(sh, r, from) {
+			return ""
+		}
+		reason = takenReason(sh, op.ID)
+	}
+	return reason
+}
+
+// mayHaveCreated reports whether a create writes only what a collection shows or fills in.
+func (sh *shape) mayHaveCreated(op *Op) bool {
+	isShown := func(slot schema.Slot) bool { f := sh.bySlot[slot]; return f != nil && !f.hidden }
+	isForeign := func(set Set) bool {
+		return !isShown(set.Slot) && !slices.ContainsFunc(sh.fills, func(fill Set) bool { return fill.Slot == set.Slot && fill.Value == set.Value })
+	}
+	return sh.Part == nil && !slices.ContainsFunc(op.Sets, isForeign)
+}
+
+// mayHaveLeft reports whether an edit's author knew a record, and has missed a write on which a collection's conditions depend.
+func (t *Translator) mayHaveLeft(sh *shape, r *Record, from *Origin) bool {
+	return r.Born/MaxOps <= from.Seen && slices.ContainsFunc(r.Cells, func(c Cell) bool {
+		return !from.saw(&c.Stamp, "") && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
+			s := t.slot(condition.Slot)
+			return slices.ContainsFunc(s.graph.formulas, func(f *formula) bool { return f.slot == s && f.reads(t.slot(c.Slot)) })
+		})
+	})
+}
