@@ -92,6 +92,8 @@ These were not:
 - **Wrong reads of merged fields on devices.** The same tests found a cause: [addition-shown-twice-after-return](bugs/addition-shown-twice-after-return.md).
 - **A conflict is missing under `fleet faults --moves`.** One run of seed 7302 had seven. Five were the checker's, which took a cursor among the writes that came along with a record to have seen nothing. That is mended.
   The other two are one event, and are not settled. A postcode that its pattern cannot split lost to a write of `district`, and the history says so, with the value. The checker also wants it listed against a later such write. By reading, that is because it excuses a loser only if the first conflict was one that it had demanded.
+- **A device shows a moved record's array otherwise than the checker expects.** Not settled. It was one read of 12,414 in a second run of that seed. The device had pending writes to the array in the old space, and between them one with no base in the new.
+  It showed that one's item, where the checker expects none. No stored value was wrong.
 - **A record shows without the device's edit after two moves and a download.** A bug: [download-forgets-moved-record](bugs/download-forgets-moved-record.md).
 
 ## HTTP, feeds, backups and hostile input
