@@ -279,3 +279,12 @@ That reader changed one expectation of the checker of moves, and nobody else has
 [a write that a pending edit had covered](bugs/covered-write-is-overwritten.md), and that write may have come along with a moved record. The checker took such an edit to have seen none of the record,
 and in one run demanded a delete's conflict with a write that its author had seen. It now finds the covered write's place in the record's own log. A conflict with any earlier write is then a failure.
 A second version of that change was written independently. On a recorded run both cleared five of seven reports, and left the same two.
+
+## The changes for corrected keys
+
+Nobody else has checked these yet. They come with [a corrected key](bugs/corrected-key-drops-hidden-fields.md).
+
+| Change | Why |
+|---|---|
+| The vector "a key leaves no doubt" replaces a whole photo, where it changed only the photo's key | It had expected the bug. Its old write is now in the vector "or if the array has been extracted", which expects a conflict |
+| The reference allows a doubt for a write with no base behind a lens that has a key | Such a conflict is now stored, and judged when it is read |

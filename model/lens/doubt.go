@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -9,10 +10,43 @@ import (
 )
 
 // An old app writes an array in which one part has gone, and another rather like it has come. If the items have no key, a lens
-// can only guess whether that is the same part, and so whether it is still the one that a newer app has marked as tested.
+// can only guess whether that is the same part, and so whether it is still the one that a newer app has marked as tested. If they have
+// one, the same question arises when only the key has changed: a serial number was mistyped, or the part has been replaced.
 //
-// Such a doubt is a conflict with the other version's last write. Apply cannot know the lens's key or what it remembers,
-// so it stores the conflict, and that is hidden when it is read unless the guess decided the fate of something.
+// Such a doubt is a conflict with the other version's last write. Apply cannot know what a lens remembers, or what key an amendment
+// will give it. So it stores the conflict, and that is hidden when it is read unless the guess decided the fate of something.
+
+// withKeys returns the keys of the lenses over items, once a version has been published or amended.
+func withKeys(earlier map[schema.Slot]string, v *schema.Version) map[schema.Slot]string {
+	all := map[schema.Slot]string{}
+	maps.Copy(all, earlier)
+	for _, l := range v.Lenses {
+		if l.Items != nil {
+			all[l.Introduces[0]] = l.Items.Key
+		}
+	}
+	return all
+}
+
+// keys returns those by which the lenses that read a memory find the write's items, at its place in the log.
+func (w *write) keys(horizon uint32) (keys []string) {
+	for _, h := range w.slot.route {
+		if h.remembers() && h.version() <= horizon {
+			if key := w.era(&w.from).keys[max(h.from[0].id, h.to[0].id)]; key != "" && !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// isInDoubt reports whether some item of a base cannot be followed for sure, with no key or with one of those given.
+func isInDoubt(base, ours any, keys []string) bool {
+	return slices.ContainsFunc(append([]string{""}, keys...), func(key string) bool {
+		_, doubt := threeway.Sure(base, ours, key)
+		return doubt
+	})
+}
 
 // findDoubt appends the conflict of a write whose items cannot be followed for sure. Its winner is a tracked cell, as no other's is.
 // If the write has kept no base, the winner's is null, and the array that it replaced is worked out when the conflict is read.
@@ -34,11 +68,11 @@ func (w *write) findDoubt(cells []Cell, conflicts []Conflict) []Conflict {
 	}
 	if i < 0 {
 		return conflicts
-	} else if !won.contested() {
-		if won.Base = value.MakeDiff(value.Null, won.Value); !threeway.HasStrangers(won.Value.Decode()) {
+	} else if keys := w.keys(horizon); !won.contested() {
+		if won.Base = value.MakeDiff(value.Null, won.Value); len(keys) == 0 && !threeway.HasStrangers(won.Value.Decode()) {
 			return conflicts
 		}
-	} else if _, doubt := threeway.Sure(won.Base.Apply(won.Value).Decode(), won.Value.Decode()); !doubt {
+	} else if !isInDoubt(won.Base.Apply(won.Value).Decode(), won.Value.Decode(), keys) {
 		return conflicts
 	}
 	won.Merge = &Merge{Contested: []Contest{{s.id, tracking}}, Horizon: horizon}

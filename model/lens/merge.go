@@ -47,6 +47,7 @@ type Contest struct {
 type era struct {
 	head, latest uint32
 	units        map[schema.Slot]schema.Units // by the slot that each lens introduces
+	keys         map[schema.Slot]string       // likewise, of the lenses over items
 }
 
 func erasOf(c *schema.Catalog) []era {
@@ -60,7 +61,7 @@ func erasOf(c *schema.Catalog) []era {
 			live = slices.DeleteFunc(live, func(n uint32) bool { return c.IsAncestor(e.Number, n) })
 		}
 		if e.Version != nil {
-			now.units = withUnits(now.units, e.Version)
+			now.units, now.keys = withUnits(now.units, e.Version), withKeys(now.keys, e.Version)
 		}
 		now.head = live[len(live)-1] // the root cannot be rolled back
 		eras = append(eras, now)

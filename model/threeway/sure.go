@@ -12,6 +12,7 @@ import (
 //
 // A worn elbow of size 4 has gone from an array, and a spare one of size 9 has come. That may be a correction, or another
 // part. There is no doubt about an item that has an id or one of the keys, or if no stranger has come that could be it.
+// But there is if the key itself may have been corrected.
 func Sure(base, ours any, keys ...string) (sure any, doubt bool) {
 	if reflect.DeepEqual(base, ours) {
 		return base, false
@@ -46,9 +47,9 @@ func Sure(base, ours any, keys ...string) (sure any, doubt bool) {
 			stranger = true
 		}
 	}
-	items := []any{}
+	items, corrected := []any{}, rekeyed(rawWas, rawIs, keys)
 	for at, item := range was {
-		if stranger && successors[at] == nil && item[key] == nil {
+		if corrected[at] || stranger && successors[at] == nil && item[key] == nil {
 			doubt = true
 			continue
 		}
@@ -58,7 +59,54 @@ func Sure(base, ours any, keys ...string) (sure any, doubt bool) {
 	return items, doubt
 }
 
-// HasStrangers reports whether any array in v has an object with no id. Only such an item can leave a doubt.
+// rekeyed returns the indexes of the former objects whose key has gone, while one has come that is much the same but for its key.
+// That one has the same id, or else keeps at least half of the other values. A lens takes it for a new item.
+func rekeyed(former, items []any, keys []string) map[int]bool {
+	found := map[int]bool{}
+	for _, key := range keys {
+		if key == "" || key == "id" {
+			continue
+		}
+		keyless := func(item any) any { return either(item.(map[string]any), map[string]any{key: nil}) }
+		var come, gone []any
+		var places []int
+		stays := map[int]bool{}
+		for i, at := range expr.Align(items, former, key) {
+			if stays[at] = true; at < 0 {
+				come = append(come, keyless(items[i]))
+			}
+		}
+		for at, item := range former {
+			if !stays[at] {
+				gone, places = append(gone, keyless(item)), append(places, at)
+			}
+		}
+		for i, at := range expr.Align(come, gone, "id") {
+			if at < 0 {
+				continue
+			}
+			was := gone[at].(map[string]any)
+			if kept, changed := compare(was, come[i].(map[string]any)); was["id"] != nil || len(kept) >= changed {
+				found[places[at]] = true
+			}
+		}
+	}
+	return found
+}
+
+// compare returns the fields of was, nulls aside, whose values is has kept, and counts the others.
+func compare(was, is map[string]any) (kept []string, changed int) {
+	for name, v := range was {
+		if v != nil && reflect.DeepEqual(v, is[name]) {
+			kept = append(kept, name)
+		} else if v != nil {
+			changed++
+		}
+	}
+	return kept, changed
+}
+
+// HasStrangers reports whether any array in v has an object with no id. Only such an item, or a key, can leave a doubt.
 func HasStrangers(v any) bool {
 	members, _ := v.(map[string]any)
 	items, _ := v.([]any)
@@ -106,13 +154,7 @@ func resembles(was, is map[string]any, inPlace bool, holders map[entry]int) bool
 	if !differ(was, is) {
 		return true
 	}
-	kept, changed, unique := 0, 0, false
-	for name, v := range was {
-		if v != nil && reflect.DeepEqual(v, is[name]) {
-			kept, unique = kept+1, unique || holders[entry{name, expr.ToJSON(v)}] == 2
-		} else if v != nil {
-			changed++
-		}
-	}
-	return (kept > changed || kept == 1 && changed == 1) && (inPlace || unique)
+	kept, changed := compare(was, is)
+	unique := slices.ContainsFunc(kept, func(name string) bool { return holders[entry{name, expr.ToJSON(was[name])}] == 2 })
+	return (len(kept) > changed || len(kept) == 1 && changed == 1) && (inPlace || unique)
 }

@@ -72,7 +72,7 @@ func (t *Translator) doubts(c *cell, met []*cell) *cell {
 	t.carry(c.slot, func(l lens, up bool) {
 		if from, _ := l.sides(up); l.Kind == schema.Itemwise && l.version <= c.horizon && len(from) > 1 {
 			_, guessed := threeway.Sure(c.base, c.value, l.itemsUp.Key)
-			doubt = doubt || guessed
+			doubt = doubt || guessed || c.contested == nil && l.itemsUp.Key != ""
 		}
 	})
 	for _, other := range slices.Backward(met) {

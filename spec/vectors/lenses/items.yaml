@@ -488,7 +488,7 @@ vectors:
     - v2 creates photos/a: {owner: r, url: a.jpg, caption: Valve, size: 1, finding: Cracked}
     - v1 updates: {photos: [{url: a.jpg, caption: Pump, size: 2}]}
     - conflicts: []
-    - v1 updates: {photos: [{url: b.jpg, caption: Pump, size: 2}]}
+    - v1 updates: {photos: [{url: b.jpg, caption: Hose, size: 3}]}
     - conflicts: []
   an id that was guessed takes the fields of later lenses with it:
     - v2 creates lines/a: {owner: r, text: Labor, price: 90}
@@ -506,6 +506,71 @@ vectors:
     - conflicts: []
     - v1 updates: {rooms: {hall: {taps: [{make: Acme, age: 0, note: new}]}}}
     - conflicts: [v1 rooms over v2 rooms]
+---
+about: an old app changes the key of an item
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          parts: {type: array, of: {serial: string, name: string}}
+          tools: {type: array, of: {id: string, serial: string}}
+          photos: {type: array, of: {url: string, caption: string, size: int}}
+  - version: 2
+    steps:
+      - {add: c.parts.signed_by, type: string, key: serial}
+      - {add: c.tools.signed_by, type: string, key: serial}
+      - {extract: c.photos, into: photos, parent: owner, key: url}
+      - {add: photos.finding, type: string}
+given:
+  - v2 creates: {parts: [{serial: A1O7, name: Valve, signed_by: Sue}, {serial: B2, name: Hose}]}
+vectors:
+  that may be a correction or another part, so it is a conflict:
+    - v1 updates: {parts: [{serial: A107, name: Valve}, {serial: B2, name: Hose}]}
+    - conflicts: [v1 parts over v2 parts]
+    - v2 compares:
+        - lost: {parts: [{serial: A1O7, name: Valve, signed_by: Sue}, {serial: B2, name: Hose}]}
+          won: {parts: [{serial: A107, name: Valve}, {serial: B2, name: Hose}]}
+  so it is if the key is cleared:
+    - v1 updates: {parts: [{name: Valve}, {serial: B2, name: Hose}]}
+    - conflicts: [v1 parts over v2 parts]
+  or filled in:
+    - v2 updates: {parts: [{name: Valve, signed_by: Sue}]}
+    - v1 updates: {parts: [{serial: A107, name: Valve}]}
+    - conflicts: [v1 parts over v2 parts]
+  or if the item keeps an id of its own:
+    - v2 updates: {tools: [{id: a, serial: A1O7, signed_by: Sue}]}
+    - v1 updates: {tools: [{id: a, serial: A107}]}
+    - conflicts: [v1 tools over v2 tools]
+  or if the array has been extracted:
+    - v2 creates photos/a: {owner: r, url: a.jpg, caption: Valve, size: 1, finding: Cracked}
+    - v1 updates: {photos: [{url: b.jpg, caption: Valve, size: 1}]}
+    - conflicts: [v1 photos over v2 items]
+  there is none if the item had no hidden value:
+    - v1 updates: {parts: [{serial: A1O7, name: Valve}, {serial: B3, name: Hose}]}
+    - conflicts: []
+  there is none if another kind of part takes its place:
+    - v1 updates: {parts: [{serial: C3, name: Pump}, {serial: B2, name: Hose}]}
+    - conflicts: []
+  there is none if one with another id does:
+    - v2 updates: {tools: [{id: a, serial: A1O7, signed_by: Sue}]}
+    - v1 updates: {tools: [{id: b, serial: A107}]}
+    - conflicts: []
+---
+about: an old app changes the key of an item, and gives no base
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tools: {type: array, of: {id: string, serial: string, name: string}}}}]}
+  - {version: 2, steps: [{add: c.tools.signed_by, type: string, key: serial}]}
+given:
+  - v2 creates: {tools: [{id: a, serial: A1O7, name: Drill, signed_by: Sue}]}
+vectors:
+  that is a conflict all the same:
+    - v1 updates: {tools: [{id: a, serial: A107, name: Drill}]}
+    - conflicts: [v1 tools over v2 tools]
+  a change to another field is none:
+    - v1 updates: {tools: [{id: a, serial: A1O7, name: Saw}]}
+    - conflicts: []
 ---
 about: an old app writes an array several times, inside another value
 bases: true

@@ -243,6 +243,8 @@ export interface Era {
   latest: number;
   /** Of the lenses between numbers, by the slot that each introduces. */
   units?: Record<Slot, Units>;
+  /** The keys of the lenses over items, likewise. */
+  keys?: Record<Slot, string | undefined>;
 }
 
 /**
@@ -273,16 +275,17 @@ export class Catalog {
         this.versions.set(number, published ? { ...published, ...functionsOf(version) } : version);
       }
       if (kind === "retire") this.retired.add(number);
-      let { head, latest, units } = this.eras.at(-1)!;
+      let { head, latest, units, keys } = this.eras.at(-1)!;
       for (const lens of version?.lenses ?? []) {
         if (lens.units) units = { ...units, [lens.introduces[0]]: lens.units };
+        if (lens.items) keys = { ...keys, [lens.introduces[0]]: lens.items.key };
       }
       if (kind === "publish") head = latest = number;
       for (const v of kind === "rollback" ? this.versions.values() : []) {
         if (v.number === number || this.withdrawn.has(v.parent)) this.withdrawn.add(v.number);
         if (!this.withdrawn.has(v.number)) head = v.number;
       }
-      this.eras.push({ head, latest, units });
+      this.eras.push({ head, latest, units, keys });
     }
   }
 

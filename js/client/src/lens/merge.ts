@@ -127,7 +127,9 @@ export function join(
   // A conflict that no merge can hide says enough.
   const isTold = conflicts?.length !== earlier && (!kept.contested || isTracked(kept));
   if (conflicts && horizon && !isTold && (kept.contested || !set.base)) {
-    conflicts.push(...doubt(rules.nodes, cells, kept, kept.horizon ?? horizon, op));
+    conflicts.push(
+      ...doubt(rules.nodes, rules.era(from), cells, kept, kept.horizon ?? horizon, op),
+    );
   }
   if (!node) return void cells.push(kept);
 
@@ -186,16 +188,28 @@ function lastOfSlot(cells: readonly Cell[], slot: Slot): Cell | undefined {
 
 /**
  * Returns the conflict of a write whose items cannot be followed for sure, with the other version's last write. Its winner is
- * a tracked cell, as no other's is. Only a lens knows its key and what it remembers, so `merged` decides whether that is shown.
+ * a tracked cell, as no other's is. Only a lens knows what it remembers, and its key may be amended, so `merged` decides whether that is shown.
  * If the write has kept no base, the winner's is null, and the array that it replaced is worked out when the conflict is read.
  */
-function doubt(nodes: Nodes, cells: Cell[], cell: Cell, horizon: number, op: Op): Conflict[] {
+function doubt(
+  nodes: Nodes,
+  era: Era,
+  cells: Cell[],
+  cell: Cell,
+  horizon: number,
+  op: Op,
+): Conflict[] {
   const { route, marks } = nodes.get(cell.slot)!;
-  if (!route.some((hop) => remembers(hop, horizon))) return [];
+  const hops = route.filter((hop) => remembers(hop, horizon));
+  if (hops.length === 0) return [];
+  const keys = hops.flatMap(({ from, to }) => era.keys?.[Math.max(from[0].slot, to[0].slot)] ?? []);
   const other = cells.filter(({ slot }) => slot !== cell.slot && marks.has(slot)).at(-1);
   const { value, base = makeDiff(null, value) } = cell;
   const seen = applyDiff(base, value);
-  if (!other || (cell.contested ? sure(seen, value) === seen : !hasStrangers(value))) return [];
+  const isSure = (key?: string) => sure(seen, value, [key]) === seen;
+  if (!other) return [];
+  if (cell.contested ? [undefined, ...keys].every(isSure) : !keys[0] && !hasStrangers(value))
+    return [];
   const won: Cell = { ...unmarked([cell])[0], base, contested: [[cell.slot, TRACKING]], horizon };
   return [inDoubt(nodes, cells, other, won, op)];
 }

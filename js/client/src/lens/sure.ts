@@ -11,6 +11,7 @@ import type { Fields } from "./record.js";
  *
  * A worn elbow of size 4 has gone from an array, and a spare one of size 9 has come. That may be a correction, or another
  * part. There is no doubt about an item that has an id or one of the keys, or if no stranger has come that could be it.
+ * But there is if the key itself may have been corrected.
  */
 export function sure(base: Value, ours: Value, keys: (string | undefined)[] = []): Value {
   if (equal(base, ours)) return base;
@@ -35,13 +36,41 @@ export function sure(base: Value, ours: Value, keys: (string | undefined)[] = []
       successors[j] = is[i];
     else stranger ||= !hasKey(is[i]);
   }
+  const corrected = new Set(keys.flatMap((key) => rekeyed(was, is, key)));
   const items = was.flatMap((item, j) =>
-    stranger && !successors[j] && !hasKey(item) ? [] : [sure(item, successors[j] ?? null, keys)],
+    corrected.has(j) || (stranger && !successors[j] && !hasKey(item))
+      ? []
+      : [sure(item, successors[j] ?? null, keys)],
   );
   return was.every((item, j) => item === items[j]) ? base : items;
 }
 
-/** Reports whether any array in a value has an object with no id. Only such an item can leave a doubt. */
+/**
+ * Returns the indexes of the former objects whose key has gone, while one has come that is much the same but for its key.
+ * That one has the same id, or else keeps at least half of the other values. A lens takes it for a new item.
+ */
+function rekeyed(was: Value[], is: Value[], key?: string): number[] {
+  if (!key || key === "id") return [];
+  const keyless = (item: Value) => ({ ...(item as Fields), [key]: null });
+  const pairs = align([is, was, key]);
+  const stays = new Set(pairs);
+  const places = [...was.keys()].filter((j) => !stays.has(j));
+  const gone = places.map((j) => keyless(was[j]));
+  const come = is.filter((_, i) => pairs[i] < 0).map(keyless);
+  return align([come, gone, "id"]).flatMap((j, i) => {
+    if (j < 0) return [];
+    const [values, kept] = compare(gone[j], come[i]);
+    return at(gone[j], "id") !== null || 2 * kept.length >= values.length ? [places[j]] : [];
+  });
+}
+
+/** Returns the entries of `was` that are not null, and those of them that `is` has kept. */
+function compare(was: Value, is: Value) {
+  const values = entriesOf(was).filter(([, v]) => v !== null);
+  return [values, values.filter(([name, v]) => equal(v, at(is, name)))];
+}
+
+/** Reports whether any array in a value has an object with no id. Only such an item, or a key, can leave a doubt. */
 export const hasStrangers = (v: Value): boolean =>
   objects(v).some((item) => at(item, "id") === null) ||
   (!!v && typeof v === "object" && Object.values(v).some(hasStrangers));
@@ -76,8 +105,7 @@ function countHolders(was: Value[], is: Value[], pairs: number[]): Map<string, n
  */
 function resembles(was: Value, is: Value, inPlace: boolean, holders: Map<string, number>): boolean {
   if (!differ(was, is)) return true;
-  const values = entriesOf(was).filter(([, v]) => v !== null);
-  const kept = values.filter(([name, v]) => equal(v, at(is, name)));
+  const [values, kept] = compare(was, is);
   const isUnique = kept.some(([name, v]) => holders.get(entryOf(name, v)) === 2);
   const keepsMost = 2 * kept.length > values.length || (kept.length === 1 && values.length === 2);
   return keepsMost && (inPlace || isUnique);
