@@ -30,7 +30,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
-.PHONY: promises-drills promises-events godevice
+.PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events godevice
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -155,7 +155,8 @@ audit-third: build $(SDK) $(SQLITE)
 # It takes up to 45 minutes. FLAGS go to the runs under faults, as in FLAGS=--keep.
 promises:
 	@$(MAKE) --keep-going --no-print-directory promises-stories promises-3 promises-5 \
-		promises-hardware promises-clashes-3 promises-clashes-5 promises-drills promises-events
+		promises-hardware promises-clashes-3 promises-clashes-5 promises-restores-3 promises-restores-5 \
+		promises-drills promises-events
 
 promises-stories: build $(SDK) $(SQLITE)
 	node lab/promises/stories.mjs
@@ -168,6 +169,9 @@ promises-hardware: build faultnode $(SDK) $(SQLITE)
 
 promises-clashes-3 promises-clashes-5: promises-clashes-%: build faultnode godevice $(SDK) $(SQLITE)
 	node lab/promises/clashes/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
+
+promises-restores-3 promises-restores-5: promises-restores-%: build $(SDK) $(SQLITE)
+	node lab/promises/restores/run.mjs --seed $(SEED) --nodes $* $(FLAGS)
 
 promises-drills promises-events: promises-%: build faultnode $(SDK)
 	node lab/promises/$*.mjs

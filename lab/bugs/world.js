@@ -42,23 +42,37 @@ export class World {
   static async start(versions) {
     const world = new World();
     fs.mkdirSync(world.files);
-    const flags = [
-      "--port",
-      "0",
-      "--shards",
-      "2",
-      "--json",
-      "--watch=false",
-      "--dir",
-      join(world.dir, "cluster"),
-    ];
-    world.node = spawn(BIN, ["dev", ...flags], { stdio: ["ignore", "pipe", "ignore"] });
-    world.ended = once(world.node, "exit");
+    await world.serve();
     worlds.add(world);
-    const [line] = await once(createInterface(world.node.stdout), "line");
-    [world.url] = JSON.parse(line).urls;
     for (const [i, steps] of versions.entries()) world.publish(i + 1, steps);
     return world;
+  }
+
+  async serve() {
+    const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false"];
+    this.node = spawn(BIN, ["dev", ...flags, "--dir", join(this.dir, "cluster")], {
+      stdio: ["ignore", "pipe", "ignore"],
+    });
+    this.ended = once(this.node, "exit");
+    const [line] = await once(createInterface(this.node.stdout), "line");
+    [this.url] = JSON.parse(line).urls;
+  }
+
+  backup() {
+    this.cli("backup", join(this.dir, "backup"));
+  }
+
+  /** Puts a new cluster in the place of this one, restores the backup into it, and points the devices at it. */
+  async restore() {
+    this.node.kill();
+    await this.ended;
+    fs.rmSync(join(this.dir, "cluster"), { recursive: true });
+    await this.serve();
+    this.cli("restore", join(this.dir, "backup"));
+    for (const device of this.devices) {
+      device.options.url = this.url;
+      await device.launch();
+    }
   }
 
   run(...args) {

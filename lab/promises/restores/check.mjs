@@ -1,0 +1,147 @@
+// Judges the record of a run of restores. It needs no cluster.
+//
+//     node lab/promises/restores/check.mjs KEPT/record [--all]
+import fs from "node:fs";
+import { isDeepStrictEqual } from "node:util";
+import { editsOf, judge, plain, SPACES, VERSIONS } from "./model.mjs";
+
+export function load(dir) {
+  const lines = fs
+    .readdirSync(dir)
+    .flatMap((f) => fs.readFileSync(`${dir}/${f}`, "utf8").split("\n"));
+  // A kill can cut a line short. What it would have announced has then not happened.
+  const parse = (line) => {
+    try {
+      return [JSON.parse(line)];
+    } catch {
+      return [];
+    }
+  };
+  return lines.flatMap(parse).toSorted((x, y) => x.t - y.t);
+}
+
+export function check(record) {
+  const wrongs = [],
+    wrong = (...x) => wrongs.push(x),
+    of = (e) => record.filter((x) => x.e === e),
+    edits = new Map(of("edit").map((x) => [x.key, x])),
+    saved = of("saved"),
+    repeated = new Set([...of("resend"), ...of("retry")].flatMap((x) => x.keys)),
+    firstLoss = of("wipe")[0]?.t ?? Infinity,
+    mobile = (key) => edits.get(key).id.startsWith("mobile"),
+    [{ views, conflicts }] = of("server");
+
+  for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
+  for (const x of of("wrong")) wrong(...x.wrong);
+  for (const x of of("failed"))
+    if (x.code !== "id_taken") wrong("D27", `a write failed as ${x.code}`, `${x.key}: ${x.error}`);
+  for (const x of of("verdict").filter((y) => y.status !== "applied")) {
+    const fair =
+      x.code === "id_taken"
+        ? edits.get(x.key).op === "create" && /^[pqd]\d/.test(edits.get(x.key).id)
+        : x.code === "record_missing" && x.t > firstLoss;
+    if (!fair) wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
+  }
+
+  // At every moment, and after every kill, a device shows each edit that it has saved, or holds it in a queue.
+  for (const x of of("read")) {
+    const where = `${x.a} v${x.v} at ${x.t}`,
+      queued = [...x.pending, ...x.setAside, ...x.rejected.map(([key]) => key)],
+      held = new Set([...queued, ...x.marks]);
+    for (const [promise, kind, detail, space] of x.wrongs)
+      wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
+    if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
+    for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
+      if (!mobile(key))
+        wrong("P6", "a device neither shows nor holds its edit", `${where}: ${key}`);
+  }
+
+  for (const v of VERSIONS)
+    for (const space of SPACES)
+      for (const [promise, kind, detail] of judge(v, views[v][space]))
+        wrong(promise, kind, `v${v} ${space} ${detail}`);
+  const marks = SPACES.flatMap((space) => views[1][space].marks.map((m) => m.id)),
+    applied = new Set(marks),
+    rejected = new Map(of("final").flatMap((x) => x.rejected));
+  if (applied.size < marks.length) wrong("D76", "an edit is in two spaces", "");
+  for (const { key } of saved)
+    if (!applied.has(key) && !rejected.has(key)) wrong("D78", "a saved edit is lost", key);
+  for (const [key, code] of rejected)
+    if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
+    else if (code !== "id_taken" && !mobile(key))
+      wrong("D24", "a retry is still rejected", `${key} ${code}`);
+  for (const { key } of of("failed"))
+    if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);
+
+  const byId = (list) => new Map(list.map((rec) => [rec.id, rec]));
+  for (const x of of("final")) {
+    if (x.pending.length + x.setAside.length) wrong("P13", "edits still wait", x.a);
+    for (const space of SPACES)
+      for (const [c, list] of Object.entries(x.views[space])) {
+        const [mine, theirs] = [byId(list), byId(views[x.v][space][c])];
+        for (const id of new Set([...mine.keys(), ...theirs.keys()]))
+          if (!isDeepStrictEqual(mine.get(id), theirs.get(id)))
+            wrong(
+              "P7",
+              `a device differs from the server in ${c}`,
+              `${x.a} v${x.v} ${space}: ${JSON.stringify([mine.get(id), theirs.get(id)])}`,
+            );
+      }
+  }
+
+  // A write that does not stand was seen by another writer, or followed by its own author, or is the loser of a conflict.
+  const losers = new Set(
+      conflicts.flatMap((x) => JSON.stringify(x.lost).match(/[a-z]+-\d+/g) ?? []),
+    ),
+    author = (e) => e.key.split("-")[0],
+    number = (e) => Number(e.key.split("-")[1]);
+  for (const space of SPACES)
+    for (const [name, list] of editsOf(views[2][space])) {
+      const [c, id] = name.split("/"),
+        v = c === "jobs" || c === "customers" ? 2 : 1,
+        stored = views[v][space][c].find((rec) => rec.id === id),
+        rec = stored && plain(v, c, stored);
+      for (const e of rec ? list : [])
+        for (const [field, value] of Object.entries(e.set ?? {})) {
+          if (value !== e.key || rec[field] === value) continue;
+          const rivals = list.filter((x) => x !== e && x.set?.[field]),
+            knew = (x) =>
+              x.saw?.[field] === value ||
+              (author(x) === author(e) && (number(x) > number(e) || repeated.has(x.key)));
+          if (!rivals.some(knew) && !losers.has(value))
+            wrong("P12", `${c}.${field} was overwritten in silence`, `${space} ${name}: ${value}`);
+        }
+    }
+
+  const counts = {
+    edits: saved.length,
+    reads: of("read").length,
+    faults: of("fault").length,
+    restores: of("wipe").length,
+    launches: of("read").filter((x) => x.launch).length,
+    "kills in a transaction": of("dies").filter((x) => x.inTransaction).length,
+    repeated: repeated.size,
+    rejected: rejected.size,
+    conflicts: conflicts.length,
+  };
+  return { wrongs, counts };
+}
+
+export function report({ wrongs, counts }, all) {
+  const kinds = new Map();
+  for (const [promise, kind, detail] of wrongs) {
+    const title = `${promise}: ${kind}`;
+    if (!kinds.has(title)) kinds.set(title, []);
+    kinds.get(title).push(detail);
+  }
+  for (const [title, details] of kinds) {
+    console.log(`BROKEN  ${title} (${details.length})`);
+    for (const d of all ? details : details.slice(0, 3)) console.log(`    ${d.slice(0, 600)}`);
+  }
+  const summary = Object.entries(counts).map(([what, n]) => `${n} ${what}`);
+  console.log(`${wrongs.length ? "FAIL" : "PASS"}: ${summary.join(", ")}`);
+  return wrongs.length ? 1 : 0;
+}
+
+if (process.argv[1] === import.meta.filename)
+  process.exitCode = report(check(load(process.argv[2])), process.argv.includes("--all"));

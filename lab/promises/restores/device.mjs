@@ -1,0 +1,127 @@
+// One launch of one device, with the real SDK on SQLite. It records each step before it takes the next.
+// With `dieAt`, it sends itself SIGKILL after that many SQL statements, which is mostly inside a transaction.
+import fs from "node:fs";
+import { createRequire } from "node:module";
+import { pathToFileURL } from "node:url";
+import { now, rng, sdk, sleep } from "../lib.mjs";
+import { choose, collections, judge, SPACES } from "./model.mjs";
+
+const o = JSON.parse(process.argv[2]),
+  { a, v, state } = o,
+  r = rng(`${o.seed}/${a}/${o.launch}`),
+  fd = fs.openSync(`${o.dir}/record/${a}.ndjson`, "a"),
+  log = (e, x) => fs.writeSync(fd, `\n${JSON.stringify({ e, a, v, t: now(), ...x })}`),
+  crash = (x) => log("crash", { error: String(x?.stack ?? x) });
+for (const e of ["uncaughtException", "unhandledRejection"])
+  process.on(e, (x) => (crash(x), process.exit(3)));
+process.on("disconnect", () => process.exit(0));
+
+const Database = createRequire(`${process.cwd()}/js/client/`)("better-sqlite3"),
+  statement = Object.getPrototypeOf(new Database(":memory:").prepare("select 1")),
+  { run } = statement;
+let statements = 0;
+statement.run = function (...args) {
+  const result = run.apply(this, args);
+  if (++statements === o.dieAt && state.mortal) {
+    log("dies", { inTransaction: this.database.inTransaction });
+    process.kill(process.pid, "SIGKILL");
+  }
+  return result;
+};
+
+const { open, sqlite } = await sdk(),
+  { schema } = await import(pathToFileURL(`${o.dir}/v${v}.mjs`)),
+  db = await open({
+    url: o.urls,
+    schema,
+    storage: sqlite(`${o.dir}/devices/${a}.db`),
+    spaces: SPACES,
+    token: o.token,
+    connect: false,
+    onError: crash,
+  });
+const keyOf = (edit) => edit.ops.find((op) => op.collection === "marks")?.id,
+  views = () =>
+    Object.fromEntries(
+      SPACES.map((space) => [
+        space,
+        Object.fromEntries(collections(v).map((c) => [c, db.space(space)[c].list()])),
+      ]),
+    ),
+  queues = () => ({
+    pending: db.pending.map(keyOf),
+    setAside: db.setAside.map(keyOf),
+    rejected: db.rejected.map((x) => [keyOf(x), x.code]),
+    restores: db.details.restores,
+  });
+// Whole views would fill the disk, so the device judges each at once, and records only the result and its own marks.
+function read(more) {
+  const all = Object.entries(views());
+  log("read", {
+    ...queues(),
+    ...more,
+    marks: all.flatMap(([, x]) => x.marks.map((m) => m.id).filter((id) => id.startsWith(`${a}-`))),
+    wrongs: all.flatMap(([space, x]) =>
+      judge(v, x, db.pending.map(keyOf)).map((wrong) => [...wrong, space]),
+    ),
+  });
+}
+
+let n = o.launch * 10000;
+async function write() {
+  const space = r.pick(SPACES),
+    key = `${a}-${++n}`,
+    tick = Math.floor((now() - o.began) / 1200),
+    chosen = choose({ a, key, v, s: db.space(space), r, tick });
+  if (!chosen) return;
+  const { values, ...what } = chosen;
+  log("edit", { key, space, ...chosen });
+  try {
+    const { verdict } = await db.transact(space, (tx) => {
+      if (what.op === "create") tx[what.c].create({ id: what.id, ...values });
+      else tx[what.c].update(what.id, values);
+      const job = what.c === "jobs" ? what.id : null;
+      tx.marks.create({ id: key, job, what: JSON.stringify({ ...what, v }) });
+    });
+    log("saved", { key });
+    verdict.then((x) => log("verdict", { key, ...x }));
+  } catch (e) {
+    log("failed", { key, code: e.code, error: e.message });
+  }
+}
+
+// Sends again what a restore has lost, and what was rejected because a restore had lost its record.
+async function repeat() {
+  if (db.setAside.length) {
+    log("resend", { keys: db.setAside.map(keyOf) });
+    await db.resend();
+  }
+  for (const edit of db.rejected.filter((x) => x.code === "record_missing")) {
+    log("retry", { keys: [keyOf(edit)] });
+    await edit.retry().catch((e) => log("unretried", { key: keyOf(edit), code: e.code }));
+  }
+}
+
+const obey = () => (state.online ? db.connect() : db.disconnect());
+let busy;
+process.on("message", async (m) => {
+  Object.assign(state, m.state);
+  obey();
+  if (!m.ask) return;
+  await busy;
+  await db.synced();
+  if (m.ask === "repeat") await repeat().then(() => db.synced());
+  else log("final", { ...queues(), views: views() });
+  process.send(m.ask);
+});
+read({ launch: o.launch });
+obey();
+process.send("up");
+setInterval(() => state.online && db.status === "offline" && db.connect(), 1000);
+setInterval(read, 900);
+for (;;) {
+  if (state.writing)
+    await (busy =
+      r() < 0.02 ? repeat() : Promise.all(Array.from({ length: r() < 0.1 ? 6 : 1 }, write)));
+  await sleep(r.int(20, 200));
+}

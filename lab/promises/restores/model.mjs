@@ -1,0 +1,248 @@
+// The schema and the workload of the run of restores, and what any view of a space must show.
+//
+// Every edit also creates a mark, a record that says what the edit did. An edit is atomic, so the marks in a view are the edits
+// that the view holds, whatever a restore has taken away, and the rest of the view can be worked out from them.
+export const DEVICES = ["ana", "bo", "cy", "di", "ed", "flo"];
+export const SPACES = ["north:a", "south:b", "west:c"];
+export const VERSIONS = [1, 2, 3];
+const own = DEVICES.map((a) => `by_${a}: string`).join(", ");
+
+export const MIGRATIONS = [
+  undefined,
+  `version: 1
+steps:
+  - create: jobs
+    fields:
+      name: string
+      initial: int
+      address: string
+      count: {type: int, default: 0, merge: sum}
+      notes: {type: string, merge: text}
+      tags: {type: array, of: string, merge: set}
+  - {create: marks, fields: {job: {type: ref, to: jobs, on_delete: cascade}, what: string}}
+  - {create: extras, fields: {kind: string, value: string, ${own}}}
+  - {create: drugs, fields: {active: bool, value: string, ${own}}}
+  - {create: orders, fields: {customer: string, address: string}}
+`,
+  `version: 2
+steps:
+  - {split: jobs.address, into: [street, city], separator: ", ", rest: street}
+  - {add: jobs.label, type: string, from: name.upperAscii()}
+  - {add: jobs.spare, type: int, from: initial, merge: sum}
+  - {partition: extras, into: alarms, where: 'kind == "alarm"'}
+  - {remove: alarms.kind}
+  - {filter: drugs, where: active == true}
+  - {extract: orders, key: customer, into: customers, reference: customer_id}
+  - {add: customers.address, type: string, from: orders.address.last()}
+  - {add: customers.points, type: int, default: 0, merge: sum}
+`,
+  `version: 3
+steps:
+  - {convert: jobs, from: [count], to: {halves: int}, up: {halves: count * 2}, down: {count: halves / 2}}
+  - {add: jobs.edits, type: int, from: size(marks.id)}
+`,
+];
+export const collections = (v) =>
+  ["jobs", "marks", "extras", "drugs", "orders"].concat(v > 1 ? ["alarms", "customers"] : []);
+export const newJob = (v, initial) => ({
+  name: "new",
+  initial,
+  notes: "start",
+  tags: [],
+  ...(v > 1 ? { street: "s", city: "c" } : { address: "s, c" }),
+});
+const parts = (v, job) => {
+  const [street, city] = v > 1 ? [job.street, job.city] : (job.address ?? "").split(", ");
+  return { street, city };
+};
+const count = (v, job) => (v > 2 ? job.halves / 2 : job.count);
+
+// Chooses an edit for a device that sees `s`. It returns the call to make, and what the mark is to say.
+// `tick` changes every second or so, and gives devices the same new id at about the same time.
+export function choose({ a, key, v, s, r, tick }) {
+  const job = r.pick(s.jobs.list()),
+    add = r.int(1, 9),
+    update = (c, rec, values, what) => rec && { op: "update", c, id: rec.id, values, ...what },
+    overwrite = (c, rec, field, to = key) =>
+      update(c, rec, { [field]: to }, { set: { [field]: to }, saw: { [field]: rec?.[field] } });
+  const contested = (c, id, values, side) => ({
+    op: "create",
+    c,
+    id,
+    values: { ...values, value: key, [`by_${a}`]: key },
+    side,
+    set: { value: key, [`by_${a}`]: key },
+    saw: { value: s[c].get(id)?.value },
+  });
+  return r.pick([
+    () => r() < 0.3 && { op: "create", c: "jobs", id: key, values: newJob(v, r.int(10, 90)) },
+    () =>
+      job &&
+      update("jobs", job, v > 2 ? { halves: job.halves + 2 * add } : { count: job.count + add }, {
+        add: { count: add },
+      }),
+    () => job && v > 1 && update("jobs", job, { spare: job.spare + add }, { add: { spare: add } }),
+    () => {
+      if (!job) return;
+      const words = job.notes.split(" "),
+        word = key.replace("-", "");
+      words.splice(r.int(0, words.length), 0, word);
+      return update("jobs", job, { notes: words.join(" ") }, { word });
+    },
+    () => job && update("jobs", job, { tags: [...job.tags, key] }, { tag: key }),
+    () => overwrite("jobs", job, v > 1 && r() < 0.2 ? "label" : "name"),
+    () => {
+      if (!job) return;
+      const part = r.pick(["street", "city"]),
+        was = parts(v, job),
+        { street, city } = { ...was, [part]: key };
+      return update("jobs", job, v > 1 ? { [part]: key } : { address: `${street}, ${city}` }, {
+        set: { [part]: key },
+        saw: { [part]: was[part] },
+      });
+    },
+    // Only the new versions create the ids that begin with p, so nothing takes one of those from side to side.
+    () => {
+      const id = `${v > 1 && r() < 0.7 ? "p" : "q"}${tick}`,
+        side = r.pick(["alarm", "tag"]);
+      return v > 1 && side === "alarm"
+        ? contested("alarms", id, {}, side)
+        : contested("extras", id, { kind: side }, side);
+    },
+    () => contested("drugs", `d${tick}`, { active: v > 1 || r() < 0.5 }),
+    () => {
+      const c = r.pick(v > 1 ? ["extras", "alarms", "drugs"] : ["extras", "drugs"]);
+      return overwrite(c, r.pick(s[c].list()), r.pick(["value", `by_${a}`]));
+    },
+    () => {
+      const customer = `c${r.int(0, tick >> 3)}`,
+        order = r() < 0.3 && r.pick(s.orders.list()),
+        field = v > 1 ? "customer_id" : "customer";
+      return order
+        ? update("orders", order, { [field]: customer }, { set: { customer } })
+        : {
+            op: "create",
+            c: "orders",
+            id: key,
+            values: { [field]: customer, address: key },
+            set: { customer, address: key },
+          };
+    },
+    () => {
+      const customer = v > 1 && r.pick(s.customers.list());
+      if (!customer) return;
+      return r() < 0.15
+        ? overwrite("customers", customer, "address")
+        : update(
+            "customers",
+            customer,
+            { points: customer.points + add },
+            { add: { points: add } },
+          );
+    },
+  ])();
+}
+
+// The edits of a view, by the record that they wrote.
+export function editsOf(view) {
+  const byRecord = new Map();
+  for (const mark of view.marks) {
+    const e = { ...JSON.parse(mark.what), key: mark.id },
+      name = `${e.c === "alarms" ? "extras" : e.c}/${e.id}`;
+    byRecord.set(name, [...(byRecord.get(name) ?? []), e]);
+  }
+  return byRecord;
+}
+
+// A record's fields under the names that marks use.
+export function plain(v, c, rec) {
+  if (c === "jobs") return { ...rec, ...parts(v, rec), count: count(v, rec) };
+  if (c === "orders") return { customer: rec.customer_id, ...rec };
+  return c === "alarms" ? { ...rec, kind: "alarm" } : rec;
+}
+
+// Lists what is wrong with one space as version `v` shows it, as [promise, kind, detail].
+// A pending create may yet be rejected, so it does not say on which side of a partition its record belongs.
+// Nor does a pending update say that its record exists.
+export function judge(v, view, pending = []) {
+  const wrongs = [],
+    byRecord = editsOf(view),
+    shown = new Set();
+  for (const c of collections(v).filter((name) => name !== "marks"))
+    for (const stored of view[c]) {
+      const name = `${c === "alarms" ? "extras" : c}/${stored.id}`,
+        rec = plain(v, c, stored),
+        edits = byRecord.get(name) ?? [],
+        wrong = (promise, kind, detail) => wrongs.push([promise, kind, `${name}: ${detail}`]),
+        expect = (promise, field, want) =>
+          rec[field] === want ||
+          wrong(promise, `${c}.${field} is wrong`, `${rec[field]}, and not ${want}`),
+        sum = (field) => edits.reduce((n, e) => n + (e.add?.[field] ?? 0), 0),
+        written = (field) => edits.flatMap((e) => e.set?.[field] ?? []),
+        members = (field, has, want) => {
+          const surplus = [...has],
+            missing = want.filter((x) => {
+              const i = surplus.indexOf(x);
+              return i < 0 || !surplus.splice(i, 1);
+            });
+          if (missing.length + surplus.length)
+            wrong("D43", `${c}.${field} is wrong`, `lacks [${missing}], and has [${surplus}]`);
+        };
+      if (shown.has(name)) wrong("P8", "a record is on both sides of a partition", "");
+      shown.add(name);
+      for (const field of new Set(edits.flatMap((e) => Object.keys(e.set ?? {}))))
+        if (field in rec && !written(field).includes(rec[field]))
+          wrong("P1", `${c}.${field} has none of its writes`, `${rec[field]}: ${written(field)}`);
+      const unwritten = (field, want) => written(field).length || expect("P2", field, want);
+      if (c === "jobs") {
+        expect("D43", "count", sum("count"));
+        members(
+          "tags",
+          rec.tags,
+          edits.flatMap((e) => e.tag ?? []),
+        );
+        members("notes", rec.notes.split(/\s+/).filter(Boolean), [
+          "start",
+          ...edits.flatMap((e) => e.word ?? []),
+        ]);
+        unwritten("name", "new");
+        unwritten("street", "s");
+        unwritten("city", "c");
+        if (v > 1) expect("D43", "spare", rec.initial + sum("spare"));
+        if (v > 1) unwritten("label", rec.name.toUpperCase());
+        if (v > 2 && edits.length) expect("P2", "edits", edits.length);
+      } else if (c === "customers") {
+        const orders = view.orders.filter((o) => o.customer_id === rec.id);
+        expect("D43", "points", sum("points"));
+        // No read says which order was born last, so the address may be that of any.
+        const followed = orders.find((o) => o.address === rec.address) ?? orders[0];
+        unwritten("address", followed?.address ?? null);
+        if (!orders.length && !edits.length) wrong("P2", "an entity comes from nothing", "");
+      } else if (c !== "orders") {
+        for (const a of DEVICES) unwritten(`by_${a}`, null);
+        const sides = edits.flatMap((e) => e.side ?? []);
+        if (c !== "drugs" && !sides.includes(rec.kind))
+          wrong("P2", "a record is on a side that nobody chose", rec.kind);
+        const decided = !edits.some((e) => e.side && pending.includes(e.key));
+        if (decided && rec.id[0] === "p" && sides.some((side) => side !== rec.kind))
+          wrong(
+            "P1",
+            "a create took a record from the other side",
+            edits.map((e) => e.key),
+          );
+      }
+    }
+  const needed = [...byRecord.keys(), ...view.orders.map((o) => `customers/${o.customer_id}`)];
+  for (const name of new Set(needed))
+    if (
+      !shown.has(name) &&
+      !byRecord.get(name)?.every((e) => pending.includes(e.key)) &&
+      !name.startsWith(v > 1 ? "drugs/" : "customers/")
+    )
+      wrongs.push([
+        "D1",
+        "a record is missing beside the marks of its edits",
+        `${name}: ${byRecord.get(name)?.map((e) => e.key)}`,
+      ]);
+  return wrongs;
+}
