@@ -1,11 +1,11 @@
 # Two corrections to an address merge, and the street is gone
 
-**How it showed.** With the README's own split, a new app entered the street "Flat 2, 5 High St", the city Leeds and the postcode LS1. It then corrected the city to York, while an old app, offline, changed the address to "Flat 3, 5 High St, Leeds, LS1". Every version then read "Flat 3, York, LS1", with no conflict. Even with no race, the old app's correction turns the city into "5 High St" and the postcode into "Leeds, LS1". A `merge` step does the same: corrections to both ends of "Ada van Dyke" gave "Ida Dijk".
+**How it showed.** With the README's own split, a new app entered the street "Flat 2, 5 High St", the city Leeds and the postcode LS1. It then corrected the city to York, while an old app, offline, changed the address to "Flat 3, 5 High St, Leeds, LS1". Every version then read "Flat 3, York, LS1", with no conflict.
 
-**Cause.** Not yet known.
+**Cause.** The lens cut the old app's base and value at the first two separators, but the record's parts had been written otherwise. The merge compared pieces that did not correspond, and put York in place of "5 High St".
 
-**Fix.** None yet.
+**Fix.** A merge now cuts the base in the way that agrees best with the record's parts, and the value to agree with the base (`recut.go`). This holds for `split` and `merge`, by separator or by pattern. An old app's write that merges with nothing is still cut as the lens says, so text may move to the next part, though none is dropped. The guide now says so.
 
-**Test.** `lab/bugs/split-merge-drops-part.test.js`, which is expected to fail.
+**Test.** `spec/vectors/lenses/recut.yaml`.
 
-**Cost.** None.
+**Cost.** A merged write looks at up to 256 ways to cut its text when it is read.

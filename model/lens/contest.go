@@ -154,8 +154,8 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 	if k.ownRule == Sum && !k.current && base == nil && ours != nil && t.at(t.before, k.own).value != nil {
 		base = 0.0 // null would become the default of other units, and the addition would be short by that
 	}
-	t.base = t.write(t.before, k.own, base)
-	t.ours = t.write(t.base, k.own, ours)
+	t.base = t.writeLike(t.before, base, false)
+	t.ours = t.writeLike(t.base, ours, true)
 
 	after, clashed, byItems := t.mergeItems()
 	kept := func(*slot) bool { return !clashed }

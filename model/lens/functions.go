@@ -29,6 +29,12 @@ const spaces = " \t\n\v\f\r"
 
 // compileHops gives both directions of a lens their functions.
 func compileHops(l *schema.Lens, up, down *hop) (err error) {
+	switch l.Kind {
+	case schema.Split:
+		up.cutter = &cutter{newSplitter(l.Text), l.Text}
+	case schema.Merge:
+		down.cutter = &cutter{newSplitter(l.Text), l.Text}
+	}
 	if l.Kind != schema.Itemwise {
 		up.run, down.run, err = compileFunctions(l)
 		return err

@@ -15,11 +15,15 @@ type splitter interface {
 	join(parts []any) string
 }
 
-func textFunctions(l *schema.TextLens) (split, join function) {
-	var s splitter = bySeparator{l}
+func newSplitter(l *schema.TextLens) splitter {
 	if l.Pattern != nil {
-		s = newByPattern(l)
+		return newByPattern(l)
 	}
+	return bySeparator{l}
+}
+
+func textFunctions(l *schema.TextLens) (split, join function) {
+	s := newSplitter(l)
 	split = func(in, out []any) { s.split(text(in[0]), out) }
 	join = func(in, out []any) { out[0] = s.join(in) }
 	return split, join

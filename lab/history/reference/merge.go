@@ -547,11 +547,11 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	write := func(s slots, slot schema.Slot, v any) slots { return t.writeWithin(s, slot, v, c.horizon) }
 	same, own, before := reflect.DeepEqual, c.slot, maps.Clone(s)
 	reads, changes := t.reach(c)
-	base := write(before, own, c.base)
+	base := t.writeLike(before, c, c.base, false)
 	if c.adds() && c.base == nil && before[own].value != nil {
 		base = write(before, own, 0.0)
 	}
-	ours := write(base, own, c.value)
+	ours := t.writeLike(base, c, c.value, true)
 	keeps := func(theirs slots, slot schema.Slot) bool {
 		was, is := before[slot], theirs[slot]
 		a, aNumber := was.value.(float64)

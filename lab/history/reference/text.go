@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -91,5 +92,78 @@ func texts(parts []any) []string {
 	for i, part := range parts {
 		all[i], _ = part.(string)
 	}
+	return all
+}
+
+// writeLike writes a contested cell's own slot. Each whole is cut to agree with the parts in s, or only with those that are odd.
+func (t *Translator) writeLike(s slots, c *cell, v any, onlyOdd bool) slots {
+	s = maps.Clone(s)
+	s[c.slot] = held{value: v}
+	t.carry(c.slot, func(l lens, up bool) {
+		if l.version > c.horizon {
+			return
+		}
+		from, to := l.sides(up)
+		like, best := make([]any, len(to)), make([]any, len(to))
+		for i, slot := range to {
+			like[i] = s[slot].value
+		}
+		t.runAfresh(l, up, s)
+		whole, ok := s[from[0]].value.(string)
+		if !ok || len(c.starts()) == 1 || !(up && l.Kind == schema.Split || !up && l.Kind == schema.Merge) {
+			return
+		}
+		if split(l.Text, join(l.Text, like), best); onlyOdd && (len(leading(like)) == 0 || slices.Equal(best, like)) {
+			return
+		}
+		agreed := func(parts []any) (count int) {
+			for i := range parts {
+				if parts[i] != nil && parts[i] == like[i] {
+					count++
+				}
+			}
+			return count
+		}
+		clear(best)
+		split(l.Text, whole, best)
+		for _, cut := range cuts(l.Text, whole, len(to)) {
+			if agreed(cut) > agreed(best) && join(l.Text, cut) == whole {
+				best = cut
+			}
+		}
+		for i, slot := range to {
+			if best[i] != nil && !holds(t.slot(slot).Type, best[i]) {
+				t.set(s, slot, held{nil, true})
+			} else {
+				t.set(s, slot, held{best[i], s[from[0]].untranslated})
+			}
+		}
+	})
+	return s
+}
+
+// cuts returns the first 256 ways to cut a whole into so many parts.
+func cuts(l *schema.TextLens, whole string, count int) (all [][]any) {
+	literals := l.Literals
+	if l.Pattern == nil {
+		literals = slices.Concat([]string{""}, slices.Repeat([]string{l.Separator}, count-1), []string{""})
+	}
+	var from func(start []any, rest string)
+	from = func(start []any, rest string) {
+		next, isLast := literals[len(start)+1], len(start)+1 == count
+		if isLast {
+			rest = strings.TrimSuffix(rest, next)
+		}
+		all = append(all, slices.Concat(start, []any{rest}, make([]any, count-len(start)-1)))
+		pieces := strings.Split(rest, next)
+		for n := 1; n < len(pieces) && !isLast && next != "" && len(all) < 256; n++ {
+			var part any
+			if text := strings.Join(pieces[:n], next); text != "" {
+				part = text
+			}
+			from(append(slices.Clip(start), part), strings.Join(pieces[n:], next))
+		}
+	}
+	from(nil, strings.TrimPrefix(whole, literals[0]))
 	return all
 }

@@ -16,6 +16,7 @@ import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
 import { isFiner, scaleOf } from "./sums.js";
 import { sure } from "./sure.js";
+import { recut, type Parts } from "./text.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
 
 /** What the fold holds for one slot. */
@@ -107,8 +108,8 @@ export class Contest {
     // A null base would become the default of other units, and an addition would be short by that.
     const adds = this.ownRule === SUM && !cell.current && cell.value !== null;
     const isFromZero = adds && base === null && this.before.get(own)!.value !== null;
-    this.base = this.write(this.before, own, isFromZero ? 0 : base);
-    this.ours = this.write(this.base, own, cell.value);
+    this.base = this.writeLike(this.before, isFromZero ? 0 : base, false);
+    this.ours = this.writeLike(this.base, cell.value, true);
 
     const [merged, clashed] = this.mergeItems() ?? [];
     const best = merged ? undefined : this.choose();
@@ -444,6 +445,21 @@ export class Contest {
       !equal({ value: n.value, untranslated: n.untranslated }, world.get(n));
     for (const hop of node.route)
       if (this.within(hop) && (!nudges || hop.from.some(changed))) this.cross(hop);
+    return this.save();
+  }
+
+  /** Writes the cell's own slot, and cuts each whole to agree with the parts that a world has: see `recut`. */
+  private writeLike(world: World, value: Value, onlyOdd: boolean): World {
+    this.load(world);
+    [this.own.value, this.own.untranslated] = [value, false];
+    for (const hop of this.own.route) {
+      const [{ cuts, to }, whole] = [hop, hop.from[0].value as string | null];
+      if (!this.within(hop)) continue;
+      if (cuts && whole !== null && this.others.size > 0) {
+        const like = to.map((part) => part.value) as Parts;
+        cross({ ...hop, run: () => recut(cuts, whole, like, onlyOdd) });
+      } else this.cross(hop);
+    }
     return this.save();
   }
 

@@ -4,6 +4,7 @@ import {
   MAX_SLOTS,
   type Slot,
   type SlotDef,
+  type TextLens,
   type Units,
   type Value,
   type Version,
@@ -66,6 +67,8 @@ export interface Hop {
   readonly expressions?: Node[];
   /** What `run` runs, in a lens over items. */
   readonly items?: Direction;
+  /** Is set if `run` cuts a text into parts. */
+  readonly cuts?: TextLens;
 }
 
 interface Edge {
@@ -99,12 +102,14 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
           from: older,
           to: newer,
           run: up,
+          cuts: lens.kind === "split" ? lens.text : undefined,
           ...(items ? { items: items[0] } : { expressions: lens.up }),
         },
         down: {
           from: newer,
           to: older,
           run: down,
+          cuts: lens.kind === "merge" ? lens.text : undefined,
           ...(items ? { items: items[1] } : { expressions: lens.down }),
         },
       });

@@ -1,9 +1,10 @@
 // One string and its parts, for split and merge.
 
+import { equal } from "../data.js";
 import { Pattern } from "../expr/index.js";
 import type { TextLens } from "./catalog.js";
 
-type Parts = (string | null)[];
+export type Parts = (string | null)[];
 
 export interface Splitter {
   split(whole: string): Parts;
@@ -16,6 +17,38 @@ export const SPACES = " \t\n\v\f\r";
 
 export function splitter(lens: TextLens, count: number): Splitter {
   return lens.pattern ? byPattern(lens) : bySeparator(lens, count);
+}
+
+/** Bounds how many ways to cut one whole are looked at. */
+const MAX_CUTS = 256;
+
+/**
+ * A part may hold the separator, and the lens would then cut their whole elsewhere. To merge those pieces with the
+ * record's parts would drop some text. So a merge takes the first cut that has the most in common with the parts that
+ * it is compared with. With `onlyOdd`, it does so only if the lens would not have made those parts.
+ */
+export function recut(lens: TextLens, whole: string, like: Parts, onlyOdd: boolean): Parts {
+  const { split, join } = splitter(lens, like.length);
+  let [best, left] = [split(whole), MAX_CUTS];
+  if (onlyOdd && (!present(like).length || equal(split(join(like)), like))) return best;
+  const literal = (i: number) =>
+    lens.pattern ? lens.literals![i] : i % like.length ? lens.separator! : "";
+  const agreed = (cut: Parts) => cut.filter((part, i) => part !== null && part === like[i]).length;
+  const from = (start: Parts, rest: string) => {
+    left--;
+    const [next, isLast] = [literal(start.length + 1), start.length + 1 === like.length];
+    const end = isLast && rest.endsWith(next) ? rest.length - next.length : rest.length;
+    const parts = [...start, rest.slice(0, end)];
+    const cut = like.map((_, i) => parts[i] ?? null);
+    if (agreed(cut) > agreed(best) && join(cut) === whole) best = cut;
+    if (isLast || !next) return;
+    for (let at = 0; (at = rest.indexOf(next, at)) >= 0; at += next.length) {
+      if (left <= 0) return;
+      from([...start, rest.slice(0, at) || null], rest.slice(at + next.length));
+    }
+  };
+  from([], whole.slice(whole.startsWith(literal(0)) ? literal(0).length : 0));
+  return best;
 }
 
 /** Returns parts without the nulls at its end. */

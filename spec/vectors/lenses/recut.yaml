@@ -1,0 +1,60 @@
+about: A whole is merged by the parts that the record has, even if one of them holds the separator.
+record: c/r
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {address: string, pipe: string}}
+  - version: 2
+    steps:
+      - {split: c.address, into: [street, city, postcode], separator: ", "}
+      - {split: c.pipe, into: [maker, model], pattern: '(?P<maker>[^/]*)/(?P<model>.*)', format: "{maker}/{model}"}
+given:
+  - v2 creates: {street: "Flat 2, 5 High St", city: Leeds, postcode: LS1, maker: A/S Dahl, model: K2}
+  - ana goes offline
+vectors:
+  an old app changes the part that holds the separator:
+    - v2 updates: {city: York}
+    - ana v1 updates: {address: "Flat 3, 5 High St, Leeds, LS1"}
+    - conflicts: []
+    - v1 reads: {address: "Flat 3, 5 High St, York, LS1"}
+    - v2 reads: {street: "Flat 3, 5 High St", city: York, postcode: LS1}
+  an old app changes another part:
+    - v2 updates: {city: York}
+    - ana v1 updates: {address: "Flat 2, 5 High St, Leeds, LS2"}
+    - conflicts: []
+    - v2 reads: {street: "Flat 2, 5 High St", city: York, postcode: LS2}
+  the separator has since gone from the part:
+    - v2 updates: {street: 5 High St}
+    - ana v1 updates: {address: "Flat 2, 5 High St, Leeds, LS2"}
+    - conflicts: []
+    - v2 reads: {street: 5 High St, city: Leeds, postcode: LS2}
+  two changes to that part are a conflict, and the winner is whole:
+    - v2 updates: {street: "Flat 2, 7 High St"}
+    - ana v1 updates: {address: "Flat 3, 5 High St, Leeds, LS1"}
+    - conflicts: [v1 address over v2 street]
+    - v2 reads: {street: "Flat 3, 5 High St", city: Leeds, postcode: LS1}
+  a part holds a literal of a pattern:
+    - v2 updates: {model: K3}
+    - ana v1 updates: {pipe: B/S Dahl/K2}
+    - conflicts: []
+    - v2 reads: {maker: B/S Dahl, model: K3}
+---
+about: So is one that a merge has made.
+record: c/r
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {first: string, last: string}}
+  - version: 2
+    steps:
+      - {merge: c, from: [first, last], into: name, separator: " ", rest: first}
+vectors:
+  a surname has two words:
+    - v1 creates: {first: Ada, last: van Dyke}
+    - ana goes offline
+    - v1 updates: {first: Ida}
+    - ana v2 updates: {name: Ada van Dijk}
+    - conflicts: []
+    - v1 reads: {first: Ida, last: van Dijk}
