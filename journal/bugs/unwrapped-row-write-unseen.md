@@ -2,10 +2,10 @@
 
 **How it showed.** With the recipe [Child rows become a field](../../docs/cookbook.md#child-rows-become-a-field), an old app added a current posting, Bath. Ana, offline on the new version, set `facility` to Hull, and synced last. Her edit was applied, but her version reads Bath, and nobody has a conflict. Hull is in a second current row. If there was an earlier posting, which the old app ended, Hull has replaced the facility of that past posting.
 
-**Cause.** Not yet known.
+**Cause.** The device turns a write to the field into an op on the row that it sees as the first, or on a new one. Another row could become the first before the op arrived.
 
-**Fix.** None yet.
+**Fix.** The server now aims such an op (`model/lens/aim.go`). If the first row was created unseen, the write goes to that row, and both sides are told of the conflict. Otherwise the op also makes its own row the first again. That is a conflict if it undoes an unseen change to the row. If an older row had merely moved in front, that row keeps its values and nobody is told. An op is not aimed if its row has gone to another parent, or if its version also shows those rows in another table.
 
-**Test.** `lab/bugs/unwrapped-row-write-unseen.test.js`, which is expected to fail.
+**Test.** `TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst` in `internal/shard/space/aim_test.go`.
 
-**Cost.** None.
+**Cost.** The server reads the rows for such an edit, unless its author had seen the whole space or an earlier edit of the same push has written the row. The edit then starts a proposal of its own.

@@ -36,8 +36,7 @@ func (s *slot) fills() bool {
 	if s.fallback == value.Null {
 		return s.nullShows()
 	}
-	ends := func(f *formula) bool { return f.Slot.Version() <= s.id.Version() && s.sets(f.slot) }
-	return s.amendable && !slices.ContainsFunc(s.graph.formulas, ends)
+	return s.amendable && !s.isStarted()
 }
 
 // findPart notes whether s has a default and is only a part of an older field, and whether its fill is then idle.

@@ -34,7 +34,7 @@ func (w *write) groundOf(cells []Cell, base value.Diff) *Cell {
 // mergeOntoNothing merges a write that is on top with a slot that has no value, if that is known without a lens. It
 // reports whether it did.
 func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
-	if !w.isOnTop() {
+	if !w.isOnTop() || w.endsFormula(cells) {
 		return false
 	}
 	s, rule := w.slot, w.rule(w.slot, &w.from)
@@ -61,7 +61,7 @@ func (w *write) mergeOntoNothing(cells []Cell, diff value.Diff) bool {
 // then holds. An amendment may change that, so the fold merges the write with it. It reports whether the cell is now contested.
 func (w *write) contestNothing(cells []Cell, diff value.Diff) bool {
 	s := w.slot
-	if !w.isOnTop() || w.finerSum(cells, diff) != nil && w.lastOverwritten(cells, s) < 0 {
+	if !w.isOnTop() || w.endsFormula(cells) || w.finerSum(cells, diff) != nil && w.lastOverwritten(cells, s) < 0 {
 		return false
 	} else if i := w.lastOverwritten(cells, s); i >= 0 && (cells[i].Value != value.Null || cells[i].Merge != nil || cells[i].Slot == s.id) {
 		return false

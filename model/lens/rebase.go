@@ -49,7 +49,7 @@ func (w *write) parts(horizon uint32) (parts []Contest) {
 // isAdrift reports whether the write has missed nobody else's, and yet the cells do not show that the record holds its base.
 func (w *write) isAdrift(cells []Cell, diff value.Diff) bool {
 	isHeld := w.from.Launch == RetryLaunch && w.slot.hasPieces() // its device has carried on without it
-	if !isHeld && !w.op.followsPending() {
+	if !isHeld && !w.op.followsPending() || w.endsFormula(cells) {
 		return false
 	}
 	for i := len(cells) - 1; i >= 0 && cells[i].Position > w.from.Seen; i-- {

@@ -58,6 +58,9 @@ func (c *cutter) recut(whole string, parts, like []any) {
 		if cut[i] = rest; isLast {
 			cut[i] = strings.TrimSuffix(rest, next)
 		}
+		if cut[i] == "" && c.Pattern != nil {
+			cut[i] = nil
+		}
 		if clear(cut[i+1:]); agreed(cut) > agreed(parts) && c.join(cut) == whole {
 			copy(parts, cut)
 		}

@@ -102,7 +102,9 @@ type decision struct {
 	ruling        *ruling // nil unless the rules concern the run
 	unread        []rules.Key
 
-	mayRead bool // the run has paid to read the records that its first edit needs: see items.go
+	mayRead bool                 // the run has paid to read the records that its first edit needs: see items.go
+	aims    bool                 // its version has fields whose writes may need rewriting: see aim.go
+	settled map[lens.Target]bool // those that the run has written
 
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
 	repack     bool        // the run's bytes hold erased values, so they must not be stored even under patches
@@ -153,7 +155,8 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 		return NotRefused, nil
 	}
 	t := d.translator.Load()
-	if d.mayRead = isFirst && d.of.Prepaid && (t.ExtractsItems() || t.Hides(d.run.Version)); d.mayRead {
+	d.aims = t.Aims(d.run.Version)
+	if d.mayRead = isFirst && d.of.Prepaid && (t.ExtractsItems() || t.Hides(d.run.Version) || d.aims); d.mayRead {
 		if err := d.commit(); err != nil {
 			return 0, err
 		}
@@ -296,6 +299,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			if moves, written, fits, refusal = d.followItems(seq); refusal != NotRefused {
 				break
 			}
+			whole = append(whole, written...)
+			if written, refusal = d.aim(seq); refusal != NotRefused {
+				break
+			}
 			if whole = append(whole, written...); !fits {
 				code, reason = lens.TooLarge, unfollowedReason
 			} else if reason = d.trespass(); reason != "" {
@@ -369,6 +376,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.admitGuests(kept)
 			d.space.noteItemMoves(moves)
+			d.noteSettled(kept)
 			d.noteReplaced(kept, d.edit.Seen, markReplaced)
 			if d.ruling.accept(); altered {
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))

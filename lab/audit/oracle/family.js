@@ -147,10 +147,22 @@ export class Family {
   #merge(before, cell) {
     const set = (state, fact, value) => this.#set(state, { fact, value }, cell.horizon);
     const own = cell.fact;
-    const [base, ours] = [set(before, own, cell.base), set(before, own, cell.value)];
+    const isAsSeen = cell.rebased && same(before[own].value, cell.base);
+    const setLike = (state, value, onlyOdd) => {
+      const next = { ...state, [own]: held(value) };
+      for (const hop of routeOf(own).hops.filter(({ lens }) => lens.since <= cell.horizon)) {
+        const like = hop.to.map((fact) => next[fact].value);
+        const cuts = hop.lens.between && like.length > 1 && !isAsSeen;
+        this.#run(next, [
+          cuts ? { ...hop, run: (whole) => recut(hop, whole, like, onlyOdd) } : hop,
+        ]);
+      }
+      return next;
+    };
+    const base = setLike(before, cell.base, false);
+    const ours = setLike(base, cell.value, true);
     const fixed = this.facts.filter((fact) => !routeOf(own).marks.has(fact));
     let [after, kept] = [ours, base]; // `kept` is the base with what has been put back
-    const isAsSeen = cell.rebased && same(before[own].value, cell.base);
     const byItems = cell.rebased && Array.isArray(cell.value);
     if (byItems)
       after = set(before, own, changed(cell.base ?? [], before[own].value ?? [], cell.value));
@@ -180,6 +192,24 @@ export class Family {
 }
 
 const held = (value, untranslated = false) => ({ value, untranslated });
+
+/** Cuts a text in the way that agrees best with some parts, or only with parts that the lens would not have made. */
+function recut({ lens, run }, whole, like, onlyOdd) {
+  const join = (parts) => (run === lens.up ? lens.down : lens.up)(...parts)[0];
+  const isOdd = like.some((part) => part !== null) && !same(run(join(like)), like);
+  const empty = lens.older[0] === "accession" ? null : ""; // that lens has a pattern
+  const cuts = (pieces, count) => [
+    [pieces.join(lens.between) || empty, ...Array(count - 1).fill(null)],
+    ...pieces.slice(1).flatMap((_, i) => {
+      const first = pieces.slice(0, i + 1).join(lens.between) || null;
+      return count > 1 ? cuts(pieces.slice(i + 1), count - 1).map((rest) => [first, ...rest]) : [];
+    }),
+  ];
+  const agreed = (parts) => parts.filter((part, i) => part !== null && part === like[i]).length;
+  const better = (best, cut) => (agreed(cut) > agreed(best) && join(cut) === whole ? cut : best);
+  const all = onlyOdd && !isOdd ? [] : cuts(whole.split(lens.between), like.length);
+  return all.slice(0, 256).reduce(better, run(whole));
+}
 
 /** Returns the index of the former string that each is, or -1: first those that have not moved, then any in order. */
 function paired(items, former) {

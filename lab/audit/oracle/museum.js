@@ -168,7 +168,8 @@ export const LENSES = [
   [5, "mm", "cm", (mm, mmPerCm) => [mm / mmPerCm], (cm, mmPerCm) => [Math.trunc(cm * mmPerCm)]],
   [6, "mm", "um", (mm) => [mm * 1000], (um) => [Math.trunc(um / 1000)]],
 ].map(([since, older, newer, up, down]) => {
-  return { since, older: older.split(" "), newer: newer.split(" "), up, down };
+  const between = { maker: " / ", accession: "-", "given family": " " }[older]; // the parts of a text
+  return { since, older: older.split(" "), newer: newer.split(" "), up, down, between };
 });
 
 function stateOfRemark(text) {

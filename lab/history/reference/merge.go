@@ -233,7 +233,9 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if set.Base != nil && *set.Base != nil && !holds(t.slot(set.Slot).Type, *set.Base) {
 		set.Base = nil
 	}
-	adrift := set.Base != nil && t.isAdrift(c, *set.Base, onTop, met, from)
+	// The first write to a field that a formula starts is taken as it is. The server has checked its base.
+	starts := len(met) == 0 && slices.ContainsFunc(t.formulas, func(f formula) bool { return f.version <= c.slot.Version() && slices.Contains(marks, f.Slot) })
+	adrift := set.Base != nil && !starts && t.isAdrift(c, *set.Base, onTop, met, from)
 	if adrift {
 		m.carries = r.carries(t, table, c, *set.Base, met, from)
 	}
@@ -250,11 +252,11 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		if !t.clashes(t.rule(c.slot, from), c.slot, *set.Base, met[len(met)-1].value, set.Value) {
 			m.rivals = nil
 		}
-	} else if set.Base != nil && onTop && t.mergeOntoNothing(c, table, *set.Base, met, from) {
+	} else if set.Base != nil && onTop && !starts && t.mergeOntoNothing(c, table, *set.Base, met, from) {
 		m.rivals = nil
 	} else if set.Base != nil && len(met) == 0 && then.finerSum(c, *set.Base, met, from) != nil {
 		t.contest(c, *set.Base, met, []*cell{then.finerSum(c, *set.Base, met, from)}, from)
-	} else if set.Base != nil && onTop && len(m.rivals) == 0 && t.meetsNothing(c, *set.Base, met) {
+	} else if set.Base != nil && onTop && !starts && len(m.rivals) == 0 && t.meetsNothing(c, *set.Base, met) {
 		c.base, c.horizon = *set.Base, max(from.Latest, from.Version)
 		c.contested = map[schema.Slot]schema.MergeRule{c.slot: t.rule(c.slot, from)}
 	} else if set.Base != nil && len(met) > 0 && (onTop || then.finerSum(c, *set.Base, met, from) != nil) {
@@ -280,7 +282,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 		}
 		before := r.fold(t, table)
-		after, saw := maps.Clone(before), t.writeWithin(before, c.slot, c.base, c.horizon)
+		after, saw := maps.Clone(before), t.writeLike(before, c, c.base, false)
 		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, before, after) }
 		before = maps.Clone(before) // the record's own goes on to hold c
 		m.mistaken = func(lost *cell) bool {

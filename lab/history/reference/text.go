@@ -154,7 +154,11 @@ func cuts(l *schema.TextLens, whole string, count int) (all [][]any) {
 		if isLast {
 			rest = strings.TrimSuffix(rest, next)
 		}
-		all = append(all, slices.Concat(start, []any{rest}, make([]any, count-len(start)-1)))
+		last := []any{rest}
+		if rest == "" && l.Pattern != nil {
+			last[0] = nil
+		}
+		all = append(all, slices.Concat(start, last, make([]any, count-len(start)-1)))
 		pieces := strings.Split(rest, next)
 		for n := 1; n < len(pieces) && !isLast && next != "" && len(all) < 256; n++ {
 			var part any

@@ -495,9 +495,14 @@ class Write {
     return last ? [last] : this.finerSum(base);
   }
 
+  /** Reports whether the write is the first to a slot that a formula starts. The server has checked its base. */
+  private endsFormula(): boolean {
+    return this.node.started && lastOverwritten(this.cells, this.node) < 0;
+  }
+
   /** Merges a write that is on top with a slot that has no value, if that is known without a lens. */
   private mergeOntoNothing(diff: Diff): boolean {
-    if (!this.isOnTop()) return false;
+    if (!this.isOnTop() || this.endsFormula()) return false;
     const { cells, cell, node } = this;
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff)];
     const isEmpty = last
@@ -519,7 +524,7 @@ class Write {
    */
   private contestNothing(diff: Diff): boolean {
     const { rules, cells, cell, node, from } = this;
-    if (!this.isOnTop()) return false;
+    if (!this.isOnTop() || this.endsFormula()) return false;
     const [last, base] = [cells[lastOverwritten(cells, node)], this.baseOf(diff) ?? null];
     if (last && (last.value !== null || last.contested || last.with || last.slot === node.slot))
       return false;
@@ -536,7 +541,7 @@ class Write {
     const { cells, node, from } = this;
     // The device of a held edit has carried on without it.
     const isHeld = from.launch === RETRY_LAUNCH && hasPieces(node);
-    if (!isHeld && !followsPending(this.op)) return false;
+    if ((!isHeld && !followsPending(this.op)) || this.endsFormula()) return false;
     const isMissed = (s: Stamp) =>
       !isHeld || s.subject !== from.subject || s.author !== from.author;
     for (let i = cells.length; i-- > 0 && cells[i].position > from.seen;) {

@@ -29,6 +29,8 @@ export interface SlotNode {
   part: boolean;
   /** Whether, besides, that field starts empty and this slot starts with its default. */
   idle: boolean;
+  /** Whether a formula gives it its value until it is written. */
+  started: boolean;
   /** Whether a table has it among its conditions. */
   condition: boolean;
   /** Whether some version shows it as a field. */
@@ -121,7 +123,12 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
     plot(node, edges);
     if (node.def.type.of) node.approaches = approaches(node, edges);
   }
-  for (const node of nodes.values()) if (node.def.default !== undefined) findPart(node);
+  const formulas = versions.flatMap((version) => version.formulas ?? []);
+  for (const node of nodes.values()) {
+    const next = node.slot - (node.slot % MAX_SLOTS) + MAX_SLOTS;
+    node.started = formulas.some(({ slot }) => slot < next && node.marks.has(slot));
+    if (node.def.default !== undefined) findPart(node);
+  }
   return nodes;
 }
 
@@ -136,6 +143,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     amendable: false,
     part: false,
     idle: false,
+    started: false,
     condition: false,
     shown: false,
     origin: slot,
@@ -214,13 +222,11 @@ export function cross({ from, to, run }: Hop): void {
  * version 2 creates has to say 5. Any lens but an alter can be amended, so the default of a field that
  * it produces is written even if the lens gives that value today.
  */
-export function fillOf(node: SlotNode, formulas: readonly { slot: Slot }[]): Value | undefined {
+export function fillOf(node: SlotNode): Value | undefined {
   const { def, initial, altered, amendable, route } = node;
   const fallback = def.default ?? null;
   if (fallback !== null) {
-    const next = node.slot - (node.slot % MAX_SLOTS) + MAX_SLOTS;
-    const endsFormula = formulas.some(({ slot }) => slot < next && node.marks.has(slot));
-    const mayChange = amendable && !endsFormula;
+    const mayChange = amendable && !node.started;
     return mayChange || !equal(fallback, initial) ? fallback : undefined;
   }
   if (def.required) return undefined;

@@ -106,7 +106,7 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
     const node = nodes.get(slot)!;
     const field = { path, keys: path.split("."), slot, def: node.def, node, hidden };
     // With its value as its base, a default is left out if the record turns out to exist.
-    const value = hidden || table.part ? undefined : fillOf(node, formulas.all);
+    const value = hidden || table.part ? undefined : fillOf(node);
     if (value !== undefined) fills.set(slot, { slot, value, base: makeDiff(value, value) });
     bySlot.set(slot, field);
     return field;

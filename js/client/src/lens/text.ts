@@ -38,7 +38,7 @@ export function recut(lens: TextLens, whole: string, like: Parts, onlyOdd: boole
     left--;
     const [next, isLast] = [literal(start.length + 1), start.length + 1 === like.length];
     const end = isLast && rest.endsWith(next) ? rest.length - next.length : rest.length;
-    const parts = [...start, rest.slice(0, end)];
+    const parts = [...start, rest.slice(0, end) || (lens.pattern ? null : "")];
     const cut = like.map((_, i) => parts[i] ?? null);
     if (agreed(cut) > agreed(best) && join(cut) === whole) best = cut;
     if (isLast || !next) return;

@@ -1,0 +1,111 @@
+package space
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// shows checks a field of an inspection at version 2, and how many conflicts the space shows.
+func (d depot) shows(name, want string, conflicts int) {
+	d.t.Helper()
+	d.view(crew, func(v *View) {
+		t := d.translator.Load()
+		doc, _ := t.Get(2, "inspections", "j", v)
+		if got, told := fmt.Sprint(doc[name]), len(t.Unmerged(slices.Collect(v.Conflicts(0))...)); got != want || told != conflicts {
+			d.t.Fatalf("%s is %s with %d conflicts, want %s with %d", name, got, told, want, conflicts)
+		}
+	})
+}
+
+func TestAWriteOnTopChangesTheValueThatItsFieldStartsFrom(t *testing.T) {
+	for _, c := range []struct {
+		old, field       string
+		start, one, both any
+		onlySecond       string
+	}{
+		{"int", "type: int, merge: sum", 44, 50, 51, "45"},
+		{"string", "type: string, merge: text", "Main valve", "Old Main valve", "Old Main valve north", "Main valve north"},
+		{"{type: array, of: string}", "type: array, of: string, merge: set", []any{"a"}, []any{"a", "b"}, []any{"a", "b", "c"}, "[a c]"},
+		{"{type: array, of: string}", "type: array, of: string", []any{"a"}, []any{"a", "b"}, []any{"a", "b", "c"}, "[a c]"},
+	} {
+		d := depot{startYardOf(t, "{create: inspections, fields: {old: "+c.old+"}}", "{add: inspections.new, from: old, "+c.field+"}")}
+		d.send(office, crew, d.edit(crew, op("create", "inspections", "j", map[string]any{"old": c.start})))
+		write := func(from, to any) lens.NamedOp {
+			named := change("j", map[string]any{"new": to})
+			named.Base = map[string]any{"new": from}
+			return named
+		}
+		first, second := d.lowered(write(c.start, c.one), change("none", nil)), onTopOf(1, d.lowered(write(c.one, c.both)))
+		if d.sendNew(ana, first) != lens.RecordMissing || d.sendNew(ana, second) != "" {
+			t.Fatal("only the first edit should be rejected")
+		}
+		d.send(office, crew, d.edit(crew, change("j", map[string]any{"old": nil}))) // which it no longer follows
+		d.shows("new", c.onlySecond, 0)
+	}
+}
+
+func TestARetriedWriteToAFieldThatStartsFromAnotherIsWhole(t *testing.T) {
+	d := depot{startYardOf(t, "{create: inspections, fields: {stock: int}}", "{add: inspections.left, type: int, from: stock, merge: sum}")}
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "j", map[string]any{"stock": 44})))
+	named := change("j", map[string]any{"left": 51})
+	named.Base = map[string]any{"left": 44}
+	edit := d.lowered(named)
+	edit.Ops = d.translator.Load().Again(edit.Ops, 2, 7)
+	for _, w := range []Writer{ana, bo} {
+		d.sendNew(w, edit)
+		d.shows("left", "51", 0)
+	}
+}
+
+func TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst(t *testing.T) {
+	posting := func(kind, id string, set map[string]any) lens.NamedOp {
+		if kind == "create" {
+			set["job"] = "j"
+		}
+		return op(kind, "postings", id, set)
+	}
+	york, ends := posting("create", "a", map[string]any{"site": "York", "current": true}), posting("update", "a", map[string]any{"current": false})
+	bath := posting("create", "b", map[string]any{"site": "Bath", "current": true})
+	past, resumes := posting("create", "c", map[string]any{"site": "Ely", "current": false}), posting("update", "c", map[string]any{"current": true})
+	for name, c := range map[string]struct {
+		seen, unseen []lens.NamedOp
+		value        any
+		conflicts    int
+		sites        string // of all the rows, by id
+	}{
+		"a row is added":            {nil, []lens.NamedOp{bath}, "Hull", 1, "[Hull]"},
+		"a row takes its place":     {[]lens.NamedOp{york}, []lens.NamedOp{ends, bath}, "Hull", 1, "[York Hull]"},
+		"the write clears it":       {[]lens.NamedOp{york}, []lens.NamedOp{ends, bath}, nil, 1, "[York]"},
+		"its row is ended":          {[]lens.NamedOp{york}, []lens.NamedOp{ends}, "Hull", 1, "[Hull]"},
+		"an older row is resumed":   {[]lens.NamedOp{past}, []lens.NamedOp{resumes}, "Hull", 0, "[Ely Hull]"},
+		"a row is added behind its": {[]lens.NamedOp{york}, []lens.NamedOp{bath}, "Hull", 0, "[Hull Bath]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := depot{startYardOf(t, "{create: inspections}, {create: postings, fields: {job: string, site: string, current: bool}}",
+				"{embed: postings, into: inspections, parent: job}, {filter: inspections.postings, where: current == true}, {unwrap: inspections.postings, field: site, into: site}")}
+			d.send(office, crew, d.edit(crew, append([]lens.NamedOp{op("create", "inspections", "j", nil)}, c.seen...)...))
+			var edit wire.Edit
+			d.view(crew, func(v *View) {
+				ops := must.Get(d.translator.Load().ResolveIn(2, []lens.NamedOp{change("j", map[string]any{"site": c.value})}, v, false))
+				d.check(edit.Decode(string((&wire.Edit{Seen: v.head, Ops: ops}).Append(nil))))
+			})
+			d.gets("", office, crew, d.edit(crew, c.unseen...))
+			d.sendNew(ana, edit)
+			d.shows("site", fmt.Sprint(c.value), c.conflicts)
+			d.view(crew, func(v *View) {
+				var sites []any
+				for _, row := range d.translator.Load().List(1, "postings", v) {
+					sites = append(sites, row["site"])
+				}
+				if fmt.Sprint(sites) != c.sites {
+					t.Errorf("the rows have %v, want %s", sites, c.sites)
+				}
+			})
+		})
+	}
+}

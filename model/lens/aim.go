@@ -1,0 +1,206 @@
+package lens
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Two kinds of field hold a value that no cell of their record does, so that [Translator.Apply] cannot find it. A server
+// therefore aims a write to one before it logs it, as it relocates an item. The log still has only ordinary ops.
+//
+//   - A field may start from a formula. Say that it shows 44, that Ana makes it 50 and then 51, and that her first edit is
+//     rejected. Her second must add 1 to the formula's value, so an op that writes 44 is put before it.
+//   - A field may show the first item of a list. If another item has become the first unseen, a write must go to that one, or
+//     else make its own item the first again.
+
+// Aims reports whether a version has a field of either kind.
+func (t *Translator) Aims(version uint32) bool {
+	v := t.catalog.Version(version)
+	return v != nil && slices.ContainsFunc(v.Tables, func(table schema.Table) bool {
+		return table.List != nil && table.List.Form == schema.AsFirst || len(t.shape(version, table.Identity()).formulas) > 0
+	})
+}
+
+// isStarted reports whether a formula gives the slot its value until it is written.
+func (s *slot) isStarted() bool {
+	return slices.ContainsFunc(s.graph.formulas, func(f *formula) bool { return f.Slot.Version() <= s.id.Version() && s.sets(f.slot) })
+}
+
+// endsFormula reports whether the write is the first to a slot that a formula starts. Its base then counts as the slot's value.
+func (w *write) endsFormula(cells []Cell) bool {
+	return w.slot.isStarted() && w.lastOverwritten(cells, w.slot) < 0
+}
+
+// needsGround reports whether a set is a difference from a base that its slot's formula may not give.
+func (t *Translator) needsGround(op *Op, set *Set, from *Origin) bool {
+	w := write{Translator: t, slot: t.slot(set.Slot), op: op, from: *from}
+	if w.slot == nil || set.Base == "" || op.Kind == Create && set.IsFill() || !w.slot.isStarted() {
+		return false
+	}
+	return w.slot.hasPieces() && from.Launch == RetryLaunch ||
+		op.followsPending() && (w.slot.hasPieces() || t.rule(w.slot, from) != Last || len(w.parts(w.horizon())) > 0)
+}
+
+// firstOf returns the table of an op, if its version shows those records only as the first item of a list.
+// An HTTP writer can also name any item by its id, so only its creates count.
+func (t *Translator) firstOf(op *Op, from *Origin) *shape {
+	if from.Launch == 0 && op.Kind != Create && op.Repeats() == 0 {
+		return nil
+	} else if all := t.shapesOf(from.Version, op.Table); len(all) == 1 && all[0].List != nil && all[0].List.Form == schema.AsFirst && op.Kind != Restore {
+		return all[0]
+	}
+	return nil
+}
+
+// A Target is a slot of a record, or with no slot the record itself.
+type Target struct {
+	Table, Slot schema.Slot
+	ID          string
+}
+
+// Targets returns what [Translator.Aim] would have to look at. It reads no record. missed says that the space has
+// edits of others which the author had not seen.
+func (t *Translator) Targets(ops []Op, from *Origin, missed bool) (targets []Target) {
+	for i := range ops {
+		op := &ops[i]
+		if t.firstOf(op, from) != nil && (missed || op.Repeats() != 0) {
+			targets = append(targets, Target{Table: op.Table, ID: op.ID})
+		}
+		for j := range op.Sets {
+			if t.needsGround(op, &op.Sets[j], from) {
+				targets = append(targets, Target{op.Table, op.Sets[j].Slot, op.ID})
+			}
+		}
+	}
+	return targets
+}
+
+// Aim returns an edit's ops as they should be logged, or nil if that is as they are.
+func (t *Translator) Aim(ops []Op, from *Origin, space Space) []Op {
+	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
+	for _, op := range ops {
+		aimed := []Op{op}
+		_ = d.look() // it has a space
+		if list := t.firstOf(&op, from); list != nil {
+			if instead := d.aimAtFirst(list, op, from); instead != nil {
+				aimed, changed = instead, true
+			}
+		}
+		if ground := d.ground(&aimed[0], from); len(ground.Sets) > 0 {
+			d.ops, changed = append(d.ops, ground), true
+		}
+		d.ops = append(d.ops, aimed...)
+	}
+	if !changed {
+		return nil
+	}
+	return d.ops
+}
+
+// ground returns an op that writes what the formulas give, to each slot for which the base of another op says otherwise.
+func (d *draft) ground(op *Op, from *Origin) Op {
+	ground, of := Op{Kind: Update, Table: op.Table, ID: op.ID}, subject{op.ID, d.Record(op.Table, op.ID), d}
+	for _, set := range op.Sets {
+		if s := d.slot(set.Slot); of.Status() == Live && d.needsGround(op, &set, from) && d.lastOverwritten(of.Cells, s) < 0 {
+			present, _ := value.Encode(d.values(s.graph.newReading(s), of)[0]) // it came from a fold
+			if present != set.Base.Apply(set.Value) {
+				ground.Sets = append(ground.Sets, Set{Slot: s.id, Value: present, Base: value.MakeDiff(present, present)})
+			}
+		}
+	}
+	return ground
+}
+
+// aimAtFirst returns the ops that take the place of one on an item which its author saw as the first of a list, or nil if it stands.
+func (d *draft) aimAtFirst(list *shape, op Op, from *Origin) []Op {
+	of := subject{op.ID, d.Record(op.Table, op.ID), d}
+	parent, isNamedAsFirst := firstIDsParent(list, op.ID)
+	if link, ok := op.find(list.Link.Slot); ok {
+		parent = link.Text()
+	} else if of.Status() != Missing {
+		parent = of.Text(list.Link.Slot)
+	}
+	if of.Status() == Deleted || of.Status() == Live && of.Text(list.Link.Slot) != parent {
+		return nil
+	}
+	items := d.items(list, parent, d)
+	isListed := slices.ContainsFunc(items, func(other item) bool { return other.id == op.ID })
+	hasMoved := func(r *Record) bool {
+		return r != nil && slices.ContainsFunc(r.Cells, func(c Cell) bool { return !from.saw(&c.Stamp, op.Follows) && d.places(list, c.Slot) })
+	}
+	isRaced := op.Repeats() != 0 || hasMoved(of.Record) || len(items) > 0 && hasMoved(items[0].Record)
+	if !isRaced || len(items) > 0 && items[0].id == op.ID || of.Status() == Missing && !isNamedAsFirst && op.Kind != Create {
+		return nil
+	}
+	if from.Launch == 0 && op.Kind == Create && !isNamedAsFirst {
+		return nil
+	} else if op.Kind == Create && of.Status() == Live {
+		op.Kind, op.Sets = Update, WithoutFills(op.Sets)
+	}
+	// The write meets all that a new item holds, so both sides are told. It would replace an older item's values in silence.
+	isNew := len(items) > 0 && hasMoved(items[0].Record) && items[0].Born/MaxOps > from.Seen
+	if isNew && len(list.lists) == 0 && (op.Kind != Create || isNamedAsFirst) {
+		aimed := Op{Kind: Update, Table: op.Table, ID: items[0].id, Follows: op.Follows}
+		if op.Kind == Delete {
+			if aimed.Kind = Delete; isListed {
+				return []Op{aimed, op}
+			}
+			return []Op{aimed}
+		}
+		aimed.Sets = slices.DeleteFunc(slices.Clone(op.Sets), func(set Set) bool {
+			f := list.bySlot[set.Slot]
+			return f == nil || !slices.Contains(list.fields, f) || op.Kind == Create && (set.IsFill() || slices.Contains(list.fills, set))
+		})
+		return []Op{aimed}
+	} else if op.Kind == Delete || op.Kind == Update && of.Status() == Missing {
+		return nil
+	}
+	op.Sets = slices.Clone(op.Sets)
+	add := func(set Set) {
+		if _, given := op.find(set.Slot); !given {
+			op.Sets = append(op.Sets, set)
+			slices.SortFunc(op.Sets, func(a, b Set) int { return int(a.Slot) - int(b.Slot) })
+		}
+	}
+	for _, set := range list.fills {
+		if op.Kind == Update && !isListed && set.Base == "" { // what the conditions ask for
+			add(set)
+		}
+	}
+	if len(items) > 0 && positionBefore(items[0].position) != "" {
+		position, _ := value.Encode(positionBefore(items[0].position))
+		add(Set{Slot: list.List.Order, Value: position})
+	}
+	return []Op{op}
+}
+
+// places reports whether a write to a slot may change whether a list has the record, or where.
+func (t *Translator) places(list *shape, id schema.Slot) bool {
+	return id == list.Link.Slot || id == list.List.Order || slices.ContainsFunc(list.conditions, func(c schema.Condition) bool {
+		f := t.slot(c.Slot).condition
+		return f != nil && f.reads(t.slot(id))
+	})
+}
+
+// firstIDsParent returns the parent for which [firstID] may have made an id.
+func firstIDsParent(list *shape, id string) (parent string, ok bool) {
+	at := strings.LastIndex(id, derivedMark)
+	if stem, _, _ := strings.Cut(id[at+1:], "-"); at < 0 || stem != strconv.Itoa(int(list.Slot)) {
+		return "", false
+	}
+	return id[:at], true
+}
+
+// positionBefore returns a position of the same length that comes before another, or "" if there is none.
+func positionBefore(position string) string {
+	for i := len(position) - 1; i > 0; i-- {
+		if digit := strings.LastIndexFunc(bornDigits, func(r rune) bool { return byte(r) < position[i] }); digit >= 0 {
+			return position[:i] + bornDigits[digit:digit+1] + strings.Repeat("z", len(position)-i-1)
+		}
+	}
+	return ""
+}
