@@ -182,8 +182,9 @@ class Device {
     this.options = options;
   }
 
-  /** Closes the app if it runs, and starts it on the same storage. */
-  async launch() {
+  /** Closes the app if it runs, and starts it on the same storage, perhaps as another version. */
+  async launch(schema = this.options.schema) {
+    this.options.schema = schema;
     await this.db?.close();
     this.db = await open({ ...this.options, WebSocket: this.socketClass() });
   }

@@ -199,7 +199,8 @@ for (const space of SPACES) {
       );
 }
 if (opt.keep)
-  for (const space of SPACES) fs.writeFileSync(`${w.dir}/${space}.log`, await c.cli("log", space));
+  for (const space of SPACES)
+    fs.writeFileSync(`${w.dir}/${space}.log`, await c.cli("log", space, "--json", "--bases"));
 log("server", { views, conflicts });
 for (const line of internalErrors()) log("wrong", { wrong: ["D68", "an internal error", line] });
 process.exit(report(check(load(`${w.dir}/record`))));
