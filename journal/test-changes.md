@@ -288,3 +288,5 @@ Nobody else has checked these yet. They come with [a corrected key](bugs/correct
 |---|---|
 | The vector "a key leaves no doubt" replaces a whole photo, where it changed only the photo's key | It had expected the bug. Its old write is now in the vector "or if the array has been extracted", which expects a conflict |
 | The reference allows a doubt for a write with no base behind a lens that has a key | Such a conflict is now stored, and judged when it is read |
+
+`lab/bugs/world.js` can now start its node with auth, and send a request to another space or with a token. Its defaults are as before, and no test's expectation has changed.

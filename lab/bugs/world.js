@@ -38,9 +38,14 @@ export class World {
   devices = [];
   seqs = new Map();
 
-  /** Starts one node, and publishes a version for each list of steps. */
-  static async start(versions) {
+  /** Starts one node, and publishes a version for each list of steps. With `auth` it asks for tokens, and an admin's is the default. */
+  static async start(versions, { auth } = {}) {
     const world = new World();
+    if (auth) {
+      world.key = join(world.dir, "key");
+      world.run("token", "keygen", world.key);
+      world.admin = world.token("ops", "--admin");
+    }
     fs.mkdirSync(world.files);
     await world.serve();
     worlds.add(world);
@@ -50,6 +55,7 @@ export class World {
 
   async serve() {
     const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false"];
+    if (this.key) flags.push("--auth-key", `${this.key}.pub`);
     this.node = spawn(BIN, ["dev", ...flags, "--dir", join(this.dir, "cluster")], {
       stdio: ["ignore", "pipe", "ignore"],
     });
@@ -80,7 +86,11 @@ export class World {
   }
 
   cli(...args) {
-    return this.run(...args, "--url", this.url);
+    return this.run(...args, "--url", this.url, ...(this.admin ? ["--token", this.admin] : []));
+  }
+
+  token(subject, ...grants) {
+    return this.run("token", "--key", this.key, "--subject", subject, ...grants);
   }
 
   /** Writes a version's file. Each step is a line of YAML, or an object. */
@@ -109,11 +119,11 @@ export class World {
   }
 
   /** Returns the answer to a request about the space, or nothing for a 404. */
-  async http(path, body) {
-    const reply = await fetch(
-      `${this.url}/v1/spaces/${SPACE}/${path}`,
-      body && { method: "POST", body: show(body) },
-    );
+  async http(path, body, { space = SPACE, token = this.admin } = {}) {
+    const reply = await fetch(`${this.url}/v1/spaces/${space}/${path}`, {
+      headers: token ? { authorization: `Bearer ${token}` } : {},
+      ...(body && { method: "POST", body: show(body) }),
+    });
     const answer = await reply.json();
     return reply.status === 404 ? undefined : answer;
   }
@@ -139,14 +149,18 @@ export class World {
   }
 
   /** Makes one edit over HTTP, and returns its verdict. */
-  async post(version, ops, { writer = "office", ...more } = {}) {
+  async post(version, ops, { writer = "office", space, token, ...more } = {}) {
     const seq = (this.seqs.get(writer) ?? 0) + 1;
     this.seqs.set(writer, seq);
-    const answer = await this.http("edits", {
-      version,
-      writer,
-      edits: [{ seq, ops: [ops].flat(), ...more }],
-    });
+    const answer = await this.http(
+      "edits",
+      {
+        version,
+        writer,
+        edits: [{ seq, ops: [ops].flat(), ...more }],
+      },
+      { space, token },
+    );
     return answer.verdicts[0];
   }
 
