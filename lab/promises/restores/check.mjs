@@ -3,7 +3,7 @@
 //     node lab/promises/restores/check.mjs KEPT/record [--all]
 import fs from "node:fs";
 import { isDeepStrictEqual } from "node:util";
-import { editsOf, judge, plain, SPACES, VERSIONS } from "./model.mjs";
+import { editsOf, judge, plain, recordOf, SPACES, VERSIONS } from "./model.mjs";
 
 export function load(dir) {
   const lines = fs
@@ -43,13 +43,20 @@ export function check(record) {
     if (!fair) wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
   }
 
+  // A device shows what it can of a pending edit that is bound to be rejected, so that edit's record is not judged meanwhile.
+  const doomed = new Set([
+    ...[...of("read"), ...of("final")].flatMap((x) => x.rejected.map(([key]) => key)),
+    ...of("retry").flatMap((x) => x.keys),
+  ]);
   // At every moment, and after every kill, a device shows each edit that it has saved, or holds it in a queue.
   for (const x of of("read")) {
     const where = `${x.a} v${x.v} at ${x.t}`,
       queued = [...x.pending, ...x.setAside, ...x.rejected.map(([key]) => key)],
       held = new Set([...queued, ...x.marks]);
+    const unsure = x.pending.filter((key) => doomed.has(key)).map((key) => edits.get(key));
     for (const [promise, kind, detail, space] of x.wrongs)
-      wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
+      if (!unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`)))
+        wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
       if (!mobile(key))

@@ -61,9 +61,7 @@ function read(more) {
     ...queues(),
     ...more,
     marks: all.flatMap(([, x]) => x.marks.map((m) => m.id).filter((id) => id.startsWith(`${a}-`))),
-    wrongs: all.flatMap(([space, x]) =>
-      judge(v, x, db.pending.map(keyOf)).map((wrong) => [...wrong, space]),
-    ),
+    wrongs: all.flatMap(([space, x]) => judge(v, x).map((wrong) => [...wrong, space])),
   });
 }
 

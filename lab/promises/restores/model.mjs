@@ -143,12 +143,14 @@ export function choose({ a, key, v, s, r, tick }) {
   ])();
 }
 
+export const recordOf = (c, id) => `${c === "alarms" ? "extras" : c}/${id}`;
+
 // The edits of a view, by the record that they wrote.
 export function editsOf(view) {
   const byRecord = new Map();
   for (const mark of view.marks) {
     const e = { ...JSON.parse(mark.what), key: mark.id },
-      name = `${e.c === "alarms" ? "extras" : e.c}/${e.id}`;
+      name = recordOf(e.c, e.id);
     byRecord.set(name, [...(byRecord.get(name) ?? []), e]);
   }
   return byRecord;
@@ -161,16 +163,14 @@ export function plain(v, c, rec) {
   return c === "alarms" ? { ...rec, kind: "alarm" } : rec;
 }
 
-// Lists what is wrong with one space as version `v` shows it, as [promise, kind, detail].
-// A pending create may yet be rejected, so it does not say on which side of a partition its record belongs.
-// Nor does a pending update say that its record exists.
-export function judge(v, view, pending = []) {
+// Lists what is wrong with one space as version `v` shows it, as [promise, kind, detail]. A detail begins with the record's name.
+export function judge(v, view) {
   const wrongs = [],
     byRecord = editsOf(view),
     shown = new Set();
   for (const c of collections(v).filter((name) => name !== "marks"))
     for (const stored of view[c]) {
-      const name = `${c === "alarms" ? "extras" : c}/${stored.id}`,
+      const name = recordOf(c, stored.id),
         rec = plain(v, c, stored),
         edits = byRecord.get(name) ?? [],
         wrong = (promise, kind, detail) => wrongs.push([promise, kind, `${name}: ${detail}`]),
@@ -223,8 +223,7 @@ export function judge(v, view, pending = []) {
         const sides = edits.flatMap((e) => e.side ?? []);
         if (c !== "drugs" && !sides.includes(rec.kind))
           wrong("P2", "a record is on a side that nobody chose", rec.kind);
-        const decided = !edits.some((e) => e.side && pending.includes(e.key));
-        if (decided && rec.id[0] === "p" && sides.some((side) => side !== rec.kind))
+        if (rec.id[0] === "p" && sides.some((side) => side !== rec.kind))
           wrong(
             "P1",
             "a create took a record from the other side",
@@ -234,11 +233,7 @@ export function judge(v, view, pending = []) {
     }
   const needed = [...byRecord.keys(), ...view.orders.map((o) => `customers/${o.customer_id}`)];
   for (const name of new Set(needed))
-    if (
-      !shown.has(name) &&
-      !byRecord.get(name)?.every((e) => pending.includes(e.key)) &&
-      !name.startsWith(v > 1 ? "drugs/" : "customers/")
-    )
+    if (!shown.has(name) && !name.startsWith(v > 1 ? "drugs/" : "customers/"))
       wrongs.push([
         "D1",
         "a record is missing beside the marks of its edits",
