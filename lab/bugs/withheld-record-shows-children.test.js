@@ -1,6 +1,6 @@
 // Promised (docs/moves.md): a device shows one copy of a moved record, and withholds the new copy until its own edits have caught up.
 //
-// A job moves while Ana has a pending edit to it, and the new crew adds a reading to it.
+// A job moves twice while Ana has a pending edit to it, and the new crew adds a reading to it.
 // Her device withholds the job, but shows that reading, which refers to a job that she cannot find.
 import assert from "node:assert";
 import { knownBug, show, SPACE, World } from "./world.js";
@@ -13,14 +13,16 @@ knownBug("a device that withholds a moved record withholds its new children too"
     ],
   ]);
   const spaces = [SPACE, "g:new"];
-  const [ana, bo] = [await w.device(1, spaces), await w.device(1, spaces)];
+  const [ana, bo] = [await w.device(1, spaces), await w.device(1, [...spaces, "g:depot"])];
   await ana.s.jobs.create({ id: "j" });
   await w.settle();
 
   // She can hear the server, but nothing of hers gets through.
   for (const socket of ana.sockets) socket.send = () => {};
   await ana.s.jobs.update("j", { name: "Pump" });
-  await bo.s.jobs.move("j", "g:new");
+  await bo.s.jobs.move("j", "g:depot");
+  await bo.db.space("g:depot").jobs.update("j", { name: "Valve" });
+  await bo.db.space("g:depot").jobs.move("j", "g:new");
   await bo.db.transact("g:new", ({ jobs, readings }) => {
     readings.create({ id: "r", job: "j" });
     jobs.create({ id: "last" });
