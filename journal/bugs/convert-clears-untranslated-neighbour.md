@@ -2,10 +2,10 @@
 
 **How it showed.** One `convert` turned the texts `width` and `height` into numbers. An old app wrote the width "about 3", which the new version reads as null and marks untranslated. A new app then wrote only the height. The old app's width became null, with no conflict.
 
-**Cause.** Not yet known.
+**Cause.** A write to one side of a lens computes every field of the other again. The old width was computed from the null that stood for its own text.
 
-**Fix.** None yet.
+**Fix.** In the fold, an untranslated field remembers the inputs of the lens that left it so. On the way back, a field that would be computed only from such fields becomes what it was. That holds in both directions and through several lenses. Nothing more is stored or kept from pruning, since the field depended on those inputs already.
 
-**Test.** `lab/bugs/convert-clears-untranslated-neighbour.test.js`, which is expected to fail.
+**Test.** "a write to one field leaves an untranslated neighbour" in `spec/vectors/lenses/convert.yaml`.
 
 **Cost.** None.

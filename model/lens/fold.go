@@ -15,7 +15,23 @@ type state struct {
 	value any
 	// untranslated is set if a lens failed on the way to this value.
 	untranslated bool
+	// crossing is, if it is untranslated, the run of a hop that left it so. It plays no part in comparing states.
+	crossing *crossing
 }
+
+// A crossing is a hop and the states of its inputs. The way back can then return what a lens could not carry across.
+type crossing struct {
+	hop    *hop
+	inputs []state
+}
+
+// equal reports whether two states have the same value and flag.
+func (s state) equal(other state) bool {
+	return s.untranslated == other.untranslated && same(s.value, other.value)
+}
+
+// returnsBy reports whether s was left untranslated by the hop that h undoes.
+func (s state) returnsBy(h *hop) bool { return s.crossing != nil && s.crossing.hop == h.back }
 
 // A step is one thing that the fold must do: run a hop, or else set a slot to a cell's value.
 type step struct {
@@ -126,18 +142,53 @@ func (f *fold) run(h *hop) {
 		untranslated = untranslated || from.untranslated
 	}
 	h.run(f.in, f.out)
+	var crossed *crossing
 	for i, s := range h.to {
-		to := state{f.out[i], untranslated}
+		to := state{value: f.out[i]}
+		if untranslated {
+			if earlier := f.returned(h, i); earlier != nil {
+				f.states[s.index] = earlier.inputs[i]
+				continue
+			}
+			to.untranslated = f.taints(h, i)
+		}
 		if standIn, ok := to.value.(fellBack); ok {
-			to = state{standIn.value, true}
+			to = state{value: standIn.value, untranslated: true}
 		} else if to.value != nil && !fits(&s.def.Type, to.value) {
-			to = state{nil, true}
+			to = state{untranslated: true}
 		}
 		if to.value == nil {
 			to.value = s.fallback.Decode()
 		}
+		if to.untranslated {
+			if crossed == nil {
+				crossed = &crossing{hop: h}
+				for _, input := range h.from {
+					crossed.inputs = append(crossed.inputs, f.states[input.index])
+				}
+			}
+			to.crossing = crossed
+		}
 		f.states[s.index] = to
 	}
+}
+
+// returned returns the crossing from which an output of h takes its state, if all that it reads was left untranslated on
+// the way here. So a write to a height does not replace a width that the same convert could not translate.
+func (f *fold) returned(h *hop, output int) *crossing {
+	reads := h.reads[output]
+	if len(reads) == 0 || slices.ContainsFunc(reads, func(s *slot) bool { return !f.states[s.index].returnsBy(h) }) {
+		return nil
+	}
+	return f.states[reads[0].index].crossing
+}
+
+// taints reports whether the inputs of h make one of its outputs untranslated.
+func (f *fold) taints(h *hop, output int) bool {
+	return slices.ContainsFunc(h.from, func(s *slot) bool {
+		input := f.states[s.index]
+		return input.untranslated && (!input.returnsBy(h) || slices.Contains(h.reads[output], s))
+	})
 }
 
 // fits reports whether v, which is not null, is a value of type t.

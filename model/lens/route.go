@@ -27,6 +27,8 @@ type edge struct{ up, down *hop }
 type hop struct {
 	from, to []*slot
 	run      function
+	back     *hop                // is the lens in the other direction
+	reads    [][]*slot           // for each output, the inputs from which it is computed
 	sources  []*slot             // for each output, the one input from which it is computed, or nil if there are more
 	items    *itemwise.Direction // is what run runs, in a lens over items
 	cutter   *cutter             // is set if run cuts a text into parts
@@ -87,20 +89,26 @@ func (g *graph) addSlot(id schema.Slot, def *schema.SlotDef) (*slot, error) {
 }
 
 func (g *graph) addLens(up, down *hop) {
-	g.lenses = append(g.lenses, edge{up, down})
+	g.lenses, up.back, down.back = append(g.lenses, edge{up, down}), down, up
 	if len(up.from) == 1 && len(up.to) == 1 {
 		up.to[0].origin, up.to[0].source = up.from[0].origin, up.from[0]
 	}
 }
 
-// findSources fills in the sources of a hop, given its expressions if it has any.
+// findSources fills in the reads and the sources of a hop, given its expressions if it has any.
 func (h *hop) findSources(expressions []*expr.Node) {
-	h.sources = make([]*slot, len(h.to))
+	h.reads, h.sources = make([][]*slot, len(h.to)), make([]*slot, len(h.to))
 	for i := range h.to {
+		if h.reads[i] = h.from; h.items == nil && i < len(expressions) {
+			h.reads[i] = nil
+			for _, input := range expressions[i].Inputs() {
+				h.reads[i] = append(h.reads[i], h.from[input])
+			}
+		}
 		if len(h.from) == 1 {
 			h.sources[i] = h.from[0]
-		} else if h.items == nil && i < len(expressions) && len(expressions[i].Inputs()) == 1 {
-			h.sources[i] = h.from[expressions[i].Inputs()[0]]
+		} else if len(h.reads[i]) == 1 {
+			h.sources[i] = h.reads[i][0]
 		}
 	}
 }

@@ -3,6 +3,7 @@ package lens
 import (
 	"math/bits"
 	"reflect"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
@@ -114,4 +115,13 @@ func size(v any) int {
 	return len(raw)
 }
 
-func same(a, b any) bool { return reflect.DeepEqual(a, b) }
+// same compares two values, two states or two lists of states.
+func same(a, b any) bool {
+	switch a := a.(type) {
+	case state:
+		return a.equal(b.(state))
+	case []state:
+		return slices.EqualFunc(a, b.([]state), state.equal)
+	}
+	return reflect.DeepEqual(a, b)
+}

@@ -11,6 +11,7 @@ package reference
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
@@ -112,6 +113,18 @@ type slots map[schema.Slot]held
 type held struct {
 	value        any
 	untranslated bool // a lens failed on the way here, so nothing may be concluded from the value
+	// If it is untranslated, these are the lens that made it so, the direction, and the inputs that it had.
+	by     *schema.Lens
+	up     bool
+	inputs []held
+}
+
+// same compares two values, or the values and flags of two slots.
+func same(a, b any) bool {
+	if a, ok := a.(held); ok {
+		return a.untranslated == b.(held).untranslated && same(a.value, b.(held).value)
+	}
+	return reflect.DeepEqual(a, b)
 }
 
 // blank returns the slots of a record to which nothing has been written.
@@ -178,9 +191,9 @@ func (l lens) sides(up bool) (from, to []schema.Slot) {
 // run runs one lens one way.
 func (t *Translator) run(l lens, up bool, s slots) {
 	from, to := l.sides(up)
-	in, out, untranslated := make([]any, len(from)), make([]any, len(to)), false
+	in, out, inputs := make([]any, len(from)), make([]any, len(to)), make([]held, len(from))
 	for i, slot := range from {
-		in[i], untranslated = s[slot].value, untranslated || s[slot].untranslated
+		in[i], inputs[i] = s[slot].value, s[slot]
 	}
 	if slices.ContainsFunc(in, func(v any) bool { return v != nil }) {
 		l.call(up, in, out)
@@ -188,14 +201,41 @@ func (t *Translator) run(l lens, up bool, s slots) {
 		l.callOnNulls(up, in, out)
 	}
 	for i, slot := range to {
-		h := held{out[i], untranslated}
+		h, reads := held{value: out[i]}, l.reads(up, i)
+		returns := len(reads) > 0
+		for j, input := range inputs {
+			goesBack, isRead := input.by == l.Lens && input.up != up, slices.Contains(reads, j)
+			h.untranslated = h.untranslated || input.untranslated && (isRead || !goesBack)
+			returns = returns && (goesBack || !isRead)
+		}
+		if returns {
+			s[slot] = inputs[reads[0]].inputs[i]
+			continue
+		}
 		if standIn, ok := h.value.(fallback); ok {
-			h = held{string(standIn), true}
+			h = held{value: string(standIn), untranslated: true}
 		} else if h.value != nil && !holds(t.slot(slot).Type, h.value) {
-			h = held{nil, true}
+			h = held{untranslated: true}
+		}
+		if h.untranslated {
+			h.by, h.up, h.inputs = l.Lens, up, inputs
 		}
 		t.set(s, slot, h)
 	}
+}
+
+// reads returns the indexes of the inputs from which one output is computed.
+func (l lens) reads(up bool, output int) (all []int) {
+	if l.Kind == schema.Convert && up {
+		return l.Up[output].Inputs()
+	} else if l.Kind == schema.Convert {
+		return l.Down[output].Inputs()
+	}
+	from, _ := l.sides(up)
+	for i := range from {
+		all = append(all, i)
+	}
+	return all
 }
 
 func (t *Translator) set(s slots, slot schema.Slot, h held) {

@@ -321,7 +321,7 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, befor
 		}
 		saw := &record{cells: []*cell{lost, {Stamp: won.Stamp, slot: won.slot, value: won.base}}}
 		base := saw.fold(t, table)[lost.slot]
-		if reflect.DeepEqual(base, held{value: lost.value}) {
+		if same(base, held{value: lost.value}) {
 			return true
 		}
 		again.base, again.contested, again.horizon = base.value, won.contested, won.horizon
@@ -332,7 +332,7 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, befor
 	t.settle(swapped, &again)
 	t.settle(swapped, won)
 	agrees := func(s slots) bool {
-		return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !reflect.DeepEqual(s[slot], twice[slot]) })
+		return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !same(s[slot], twice[slot]) })
 	}
 	return agrees(after) || agrees(swapped)
 }
@@ -547,7 +547,7 @@ func (t *Translator) setsWhole(c *cell, slot schema.Slot) bool {
 // settle merges a contested cell into s, and returns which slots' earlier values it kept.
 func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	write := func(s slots, slot schema.Slot, v any) slots { return t.writeWithin(s, slot, v, c.horizon) }
-	same, own, before := reflect.DeepEqual, c.slot, maps.Clone(s)
+	own, before := c.slot, maps.Clone(s)
 	reads, changes := t.reach(c)
 	base := t.writeLike(before, c, c.base, false)
 	if c.adds() && c.base == nil && before[own].value != nil {

@@ -120,7 +120,7 @@ func (t *Translator) nudge(s slots, slot schema.Slot, v any, horizon uint32) slo
 	next[slot] = held{value: v}
 	t.carry(slot, func(l lens, up bool) {
 		from, _ := l.sides(up)
-		if l.version <= horizon && slices.ContainsFunc(from, func(in schema.Slot) bool { return !reflect.DeepEqual(next[in], s[in]) }) {
+		if l.version <= horizon && slices.ContainsFunc(from, func(in schema.Slot) bool { return !same(next[in], s[in]) }) {
 			t.runAfresh(l, up, next)
 		}
 	})

@@ -276,3 +276,47 @@ vectors:
     - v2 writes: {sum: 8, gap: 2}
     - v1 reads: {a: 5, b: 3}
     - v1 flags: {}
+---
+about: a write to one field leaves an untranslated neighbour
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {w: string, h: string}}
+  - version: 2
+    steps:
+      - convert: c
+        from: [w, h]
+        to: {width: number, height: number}
+        up: {width: double(w), height: double(h)}
+        down: {w: string(width), h: string(height)}
+  - version: 3
+    steps:
+      - convert: c
+        from: [width, height]
+        to: {x: number, y: number}
+        up: {x: width * 10.0, y: height * 10.0}
+        down: {width: x / 10.0, height: y / 10.0}
+vectors:
+  the text stays, and the other field is not flagged:
+    - v1 writes: {w: about 3, h: "2"}
+    - v2 writes: {height: 5}
+    - v1 reads: {w: about 3, h: "5"}
+    - v1 flags: {}
+    - v2 writes: {height: null}
+    - v1 reads: {w: about 3, h: null}
+    - v2 reads: {width: null, height: null}
+  it stays through two lenses:
+    - v1 writes: {w: about 3, h: "2"}
+    - v3 writes: {y: 50}
+    - v3 writes: {y: 60}
+    - v1 reads: {w: about 3, h: "6"}
+    - v1 flags: {}
+  a write to the field itself replaces it:
+    - v1 writes: {w: about 3, h: "2"}
+    - v2 writes: {width: null}
+    - v2 writes: {height: 5}
+    - v1 reads: {w: null, h: "5"}
+  a newer value stays likewise:
+    - v2 writes: {width: 1.0e+308, height: 1}
+    - v3 writes: {y: 50}
+    - v2 reads: {width: 1.0e+308, height: 5}

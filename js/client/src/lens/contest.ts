@@ -12,18 +12,12 @@ import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import { mergeChanges, REBASING } from "./rebase.js";
 import type { Cell, Fields } from "./record.js";
-import { cross, sourceOf, type Hop, type SlotNode } from "./route.js";
+import { cross, sourceOf, stateOf, type Hop, type SlotNode, type State } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
 import { isFiner, scaleOf } from "./sums.js";
 import { sure } from "./sure.js";
 import { recut, type Parts } from "./text.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
-
-/** What the fold holds for one slot. */
-interface State {
-  value: Value;
-  untranslated: boolean;
-}
 
 /** The states of the slots that a contest reads. */
 type World = Map<SlotNode, State>;
@@ -441,8 +435,7 @@ export class Contest {
   private write(world: World, node: SlotNode, value: Value, nudges = false): World {
     this.load(world);
     [node.value, node.untranslated] = [value, false];
-    const changed = (n: SlotNode) =>
-      !equal({ value: n.value, untranslated: n.untranslated }, world.get(n));
+    const changed = (n: SlotNode) => !equal(stateOf(n), world.get(n));
     for (const hop of node.route)
       if (this.within(hop) && (!nudges || hop.from.some(changed))) this.cross(hop);
     return this.save();
@@ -478,6 +471,6 @@ export class Contest {
   }
 
   private save(): World {
-    return new Map(this.from.map((n) => [n, { value: n.value, untranslated: n.untranslated }]));
+    return new Map(this.from.map((n) => [n, stateOf(n)]));
   }
 }

@@ -7,7 +7,7 @@ import { contestsLike, makeCell, sameCell } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { isFill } from "./diff.js";
 import { NOBODY, type Cell } from "./record.js";
-import { cross, type Hop, type SlotNode } from "./route.js";
+import { cross, stateOf, type Hop, type SlotNode } from "./route.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
 
@@ -122,7 +122,7 @@ const tables = new WeakMap<Nodes, Map<Slot, SlotNode[]>>();
 export function summarize(nodes: Nodes, slots: SlotNode[], cells: readonly Cell[]): Cell {
   const shown = slots.map((node) => ({ node }));
   fold(nodes, shown, cells);
-  const states = new Map(slots.map((s) => [s, { value: s.value, untranslated: s.untranslated }]));
+  const states = new Map(slots.map((s) => [s, stateOf(s)]));
   return { ...makeCell(NOBODY, 0, null), states };
 }
 

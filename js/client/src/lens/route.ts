@@ -15,8 +15,27 @@ import { FellBack, functions, type LensFunction } from "./functions.js";
 import { itemwise, type Direction } from "./itemwise.js";
 import { holds } from "./values.js";
 
+/** The key of a state's crossing. It is a symbol so that `equal` passes over it. */
+export const CROSSING = Symbol();
+
+/** What the fold holds for one slot. */
+export interface State {
+  value: Value;
+  /** Whether a lens failed on the way to value. */
+  untranslated: boolean;
+  /** If so, the hop that left it so, and the states of its inputs. */
+  [CROSSING]?: [Hop, State[]];
+}
+
+/** Returns a copy of a slot's state. */
+export const stateOf = (node: State): State => ({
+  value: node.value,
+  untranslated: node.untranslated,
+  [CROSSING]: node[CROSSING],
+});
+
 /** A slot, compiled. */
-export interface SlotNode {
+export interface SlotNode extends State {
   readonly slot: Slot;
   readonly def: SlotDef;
   /** Its value before any cell. */
@@ -51,11 +70,8 @@ export interface SlotNode {
   /** Each is the hops that lead here from a conversion of items, which may fail on one of them. */
   approaches?: Hop[][];
 
-  // The working memory of the fold. A read runs to its end before the next starts, and resets only
-  // the slots that it uses, so slots that the reader does not need cost nothing.
-  value: Value;
-  /** Whether a lens failed on the way to value. */
-  untranslated: boolean;
+  // This and the state are the working memory of the fold. A read runs to its end before the next starts,
+  // and resets only the slots that it uses, so slots that the reader does not need cost nothing.
   /** The walk that last turned this slot on or off. */
   walk: number;
 }
@@ -154,6 +170,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     approaches: undefined,
     value: initial,
     untranslated: false,
+    [CROSSING]: undefined,
     walk: 0,
   };
 }
@@ -176,12 +193,18 @@ function plot({ route, marks }: SlotNode, edges: Edge[]): void {
   for (const { up, down } of edges) if (!descent.has(down)) offer(up);
 }
 
-/** Returns the one input from which an output of a hop is computed, unless there are more. */
-export function sourceOf({ from, expressions }: Hop, output: number): SlotNode | undefined {
+/** Returns the inputs from which an output of a hop is computed. */
+function readsOf({ from, expressions }: Hop, output: number): SlotNode[] {
   const inputsOf = (node?: Node): unknown[] =>
     !Array.isArray(node) ? [] : node[0] === "input" ? [node[1]] : node.flatMap(inputsOf);
-  const inputs = from.length === 1 ? [0] : [...new Set(inputsOf(expressions?.[output]))];
-  return inputs.length === 1 ? from[inputs[0] as number] : undefined;
+  const inputs = expressions && inputsOf(expressions[output]);
+  return inputs ? from.filter((_, i) => inputs.includes(i)) : from;
+}
+
+/** Returns the one input from which an output of a hop is computed, unless there are more. */
+export function sourceOf(hop: Hop, output: number): SlotNode | undefined {
+  const reads = hop.from.length === 1 ? hop.from : readsOf(hop, output);
+  return reads.length === 1 ? reads[0] : undefined;
 }
 
 /** Returns the approaches to a slot, but for those through the lens that leaves it by a hop. */
@@ -196,7 +219,8 @@ function approaches(node: SlotNode, edges: Edge[], leaving?: Hop): Hop[][] {
 }
 
 /** Carries values across one lens. It holds all the rules for defaults and failures. */
-export function cross({ from, to, run }: Hop): void {
+export function cross(hop: Hop): void {
+  const { from, to, run } = hop;
   // Without `new`, V8 never learns what such an array will hold, and converts each one as it fills.
   const inputs = new Array<Value>(from.length);
   let untranslated = false;
@@ -208,11 +232,24 @@ export function cross({ from, to, run }: Hop): void {
   const outputs = run(inputs);
   for (let i = 0; i < to.length; i++) {
     const node = to[i];
+    let tainted = false;
+    if (untranslated) {
+      // What could not be carried across returns as it was. So a write to a height does not replace a
+      // width that the same convert could not translate.
+      const returns = (input: State) => input.untranslated && input[CROSSING]?.[0].from === to;
+      const reads = readsOf(hop, i);
+      if (reads[0] && reads.every(returns)) {
+        Object.assign(node, reads[0][CROSSING]![1][i]);
+        continue;
+      }
+      tainted = from.some((n) => n.untranslated && (!returns(n) || reads.includes(n)));
+    }
     let output = outputs[i];
     const failed = output !== null && !holds(node.def.type, output);
     if (failed) output = output instanceof FellBack ? output.value : null;
     node.value = (output as Value) ?? node.def.default ?? null;
-    node.untranslated = untranslated || failed;
+    node.untranslated = tainted || failed;
+    node[CROSSING] = node.untranslated ? [hop, from.map(stateOf)] : undefined;
   }
 }
 
