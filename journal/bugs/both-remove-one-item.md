@@ -2,10 +2,10 @@
 
 **How it showed.** Ana and Bo both removed the tag "urgent" from a job, and Bo wrote notes in the same save. His edit arrived second, and was rejected as `record_deleted`, notes and all. Both got a conflict, and the edit was kept.
 
-**Cause.** Not yet known.
+**Cause.** Any op but a restore on a deleted record rejected its edit, and each item of a list is a record.
 
-**Fix.** None yet.
+**Fix.** A delete of an item that is deleted is dropped from its edit, as a new position for such an item is. The rest applies, with no conflict.
 
-**Test.** `lab/bugs/both-remove-one-item.test.js`, which is expected to fail.
+**Test.** "but an item can be, and the rest of the edit applies" in `spec/vectors/lenses/verdicts.yaml`.
 
-**Cost.** None.
+**Cost.** A delete of a deleted item is applied, where it was rejected.

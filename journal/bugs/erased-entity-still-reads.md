@@ -2,10 +2,10 @@
 
 **How it showed.** Customers are [made from their orders](../../docs/cookbook.md#shared-values-become-an-entity), and start with the latest order's address. An admin erased one that had a note. The call succeeded, and the note went, but every read still showed the customer with the address. For a customer whom nobody has written, the call answers 404, "the space has no such record", although the version shows it.
 
-**Cause.** Not yet known.
+**Cause.** Such a record shows for as long as others refer to it, whether or not anything is stored for it. Its key and the fields that start from them are their values.
 
-**Fix.** None yet.
+**Fix.** The erasure is refused with 422 while a record refers to the entity, and the answer names the collection whose records must go first. To erase those unasked would destroy records that the admin did not name. With `reserve`, which `erase again` uses, only what was written to the entity is erased, and the guide says so.
 
-**Test.** `lab/bugs/erased-entity-still-reads.test.js`, which is expected to fail.
+**Test.** `TestAnEntityIsNotErasedWhileRecordsImplyIt` in `internal/edge/api/erase_test.go`.
 
-**Cost.** None.
+**Cost.** To erase an entity reads the records that may refer to it.

@@ -2,10 +2,10 @@
 
 **How it showed.** An old app wrote the status "Ask Sam", which a new app reads as `other`. The new app saved the whole record with a new title, by `create` with the record's id. The old app then read "other", with no conflict. The guide says that such a `create` is an update, and that an update does not write an unchanged value.
 
-**Cause.** Not yet known.
+**Cause.** The SDK's `create` wrote every field that it was given, and did not compare them with the record.
 
-**Fix.** None yet.
+**Fix.** If the device has the record, a value that it shows already is sent as a fill, which only a record that does not exist receives. The exceptions are those of `update`: a field with a pending write, and a required field that has never been set. Over HTTP and in the Go client, an update too writes all that it names; a create there leaves out a field whose `base` is its value.
 
-**Test.** `lab/bugs/upsert-overwrites-unseen-detail.test.js`, which is expected to fail.
+**Test.** "a create of a live record does not write the values that it leaves as they are" in `js/client/test/arrays.test.ts`.
 
 **Cost.** None.

@@ -182,18 +182,62 @@ func (sh *shape) itemRows(record string, array any) (rows []Row) {
 	return rows
 }
 
-// implied returns the entities that nobody has written, and to which a record refers by these fields.
+// implied returns the entities to which a record refers by these fields, if nobody has written them, or if they were deleted
+// before it came to refer to them. An old app cannot know that a customer was deleted, and its new order must have one.
 func (t *Translator) implied(c *composite, sh *shape, fields []*field, of subject) (rows []Row) {
 	if !t.visible(sh, of) {
 		return nil
 	}
 	doc, _ := t.view(sh, of)
 	for _, f := range fields {
-		if id, _ := lookUp(doc, f.path); text(id) != "" && of.src.Record(c.sources[0].Slot, text(id)).Status() == Missing {
-			rows = append(rows, t.rowsOf(c.sources[0], subject{text(id), &Record{Born: 1}, of.src})...)
+		id, _ := lookUp(doc, f.path)
+		if text(id) == "" {
+			continue
 		}
+		entity := of.src.Record(c.sources[0].Slot, text(id))
+		if entity.Status() == Missing {
+			entity = &Record{Born: 1}
+		} else if entity.Deleted && t.lastSet(of.Record, f) > entity.Deletion.Position {
+			entity = &Record{Born: entity.Born, Cells: entity.Cells}
+		} else {
+			continue
+		}
+		rows = append(rows, t.rowsOf(c.sources[0], subject{text(id), entity, of.src})...)
 	}
 	return rows
+}
+
+// lastSet returns the position at which a field of a record was last set, or at which the record came into its space if that is later.
+func (t *Translator) lastSet(r *Record, f *field) uint64 {
+	position := max(r.Born/MaxOps, r.Arrived)
+	for i := range r.Cells {
+		if t.sets(r.Cells[i].Set, f) {
+			position = max(position, r.Cells[i].Position)
+		}
+	}
+	return position
+}
+
+// Referrer returns the name of a collection that has a record which refers to an entity, or "". Such an entity
+// shows even if nothing is stored for it.
+func (t *Translator) Referrer(version uint32, collection, id string, src Space) (name string) {
+	c := t.composite(version, collection)
+	if c == nil {
+		return ""
+	}
+	for sh, fields := range c.referrers {
+		for referrer, r := range sweep(src, sh.Slot) {
+			of := subject{referrer, r, src}
+			if !t.visible(sh, of) {
+				continue
+			}
+			doc, _ := t.view(sh, of)
+			if slices.ContainsFunc(fields, func(f *field) bool { v, _ := lookUp(doc, f.path); return text(v) == id }) {
+				return sh.Collection()
+			}
+		}
+	}
+	return ""
 }
 
 // compose turns what a source sees of an op into what its composite does.
@@ -236,7 +280,7 @@ func (t *Translator) compose(sh *shape, c Change, was, is subject) (changes []Ch
 	return changes
 }
 
-// impliedBy returns a create for each entity that nobody has written, and to which a change refers.
+// impliedBy returns a create for each entity that shows only because a change refers to it.
 func (t *Translator) impliedBy(sh *shape, c Change, is subject) (changes []Change) {
 	for _, entity := range slices.Compact(slices.Clone(sh.implies)) {
 		fields := slices.DeleteFunc(slices.Clone(entity.referrers[sh]), func(f *field) bool {

@@ -17,7 +17,7 @@ type Index interface {
 
 // Decide judges a valid edit of a version against the records of its space. If the edit applies, it
 // returns an empty code and the ops to log and apply: all of them, but for any that only gives a
-// position to an item that is gone. Each op sees the effects of those before it, and records belong
+// position to an item that is gone, or that removes one which has been removed. Each op sees the effects of those before it, and records belong
 // to parents by the links of the writer's version. An edit of one op that applies allocates nothing.
 func Decide(version *schema.Version, ops []Op, index Index) (kept []Op, code Code, reason string) {
 	d := decision{version: version, index: index}
@@ -32,7 +32,7 @@ func (d *decision) decide(ops []Op) (kept []Op, code Code, reason string) {
 		if table == nil {
 			return nil, Invalid, fmt.Sprintf("version %d has no collection %d", d.version.Number, op.Table)
 		}
-		if OnlyPlaces(table, op) && d.status(table, op.ID) != Live {
+		if OnlyPlaces(table, op) && d.status(table, op.ID) != Live || d.removesAgain(table, op) {
 			if len(kept) == len(ops) {
 				kept = ops[:i:i] // with no room, so that appending leaves ops alone
 			}
@@ -58,6 +58,11 @@ func (d *decision) decide(ops []Op) (kept []Op, code Code, reason string) {
 // to make room beside items that its user never touched, so one is no reason to reject an edit.
 func OnlyPlaces(table *schema.Table, op *Op) bool {
 	return op.Kind == Update && table != nil && table.List != nil && len(op.Sets) == 1 && op.Sets[0].Slot == table.List.Order
+}
+
+// removesAgain reports whether op deletes an item of a list that is deleted. Its author agrees with whoever did that.
+func (d *decision) removesAgain(table *schema.Table, op *Op) bool {
+	return op.Kind == Delete && table.List != nil && d.status(table, op.ID) >= Deleted
 }
 
 type key struct {

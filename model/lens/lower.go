@@ -62,6 +62,9 @@ func (d *draft) look() error {
 			sets = WithoutFills(sets)
 		}
 		r.Born, r.Deleted = cmp.Or(r.Born, value.MaxSafeInt-MaxOps+uint64(d.applied)), op.Kind == Delete
+		if r.Deleted {
+			r.Deletion.Position = value.MaxSafeInt
+		}
 		for _, set := range sets {
 			r.Cells = append(r.Cells, Cell{Set: Set{Slot: set.Slot, Value: set.Value}})
 		}
@@ -128,7 +131,7 @@ func (d *draft) lowerUnion(c *composite, n NamedOp) ([]NamedOp, error) {
 	return []NamedOp{n}, d.dropFixed(sh, &n)
 }
 
-// lowerEntity creates a record that so far was only implied. A create need not give an id.
+// lowerEntity creates or restores a record that so far was only implied. A create need not give an id.
 func (d *draft) lowerEntity(c *composite, n NamedOp) ([]NamedOp, error) {
 	sh := c.sources[0]
 	if n.Collection = sh.Name; n.ID == "" && n.Op == Create.String() {
@@ -142,13 +145,18 @@ func (d *draft) lowerEntity(c *composite, n NamedOp) ([]NamedOp, error) {
 			n.ID = text(key[0])
 		}
 	}
-	if err := d.dropFixed(sh, &n); err != nil || n.Op == Create.String() || d.Record(sh.Slot, n.ID).Status() != Missing {
+	status := d.Record(sh.Slot, n.ID).Status()
+	if err := d.dropFixed(sh, &n); err != nil || status == Live || status == Missing && n.Op == Create.String() {
 		return []NamedOp{n}, err
 	}
-	if _, implied := d.row(c, n.ID, d); !implied {
+	switch _, implied := d.row(c, n.ID, d); {
+	case implied && status == Missing:
+		d.ops = append(d.ops, Op{Kind: Create, Table: sh.Slot, ID: n.ID}) // with no fills, so that it shows what it did
+	case implied:
+		d.ops = append(d.ops, Op{Kind: Restore, Table: sh.Slot, ID: n.ID})
+	case status == Missing:
 		return nil, missing(c, n.ID)
 	}
-	d.ops = append(d.ops, Op{Kind: Create, Table: sh.Slot, ID: n.ID}) // with no fills, so that it shows what it did
 	return []NamedOp{n}, nil
 }
 

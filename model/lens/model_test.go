@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -29,6 +30,10 @@ type modelSlot struct {
 	value        any
 	untranslated bool
 	cells        map[int]bool // the indexes of those that it depends on
+	// An untranslated slot remembers the run of a lens that left it so.
+	by     *schema.Lens
+	up     bool
+	inputs []modelSlot
 }
 
 type modelRecord map[schema.Slot]modelSlot
@@ -63,7 +68,7 @@ func (m *model) fold(cells []lens.Cell) modelRecord {
 		}
 	}
 	for _, l := range m.lenses {
-		m.run(r, l.up, l.Consumes, l.Introduces)
+		m.run(r, l, true)
 	}
 	for slot, s := range r {
 		r[slot] = modelSlot{value: s.value}
@@ -71,20 +76,20 @@ func (m *model) fold(cells []lens.Cell) modelRecord {
 	for i, c := range cells {
 		r[c.Slot] = modelSlot{value: c.Value.Decode(), cells: map[int]bool{i: true}}
 		marked, own := []schema.Slot{c.Slot}, m.lensesOf(c.Version)
-		carry := func(f func(in, out []any), from, to []schema.Slot) {
-			if slices.ContainsFunc(from, func(s schema.Slot) bool { return slices.Contains(marked, s) }) {
-				m.run(r, f, from, to)
+		carry := func(l modelLens, up bool) {
+			if _, _, from, to := l.direction(up); slices.ContainsFunc(from, func(s schema.Slot) bool { return slices.Contains(marked, s) }) {
+				m.run(r, l, up)
 				marked = append(marked, to...)
 			}
 		}
 		for _, l := range slices.Backward(m.lenses) {
 			if own[l.Lens] {
-				carry(l.down, l.Introduces, l.Consumes)
+				carry(l, false)
 			}
 		}
 		for _, l := range m.lenses {
 			if !own[l.Lens] {
-				carry(l.up, l.Consumes, l.Introduces)
+				carry(l, true)
 			}
 		}
 	}
@@ -110,17 +115,40 @@ func (m *model) lensesOf(version uint32) map[*schema.Lens]bool {
 	return own
 }
 
-func (m *model) run(r modelRecord, f func(in, out []any), from, to []schema.Slot) {
-	in, out := make([]any, len(from)), make([]any, len(to))
-	carried := modelSlot{cells: map[int]bool{}}
+func (l modelLens) direction(up bool) (f func(in, out []any), expressions []*expr.Node, from, to []schema.Slot) {
+	if up {
+		return l.up, l.Up, l.Consumes, l.Introduces
+	}
+	return l.down, l.Down, l.Introduces, l.Consumes
+}
+
+func (m *model) run(r modelRecord, l modelLens, up bool) {
+	f, expressions, from, to := l.direction(up)
+	in, out, inputs, cells := make([]any, len(from)), make([]any, len(to)), make([]modelSlot, len(from)), map[int]bool{}
 	for i, slot := range from {
-		in[i] = r[slot].value
-		carried.untranslated = carried.untranslated || r[slot].untranslated
-		maps.Copy(carried.cells, r[slot].cells)
+		in[i], inputs[i] = r[slot].value, r[slot]
+		maps.Copy(cells, r[slot].cells)
 	}
 	f(in, out)
 	for i, slot := range to {
-		def, s := m.catalog.Slot(slot), carried
+		def, s := m.catalog.Slot(slot), modelSlot{cells: cells}
+		var read, goingBack []modelSlot
+		for j, input := range inputs {
+			isRead, goesBack := l.Kind != schema.Convert || slices.Contains(expressions[i].Inputs(), j), input.by == l.Lens && input.up != up
+			s.untranslated = s.untranslated || input.untranslated && (isRead || !goesBack)
+			if isRead {
+				read = append(read, input)
+			}
+			if isRead && goesBack {
+				goingBack = append(goingBack, input)
+			}
+		}
+		if len(read) > 0 && len(goingBack) == len(read) {
+			s = read[0].inputs[i]
+			s.cells = cells
+			r[slot] = s
+			continue
+		}
 		if standIn, ok := lens.FellBack(out[i]); ok {
 			s.value, s.untranslated = standIn, true
 		} else if s.value = out[i]; s.value != nil && !holds(def, s.value) {
@@ -128,6 +156,9 @@ func (m *model) run(r modelRecord, f func(in, out []any), from, to []schema.Slot
 		}
 		if s.value == nil {
 			s.value = def.Default
+		}
+		if s.untranslated {
+			s.by, s.up, s.inputs = l.Lens, up, inputs
 		}
 		r[slot] = s
 	}

@@ -29,7 +29,7 @@ func (s *Server) erase(c *call) error {
 			return err
 		}
 	}
-	q.EvenIfRetired = true
+	q.EvenIfRetired, q.EvenIfImplied = true, in.Reserve
 	found, err := askSpace(s, c, reads.Erasable, q)
 	if err != nil {
 		return err

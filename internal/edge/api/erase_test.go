@@ -229,3 +229,22 @@ func TestARejectedEditOfAnySizeIsKeptInASpaceWithAnErasedRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntityIsNotErasedWhileRecordsImplyIt(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: orders, fields: {customer: string}}`,
+		`{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}`)
+	s.write(1, "old", 1, op("create", "orders", "a", `{"customer": "c7"}`), op("create", "orders", "b", `{"customer": "c8"}`)).verdicts("applied", "applied")
+	const c7, c8 = crew + "/records/customers/c7", crew + "/records/customers/c8"
+	s.do("POST", c7+"/erase?version=2", "").says("made from the orders")
+	s.write(2, "new", 1, op("update", "customers", "c7", `{"note": "Has a dog"}`), op("update", "customers", "c8", `{"note": "Has a cat"}`)).verdicts("applied", "applied")
+	s.do("POST", c7+"/erase?version=2", "").says("made from the orders")
+	s.get(c7 + "?version=2").has(`{"note": "Has a dog"}`)
+
+	must.Get(s.client().EraseRecord(t.Context(), "north:crew", "orders", "a", 2, model.Erase{}))
+	must.Get(s.client().EraseRecord(t.Context(), "north:crew", "customers", "c7", 2, model.Erase{}))
+	s.get(c7 + "?version=2").says("no_record")
+
+	must.Get(s.client().EraseRecord(t.Context(), "north:crew", "customers", "c8", 2, model.Erase{Reserve: true}))
+	s.get(c8 + "?version=2").has(`{"note": null}`)
+}

@@ -56,6 +56,9 @@ var Erasable = define("erasable", func(s *scene) (wire.Key, *model.Problem) {
 		sources := s.t.Catalog().Version(s.Version).Sources(s.Collection)
 		if sources[0].Source.Kind == schema.Items {
 			return wire.Key{}, model.Refused.With("%s are items of other records: erase one of those", s.Collection)
+		} else if referrer := s.referrer(); referrer != "" {
+			return wire.Key{}, model.Refused.With("%s %.80q is made from the %s that refer to it, and would still show: erase those first, "+
+				"or pass reserve to erase only what has been written to it", s.Collection, s.ID, referrer)
 		} else if row, problem := s.row(); problem == nil {
 			return wire.Key{Table: row.Table.Slot, ID: row.Record}, nil
 		}
@@ -71,6 +74,14 @@ var Erasable = define("erasable", func(s *scene) (wire.Key, *model.Problem) {
 	}
 	return wire.Key{Table: table.Slot, ID: s.ID}, nil
 })
+
+// referrer names a collection whose records would go on implying the entity that is to be erased, unless the asker accepts that.
+func (s *scene) referrer() string {
+	if s.EvenIfImplied {
+		return ""
+	}
+	return s.t.Referrer(s.Version, s.Collection, s.ID, s)
+}
 
 func (s *scene) storedAs() (wire.Key, *model.Problem) {
 	tables := []*schema.Table{s.table}

@@ -87,6 +87,46 @@ test("a create of a live record, or an update of an implied one, leaves other fi
   expect(now.sites.get("york")).toMatchObject({ name: "York", risk: 3 });
 });
 
+test("a create of a live record does not write the values that it leaves as they are", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {title: string, status: string, state: string}}",
+    `{enum: jobs.status, values: {open: [open], other: [other]}, fallback: other},
+     {convert: jobs, from: [state], to: {state: int}, up: int(state), down: string(state)}`,
+  );
+  await old.jobs.create({ id: "j", status: "Ask Sam", state: "unsure" });
+  await sync();
+  await now.jobs.create({ ...now.jobs.get("j"), title: "Valve" });
+  await sync();
+  expect(old.jobs.get("j")).toMatchObject({ title: "Valve", status: "Ask Sam", state: "unsure" });
+  await now.jobs.create({ ...now.jobs.get("j"), status: "open" });
+  await sync();
+  expect(old.jobs.get("j")).toMatchObject({ status: "open", state: "unsure" });
+});
+
+test("a deleted entity is back once a later write refers to it, and can be written", async () => {
+  const { old, now, sync } = await pair(
+    "{create: orders, fields: {customer: string, item: string}}",
+    `{extract: orders, key: customer, into: customers, reference: customer_id},
+     {add: customers.note, type: string}`,
+  );
+  await now.customers.create({ customer: "Wile", note: "Has a dog" });
+  await now.customers.delete("Wile");
+  await sync();
+  await old.orders.create({ id: "a", customer: "Wile" });
+  await sync();
+  expect(now.customers.list()).toMatchObject([{ id: "Wile", note: "Has a dog" }]);
+  await now.customers.delete("Wile");
+  expect(now.customers.list()).toEqual([]);
+  await sync();
+  await old.orders.update("a", { item: "anvil" });
+  await sync();
+  expect(now.customers.list()).toEqual([]);
+  await now.orders.create({ id: "b", customer_id: "Wile" });
+  const { verdict } = await now.customers.update("Wile", { note: "Has two" });
+  expect(await verdict).toMatchObject({ status: "applied" });
+  expect(now.customers.list()).toMatchObject([{ id: "Wile", note: "Has two" }]);
+});
+
 test("a form saves to the item that it showed, whichever has its id now", async () => {
   const { old, now, sync } = await pair(
     "{create: jobs, fields: {lines: {type: array, of: {id: string, text: string}}}}",

@@ -86,16 +86,14 @@ export class Player implements Source {
 
   private readonly documents: Documents = {
     ids: ({ slot }) => [...(this.tables.get(slot)?.keys() ?? [])].sort(byBytes),
-    born: ({ slot }, id) => this.record(slot, id)?.born ?? 0,
+    record: ({ slot }, id) => this.record(slot, id),
     document: (shape, id) => this.translator.document(shape, id, this.record(shape.slot, id), this),
     rows: (shape, id) => {
       const view = this.documents.document(shape, id);
       return view ? rowsOf(shape, id, view) : [];
     },
-    unwritten: (shape, id) =>
-      this.record(shape.slot, id)?.born
-        ? undefined
-        : this.translator.document(shape, id, { born: 1, deleted: false, cells: [] }, this),
+    documentOf: (shape, id, record) => this.translator.document(shape, id, record, this),
+    marks: (written, slot) => this.translator.marks(written, slot),
   };
 
   record(table: number, id: string) {

@@ -23,6 +23,7 @@ export class Model {
     if (idle) return undefined;
     const record = this.records.get(op.id);
     if (!record && op.op !== "create") return "record_missing";
+    if (record?.deleted && op.op === "delete" && homeOf(version, op.kind).list) return undefined;
     if (record?.deleted && op.op !== "restore") return "record_deleted";
     if (!homeOf(version, op.kind).linked) return undefined;
     const parent = this.records.get(op.parent);

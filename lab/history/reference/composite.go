@@ -86,7 +86,7 @@ func itemRows(t *Translator, source *schema.Table, record string, born uint64, h
 	return rows
 }
 
-// imply adds the entities that nobody has written, and to which a visible record refers.
+// imply adds the entities to which a visible record refers, if nobody has written them or they were deleted before that.
 func (s *Space) imply(t *Translator, v *schema.Version, entity *schema.Table, found map[string]Document) {
 	for i := range v.Tables {
 		table := &v.Tables[i]
@@ -100,8 +100,19 @@ func (s *Space) imply(t *Translator, v *schema.Version, entity *schema.Table, fo
 					blank := s.Layer()
 					blank.records[k] = &record{born: 1}
 					maps.Copy(found, blank.Read(t, v.Number, entity.Name, id))
+				} else if r := s.record(k); r != nil && r.deletion != nil && s.record(Key{table.Slot, referrer}).setAfter(t, ref.Slot, r.deletion.Position) {
+					restored, live := s.Layer(), *r
+					live.deletion, restored.records[k] = nil, &live
+					maps.Copy(found, restored.Read(t, v.Number, entity.Name, id))
 				}
 			}
 		}
 	}
+}
+
+// setAfter reports whether a record was created, or had a write that marks a slot, after a position.
+func (r *record) setAfter(t *Translator, slot schema.Slot, position uint64) bool {
+	return r.born/opsPerPosition > position || slices.ContainsFunc(r.cells, func(c *cell) bool {
+		return c.Position > position && slices.Contains(t.carry(c.slot, func(lens, bool) {}), slot)
+	})
 }

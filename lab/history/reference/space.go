@@ -99,13 +99,15 @@ func (s *Space) record(k Key) *record {
 }
 
 // Kept returns the ops of an edit that are judged and logged: all but the updates that set only the
-// position of an item that is deleted or missing.
+// position of an item that is deleted or missing, and the deletes of items that are deleted.
 func (s *Space) Kept(t *Translator, version uint32, ops []Op) (kept []Op) {
 	trial := s.Layer()
 	for i, op := range ops {
 		list := t.versions[version].TableBySlot(op.Table).List
 		places := op.Kind == Update && list != nil && len(op.Sets) == 1 && op.find(list.Order) == 0
-		if !places || trial.record(op.Key).live() {
+		r := trial.record(op.Key)
+		removesAgain := op.Kind == Delete && list != nil && r != nil && r.deletion != nil
+		if (!places || r.live()) && !removesAgain {
 			kept = append(kept, op)
 			trial.try(t, op, i, version)
 		}

@@ -118,6 +118,10 @@ vectors:
     - v1 deletes
     - v1 deletes
     - rejected: record_deleted
+  but an item can be, and the rest of the edit applies:
+    - v1 deletes c.l/p
+    - v1 edits: [{op: update, collection: c, id: r, set: {s: z}}, {op: delete, collection: c.l, id: p}]
+    - v1 reads: {s: z, l: []}
   a restore brings back fields and items:
     - v1 deletes
     - v1 restores

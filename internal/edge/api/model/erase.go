@@ -5,6 +5,7 @@ import "time"
 // Erase asks for a record to be erased. It may be left out.
 type Erase struct {
 	// Reserve erases an id even if the space has no trace of it, so that no late edit can create the record.
+	// It also erases what has been written to an entity that other records go on implying.
 	Reserve bool `json:"reserve,omitempty"`
 }
 

@@ -10,6 +10,7 @@ import {
   ITEMS,
   keyed,
   NO_RECORDS,
+  RESTORE,
   type Row,
   type Shape,
 } from "../lens/index.js";
@@ -47,6 +48,8 @@ export class CompositeWriter {
       return tag && valueAt(fields, tag.keys) === tag.def.default;
     });
     const target = tagged ?? this.holder(id);
+    const mayBeBack = shape.source!.kind === "entity" && view.record(target.slot, id).deleted;
+    if (mayBeBack && view.composed(shape).has(id)) this.materialize(this.row(id));
     this.writerOf(target).create({ ...this.withoutFixed(target, id, fields), id });
   }
 
@@ -148,10 +151,11 @@ export class CompositeWriter {
     );
   }
 
-  /** Creates an entity that so far was only implied. With no fills, it goes on showing what it did. */
+  /** Creates or restores an entity that was only implied. With no fills, it goes on showing what it did. */
   private materialize({ source, record }: Row): CollectionWriter {
-    if (!this.view.record(source.slot, record).born) {
-      this.write([{ kind: CREATE, table: source.slot, id: record, sets: [] }]);
+    const { born, deleted } = this.view.record(source.slot, record);
+    if (!born || deleted) {
+      this.write([{ kind: born ? RESTORE : CREATE, table: source.slot, id: record, sets: [] }]);
     }
     return this.writerOf(source);
   }

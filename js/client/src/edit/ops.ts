@@ -8,7 +8,7 @@ import { invalid, ShapeshiftError } from "../errors.js";
 import { CREATE, DELETE, MAX_OPS, RESTORE, UPDATE } from "../lens/index.js";
 import { checkOp, holds, items, keyed, makeDiff, position, SUM } from "../lens/index.js";
 import { meets, text, visible, zero } from "../lens/index.js";
-import type { Item, Op, OpKind, Shape, ShapeField, SlotValue, Value } from "../lens/index.js";
+import type { Cell, Item, Op, OpKind, Shape, ShapeField, SlotValue, Value } from "../lens/index.js";
 import { newId } from "../random.js";
 import { device } from "../store/layout.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
@@ -43,21 +43,25 @@ export class OpBuilder {
     checkNames(shape, id, wanted);
     this.mustShow(shape, id, "id_taken");
     const sets = new Map(shape.fills);
-    const { cells } = this.view.record(shape.slot, id);
+    const { born, cells } = this.view.record(shape.slot, id);
     const { reader } = this.view.lenses;
-    const standIns =
-      cells[0] && !shape.part ? reader.view(shape, id, cells, this.view).standIns : [];
+    const shown = born ? reader.view(shape, id, cells, this.view) : undefined;
     for (const field of shape.fields) {
-      const { slot, def } = field;
+      const { slot, keys } = field;
       const value = given(field, wanted);
       if (value === undefined) continue;
       for (const [pin, inputs] of shape.pins) {
         if (inputs.some((input) => reader.marks(slot, input))) sets.delete(pin);
       }
-      // A zero that is passed back must not replace the value that it stands in for.
-      const hides = standIns.includes(slot) && cells.some((c) => reader.marks(c.slot, slot));
-      const isFill = hides && equal(value, zero(def.type));
-      sets.set(slot, isFill ? { slot, value, base: makeDiff(value, value) } : { slot, value });
+      // A value that is passed back must not replace what it stands for in another version. As in an
+      // update, it is written if it is not really there: a pending write, or a zero that hides nothing.
+      const isThere = shown?.standIns.includes(slot)
+        ? cells.some((c) => reader.marks(c.slot, slot))
+        : !hasPendingWrite(cells, slot);
+      const isUnchanged = shown && isThere && equal(value, valueAt(shown.fields, keys));
+      if (!isUnchanged) sets.set(slot, { slot, value });
+      else if (shape.part) sets.delete(slot);
+      else sets.set(slot, { slot, value, base: makeDiff(value, value) });
     }
     // An unplaced record would show a position that changes when it is applied, and so misplace its neighbours.
     const slot = !shape.list && shape.position;
@@ -119,7 +123,7 @@ export class OpBuilder {
       // To add one is a change, even if a colleague has just added one too.
       const adds = saw !== undefined && reader.rule(slot, { version, revision: Infinity }) === SUM;
       if (adds || !equal(value, shown)) return write;
-      const pending = cells.some((c) => c.slot === slot && c.position >= FIRST_PENDING_POSITION);
+      const pending = hasPendingWrite(cells, slot);
       const hides = () => cells.some((c) => reader.marks(c.slot, slot));
       const meant = () => saw !== undefined || isSingledOut(wanted, keys);
       const unreal = standIns.includes(slot) ? !hides() || meant() : pending;
@@ -247,6 +251,9 @@ function given({ keys, def }: ShapeField, wanted: unknown): Value | undefined {
   const value = detach(valueAt(wanted, keys)) as Value | undefined;
   return def.type.keyed && holds(def.type, value) ? keyed(value) : value;
 }
+
+const hasPendingWrite = (cells: readonly Cell[], slot: number) =>
+  cells.some((c) => c.slot === slot && c.position >= FIRST_PENDING_POSITION);
 
 const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
 

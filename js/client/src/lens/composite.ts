@@ -4,8 +4,8 @@
 
 import { entry, valueAt } from "../data.js";
 import { identify } from "../expr/index.js";
-import type { Type, Value } from "./catalog.js";
-import type { Fields, View } from "./record.js";
+import type { Slot, Type, Value } from "./catalog.js";
+import { MAX_OPS, type Fields, type StoredRecord, type View } from "./record.js";
 import type { Shape, ShapeField } from "./shape.js";
 
 /** The path of the one field of a source of items. */
@@ -73,18 +73,36 @@ export function rowsOf(source: Shape, record: string, view: View): Row[] {
 /** What working out a composite needs to know of a space. */
 export interface Documents {
   ids(shape: Shape): Iterable<string>;
-  /** When the record was created, even if it is deleted now, or else 0. */
-  born(shape: Shape, id: string): number;
+  record(shape: Shape, id: string): StoredRecord | undefined;
   rows(source: Shape, id: string): Row[];
   document(shape: Shape, id: string): View | undefined;
-  /** Returns the document of a record as it would be if it existed, unless it does. */
-  unwritten(shape: Shape, id: string): View | undefined;
+  /** Returns the document that an id would have with another record. */
+  documentOf(shape: Shape, id: string, record: StoredRecord): View | undefined;
+  marks(written: Slot, slot: Slot): boolean;
+}
+
+/**
+ * Returns what an entity shows for the sake of a record that refers to it by a slot, if it is missing or was
+ * deleted before that. An old app cannot know that a customer was deleted, and its new order must have one.
+ */
+function implied(space: Documents, source: Shape, id: string, by: StoredRecord, slot: Slot) {
+  const { born = 0, deletion, cells = [] } = space.record(source, id) ?? {};
+  const isLater = (position = 0) => !!deletion && position > deletion.position;
+  const shows =
+    !born ||
+    isLater(Math.floor(by.born / MAX_OPS)) ||
+    isLater(by.arrived) ||
+    by.cells.some((cell) => isLater(cell.position) && space.marks(cell.slot, slot));
+  return (
+    shows &&
+    space.documentOf(source, id, { born: born || 1, deleted: false, cells: born ? cells : [] })
+  );
 }
 
 /** Returns the records of a composite by id. One whose id is taken adds its place: "7@relations". */
 export function compose({ sources, referrers }: Shape, space: Documents): Map<string, Row> {
   const all = sources!.flatMap((s) => [...space.ids(s)].flatMap((id) => space.rows(s, id)));
-  const born = ({ source, record }: Row) => space.born(source, record);
+  const born = ({ source, record }: Row) => space.record(source, record)!.born;
   all.sort((a, b) => born(a) - born(b)); // of two rows with one id, that of the older record keeps it
   const items = sources![0].source!.kind === "items";
   const idOf = (row: Row) => row.view.fields.id as string;
@@ -99,7 +117,7 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
     const { source, record, view } = row;
     const mark = `@${items ? record : source.name.split(".")[1]}`;
     // It does so even while it is deleted.
-    const isOlder = (other: Shape) => (space.born(other, record) || Infinity) < born(row);
+    const isOlder = (other: Shape) => (space.record(other, record)?.born || Infinity) < born(row);
     let id = idOf(row) + (sources!.some(isOlder) || uses.get(idOf(row))! > 1 ? mark : "");
     while (rows.has(id)) id += mark;
     if (id !== idOf(row)) row = { ...row, view: { ...view, fields: { ...view.fields, id } } };
@@ -112,7 +130,7 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
       for (const { slot } of refs) {
         const record = valueAt(space.document(shape, id)?.fields, shape.bySlot.get(slot)!.keys);
         if (!record || typeof record !== "string" || rows.has(record)) continue;
-        const view = space.unwritten(source, record);
+        const view = implied(space, source, record, space.record(shape, id)!, slot);
         if (view) rows.set(record, { view, source, record, index: 0 });
       }
     }

@@ -123,7 +123,7 @@ export interface Rejection {
 /**
  * Judges a valid edit as the server would, and returns nothing if it applies. Each op sees the
  * effects of those before it, and records belong to parents by the links of the writer's version.
- * If given `kept`, it adds the ops to apply: all but those that only place an item that is gone.
+ * If given `kept`, it adds the ops to apply: all but those that only place or remove an item that is gone.
  */
 export function decide(
   translator: Translator,
@@ -140,6 +140,7 @@ export function decide(
     const shape = translator.shape(version, op.table)!;
     const before = records.record(op.table, op.id);
     if (onlyPlaces(shape, op) && (!before?.born || before.deleted)) continue;
+    if (op.kind === DELETE && shape.list && before?.deleted) continue;
     const link = op.sets.find((set) => set.slot === shape.link?.slot);
     const rejection = judge(shape, op, before, (link?.value as string | null) ?? "", records);
     if (rejection) return rejection;

@@ -19,7 +19,6 @@ export class Composed {
     const { view, made } = this;
     const rows = compose(shape, {
       ids: ({ slot }) => view.ids(slot),
-      born: ({ slot }, id) => view.record(slot, id).born,
       document: (source, id) => view.document(source, id),
       rows(source, id) {
         const document = view.document(source, id);
@@ -27,15 +26,9 @@ export class Composed {
         if (!made.has(document)) made.set(document, rowsOf(source, id, document));
         return made.get(document)!;
       },
-      unwritten(source, id) {
-        if (view.record(source.slot, id).born) return undefined;
-        return view.lenses.reader.document(
-          source,
-          id,
-          { born: 1, deleted: false, cells: [] },
-          view,
-        );
-      },
+      record: ({ slot }, id) => view.record(slot, id),
+      documentOf: (source, id, record) => view.lenses.reader.document(source, id, record, view),
+      marks: (written, slot) => view.lenses.reader.marks(written, slot),
     });
     for (const [id, row] of rows) {
       const [before, { fields }] = [this.rows.get(id)?.view.fields, row.view];
