@@ -4,8 +4,8 @@
 
 **Cause.** The sides of a partition or a filter are one stored table, and a create of a live id is an update. Nothing asked whether the writer's collection shows that record.
 
-**Fix.** A writer that has the record refuses the create as `id_taken`, and a delete as `record_missing`: the SDK, the Go client, and a node for an HTTP writer. The server rejects and keeps a create whose device had not heard of the record. It spares one whose author knew the record and missed a write that may have hidden it, since that is a late update. An `update` over HTTP still reaches a hidden record, for the same reason, and because it is how such a record is brought back.
+**Fix.** A writer that has the record refuses the create as `id_taken`, and a delete as `record_missing`: the SDK, the Go client, and a node for an HTTP writer. The server rejects and keeps a create whose device had not heard of the record, and the edits which that device made to it before it heard the verdict. It spares one whose author knew the record and missed a write that may have hidden it, since that is a late update. An `update` over HTTP still reaches a hidden record, for the same reason, and because it is how such a record is brought back.
 
 **Test.** `TestACreateTakesNoRecordThatItsCollectionHides` in `internal/shard/space/hidden_test.go`, and "no create or delete reaches a record on the other side of a partition" in `js/client/test/shapes.test.ts`.
 
-**Cost.** In a collection with a partition or a filter, each create of a live id takes a proposal of its own, and so does each delete over HTTP. A request that creates there takes one more read. Devices can get the verdict `id_taken`.
+**Cost.** In a collection with a partition or a filter, each create of a live id takes a proposal of its own, and so does each delete over HTTP. A request that creates there takes one more read, and each other op there one more lookup. Devices can get the verdict `id_taken`.

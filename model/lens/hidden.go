@@ -18,6 +18,11 @@ func (t *Translator) Hides(version uint32) bool {
 	return v != nil && v.hides
 }
 
+// HidesIn is [Translator.Hides] for one stored table.
+func (t *Translator) HidesIn(version uint32, table schema.Slot) bool {
+	return slices.ContainsFunc(t.shapesOf(version, table), (*shape).hides)
+}
+
 func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
 
 // checkShown refuses a create or a delete of a live record that a collection does not show, if the draft has the records.
@@ -41,7 +46,7 @@ func takenReason(sh *shape, id string) string {
 
 // MayTake reports whether [Translator.Takes] must look at the record of an op.
 func (t *Translator) MayTake(version uint32, op *Op, index Index) bool {
-	if op.Kind != Create || !slices.ContainsFunc(t.shapesOf(version, op.Table), (*shape).hides) {
+	if op.Kind != Create || !t.HidesIn(version, op.Table) {
 		return false
 	}
 	// Two writers who both give a list its first item choose one id on purpose.

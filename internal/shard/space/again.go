@@ -48,6 +48,7 @@ const (
 	markPlain    = 'p' // slot, value: a write that replaced what was there
 	markBased    = 'b' // slot, value, base: a write that may have merged
 	markAnyBase  = 'a' // slot, value: the same, for a retry that has lost its base
+	markTaken    = 'i' // space, device: see hidden.go
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markLastHeld = 'n' // device

@@ -309,6 +309,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code = lens.Forbidden
 			} else if reason = d.takenID(version); reason != "" {
 				code = lens.IDTaken
+			} else if reason = d.followsTaken(); reason != "" {
+				code = lens.RecordMissing
 			} else if refusal = d.divert(); refusal != NotRefused {
 				break
 			} else if reason = cmp.Or(d.astray(), d.orphans(version)); reason != "" {
@@ -399,31 +401,6 @@ func (d *decision) takenID(version *schema.Version) (reason string) {
 		}
 	}
 	return ""
-}
-
-// takesHidden says why the edit just diverted is rejected, if it creates a record over one that its collection does not show.
-// Like [decision.followItems], it reads records only for the first edit of a batch that is prepaid.
-func (d *decision) takesHidden(seq uint64) (reason string, _ Refusal) {
-	t := d.translator.Load()
-	mayTake := func(op lens.Op) bool { return t.MayTake(d.run.Version, &op, d.space) }
-	if !t.Hides(d.run.Version) || !slices.ContainsFunc(d.edit.Ops, mayTake) {
-		return "", NotRefused
-	} else if !d.mayRead || seq != d.firstSeq {
-		return "", Costly
-	}
-	creates := slices.DeleteFunc(slices.Clone(d.edit.Ops), func(op lens.Op) bool { return !mayTake(op) })
-	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
-		r.essential = true
-		v, from := r.Space(d.run.Space), d.origin(seq)
-		for i := 0; i < len(creates) && reason == ""; i++ {
-			reason = t.Takes(&creates[i], from, v)
-		}
-		return nil
-	}), d.space.err)
-	if d.space.err != nil {
-		return "", Costly
-	}
-	return reason, NotRefused
 }
 
 func (d *decision) appendChange(seq uint64, edits wire.Edits) {

@@ -25,7 +25,10 @@ func TestACreateTakesNoRecordThatItsCollectionHides(t *testing.T) {
 	value := map[string]any{"value": "new"}
 	send("", office, 2, 0, op("create", "alarms", "a", nil))
 	send(lens.IDTaken, van, 2, 0, op("create", "tags", "a", value))
+	send(lens.RecordMissing, van, 2, 0, op("update", "tags", "a", value))
+	send(lens.RecordMissing, van, 2, 1, op("delete", "tags", "a", nil))
 	send(lens.IDTaken, van, 2, y.head(), op("create", "tags", "a", value))
+	send("", van, 2, y.head(), op("update", "alarms", "a", value)) // it has heard the verdict by now
 	send("", van, 2, 0, op("create", "alarms", "a", value))
 
 	send("", office, 3, 0, op("create", "tags", "t", nil))

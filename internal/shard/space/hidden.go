@@ -1,0 +1,70 @@
+package space
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Ana, offline, creates the tag "task-7", renames it and deletes it. The space has an alarm with that id, on the other side of
+// a partition. Her create is rejected (see [lens.Translator.Takes]), and her later edits must not reach the alarm either.
+// So the space marks the record with her device and the position of that rejection.
+
+// takesHidden says why the edit just diverted is rejected, if it creates a record over one that its collection does not show.
+// Like [decision.followItems], it reads records only for the first edit of a batch that is prepaid.
+func (d *decision) takesHidden(seq uint64) (reason string, _ Refusal) {
+	t := d.translator.Load()
+	mayTake := func(op lens.Op) bool { return t.MayTake(d.run.Version, &op, d.space) }
+	if !t.Hides(d.run.Version) || !slices.ContainsFunc(d.edit.Ops, mayTake) {
+		return "", NotRefused
+	} else if !d.mayRead || seq != d.firstSeq {
+		return "", Costly
+	}
+	creates := slices.DeleteFunc(slices.Clone(d.edit.Ops), func(op lens.Op) bool { return !mayTake(op) })
+	var taken []wire.Key
+	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
+		r.essential = true
+		v, from := r.Space(d.run.Space), d.origin(seq)
+		for i := range creates {
+			if why := t.Takes(&creates[i], from, v); why != "" {
+				reason, taken = cmp.Or(reason, why), append(taken, recordOf(&creates[i]))
+			}
+		}
+		return nil
+	}), d.space.err)
+	if d.space.err != nil {
+		return "", Costly
+	}
+	for i := 0; i < len(taken) && d.run.Launch != 0; i++ { // an HTTP writer need not say when it has heard the verdict
+		d.space.addMark(d.takenMark(taken[i], d.positionOf(seq)))
+	}
+	return reason, NotRefused
+}
+
+// takenMark names the space, since its position means nothing in another.
+func (d *decision) takenMark(record wire.Key, position uint64) mark {
+	return mark{record, digestOf(key{markTaken}.text(d.run.Space).text(d.writer.Subject).text(d.writer.Author)), 0, position}
+}
+
+// followsTaken says why the edit just decoded is rejected, if it changes a record that its device took itself to have
+// created, or puts a child under one.
+func (d *decision) followsTaken() (reason string) {
+	t := d.translator.Load()
+	for i := 0; i < len(d.edit.Ops) && t.Hides(d.run.Version); i++ {
+		op := &d.edit.Ops[i]
+		needed := d.links.Load().parentsIn(op)
+		if op.Kind != lens.Create {
+			needed = append(needed, recordOf(op))
+		}
+		for _, record := range needed {
+			creates := func(op lens.Op) bool { return op.Kind == lens.Create && recordOf(&op) == record }
+			if t.HidesIn(d.run.Version, record.Table) && d.edit.Seen < d.space.countOf(d.takenMark(record, 0)) && !slices.ContainsFunc(d.edit.Ops, creates) {
+				return fmt.Sprintf("%.80q was never created, since another record has its id", record.ID)
+			}
+		}
+	}
+	return ""
+}
