@@ -132,7 +132,10 @@ func (f *fold) planHops(route []*hop) {
 }
 
 // run carries values across one lens. It holds all the rules for defaults and failures.
-func (f *fold) run(h *hop) {
+func (f *fold) run(h *hop) { f.runBy(h, h.run) }
+
+// runBy is run with another function in place of the hop's own.
+func (f *fold) runBy(h *hop, compute function) {
 	f.in, f.out = resize(f.in, len(h.from)), resize(f.out, len(h.to))
 	clear(f.out)
 	untranslated := false
@@ -141,7 +144,7 @@ func (f *fold) run(h *hop) {
 		f.in[i] = from.value
 		untranslated = untranslated || from.untranslated
 	}
-	h.run(f.in, f.out)
+	compute(f.in, f.out)
 	var crossed *crossing
 	for i, s := range h.to {
 		to := state{value: f.out[i]}

@@ -94,11 +94,11 @@ func (t *trial) writeLike(w world, v any, onlyOdd bool) world {
 		for i, part := range h.to {
 			like[i] = t.f.states[part.index].value
 		}
-		t.f.run(&hop{from: h.from, to: h.to, run: func(in, out []any) {
+		t.f.runBy(h, func(in, out []any) {
 			if h.run(in, out); in[0] != nil && (!onlyOdd || h.cutter.isOdd(like)) {
 				h.cutter.recut(text(in[0]), out, like)
 			}
-		}})
+		})
 	}
 	return t.save()
 }

@@ -110,7 +110,8 @@ func (t *Translator) writeLike(s slots, c *cell, v any, onlyOdd bool) slots {
 		}
 		t.runAfresh(l, up, s)
 		whole, ok := s[from[0]].value.(string)
-		if !ok || len(c.starts()) == 1 || !(up && l.Kind == schema.Split || !up && l.Kind == schema.Merge) {
+		goesBack := s[from[0]].by == l.Lens && s[from[0]].up != up
+		if !ok || goesBack || len(c.starts()) == 1 || !(up && l.Kind == schema.Split || !up && l.Kind == schema.Merge) {
 			return
 		}
 		if split(l.Text, join(l.Text, like), best); onlyOdd && (len(leading(like)) == 0 || slices.Equal(best, like)) {
@@ -132,11 +133,14 @@ func (t *Translator) writeLike(s slots, c *cell, v any, onlyOdd bool) slots {
 			}
 		}
 		for i, slot := range to {
+			h := held{value: best[i], untranslated: s[from[0]].untranslated}
 			if best[i] != nil && !holds(t.slot(slot).Type, best[i]) {
-				t.set(s, slot, held{nil, true})
-			} else {
-				t.set(s, slot, held{best[i], s[from[0]].untranslated})
+				h = held{untranslated: true}
 			}
+			if h.untranslated {
+				h.by, h.up, h.inputs = l.Lens, up, []held{s[from[0]]}
+			}
+			t.set(s, slot, h)
 		}
 	})
 	return s
