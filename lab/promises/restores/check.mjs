@@ -108,6 +108,21 @@ export function check(record) {
         v = c === "jobs" || c === "customers" ? 2 : 1,
         stored = views[v][space][c].find((rec) => rec.id === id),
         rec = stored && plain(v, c, stored);
+      const where = `${space} ${name}`;
+      for (const { remove, key } of list.filter((e) => e.remove)) {
+        const added = list.find((e) => e.tag === remove || e.word === remove);
+        if (!repeated.has(added?.key) && [...rec.tags, ...rec.notes.split(" ")].includes(remove))
+          wrong("D43", "a removal is lost", `${where}: ${remove}, by ${key}`);
+      }
+      for (const e of list.filter((x) => x.item)) {
+        const item = rec[e.list].find((x) => x.name === e.item);
+        if (item && number({ key: item.state }) < number(e) && !repeated.has(item.state))
+          wrong(
+            "D44",
+            `a change to an item of ${e.list} is lost`,
+            `${where}: ${e.key}, under ${item.state}`,
+          );
+      }
       for (const e of rec ? list : [])
         for (const [field, value] of Object.entries(e.set ?? {})) {
           if (value !== e.key || rec[field] === value) continue;

@@ -19,6 +19,8 @@ steps:
       count: {type: int, default: 0, merge: sum}
       notes: {type: string, merge: text}
       tags: {type: array, of: string, merge: set}
+      visits: {type: list, of: {name: string, state: string}}
+      tools: {type: array, of: {name: string, state: string}}
   - {create: marks, fields: {job: {type: ref, to: jobs, on_delete: cascade}, what: string}}
   - {create: extras, fields: {kind: string, value: string, ${own}}}
   - {create: drugs, fields: {active: bool, value: string, ${own}}}
@@ -39,6 +41,7 @@ steps:
   `version: 3
 steps:
   - {convert: jobs, from: [count], to: {halves: int}, up: {halves: count * 2}, down: {count: halves / 2}}
+  - {alter: jobs.tools, type: list, key: name}
   - {add: jobs.edits, type: int, from: size(marks.id)}
 `,
 ];
@@ -49,6 +52,7 @@ export const newJob = (v, initial) => ({
   initial,
   notes: "start",
   tags: [],
+  tools: [],
   ...(v > 1 ? { street: "s", city: "c" } : { address: "s, c" }),
 });
 const parts = (v, job) => {
@@ -90,6 +94,29 @@ export function choose({ a, key, v, s, r, tick }) {
       return update("jobs", job, { notes: words.join(" ") }, { word });
     },
     () => job && update("jobs", job, { tags: [...job.tags, key] }, { tag: key }),
+    () => {
+      const tag = job && r() < 0.4 && r.pick(job.tags);
+      return (
+        tag && update("jobs", job, { tags: job.tags.filter((x) => x !== tag) }, { remove: tag })
+      );
+    },
+    () => {
+      const words = job && r() < 0.4 ? job.notes.split(" ") : [],
+        word = r.pick(words.filter((x) => /\d/.test(x)));
+      return (
+        word &&
+        update("jobs", job, { notes: words.filter((x) => x !== word).join(" ") }, { remove: word })
+      );
+    },
+    // Only the device that added an item changes it, so no change should ever lose to another.
+    ...["visits", "tools"].map((list) => () => {
+      if (!job) return;
+      const item = r() < 0.5 && r.pick(job[list].filter((x) => x.name.startsWith(`${a}-`))),
+        items = item
+          ? job[list].map((x) => (x === item ? { ...x, state: key } : x))
+          : [...job[list], { name: key, state: key }];
+      return update("jobs", job, { [list]: items }, { list, item: item ? item.name : key });
+    }),
     () => overwrite("jobs", job, v > 1 && r() < 0.2 ? "label" : "name"),
     () => {
       if (!job) return;
@@ -118,6 +145,7 @@ export function choose({ a, key, v, s, r, tick }) {
       const customer = `c${r.int(0, tick >> 3)}`,
         order = r() < 0.3 && r.pick(s.orders.list()),
         field = v > 1 ? "customer_id" : "customer";
+      if (order?.[field] === customer) return; // The SDK would write nothing.
       return order
         ? update("orders", order, { [field]: customer }, { set: { customer } })
         : {
@@ -180,10 +208,12 @@ export function judge(v, view) {
         sum = (field) => edits.reduce((n, e) => n + (e.add?.[field] ?? 0), 0),
         written = (field) => edits.flatMap((e) => e.set?.[field] ?? []),
         members = (field, has, want) => {
+          // A removal may come before an addition that is sent again, so only the checker can say whether it must hold.
           const surplus = [...has],
             missing = want.filter((x) => {
               const i = surplus.indexOf(x);
-              return i < 0 || !surplus.splice(i, 1);
+              if (i >= 0) surplus.splice(i, 1);
+              return i < 0 && !edits.some((e) => e.remove === x);
             });
           if (missing.length + surplus.length)
             wrong("D43", `${c}.${field} is wrong`, `lacks [${missing}], and has [${surplus}]`);
@@ -205,6 +235,14 @@ export function judge(v, view) {
           "start",
           ...edits.flatMap((e) => e.word ?? []),
         ]);
+        for (const list of ["visits", "tools"]) {
+          const changes = edits.filter((e) => e.list === list),
+            names = rec[list].map((x) => x.name);
+          members(list, names, [...new Set(changes.map((e) => e.item))]);
+          for (const x of rec[list])
+            if (!changes.some((e) => e.item === x.name && e.key === x.state))
+              wrong("D44", `an item of ${list} has none of its writes`, JSON.stringify(x));
+        }
         unwritten("name", "new");
         unwritten("street", "s");
         unwritten("city", "c");
