@@ -280,13 +280,14 @@ That reader changed one expectation of the checker of moves, and nobody else has
 and in one run demanded a delete's conflict with a write that its author had seen. It now finds the covered write's place in the record's own log. A conflict with any earlier write is then a failure.
 A second version of that change was written independently. On a recorded run both cleared five of seven reports, and left the same two.
 
-## The changes for corrected keys
+## The changes for corrected keys and moved items
 
-Nobody else has checked these yet. They come with [a corrected key](bugs/corrected-key-drops-hidden-fields.md).
+Nobody else has checked these yet. They come with [a corrected key](bugs/corrected-key-drops-hidden-fields.md) and [the bound on a relocation](bugs/relocation-holds-a-shard.md).
 
 | Change | Why |
 |---|---|
 | The vector "a key leaves no doubt" replaces a whole photo, where it changed only the photo's key | It had expected the bug. Its old write is now in the vector "or if the array has been extracted", which expects a conflict |
 | The reference allows a doubt for a write with no base behind a lens that has a key | Such a conflict is now stored, and judged when it is read |
+| Three tests of relocation call it through `ItemEdit` | The functions have become its methods. No expectation has changed |
 
 `lab/bugs/world.js` can now start its node with auth, and send a request to another space or with a token. Its defaults are as before, and no test's expectation has changed.

@@ -11,3 +11,5 @@ is rejected as `too_large`, and kept. Any other is applied as it was sent, so a 
 **Test.** `TestToFollowItemsTakesBoundedWork`, `TestASecondMoveThatCannotBeFollowedIsRejected` and `TestHundredsOfItemsMoveInOneEdit` in `internal/shard/space/items_test.go`.
 
 **Cost.** That rejection. The first test, which reaches the bound, took 5 s on an overloaded machine, so a hostile edit can still hold up its shard for seconds.
+
+**Review.** Five kinds of edit were timed against the bound, and each held its shard for 2 to 4 s. One of them had 48 bytes. [That is fixed](relocation-holds-a-shard.md), and so is a removed item that came back silently when the shard gave up.

@@ -66,6 +66,15 @@ func resize[S ~[]E, E any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }
 // fold computes the states of the slots that sh shows. It first walks the cells backwards to find
 // the hops on which those slots depend, and then runs only these.
 func (t *Translator) fold(sh *shape, cells []Cell) *fold {
+	f := t.planFold(sh, cells)
+	for i := range slices.Backward(f.steps) {
+		f.take(&f.steps[i])
+	}
+	return f
+}
+
+// planFold returns a fold that has yet to take its steps.
+func (t *Translator) planFold(sh *shape, cells []Cell) *fold {
 	f := newFold(sh.graph)
 	f.steps = f.steps[:0]
 	copy(f.wanted, sh.shown)
@@ -89,17 +98,18 @@ func (t *Translator) fold(sh *shape, cells []Cell) *fold {
 			f.states[i] = state{value: sh.graph.slots[i].initial.Decode()}
 		}
 	}
-	for _, step := range slices.Backward(f.steps) {
-		switch {
-		case step.hop == nil:
-			f.states[step.slot.index] = state{value: step.value.Decode()}
-		case step.hop.contest != nil:
-			step.hop.contest.resolve(f, &Set{Value: step.value, Base: step.base})
-		default:
-			f.run(step.hop)
-		}
-	}
 	return f
+}
+
+func (f *fold) take(step *step) {
+	switch {
+	case step.hop == nil:
+		f.states[step.slot.index] = state{value: step.value.Decode()}
+	case step.hop.contest != nil:
+		step.hop.contest.resolve(f, &Set{Value: step.value, Base: step.base})
+	default:
+		f.run(step.hop)
+	}
 }
 
 // foldSlots is fold for some slots of one table, whether or not any version shows them.

@@ -32,8 +32,14 @@ type Departure struct {
 }
 
 // Supersedes reports whether a record that has d needs an older departure no longer.
-func (d Departure) Supersedes(old Departure) bool {
-	return d.Item == old.Item && d.Changed == old.Changed && d.Undone == old.Undone && d.Lingers == old.Lingers && (!d.isPrivate() || d.Author == old.Author)
+func (d Departure) Supersedes(old Departure) bool { return d.Topic() == old.Topic() }
+
+// Topic returns what d shares with each departure that it supersedes.
+func (d Departure) Topic() Departure {
+	if d.To, d.Position = "", 0; !d.isPrivate() {
+		d.Author = ""
+	}
+	return d
 }
 
 // isPrivate reports whether d concerns only its author.
@@ -46,10 +52,9 @@ type ItemMove struct {
 	Departure
 }
 
-// Whereabouts is what a server knows of a space's items.
+// Whereabouts gives the records that hold a space's items.
 type Whereabouts interface {
 	Record(table schema.Slot, id string) *Record
-	DepartureLog
 }
 
 // A DepartureLog gives the departures from a record that no other has superseded.
@@ -72,8 +77,46 @@ func (t *Translator) itemSources() (sources []*slot) {
 // ExtractsItems reports whether any version can move an item from one record's array to another's.
 func (t *Translator) ExtractsItems() bool { return len(t.extracted) > 0 }
 
+// An ItemEdit is an edit that may concern items which have moved. It counts the work of finding out: see steps.go.
+type ItemEdit struct {
+	*Translator
+	meter
+	ops    []Op
+	from   *Origin
+	log    DepartureLog
+	left   map[key][]Departure
+	writes []*arrayWrite // those that have bases
+	// mustFollow is set by a relocation: see [ItemEdit.MustFollow].
+	mustFollow bool
+}
+
+// ItemEdit reads no record.
+func (t *Translator) ItemEdit(ops []Op, from *Origin, log DepartureLog) *ItemEdit {
+	e := &ItemEdit{Translator: t, ops: ops, from: from, log: log, left: map[key][]Departure{}}
+	if len(ops) == 1 {
+		writesItems := slices.ContainsFunc(ops[0].Sets, func(set Set) bool { return t.itemSource(&ops[0], &set) != nil })
+		if !writesItems || len(e.departures(key{ops[0].Table, ops[0].ID})) == 0 {
+			return e
+		}
+	}
+	e.writes = e.arrayWrites(ops)
+	return e
+}
+
+// departures returns those from a record.
+func (e *ItemEdit) departures(record key) []Departure {
+	all, known := e.left[record]
+	if !known {
+		all = e.log.Departures(record.table, record.id)
+		e.left[record], e.steps = all, e.steps+departureSteps*len(all)
+	}
+	e.steps += glanceSteps * (1 + len(all))
+	return all
+}
+
 // An arrayWrite is a set whose items some version shows as records.
 type arrayWrite struct {
+	*meter
 	op, set    int // indexes
 	record     key
 	slot, rows *slot // its own, and one that has the items' ids
@@ -82,6 +125,10 @@ type arrayWrite struct {
 	goesTo map[int]arrival
 	// arrived has the indexes in ours of the items that the edit has taken from another record.
 	arrived map[int]bool
+	// paired has the result of [arrayWrite.fates], once that is known.
+	paired []int
+	// rewritten says that base or ours may no longer be what the set has.
+	rewritten bool
 }
 
 // An arrival is an item's place in a write's value.
@@ -110,11 +157,11 @@ func (t *Translator) itemSource(op *Op, set *Set) *slot {
 }
 
 // arrayWrites returns the writes of an edit that have bases, and whose items may have moved.
-func (t *Translator) arrayWrites(ops []Op) (writes []*arrayWrite) {
+func (e *ItemEdit) arrayWrites(ops []Op) (writes []*arrayWrite) {
 	taken := map[string]arrival{} // by row id, with an index in the base
 	for i := range ops {
 		for j, set := range ops[i].Sets {
-			s, rows := t.slot(set.Slot), t.itemSource(&ops[i], &set)
+			s, rows := e.slot(set.Slot), e.itemSource(&ops[i], &set)
 			if rows == nil {
 				continue
 			}
@@ -122,7 +169,7 @@ func (t *Translator) arrayWrites(ops []Op) (writes []*arrayWrite) {
 			if base != value.Null && !s.def.Type.Holds(base) {
 				continue
 			}
-			w := &arrayWrite{op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: rows, goesTo: map[int]arrival{}, arrived: map[int]bool{}}
+			w := &arrayWrite{meter: &e.meter, op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: rows, goesTo: map[int]arrival{}, arrived: map[int]bool{}}
 			w.base, _ = base.Decode().([]any)
 			w.ours, _ = set.Value.Decode().([]any)
 			if writes = append(writes, w); !s.def.Type.Keyed {
@@ -145,7 +192,8 @@ func (t *Translator) arrayWrites(ops []Op) (writes []*arrayWrite) {
 	return writes
 }
 
-// follow returns, for each of some former items, the index of the item that it surely is now, or -1.
+// follow returns, for each of some former items, the index of the item that it surely is now, or -1. It guesses at
+// none once the steps are spent.
 func (w *arrayWrite) follow(former, items []any) []int {
 	key := ""
 	for _, h := range w.slot.route {
@@ -156,19 +204,80 @@ func (w *arrayWrite) follow(former, items []any) []int {
 	if w.slot.def.Type.Of.Fields["id"].Kind != "" {
 		key = "id"
 	}
-	found := slices.Repeat([]int{-1}, len(former))
+	if found, ok := followKeys(former, items, key); ok {
+		return found
+	}
+	found, ns, is := followUnchanged(former, items)
+	former, items = expr.MapItems(ns, func(n int) any { return former[n] }), expr.MapItems(is, func(i int) any { return items[i] })
+	if len(former) == 0 || len(items) == 0 || !w.spend(alignSteps*(weigh(former)+weigh(items))) {
+		return found
+	}
 	for i, at := range expr.Align(items, former, key) {
 		if at < 0 {
 			continue
 		} else if _, doubt := threeway.Sure(former[at:at+1], items[i:i+1], key); !doubt {
-			found[at] = i
+			found[ns[at]] = is[i]
 		}
 	}
 	return found
 }
 
+// followKeys is [arrayWrite.follow] for arrays in which each item has a text of its own as its key.
+func followKeys(former, items []any, key string) (found []int, ok bool) {
+	var indexes [2]map[string]int
+	for side, array := range [...][]any{former, items} {
+		indexes[side] = make(map[string]int, len(array))
+		for i, item := range array {
+			object, _ := item.(map[string]any)
+			name, isText := object[key].(string)
+			if indexes[side][name] = i; !isText || len(indexes[side]) <= i {
+				return nil, false
+			}
+		}
+	}
+	found = slices.Repeat([]int{-1}, len(former))
+	for name, i := range indexes[1] {
+		if n, ok := indexes[0][name]; ok {
+			found[n] = i
+		}
+	}
+	return found, true
+}
+
+// followUnchanged is [arrayWrite.follow] for the items that are equal and have not moved. It also returns the indexes of the others, on each side.
+func followUnchanged(former, items []any) (found, ns, is []int) {
+	found, taken := slices.Repeat([]int{-1}, len(former)), make([]bool, len(items))
+	join := func(n, i int) bool {
+		if found[n] >= 0 || taken[i] || !expr.Equal(former[n], items[i]) {
+			return false
+		}
+		found[n], taken[i] = i, true
+		return true
+	}
+	for n := 0; n < min(len(former), len(items)) && (join(n, n) || len(former) == len(items)); n++ {
+	}
+	for n, i := len(former)-1, len(items)-1; min(n, i) >= 0 && join(n, i); n, i = n-1, i-1 {
+	}
+	for n, i := range found {
+		if i < 0 {
+			ns = append(ns, n)
+		}
+	}
+	for i := range items {
+		if !taken[i] {
+			is = append(is, i)
+		}
+	}
+	return found, ns, is
+}
+
 // fates returns the index in ours of each item of the base, or -1.
-func (w *arrayWrite) fates() []int { return w.follow(w.base, w.ours) }
+func (w *arrayWrite) fates() []int {
+	if w.paired == nil {
+		w.paired = w.follow(w.base, w.ours)
+	}
+	return w.paired
+}
 
 // added returns the indexes in ours of the items that the base lacks.
 func (w *arrayWrite) added() (added []int) {
@@ -187,7 +296,7 @@ func (w *arrayWrite) added() (added []int) {
 // changed returns the indexes in the base of the items that the write changes or removes.
 func (w *arrayWrite) changed() (changed []int) {
 	for n, at := range w.fates() {
-		if at < 0 || !same(w.base[n], w.ours[at]) {
+		if at < 0 || !expr.Equal(w.base[n], w.ours[at]) {
 			changed = append(changed, n)
 		}
 	}
@@ -197,91 +306,92 @@ func (w *arrayWrite) changed() (changed []int) {
 // putBack returns the indexes in ours of the items that the write adds under an id with which one has left its record before.
 // To keep the lost side of two moves is such a write.
 func (w *arrayWrite) putBack(left []Departure) []int {
-	return slices.DeleteFunc(w.added(), func(n int) bool {
-		id := rowID("", w.ours[n])
-		return !w.slot.def.Type.Keyed || w.arrived[n] || !slices.ContainsFunc(left, func(d Departure) bool { return d.Item == id })
-	})
+	if !w.slot.def.Type.Keyed || len(left) == 0 {
+		return nil
+	}
+	ids := idsOf(left)
+	return slices.DeleteFunc(w.added(), func(n int) bool { return w.arrived[n] || !ids[rowID("", w.ours[n])] })
 }
 
-func movesOf(writes []*arrayWrite, by *Stamp) (moves []ItemMove) {
-	for _, w := range writes {
+func idsOf(left []Departure) map[string]bool {
+	ids := make(map[string]bool, len(left))
+	for _, d := range left {
+		ids[d.Item] = true
+	}
+	return ids
+}
+
+// Moves returns the moves of items that the edit makes, as it was sent.
+func (e *ItemEdit) Moves() (moves []ItemMove) {
+	for _, w := range e.writes {
 		for _, n := range slices.Sorted(maps.Keys(w.goesTo)) {
-			moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: rowID(w.record.id, w.base[n]), To: w.goesTo[n].record.id, Position: by.Position, Author: by.Author}})
+			d := Departure{Item: rowID(w.record.id, w.base[n]), To: w.goesTo[n].record.id, Position: e.from.Position, Author: e.from.Author}
+			moves = append(moves, ItemMove{w.record.table, w.record.id, d})
 		}
 	}
 	return moves
 }
 
-// ItemMoves returns the moves of items that an edit makes. If it is rejected, its device may
-// yet look for them where they would have gone, so each is then a departure from there.
-func (t *Translator) ItemMoves(ops []Op, by *Stamp, rejected bool) (moves []ItemMove) {
-	if len(ops) > 1 {
-		moves = movesOf(t.arrayWrites(ops), by)
-	}
-	for i := 0; rejected && i < len(moves); i++ {
-		m := &moves[i]
-		m.From, m.To, m.Undone = m.To, m.From, true
-	}
-	return moves
-}
-
-// Lingering returns the departures of those moved items that a rejected edit may show in their old records. It reads no record.
-func (t *Translator) Lingering(ops []Op, from *Origin, known DepartureLog) (moves []ItemMove) {
-	steps := 0
-	for _, w := range t.arrayWrites(ops) {
-		all, fates := known.Departures(w.record.table, w.record.id), w.fates()
-		shown := slices.DeleteFunc(w.changed(), func(n int) bool { return fates[n] < 0 })
-		if steps += len(all) * (1 + len(shown)); steps > maxUnpaidSteps {
-			break
+// MovesIfRejected returns the departures that a rejected edit leaves. Its device may show an item that had moved in its
+// old record. And it may look for an item where the edit would have put it, so each move is a departure from there.
+func (e *ItemEdit) MovesIfRejected() (moves []ItemMove) {
+	for _, w := range e.writes {
+		left := e.unseen(w)
+		if len(left) == 0 {
+			continue
 		}
-		for _, d := range unseenDepartures(all, from, &ops[w.op]) {
-			if !d.Changed && !d.Undone && slices.ContainsFunc(shown, func(n int) bool { return w.mayBe(n, d.Item) }) {
-				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, Position: from.Position, Author: from.Author, Lingers: true}})
+		shown := slices.DeleteFunc(w.changed(), func(n int) bool { return w.fates()[n] < 0 })
+		mayShow := w.mayBeOneOf(shown)
+		for _, d := range left {
+			if !d.Changed && !d.Undone && mayShow(d) {
+				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, Position: e.from.Position, Author: e.from.Author, Lingers: true}})
 			}
 		}
 	}
+	for _, m := range e.Moves() {
+		if _, known := e.left[key{m.Table, m.To}]; known { // or else the steps were spent first
+			m.From, m.To, m.Undone = m.To, m.From, true
+			moves = append(moves, m)
+		}
+	}
 	return moves
 }
 
-// Other spaces wait while an edit is relocated, so its steps are counted. One is about a byte of an array that is read or written.
-const (
-	maxRelocationSteps = 32 << 20
-	contestedSteps     = 8       // for each byte of a cell that the fold merges
-	departureSteps     = 32      // to decode a departure, or look at an item's id
-	maxUnpaidSteps     = 8 << 10 // comparisons of departures with items, after which [Translator.MayRelocate] gives up and says yes
-)
-
-// MayRemoveMoved reports whether an edit takes an item from a record, as a move does too, which some item has left unseen.
-func (t *Translator) MayRemoveMoved(ops []Op, from *Origin, known DepartureLog) bool {
-	return slices.ContainsFunc(t.arrayWrites(ops), func(w *arrayWrite) bool {
-		return slices.Contains(w.fates(), -1) && len(unseenDepartures(known.Departures(w.record.table, w.record.id), from, &ops[w.op])) > 0
-	})
+// unseen returns the departures from a write's record that its author may have missed, until the steps are spent.
+func (e *ItemEdit) unseen(w *arrayWrite) []Departure {
+	if e.isSpent() {
+		return nil
+	}
+	return unseenDepartures(e.departures(w.record), e.from, &e.ops[w.op])
 }
 
-// MayRelocate reports whether [Translator.Relocate] could change an edit. It reads no record.
-func (t *Translator) MayRelocate(ops []Op, from *Origin, known DepartureLog) bool {
-	if len(ops) == 1 {
-		writesItems := slices.ContainsFunc(ops[0].Sets, func(set Set) bool { return t.itemSource(&ops[0], &set) != nil })
-		if !writesItems || len(known.Departures(ops[0].Table, ops[0].ID)) == 0 {
+// mayRemoveMoved reports whether the edit removes an item that has left its record unseen, as a move does too. It says yes if that would take too long to tell.
+func (e *ItemEdit) mayRemoveMoved() bool {
+	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
+		left := e.unseen(w)
+		if len(left) == 0 && !e.isSpent() {
 			return false
 		}
-	}
-	steps := 0
-	return slices.ContainsFunc(t.arrayWrites(ops), func(w *arrayWrite) bool {
-		left := known.Departures(w.record.table, w.record.id)
-		if len(left) > 0 {
-			if steps += len(left) * (1 + len(w.added()) + len(w.changed())); steps > maxUnpaidSteps {
-				return true
-			}
-		}
-		if len(w.goesTo) > 0 && (from.Seen+1 < from.Position || ops[w.op].followsPending()) || len(left) > 0 && len(w.putBack(left)) > 0 {
-			return true
-		}
-		left = unseenDepartures(left, from, &ops[w.op])
-		return len(left) > 0 && slices.ContainsFunc(w.changed(), func(n int) bool {
-			return slices.ContainsFunc(left, func(d Departure) bool { return w.mayBe(n, d.Item) })
-		})
+		removed := slices.DeleteFunc(w.changed(), func(n int) bool { return w.fates()[n] >= 0 })
+		return len(removed) > 0 && (e.isSpent() || slices.ContainsFunc(left, w.mayBeOneOf(removed)))
 	})
+}
+
+// MustFollow reports, after [ItemEdit.Relocate], whether the edit as it was sent might leave an item in two records, or bring
+// back one that has been removed, and tell nobody. Otherwise the worst that it can do is to make a conflict.
+func (e *ItemEdit) MustFollow() bool { return e.mustFollow }
+
+// MayRelocate reports whether [ItemEdit.Relocate] could change the edit. It says yes if that would take long to tell.
+func (e *ItemEdit) MayRelocate() bool {
+	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
+		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending()) || e.meetsMoved(w) || e.steps > MaxUnpaidSteps
+	})
+}
+
+// meetsMoved reports whether a write may change, remove or put back an item that has left its record.
+func (e *ItemEdit) meetsMoved(w *arrayWrite) bool {
+	left := e.unseen(w)
+	return len(left) > 0 && slices.ContainsFunc(left, w.mayBeOneOf(w.changed())) || len(w.putBack(e.left[w.record])) > 0
 }
 
 // unseenDepartures returns those that the author of an op may have missed. The base of an op that is made again is older than its cursor.
@@ -296,67 +406,57 @@ func (w *arrayWrite) mayBe(n int, id string) bool {
 	return !w.slot.def.Type.Keyed || rowID(w.record.id, w.base[n]) == id || expr.IsGuessed(rowID("", w.base[n]))
 }
 
+// mayBeOneOf returns whether an item that has left may be one of some in the base.
+func (w *arrayWrite) mayBeOneOf(ns []int) func(Departure) bool {
+	ids := map[string]bool{}
+	for _, n := range ns {
+		if w.mayBe(n, "") {
+			return func(Departure) bool { return true }
+		}
+		ids[rowID(w.record.id, w.base[n])] = true
+	}
+	return func(d Departure) bool { return ids[d.Item] }
+}
+
 // A relocation is the work of rewriting one edit.
 type relocation struct {
-	*Translator
-	Whereabouts
-	from    *Origin
-	records map[key]*Record // after the ops so far
-	arrays  map[arrayKey][]any
-	left    map[key][]Departure
+	*ItemEdit
+	space   Whereabouts
+	records map[key]*Record // after the ops so far, but for those that wait
+	waiting map[key][]emitted
+	arrays  map[key]map[*slot][]any
 	ops     []Op
 	moves   []ItemMove
-	steps   int
 }
 
-// isSpent reports whether the work must be given up. Its results are then of no use.
-func (r *relocation) isSpent() bool { return r.steps > maxRelocationSteps }
-
-// departures returns those from a record.
-func (r *relocation) departures(record key) []Departure {
-	all, known := r.left[record]
-	if !known {
-		all = r.Departures(record.table, record.id)
-		r.left[record], r.steps = all, r.steps+departureSteps*len(all)
-	}
-	r.steps += 1 + len(all)
-	return all
+// An emitted op has its index in the rewritten edit.
+type emitted struct {
+	Op
+	index int
 }
 
-// weigh counts the steps to fold a slot. Other fields do not count, since replicas may not yet agree on those that have been erased.
-func (r *relocation) weigh(record key, s *slot) {
-	for _, c := range r.record(record).Cells {
-		if bytes := departureSteps + len(c.Value) + len(c.Base); s.sets(r.slot(c.Slot)) && c.contested() {
-			r.steps += contestedSteps * bytes
-		} else if s.sets(r.slot(c.Slot)) {
-			r.steps += bytes
-		}
-	}
-}
-
-type arrayKey struct {
-	record key
-	slot   *slot
-}
-
-// Relocate returns an edit's ops with each change to an item made where the item now is, and the moves that they then make.
+// Relocate returns the edit's ops with each change to an item made where the item now is, and the moves that they then make.
 // An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it. It reports false if
-// that would take too long.
-func (t *Translator) Relocate(ops []Op, from *Origin, space Whereabouts) (_ []Op, _ []ItemMove, ok bool) {
-	r := relocation{Translator: t, Whereabouts: space, from: from, records: map[key]*Record{}, arrays: map[arrayKey][]any{}, left: map[key][]Departure{}}
-	writes := t.arrayWrites(ops)
-	moves := movesOf(writes, &from.Stamp)
-	for i, op := range ops {
+// that would take too long. Only [ItemEdit.MustFollow] may be asked afterwards.
+func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, _ []ItemMove, ok bool) {
+	r := relocation{ItemEdit: e, space: space, records: map[key]*Record{}, waiting: map[key][]emitted{}, arrays: map[key]map[*slot][]any{}}
+	writes, moves := e.writes, e.Moves()
+	e.mustFollow = e.mayRemoveMoved()
+	outdated := r.outdated()
+	for i, op := range e.ops {
 		op.Sets = slices.Clone(op.Sets)
-		for ; len(writes) > 0 && writes[0].op == i; writes = writes[1:] {
+		for ; len(writes) > 0 && writes[0].op == i && !r.isSpent(); writes = writes[1:] {
 			w, set := writes[0], &op.Sets[writes[0].set]
-			if r.record(w.record).Status() == Live {
+			if w.rewritten {
+				w.paired = nil
+			}
+			if (outdated[w] || r.meetsMoved(w)) && r.record(w.record).Status() == Live {
 				r.relocate(w, &op)
 			}
 			holds := func(raw value.Raw, items []any) bool {
 				return raw == encodeArray(items) || raw == value.Null && len(items) == 0
 			}
-			if !holds(set.Value, w.ours) || !holds(set.Base.Apply(set.Value), w.base) {
+			if w.rewritten && (!holds(set.Value, w.ours) || !holds(set.Base.Apply(set.Value), w.base)) {
 				*set = arraySet(w.slot, w.base, w.ours)
 			}
 		}
@@ -370,41 +470,98 @@ func (t *Translator) Relocate(ops []Op, from *Origin, space Whereabouts) (_ []Op
 	return r.ops, append(moves, r.moves...), true
 }
 
+// outdated returns the writes that change or move an item, by its id, which is no longer as their author saw it. It reads each
+// array once, so that only these, and those that meet a moved item, need the array as it stands after each op.
+func (r *relocation) outdated() map[*arrayWrite]bool {
+	type array struct {
+		key
+		*slot
+	}
+	outdated, present := map[*arrayWrite]bool{}, map[array]map[string]any{}
+	for _, w := range r.writes {
+		if !w.slot.def.Type.Keyed || r.isSpent() && len(w.goesTo) == 0 || len(w.changed()) == 0 {
+			continue
+		}
+		items := present[array{w.record, w.slot}]
+		if items == nil {
+			items = map[string]any{}
+			for _, item := range r.array(w.record, w.slot) {
+				items[rowID(w.record.id, item)] = item
+			}
+			present[array{w.record, w.slot}] = items
+		}
+		for _, n := range w.changed() {
+			is := items[rowID(w.record.id, w.base[n])]
+			outdated[w] = outdated[w] || !expr.Equal(is, w.base[n])
+			if _, moves := w.goesTo[n]; moves && is == nil && !r.isSpent() {
+				r.mustFollow = true
+			}
+		}
+		if len(w.goesTo) > 0 && !r.mustFollow && r.isSpent() { // the array is not known, but only an unseen write can have removed an item
+			unseen := write{Translator: r.Translator, slot: w.slot, op: &r.ItemEdit.ops[w.op], from: *r.from}
+			r.mustFollow = unseen.meetsUnseen(r.record(w.record).Cells)
+		}
+	}
+	return outdated
+}
+
+// record returns a record as the ops so far leave it, unless the steps are spent.
 func (r *relocation) record(k key) *Record {
 	if r.records[k] == nil {
-		r.records[k] = r.Record(k.table, k.id).Clone()
+		r.records[k], r.steps = r.space.Record(k.table, k.id).Clone(), r.steps+recordSteps
 	}
-	return r.records[k]
+	record := r.records[k]
+	for _, op := range r.waiting[k] {
+		if r.spend(r.stepsToApply(record, &op.Op)) {
+			r.Update(record, &op.Op, op.index, r.from)
+		}
+	}
+	delete(r.waiting, k)
+	return record
 }
 
 // array returns what a slot holds in a record that is not deleted.
 func (r *relocation) array(record key, s *slot) []any {
-	array, known := r.arrays[arrayKey{record, s}]
-	if !known && r.record(record).Status() == Live {
-		if r.weigh(record, s); r.isSpent() {
-			return nil
-		}
-		array, _ = r.stateOf(s, r.record(record).Cells).value.([]any)
-		r.arrays[arrayKey{record, s}] = array
+	if array, known := r.arrays[record][s]; known || r.isSpent() || r.record(record).Status() != Live {
+		return array
+	} else if r.arrays[record] == nil {
+		r.arrays[record] = map[*slot][]any{}
 	}
-	return array
+	slots := append(slices.DeleteFunc(slices.Clone(r.extracted), func(rows *slot) bool { return rows == s || !s.sets(rows) }), s)
+	for i, state := range r.meteredStates(&r.meter, slots, r.record(record).Cells) {
+		r.arrays[record][slots[i]], _ = state.value.([]any)
+	}
+	return r.arrays[record][s]
 }
 
+// emit adds an op to the edit. It is applied only when its record is next read. A run of writes to one array then counts as one
+// write, as it does in a record's cells.
 func (r *relocation) emit(op Op) {
-	if r.isSpent() {
-		return
-	}
 	record := key{op.Table, op.ID}
-	for _, set := range op.Sets {
-		r.steps += len(set.Value) + len(set.Base)
+	next, waiting := emitted{op, len(r.ops)}, r.waiting[record]
+	if last := len(waiting) - 1; last >= 0 && r.continues(&waiting[last].Op, &op) {
+		first, set := waiting[last].Sets[0], op.Sets[0]
+		next.Sets, waiting = []Set{{set.Slot, set.Value, value.MakeDiff(first.Base.Apply(first.Value), set.Value)}}, waiting[:last]
+		r.steps += glanceSteps * len(first.Base)
 	}
-	r.Update(r.record(record), &op, len(r.ops), r.from)
-	maps.DeleteFunc(r.arrays, func(k arrayKey, _ []any) bool { return k.record == record })
-	r.ops = append(r.ops, op)
+	delete(r.arrays, record)
+	r.waiting[record], r.ops = append(waiting, next), append(r.ops, op)
+}
+
+// continues reports whether two ops each write only one array whose items have ids, and the second starts from what the first leaves.
+func (r *relocation) continues(first, second *Op) bool {
+	for _, op := range [...]*Op{first, second} {
+		if len(op.Sets) != 1 || r.itemSource(op, &op.Sets[0]) == nil {
+			return false
+		}
+	}
+	was, is := first.Sets[0], second.Sets[0]
+	return was.Slot == is.Slot && r.slot(is.Slot).def.Type.Keyed && first.Follows == second.Follows && is.Base.Apply(is.Value) == was.Value
 }
 
 // emitWrite adds an op that goes with another.
 func (r *relocation) emitWrite(like *Op, record key, set Set) {
+	r.steps += encodeSteps * set.Value.Weight()
 	r.emit(Op{Kind: Update, Table: record.table, ID: record.id, Sets: []Set{set}, Follows: like.Follows})
 }
 
@@ -448,8 +605,8 @@ func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
 
 // indexAt returns the index of an item in its record's array, as the writer's version shows that, or -1.
 func (r *relocation) indexAt(w *arrayWrite, at place) int {
-	rows, items := r.array(at.record, w.rows), r.array(at.record, w.slot)
-	if r.steps += departureSteps * len(rows); len(rows) != len(items) {
+	items, rows := r.array(at.record, w.slot), r.array(at.record, w.rows)
+	if r.steps += glanceSteps * len(rows); len(rows) != len(items) {
 		return -1
 	}
 	byID := slices.IndexFunc(rows, func(item any) bool { return rowID(at.record.id, item) == at.id })
@@ -463,7 +620,7 @@ func (r *relocation) indexAt(w *arrayWrite, at place) int {
 }
 
 func (w *arrayWrite) contentOf(item any) string {
-	if w.slot.def.Type.Keyed {
+	if w.steps += encodeSteps * weigh(item); w.slot.def.Type.Keyed {
 		item = withID(item, nil)
 	}
 	return expr.ToJSON(item)
@@ -472,10 +629,10 @@ func (w *arrayWrite) contentOf(item any) string {
 // places returns where some items of a write's base are: in its own record, or where they have gone unseen.
 func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	var all []place
+	items := slices.Clone(r.array(w.record, w.slot))
 	for _, item := range r.array(w.record, w.rows) {
 		all = append(all, place{record: w.record, id: rowID(w.record.id, item)})
 	}
-	items := slices.Clone(r.array(w.record, w.slot))
 	if len(items) != len(all) {
 		return nil
 	}
@@ -500,6 +657,9 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 			}
 		}
 	}
+	if !r.spend(weigh(items)) {
+		return nil
+	}
 	found, taken := map[int]place{}, map[int]bool{}
 	match := func(as func(record string, item any) any, may func(n int) bool) {
 		var ns, is []int
@@ -510,7 +670,7 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 			}
 		}
 		for i, item := range items {
-			if !taken[i] {
+			if !taken[i] && len(ns) > 0 {
 				is, candidates = append(is, i), append(candidates, as(all[i].record.id, item))
 			}
 		}
@@ -549,10 +709,10 @@ func (w *arrayWrite) like(item, other any) any {
 // relocate takes out of a write the changes to items that are elsewhere, and adds ops that make them there.
 func (r *relocation) relocate(w *arrayWrite, op *Op) {
 	left := r.departures(w.record)
-	if r.steps += len(left) * len(w.added()); r.isSpent() {
-		return
-	}
 	for _, n := range w.putBack(left) {
+		if !r.spend(glanceSteps * len(left)) {
+			return
+		}
 		d := left[slices.IndexFunc(left, func(d Departure) bool { return d.Item == rowID("", w.ours[n]) })]
 		if at, ok := r.find(w, d); ok && at.record != w.record {
 			r.remove(w, op, at, r.array(at.record, w.slot)[r.indexAt(w, at)], w.record.id)
@@ -567,7 +727,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		was := w.base[n]
 		to, moves := w.goesTo[n]
 		at, found := places[n]
-		isUnchanged := fate >= 0 && same(was, ours[fate])
+		isUnchanged := fate >= 0 && expr.Equal(was, ours[fate])
 		i := -1
 		if found && !isUnchanged {
 			i = r.indexAt(w, at)
@@ -592,9 +752,12 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		was = w.like(was, is)
 		var changed any // is nil if the write removes the item
 		if moves {
-			changed = w.like(to.ours[to.index], is)
+			changed, to.rewritten = w.like(to.ours[to.index], is), true
 		} else if fate >= 0 {
 			changed = w.like(ours[fate], is)
+		}
+		if !r.spend(alignSteps * (weigh(was) + weigh(is) + weigh(changed))) {
+			return
 		}
 		merged, trouble := threeway.Changes(was, is, changed)
 		origin := r.changedIn(op, at)
@@ -639,7 +802,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 	for _, n := range slices.Backward(slices.Sorted(slices.Values(gone))) {
 		ours = slices.Delete(ours, n, n+1)
 	}
-	w.base, w.ours = base, ours
+	w.base, w.ours, w.rewritten = base, ours, true
 }
 
 // cameBack reports whether an item is where the author of an op saw it only through somebody's unseen move. They may have

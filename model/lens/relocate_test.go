@@ -47,11 +47,12 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 		ops[i].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
 	}
 	must.Get(by.Edit(ops, from))
-	moves := t.ItemMoves(ops, &from.Stamp, rejected)
+	items := t.ItemEdit(ops, from, d)
+	moves := items.Moves()
 	if rejected {
-		moves = append(t.Lingering(ops, from, d), moves...)
-	} else if t.MayRelocate(ops, from, d) {
-		ops, moves, _ = t.Relocate(ops, from, d)
+		moves = items.MovesIfRejected()
+	} else if items.MayRelocate() {
+		ops, moves, _ = items.Relocate(d)
 	}
 	for _, m := range moves {
 		d.left[m.From] = append(slices.DeleteFunc(d.left[m.From], m.Supersedes), m.Departure)
@@ -294,7 +295,7 @@ func TestTheMovesOfARelocationOutlastItsRecords(t *testing.T) {
 		}
 	}
 	from := &lens.Origin{Seen: bo.seen, Revision: 2, Stamp: lens.Stamp{Position: d.position + 1, Version: 2, Author: "bo", Launch: 1}}
-	_, moves, _ := translator.Relocate(must.Get(translator.ResolveIn(2, []lens.NamedOp{moveTo("c")}, bo.State, true)), from, d)
+	_, moves, _ := translator.ItemEdit(must.Get(translator.ResolveIn(2, []lens.NamedOp{moveTo("c")}, bo.State, true)), from, d).Relocate(d)
 	for _, bytes := range page {
 		clear(bytes)
 	}

@@ -40,13 +40,13 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	if *standing, err = m.standingOf(b.Subject, b.Time); err != nil {
 		return Result{}, err
 	}
-	d.partsRoom, d.refusedWork = wire.MaxDeviceMessageBytes, nil
+	d.partsRoom, d.refusedWork, d.itemSteps = wire.MaxDeviceMessageBytes, nil, 0
 	for i := range b.Runs {
 		run := &b.Runs[i]
 		m.save()
 		*d = decision{
 			machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came,
-			partsRoom: d.partsRoom, refusedWork: d.refusedWork,
+			partsRoom: d.partsRoom, refusedWork: d.refusedWork, itemSteps: d.itemSteps,
 		}
 		if m.bounds.reached(Frozen, run.Space) {
 			result.Refusal = Moved
@@ -82,6 +82,7 @@ type decision struct {
 	progress    progress
 	outcome     wire.Outcome
 	partsRoom   int  // what is left to the batch: see [View.rejectionsOf]
+	itemSteps   int  // what the batch has spent on moved items
 	subjectFull bool // it had written its quota when the run began
 	// The first edit that the run adds to the log has this number and this position.
 	firstSeq, firstPosition uint64

@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// An item of an extracted array can move to another record, and a late edit must follow it: see [lens.Translator.Relocate].
+// An item of an extracted array can move to another record, and a late edit must follow it: see [lens.ItemEdit.Relocate].
 // So each record has a row that says where its items have gone. To rewrite an edit takes the records themselves, which Apply
 // otherwise never reads. It does so only for the first edit of a batch that is prepaid, so that the writer pays.
 
@@ -56,29 +56,28 @@ func (s *state) noteItemMoves(moves []lens.ItemMove) {
 		} else if rows[record] == nil {
 			records, rows[record] = append(records, record), s.Departures(m.Table, m.From)
 		}
-		rows[record] = append(slices.DeleteFunc(rows[record], m.Supersedes), m.Departure)
+		rows[record] = append(rows[record], m.Departure)
 	}
 	for _, record := range records {
-		all, bytes := rows[record], 0
-		first := len(all)
-		for ; first > 0 && bytes < maxDeparturesBytes; first-- {
-			bytes += len(appendItemDeparture(&all[first-1], nil))
+		var kept []lens.Departure
+		all, bytes, topics := rows[record], 0, map[lens.Departure]bool{}
+		for i := len(all) - 1; i >= 0 && bytes < maxDeparturesBytes; i-- {
+			if topic := all[i].Topic(); !topics[topic] {
+				topics[topic], kept, bytes = true, append(kept, all[i]), bytes+len(appendItemDeparture(&all[i], nil))
+			}
 		}
-		s.machine.remember(s.itemsKey(record), wire.AppendList(nil, all[first:], appendItemDeparture))
+		slices.Reverse(kept)
+		s.machine.remember(s.itemsKey(record), wire.AppendList(nil, kept, appendItemDeparture))
 	}
 }
 
 // noteRejectedMoves is for an edit that has just been rejected.
 func (d *decision) noteRejectedMoves(body string, seq uint64) {
 	if edit, t := new(wire.Edit), d.translator.Load(); t.ExtractsItems() && len(d.edit.Ops) > 0 && edit.Decode(body) == nil {
-		from := d.origin(seq)
-		d.space.noteItemMoves(append(t.Lingering(edit.Ops, from, d.space), t.ItemMoves(edit.Ops, &from.Stamp, true)...))
+		items := t.ItemEdit(edit.Ops, d.origin(seq), d.space)
+		d.space.noteItemMoves(items.MovesIfRejected())
+		d.itemSteps += items.Steps()
 	}
-}
-
-type whereabouts struct {
-	*View
-	lens.DepartureLog
 }
 
 const unfollowedReason = "items that it moves or removes may have moved already, and it would take too much to follow them: make it again in smaller edits"
@@ -90,23 +89,24 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 	if !t.ExtractsItems() {
 		return nil, nil, true, NotRefused
 	}
-	from := d.origin(seq)
-	if !t.MayRelocate(d.edit.Ops, from, d.space) {
-		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, true, NotRefused
-	} else if !d.mayRead || seq != d.firstSeq {
+	edit := t.ItemEdit(d.edit.Ops, d.origin(seq), d.space)
+	asSent, relocates, isPaid := edit.Moves(), edit.MayRelocate(), d.mayRead && seq == d.firstSeq
+	d.itemSteps += edit.Steps()
+	if !isPaid && (relocates || edit.Steps() > 0 && d.itemSteps > lens.MaxUnpaidSteps) {
 		return nil, nil, true, Costly
+	} else if !relocates {
+		return asSent, nil, true, NotRefused
 	}
 	var ops []lens.Op
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
 		r.essential = true
-		ops, moves, fits = t.Relocate(d.edit.Ops, from, whereabouts{r.Space(d.run.Space), d.space})
+		ops, moves, fits = edit.Relocate(r.Space(d.run.Space))
 		return nil
 	}), d.space.err)
 	if d.space.err != nil {
 		return nil, nil, true, Costly
 	} else if body := (&wire.Edit{Ops: ops}).Append(nil); !fits || len(ops) > lens.MaxOps || len(body) > max(wire.MaxEditBytes, len(d.edit.Append(nil))) {
-		// A change then meets the item's removal, as a conflict. But a second move would leave it in two records, and nobody would be told.
-		return t.ItemMoves(d.edit.Ops, &from.Stamp, false), nil, !t.MayRemoveMoved(d.edit.Ops, from, d.space), NotRefused
+		return asSent, nil, !edit.MustFollow(), NotRefused
 	}
 	written, d.edit.Ops = d.edit.Ops, ops
 	return moves, written, true, d.loadExcerpts(ops)

@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -118,7 +120,7 @@ func TestToFollowItemsTakesBoundedWork(t *testing.T) {
 	d.view(crew, func(v *View) {
 		from := &lens.Origin{Seen: seen, Revision: d.catalog().Revision(), Stamp: lens.Stamp{Position: v.head + 1, Version: 1}}
 		space := oneDeparture{v, lens.Departure{Item: "p", To: "b", Position: v.head}}
-		if _, _, ok := d.translator.Load().Relocate(edit.Ops, from, space); ok {
+		if _, _, ok := d.translator.Load().ItemEdit(edit.Ops, from, space).Relocate(space); ok {
 			t.Error("it went through a large array a thousand times")
 		}
 	})
@@ -162,4 +164,119 @@ func TestAnItemThatARejectedEditShowsTwiceStaysOne(t *testing.T) {
 	d.gets("", van, crew, second)
 	d.holds(crew, "a", "parts", "[]")
 	d.holds(crew, "b", "parts", "[map[id:p note:second]]")
+}
+
+// numbered returns some parts, which have one note.
+func numbered(n int, note string) (parts []any) {
+	for i := range n {
+		parts = append(parts, part(fmt.Sprint(i), note))
+	}
+	return parts
+}
+
+func movingAll(n int, to string) (moves []lens.NamedOp) {
+	for i := range n {
+		moves = append(moves, moving(fmt.Sprint(i), to))
+	}
+	return moves
+}
+
+// Each of these edits held its shard for seconds, and made 15 million allocations or more. One takes about 150 ns, with the work around it.
+func TestNoEditOfMovedItemsHoldsItsShardForLong(t *testing.T) {
+	const limit = 1_200_000
+	changeP := replacing([]any{part("p", "")}, part("p", "x"))
+	fillB := func(d depot, n int) {
+		d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": numbered(n, "")})))
+	}
+	for name, prepare := range map[string]func(d depot) (send func()){
+		"it names a moved part again and again": func(d depot) func() {
+			edit := d.edit(crew, slices.Repeat([]lens.NamedOp{changeP}, 1000)...)
+			fillB(d, 1000)
+			d.sendNew(ana, d.lowered(moving("p", "b")))
+			return func() { d.gets("", van, crew, edit) }
+		},
+		"its part has gone to a large array into which many small writes merge": func(d depot) func() {
+			edit := d.edit(crew, changeP)
+			var small []wire.Edit
+			for i := range 100 {
+				small = append(small, d.lowered(op("create", "parts", fmt.Sprint("n", i), map[string]any{"job": "b"})))
+			}
+			fillB(d, 4000)
+			d.sendNew(ana, d.lowered(moving("p", "b")))
+			for _, edit := range small {
+				d.sendNew(bo, edit)
+			}
+			return func() { d.gets("", van, crew, edit) }
+		},
+		"it changes every part of a large array, and is rejected": func(d depot) func() {
+			edit := d.edit(crew, replacing(numbered(25000, ""), numbered(25000, "x")...), change("none", nil))
+			d.sendNew(ana, d.lowered(moving("p", "b")))
+			return func() { d.gets(lens.RecordMissing, van, crew, edit) }
+		},
+		"it moves hundreds of parts, and the last has moved already": func(d depot) func() {
+			fillB(d, 200)
+			edit := d.lowered(movingAll(200, "c")...)
+			d.sendNew(bo, d.lowered(moving("199", "a")))
+			return func() {
+				if code := d.sendNew(ana, edit); code != "" {
+					d.t.Fatalf("the verdict is %q", code)
+				}
+				d.holds(crew, "a", "parts", "[map[id:p note:]]")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var before, after runtime.MemStats
+			send := prepare(startDepot(t, part("p", "")))
+			runtime.ReadMemStats(&before)
+			send()
+			if runtime.ReadMemStats(&after); after.Mallocs-before.Mallocs > limit {
+				t.Errorf("it made %d allocations", after.Mallocs-before.Mallocs)
+			}
+		})
+	}
+}
+
+// Each edit of a backlog moves one part, and so reads and writes a full row of departures.
+func TestAProposalStopsAfterItHasRewrittenManyRowsOfDepartures(t *testing.T) {
+	const edits = 200
+	d := startDepot(t, part("p", ""))
+	all, none := must.Get(value.Encode(numbered(3000, ""))), must.Get(value.Encode([]any{}))
+	fill := d.lowered(moving("p", "c"))
+	fill.Ops[0].Sets[0].Value, fill.Ops[0].Sets[0].Base = none, value.MakeDiff(all, none)
+	fill.Ops[1].Sets[0].Value, fill.Ops[1].Sets[0].Base = all, value.MakeDiff(none, all)
+	edit := d.lowered(moving("p", "b"))
+	d.sendNew(ana, fill)
+	var bodies []string
+	for edit.Seen = d.head(); len(bodies) < edits; edit.Seen++ {
+		bodies = append(bodies, string(edit.Append(nil)))
+	}
+	batch := batchOf(bo, Run{Space: crew, Seq: 1, Version: 2, Edits: wire.MakeEdits(bodies...)})
+	if result := d.execute(batch.Command()); result.Refusal != Costly || result.Outcomes[0].Next < 2 || result.Outcomes[0].Next > edits/4 {
+		t.Errorf("got %+v", result)
+	}
+}
+
+// In a large edit, each part that a colleague has changed is still found.
+func TestHundredsOfMovesMeetEveryUnseenChange(t *testing.T) {
+	d := startDepot(t, numbered(200, "")...)
+	edit := d.lowered(movingAll(200, "b")...)
+	d.sendNew(bo, d.lowered(op("update", "parts", "198", map[string]any{"note": "worn"})))
+	if code := d.sendNew(ana, edit); code != "" {
+		t.Fatalf("the verdict is %q", code)
+	}
+	d.holds(crew, "a", "parts", "[]")
+	d.holds(crew, "b", "parts", fmt.Sprint(append(numbered(198, ""), part("198", "worn"), part("199", ""))))
+}
+
+// Bo removes a part of an array that is too large to follow. As it was sent, Ana's move would bring it back and tell nobody.
+func TestAMoveThatCannotBeFollowedNeverRevivesAnItem(t *testing.T) {
+	for want, unseen := range map[lens.Code]lens.NamedOp{lens.TooLarge: op("delete", "parts", "7", nil), "": op("create", "parts", "r", map[string]any{"job": "c"})} {
+		d := startDepot(t, numbered(30000, "")...)
+		edit := d.lowered(moving("7", "b"))
+		d.sendNew(bo, d.lowered(unseen))
+		if code := d.sendNew(ana, edit); code != want {
+			t.Errorf("after an unseen %s the verdict is %q", unseen.Op, code)
+		}
+	}
 }
