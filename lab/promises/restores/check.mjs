@@ -31,6 +31,18 @@ export function check(record) {
     mobile = (key) => edits.get(key).id.startsWith("mobile"),
     [{ views, conflicts }] = of("server");
 
+  // An update is turned away with the create on which it was made, if that is rejected and its author had not yet heard so.
+  const heard = new Map();
+  for (const x of [...of("read"), ...of("final")])
+    for (const [key, code] of x.rejected)
+      if (code === "id_taken" && !heard.has(key)) heard.set(key, x.t);
+  const orphaned = (key) => {
+    const e = edits.get(key);
+    return [...heard].some(([create, t]) => {
+      const x = edits.get(create);
+      return x.a === e.a && x.space === e.space && x.id === e.id && x.t < e.t && e.t < t;
+    });
+  };
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
   for (const x of of("wrong")) wrong(...x.wrong);
   for (const x of of("failed"))
@@ -39,11 +51,12 @@ export function check(record) {
     const fair =
       x.code === "id_taken"
         ? edits.get(x.key).op === "create" && /^[pqd]\d/.test(edits.get(x.key).id)
-        : x.code === "record_missing" && x.t > firstLoss;
+        : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
     if (!fair) wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
   }
 
   // A device shows what it can of a pending edit that is bound to be rejected, so that edit's record is not judged meanwhile.
+  // A create in a partition may be bound for that in one history, and be applied in the next.
   const doomed = new Set([
     ...[...of("read"), ...of("final")].flatMap((x) => x.rejected.map(([key]) => key)),
     ...of("retry").flatMap((x) => x.keys),
@@ -53,7 +66,9 @@ export function check(record) {
     const where = `${x.a} v${x.v} at ${x.t}`,
       queued = [...x.pending, ...x.setAside, ...x.rejected.map(([key]) => key)],
       held = new Set([...queued, ...x.marks]);
-    const unsure = x.pending.filter((key) => doomed.has(key)).map((key) => edits.get(key));
+    const unsure = x.pending
+      .filter((key) => doomed.has(key) || (edits.get(key).side && repeated.has(key)))
+      .map((key) => edits.get(key));
     for (const [promise, kind, detail, space] of x.wrongs)
       if (!unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`)))
         wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
@@ -75,7 +90,7 @@ export function check(record) {
     if (!applied.has(key) && !rejected.has(key)) wrong("D78", "a saved edit is lost", key);
   for (const [key, code] of rejected)
     if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
-    else if (code !== "id_taken" && !mobile(key))
+    else if (code !== "id_taken" && !mobile(key) && !orphaned(key))
       wrong("D24", "a retry is still rejected", `${key} ${code}`);
   for (const { key } of of("failed"))
     if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);
