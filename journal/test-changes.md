@@ -291,3 +291,14 @@ Nobody else has checked these yet. They come with [a corrected key](bugs/correct
 | Three tests of relocation call it through `ItemEdit` | The functions have become its methods. No expectation has changed |
 
 `lab/bugs/world.js` can now start its node with auth, and send a request to another space or with a token. Its defaults are as before, and no test's expectation has changed.
+
+## Four tests that failed on an overloaded machine
+
+Each failed once, with a load of about 140 on 32 cores, because it took for granted who wins a race. Their causes were found by reading. Nobody else has checked these changes yet.
+
+| Test | What it took for granted | Change |
+|---|---|---|
+| `TestOnlyCopyIsNeverDiscarded` | That a trim which the node has made in memory outlasts a loss of power. If it does not, the log is whole, and the node is right to run on | One more write syncs the trim before the crash |
+| `TestAnErasedRecordLeavesNoValueInAnyFileOfAnyNode` | That the request reaches the record's earlier space before the leader does, which carries on with any open erasure. The answer lists only the spaces in which the request itself found something | It allows either list, and still searches every file at once. Each journey in `internal/shard/routing/erase_test.go` now checks the list exactly |
+| `TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit` | That the leader's carrier does not deliver the edit in the moment for which the test lets moves go on | The erasure may begin without waiting only if the photo has arrived |
+| `TestLargeRecordsOfSeveralSpacesReachANewDevice` | That a node is never silent for three seconds, after which a device connects again | The device waits as long as the test does. It must still need only one connection |

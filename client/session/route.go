@@ -103,7 +103,9 @@ func (r *route) home() string {
 func (r *route) measure(took time.Duration) { r.slowest = max(took, (3*r.slowest+took)/4) }
 
 // patience is how long a server that owes an answer may say nothing.
-func (r *route) patience() time.Duration { return min(max(4*r.slowest, minPatience), maxPatience) }
+func (r *route) patience() time.Duration {
+	return max(min(4*r.slowest, maxPatience), minPatience, r.Patience)
+}
 
 // ended takes note of how a connection ended, and returns how long to wait. The Close is empty if there
 // was none. The wait is up to half as long as the outage has lasted, so a short gap is noticed promptly.

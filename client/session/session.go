@@ -16,6 +16,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -36,6 +37,8 @@ type Network struct {
 	// Dial opens connections, if it is set.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	TLS  *tls.Config
+	// Patience, if it is set, is the least time for which a node that owes an answer may say nothing.
+	Patience time.Duration
 	// KeepPacked leaves it to the device to unpack the edits of a change, and to fail if they are damaged.
 	KeepPacked bool
 	// Trace, if it is set, sees every frame once it is whole. It must not keep one, or call the session.

@@ -36,8 +36,8 @@ func newDeviceGets(t *testing.T, fields int, spaces ...string) {
 	s := start(t, local.Config{Shards: 1, Migrations: dir, Args: []string{"--quota-record=0"}})
 	open := func(trace func(bool, wire.Frame), spaces ...string) *client.Client {
 		c := must.Get(client.Open(client.Config{
-			Network: session.Network{URLs: s.URLs, Trace: trace}, Bundle: must.Get(migration.Catalog(dir)).Bundle(1),
-			Storage: client.NewMemory(), Spaces: spaces,
+			Network: session.Network{URLs: s.URLs, Trace: trace, Patience: patience}, // or it would leave a node that is merely busy
+			Bundle:  must.Get(migration.Catalog(dir)).Bundle(1), Storage: client.NewMemory(), Spaces: spaces,
 		}))
 		t.Cleanup(func() { c.Close() })
 		return c

@@ -131,6 +131,7 @@ func TestOnlyCopyIsNeverDiscarded(t *testing.T) {
 			f := newFleet(t, 1, cluster.Config{Shards: 1, TrimBytes: 100})
 			f.write(0, 5)
 			f.eventually(func() error { return f.trimmed(0) })
+			f.write(0, 1) // which syncs the trim, or else the whole log might outlast the crash
 			f.crash(0)
 			harms[name](t, f.disks[0], nil)
 			before, _ := readFile(f.disks[0], toyPath(0))

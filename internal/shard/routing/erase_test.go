@@ -47,6 +47,11 @@ func (j *journey) addPhoto() error {
 	return err
 }
 
+func (j *journey) hasPhoto(letter byte) bool {
+	q := space.ErasureQuestion{Space: j.space(letter), Root: j.photo}
+	return !must.Get(routing.AskAbout(j.t.Context(), j.Client, q.Space, space.PlanErasure, q)).Absent
+}
+
 // move takes the inspection through some spaces. A capital letter is a move that the old space has yet to finish.
 func (j *journey) move(through string) {
 	for i, to := range []byte(strings.ToLower(through)) {
@@ -148,7 +153,8 @@ func TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit(t *testing.T) {
 		j.check(j.HoldMoves(t.Context(), true))
 		waited := false
 		j.erase(told[len(told)-1], func(plan space.ErasurePlan) {
-			if waited = waited || plan.Busy; !waited && !plan.More.IsEmpty() {
+			// The leader's own carrier may have delivered the edit while moves were not held.
+			if waited = waited || plan.Busy || j.hasPhoto('d'); !waited && !plan.More.IsEmpty() {
 				t.Errorf("by way of %s, the erasure begins before the edit has arrived", way)
 			} else if plan.Busy {
 				j.check(j.HoldMoves(t.Context(), false))

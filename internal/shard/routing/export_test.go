@@ -2,6 +2,8 @@ package routing
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -15,12 +17,20 @@ func (c *Client) EraseWhile(ctx context.Context, name string, record wire.Key, m
 
 // AnswerWhile is EraseWhile for any question, such as a leader's.
 func (c *Client) AnswerWhile(ctx context.Context, q space.ErasureQuestion, meanwhile func(space.ErasurePlan)) error {
+	var found []string
 	e := eraser{Client: c, plan: func(ctx context.Context, q space.ErasureQuestion) (space.ErasurePlan, error) {
 		plan, err := c.planErasure(ctx, q)
+		if !plan.More.IsEmpty() && !slices.Contains(found, q.Space) {
+			found = append(found, q.Space)
+		}
 		meanwhile(plan)
 		return plan, err
 	}}
-	return e.run(ctx, q)
+	err := e.run(ctx, q)
+	if err == nil && !slices.Equal(e.spaces, found) {
+		err = fmt.Errorf("the answer names %q, but there was something to erase in %q", e.spaces, found)
+	}
+	return err
 }
 
 // MoveHalfWay has a record arrive in its new space, and leaves the old space's leader to finish the move.
