@@ -290,7 +290,7 @@ Nobody else has checked these yet. They come with [a corrected key](bugs/correct
 | The reference allows a doubt for a write with no base behind a lens that has a key | Such a conflict is now stored, and judged when it is read |
 | Three tests of relocation call it through `ItemEdit` | The functions have become its methods. No expectation has changed |
 
-`lab/bugs/world.js` can now start its node with auth, and send a request to another space or with a token. Its defaults are as before, and no test's expectation has changed.
+`lab/bugs/world.js` can now start its node with auth or other settings, and send a request to another space or with a token. Its defaults are as before, and no test's expectation has changed.
 
 ## Four tests that failed on an overloaded machine
 

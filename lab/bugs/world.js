@@ -39,8 +39,9 @@ export class World {
   seqs = new Map();
 
   /** Starts one node, and publishes a version for each list of steps. With `auth` it asks for tokens, and an admin's is the default. */
-  static async start(versions, { auth } = {}) {
+  static async start(versions, { auth, settings = [] } = {}) {
     const world = new World();
+    world.settings = settings;
     if (auth) {
       world.key = join(world.dir, "key");
       world.run("token", "keygen", world.key);
@@ -56,9 +57,13 @@ export class World {
   async serve() {
     const flags = ["--port", 0, "--shards", 2, "--json", "--watch=false"];
     if (this.key) flags.push("--auth-key", `${this.key}.pub`);
-    this.node = spawn(BIN, ["dev", ...flags, "--dir", join(this.dir, "cluster")], {
-      stdio: ["ignore", "pipe", "ignore"],
-    });
+    this.node = spawn(
+      BIN,
+      ["dev", ...flags, "--dir", join(this.dir, "cluster"), "--", ...this.settings],
+      {
+        stdio: ["ignore", "pipe", "ignore"],
+      },
+    );
     this.ended = once(this.node, "exit");
     const [line] = await once(createInterface(this.node.stdout), "line");
     [this.url] = JSON.parse(line).urls;
