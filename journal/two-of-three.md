@@ -12,7 +12,7 @@ It is about any protocol, with or without votes. It assumes only that a node act
 
 1. While one node is dead or cut off, the other two give verdicts, whatever came before (P14, first sentence).
 2. Once one node has been silent for 5 s, a restart of another, even after a crash, pauses the shard only until that one is back (P14, second sentence).
-3. An acknowledged edit is never lost while at most one disk is bad (P1 and P2).
+3. An acknowledged edit is never lost, and every later read shows it, while at most one disk is bad (P1 and P2).
 
 Both runs below begin alike. C is cut off for a minute. Call B's disk at that moment, as a crash would leave it, *the copy*. From then on A hears nothing until a time T.
 

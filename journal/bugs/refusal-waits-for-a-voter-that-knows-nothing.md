@@ -9,3 +9,5 @@
 **Test.** The story `lab/sim/testdata/refusal.txt`, `internal/replication/replica/refusal_test.go`, and `TestAVoterThatWaitsForACopyDoesNotHoldUpARefusal` in `internal/node/fault_test.go`. From seed 4,000,000 on, the simulator checks that no command is refused without a replica that has tried it.
 
 **Cost.** A follower that is slower than the quorum applies each entry up to one round trip later. Raft's messages have one more number, and the log entry of a demotion has two.
+
+**Review.** The unit test fails if a demoted member is told more, and the test on three nodes fails if no voter abstains. Each way in which a replica can learn of a commit was followed: entries, pulses, copies and a new leader. The limit [was lost when the leader trimmed its log](demoted-voter-told-after-a-trim.md).

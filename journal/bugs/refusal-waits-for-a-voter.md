@@ -4,10 +4,11 @@
 
 **Cause.** That node may have applied the command and acknowledged it.
 
-**Fix.** None yet. The attempts were to do without [the replicas that have no vote](refusal-waits-for-every-replica.md), and without [the voters that cannot have applied the command](refusal-waits-for-a-voter-that-knows-nothing.md). Both work, and neither can be stretched further. Take a leader that applies the command, perhaps on a fixed release, acknowledges it and dies, and one that fails on it and dies. The others see the same in both runs, and to refuse would lose an acknowledged edit in the first. So no fix is possible while a verdict takes one round of replication. A second durable round, before every verdict and every read, could tell the two apart. We have not built that. An operator can end the wait with a fixed release, or with `cluster abandon`.
+**Fix.** None yet. The attempts were to do without [the replicas that have no vote](refusal-waits-for-every-replica.md), and without [the voters that cannot have applied the command](refusal-waits-for-a-voter-that-knows-nothing.md). Both work, and neither can be stretched further. Take a leader that applies the command, perhaps on a fixed release, acknowledges it and dies, and one that fails on it and dies. The others see the same in both runs, and to refuse would lose an acknowledged edit in the first. So no fix is possible while a follower acknowledges an entry before it has tried the command. Two other designs could tell the runs apart: a second durable round before every verdict and every read, or followers that try each command before it is committed, and undo it if it is not. We have built neither. An operator can end the wait with `cluster abandon`, or with a fixed release if [no replica has barred the command](refusal-on-an-old-word.md).
 
 **Test.** `TestACommandIsRefusedAlthoughAVoterDiesJustAfterItHasStoredIt` in `lab/sim/known_test.go` is expected to fail.
 
 **Cost.** None.
 
 **Review.** The argument was read, and holds only for a voter that has stored the command. The cases that this entry first described, a voter that had died beforehand and one that had lost its data, [could be fixed](refusal-waits-for-a-voter-that-knows-nothing.md). The same argument showed that [a replay could refuse an acknowledged command](replay-refuses-an-acknowledged-command.md).
+A second reader found the argument sound, but its conclusion too wide: it had said that no fix is possible in one round. It rules out only this way of replicating, so the bug is open because of what a fix would take, and not because there can be none.

@@ -9,3 +9,5 @@
 **Test.** `TestACommandThatMayHaveBeenAcknowledgedIsNotRefusedOnReplay` in `internal/shard/space/fault_test.go`, `TestANodeThatFailsOnACommandAsItReplaysItsLogRefusesItOnlyOnAnOperatorsWord` in `internal/node/fault_test.go`, and the simulator's seeds from 4,000,000.
 
 **Cost.** Availability. If a voter restarts between storing such a command and refusing it, the shard [waits](refusal-waits-for-a-voter.md), although the command may never have been applied.
+
+**Review.** The unit test fails if a replica never takes itself to have applied a command. Two ways round the rule were found: [a copy that is older than the state](older-copy-hides-what-was-applied.md), and [a bar from before the command was applied](refusal-on-an-old-word.md).

@@ -84,6 +84,9 @@ func (r *Replica) Abstain(entry Position) bool {
 
 // permit returns how much a follower may be told is committed (rule 4).
 func (r *Replica) permit(f *follower) uint64 {
+	if f.acked.Index < r.log.base.Index {
+		return 0 // its demotion may be among the entries that have been trimmed
+	}
 	permit := min(r.head.Commit, f.acked.Index)
 	for i := len(r.log.changes) - 1; i >= 0 && r.log.changes[i].At.Index > permit; i-- {
 		if change := &r.log.changes[i]; change.Demoted == f.id {

@@ -21,3 +21,29 @@ func TestADemotedMemberIsToldOfNoCommitUntilItCanBeToldOfItsDemotion(t *testing.
 		}
 	}
 }
+
+// As above, but the leader's log now begins after the demotion. The member holds that entry, and has acknowledged only 6.
+func TestAMemberIsToldOfNoCommitFromBeforeItsLeadersLogBegins(t *testing.T) {
+	r := stored(9)
+	r.log.trim(Base{Position: Position{2, 8}, Members: r.latest().with(Member{3, "c", Learner})})
+	if permit := r.permit(&follower{id: 3, acked: Position{2, 6}}); permit > 4 {
+		t.Errorf("it may be told of %d", permit)
+	}
+	if permit := r.permit(&follower{id: 3, acked: Position{2, 8}}); permit != 8 {
+		t.Errorf("having acknowledged its demotion, it may be told of %d", permit)
+	}
+}
+
+// A replica that is slow to apply asks for a copy, and gets one from a replica that is slower still.
+func TestAReplicaRefusesNothingThatItAppliedBeforeACopyTookItsStateBack(t *testing.T) {
+	r := stored(9)
+	r.Opened(genesis.Index, nil)
+	r.admit()
+	if r.core.Take(); r.handed != 9 || r.MayHaveApplied(9) {
+		t.Fatalf("it has been given entries up to %d", r.handed)
+	}
+	r.refilling = true
+	if r.Refilled(Base{Position: Position{2, 5}, Members: *r.latest()}); !r.MayHaveApplied(9) || r.MayHaveApplied(10) {
+		t.Errorf("it may have applied entries up to %d", r.forgotten)
+	}
+}

@@ -378,6 +378,7 @@ func (r *Replica) Refilled(base Base) {
 		r.Overrule()
 		return
 	}
+	r.forgotten = max(r.forgotten, r.handed) // the copy may be older than the state that it replaces
 	r.beginState(base.Index, base.Applied)
 	r.head.Overruled, r.obstacle = false, ""
 	if base.Term > r.head.Term {

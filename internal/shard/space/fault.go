@@ -1,7 +1,6 @@
 package space
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +32,8 @@ import (
 //
 // A command that fails as the log is replayed may have succeeded the first time, with other caches or on another release, and
 // may have been acknowledged. So the replica does not take the first step, and the shard waits for a release that can apply it.
+// That holds even if another has taken the second: it may have done so on this replica's word from before it applied the command.
+// It holds too if its own disk says that it has, since that may be an old copy. Once any has barred the command, only an operator can end the wait.
 //
 // A replica that had no vote, or whose disk has been put back, may come to a refused command without having stored anything.
 // Package replica sees to it that such an entry is marked as doubted. The replica then asks the others first, and if it has
@@ -109,7 +110,11 @@ func (m *machine) attempt(command []byte) (result Result, err error) {
 
 // carryOut executes a command, and deals with any fault.
 func (m *machine) carryOut(command []byte, doubted bool) (result Result, err error) {
-	if own := m.faults.about(m.entry); own.stage == entryBarred { // before a restart
+	if own := m.faults.about(m.entry); own.stage == entryBarredBefore || own.stage == entryBarred {
+		if err := m.awaitLeave(ErrFault); err != nil {
+			return result, err
+		}
+		m.faults.update(func(f *faults) { f.upheld = m.entry })
 		return m.refuse(command, own.failure, ErrFault)
 	}
 	if doubted && m.entry > m.faults.cleared {
@@ -142,17 +147,27 @@ var errMissedRefusal = errors.New("the other replicas have refused a command wit
 // clearDoubt waits until it is sure that the entry has not been refused, and cannot be without this replica.
 func (m *machine) clearDoubt() error {
 	defer m.faults.update(func(f *faults) { f.promised = failure{} })
+	complain := sync.OnceFunc(func() {
+		m.store.config.Logger.Error("another replica has barred a command that this one may have acknowledged, so the shard waits "+
+			"for `shapeshift cluster abandon`", "shard", m.shard, "entry", m.entry)
+	})
 	return m.poll(func(others []fate, all bool) (bool, error) {
 		var barred failure
 		for _, other := range others {
 			if other.lastRefused >= m.entry {
 				return true, corrupt(errMissedRefusal)
-			} else if m.faults.cleared = max(m.faults.cleared, other.applied); other.stage == entryBarred {
+			} else if m.faults.cleared = max(m.faults.cleared, other.applied); other.stage == entryBarred || other.stage == entryBarredBefore {
 				barred = other.failure
 			}
 		}
 		// Those that have barred it may be waiting for this replica, or may hold its word from before it lost its disk.
-		m.faults.update(func(f *faults) { f.promised = cmp.Or(barred, f.promised) })
+		switch {
+		case barred.entry == 0:
+		case m.mayHaveApplied():
+			complain()
+		default:
+			m.faults.update(func(f *faults) { f.promised = barred })
+		}
 		return m.faults.cleared >= m.entry || all && barred == failure{}, nil
 	})
 }
@@ -167,10 +182,14 @@ func (m *machine) Barred() uint64 {
 	return 0
 }
 
-// awaitLeave waits for as long as this replica may have applied the entry before. Another that has barred it shows that it had not.
-func (m *machine) awaitLeave(cause error) error {
+func (m *machine) mayHaveApplied() bool {
 	mayHave := m.store.config.MayHaveApplied
-	if mayHave == nil || !mayHave(m.shard, m.entry) {
+	return mayHave != nil && mayHave(m.shard, m.entry)
+}
+
+// awaitLeave waits for as long as this replica may have applied the entry before. Another that has refused it shows that it had not.
+func (m *machine) awaitLeave(cause error) error {
+	if !m.mayHaveApplied() {
 		return nil
 	}
 	m.store.config.Logger.Error("a command that may have been acknowledged cannot be applied again, so the shard waits for a release "+
@@ -179,8 +198,8 @@ func (m *machine) awaitLeave(cause error) error {
 		if slices.ContainsFunc(others, func(other fate) bool { return other.stage == entryApplied }) {
 			return true, corrupt(cause)
 		}
-		barred := func(other fate) bool { return other.stage >= entryBarred }
-		return slices.ContainsFunc(others, barred) || !mayHave(m.shard, m.entry), nil
+		refused := func(other fate) bool { return other.stage == entryRefused }
+		return slices.ContainsFunc(others, refused) || !m.mayHaveApplied(), nil
 	})
 }
 
@@ -198,7 +217,7 @@ func (m *machine) bar(failed failure, cause error) error {
 	if err := m.commitDurably(); err != nil {
 		return err
 	}
-	m.faults.update(func(f *faults) { f.barred = barred })
+	m.faults.update(func(f *faults) { f.barred, f.upheld = barred, m.entry })
 	return nil
 }
 
@@ -281,6 +300,7 @@ type entryStage uint32
 const (
 	entryAhead entryStage = iota
 	entryApplied
+	entryBarredBefore // its disk says so, but that may be a copy from before it applied the entry
 	entryFailed
 	entryBarred
 	entryPromised // it doubts the entry, and will not apply it while another has it barred
@@ -311,6 +331,7 @@ type faults struct {
 	applied  uint64
 	failed   failure   // zero unless it is waiting in the first phase
 	barred   []failure // as they are stored
+	upheld   uint64    // the last of those that this process has barred, or is sure that the replica has never applied
 	promised failure   // zero unless it is waiting to clear a doubt, and another has barred that entry
 	cleared  uint64    // no entry up to here that it has yet to apply is refused
 }
@@ -333,8 +354,10 @@ func (f *faults) about(entry uint64) fate {
 	switch i := slices.IndexFunc(f.barred, func(barred failure) bool { return barred.entry == entry }); {
 	case i >= 0 && f.applied >= entry:
 		own.stage, own.failure = entryRefused, f.barred[i]
-	case i >= 0:
+	case i >= 0 && f.upheld == entry:
 		own.stage, own.failure = entryBarred, f.barred[i]
+	case i >= 0:
+		own.stage, own.failure = entryBarredBefore, f.barred[i]
 	case f.applied >= entry:
 		own.stage = entryApplied
 	case f.failed.entry == entry:

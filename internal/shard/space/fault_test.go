@@ -3,6 +3,7 @@ package space
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -133,7 +134,7 @@ func TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused(t *testing.T) {
 		head          uint64
 	}{
 		"it was waiting for a replica that is down": {[]poll{{entryFailed, silent}}, entryAhead, entryApplied, 3},
-		"it had barred the command":                 {[]poll{failed}, entryBarred, entryRefused, 1},
+		"it had barred the command":                 {[]poll{failed}, entryBarredBefore, entryRefused, 1},
 		"it had refused the command":                {[]poll{failed, barred}, entryRefused, entryRefused, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -162,9 +163,10 @@ func TestACommandThatMayHaveBeenAcknowledgedIsNotRefusedOnReplay(t *testing.T) {
 		script []poll
 		want   error
 	}{
-		"the others fail too":           {[]poll{failed, failed, failed}, errStopping},
-		"another has applied it":        {[]poll{{entryFailed, entryApplied}}, cluster.ErrCorrupt},
-		"it had agreed before it began": {[]poll{{entryBarred, entryFailed}, barred, barred}, nil},
+		"the others fail too":                  {[]poll{failed, failed, failed}, errStopping},
+		"another has applied it":               {[]poll{{entryFailed, entryApplied}}, cluster.ErrCorrupt},
+		"another has barred it on an old word": {[]poll{{entryBarred, entryFailed}, barred, barred}, errStopping},
+		"another has refused it":               {[]poll{{entryRefused, silent}, {entryRefused, silent}, {entryRefused, silent}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startRig(t, fernhollow()).containing()
@@ -186,6 +188,7 @@ func TestADoubtedCommandIsAppliedOnlyIfItCannotHaveBeenRefused(t *testing.T) {
 		"both have refused it":           {[]poll{{entryRefused, entryRefused}}, cluster.ErrCorrupt},
 		"they have barred it, and go on": {[]poll{{entryBarred, entryBarred}, {silent, entryRefused}}, cluster.ErrCorrupt},
 		"they have barred it, and wait":  {[]poll{{entryBarred, entryBarred}, {entryBarred, entryPromised}}, errStopping},
+		"one barred it before a restart": {[]poll{{entryBarredBefore, entryAhead}}, errStopping},
 		"the one that knows is down":     {[]poll{{entryAhead, silent}}, errStopping},
 		"one has applied it":             {[]poll{{entryApplied, silent}}, nil},
 		"none has barred it":             {[]poll{{entryAhead, entryPromised}}, nil},
@@ -214,6 +217,43 @@ func TestAReplicaInDoubtLetsThoseThatHaveBarredACommandGoOn(t *testing.T) {
 	_ = r.Apply([]cluster.Entry{{Index: barred.failure.entry, Command: r.poison(), Doubted: true}})
 	if own.stage < entryBarred || own.failure != barred.failure {
 		t.Errorf("it tells them %+v", own)
+	}
+}
+
+// The other heard that this replica had failed, and was slow to bar the command. Meanwhile this one was restarted, applied and
+// acknowledged the command, and lost power.
+func TestAReplicaThatMayHaveAppliedACommandPromisesNothingInItsDoubt(t *testing.T) {
+	r := startRig(t, fernhollow()).containing()
+	barred := fate{stage: entryBarred, failure: failure{r.applied + 1, 2}}
+	var said []entryStage
+	r.store.config.MayHaveApplied = func(uint32, uint64) bool { return len(said) < 3 } // until an operator's word
+	r.store.config.Siblings = func(_ context.Context, _ uint32, entry uint64, _ []byte) ([][]byte, bool, error) {
+		if said = append(said, r.stageOf(entry)); len(said) > 3 {
+			return nil, false, errStopping
+		}
+		return [][]byte{barred.append(nil)}, true, nil
+	}
+	_ = r.Apply([]cluster.Entry{{Index: barred.failure.entry, Command: r.poison(), Doubted: true}})
+	if !slices.Equal(said, []entryStage{entryAhead, entryAhead, entryAhead, entryPromised}) {
+		t.Errorf("it tells them %v", said)
+	}
+}
+
+// Its disk is copied once it has barred the command. It applies the command on an earlier copy, and is then put back to the later one.
+func TestAReplicaThatMayHaveAppliedACommandDoesNotStandByABarOnItsDisk(t *testing.T) {
+	r := startRig(t, fernhollow()).containing()
+	entry, command, barred := r.applied+1, r.poison(), poll{entryBarred, entryBarred}
+	_, _ = r.meet(command, poll{entryFailed, entryFailed})
+	mayHave := true
+	r.config.MayHaveApplied = func(uint32, uint64) bool { return mayHave }
+	r.crash()
+	if _, err := r.meet(command, barred, barred); !errors.Is(err, errStopping) || r.stageOf(entry) >= entryFailed {
+		t.Fatalf("Apply gives %v, and the replica says %d", err, r.stageOf(entry))
+	}
+	mayHave = false // on an operator's word
+	r.crash()
+	if refusal, err := r.meet(command, barred); refusal != Faulted {
+		t.Errorf("Apply gives %v, %v", refusal, err)
 	}
 }
 

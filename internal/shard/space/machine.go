@@ -136,7 +136,7 @@ func (m *machine) load() error {
 	m.applied, m.imported, m.bounds = r.applied(), importState{}, unbounded
 	var barred []failure
 	r.decode(shardKey(m.shard, kindBarred), func(r *wire.Reader) { barred = wire.ReadList(r, (*failure).read) })
-	m.faults.update(func(f *faults) { f.applied, f.barred, f.cleared = m.applied, barred, 0 })
+	m.faults.update(func(f *faults) { f.applied, f.barred, f.cleared, f.upheld = m.applied, barred, 0, 0 })
 	m.recent.reset(max(m.applied, m.entry))
 	r.decode(shardKey(m.shard, kindBounds), m.bounds.read)
 	r.decode(shardKey(m.shard, kindImport), m.imported.read)
