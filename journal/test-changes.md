@@ -148,6 +148,16 @@ These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-
 | The search for the planted bug `any-log-decrees` begins at seed 3000099 | A story caught it before, and no longer does. The seed given for `rejections-not-throttled` had already stopped catching that bug, and 500 seeds tried since did not catch it either |
 | `refusal.txt` expects a refusal without a voter that has just died, and counts one more write | That is the fix. The expected failure that it replaces passed as it stood |
 
+A second reader would not accept the first and the third of those, since a seed must not be changed until a test passes, and a planted bug was left uncaught. Two readers made the changes below. The second checked the first two rows, and **nobody else has checked the others.**
+
+| Change | Why |
+|---|---|
+| `fork.txt` has the seed 19 again, and brings about what it had left to chance | It raises one history's term, and keeps the two voters apart for five seconds. It expects the same. `TestOneOfTwoHistoriesWinsWhateverTheirTerms` plays that with 40 seeds, and also the story as it was, in which either history may win but nothing else may happen |
+| The planted bug `rejections-not-throttled` is caught by `TestALeaderAnswersManyRejectionsForOneReasonOnce`, and has no seed | It needs an order of messages that the simulator seldom comes to. The test gives a leader that order |
+| In `fault_test.go`, a replica that may have applied a command waits although another has barred it, where it was expected to refuse | [That expectation was the bug](bugs/refusal-on-an-old-word.md). The script is the same, and a new one has another replica that has refused |
+| There too, a replica that restarts with a bar reports `entryBarredBefore` until it stands by it | The same fix. It must still end by refusing the command |
+| The test of a mover's budget has its setting up in a function | A second test shares it |
+
 ## The changes to the tests of the sink, the gateway and hostile input since `343d60c`
 
 A reader who wrote none of these compared each with what it replaced.

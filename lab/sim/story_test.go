@@ -110,6 +110,13 @@ func (s *story) act(words []string) {
 		for end := s.now + recoveryLimit; !nodes[0].process.core.Replica(shard).Status().Sound; s.run(20 * time.Microsecond) {
 			s.must(s.now < end, "it copies nothing")
 		}
+	case "raise-terms": // by cold starts, until the shard's is above a number
+		for nodes[0].process.core.Replica(shard).Status().Term <= uint64(count) {
+			each(func(n *node) { n.crash(false) })
+			s.run(time.Second)
+			each((*node).start)
+			s.check(s.await(recoveryLimit, s.whole))
+		}
 	case "widen":
 		s.widen()
 	case "write":
@@ -250,4 +257,45 @@ func TestTakingASilentVoterForDestroyedWouldLoseWrites(t *testing.T) {
 		t.Errorf("the writes were not lost:\n%s%s", &s.said, s.describeReplicas())
 	}
 	t.Log(err)
+}
+
+// This plays fork.txt with many draws of the terms. Left to chance either history may win, and the loser's logs are set aside.
+func TestOneOfTwoHistoriesWinsWhateverTheirTerms(t *testing.T) {
+	const (
+		script = `write 5; isolate C; wait 4s; copy-disk A B; crash A B; heal; start A B; wait 3s; raise-terms A B C %d; write 5; wait 1s;
+			isolate C; crash A B; put-back-disk A B; forget-writes 5; start A B; wait 3s; write 2; heal; %s; wait 5s; heal; wait 5s`
+		written   = "5 of 5 writes acknowledged\n5 of 5 writes acknowledged\n2 of 2 writes acknowledged\n"
+		votersWin = "A: leads, has 7 writes, voters A B C\nB: follows, has 7 writes, voters A B C\n" +
+			"C: follows, has 7 writes, voters A B C; has set a log aside\n"
+		waits     = "waits for an operator: a quorum of the replicas have lost their data; has set a log aside\n"
+		cWins     = "A: " + waits + "B: " + waits + "C: waits for a leader\n"
+		recovered = "1 of 1 writes acknowledged\nA: leads, has 11 writes, voters A B C; has set a log aside\n" +
+			"B: follows, has 11 writes, voters A B C; has set a log aside\nC: follows, has 11 writes, voters A B C\n"
+	)
+	for seed := uint64(1); seed <= 40; seed++ {
+		for _, byChance := range []bool{true, false} {
+			var s story
+			s.found(Config{Seed: seed, Shards: 1, Replicas: 3, Nodes: 3, Founders: 3, DeadAfter: time.Hour, KeepBytes: 1 << 20})
+			play := func(actions string) string {
+				s.said.Reset()
+				for action := range strings.SplitSeq(actions, ";") {
+					if err := s.guard(func() { s.act(strings.Fields(action)) }); err != nil {
+						t.Fatalf("seed %d: %s: %v", seed, action, err)
+					}
+				}
+				return s.said.String() + s.describeReplicas()
+			}
+			actions := fmt.Sprintf(script, 200_000, "cut A B")
+			if byChance {
+				actions = fmt.Sprintf(script, 0, "heal")
+			}
+			if got := play(actions); byChance && got == written+votersWin {
+				continue
+			} else if got != written+cWins {
+				t.Errorf("seed %d, by chance %t:\n%s", seed, byChance, got)
+			} else if got = play("abandon; write 1"); got != recovered {
+				t.Errorf("seed %d, by chance %t, after the operator's word:\n%s", seed, byChance, got)
+			}
+		}
+	}
 }

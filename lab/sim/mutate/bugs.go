@@ -14,6 +14,8 @@ type bug struct {
 	moves   bool // and records that move between them
 	// from is the first seed to try on a bug that few seeds catch. A change to the core's messages may call for a new one.
 	from uint64
+	// test names a test in package replica, for a bug that needs an order of messages which the simulator seldom comes to.
+	test string
 }
 
 func in(file, old, new string) []overlay.Change {
@@ -89,6 +91,6 @@ var bugs = []bug{
 		in("cluster/applier.go", "if !w.trusted() {", "if false {"),
 		in("cluster/applier.go", "err := a.use(writeOn)", "err := writeOn()")...)},
 	{name: "probes-not-throttled", changes: in("replica/leadership.go", "f.acked.Index < r.log.last.Index && now >= f.probeAt {", "f.acked.Index < r.log.last.Index {")},
-	{name: "rejections-not-throttled", from: 1000811, changes: in("replica/leadership.go", "if hint == f.hint && r.core.now < f.hintUntil {", "if false {")},
+	{name: "rejections-not-throttled", test: "TestALeaderAnswersManyRejectionsForOneReasonOnce", changes: in("replica/leadership.go", "if hint == f.hint && r.core.now < f.hintUntil {", "if false {")},
 	{name: "laggards-not-spared", changes: in("replica/state.go", "index = r.spareFollowers(index)", "r.spareFollowers(index)")},
 }

@@ -1,5 +1,5 @@
 // Mutate proves that the simulator can fail. It builds the simulator with one bug at a time, and succeeds only if
-// some seed or story catches each.
+// some seed or story catches each, or else the test that the bug names.
 //
 //	go run ./lab/sim/mutate [BUG...]
 package main
@@ -32,9 +32,16 @@ func main() {
 	}
 }
 
-// hunt tries the seeds, and then the stories.
+// hunt tries the bug's own test, the seeds, and then the stories.
 func (b bug) hunt(args ...string) error {
 	ctx := context.Background()
+	if b.test != "" {
+		output, _ := overlay.Go(ctx, b.changes, "test", "-vet=off", "./internal/replication/replica", "-run", b.test)
+		if strings.Contains(string(output), "--- FAIL: "+b.test) {
+			fmt.Printf("%s was caught by %s\n", b.name, b.test)
+			return nil
+		}
+	}
 	output, _ := overlay.Go(ctx, b.changes, "run", append([]string{"./lab/sim/simulate"}, args...)...)
 	first, _, _ := strings.Cut(string(output), "\n")
 	if strings.HasPrefix(first, "seed ") {
