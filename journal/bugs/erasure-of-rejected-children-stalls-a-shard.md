@@ -10,3 +10,5 @@ The p99 was then 133 ms, and the slowest ack took 280 ms. Both runs had one node
 **Test.** `TestAnErasureOfVeryManyRejectedChildrenGoesInRounds` in `internal/shard/space/erase_rounds_test.go`.
 
 **Cost.** More rounds. Devices hear that the root is purged at once, and drop its conflicts and rejected edits only at the end.
+
+**Review.** The test fails if a round has no bound. 8,192 rejected children were also tried in edits that were kept, as one chain, and under two deleted folders in the same edits, kept and not, with one folder erased two rounds before the other. Each time all were erased, no kept edit was left, and no round had over 3,341 records.

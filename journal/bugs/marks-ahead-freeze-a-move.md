@@ -12,3 +12,5 @@ carrier that had not finished within its minute began again from the first.
 `TestAMoveWithMarksThatWouldTakeLongToSendIsRefusedAtOnce` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** A record with that many retried writes cannot move. It can still be read and edited.
+
+**Review.** The test of the limit fails without it. When a crewmate's edit carried out the move, [the crewmate paid for the marks](crewmate-pays-for-marks.md).

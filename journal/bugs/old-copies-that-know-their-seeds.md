@@ -9,3 +9,5 @@
 **Test.** `TestFoundersThatArePutBackWaitForASeedThatHadNoReplicaYet` in `internal/replication/cluster/history_test.go`.
 
 **Cost.** Say that a zone has been dead for so long that its replicas were rebuilt in the other two, and that the whole cluster then restarts. It waits for the seeds in the dead zone, until they are taken off the list.
+
+**Review.** The test fails without the fix. The first zone was also put back to copies from three other stages: with one further node added but not started, with a second zone settled, and with the third just joined. In six seconds of being cut off it led no shard, and after the other nodes had been restarted too, no write was missing.

@@ -9,3 +9,5 @@
 **Test.** `TestAReplayThatTheCacheCannotHoldIsNotGivenUp` in `internal/edge/api/slow_page_test.go`.
 
 **Cost.** None.
+
+**Review.** With eight records that each fitted in the cache, [the page still never came](replay-progress-is-pushed-out.md). That fix has replaced this one, and this test fails without it.

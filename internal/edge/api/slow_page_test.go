@@ -98,3 +98,30 @@ func TestAReplayThatTheCacheCannotHoldIsNotGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// The cache has room for any one of the records, but not for all.
+func TestAReplayOfMoreRecordsThanTheCacheHoldsEnds(t *testing.T) {
+	t.Parallel()
+	const records, rounds = 8, 6
+	s := start(t, func(config *node.Config) { config.CacheBytes = 256 << 10 })
+	for n := range records {
+		s.write(1, "w", 1+n, create(fmt.Sprint(n), fmt.Sprintf(`{"title": %q}`, strings.Repeat("x", 50_000)))).verdicts("applied")
+	}
+	for round := range rounds {
+		var ops []string
+		for n := range records {
+			ops = append(ops, update(fmt.Sprint(n), fmt.Sprintf(`{"address": "%d High St, Leeds, LS1"}`, round)))
+		}
+		s.write(1, "w", 1+records+round, strings.Join(ops, ",")).verdicts("applied")
+	}
+	q := reads.Question{Space: "north:crew", Version: 5, Epoch: s.node.Cluster.Identity().Epoch, Limit: 1, Wait: time.Nanosecond, After: records + rounds - 2}
+	steps := 0
+	for ; must.Get(routing.AskAbout(t.Context(), s.node.Shards, q.Space, reads.Changes, q)).Body.Through == q.After; steps++ {
+		if steps > records*(rounds+1) {
+			t.Fatal("the changes get no further")
+		}
+	}
+	if steps == 0 {
+		t.Error("the replay has not stopped even once")
+	}
+}

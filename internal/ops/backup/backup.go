@@ -1,7 +1,7 @@
 // Package backup copies a running cluster to a directory, and a directory into an empty cluster of
 // any size. docs/operations.md is the guide.
 //
-// A backup has one part for each shard, and a manifest. A part has each space at one moment, with
+// A backup has one part for each shard, and a manifest. A part has each group at one moment, with
 // every edit that it had acknowledged when the backup began: records, logs, conflicts, and each
 // writer's numbers and rejections. The manifest has the parts' checksums, the catalog and the revocations. It is
 // written last, so a directory that has one is whole, and the catalog is read after the parts, so it

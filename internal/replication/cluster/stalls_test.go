@@ -180,3 +180,21 @@ func TestACopyGoesOnFromALaterStateAndTheLeaderLetsGoOfWhatIsOlder(t *testing.T)
 		}
 	})
 }
+
+// The sender's own state is replaced while its copy waits to go on. The toy panics if it is given an entry that its state includes.
+func TestACopyWhoseSenderIsReplacedBeforeItGoesOnIsBegunAgain(t *testing.T) {
+	simulated(t, 3, cluster.Config{Shards: 1, TrimBytes: 1 << 10, LogAge: 10 * time.Second}, func(f *fleet) {
+		leader, follower, third := f.roles(0)
+		var copies atomic.Int32
+		f.leaveBehind(follower, func() { copies.Add(1) })
+		sender := f.node(leader)
+		f.toys[leader].outdated.Store(new(func() { must.Do(f.t, sender.Rebuild(0)) }))
+		f.start(follower)
+		time.Sleep(2 * time.Minute)
+		f.write(third, 10)
+		f.settle()
+		if f.verifyReplicas(); copies.Load() < 2 || f.toys[leader].outdated.Load() != nil {
+			f.t.Errorf("it has begun %d copies", copies.Load())
+		}
+	})
+}

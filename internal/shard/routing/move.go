@@ -266,7 +266,9 @@ func (c *Client) carryRecords(ctx context.Context, d *space.Delivery, account *b
 	}
 	// The records are frozen, so whoever reads them would wait for the subject's budget too. It pays for its marks afterwards.
 	var work time.Duration
-	defer func() { account.Spend(work) }()
+	if account.Subject() == d.Subject { // and not somebody whose edit has met those records
+		defer func() { account.Spend(work) }()
+	}
 	found, err := d.SendMarks(ask, func(command []byte) (space.Result, error) {
 		work += budget.Query + budget.Edits(1, 0, len(command))
 		return c.proposeAbout(ctx, d.Move.To, command)

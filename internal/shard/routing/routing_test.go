@@ -173,8 +173,9 @@ func TestRacingOperatorsAllGetTheirEntriesIntoEveryShard(t *testing.T) {
 	}
 }
 
-func TestFrozenRecordsDoNotWaitForTheirMoverToPayForMarks(t *testing.T) {
-	d, id := start(t, 1)[0], strings.Repeat("i", lens.MaxIDBytes)
+// moveWithMarks returns the move of a record whose marks must go ahead of it.
+func (d device) moveWithMarks() space.Move {
+	id := strings.Repeat("i", lens.MaxIDBytes)
 	mv := space.Move{From: "g:a", To: "g:b", Record: wire.Key{Table: d.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}}
 	d.submit(d.run(mv.From, 1, d.create(id, "Pump")))
 	for edit := range uint64(4) {
@@ -184,6 +185,12 @@ func TestFrozenRecordsDoNotWaitForTheirMoverToPayForMarks(t *testing.T) {
 		}
 		d.submit(d.run(mv.From, 2+edit, string((&wire.Edit{Seen: 1, Ops: ops}).Append(nil))))
 	}
+	return mv
+}
+
+func TestFrozenRecordsDoNotWaitForTheirMoverToPayForMarks(t *testing.T) {
+	d := start(t, 1)[0]
+	mv := d.moveWithMarks()
 	account := budget.New(budget.MinBytes).Open("mallory")
 	defer account.Close()
 	account.Spend(time.Hour)
@@ -191,5 +198,21 @@ func TestFrozenRecordsDoNotWaitForTheirMoverToPayForMarks(t *testing.T) {
 	defer cancel()
 	if reply, err := d.ArriveFor(ctx, mv, d.head(mv.From), account); err != nil || reply.Obstacle != space.NoObstacle {
 		t.Errorf("got %+v and %v", reply, err)
+	}
+}
+
+// Ana's edit has met the record that Mallory has frozen, so it is Ana who carries out the move.
+func TestWhoeverCarriesOutAnothersMoveDoesNotPayForItsMarks(t *testing.T) {
+	d := start(t, 1)[0]
+	mv := d.moveWithMarks()
+	mv.Subject = "mallory"
+	account := budget.New(budget.MinBytes).Open("ana")
+	defer account.Close()
+	wait := account.Spend(time.Hour)
+	paidBy := time.Now().Add(wait)
+	must.Get(d.ArriveFor(t.Context(), mv, d.head(mv.From), account))
+	now := time.Now()
+	if more := now.Add(account.Spend(0)).Sub(paidBy); more > 0 {
+		t.Errorf("she must wait for %v more", more)
 	}
 }

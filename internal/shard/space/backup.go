@@ -27,12 +27,12 @@ func (r *Reader) applied() (index uint64) {
 	return index
 }
 
-var errSlowBackup = errors.New("the backup takes so long over one space that it would keep values which have been erased: take it over a faster link")
+var errSlowBackup = errors.New("the backup takes so long over one group that it would keep values which have been erased: take it over a faster link")
 
 // Backup writes this node's replica of a shard in the form of a [transfer], provided that it has applied the entry at index.
 //
-// It goes a space at a time, and each is as it is at one moment. So a slow backup need not keep erased values on the disk:
-// it takes the spaces that are left from a later moment, as it would if they were in another shard.
+// It goes a space at a time, and each group is as it is at one moment. So a slow backup need not keep erased values on the disk:
+// it takes the groups that are left from a later moment, as it would if they were in another shard.
 func (s *Store) Backup(shard uint32, index uint64, w io.Writer) error {
 	b := backup{transferWriter: transferWriter{out: bufio.NewWriterSize(w, transferBufferBytes)}}
 	for done := false; !done; {
@@ -58,7 +58,7 @@ type backup struct {
 	from    key // what follows the kind in the keys of the spaces that are left, at the least
 }
 
-// write goes on until there is no more, or the moment is too old.
+// write goes on until there is no more, or until a group ends and the moment is too old.
 func (b *backup) write(m moment) (done bool, _ error) {
 	if b.loading == 0 {
 		b.loading, b.bounds = m.loading, m.shardBounds
@@ -84,9 +84,12 @@ func (b *backup) write(m moment) (done bool, _ error) {
 			look(kind)
 		}
 	}
-	for len(next) > 0 && m.err == nil {
+	for group := key(nil); len(next) > 0 && m.err == nil; {
 		space := slices.MinFunc(slices.Collect(maps.Values(next)), func(a, b key) int { return bytes.Compare(a, b) })
-		b.from = space.clone().end()
+		if !bytes.HasPrefix(space, group) && m.hasOutlasted(1) {
+			return false, nil
+		}
+		group, b.from = space[:hashBytes], space.clone().end()
 		err := b.putAll(m, append(shardKey(m.shard, kindName), space[hashBytes:]...))
 		for _, kind := range slices.Sorted(maps.Keys(next)) {
 			if err == nil && bytes.Equal(next[kind], space) {
@@ -94,7 +97,7 @@ func (b *backup) write(m moment) (done bool, _ error) {
 				look(kind)
 			}
 		}
-		if err != nil || m.hasOutlasted(1) {
+		if err != nil {
 			return false, err
 		}
 	}

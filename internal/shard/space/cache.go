@@ -34,6 +34,12 @@ type cacheKey struct {
 	replayed, summary, filters bool
 }
 
+// clone returns a key that pins no buffer.
+func (name cacheKey) clone() cacheKey {
+	name.space, name.record.ID = strings.Clone(name.space), strings.Clone(name.record.ID)
+	return name
+}
+
 // itemBytes is about what the cache spends on an item, besides its value.
 const itemBytes = 400
 
@@ -77,8 +83,8 @@ func (v *View) cacheKey(name cacheKey) cacheKey {
 
 // keep puts something in the cache, unless the read that made it has failed or it is in an arena.
 func (v *View) keep(name cacheKey, value any, bytes int) {
-	if name.space, name.record.ID = strings.Clone(name.space), strings.Clone(name.record.ID); v.reader.err == nil && v.arena == nil {
-		v.reader.machine.store.unpacked.put(&cacheItem{name, value, bytes})
+	if v.reader.err == nil && v.arena == nil {
+		v.reader.machine.store.unpacked.put(&cacheItem{name.clone(), value, bytes})
 	}
 }
 

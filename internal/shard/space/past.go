@@ -24,6 +24,9 @@ func (v *View) historyAfter(position uint64) []stretch {
 	return all[sort.Search(len(all), func(i int) bool { return all[i].last > position }):]
 }
 
+// stopsBytes is room to note where a few thousand replays have stopped.
+const stopsBytes = 1 << 20
+
 // A replayed is a record as it was at some position.
 type replayed struct {
 	position uint64
@@ -37,6 +40,7 @@ type replayed struct {
 // later and later positions, and so has each op replayed once, and not once for every page.
 //
 // Once late reports true it gives up, and returns nil. It has then made some progress, from which the same call will go on.
+// If that call finds that the cache has dropped the progress, its view gives up no replay, or the reader might ask for ever.
 func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64, late func() bool) *lens.Record {
 	name := v.cacheKey(cacheKey{record: record, replayed: true})
 	unfinished := name // apart from the other, which a reader at another position would replace
@@ -46,6 +50,10 @@ func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64, late 
 			then, from = last.record, last.position
 		}
 	}
+	stops := v.reader.machine.store.stops
+	if stopped, ok := stops.take(unfinished).(uint64); ok && from < stopped {
+		v.mustFinish = true
+	}
 	then, mark, stretches, reached := then.Clone(), fingerprint(record), v.historyAfter(from), from
 	for i := range stretches {
 		s := &stretches[i]
@@ -53,11 +61,10 @@ func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64, late 
 			position := t.from.Position
 			if position <= from || position > to {
 				continue
-			} else if from < reached && reached < position && late() {
-				if v.keepReplayed(unfinished, then, reached); v.reader.machine.store.unpacked.get(unfinished) != nil {
-					return nil
-				}
-				late = func() bool { return false } // the cache is too small, so the next call would have to start again
+			} else if from < reached && reached < position && !v.mustFinish && late() {
+				v.keepReplayed(unfinished, then, reached)
+				stops.put(&cacheItem{name: unfinished.clone(), value: reached})
+				return nil
 			}
 			if reached = position; v.reader.mayReplay(t) {
 				v.reader.translator.Update(then, &t.op, t.index, t.from)

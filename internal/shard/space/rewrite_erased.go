@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -170,7 +169,6 @@ func (m *machine) compactSpaces(ctx context.Context, redacted map[string]uint64)
 	err := m.compact(ctx, func(kind key) (_, _ key) {
 		return kind.clone().rest(slices.Min(prefixes)), kind.rest(slices.Max(prefixes)).end()
 	})
-	m.store.nextCompaction.Swap(new(compaction)).ended.Store(new(time.Now()))
 	for _, name := range slices.Sorted(maps.Keys(redacted)) {
 		if err != nil {
 			break
@@ -202,6 +200,7 @@ func (m *machine) compactHandedOver(ctx context.Context) (err error) {
 
 // compact compacts one span of each kind of key that can hold values.
 func (m *machine) compact(ctx context.Context, span func(kind key) (start, end key)) error {
+	defer m.store.noteCompaction()
 	for _, kind := range valueKinds {
 		start, end := span(shardKey(m.shard, kind))
 		if err := m.store.db.Compact(ctx, start, end, false); err != nil {

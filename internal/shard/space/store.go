@@ -130,6 +130,7 @@ type Store struct {
 	reads          map[string]Runner
 	upkeep         *upkeep
 	unpacked       *cache
+	stops          *cache // where replays have given up, apart from their progress, which any large page can push out
 	vetted         Vetted
 	nextCompaction atomic.Pointer[compaction]
 	opening        uint64         // random, and new each time that the store is opened
@@ -157,7 +158,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.setDefaults()
 	s := &Store{
-		config: config, unpacked: newCache(int(config.CacheBytes / 2)), patrols: rate.NewLimiter(patrolBytesPerSecond, patrolBurstBytes),
+		config: config, stops: newCache(stopsBytes), unpacked: newCache(int(config.CacheBytes / 2)), patrols: rate.NewLimiter(patrolBytesPerSecond, patrolBurstBytes),
 		opening: 1 + rand.Uint64N(value.MaxSafeInt), reads: map[string]Runner{}, open: map[uint32]*machine{},
 	}
 	s.nextCompaction.Store(new(compaction))
@@ -262,6 +263,7 @@ func (s *Store) Discard(shard uint32) error {
 	if err := s.db.Excise(context.Background(), shardSpan(shard)); err != nil {
 		return err
 	}
+	s.noteCompaction()
 	return s.sync()
 }
 

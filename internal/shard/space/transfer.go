@@ -29,7 +29,13 @@ import (
 // A transfer keeps the store's tables as they were when it began, with any values that have been erased since, in any shard.
 // So once it has outlasted an erasure, it goes on from a later moment. It then begins a new pass over the keys, which has
 // only what has changed until it reaches the point where the last pass stopped. The receiver merges each pass into what it has.
+//
+// The changes may take long to send, as when an erased field was in every page. Both ends keep the old values meanwhile. So a pass
+// may hurry: it has the receiver drop all that it has yet to bring up to date, or it stops before it has gained much.
 const (
+	// maxHurriedPasses bounds those, or a shard that changes fast could never be repaired while erasures went on.
+	maxHurriedPasses = 4
+
 	maxTransferItemBytes = 1 << 30
 	transferFileBytes    = 64 << 20
 	transferBufferBytes  = 256 << 10
@@ -39,6 +45,7 @@ const (
 const (
 	transferPass    = "p" // a new pass begins
 	transferDelete  = "d" // the value is a key that an earlier pass has sent, and that is gone
+	transferCut     = "c" // the value is a key, from which on all that earlier passes have sent is to be dropped
 	transferPadding = "-" // the value is to be ignored
 )
 
@@ -47,8 +54,12 @@ const passedPerPadding = 64
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A compaction is one that has taken erased values out of the store's tables, or the next that will.
+// A compaction is one that has taken values out of the store's tables, or the next that will. Either they have been erased,
+// or they have left this node, which will not hear if they are.
 type compaction struct{ ended atomic.Pointer[time.Time] }
+
+// noteCompaction tells the moments that are open that they alone now keep some values.
+func (s *Store) noteCompaction() { s.nextCompaction.Swap(new(compaction)).ended.Store(new(time.Now())) }
 
 // A moment is a reader that may be open for long.
 type moment struct {
@@ -88,8 +99,9 @@ func (w *transferWriter) end() error {
 type transfer struct {
 	moment
 	transferWriter
-	earlier *Reader // what the last pass was of, until the changes since have been sent
-	from    key     // the first key that no pass has reached
+	earlier moment // what the last pass was of, until the changes since have been sent
+	from    key    // the first key that no pass has reached
+	hurried int    // how many passes have hurried
 }
 
 func (m *machine) Snapshot() (cluster.Snapshot, error) {
@@ -99,14 +111,14 @@ func (m *machine) Snapshot() (cluster.Snapshot, error) {
 }
 
 func (t *transfer) Resume(later cluster.Snapshot) {
-	t.earlier, t.moment = t.Reader, later.(*transfer).moment
+	t.earlier, t.moment = t.moment, later.(*transfer).moment
 }
 
 func (t *transfer) Close() error { return errors.Join(t.closeEarlier(), t.close()) }
 
 func (t *transfer) closeEarlier() (err error) {
-	if t.earlier != nil {
-		err, t.earlier = t.earlier.close(), nil
+	if t.earlier.Reader != nil {
+		err, t.earlier = t.earlier.close(), moment{}
 	}
 	return err
 }
@@ -117,18 +129,20 @@ func (t *transfer) WriteTo(w io.Writer) (int64, error) {
 	return t.written, err
 }
 
-// writePass does not stop before it has sent more that is new than it has sent again. Otherwise a shard that changes fast
-// could never be repaired while erasures went on.
+// writePass does not stop before it has sent more that is new than it has sent again, unless it hurries.
 func (t *transfer) writePass() error {
-	if t.earlier != nil {
-		if err := errors.Join(t.writeChanges(), t.closeEarlier()); err != nil {
+	mayHurry, reached := t.hurried < maxHurriedPasses, t.from
+	if t.earlier.Reader != nil {
+		if err := errors.Join(t.writeChanges(mayHurry), t.closeEarlier()); err != nil {
 			return err
 		}
 	}
-	again := t.written
+	again, wasCut := t.written, !bytes.Equal(t.from, reached)
 	for k, stored := range t.scan(shardKey(t.shard, 0)[:4], t.from) {
-		if t.written > 2*again && t.hasOutlasted(1) {
-			t.from = k.clone()
+		if hasGained := t.written > 2*again; (hasGained || mayHurry && t.written > again) && t.hasOutlasted(1) {
+			if t.from = k.clone(); wasCut || !hasGained {
+				t.hurried++
+			}
 			return cmp.Or(t.out.Flush(), cluster.ErrOutdated)
 		} else if err := t.put(k, stored); err != nil {
 			return err
@@ -140,8 +154,9 @@ func (t *transfer) writePass() error {
 	return t.end()
 }
 
-// writeChanges begins a pass, with the differences between the two moments in the keys that have been sent.
-func (t *transfer) writeChanges() error {
+// writeChanges begins a pass, with the differences between the two moments in the keys that have been sent. If it
+// cuts that short, the keys that are left count as unsent.
+func (t *transfer) writeChanges(mayCut bool) error {
 	err, passed := t.put([]byte(transferPass), nil), 0
 	padding, start := make([]byte, transferBufferBytes), shardKey(t.shard, 0)
 	t.earlier.within(start, t.from, func(was *pebble.Iterator) {
@@ -150,6 +165,15 @@ func (t *transfer) writeChanges() error {
 			for err == nil && (hasOld || hasNew) && cmp.Or(t.err, t.earlier.err, was.Error(), is.Error()) == nil {
 				isOld := hasOld && (!hasNew || bytes.Compare(was.Key(), is.Key()) <= 0)
 				isNew := hasNew && (!hasOld || bytes.Compare(is.Key(), was.Key()) <= 0)
+				if mayCut && t.earlier.hasOutlasted(3) {
+					next := was
+					if isNew {
+						next = is
+					}
+					t.from = bytes.Clone(next.Key())
+					err = t.put([]byte(transferCut), t.from)
+					return
+				}
 				before, _ := t.earlier.value(was, isOld)
 				now, _ := t.value(is, isNew)
 				if !isNew {
@@ -192,6 +216,7 @@ func (m *machine) Restore(r io.Reader) error {
 			err = s.Discard(m.shard)
 		} else {
 			_, err = s.db.IngestAndExcise(context.Background(), paths, nil, nil, shardSpan(m.shard))
+			s.noteCompaction()
 		}
 		if err != nil {
 			return err
@@ -240,7 +265,7 @@ func (in *incoming) receive(r *bufio.Reader) error {
 		return err
 	}
 	err := readTransfer(r, func(k, stored []byte) error {
-		isDeleted := false
+		marker := ""
 		switch string(k) {
 		case transferPadding:
 			return nil
@@ -248,13 +273,15 @@ func (in *incoming) receive(r *bufio.Reader) error {
 			err := errors.Join(in.keepBelow(in.span.End), in.closeFile())
 			in.earlier, in.tables = in.tables, nil
 			return err
-		case transferDelete:
-			k, isDeleted = stored, true
+		case transferDelete, transferCut:
+			marker, k = string(k), stored
 		}
 		if bytes.Compare(k, in.span.Start) < 0 || bytes.Compare(k, in.span.End) >= 0 {
 			return fmt.Errorf("%w: an incoming key is outside the shard", wire.ErrMalformed)
-		} else if err := in.keepBelow(k); err != nil || isDeleted {
+		} else if err := in.keepBelow(k); err != nil || marker == transferDelete {
 			return err
+		} else if marker == transferCut {
+			return in.dropEarlier()
 		}
 		return in.add(k, stored)
 	})
@@ -287,6 +314,16 @@ func (in *incoming) keepBelow(k []byte) (err error) {
 			}
 		}
 	}
+	return err
+}
+
+// dropEarlier deletes what the last pass has, and this one has yet to reach.
+func (in *incoming) dropEarlier() error {
+	err := in.closeMerged()
+	for _, table := range in.earlier {
+		err = errors.Join(err, in.store.config.FS.Remove(table.path))
+	}
+	in.earlier = nil
 	return err
 }
 

@@ -3,6 +3,7 @@ package space
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -227,6 +228,127 @@ func everyRowKeepsChanging(t *testing.T) (longest int) {
 
 func TestAShardIsCopiedThoughErasuresGoOn(t *testing.T) { everyRowKeepsChanging(t) }
 
+// Half of a shard has been sent when a field is erased, and so every row is written again. To send those takes over an hour.
+func TestACopyKeepsNoErasedValuesAfterAllItsRowsHaveChanged(t *testing.T) {
+	const rows, rowBytes, erasedAt, anHour = 640, 16 << 10, 20, 12 // each write takes five minutes
+	sender, receiver := startRigWith(t, Config{}), startRigWith(t, Config{transferFileBytes: 100 << 10})
+	for row := range rows {
+		sender.setRow(row, []byte(noise(uint64(row), rowBytes)))
+	}
+	snapshot := must.Get(sender.Snapshot()).(*transfer)
+	first, erasure := snapshot.Reader, snapshot.next
+	var stream bytes.Buffer
+	writes, sentInTheHour := 0, 0
+	link := slowLink{&stream, func() {
+		if writes++; writes == erasedAt {
+			for row := range rows {
+				sender.setRow(row, bytes.Repeat([]byte{byte(row)}, rowBytes))
+			}
+			sender.outlast(0)
+		} else if writes > erasedAt {
+			erasure.ended.Store(new(erasure.ended.Load().Add(-5 * time.Minute)))
+		}
+		if writes == erasedAt+anHour {
+			if sentInTheHour = stream.Len(); snapshot.Reader == first || snapshot.earlier.Reader == first {
+				t.Error("after an hour the sender has the old values")
+			}
+		}
+	}}
+	for _, err := snapshot.WriteTo(link); errors.Is(err, cluster.ErrOutdated); _, err = snapshot.WriteTo(link) {
+		snapshot.Resume(must.Get(sender.Snapshot()))
+	}
+	sender.check(snapshot.Close())
+	search := readThen(func() {
+		for row := 0; row < rows; row += 20 {
+			text := noise(uint64(row), rowBytes)
+			for at := 0; at < 200; at += 8 { // compression leaves some as it is
+				if receiver.incomingHas(text[at : at+24]) {
+					t.Errorf("after an hour the receiver has the old value of row %d", row)
+					return
+				}
+			}
+		}
+	})
+	receiver.check(receiver.Restore(io.MultiReader(bytes.NewReader(stream.Next(sentInTheHour)), search, &stream)))
+	if !maps.Equal(receiver.allRows(), sender.allRows()) {
+		t.Errorf("the receiver has %d rows", len(receiver.allRows()))
+	}
+}
+
+// Rows come and go at random, and a pass is cut short wherever it has got to.
+func TestACopyWhosePassesAreCutShortEndsAsItsLastMoment(t *testing.T) {
+	const rows, rowBytes = 400, 16 << 10
+	cuts := 0
+	for seed := range uint64(12) {
+		random, sender := rand.New(rand.NewPCG(seed, 1)), startRigWith(t, Config{})
+		write := func() {
+			sender.setRow(random.IntN(rows), bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(rowBytes)))
+		}
+		for range rows {
+			write()
+		}
+		var stream bytes.Buffer
+		var want map[string]string
+		snapshot := must.Get(sender.Snapshot()).(*transfer)
+		for err := cluster.ErrOutdated; err != nil; {
+			want = sender.allRows()
+			_, err = snapshot.WriteTo(slowLink{&stream, func() {
+				for range random.IntN(100) {
+					write()
+					sender.setRow(random.IntN(2*rows), nil)
+				}
+				if snapshot.earlier.Reader != nil && random.IntN(2) == 0 {
+					snapshot.earlier.next.ended.Store(new(time.Now().Add(-46 * time.Minute)))
+				} else if random.IntN(3) == 0 {
+					sender.outlast(16 * time.Minute)
+				}
+			}})
+			if errors.Is(err, cluster.ErrOutdated) {
+				snapshot.Resume(must.Get(sender.Snapshot()))
+			} else {
+				sender.check(err)
+			}
+		}
+		sender.check(snapshot.Close())
+		sender.check(readTransfer(bufio.NewReader(bytes.NewReader(stream.Bytes())), func(k, _ []byte) error {
+			if string(k) == transferCut {
+				cuts++
+			}
+			return nil
+		}))
+		receiver := startRigWith(t, Config{transferFileBytes: 1 << (12 + seed)})
+		if receiver.check(receiver.Restore(&stream)); !maps.Equal(receiver.allRows(), want) {
+			t.Errorf("seed %d: the receiver has %d rows, want %d", seed, len(receiver.allRows()), len(want))
+		}
+	}
+	if cuts < 6 {
+		t.Errorf("only %d passes were cut short", cuts)
+	}
+}
+
+// What leaves a node may then be erased elsewhere, and the node would never hear of that.
+func TestACopyGoesOnFromALaterMomentOnceValuesHaveLeftItsNode(t *testing.T) {
+	for name, leave := range map[string]func(r *rig){
+		"another shard moves away": func(r *rig) { r.check(r.store.Discard(r.shard + 1)) },
+		"a replica is replaced":    func(r *rig) { r.check(r.Restore(r.transferred())) },
+		"spaces go in a split": func(r *rig) {
+			for _, stage := range []Stage{Frozen, Closed, Purged} {
+				r.execute(HandOverCommand(stage, uint64(Hash(crew))))
+			}
+			r.check(r.store.compactRedacted(context.Background()))
+		},
+	} {
+		r := startRigWith(t, Config{EraseWithin: 1})
+		r.write(office, create("x"))
+		snapshot := must.Get(r.Snapshot())
+		leave(r)
+		if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, cluster.ErrOutdated) {
+			t.Errorf("when %s, the copy ends with %v", name, err)
+		}
+		r.check(snapshot.Close())
+	}
+}
+
 // Each end of a copy waits only a minute for the other.
 func TestAPassOverRowsThatHaveNotChangedIsNotSilent(t *testing.T) {
 	const rows, rowBytes = 40, 1 << 20
@@ -252,11 +374,15 @@ func TestAPassOverRowsThatHaveNotChangedIsNotSilent(t *testing.T) {
 	}
 }
 
-// startSpacesRig has some spaces, each with more than a backup writes at once.
+// startSpacesRig has some spaces, each with more than a backup writes at once, and each in a group of its own.
 func startSpacesRig(t *testing.T) (y *yard, spaces []string) {
+	return startRigWithSpaces(t, "north-%d:crew")
+}
+
+func startRigWithSpaces(t *testing.T, format string) (y *yard, spaces []string) {
 	y = startYard(t)
 	for i := range 5 {
-		name := fmt.Sprintf("north-%d:crew", i)
+		name := fmt.Sprintf(format, i)
 		y.gets("", office, name, y.edit(name, create("x"), note("x", noise(uint64(i), 3*transferBufferBytes))))
 		spaces = append(spaces, name)
 	}
@@ -295,6 +421,58 @@ func TestASlowBackupTakesEachSpaceFromOneMomentAndKeepsNoErasedValues(t *testing
 	}
 	if used[-1] || len(used) != len(spaces) {
 		t.Errorf("the spaces are from the moments %v", used)
+	}
+}
+
+// Each space is edited once before each write, so at any one moment all have logs of the same length.
+func TestASlowBackupTakesAllTheSpacesOfAGroupFromOneMoment(t *testing.T) {
+	y, spaces := startRigWithSpaces(t, "north:crew-%d")
+	var backup bytes.Buffer
+	y.check(y.store.Backup(y.shard, 0, slowLink{&backup, func() {
+		for _, name := range spaces {
+			y.gets("", office, name, y.edit(name, create(fmt.Sprint(backup.Len()))))
+		}
+		y.outlast(16 * time.Minute)
+	}}))
+	cut := NewCut()
+	y.check(ReadBackup(&backup, func(item Item) error {
+		cut.Add(item)
+		return nil
+	}))
+	if len(cut.Heads) != len(spaces) || len(slices.Compact(slices.Collect(maps.Values(cut.Heads)))) != 1 {
+		t.Errorf("the logs end at %v", cut.Heads)
+	}
+}
+
+// The shard goes through the stages of a split while it is sent, and the last deletes spaces that have been sent already.
+func TestACopyThatGoesOnAfterASplitLacksTheSpacesThatHaveLeft(t *testing.T) {
+	y, spaces := startSpacesRig(t)
+	slices.SortFunc(spaces, func(a, b string) int { return cmp.Compare(Hash(a), Hash(b)) })
+	var stream bytes.Buffer
+	stages := []Stage{Frozen, Closed, Purged}
+	renewals := y.copySlowly(&stream, func() {
+		if len(stages) > 0 {
+			y.execute(HandOverCommand(stages[0], uint64(Hash(spaces[1]))))
+			stages = stages[1:]
+			y.outlast(16 * time.Minute)
+		}
+	})
+	receiver := startRigWith(t, Config{transferFileBytes: 100 << 10})
+	receiver.check(receiver.Restore(&stream))
+	if renewals < 2 || receiver.bounds != y.bounds || y.bounds[Purged] == unbounded[Purged] || !maps.Equal(receiver.allRows(), y.allRows()) {
+		t.Errorf("after %d renewals it has the bounds %v and %d rows, want %d", renewals, receiver.bounds, len(receiver.allRows()), len(y.allRows()))
+	}
+}
+
+func TestABackupThatWouldGoOnAfterASplitFails(t *testing.T) {
+	y, spaces := startSpacesRig(t)
+	var backup bytes.Buffer
+	err := y.store.Backup(y.shard, 0, slowLink{&backup, func() {
+		y.execute(HandOverCommand(Purged, uint64(Hash(spaces[0]))))
+		y.outlast(16 * time.Minute)
+	}})
+	if err == nil || ReadBackup(&backup, func(Item) error { return nil }) == nil {
+		t.Errorf("the backup passes for whole, and ends with %v", err)
 	}
 }
 
