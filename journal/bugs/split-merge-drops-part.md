@@ -4,8 +4,10 @@
 
 **Cause.** The lens cut the old app's base and value at the first two separators, but the record's parts had been written otherwise. The merge compared pieces that did not correspond, and put York in place of "5 High St".
 
-**Fix.** A merge now cuts the base in the way that agrees best with the record's parts, and the value to agree with the base (`recut.go`). This holds for `split` and `merge`, by separator or by pattern. An old app's write that merges with nothing is still cut as the lens says, so text may move to the next part, though none is dropped. The guide now says so.
+**Fix.** A merge now cuts the base in the way that agrees best with the record's parts, and the value to agree with the base (`recut.go`). This holds for `split` and `merge`, by separator or by pattern.
 
 **Test.** `spec/vectors/lenses/recut.yaml`.
 
 **Cost.** A merged write looks at up to 256 ways to cut its text when it is read.
+
+**Review.** A second reader tried the other order of arrival, backlogs, writes on top of another edit, changes to two and to all three parts, a whole that merges as text, and forks. Most of those still cut the text wrongly, and [are now fixed](whole-write-recuts-parts.md). A fault run also showed that the reference judged a conflict by the base as the lens cuts it, where the specification recuts it. The reference was corrected.

@@ -124,6 +124,7 @@ type trial struct {
 	f *fold
 	// The record before the cell, after a write of its base, and after a write of its value.
 	before, base, ours world
+	writesBase         bool // see [trial.cut]
 }
 
 // An outcome is a way to merge a cell.
@@ -154,8 +155,10 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 	if k.ownRule == Sum && !k.current && base == nil && ours != nil && t.at(t.before, k.own).value != nil {
 		base = 0.0 // null would become the default of other units, and the addition would be short by that
 	}
-	t.base = t.writeLike(t.before, base, false)
-	t.ours = t.writeLike(t.base, ours, true)
+	t.writesBase = true
+	t.base = t.write(t.before, k.own, base)
+	t.writesBase = false
+	t.ours = t.write(t.base, k.own, ours)
 
 	after, clashed, byItems := t.mergeItems()
 	kept := func(*slot) bool { return !clashed }

@@ -104,15 +104,16 @@ func (t *Translator) Idle(c Cell) bool { return t.slot(c.Slot).isIdle(&c) }
 // Tracked reports whether c is a tracked cell.
 func Tracked(c *Cell) bool { return c.tracked() }
 
-// BeyondMemories returns the slots whose values, after some sets, depend on a memory that a contested one of them has read.
-func (t *Translator) BeyondMemories(sets []Set, contested func(schema.Slot) bool) map[schema.Slot]bool {
+// BeyondMemories returns the slots whose values, after some sets, depend on a memory that a contested one of them has read, or on
+// the parts that one of them has recut.
+func (t *Translator) BeyondMemories(sets []Set, recut map[schema.Slot][]schema.Slot, contested func(schema.Slot) bool) map[schema.Slot]bool {
 	beyond := map[schema.Slot]bool{}
 	for _, set := range sets {
 		delete(beyond, set.Slot)
 		for _, h := range t.slot(set.Slot).route {
 			depends := h.remembers() && contested(set.Slot) || slices.ContainsFunc(h.from, func(s *slot) bool { return beyond[s.id] })
 			for _, s := range h.to {
-				beyond[s.id] = depends
+				beyond[s.id] = depends || slices.Contains(recut[set.Slot], s.id)
 			}
 		}
 	}
@@ -136,4 +137,18 @@ func Survey(r *Record) any { return r.survey }
 // Keeping returns the write that makes one side of an overwrite stand.
 func Keeping(t *Translator, cells []Cell, c *Conflict, side *Cell) []Set {
 	return t.keeping(cells, c, side)
+}
+
+// RecutParts returns the parts into which one of some cells cuts a text: all, or only those that the lens would not have made before it.
+func (t *Translator) RecutParts(cells []Cell, at int, onlyOdd bool) (slots []schema.Slot) {
+	for _, h := range t.slot(cells[at].Slot).route {
+		var parts []any
+		for _, part := range t.statesOf(h.to, cells[:at]) {
+			parts = append(parts, part.value)
+		}
+		for i := 0; i < len(h.to) && h.cutter != nil && (!onlyOdd || h.cutter.isOdd(parts)); i++ {
+			slots = append(slots, h.to[i].id)
+		}
+	}
+	return slots
 }

@@ -29,6 +29,7 @@ const spaces = " \t\n\v\f\r"
 
 // compileHops gives both directions of a lens their functions.
 func compileHops(l *schema.Lens, up, down *hop) (err error) {
+	up.lens, down.lens = slices.Min(l.Introduces), slices.Min(l.Introduces)
 	switch l.Kind {
 	case schema.Split:
 		up.cutter = &cutter{newSplitter(l.Text), l.Text}

@@ -353,7 +353,14 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	}
 	// In a contest a lens over items reads its other side in place of its memory, so what lies beyond such a lens may differ. For a
 	// write of the items themselves, a real lens must still agree, since its memory is a copy of that side. A hash is no copy.
-	beyond := w.translator().BeyondMemories(op.Sets, func(slot schema.Slot) bool {
+	// A split there likewise keeps parts that it would not have made, which a plain cell may cut afresh.
+	recut := map[schema.Slot][]schema.Slot{}
+	for i, c := range onTop.Cells {
+		if c.Position == step.Position && c.Base != "" {
+			recut[c.Slot] = w.translator().RecutParts(onTop.Cells, i, !w.arbitrary)
+		}
+	}
+	beyond := w.translator().BeyondMemories(op.Sets, recut, func(slot schema.Slot) bool {
 		return (w.arbitrary || w.model.catalog.Slot(slot).Type.Of == nil) &&
 			slices.ContainsFunc(onTop.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == slot && c.Base != "" })
 	})

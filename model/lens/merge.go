@@ -46,8 +46,9 @@ type Contest struct {
 // An era is the catalog as it stood at some revision.
 type era struct {
 	head, latest uint32
-	units        map[schema.Slot]schema.Units // by the slot that each lens introduces
-	keys         map[schema.Slot]string       // likewise, of the lenses over items
+	units        map[schema.Slot]schema.Units     // by the slot that each lens introduces
+	keys         map[schema.Slot]string           // likewise, of the lenses over items
+	texts        map[schema.Slot]*schema.TextLens // of those that split or merge, by the lowest such slot
 }
 
 func erasOf(c *schema.Catalog) []era {
@@ -62,6 +63,7 @@ func erasOf(c *schema.Catalog) []era {
 		}
 		if e.Version != nil {
 			now.units, now.keys = withUnits(now.units, e.Version), withKeys(now.keys, e.Version)
+			now.texts = withTexts(now.texts, e.Version)
 		}
 		now.head = live[len(live)-1] // the root cannot be rolled back
 		eras = append(eras, now)

@@ -44,7 +44,10 @@ func (s *slot) named(horizon uint32) bool {
 // or is empty if that is not the array as it stands.
 func (w *write) track(cells []Cell, base value.Diff) {
 	s := w.slot
-	if s.def.Type.Of == nil || w.cell.Merge != nil {
+	if w.cell.Merge != nil {
+		return
+	} else if s.def.Type.Of == nil {
+		w.trackWhole(cells)
 		return
 	}
 	horizon := max(w.era(&w.from).latest, w.from.Version)
@@ -154,7 +157,10 @@ func (k *contest) family() []*slot {
 
 // run runs a hop for a contest. The memory of a lens over items is then its other side as that stands.
 func (t *trial) run(h *hop) {
-	if !h.remembers() || t.f.states[h.to[0].index].untranslated {
+	if h.cutter != nil {
+		t.cut(h)
+		return
+	} else if !h.remembers() || t.f.states[h.to[0].index].untranslated {
 		t.f.run(h)
 		return
 	}

@@ -58,10 +58,13 @@ export class Family {
   write(fact, value, base, by) {
     const cell = { fact, value, by };
     const met = this.alive.filter((other) => routeOf(fact).marks.has(other.fact));
-    const rivals = met.filter((c) => c.by.position > by.seen && (c.contested || !by.saw(c.by)));
+    const rivals = met.filter((c) => c.by.position > by.seen && (isMerged(c) || !by.saw(c.by)));
     const isRebased = base !== undefined && this.#rebase(cell, base, met);
     if (base !== undefined && !isRebased && rivals.length > 0)
       this.#contest(cell, base, met, rivals);
+    const between = !cell.contested && separatorInParts(cell, met);
+    const horizon = Math.max(by.latest, by.version);
+    if (between) Object.assign(cell, { contested: [fact], horizon, tracked: true });
 
     const next = Object.assign(new Family(familyOf(fact), this.mmPerCm), this);
     let replayed = [cell];
@@ -73,7 +76,10 @@ export class Family {
       cell.contested?.every((f) => last.contested?.includes(f));
     const readsIt = (c) => c.contested && reach(c).reads.some((f) => routeOf(fact).marks.has(f));
     const isRead = this.alive.slice(this.alive.indexOf(last) + 1).some(readsIt);
-    if (isAlike && last.contested && !isRead && !takesBack(last.base, base, value)) {
+    const joins = cell.tracked
+      ? last.tracked && last.fact === fact && count(last.value, between) === count(value, between)
+      : isAlike && isMerged(last) && !isRead && !takesBack(last.base, base, value);
+    if (joins) {
       // It takes the place of its author's last write, and of that one's base.
       cell.contested = last.contested;
       [cell.base, cell.horizon] = [last.base, Math.max(cell.horizon, last.horizon)];
@@ -96,7 +102,7 @@ export class Family {
     const [late, last] = [met.filter((c) => c.by.position > by.seen), met.at(-1)];
     const isOnTop = late.length > 0 || (by.rests && !same(this.state[fact].value, base));
     if (!isOnTop || late.some((c) => !by.saw(c.by))) return false;
-    if (last?.fact === fact && !last.contested && same(last.value, base)) return false;
+    if (last?.fact === fact && !isMerged(last) && same(last.value, base)) return false;
     const [horizon, reached, parts] = [Math.max(by.latest, by.version), [fact], []];
     for (const { lens, from, to } of routeOf(fact).hops) {
       if (lens.since > horizon || !from.some((each) => reached.includes(each))) continue;
@@ -128,9 +134,8 @@ export class Family {
     });
   }
 
-  #set(state, { fact, value }, horizon = Infinity) {
-    const hops = routeOf(fact).hops.filter(({ lens }) => lens.since <= horizon);
-    return this.#run({ ...state, [fact]: held(value) }, hops);
+  #set(state, { fact, value }) {
+    return this.#run({ ...state, [fact]: held(value) }, routeOf(fact).hops);
   }
 
   #run(state, hops) {
@@ -145,22 +150,21 @@ export class Family {
 
   /** Makes the write, and then puts back each contested fact that its author did not change. */
   #merge(before, cell) {
-    const set = (state, fact, value) => this.#set(state, { fact, value }, cell.horizon);
-    const own = cell.fact;
-    const isAsSeen = cell.rebased && same(before[own].value, cell.base);
-    const setLike = (state, value, onlyOdd) => {
-      const next = { ...state, [own]: held(value) };
-      for (const hop of routeOf(own).hops.filter(({ lens }) => lens.since <= cell.horizon)) {
-        const like = hop.to.map((fact) => next[fact].value);
-        const cuts = hop.lens.between && like.length > 1 && !isAsSeen;
+    const set = (state, fact, value, onlyOdd = true) => {
+      const next = { ...state, [fact]: held(value) };
+      for (const hop of routeOf(fact).hops.filter(({ lens }) => lens.since <= cell.horizon)) {
+        const like = hop.to.map((part) => next[part].value);
+        const cuts = hop.lens.between && like.length > 1;
         this.#run(next, [
           cuts ? { ...hop, run: (whole) => recut(hop, whole, like, onlyOdd) } : hop,
         ]);
       }
       return next;
     };
-    const base = setLike(before, cell.base, false);
-    const ours = setLike(base, cell.value, true);
+    const own = cell.fact;
+    const isAsSeen = cell.tracked || (cell.rebased && same(before[own].value, cell.base));
+    const base = isAsSeen ? before : set(before, own, cell.base, false);
+    const ours = set(base, own, cell.value);
     const fixed = this.facts.filter((fact) => !routeOf(own).marks.has(fact));
     let [after, kept] = [ours, base]; // `kept` is the base with what has been put back
     const byItems = cell.rebased && Array.isArray(cell.value);
@@ -193,19 +197,40 @@ export class Family {
 
 const held = (value, untranslated = false) => ({ value, untranslated });
 
+const isMerged = (cell) => cell.contested && !cell.tracked;
+const count = (text, between) => (text ?? "").split(between).length - 1;
+
+/** The separator of a whole that is written, if the last cell of a part other than the rest holds it. */
+function separatorInParts({ fact, value, by }, met) {
+  const holdsIt = ({ lens, to }) =>
+    lens.between &&
+    lens.since <= Math.max(by.latest, by.version) &&
+    to.length > 1 &&
+    to.some((part) => {
+      const last = met.findLast((cell) => cell.fact === part);
+      return !["town", "given"].includes(part) && count(last?.value, lens.between) > 0;
+    });
+  return value !== null && routeOf(fact).hops.find(holdsIt)?.lens.between;
+}
+
 /** Cuts a text in the way that agrees best with some parts, or only with parts that the lens would not have made. */
 function recut({ lens, run }, whole, like, onlyOdd) {
   const join = (parts) => (run === lens.up ? lens.down : lens.up)(...parts)[0];
   const isOdd = like.some((part) => part !== null) && !same(run(join(like)), like);
   const empty = lens.older[0] === "accession" ? null : ""; // that lens has a pattern
-  const cuts = (pieces, count) => [
-    [pieces.join(lens.between) || empty, ...Array(count - 1).fill(null)],
+  const cuts = (pieces, left) => [
+    [pieces.join(lens.between) || empty, ...Array(left - 1).fill(null)],
     ...pieces.slice(1).flatMap((_, i) => {
       const first = pieces.slice(0, i + 1).join(lens.between) || null;
-      return count > 1 ? cuts(pieces.slice(i + 1), count - 1).map((rest) => [first, ...rest]) : [];
+      return left > 1 ? cuts(pieces.slice(i + 1), left - 1).map((rest) => [first, ...rest]) : [];
     }),
   ];
-  const agreed = (parts) => parts.filter((part, i) => part !== null && part === like[i]).length;
+  const likeness = (part, was) => {
+    if (part === null || was === null) return 0;
+    if (part === was) return like.length + 1;
+    return isOdd && count(part, lens.between) === count(was, lens.between) ? 1 : 0;
+  };
+  const agreed = (parts) => parts.reduce((sum, part, i) => sum + likeness(part, like[i]), 0);
   const better = (best, cut) => (agreed(cut) > agreed(best) && join(cut) === whole ? cut : best);
   const all = onlyOdd && !isOdd ? [] : cuts(whole.split(lens.between), like.length);
   return all.slice(0, 256).reduce(better, run(whole));

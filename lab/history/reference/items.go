@@ -31,6 +31,9 @@ func (t *Translator) memories(slot schema.Slot, horizon uint32) (most int) {
 // track makes a plain cell a tracked one if it should be, and returns the earlier cell whose place it then takes, or nil.
 func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *meeting) *cell {
 	horizon := max(from.Latest, from.Version)
+	if t.slot(c.slot) != nil && t.slot(c.slot).Type.Of == nil {
+		return cmp.Or(from.Then, t).trackWhole(c, met, horizon)
+	}
 	memories := t.memories(c.slot, horizon)
 	if c.contested != nil || c.with != nil || memories == 0 || !slices.ContainsFunc(met, func(other *cell) bool { return other.slot != c.slot }) {
 		return nil
@@ -123,7 +126,10 @@ func (t *Translator) names(slot schema.Slot, horizon uint32) (found bool) {
 
 // runAfresh runs a lens for a contested cell. The memory of one over items is its other side as that stands.
 func (t *Translator) runAfresh(l lens, up bool, s slots) {
-	if from, to := l.sides(up); l.Kind == schema.Itemwise && len(from) > 1 && !s[to[0]].untranslated {
+	if isCut(l, up) {
+		t.recut(l, up, s, false)
+		return
+	} else if from, to := l.sides(up); l.Kind == schema.Itemwise && len(from) > 1 && !s[to[0]].untranslated {
 		defer func(memory held) { s[from[1]] = memory }(s[from[1]])
 		s[from[1]] = s[to[0]]
 	}

@@ -24,7 +24,7 @@ type Origin struct {
 	Saw func(Stamp) bool
 	// Head and Latest are the catalog's, at the edit's place in the log.
 	Head, Latest uint32
-	// Then has the lenses as they stood there. It may be nil, unless one between numbers has since been amended.
+	// Then has the lenses as they stood there. It may be nil, unless one between numbers, a split or a merge has since been amended.
 	Then *Translator
 }
 
@@ -282,7 +282,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 		}
 		before := r.fold(t, table)
-		after, saw := maps.Clone(before), t.writeLike(before, c, c.base, false)
+		after, saw := maps.Clone(before), t.writeBase(before, c)
 		m.kept, m.stands = t.settle(after, c), func(lost *cell) bool { return r.stands(t, table, lost, c, before, after) }
 		before = maps.Clone(before) // the record's own goes on to hold c
 		m.mistaken = func(lost *cell) bool {
@@ -549,11 +549,11 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	write := func(s slots, slot schema.Slot, v any) slots { return t.writeWithin(s, slot, v, c.horizon) }
 	own, before := c.slot, maps.Clone(s)
 	reads, changes := t.reach(c)
-	base := t.writeLike(before, c, c.base, false)
+	base := t.writeBase(before, c)
 	if c.adds() && c.base == nil && before[own].value != nil {
 		base = write(before, own, 0.0)
 	}
-	ours := t.writeLike(base, c, c.value, true)
+	ours := write(base, own, c.value)
 	keeps := func(theirs slots, slot schema.Slot) bool {
 		was, is := before[slot], theirs[slot]
 		a, aNumber := was.value.(float64)

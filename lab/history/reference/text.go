@@ -95,55 +95,107 @@ func texts(parts []any) []string {
 	return all
 }
 
-// writeLike writes a contested cell's own slot. Each whole is cut to agree with the parts in s, or only with those that are odd.
-func (t *Translator) writeLike(s slots, c *cell, v any, onlyOdd bool) slots {
+// writeBase writes a contested cell's base. Each whole is cut to agree with the parts in s.
+func (t *Translator) writeBase(s slots, c *cell) slots {
 	s = maps.Clone(s)
-	s[c.slot] = held{value: v}
+	s[c.slot] = held{value: c.base}
 	t.carry(c.slot, func(l lens, up bool) {
-		if l.version > c.horizon {
-			return
-		}
-		from, to := l.sides(up)
-		like, best := make([]any, len(to)), make([]any, len(to))
-		for i, slot := range to {
-			like[i] = s[slot].value
-		}
-		t.runAfresh(l, up, s)
-		whole, ok := s[from[0]].value.(string)
-		goesBack := s[from[0]].by == l.Lens && s[from[0]].up != up
-		if !ok || goesBack || len(c.starts()) == 1 || !(up && l.Kind == schema.Split || !up && l.Kind == schema.Merge) {
-			return
-		}
-		if split(l.Text, join(l.Text, like), best); onlyOdd && (len(leading(like)) == 0 || slices.Equal(best, like)) {
-			return
-		}
-		agreed := func(parts []any) (count int) {
-			for i := range parts {
-				if parts[i] != nil && parts[i] == like[i] {
-					count++
-				}
-			}
-			return count
-		}
-		clear(best)
-		split(l.Text, whole, best)
-		for _, cut := range cuts(l.Text, whole, len(to)) {
-			if agreed(cut) > agreed(best) && join(l.Text, cut) == whole {
-				best = cut
-			}
-		}
-		for i, slot := range to {
-			h := held{value: best[i], untranslated: s[from[0]].untranslated}
-			if best[i] != nil && !holds(t.slot(slot).Type, best[i]) {
-				h = held{untranslated: true}
-			}
-			if h.untranslated {
-				h.by, h.up, h.inputs = l.Lens, up, []held{s[from[0]]}
-			}
-			t.set(s, slot, h)
+		if l.version <= c.horizon && isCut(l, up) {
+			t.recut(l, up, s, true)
+		} else if l.version <= c.horizon {
+			t.runAfresh(l, up, s)
 		}
 	})
 	return s
+}
+
+func isCut(l lens, up bool) bool {
+	return up && l.Kind == schema.Split || !up && l.Kind == schema.Merge
+}
+
+// recut runs a lens that cuts a whole. The result agrees with the parts in s, always or only if those are odd.
+func (t *Translator) recut(l lens, up bool, s slots, always bool) {
+	from, to := l.sides(up)
+	like, best := make([]any, len(to)), make([]any, len(to))
+	for i, slot := range to {
+		like[i] = s[slot].value
+	}
+	t.run(l, up, s)
+	split(l.Text, join(l.Text, like), best)
+	whole, ok := s[from[0]].value.(string)
+	isOdd := len(leading(like)) > 0 && !slices.Equal(best, like)
+	goesBack := s[from[0]].by == l.Lens && s[from[0]].up != up
+	if !ok || goesBack || !always && !isOdd {
+		return
+	}
+	agreed := func(parts []any) (score int) {
+		for i := range parts {
+			if parts[i] != nil && parts[i] == like[i] {
+				score += len(parts) + 1
+			} else if isOdd && parts[i] != nil && like[i] != nil && separators(l.Text, parts[i]) == separators(l.Text, like[i]) {
+				score++
+			}
+		}
+		return score
+	}
+	clear(best)
+	split(l.Text, whole, best)
+	for _, cut := range cuts(l.Text, whole, len(to)) {
+		if agreed(cut) > agreed(best) && join(l.Text, cut) == whole {
+			best = cut
+		}
+	}
+	for i, slot := range to {
+		h := held{value: best[i], untranslated: s[from[0]].untranslated}
+		if best[i] != nil && !holds(t.slot(slot).Type, best[i]) {
+			h = held{untranslated: true}
+		}
+		if h.untranslated {
+			h.by, h.up, h.inputs = l.Lens, up, []held{s[from[0]]}
+		}
+		t.set(s, slot, h)
+	}
+}
+
+// separators counts the occurrences, in a value, of what a lens puts between its parts.
+func separators(l *schema.TextLens, v any) (count int) {
+	between := []string{l.Separator}
+	if l.Pattern != nil {
+		between = l.Literals[1 : len(l.Literals)-1]
+	}
+	for _, literal := range between {
+		if text, ok := v.(string); ok && literal != "" {
+			count += strings.Count(text, literal)
+		}
+	}
+	return count
+}
+
+// trackWhole makes a plain write of a text a tracked one if a part holds the separator. It returns the earlier cell whose place it then takes, or nil.
+func (t *Translator) trackWhole(c *cell, met []*cell, horizon uint32) (earlier *cell) {
+	if t.slot(c.slot).Type.Kind != schema.String || c.value == nil || c.with != nil {
+		return nil
+	}
+	origin := func(slot schema.Slot) schema.Slot { return slices.Min(t.lineage(slot)) }
+	t.carry(c.slot, func(l lens, up bool) {
+		_, parts := l.sides(up)
+		for i := 0; isCut(l, up) && l.version <= horizon && i < len(parts) && c.contested == nil; i++ {
+			var written any
+			for _, other := range met {
+				if origin(other.slot) == origin(parts[i]) {
+					written = other.value
+				}
+			}
+			if separators(l.Text, written) == 0 || l.Text.Pattern == nil && i == l.Text.Rest {
+				continue
+			}
+			c.contested, c.horizon = map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
+			if last := met[len(met)-1]; last.slot == c.slot && last.tracked() && separators(l.Text, last.value) == separators(l.Text, c.value) {
+				earlier = last
+			}
+		}
+	})
+	return earlier
 }
 
 // cuts returns the first 256 ways to cut a whole into so many parts.

@@ -841,10 +841,10 @@ vectors:
     - v1 creates: {a: Ann, b: Lee}
     - ana goes offline
     - bo v2 writes: {q: w}
-    - ana v1 writes: {a: Ann Lee}
+    - ana v1 writes: {a: Ann/x}
     - ana v1 writes: {b: Oh}
     - v1 reads: {b: Oh}
-    - ana v1 writes: {a: Ann Lee}
+    - ana v1 writes: {a: Ann/x}
     - v1 reads: {b: Oh}
 ---
 about: a backlog that takes back a part of one word, number or choice

@@ -29,11 +29,15 @@ vectors:
     - v2 writes: {b: w}
     - v1 reads: {s: x/q-w}
   an overwritten part lives on in its neighbour:
+    - v2 writes: {a: p/q, b: r}
+    - v3 writes: {d: y-z}
+    - v2 writes: {a: x}
+    - v2 reads: {a: x, b: z/q-r}
+    - v1 keeps: [v2 a, v2 b, v3 d, v2 a]
+  a part that holds the separator outlasts a write on the other branch:
     - v2 writes: {a: p-q, b: r}
     - v3 writes: {e: z}
-    - v2 writes: {a: x}
-    - v2 reads: {a: x, b: q-r/z}
-    - v1 keeps: [v2 a, v2 b, v3 e, v2 a]
+    - v2 reads: {a: p-q, b: r/z}
   a restored field is shared:
     - v2 writes: {k: 1}
     - v3 reads: {k: 1}

@@ -39,6 +39,40 @@ vectors:
     - ana v1 updates: {pipe: B/S Dahl/K2}
     - conflicts: []
     - v2 reads: {maker: B/S Dahl, model: K3}
+  the old app's write arrives first:
+    - bo goes offline
+    - ana v1 updates: {address: "Flat 3, 5 High St, Leeds, LS1"}
+    - v2 reads: {street: "Flat 3, 5 High St", city: Leeds, postcode: LS1}
+    - bo v2 updates: {city: York}
+    - conflicts: []
+    - v1 reads: {address: "Flat 3, 5 High St, York, LS1"}
+  an old app changes every part:
+    - v1 updates: {address: "Flat 9, 1 Elm Rd, Hull, HU1"}
+    - v2 reads: {street: "Flat 9, 1 Elm Rd", city: Hull, postcode: HU1}
+  it changes two parts, and a new app the third:
+    - v2 updates: {postcode: LS2}
+    - ana v1 updates: {address: "Flat 3, 5 High St, York, LS1"}
+    - conflicts: []
+    - v2 reads: {street: "Flat 3, 5 High St", city: York, postcode: LS2}
+  a backlog keeps one cell:
+    - ana starts a backlog
+    - ana v1 updates: {address: "Flat 3, 5 High St, Leeds, LS1"}
+    - ana v1 updates: {address: "Flat 3, 5 High St, York, LS1"}
+    - ana v1 updates: {address: "Flat 4, 5 High St, York, YO1"}
+    - v2 reads: {street: "Flat 4, 5 High St", city: York, postcode: YO1}
+    - v1 keeps: [v2 city, v2 maker, v2 model, v2 postcode, v2 street, v1 address]
+  the write is on top of an edit to another field:
+    - ana starts a backlog
+    - ana v1 updates: {pipe: B/S Dahl/K2}
+    - ana v1 updates: {address: "Flat 3, 5 High St, Leeds, LS1"}
+    - v2 reads: {street: "Flat 3, 5 High St", city: Leeds, postcode: LS1, maker: B/S Dahl, model: K2}
+  once the separator has gone from the part, the lens cuts as usual:
+    - v1 updates: {address: "1 Elm Rd, Hull, HU1"}
+    - v1 updates: {address: "1 Elm Rd, Hull, HU1, UK"}
+    - v2 reads: {street: 1 Elm Rd, city: Hull, postcode: "HU1, UK"}
+    - v2 updates: {street: 2 Elm Rd}
+    - v1 updates: {address: "3 Elm Rd, Hull, HU1"}
+    - v1 keeps: [v2 maker, v2 model, v1 address]
 ---
 about: So is one that a merge has made.
 record: c/r
@@ -55,6 +89,36 @@ vectors:
     - v1 creates: {first: Ada, last: van Dyke}
     - ana goes offline
     - v1 updates: {first: Ida}
+    - ana v2 updates: {name: Ada van Dijk}
+    - conflicts: []
+    - v1 reads: {first: Ida, last: van Dijk}
+  the new app corrects it, and nobody else has written:
+    - v1 creates: {first: Ada, last: van Dyke}
+    - v2 updates: {name: Ada van Dijk}
+    - v1 reads: {first: Ada, last: van Dijk}
+---
+about: A whole that merges as text keeps the record's parts too.
+record: c/r
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {first: string, last: string, age: int}}
+  - version: 2
+    steps:
+      - {merge: c, from: [first, last], into: name, separator: " ", rest: first}
+      - {alter: c.name, merge: text}
+given:
+  - v1 creates: {first: Ada, last: van Dyke}
+vectors:
+  on top of another edit:
+    - ana starts a backlog
+    - ana v2 updates: {age: 40}
+    - ana v2 updates: {name: Ada van Dijk}
+    - v1 reads: {first: Ada, last: van Dijk}
+  in a race:
+    - ana goes offline
+    - v2 updates: {name: Ida van Dyke}
     - ana v2 updates: {name: Ada van Dijk}
     - conflicts: []
     - v1 reads: {first: Ida, last: van Dijk}

@@ -243,6 +243,8 @@ export interface Era {
   latest: number;
   /** Of the lenses between numbers, by the slot that each introduces. */
   units?: Record<Slot, Units>;
+  /** Of the lenses that split or merge, by the lowest slot that each introduces. */
+  texts?: Record<Slot, TextLens | undefined>;
   /** The keys of the lenses over items, likewise. */
   keys?: Record<Slot, string | undefined>;
 }
@@ -275,9 +277,11 @@ export class Catalog {
         this.versions.set(number, published ? { ...published, ...functionsOf(version) } : version);
       }
       if (kind === "retire") this.retired.add(number);
-      let { head, latest, units, keys } = this.eras.at(-1)!;
+      let { head, latest, units, keys, texts } = this.eras.at(-1)!;
       for (const lens of version?.lenses ?? []) {
         if (lens.units) units = { ...units, [lens.introduces[0]]: lens.units };
+        const lowest = Math.min(...lens.introduces);
+        if (lens.text || texts?.[lowest]) texts = { ...texts, [lowest]: lens.text };
         if (lens.items) keys = { ...keys, [lens.introduces[0]]: lens.items.key };
       }
       if (kind === "publish") head = latest = number;
@@ -285,7 +289,7 @@ export class Catalog {
         if (v.number === number || this.withdrawn.has(v.parent)) this.withdrawn.add(v.number);
         if (!this.withdrawn.has(v.number)) head = v.number;
       }
-      this.eras.push({ head, latest, units, keys });
+      this.eras.push({ head, latest, units, keys, texts });
     }
   }
 

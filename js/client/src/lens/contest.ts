@@ -51,6 +51,7 @@ export class Contest {
   private after!: World;
   /** The record after the cell's value and then its base have been written, once that has been needed. */
   private undone?: World;
+  private writesBase = false;
 
   constructor(
     nodes: ReadonlyMap<Slot, SlotNode>,
@@ -102,8 +103,10 @@ export class Contest {
     // A null base would become the default of other units, and an addition would be short by that.
     const adds = this.ownRule === SUM && !cell.current && cell.value !== null;
     const isFromZero = adds && base === null && this.before.get(own)!.value !== null;
-    this.base = this.writeLike(this.before, isFromZero ? 0 : base, false);
-    this.ours = this.writeLike(this.base, cell.value, true);
+    this.writesBase = true;
+    this.base = this.write(this.before, own, isFromZero ? 0 : base);
+    this.writesBase = false;
+    this.ours = this.write(this.base, own, cell.value);
 
     const [merged, clashed] = this.mergeItems() ?? [];
     const best = merged ? undefined : this.choose();
@@ -441,23 +444,16 @@ export class Contest {
     return this.save();
   }
 
-  /** Writes the cell's own slot, and cuts each whole to agree with the parts that a world has: see `recut`. */
-  private writeLike(world: World, value: Value, onlyOdd: boolean): World {
-    this.load(world);
-    [this.own.value, this.own.untranslated] = [value, false];
-    for (const hop of this.own.route) {
-      const [{ cuts, to }, whole] = [hop, hop.from[0].value as string | null];
-      if (!this.within(hop)) continue;
-      if (cuts && whole !== null && this.others.size > 0) {
-        const like = to.map((part) => part.value) as Parts;
-        cross({ ...hop, run: () => recut(cuts, whole, like, onlyOdd) });
-      } else this.cross(hop);
-    }
-    return this.save();
-  }
-
-  /** Runs a hop. The memory of a lens over items is then its other side as that stands. */
+  /**
+   * Runs a hop. The memory of a lens over items is then its other side as that stands, and a whole
+   * is cut to agree with its present parts: see `recut`.
+   */
   private cross(hop: Hop): void {
+    const [{ cuts, to }, whole] = [hop, hop.from[0].value as string | null];
+    if (cuts && whole !== null) {
+      const like = to.map((part) => part.value) as Parts;
+      return cross({ ...hop, run: () => recut(cuts, whole, like, !this.writesBase) });
+    }
     const [memory, output] = [hop.from[1], hop.to[0]];
     if (!remembers(hop, Infinity) || output.untranslated) return cross(hop);
     const { value, untranslated } = memory;

@@ -54,7 +54,15 @@ import {
 } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
 import { surveyOf, type Survey } from "./survey.js";
-import { empties, isTracked, pushTracked, remembers, track, TRACKING } from "./track.js";
+import {
+  empties,
+  isTracked,
+  pushTracked,
+  remembers,
+  track,
+  TRACKING,
+  trackWhole,
+} from "./track.js";
 import { takesBack } from "./undo.js";
 import { holds } from "./values.js";
 
@@ -123,7 +131,9 @@ export function join(
   const isMet = !write || (isAdrift && write.rebase(set.base!, index));
   const base = !isMet && write.meet(set, index, conflicts) ? set.base : undefined;
   const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
-  const kept = horizon ? track(cells, cell, node!, horizon, base) : cell;
+  let kept = horizon ? track(cells, cell, node!, horizon, base) : cell;
+  if (node?.route[0] && node.def.type.kind === "string")
+    kept = trackWhole(rules.nodes, cells, cell, rules.era(from));
   // A conflict that no merge can hide says enough.
   const isTold = conflicts?.length !== earlier && (!kept.contested || isTracked(kept));
   if (conflicts && horizon && !isTold && (kept.contested || !set.base)) {

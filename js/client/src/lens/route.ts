@@ -87,6 +87,8 @@ export interface Hop {
   readonly items?: Direction;
   /** Is set if `run` cuts a text into parts. */
   readonly cuts?: TextLens;
+  /** The lowest slot that its lens introduces. */
+  readonly lens: Slot;
 }
 
 interface Edge {
@@ -120,6 +122,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
           from: older,
           to: newer,
           run: up,
+          lens: Math.min(...lens.introduces),
           cuts: lens.kind === "split" ? lens.text : undefined,
           ...(items ? { items: items[0] } : { expressions: lens.up }),
         },
@@ -127,6 +130,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
           from: newer,
           to: older,
           run: down,
+          lens: Math.min(...lens.introduces),
           cuts: lens.kind === "merge" ? lens.text : undefined,
           ...(items ? { items: items[1] } : { expressions: lens.down }),
         },

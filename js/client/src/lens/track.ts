@@ -8,12 +8,13 @@
 
 import { equal, isPlain } from "../data.js";
 import { align } from "../expr/index.js";
-import { MAX_SLOTS, type Value } from "./catalog.js";
+import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { applyDiff, makeDiff, type Diff } from "./diff.js";
 import { at } from "./itemwise.js";
 import type { Cell, Fields } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
 import { affordable, mergeItems, sameButForRounding, type Merged } from "./rules.js";
+import { separators } from "./text.js";
 import { holds } from "./values.js";
 
 /** Stands in a tracked cell where a contested one has the rule of its own slot. */
@@ -44,6 +45,37 @@ export function track(cells: Cell[], cell: Cell, node: SlotNode, horizon: number
     base = makeDiff(last.value, cell.value);
   }
   return { ...cell, base, contested: [[node.slot, TRACKING] as const], horizon };
+}
+
+/**
+ * Returns a plain write of a text as a tracked one, if its route cuts it into parts, and the last cell of one of those holds
+ * the separator. The fold can then cut it like the record's parts. It goes by the lens at the edit's place in the log.
+ */
+export function trackWhole(
+  nodes: ReadonlyMap<Slot, SlotNode>,
+  cells: Cell[],
+  cell: Cell,
+  { texts, latest }: Era,
+): Cell {
+  const node = nodes.get(cell.slot)!;
+  if (cell.contested || cell.with || cell.value === null) return cell;
+  const lastOf = (part?: SlotNode) =>
+    cells.findLast(
+      ({ slot }) => node.marks.has(slot) && (!part || nodes.get(slot)!.origin === part.origin),
+    );
+  for (const { from, to, lens } of node.route) {
+    const text = from.length === 1 && to.length > 1 && texts?.[lens];
+    if (!text) continue;
+    const isRest = (i: number) => !text.pattern && i === (text.rest ?? 0);
+    if (!to.some((part, i) => !isRest(i) && separators(text, lastOf(part)?.value) > 0)) continue;
+    // With the earlier value as its base, it takes that cell's place.
+    const last = lastOf()!;
+    const isAlike = separators(text, last.value) === separators(text, cell.value);
+    const base = last.slot === node.slot && isTracked(last) && isAlike ? last.value : null;
+    const [contested, horizon] = [[[node.slot, TRACKING] as const], Math.max(latest, cell.version)];
+    return { ...cell, base: makeDiff(base, cell.value), contested, horizon };
+  }
+  return cell;
 }
 
 /**
