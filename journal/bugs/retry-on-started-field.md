@@ -9,3 +9,5 @@
 **Test.** `TestARetriedWriteToAFieldThatStartsFromAnotherIsWhole` and `TestAWriteOnTopChangesTheValueThatItsFieldStartsFrom` in `internal/shard/space/aim_test.go`.
 
 **Cost.** The server reads the record for such an edit, which therefore starts a proposal of its own, unless an earlier edit of the same push has written the field. A write of this kind that is still in the log is now applied as it was written.
+
+**Review.** A second reader took the fix out of the SDK, which had no test of it, and [added one](started-field-shows-difference.md). They tried first writes, alone and on top of a pending edit, from a later version with coarser units. Those lost the loose items, which [is now fixed](first-box-loses-started-items.md).

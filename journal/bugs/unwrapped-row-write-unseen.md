@@ -9,3 +9,5 @@
 **Test.** `TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst` in `internal/shard/space/aim_test.go`.
 
 **Cost.** The server reads the rows for such an edit, unless its author had seen the whole space or an earlier edit of the same push has written the row. The edit then starts a proposal of its own.
+
+**Review.** A second reader tried these on real devices, with and without an earlier row: a backlog that sets, clears and sets again, a retry after the rows had changed, keeping the lost side, and two late writers. Each ended with the last write showing. A late clearing deletes a first row that its author had not seen, with any hidden fields, and that is a conflict. If the edit that made the first row is rejected, the next write to the field is rejected too, and kept. One position [defeated the fix](first-row-has-lowest-position.md), and no longer does.

@@ -30,6 +30,11 @@ func (s *slot) isStarted() bool {
 	return slices.ContainsFunc(s.graph.formulas, func(f *formula) bool { return f.Slot.Version() <= s.id.Version() && s.sets(f.slot) })
 }
 
+// convertsStartedNumber reports whether s is an int that comes from a slot which a formula starts.
+func (s *slot) convertsStartedNumber() bool {
+	return s.def.Type.Kind == schema.Int && s.source != nil && s.source.isStarted()
+}
+
 // endsFormula reports whether the write is the first to a slot that a formula starts. Its base then counts as the slot's value.
 func (w *write) endsFormula(cells []Cell) bool {
 	return w.slot.isStarted() && w.lastOverwritten(cells, w.slot) < 0
@@ -43,6 +48,20 @@ func (t *Translator) needsGround(op *Op, set *Set, from *Origin) bool {
 	}
 	return w.slot.hasPieces() && from.Launch == RetryLaunch ||
 		op.followsPending() && (w.slot.hasPieces() || t.rule(w.slot, from) != Last || len(w.parts(w.horizon())) > 0)
+}
+
+// finerStart returns the oldest slot that a formula starts and that may hold a remainder, if a set adds to it in coarser units.
+func (t *Translator) finerStart(set *Set, from *Origin) (start *slot) {
+	w := write{Translator: t, slot: t.slot(set.Slot), from: *from}
+	if w.slot == nil || w.slot.source == nil || set.Base == "" || set.IsFill() || set.Value == value.Null || t.rule(w.slot, from) != Sum {
+		return nil
+	}
+	for older := w.slot.source; older != nil && older.isStarted(); older = older.source {
+		if w.comesFromFiner(older) {
+			start = older
+		}
+	}
+	return start
 }
 
 // firstOf returns the table of an op, if its version shows those records only as the first item of a list.
@@ -71,7 +90,7 @@ func (t *Translator) Targets(ops []Op, from *Origin, missed bool) (targets []Tar
 			targets = append(targets, Target{Table: op.Table, ID: op.ID})
 		}
 		for j := range op.Sets {
-			if t.needsGround(op, &op.Sets[j], from) {
+			if t.needsGround(op, &op.Sets[j], from) || t.finerStart(&op.Sets[j], from) != nil {
 				targets = append(targets, Target{op.Table, op.Sets[j].Slot, op.ID})
 			}
 		}
@@ -101,17 +120,24 @@ func (t *Translator) Aim(ops []Op, from *Origin, space Space) []Op {
 	return d.ops
 }
 
-// ground returns an op that writes what the formulas give, to each slot for which the base of another op says otherwise.
+// ground returns an op that writes what the formulas give, to each slot for which the base of another op says otherwise, or lacks a remainder.
 func (d *draft) ground(op *Op, from *Origin) Op {
 	ground, of := Op{Kind: Update, Table: op.Table, ID: op.ID}, subject{op.ID, d.Record(op.Table, op.ID), d}
+	unchanged := func(s *slot) Set {
+		present, _ := value.Encode(d.values(s.graph.newReading(s), of)[0]) // it came from a fold
+		return Set{Slot: s.id, Value: present, Base: value.MakeDiff(present, present)}
+	}
 	for _, set := range op.Sets {
-		if s := d.slot(set.Slot); of.Status() == Live && d.needsGround(op, &set, from) && d.lastOverwritten(of.Cells, s) < 0 {
-			present, _ := value.Encode(d.values(s.graph.newReading(s), of)[0]) // it came from a fold
-			if present != set.Base.Apply(set.Value) {
-				ground.Sets = append(ground.Sets, Set{Slot: s.id, Value: present, Base: value.MakeDiff(present, present)})
-			}
+		s := d.slot(set.Slot)
+		if s == nil || of.Status() != Live || d.lastOverwritten(of.Cells, s) >= 0 {
+			continue
+		} else if finer := d.finerStart(&set, from); finer != nil && unchanged(finer).Value != value.Null {
+			ground.Sets = append(ground.Sets, unchanged(finer))
+		} else if d.needsGround(op, &set, from) && unchanged(s).Value != set.Base.Apply(set.Value) {
+			ground.Sets = append(ground.Sets, unchanged(s))
 		}
 	}
+	slices.SortFunc(ground.Sets, func(a, b Set) int { return int(a.Slot) - int(b.Slot) })
 	return ground
 }
 
@@ -195,12 +221,18 @@ func firstIDsParent(list *shape, id string) (parent string, ok bool) {
 	return id[:at], true
 }
 
-// positionBefore returns a position of the same length that comes before another, or "" if there is none.
+// lowPosition is a fractional index that comes before all those which start with a lower-case letter.
+const lowPosition = "Zz"
+
+// positionBefore returns a position that comes before another, and has its length if it can, or "" if there is none.
 func positionBefore(position string) string {
 	for i := len(position) - 1; i > 0; i-- {
 		if digit := strings.LastIndexFunc(bornDigits, func(r rune) bool { return byte(r) < position[i] }); digit >= 0 {
 			return position[:i] + bornDigits[digit:digit+1] + strings.Repeat("z", len(position)-i-1)
 		}
+	}
+	if lowPosition < position {
+		return lowPosition
 	}
 	return ""
 }

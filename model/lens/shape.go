@@ -95,7 +95,7 @@ func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *gra
 		sh.allow(t.slot(table.Link.Slot), parentName)
 		sh.allow(t.slot(table.List.Order), positionName).order = true
 	}
-	if len(table.Where) > 0 {
+	if len(table.Where) > 0 || slices.ContainsFunc(shown, (*slot).convertsStartedNumber) {
 		sh.allowHidden(v, t.catalog.Slot(table.Slot).Name)
 	}
 	for _, f := range sh.fields {
@@ -135,7 +135,7 @@ func (sh *shape) allow(s *slot, path string) *field {
 
 // allowHidden lets the version write every other slot that the table had by then. A create needs
 // only those that meet the conditions, but an amendment can change which those are, and must not
-// make an edit invalid that a device has already made.
+// make an edit invalid that a device has already made. A server may also have to write a sum in its older units: see aim.go.
 func (sh *shape) allowHidden(v *schema.Version, table string) {
 	for _, s := range sh.graph.slots {
 		if s.id.Version() <= v.Number && sh.bySlot[s.id] == nil {

@@ -109,3 +109,57 @@ func TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst(t *testing.T) {
 		})
 	}
 }
+
+// sendAt sends an edit at a version, and checks that it applies.
+func (d depot) sendAt(version uint32, w Writer, edit wire.Edit) {
+	d.t.Helper()
+	d.sent[yardWriter{w, crew}]++
+	run := Run{Space: crew, Seq: d.sent[yardWriter{w, crew}], Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+	if rejections := d.follow(batchOf(w, run)).Rejections; len(rejections) > 0 {
+		d.t.Fatalf("the edit is rejected: %v", rejections)
+	}
+}
+
+// madeAt returns an edit of one op by an author who has seen the whole space.
+func (d depot) madeAt(version uint32, named lens.NamedOp) (edit wire.Edit) {
+	d.view(crew, func(v *View) {
+		ops := must.Get(d.translator.Load().ResolveIn(version, []lens.NamedOp{named}, v, false))
+		d.check(edit.Decode(string((&wire.Edit{Seen: v.head, Ops: ops}).Append(nil))))
+	})
+	return edit
+}
+
+// Of 29 units an app sees 2 boxes of 12. Its third box must make 41, though only a formula has ever given the 29.
+func TestAFirstAdditionInBoxesKeepsTheLooseItemsThatAFormulaGave(t *testing.T) {
+	for _, isOnTop := range []bool{false, true} {
+		d := depot{startYardOf(t, "{create: inspections, fields: {stock: int}}", "{add: inspections.left, type: int, from: stock, merge: sum}",
+			"{convert: inspections, from: [left], to: {boxes: {type: int, merge: sum}}, up: {boxes: left / 12}, down: {left: boxes * 12}}")}
+		d.send(office, crew, d.edit(crew, op("create", "inspections", "j", map[string]any{"stock": 29})))
+		named := change("j", map[string]any{"boxes": 3})
+		named.Base = map[string]any{"boxes": 2}
+		edit := d.madeAt(3, named)
+		if isOnTop {
+			edit = onTopOf(1, edit)
+		}
+		d.sendAt(3, ana, edit)
+		d.send(office, crew, d.edit(crew, change("j", map[string]any{"stock": 100}))) // which it no longer follows
+		d.shows("left", "41", 0)
+		d.view(crew, func(v *View) {
+			for change := range v.Log(0) {
+				for _, logged := range v.edits(change) {
+					d.check(d.translator.Load().Validate(change.Version, logged.Ops))
+				}
+			}
+		})
+	}
+}
+
+func TestAWriteToTheFirstRowShowsThoughAnotherHasTheLowestPosition(t *testing.T) {
+	d := depot{startYardOf(t, "{create: inspections, fields: {visits: {type: list, of: {who: string}}}}", "{unwrap: inspections.visits, field: who, into: who}")}
+	visit := func(id string) any { return map[string]any{"id": id, "who": id} }
+	d.sendAt(1, office, d.madeAt(1, op("create", "inspections", "j", map[string]any{"visits": []any{visit("a"), visit("b")}})))
+	edit := d.madeAt(2, change("j", map[string]any{"who": "Cy"}))
+	d.sendAt(1, office, d.madeAt(1, lens.NamedOp{Op: "update", Collection: "inspections.visits", ID: "b", Position: "d0000"}))
+	d.sendAt(2, ana, edit)
+	d.shows("who", "Cy", 0)
+}

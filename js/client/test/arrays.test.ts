@@ -28,6 +28,22 @@ async function pair(first: string, second: string) {
   return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync, another };
 }
 
+test("a pending write to a field that starts from another reads as it was written", async () => {
+  const { old, now, sync } = await pair(
+    "{create: jobs, fields: {stock: int, name: string, note: string}}",
+    "{add: jobs.left, type: int, from: stock, merge: sum}, {add: jobs.label, type: string, from: name, merge: text}",
+  );
+  await old.jobs.create({ id: "j", stock: 44, name: "Valve" });
+  await sync();
+  const written = { left: 51, label: "Valve north" };
+  // Neither is awaited, so the second is made on top of the first.
+  const saved = [now.jobs.update("j", { note: "Checked" }), now.jobs.update("j", written)];
+  expect(now.jobs.get("j")).toMatchObject(written);
+  await Promise.all(saved);
+  await sync();
+  expect(now.jobs.get("j")).toMatchObject(written);
+});
+
 test("a first item whose one field is null survives a change to another field", async () => {
   const { old, now, sync } = await pair(
     "{create: jobs, fields: {title: string, visits: {type: list, of: {who: string, notes: string}}}}",

@@ -118,8 +118,10 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
   }
   // A create needs only the slots that meet the conditions. But an amendment can change which those
   // are, and must not make an edit invalid that a device has already made.
+  // A server may also have to write a sum that a formula starts in its older units.
+  const hides = fields.some(({ def, node }) => def.type.kind === "int" && node.source?.started);
   const prefix = `${nodes.get(table.slot)!.def.name}.`;
-  for (const { slot, def } of where.length > 0 ? nodes.values() : []) {
+  for (const { slot, def } of where.length > 0 || hides ? nodes.values() : []) {
     const isOwn = def.table === table.slot && slot !== table.slot;
     if (!isOwn || slot >= (version + 1) * MAX_SLOTS || bySlot.has(slot)) continue;
     allow(slot, def.name.startsWith(prefix) ? def.name.slice(prefix.length) : def.name, true);
