@@ -299,6 +299,8 @@ Nobody else has checked these yet. They come with [a corrected key](bugs/correct
 | The vector "a key leaves no doubt" replaces a whole photo, where it changed only the photo's key | It had expected the bug. Its old write is now in the vector "or if the array has been extracted", which expects a conflict |
 | The reference allows a doubt for a write with no base behind a lens that has a key | Such a conflict is now stored, and judged when it is read |
 | Three tests of relocation call it through `ItemEdit` | The functions have become its methods. No expectation has changed |
+| `TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack` uses a list, where it used an array | For an array, no device now sends that edit. The same race is in `js/client/test/covered.test.ts`, on real devices. See [the bystander](bugs/carried-item-tells-a-bystander.md) |
+| The reference allows the author of an item that comes along to be the loser, if the field has no rule | It still allows the last writer too, since it does not know which conflicts are chained. It never required that conflict |
 
 `lab/bugs/world.js` can now start its node with auth or other settings, and send a request to another space or with a token. Its defaults are as before, and no test's expectation has changed.
 

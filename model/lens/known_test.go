@@ -81,8 +81,8 @@ func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
 }
 
 // Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
-func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
-	if told := carry([]any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
+func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAList(t *testing.T) {
+	if told := carry(becomesList, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
 		must.KnownBug(t, "%q are told", told)
 	}
 }

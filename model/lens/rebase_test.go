@@ -347,25 +347,34 @@ func TestALongChainDoesNotMakeAnEditOnTopAConflict(t *testing.T) {
 }
 
 // carry has Ana change a part on top of her rejected edit, which had it, once Bo has written some others. It returns who is told.
-func carry(before, bos []any) (told []string) {
-	c := newCrew(map[string]any{"f": before}, "{create: c, fields: {f: {type: array, of: {id: string, qty: int}}}}")
+func carry(kind string, before, bos []any) (told []string) {
+	c := newCrew(map[string]any{"f": before}, "{create: c, fields: {f: {type: array, of: {id: string, qty: int}}}}", kind)
 	c.write(c.tablet("bo", 1), "update", map[string]any{"f": bos})
 	withSeal := func(qty int) map[string]any {
 		return map[string]any{"f": append(slices.Clip(bos), map[string]any{"id": "seal", "qty": qty})}
 	}
-	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: withSeal(3), Base: withSeal(2)}}))
+	ops := must.Get(c.Translator().Resolve(2, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: withSeal(3), Base: withSeal(2)}}))
 	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
-	from := &lens.Origin{Seen: 2, Revision: 1, Stamp: lens.Stamp{Position: 4, Version: 1, Author: "ana", Launch: 1, Seq: 2}}
+	from := &lens.Origin{Seen: 2, Revision: 2, Stamp: lens.Stamp{Position: 4, Version: 2, Author: "ana", Launch: 1, Seq: 2}}
 	for _, conflict := range c.Translator().Unmerged(must.Get(c.Edit(ops, from))...) {
 		told = append(told, conflict.Authors()...)
 	}
 	return told
 }
 
-// Ana's pending change hid Bo's removal of the seal from her.
+const staysArray, becomesList = "{add: c.other, type: int}", "{alter: c.f, type: list}"
+
+// Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
+func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
+	if told := carry(staysArray, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); !slices.Equal(told, []string{"ana"}) {
+		t.Errorf("%q are told", told)
+	}
+}
+
+// Ana's pending change hid Bo's removal of the seal from her. In an array her edit would say so, but in a list it does not.
 func TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack(t *testing.T) {
 	hose := map[string]any{"id": "hose", "qty": 1}
-	if told := carry([]any{hose, map[string]any{"id": "seal", "qty": 1}}, []any{hose}); !slices.Contains(told, "bo") {
+	if told := carry(becomesList, []any{hose, map[string]any{"id": "seal", "qty": 1}}, []any{hose}); !slices.Contains(told, "bo") {
 		t.Errorf("only %q are told", told)
 	}
 }

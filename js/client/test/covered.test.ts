@@ -120,6 +120,31 @@ test("a write on top of a rejected edit still merges with a member that it leave
   expect([await release(), ana.jobs.get("j").extra]).toEqual([[], { a: 2, b: 3 }]);
 });
 
+test("an item that comes along tells a colleague who had removed it unseen", async () => {
+  const { ana, bo, edit, hear, release } = await oneWay();
+  await bo.jobs.update("j", { extra: [{ id: "seal", qty: 1 }] });
+  await new Promise<void>((resolve) =>
+    ana.jobs.watchOne("j", (job) => Array.isArray(job.extra) && resolve()),
+  );
+  await edit({ extra: [{ id: "seal", qty: 2 }] }, true);
+  await hear({ extra: [] });
+  await ana.jobs.update("j", { extra: [{ id: "seal", qty: 3 }] });
+  expect(await release()).toEqual([[]]);
+});
+
+test("an item that only a rejected edit had added tells nobody but its author", async () => {
+  const { ana, bo, edit, release } = await oneWay();
+  await bo.jobs.update("j", { extra: [] });
+  await new Promise<void>((resolve) =>
+    ana.jobs.watchOne("j", (job) => Array.isArray(job.extra) && resolve()),
+  );
+  await edit({ extra: [{ id: "seal", qty: 2 }] }, true);
+  await bo.jobs.delete("gone");
+  await bo.db.synced();
+  await ana.jobs.update("j", { extra: [{ id: "seal", qty: 3 }] });
+  expect([await release(), ana.db.conflicts.filter((c) => c.id === "j").length]).toEqual([[], 1]);
+});
+
 test("a delete on top of a rejected edit tells a colleague of what that covered", async () => {
   const { ana, edit, hear, release } = await oneWay();
   await edit({ note: "one" }, true);

@@ -231,6 +231,11 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			}
 			if m.carries != nil {
 				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false})
+				if t.rule(set.Slot, from) == "" { // it may have only its own author as the loser
+					own := from.Stamp
+					own.Version = m.carries.Version
+					conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false})
+				}
 			}
 			for _, c := range m.met {
 				c.done = c.done || from.Saw(c.Stamp) && m.undoes(t, c, r.cells[len(r.cells)-1])

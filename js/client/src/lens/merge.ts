@@ -578,10 +578,7 @@ class Write {
   rebase(diff: Diff, index: number): boolean {
     const { rules, cell, node, from } = this;
     if (rules.rule(node.slot, from) !== LAST) return false;
-    const tables = rules.shape(rules.era(from).head, node.def.table)?.siblings ?? [];
-    const parts = partsOf(node, this.horizon(), ({ slot }) =>
-      this.sharesRule(tables, slot) ? rules.rule(slot, from) : LAST,
-    );
+    const parts = this.parts();
     if (parts.size === 0 && !hasPieces(node)) return false;
     const [base, theirs] = [applyDiff(diff, cell.value), this.known()];
     if (equal(theirs, base)) return true;
@@ -614,7 +611,33 @@ class Write {
     const last = cells[lastOverwritten(cells, node)];
     const lost = last ?? makeCell(cell, node.slot, node.def.default ?? null);
     const conflict = inDoubt(rules.nodes, cells, lost, won, this.op);
-    return [last && !conflict.before ? { ...this.chained(sequence), won } : conflict];
+    if (last && !conflict.before) return [{ ...this.chained(sequence), won }];
+    if (!this.sawAllRemovals()) return [conflict];
+    const { subject, author, launch, seq, position, time } = cell;
+    Object.assign(conflict.lost, { subject, author, launch, seq, position, time });
+    return [conflict];
+  }
+
+  /**
+   * Reports whether only its author's own edit can have had an item that the write brings along. Had a
+   * pending edit hidden a colleague's removal, the write would not claim to have seen that.
+   */
+  private sawAllRemovals(): boolean {
+    const { rules, node, from } = this;
+    return (
+      from.launch !== RETRY_LAUNCH &&
+      !this.op.follows?.some(([, seq]) => !seq) &&
+      rules.rule(node.slot, from) === LAST &&
+      [...this.parts().keys()].every((slot) => rules.nodes.get(slot)!.origin === node.origin)
+    );
+  }
+
+  private parts() {
+    const { rules, node, from } = this;
+    const tables = rules.shape(rules.era(from).head, node.def.table)?.siblings ?? [];
+    return partsOf(node, this.horizon(), ({ slot }) =>
+      this.sharesRule(tables, slot) ? rules.rule(slot, from) : LAST,
+    );
   }
 
   /** Returns the value that the author saw, if it is one that the slot could have held. */
