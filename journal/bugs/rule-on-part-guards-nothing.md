@@ -2,10 +2,10 @@
 
 **How it showed.** A job's cost was extracted into `bills`, and a rule refused every delete of `bills`. It was published without a warning. A delete of a bill was then applied, and cleared the cost. A rule on creates did not stop a create either. A `valid` rule did apply.
 
-**Cause.** Not confirmed. A delete of a part is written as an update that clears its fields, and the rules seem to see only that.
+**Cause.** A part has no record of its own. Its create and its delete are sent as updates of the whole, and the rules saw only that.
 
-**Fix.** None yet.
+**Fix.** For a rule on a part that is not on updates, an update that fills in a blank part is its create, and one that leaves it blank is its delete. That goes by the values, so it holds too for an old app, which has no part and clears the fields.
 
-**Test.** `lab/bugs/rule-on-part-guards-nothing.test.js`, which is expected to fail.
+**Test.** "a part is created when it is filled in, and deleted when it is cleared" in `spec/vectors/rules.yaml`, for Go and for the SDK.
 
-**Cost.** None.
+**Cost.** The rules keep all the fields of such a part in their excerpt.

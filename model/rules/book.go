@@ -68,9 +68,14 @@ type rule struct {
 	program    *expr.Program
 	collection *schema.Table
 	fields     []schema.Slot // those of Rule.Fields, or else all of a part's
+	part       []schema.Slot // the fields of its collection, if that is a part
 	conditions []schema.Condition
 	usesParent bool
 	misfit     string
+}
+
+func (r *rule) readsValues() bool {
+	return slices.ContainsFunc(r.Inputs, func(in schema.RuleInput) bool { return in.Slot != 0 })
 }
 
 // New compiles the rules of t's catalog. The book is empty if it has none. last, which may be nil, is an earlier book
@@ -172,8 +177,11 @@ func (b *Book) Trusts(stored schema.Slot, revision uint64) bool {
 	return b.tables[stored] != nil && b.tables[stored].since <= revision && revision <= b.Revision()
 }
 
-// Concerns reports whether the rules have anything to do with a stored table.
-func (b *Book) Concerns(stored schema.Slot) bool { return b.tables[stored] != nil }
+// Concerns reports whether an op on a stored table must be judged. None need be if the rules ask only which of its records are live.
+func (b *Book) Concerns(stored schema.Slot) bool {
+	tb := b.tables[stored]
+	return tb != nil && (len(tb.rules) > 0 || len(tb.slots) > 0 || tb.list != nil)
+}
 
 // Excerpted returns the stored tables whose records have excerpts, in order.
 func (b *Book) Excerpted() []schema.Slot {
@@ -186,10 +194,11 @@ func (b *Book) add(from *schema.Rule) (err error) {
 	if r.program, err = expr.Compile(from.Test); err != nil {
 		return err
 	}
-	if collection.Part != nil && len(r.fields) == 0 {
-		for _, f := range collection.Fields {
-			r.fields = append(r.fields, f.Slot)
-		}
+	for i := 0; collection.Part != nil && i < len(collection.Fields); i++ {
+		r.part = append(r.part, collection.Fields[i].Slot)
+	}
+	if len(r.fields) == 0 {
+		r.fields = r.part
 	}
 	tb := b.cover(collection)
 	tb.rules = append(tb.rules, r)
@@ -201,7 +210,7 @@ func (b *Book) add(from *schema.Rule) (err error) {
 		}
 		return nil
 	}
-	for _, slot := range r.fields {
+	for _, slot := range slices.Concat(r.fields, r.part) {
 		if collection.PathOf(slot) != "" {
 			tb.slots = append(tb.slots, slot)
 		}
@@ -233,10 +242,10 @@ func (b *Book) table(of *schema.Table) *table {
 // cover returns the table of a collection, and makes sure that ops on the lists inside it lead there.
 func (b *Book) cover(collection *schema.Table) *table {
 	for _, list := range b.version.ListsOf(collection) {
-		b.tie(list)
-		b.cover(list).list = list.List
+		b.cover(list)
 	}
 	if collection.List != nil {
+		b.tie(collection)
 		b.table(collection).list = collection.List
 	}
 	return b.table(collection)

@@ -40,6 +40,7 @@ type Judge struct {
 	Steps int
 
 	touched map[Key]version // the records as the ops so far have left them
+	orphans []orphan
 	verdict Verdict
 	args    []any
 	sets    []lens.Set
@@ -58,6 +59,7 @@ const (
 type version struct {
 	*Excerpt
 	id      string
+	exists  bool // it is live or deleted
 	live    bool
 	parent  string
 	written bool // the edit has changed the excerpt
@@ -73,6 +75,14 @@ type change struct {
 	list schema.Slot
 	// moves says that the record is gone because it has moved, and that there are rules for that.
 	moves bool
+	// unborn says that the record does not exist yet, so that a rule has none of its values to read.
+	unborn bool
+}
+
+// An orphan is an item whose parent does not exist. An app that shows the list as a collection can make one.
+type orphan struct {
+	list   *table
+	parent string
 }
 
 // Edit judges the ops of an edit that [lens.Decide] has accepted. Each op is judged by itself, after those before it.
@@ -82,10 +92,18 @@ func (j *Judge) Edit(ops []lens.Op, from *lens.Origin) Verdict {
 		j.touched = map[Key]version{}
 	}
 	clear(j.touched)
+	j.orphans = j.orphans[:0]
 	for i := 0; i < len(ops) && j.verdict.Code != lens.RuleRefused && j.Steps >= 0; i++ {
 		if tb := j.Book.tables[ops[i].Table]; tb != nil {
 			j.op(tb, &ops[i], i, from)
 		}
+	}
+	for _, o := range j.orphans {
+		// It will be one of its parent's first items. A later op may have created that parent.
+		outer := change{table: o.list.parent, after: j.current(o.list.parent, o.parent), list: o.list.slot}
+		outer.unborn, outer.after.live = !outer.after.exists, true
+		j.judge(&outer)
+		j.judgeParents(&outer)
 	}
 	return j.verdict
 }
@@ -123,6 +141,7 @@ func (j *Judge) op(tb *table, op *lens.Op, index int, from *lens.Origin) {
 	// To make room for an item, a device gives new positions to others that its user never touched.
 	if onlyPlaces := tb.list != nil && op.Kind == lens.Update && len(op.Sets) == 1 && op.Sets[0].Slot == tb.list.Order; !onlyPlaces {
 		j.judge(&c)
+		j.judgeRelink(c)
 	}
 	j.judgeParents(&c)
 	switch {
@@ -135,17 +154,31 @@ func (j *Judge) op(tb *table, op *lens.Op, index int, from *lens.Origin) {
 	}
 }
 
+// judgeRelink judges an item as deleted if it leaves a live parent for none, and as created if it does the reverse.
+func (j *Judge) judgeRelink(c change) {
+	if c.table.list == nil || !c.before.live || !c.after.live || c.before.parent == c.after.parent {
+		return
+	}
+	c.before.live, c.after.live = j.current(c.table.parent, c.before.parent).live, j.current(c.table.parent, c.after.parent).live
+	if c.before.live != c.after.live {
+		j.judge(&c)
+	}
+}
+
 // judgeParents judges a change to an item as an update of the record whose list it is in, or leaves.
 func (j *Judge) judgeParents(c *change) {
-	if c.table.list == nil || c.table.parent == nil {
+	if c.table.list == nil {
 		return
 	}
 	for _, id := range c.parents() {
-		if parent := j.current(c.table.parent, id); parent.live {
+		if parent := j.current(c.table.parent, id); parent.exists {
+			parent.live = true // a deleted one may be restored, with the item
 			outer := change{table: c.table.parent, before: parent, after: parent, list: c.table.slot}
 			outer.before.live = !parent.created // the first items of a record are part of its creation
 			j.judge(&outer)
 			j.judgeParents(&outer)
+		} else if id != "" && id == c.after.parent && c.after.live && c.list == 0 {
+			j.orphans = append(j.orphans, orphan{c.table, id})
 		}
 	}
 }
@@ -165,7 +198,7 @@ func (j *Judge) current(tb *table, id string) version {
 		return v
 	}
 	status := j.Records.Status(tb.slot, id)
-	v := version{id: id, live: status == lens.Live}
+	v := version{id: id, exists: exists(status), live: status == lens.Live}
 	if exists(status) && tb.parent != nil {
 		v.parent = j.Records.Parent(tb.slot, id, tb.link)
 	}
@@ -180,7 +213,7 @@ func (j *Judge) current(tb *table, id string) version {
 // apply returns a record as an op leaves it.
 func (j *Judge) apply(tb *table, v version, op *lens.Op, index int, from *lens.Origin) version {
 	v.created = v.created || op.Kind == lens.Create && !v.live
-	v.live = op.Kind != lens.Delete
+	v.exists, v.live = true, op.Kind != lens.Delete
 	if parent, moves := tb.parentIn(op); moves {
 		v.parent = parent
 	}
@@ -247,6 +280,8 @@ func (j *Judge) judge(c *change) {
 			action = schema.OnMove
 		case !is:
 			action = schema.OnDelete
+		case r.part != nil && c.list == 0 && !slices.Contains(r.On, schema.OnUpdate):
+			action = j.actionOnPart(r, c)
 		}
 		switch {
 		case !slices.Contains(r.On, action) || !j.concerns(r, c, action):
@@ -262,16 +297,41 @@ func (j *Judge) judge(c *change) {
 	}
 }
 
+// actionOnPart says what an update does to a part. To create a part is to fill it in, and to delete one is to clear it.
+func (j *Judge) actionOnPart(r *rule, c *change) schema.Action {
+	if r.misfit != "" { // its values cannot be read, so any write to them may be either
+		if i := slices.IndexFunc(r.On, func(a schema.Action) bool { return a != schema.OnMove }); i >= 0 {
+			return r.On[i]
+		}
+		return schema.OnUpdate
+	}
+	unwritten := version{Excerpt: new(Excerpt), id: c.after.id}
+	isBlank := func(v version) bool {
+		return !slices.ContainsFunc(r.part, func(field schema.Slot) bool {
+			held := j.value(c.table, v, c.table.index(field))
+			return isFailure(held) || held != nil && !reflect.DeepEqual(held, j.Book.catalog.Slot(field).Default) &&
+				!reflect.DeepEqual(held, j.value(c.table, unwritten, c.table.index(field)))
+		})
+	}
+	switch was, is := isBlank(c.before), isBlank(c.after); {
+	case was == is:
+		return schema.OnUpdate
+	case was:
+		return schema.OnCreate
+	}
+	return schema.OnDelete
+}
+
 // concerns reports whether a change is to any of the fields that a rule is limited to.
 func (j *Judge) concerns(r *rule, c *change, action schema.Action) bool {
 	switch {
 	case c.list != 0:
-		return len(r.fields) == 0 && !r.Valid || slices.Contains(r.fields, c.list)
+		return len(r.fields) == 0 && !r.Valid && !(c.unborn && r.readsValues()) || slices.Contains(r.fields, c.list)
 	case len(r.fields) == 0 || !c.after.live || r.Valid && action == schema.OnCreate:
 		return true
 	case r.misfit != "":
 		// A field that the rules' version does not know may be the one that has replaced the rule's.
-		return action == schema.OnCreate || slices.ContainsFunc(c.sets, func(set lens.Set) bool {
+		return !c.before.live || action == schema.OnCreate && r.part == nil || slices.ContainsFunc(c.sets, func(set lens.Set) bool {
 			return j.moves(set.Slot, r.fields...) || !j.Book.t.Reaches(set.Slot, j.Book.version.Number)
 		})
 	case action == schema.OnCreate:

@@ -119,3 +119,58 @@
     - [Ana, 5, [{op: update, set: {title: DONE}}], allowed]
     - [Ana, 6, [{op: update, set: {title: open}}], allowed]
     - [Ana, 6, [{op: update, set: {title: done}}], refused close]
+
+- about: an item that an old app takes out of a list is deleted, and one that it puts in is created
+  further:
+    - "{version: 6, steps: [{create: readings, fields: {of: string}}]}"
+    - "{version: 7, steps: [{embed: readings, into: inspections, parent: of}]}"
+  rules: |
+    version: 7
+    rules:
+      - {name: keep, collection: inspections.readings, on: delete, allow: auth.role == "supervisor"}
+      - {name: add, collection: inspections.readings, on: create, allow: has(auth.role)}
+  edits:
+    - [tom, 6, [{op: create, set: {title: t}}, {op: create, id: k, set: {title: t}}], allowed]
+    - [tom, 6, [{op: create, collection: readings, id: r, set: {of: i}}], allowed]
+    - [tom, 6, [{op: update, collection: readings, id: r, set: {of: null}}], refused keep]
+    - [tom, 6, [{op: update, collection: readings, id: r, set: {of: nowhere}}], refused keep]
+    - [bob, 6, [{op: update, collection: readings, id: r, set: {of: k}}], allowed]
+    - [sue, 6, [{op: update, collection: readings, id: r, set: {of: null}}], allowed]
+    - [bob, 6, [{op: update, collection: readings, id: r, set: {of: i}}], refused add]
+
+- about: an item that an old app makes before its parent, or after the parent's delete, is still a change to the list
+  further:
+    - "{version: 6, steps: [{create: readings, fields: {of: string}}]}"
+    - "{version: 7, steps: [{embed: readings, into: inspections, parent: of}]}"
+  rules: |
+    version: 7
+    rules:
+      - {name: sign, collection: inspections, on: create, allow: after.title == auth.sub}
+      - {name: list, collection: inspections, fields: readings, allow: has(auth.role)}
+  edits:
+    - [bob, 6, [{op: create, collection: readings, id: r, set: {of: i}}, {op: create, set: {title: bob}}], refused list]
+    - [bob, 6, [{op: create, collection: readings, id: r, set: {of: i}}], refused list]
+    - [tom, 6, [{op: create, collection: readings, id: r, set: {of: i}}], allowed] # sign has nothing to read yet
+    - [tom, 6, [{op: create, set: {title: tom}}], allowed]
+    - [tom, 6, [{op: create, collection: readings, id: s, set: {of: k}}, {op: create, id: k, set: {title: tom}}], allowed]
+    - [tom, 6, [{op: delete}], allowed]
+    - [bob, 6, [{op: create, collection: readings, id: t, set: {of: i}}], refused list]
+
+- about: a part is created when it is filled in, and deleted when it is cleared
+  further:
+    - "{version: 6, steps: [{add: inspections.cost, type: int}, {add: inspections.payer, type: string, default: us}]}"
+    - "{version: 7, steps: [{extract: inspections, fields: [cost, payer], into: bills, parent: of}]}"
+  rules: |
+    version: 7
+    rules:
+      - {name: keep, collection: bills, on: delete, allow: auth.role == "supervisor"}
+      - {name: add, collection: bills, on: create, allow: has(auth.role)}
+  edits:
+    - [bob, 6, [{op: create, set: {title: t}}], allowed]
+    - [bob, 7, [{op: create, collection: bills, set: {cost: 90}}], refused add]
+    - [bob, 6, [{op: update, set: {payer: them}}], refused add]
+    - [tom, 7, [{op: create, collection: bills, set: {cost: 90}}], allowed]
+    - [bob, 7, [{op: update, collection: bills, set: {cost: 80}}], allowed]
+    - [tom, 7, [{op: delete, collection: bills}], refused keep]
+    - [tom, 6, [{op: update, set: {cost: null}}], refused keep]
+    - [sue, 7, [{op: delete, collection: bills}], allowed]

@@ -29,6 +29,8 @@ type Action = Exclude<Rule["on"][number], "move">;
 /** One state of a record. */
 interface State extends StoredRecord {
   id: string;
+  /** It is live or deleted. */
+  exists: boolean;
   live: boolean;
   /** The edit has created it. */
   created?: boolean;
@@ -41,6 +43,8 @@ interface Change {
   after: State;
   written: Slot[];
   list?: Slot;
+  /** The record does not exist yet, so that a rule has none of its values to read. */
+  unborn?: boolean;
 }
 
 const NOUNS = { create: "creation", update: "update", delete: "deletion" };
@@ -51,6 +55,8 @@ const failed = (value: unknown): value is Failure => value instanceof Failure;
 export class Judge {
   private objection?: Objection;
   private readonly touched = new Map<string, State>();
+  /** The lists of the items whose parents do not exist, and the ids of those parents. */
+  private readonly orphans: [Slot, string][] = [];
 
   constructor(
     private readonly book: Book,
@@ -63,14 +69,27 @@ export class Judge {
       const { kind, table, id } = op;
       const before = this.current(table, id);
       const created = before.created || (kind === CREATE && !before.live);
-      const after = { ...before, cells: [...before.cells], live: kind !== DELETE, created };
+      const live = kind !== DELETE;
+      const after = { ...before, cells: [...before.cells], exists: true, live, created };
       this.book.lenses.apply(after, op, index, from);
       this.touched.set(`${table}/${id}`, after);
       const change = { table, before, after, written: op.sets.map(({ slot }) => slot) };
       const onlyPlaces = kind === UPDATE && equal(change.written, [this.shape(table)?.list?.order]);
-      if (!onlyPlaces) this.judge(change);
+      if (!onlyPlaces) {
+        this.judge(change);
+        this.judgeRelink(change);
+      }
       this.judgeParents(change);
     });
+    for (const [list, id] of this.orphans) {
+      // It will be one of its parent's first items. A later op may have created that parent.
+      const { table } = this.shape(list)!.link!;
+      const parent = this.current(table, id);
+      const [before, after] = [false, true].map((live) => ({ ...parent, live }));
+      const outer = { table, before, after, written: [], list, unborn: !parent.exists };
+      this.judge(outer);
+      this.judgeParents(outer);
+    }
     return this.objection;
   }
 
@@ -80,7 +99,7 @@ export class Judge {
 
   private current(table: Slot, id: string): State {
     const { born = 0, deleted = false, cells = [] } = this.record(table, id) ?? {};
-    const stored = { id, born, deleted, cells, live: born > 0 && !deleted };
+    const stored = { id, born, deleted, cells, exists: born > 0, live: born > 0 && !deleted };
     return this.touched.get(`${table}/${id}`) ?? stored;
   }
 
@@ -90,11 +109,26 @@ export class Judge {
     return [...new Set(ids)].map((id) => this.current(link!.table, id));
   }
 
+  /** Judges an item as deleted if it leaves a live parent for none, and as created if it does the reverse. */
+  private judgeRelink(change: Change): void {
+    const { table, before, after } = change;
+    const shape = this.shape(table);
+    if (!shape?.list || !before.live || !after.live) return;
+    const [was, is = was] = this.parents(change, shape).map(({ live }) => live);
+    if (was !== is)
+      this.judge({ ...change, before: { ...before, live: was }, after: { ...after, live: is } });
+  }
+
   /** Judges a change to an item as an update of the record whose list it is in, or leaves. */
   private judgeParents(change: Change): void {
     const shape = this.shape(change.table);
-    for (const after of shape?.list ? this.parents(change, shape) : []) {
-      if (!after.live) continue;
+    for (const parent of shape?.list ? this.parents(change, shape) : []) {
+      if (!parent.exists) {
+        const holds = change.after.live && parent.id === text(change.after, shape!.link!.slot);
+        if (parent.id && holds && !change.list) this.orphans.push([change.table, parent.id]);
+        continue;
+      }
+      const after = { ...parent, live: true }; // a deleted one may be restored, with the item
       const before = { ...after, live: !after.created };
       const outer = { table: shape!.link!.table, before, after, written: [], list: change.table };
       this.judge(outer);
@@ -117,7 +151,9 @@ export class Judge {
   private judge(change: Change): void {
     for (const rule of this.book.rules.get(change.table) ?? []) {
       const [was, is] = [this.shows(rule, change.before), this.shows(rule, change.after)];
-      const action = !was ? "create" : !is ? "delete" : "update";
+      let action: Action = !was ? "create" : !is ? "delete" : "update";
+      if (was && is && rule.collection.part && !change.list && !rule.on.includes("update"))
+        action = this.actionOnPart(rule, change);
       if ((this.caller.admin && !rule.valid) || (!was && !is) || !rule.on.includes(action))
         continue;
       if (!this.concerns(rule, change, action)) continue;
@@ -131,14 +167,30 @@ export class Judge {
     }
   }
 
+  /** Says what an update does to a part. To create a part is to fill it in, and to delete one is to clear it. */
+  private actionOnPart({ collection, misfit, on }: CompiledRule, change: Change): Action {
+    // A misfit's values cannot be read, so any write to them may be either.
+    if (misfit) return on.find((action) => action !== "move") ?? "update";
+    const [was, is] = [change.before, change.after].map((state) =>
+      collection.fields.every(({ slot, def }) => {
+        const held = this.value(slot, state);
+        const blanks = [null, def.default ?? null, this.value(slot, { ...state, cells: [] })];
+        return !failed(held) && blanks.some((blank) => equal(held, blank));
+      }),
+    );
+    return was === is ? "update" : was ? "create" : "delete";
+  }
+
   /** Reports whether a change is to any of the fields that a rule is limited to. */
-  private concerns({ fields, valid, misfit }: CompiledRule, change: Change, action: Action) {
+  private concerns(rule: CompiledRule, change: Change, action: Action) {
+    const { fields, valid, misfit, inputs, collection } = rule;
     const { book } = this;
     const { table, after, written, list } = change;
     const moves = (slot: Slot, to: Slot[]) => to.some((field) => book.lenses.marks(slot, field));
-    if (list) return (fields.length === 0 && !valid) || fields.includes(list);
-    if (fields.length === 0 || !after.live || ((valid || misfit) && action === "create"))
-      return true;
+    const canRead = !change.unborn || !inputs.some(({ slot }) => slot);
+    if (list) return (fields.length === 0 && !valid && canRead) || fields.includes(list);
+    if (fields.length === 0 || !after.live || (valid && action === "create")) return true;
+    if (misfit && (!change.before.live || (action === "create" && !collection.part))) return true;
     if (misfit) return written.some((s) => moves(s, fields) || !book.reaches(s, book.version));
 
     const old = action === "create" ? { ...after, cells: [], live: false } : change.before;
