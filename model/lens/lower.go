@@ -30,6 +30,12 @@ func (t *Translator) Lowers(version uint32) bool {
 	})
 }
 
+// A ScatteredSpace is a [Space] that also has records which have moved to others. No value may pass from one space to another.
+type ScatteredSpace interface {
+	// Home returns the space to which a record has moved, or "".
+	Home(table schema.Slot, id string) string
+}
+
 // A draft is an edit that is being resolved.
 type draft struct {
 	*Translator
@@ -191,6 +197,9 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		}
 	}
 
+	if parent != "" {
+		d.Record(sh.Slot, parent) // so that a [ScatteredSpace] fetches it, even if it has yet to find the item
+	}
 	row, exists := Row{}, false
 	if creates { // so that a new item costs no search
 		array, _ := d.array(sh, parent)
@@ -224,7 +233,9 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		return ops, nil
 	}
 	if !exists || (moves || n.Parent != "") && parent != row.Record {
-		if exists && (len(row.Untranslated) > 0 || d.holdsMore(sh, row)) {
+		if all, ok := d.under.(ScatteredSpace); ok && exists && all.Home(sh.Slot, parent) != all.Home(sh.Slot, row.Record) {
+			return nil, &Error{RecordMissing, fmt.Sprintf("%s %s cannot belong to %s, since the two are not in one space", c.name, quote(n.ID), quote(parent))}
+		} else if exists && (len(row.Untranslated) > 0 || d.holdsMore(sh, row)) {
 			return nil, errors.New("to move it would lose a value that this version cannot show")
 		}
 		array, err := d.array(sh, parent)

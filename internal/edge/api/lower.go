@@ -20,6 +20,10 @@ import (
 // maxFetches bounds the reads that follow the records of one edit from space to space.
 const maxFetches = 256
 
+// privateReason replaces one that may quote a whole array, with the items that the edit does not name.
+const privateReason = "an op has a wrong field or value, or cannot be made at this version: " +
+	"the details could quote a record that has moved to a space which you may not read"
+
 // mayLower reports, without decoding it, whether an edit may need the records of its space.
 func mayLower(t *lens.Translator, e *unreadEdit) bool {
 	holdsList := bytes.Contains(e.Ops, []byte(`"create"`)) && bytes.Count(e.Ops, []byte("[")) > 1
@@ -116,6 +120,9 @@ func (s *Server) lowerFirst(c *call, name string, in *submission, edits []unread
 			answer, err = askPrivately(s, c, reads.Lower, question)
 			edits = edits[:1]
 		}
+	}
+	if refused := answer.Body.Refused; edit.private && refused != nil && refused.Code == lens.Invalid {
+		answer.Body.Refused = invalid(privateReason)
 	}
 	for i := 0; i < len(in.Edits) && edit.Seq < answer.Body.Next; i++ { // a repeat gets its first verdict, whatever it resolves to
 		if e := &in.Edits[i]; e.Seq < answer.Body.Next {

@@ -37,6 +37,7 @@ type Fetched struct {
 	Key    wire.Key
 	Record []byte
 	Seen   uint64 // see [space.Sought]
+	Space  string
 }
 
 // Lowered is an edit in slots, with a position that its author can be said to have seen, or why it is refused.
@@ -78,16 +79,16 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 type lowering struct {
 	*scene
 	fetched *lens.State
-	seen    map[wire.Key]uint64 // of each of those
+	found   map[wire.Key]Fetched // each of those
 	sought  map[wire.Key]space.Sought
 }
 
 func (s *scene) lowering() *lowering {
-	l := &lowering{s, lens.NewState(s.t), map[wire.Key]uint64{}, map[wire.Key]space.Sought{}}
+	l := &lowering{s, lens.NewState(s.t), map[wire.Key]Fetched{}, map[wire.Key]space.Sought{}}
 	for _, f := range s.Edit.Fetched {
 		if record := new(lens.Record); wire.DecodeRecord(string(f.Record), record) == nil && s.View.Record(f.Key.Table, f.Key.ID) == nil {
 			l.fetched.Put(f.Key.Table, f.Key.ID, record)
-			l.seen[f.Key] = f.Seen
+			l.found[f.Key] = f
 		}
 	}
 	return l
@@ -112,8 +113,19 @@ func (l *lowering) Record(table schema.Slot, id string) *lens.Record {
 	return record
 }
 
+// Home makes l a [lens.ScatteredSpace].
+func (l *lowering) Home(table schema.Slot, id string) string {
+	return l.found[wire.Key{Table: table, ID: id}].Space
+}
+
 func (l *lowering) seek(record wire.Key) (space.Sought, bool) {
-	if l.Admin {
+	creates := func(op lens.NamedOp) bool {
+		table := l.t.Catalog().Version(l.Version).Table(op.Collection)
+		return op.Op == lens.Create.String() && op.ID == record.ID && table != nil && table.Slot == record.Table && table.Link == nil
+	}
+	if left := l.Departure(record).Left; left != 0 && l.Edit.Seen >= left && slices.ContainsFunc(l.Edit.Ops, creates) {
+		return space.Sought{}, false // its author has heard of the move, so this is a new record with the same id
+	} else if l.Admin {
 		return l.Seek(record, "", l.Edit.Seen)
 	}
 	return l.Seek(record, l.Edit.Writer.Subject, l.Edit.Seen)
@@ -147,7 +159,8 @@ func concat(parts ...iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Re
 // Sight makes l a [lens.SightedSpace]. Nobody here has seen an item that was made after its parent had left.
 func (l *lowering) Sight(table schema.Slot, id string, placed *lens.Stamp) lens.Sight {
 	key, writer := wire.Key{Table: table, ID: id}, l.Edit.Writer
-	seen, moved := l.seen[key]
+	found, moved := l.found[key]
+	seen := found.Seen
 	if !moved {
 		seen = l.Edit.Seen
 	}
@@ -228,7 +241,7 @@ func (s *scene) withItems(all []Fetched, key wire.Key, seen uint64) []Fetched {
 	if record == nil || s.stopped != nil {
 		return all
 	}
-	all = append(all, Fetched{key, wire.AppendRecord(nil, record), seen})
+	all = append(all, Fetched{key, wire.AppendRecord(nil, record), seen, s.Question.Space})
 	lists := map[schema.Slot]schema.Slot{}
 	for _, table := range version.Tables {
 		if table.List != nil && table.Link.Table == key.Table {

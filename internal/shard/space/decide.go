@@ -108,7 +108,7 @@ type decision struct {
 	settled map[lens.Target]bool // those that the run has written
 
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
-	repack     bool        // the run's bytes hold erased values, so they must not be stored even under patches
+	repack     bool        // the run's bytes hold erased values, or another space's, so they must not be stored even under patches
 }
 
 // decide decides a run that its subject may write.
@@ -275,7 +275,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		}
 		passes := d.space.aging.erased && known == nil && d.passesErased(body)
 		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
-		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes
+		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes || private
 		d.forwarding.nextEdit()
 		if d.space.aging.erased && !passes {
 			reason = d.dropErasedRecords(&draft, false)
@@ -314,6 +314,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code = lens.RecordMissing
 			} else if refusal = d.divert(); refusal != NotRefused {
 				break
+			} else if private && d.keepsFetched() {
+				code, reason = lens.Invalid, ownEditReason+"this one also writes the array of a record that has been in another space"
 			} else if reason = cmp.Or(d.astray(), d.orphans(version)); reason != "" {
 				code = lens.RecordMissing
 			} else if reason, refusal = d.takesHidden(seq); refusal != NotRefused {
@@ -341,7 +343,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.RecordErased, d.dropErasedRecords(&draft, false)
 		}
 		if code == lens.RuleUndecided && private { // to hold it would be to keep its body
-			code, reason = lens.Invalid, "send the ops on records that have moved in an edit of their own: "+reason
+			code, reason = lens.Invalid, ownEditReason+reason
 		} else if code == lens.RuleUndecided && d.of.OnlyNew {
 			code = lens.RuleRefused
 		} else if code == lens.RuleUndecided && refusal == NotRefused {

@@ -421,6 +421,17 @@ func (d *decision) orphans(version *schema.Version) (reason string) {
 	return ""
 }
 
+const ownEditReason = "send the ops on records that have moved in an edit of their own: "
+
+// keepsFetched reports whether an op that stays may hold an array that was fetched from the space to which its record had gone.
+// It does if another record has since taken the id here.
+func (d *decision) keepsFetched() bool {
+	writesArray := func(set lens.Set) bool { def := d.catalog().Slot(set.Slot); return def != nil && def.Type.Keyed }
+	return slices.ContainsFunc(d.edit.Ops, func(op lens.Op) bool {
+		return slices.ContainsFunc(op.Sets, writesArray) && len(d.space.address(recordOf(&op))) > 0
+	})
+}
+
 // hasLeft reports whether a record that is not here has moved away, or is being created elsewhere by the edit just diverted.
 func (d *decision) hasLeft(record wire.Key) bool {
 	all := d.space.tenuresOf(record)

@@ -1,0 +1,54 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+)
+
+func startWithPhotos(t *testing.T) *server {
+	return startTwoVersions(t, `{create: jobs, fields: {title: string, photos: {type: array, of: {url: string, caption: string}}}}`,
+		`{extract: jobs.photos, into: photos, parent: job, key: url}`)
+}
+
+func (a answer) omits(text string) answer {
+	a.t.Helper()
+	if strings.Contains(string(a.body), text) {
+		a.t.Errorf("%.2000s says %s", a.body, text)
+	}
+	return a
+}
+
+func (s *server) moveJob(id, from, to string) {
+	s.t.Helper()
+	s.do("POST", "/v1/spaces/"+from+"/records/jobs/"+id+"/move?version=2", fmt.Sprintf(`{"to": %q}`, to)).has(`{}`)
+}
+
+func TestALateEditToAnItemShowsNothingOfTheNewSpace(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	a, b, c := spaces[0], spaces[1], spaces[2]
+	ana, give := s.desk("ana", a), func(id, job string) string { return op("update", "photos", id, fmt.Sprintf(`{"job": %q}`, job)) }
+	for _, job := range []string{"goes", "follows", "parts", "stays"} {
+		ana.send(2, op("create", "jobs", job, `{}`), op("create", "photos", "of-"+job, fmt.Sprintf(`{"job": %q, "url": %[1]q}`, job)))
+	}
+	s.moveJob("goes", a, b)
+	s.moveJob("follows", a, b)
+	s.moveJob("parts", a, c)
+	s.desk("cleo", b).send(2, op("update", "photos", "of-goes", `{"caption": "secret"}`)).verdicts("applied")
+
+	ana.send(2, op("update", "photos", "of-goes", `{"url": 5}`)).omits("secret").verdicts("invalid")
+	ana.send(2, give("of-goes", "stays"), give("of-goes", "parts"), give("of-stays", "goes")).verdicts("record_missing", "record_missing", "record_missing")
+	ana.send(2, give("of-follows", "goes")).verdicts("applied")
+	s.get("/v1/spaces/" + b + "/records/photos/of-follows?version=2").has(`{"job": "goes"}`)
+
+	// She has heard of the move, so this job is a new one, and has none of the other's photos.
+	ana.seen = ana.get("/v1/spaces/" + a + "/records/jobs?version=2").header.Get(model.CursorHeader)
+	ana.send(2, op("create", "jobs", "goes", `{}`)+","+op("create", "photos", "new", `{"job": "goes", "url": "new"}`)).verdicts("applied")
+	for _, path := range []string{"/records/photos?version=2", "/log", "/rejections", "/conflicts?version=2"} {
+		s.get("/v1/spaces/" + a + path).omits("secret")
+		s.get("/v1/spaces/" + c + path).omits("secret")
+	}
+}
