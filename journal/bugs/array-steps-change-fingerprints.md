@@ -11,3 +11,5 @@ can name has the number that it had. `publish` and `amend` now compare those two
 **Test.** `TestStepsOnArraysKeepTheirFingerprints` in `model/schema/migration/identity_test.go`. Its fingerprints are those that the first release printed.
 
 **Cost.** None.
+
+**Review.** The test fails if the memories are hashed, and if the rule `list` is. The risk of the fix is that two versions which differ now have one fingerprint, so it was attacked by [amendments](amendment-changes-array-cells.md), and no fault was found. No app that the first release had built was run.

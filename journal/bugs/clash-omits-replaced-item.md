@@ -9,3 +9,5 @@
 **Test.** `TestASmallWriteThatClashesWithALargeArrayLeavesItInTheConflict` in `model/lens/losers_test.go`; "a clash over an item of a large array keeps the lost value" in `js/client/test/chains.test.ts`.
 
 **Cost.** The record keeps a contested cell until somebody who has seen it writes the array.
+
+**Review.** The Go test no longer fails if the merge is made at once, since a clash now omits no value at all. `TestClashesHaveBothSidesAndAreBoundedByTheirEdits` fails then, so the two together guard the fix. On a node, three devices changed one caption beside an item of 30 KB, from an old version or a new one, and the last in the second op of an edit. Each loser was told, with the value that was lost.

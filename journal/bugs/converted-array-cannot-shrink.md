@@ -10,3 +10,5 @@ It does so only if it merges with nothing, and no lens joins the array to anothe
 **Test.** `TestClearingAConvertedArrayDropsItsCopies` in `model/lens/items_test.go`, and "to empty a converted array drops the cells before it" in `spec/vectors/lenses/items.yaml`. The laws check that no version reads anything else for it.
 
 **Cost.** An item that is added again to an array that was emptied never regains what only another version had of it. The copies still grow until somebody empties the array.
+
+**Review.** The test fails without the fix. On a node, one version emptied a converted array while the same or another changed an item offline, in five combinations of versions and order. Each gave one conflict, and the late device read what the node did. An old app that empties the array and at once puts its item back does lose the item's hidden field, with no conflict, which is the cost above.

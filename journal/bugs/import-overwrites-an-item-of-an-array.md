@@ -10,3 +10,5 @@ next run of the import put the file's values back in the first, and counted it a
 **Test.** `TestAnImportLeavesAloneAnItemOfAnArrayThatSharesItsID` in `internal/edge/api/edits_test.go`.
 
 **Cost.** A question between nodes has an optional field.
+
+**Review.** The test fails without the check of `onlyNew`. The same create was tried after the item had been moved to another record, and [it took the item back](import-takes-back-a-moved-item.md), which is fixed.

@@ -9,3 +9,5 @@
 **Test.** "an item stays where its author put it" in `spec/vectors/lenses/rebasing.yaml`, in Go and TypeScript.
 
 **Cost.** None.
+
+**Review.** The vector fails without the fix. On a node, an old app and a new one each put an item between two others while a colleague changed an item, and it stayed there. If the colleague added, removed or moved an item, the new one came last, on the device and the node alike, as the specification says. No item was lost.

@@ -10,3 +10,5 @@ A rejected change leaves such a departure too.
 **Test.** `TestAnItemThatADeviceShowsTwiceStaysOne` and `TestAnItemThatARejectedEditShowsTwiceStaysOne` in `internal/shard/space/items_test.go`.
 
 **Cost.** One more flag in a departure.
+
+**Review.** Each test fails without its half of the fix. A third write was added, which changed the item, removed it, or added another. Between the verdicts a colleague moved the item on, moved it back, removed it or changed it, or the shard crashed. In none of those 18 cases did the item end in two records.

@@ -3,10 +3,11 @@
 **How it showed.** In the promise check's run of clashes, with seed 8133 on three nodes, episode 357 ended with one item in two records. It does so on one node with no faults too. A device had moved two items to a record,
 and both moves were rejected. Before it heard so, it moved the first item on. That edit left the second item in the record to which the rejected edit had moved it.
 
-**Cause.** Not known, since this was found from outside. It needs a record whose array has never been written: with an empty array there, the result is right.
+**Cause.** The first item had never left, so the [relocation](item-moved-twice.md) took its removal out of the write. That left a write whose value was its base, and both held the second item. Such a write
+changes nothing if it meets a value. But in an array that has never been written, and that a lens makes, it is stored whole.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** If a relocated write changes nothing, and the array has no value, it becomes a write of no items.
 
-**Test.** `lab/bugs/rejected-move-doubles-item.test.js`, which is expected to fail.
+**Test.** `TestARejectedMoveToARecordWithNoArrayLeavesTheItemWhereItWas` in `model/lens/relocate_test.go`.
 
-**Cost.** None.
+**Cost.** The array then reads as empty, where it had no value.

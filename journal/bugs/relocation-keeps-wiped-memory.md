@@ -9,3 +9,5 @@
 **Test.** `TestTheMovesOfARelocationOutlastItsRecords` in `model/lens/relocate_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. Nothing else in a move comes from a record, as far as reading shows, and the rewritten ops are encoded afresh. No further attack was made.

@@ -9,3 +9,5 @@
 **Test.** `TestAnyEditCanBeRelocated` in `model/lens/relocate_test.go`.
 
 **Cost.** None.
+
+**Review.** The random test passed when the search by content was taken out, since a second guard prevents the panic. But an old app's removal of three alike items then left one behind, so `TestAnOldAppRemovesEachOfSomeAlikeItemsThatHaveMoved` was added, which fails then. The random test also passed with 2,500 seeds in place of 100, and with five bounds on the steps so low that the relocation often gave up half way.

@@ -9,3 +9,5 @@
 **Test.** "an item comes back under another id" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** None.
+
+**Review.** The vectors fail without the fix. On a node, the third app removed the item, changed it, moved it or changed its key, with a text as the key, a number, and no key. With a key, all but the move reached the item. A late move leaves the revived item where it is, and puts a copy in the other record, with a conflict. With no key, every case was a conflict.

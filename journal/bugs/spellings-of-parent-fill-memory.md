@@ -10,3 +10,5 @@ edits full, that edit of 161 KB put 94 MB into one commit. A request can hold ma
 **Test.** `TestAnOpThatSpellsItsParentInEveryWayLeavesFewTraces` in `internal/shard/space/hostile_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix, with 94 MB. An op with a long `id` and `parent`, and 2,000 files inside an item that spells its own ids in three more ways, wrote 21 times its size. That is no more than the same op with no item.

@@ -86,8 +86,8 @@ type ItemEdit struct {
 	log    DepartureLog
 	left   map[key][]Departure
 	writes []*arrayWrite // those that have bases
-	// mustFollow is set by a relocation: see [ItemEdit.MustFollow].
-	mustFollow bool
+	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
+	mustFollow, takesBack bool
 }
 
 // ItemEdit reads no record.
@@ -365,11 +365,14 @@ func (e *ItemEdit) unseen(w *arrayWrite) []Departure {
 	return unseenDepartures(e.departures(w.record), e.from, &e.ops[w.op])
 }
 
-// mayRemoveMoved reports whether the edit removes an item that has left its record unseen, as a move does too. It says yes if that would take too long to tell.
+// mayRemoveMoved reports whether the edit removes an item that has left its record unseen, as a move does too, or puts one back.
+// It says yes if that would take too long to tell.
 func (e *ItemEdit) mayRemoveMoved() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		left := e.unseen(w)
-		if len(left) == 0 && !e.isSpent() {
+		if len(w.putBack(e.left[w.record])) > 0 {
+			return true
+		} else if len(left) == 0 && !e.isSpent() {
 			return false
 		}
 		removed := slices.DeleteFunc(w.changed(), func(n int) bool { return w.fates()[n] >= 0 })
@@ -380,6 +383,9 @@ func (e *ItemEdit) mayRemoveMoved() bool {
 // MustFollow reports, after [ItemEdit.Relocate], whether the edit as it was sent might leave an item in two records, or bring
 // back one that has been removed, and tell nobody. Otherwise the worst that it can do is to make a conflict.
 func (e *ItemEdit) MustFollow() bool { return e.mustFollow }
+
+// TakesBack reports, after [ItemEdit.Relocate], whether the edit adds an item to a record that it has left, and so takes it from another.
+func (e *ItemEdit) TakesBack() bool { return e.takesBack }
 
 // MayRelocate reports whether [ItemEdit.Relocate] could change the edit. It says yes if that would take long to tell.
 func (e *ItemEdit) MayRelocate() bool {
@@ -437,7 +443,7 @@ type emitted struct {
 
 // Relocate returns the edit's ops with each change to an item made where the item now is, and the moves that they then make.
 // An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it. It reports false if
-// that would take too long. Only [ItemEdit.MustFollow] may be asked afterwards.
+// that would take too long. Afterwards e no longer has the edit as it was sent.
 func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, _ []ItemMove, ok bool) {
 	r := relocation{ItemEdit: e, space: space, records: map[key]*Record{}, waiting: map[key][]emitted{}, arrays: map[key]map[*slot][]any{}}
 	writes, moves := e.writes, e.Moves()
@@ -716,6 +722,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		d := left[slices.IndexFunc(left, func(d Departure) bool { return d.Item == rowID("", w.ours[n]) })]
 		if at, ok := r.find(w, d); ok && at.record != w.record {
 			r.remove(w, op, at, r.array(at.record, w.slot)[r.indexAt(w, at)], w.record.id)
+			r.takesBack = true
 		}
 	}
 	if len(w.changed()) == 0 {
@@ -801,6 +808,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 	}
 	for _, n := range slices.Backward(slices.Sorted(slices.Values(gone))) {
 		ours = slices.Delete(ours, n, n+1)
+	}
+	if expr.Equal(base, ours) && r.array(w.record, w.slot) == nil {
+		base, ours = nil, nil // a write that changes nothing is taken whole if it meets no value, and its items may be rejected ones
 	}
 	w.base, w.ours, w.rewritten = base, ours, true
 }

@@ -303,3 +303,37 @@ func TestTheMovesOfARelocationOutlastItsRecords(t *testing.T) {
 		t.Errorf("the moves are %#v", moves)
 	}
 }
+
+// Alike parts have their ids from their order, so to remove one changes the id of the next.
+func TestAnOldAppRemovesEachOfSomeAlikeItemsThatHaveMoved(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"sku": "x"}, {"sku": "x"}, {"sku": "x"}]}`, `"b"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	cy := d.copy("cy", 1)
+	for _, row := range translator.List(2, "parts", d.State) {
+		d.log(d.copy("ana", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"job": "b"}, Base: row}, false)
+	}
+	job, _ := cy.Get(1, "jobs", "a")
+	d.log(cy, lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{}}, Base: job}, false)
+	if left := partsAt(d.State, 1); len(left) > 0 {
+		t.Errorf("there are still %q", left)
+	}
+}
+
+// Ana's moves of two parts to a job that has never had any are rejected. Before she hears so, she moves the first back.
+func TestARejectedMoveToARecordWithNoArrayLeavesTheItemWhereItWas(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "x", "sku": "x"}, {"id": "y", "sku": "y"}]}`, `"b"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	ana := d.copy("ana", 2)
+	for _, move := range [][2]string{{"x", "b"}, {"y", "b"}, {"x", "a"}} {
+		d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: move[0], Set: map[string]any{"job": move[1]}}, move[1] == "b")
+	}
+	if got := partsAt(d.State, 1); !slices.Equal(got, []string{"x in a: <nil> <nil>", "y in a: <nil> <nil>"}) {
+		t.Errorf("the parts are %q", got)
+	}
+}

@@ -258,3 +258,17 @@ func TestAnImportLeavesAloneAnItemOfAnArrayThatSharesItsID(t *testing.T) {
 	}
 	s.get(crew + "/records/jobs/a?version=1").has(`{"lines": [{"text": "mine"}, {"text": "imported"}]}`)
 }
+
+// A technician moves an imported line to another job, and changes it. To create it in the first job would take it back.
+func TestAnImportLeavesAloneAnItemThatHasMovedToAnotherRecord(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {lines: {type: array, of: {id: string, text: string}}}}`, `{extract: jobs.lines, into: lines, parent: job}`)
+	s.write(1, "office", 1, op("create", "jobs", "a", `{"lines": [{"id": "1"}, {"id": "2"}]}`), op("create", "jobs", "b", `{}`)).verdicts("applied", "applied")
+	s.write(2, "tablet", 1, op("update", "lines", "1", `{"job": "b", "text": "mine"}`), op("update", "lines", "2", `{"job": "b"}`)).verdicts("applied", "applied")
+	s.write(1, "office", 3, op("update", "jobs", "b", `{"lines": [{"id": "1", "text": "mine"}]}`)).verdicts("applied")
+	const imported = `{"job": "a", "text": "imported"}`
+	body := fmt.Sprintf(`{"version": 2, "writer": "import", "onlyNew": true, "edits": [{"seq": 1, "ops": [%s]}, {"seq": 2, "ops": [%s]}]}`,
+		op("create", "lines", "1", imported), op("create", "lines", "2", imported))
+	s.do("POST", crew+"/edits", body).verdicts("id_taken", "applied")
+	s.get(crew + "/records/lines/1?version=2").has(`{"job": "b", "text": "mine"}`)
+}

@@ -296,16 +296,16 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		default:
 			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
-			var fits bool
-			if moves, written, fits, refusal = d.followItems(seq); refusal != NotRefused {
+			var verdict wire.Rejection
+			if moves, written, verdict, refusal = d.followItems(seq); refusal != NotRefused {
 				break
 			}
 			whole = append(whole, written...)
 			if written, refusal = d.aim(seq); refusal != NotRefused {
 				break
 			}
-			if whole = append(whole, written...); !fits {
-				code, reason = lens.TooLarge, unfollowedReason
+			if whole = append(whole, written...); verdict.Code != "" {
+				code, reason = verdict.Code, verdict.Reason
 			} else if reason = d.trespass(); reason != "" {
 				code = lens.Forbidden
 			} else if reason = d.takenID(version); reason != "" {

@@ -80,34 +80,43 @@ func (d *decision) noteRejectedMoves(body string, seq uint64) {
 	}
 }
 
-const unfollowedReason = "items that it moves or removes may have moved already, and it would take too much to follow them: make it again in smaller edits"
+var (
+	unfollowed = wire.Rejection{Code: lens.TooLarge, Reason: "items that it moves or removes may have moved already, and it would take too much to follow them: make it again in smaller edits"}
+	movedAway  = wire.Rejection{Code: lens.IDTaken, Reason: "an item that it creates exists already, and has been moved to another record"}
+)
 
 // followItems rewrites the edit just decoded, if it may concern an item that has moved. It returns the moves of items that the
-// edit then makes, and its ops as they were if it has rewritten them. It reports false if the edit is too large for that.
-func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []lens.Op, fits bool, _ Refusal) {
+// edit then makes, and its ops as they were if it has rewritten them. If the edit must be rejected, the verdict has a code.
+func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []lens.Op, verdict wire.Rejection, _ Refusal) {
 	t := d.translator.Load()
 	if !t.ExtractsItems() {
-		return nil, nil, true, NotRefused
+		return nil, nil, verdict, NotRefused
 	}
 	edit := t.ItemEdit(d.edit.Ops, d.origin(seq), d.space)
 	asSent, relocates, isPaid := edit.Moves(), edit.MayRelocate(), d.mayRead && seq == d.firstSeq
 	d.itemSteps += edit.Steps()
 	if !isPaid && (relocates || edit.Steps() > 0 && d.itemSteps > lens.MaxUnpaidSteps) {
-		return nil, nil, true, Costly
+		return nil, nil, verdict, Costly
 	} else if !relocates {
-		return asSent, nil, true, NotRefused
+		return asSent, nil, verdict, NotRefused
 	}
 	var ops []lens.Op
+	var fits bool
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
 		r.essential = true
 		ops, moves, fits = edit.Relocate(r.Space(d.run.Space))
 		return nil
 	}), d.space.err)
 	if d.space.err != nil {
-		return nil, nil, true, Costly
+		return nil, nil, verdict, Costly
+	} else if d.of.OnlyNew && edit.TakesBack() {
+		return nil, nil, movedAway, NotRefused
 	} else if body := (&wire.Edit{Ops: ops}).Append(nil); !fits || len(ops) > lens.MaxOps || len(body) > max(wire.MaxEditBytes, len(d.edit.Append(nil))) {
-		return asSent, nil, !edit.MustFollow(), NotRefused
+		if edit.MustFollow() {
+			verdict = unfollowed
+		}
+		return asSent, nil, verdict, NotRefused
 	}
 	written, d.edit.Ops = d.edit.Ops, ops
-	return moves, written, true, d.loadExcerpts(ops)
+	return moves, written, verdict, d.loadExcerpts(ops)
 }
