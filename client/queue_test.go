@@ -101,6 +101,17 @@ func TestAnEditThatARestoreTakesBackWaitsForItsSecondVerdict(t *testing.T) {
 	}
 }
 
+func TestAfterARestoreAPendingUpdateMakesOnlyItsOwnChange(t *testing.T) {
+	c, _ := queued(t, 1)
+	must.Get(c.Space("a:b").Update("inspections", "i1", map[string]any{"notes": "Leaks"}))
+	must.Do(t, (*device)(c).Restored(2))
+	var sent wire.Edit
+	must.Do(t, sent.Decode(string(c.Pending()[1].entry.Body)))
+	if !slices.ContainsFunc(slices.Collect(sent.Ops[0].Follows.All), func(e lens.Followed) bool { return e.Shown }) {
+		t.Error("the update does not say that the record may lack its base")
+	}
+}
+
 func TestAnotherUsersDownloadTakesAnEditOutOfTheOverlay(t *testing.T) {
 	for subject, want := range map[string]bool{"ana": true, "mallory": false} {
 		c, edits := queued(t, 1)

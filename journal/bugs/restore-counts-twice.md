@@ -3,10 +3,10 @@
 **How it showed.** In the promise check's run of restores, with seed 8121, six sums were too large after devices had sent their lost edits again. Bo adds 5 to a field that has
 no value in the backup. Ana sees that, and adds 1 offline. After the restore the field reads 6, and not 1. Once Bo has called `resend()` it reads 11. A text has Bo's words twice. Nobody is told.
 
-**Cause.** Not known, since this was found from outside. Ana's write is stored whole, although its base is not the field's value. If the field had any value in the backup, the two merge.
+**Cause.** A write merges with an empty field only if it says that it is on top of a pending edit, since its base is otherwise known to be the field's value. A restore breaks that: the base may show a write that was lost.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** On hearing of a restore, the SDK and the Go client mark each pending update as being on top, and the SDK does so for a lost edit that it sends again. Each then makes only its own change. The case now reads 6, and " badly leaks": each word is there once, in the order in which the two edits reached the restored cluster. The first test of this bug took the leading space for a third word.
 
-**Test.** `lab/bugs/restore-counts-twice.test.js`, which is expected to fail.
+**Test.** "an addition counts once if a restore loses the only write that it was made on top of" in `js/client/test/operations.test.ts`, and `TestAfterARestoreAPendingUpdateMakesOnlyItsOwnChange` in `client/queue_test.go`.
 
-**Cost.** None.
+**Cost.** Two bytes for each such op, and the bases of its arrays and maps are sent.

@@ -1,6 +1,10 @@
 package lens
 
-import "github.com/shapeshift-sync/shapeshift/model/value"
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
 
 // Suppose that a sum is 10, and that Ana adds 100 and then 1. If her first edit is rejected, her second still goes from
 // 110 to 111, and must make 11. She has missed nobody's write, so nothing else would make it merge.
@@ -74,4 +78,18 @@ func (w *write) contestNothing(cells []Cell, diff value.Diff) bool {
 	}
 	w.cell.Base, w.cell.Merge = diff, &Merge{Contested: []Contest{{s.id, w.rule(s, &w.from)}}, Horizon: max(w.era(&w.from).latest, w.from.Version)}
 	return true
+}
+
+// AfterRestore returns a device's ops as they should be once the cluster has been restored from a backup. Their bases may show
+// writes that it has lost, as they may show a rejected edit, so each update says that it is on top of its launch's first edit.
+func AfterRestore(ops []Op) []Op {
+	ops = slices.Clone(ops)
+	for i := range ops {
+		op := &ops[i]
+		follows := slices.Collect(op.Follows.All)
+		if op.Kind == Update && !op.followsPending() && len(follows) < MaxFollows {
+			op.Follows = MakeFollows(append(follows, Followed{Seq: 1, Shown: true})...)
+		}
+	}
+	return ops
 }

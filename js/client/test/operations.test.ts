@@ -282,6 +282,41 @@ test("a device ahead of a backup is told, converges and keeps its pending edits"
   expect([db.setAside, (await restored.records(SPACE, 1)).length]).toEqual([[], 3]);
 });
 
+test("an addition counts once if a restore loses the only write that it was made on top of", async () => {
+  const file = join(scratchDir(), "006-counts.yaml");
+  const counter = (name: string) => `{add: inspections.${name}, type: int, default: 0, merge: sum}`;
+  writeFileSync(file, `{version: 6, steps: [${counter("bolts")}, ${counter("nuts")}]}`);
+  const [former, restored] = await Promise.all([start(), startCluster()]);
+  onTestFinished(() => restored.stop());
+  await former.migrate("publish", file);
+  const [schema, dir] = [generate(6, MIGRATIONS, file), scratchDir()];
+  const storages = [memory(), memory()];
+  const open = ({ url }: { url: string }, i: number) =>
+    launch(6, { url, schema, storage: storages[i] });
+
+  let [ana, bo] = [await open(former, 0), await open(former, 1)];
+  await bo.inspections.create({ id: "a", title: "Valve" });
+  await bo.db.synced();
+  await shapeshift("backup", dir, "--url", former.url);
+  await bo.inspections.update("a", { bolts: 5, nuts: 5 });
+  await bo.db.synced();
+  await ana.db.synced();
+  await ana.inspections.update("a", { nuts: 6 }); // which is lost too
+  await ana.db.synced();
+  ana.db.disconnect();
+  await ana.inspections.update("a", { bolts: 6 });
+  await Promise.all([ana.db.close(), bo.db.close()]);
+  await shapeshift("restore", dir, "--url", restored.url);
+
+  [ana, bo] = [await open(restored, 0), await open(restored, 1)];
+  for (const { db } of [ana, bo]) {
+    await db.synced();
+    await db.resend();
+    await db.synced();
+  }
+  expect(await restored.records(SPACE, 6)).toMatchObject([{ bolts: 6, nuts: 6 }]);
+});
+
 test("each user's acknowledged edits that a backup lacks are set aside, and one call sends them", async () => {
   const [former, restored] = await Promise.all([start(), startCluster()]);
   onTestFinished(() => restored.stop());

@@ -5,7 +5,7 @@
 // is not yet saved fails with it, since any of them may have been built on one that failed.
 
 import { ShapeshiftError } from "../errors.js";
-import { decide, MAX_OPS, repeated, type Op } from "../lens/index.js";
+import { afterRestore, decide, MAX_OPS, repeated, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { device, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
@@ -172,7 +172,7 @@ export class Editor {
         if (aside !== "restored") return [];
         lost.push(key);
         // The edits that it followed are gone, or have new numbers.
-        const ops = edit.ops.map((op) => ({ ...op, follows: repeated(op) }));
+        const ops = edit.ops.map((op) => afterRestore({ ...op, follows: repeated(op) }));
         return { edit: { ...asWritten(edit), ops } };
       });
     };

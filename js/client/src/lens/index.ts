@@ -21,4 +21,4 @@ export * from "./composite.js";
 export { decide, items, meets, NO_RECORDS, position, visible } from "./family.js";
 export type { Child, Item, Source } from "./family.js";
 export { keeping } from "./keep.js";
-export { isRebased } from "./rebase.js";
+export { afterRestore, isRebased } from "./rebase.js";

@@ -6,7 +6,7 @@
 import { MAX_SLOTS, type Value } from "./catalog.js";
 import { Changes } from "./changes.js";
 import { applyDiff } from "./diff.js";
-import type { Cell, Op } from "./record.js";
+import { MAX_FOLLOWS, UPDATE, type Cell, type Op } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { holds } from "./values.js";
 import { LAST, type Merged, type Rule } from "./rules.js";
@@ -25,6 +25,16 @@ export const hasPieces = ({ def: { type } }: SlotNode) => !!type.of || type.kind
 
 /** Reports whether the bases of an op show an edit that had no verdict, or the op makes a rejected edit again. */
 export const followsPending = (op: Op) => !!op.follows?.some(([, seq, shown]) => shown || !seq);
+
+/**
+ * Returns an op as it should be once the cluster has been restored from a backup. Its bases may show writes that
+ * were lost, as they may show a rejected edit, so an update says that it is on top of its launch's first edit.
+ */
+export function afterRestore(op: Op): Op {
+  const { kind, follows = [] } = op;
+  if (kind !== UPDATE || followsPending(op) || follows.length >= MAX_FOLLOWS) return op;
+  return { ...op, follows: [...follows, [0, 1, true]] };
+}
 
 /** Returns the slots at which a write can merge apart from its own: the fields that lenses cut from it, and any form of it that has a rule. */
 export function partsOf(own: SlotNode, horizon: number, ruleOf: (node: SlotNode) => Rule) {

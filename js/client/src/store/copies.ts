@@ -1,6 +1,6 @@
 // The device's copies of spaces: starting one, and giving one up.
 
-import type { Version } from "../lens/index.js";
+import { afterRestore, type Version } from "../lens/index.js";
 import { doubtApplied } from "./applied.js";
 import {
   AMENDED,
@@ -74,6 +74,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
     const { author, launch, seq, aside, resent, unnamed } = edit;
     tx.put(QUEUE, key, {
       ...asWritten(edit),
+      ops: edit.ops.map(afterRestore),
       seen: 0,
       author,
       launch,
