@@ -3,10 +3,10 @@
 **How it showed.** In the promise check's run of restores, with seed 8121, an entity's sum was 62 where its additions came to 87, with no conflict. A restore had lost the first write to the entity.
 A device's pending change to 25 then no longer showed, and the sum read 0. Its user wrote 5, and the log has that write with the base 25, so it subtracted 20.
 
-**Cause.** Not known, since this was found from outside. The base seems to come from the last pending write to the field, even if that write cannot apply because its record is missing.
+**Cause.** An entity that was only implied showed no cells, although the device's pending edits had given it some. The next write first created the entity, and took its base from those cells.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** An implied entity shows the device's pending writes, in the SDK and in the Go client. Any other record that is created again under its id did so already.
 
-**Test.** `lab/bugs/base-from-unshown-edit.test.js`, which is expected to fail.
+**Test.** "a pending write to an entity that a restore has lost still shows, and the next adds to it" in `js/client/test/operations.test.ts`. The Go client's part has no test of its own.
 
 **Cost.** None.

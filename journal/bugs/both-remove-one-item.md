@@ -9,3 +9,5 @@
 **Test.** "but an item can be, and the rest of the edit applies" in `spec/vectors/lenses/verdicts.yaml`.
 
 **Cost.** A delete of a deleted item is applied, where it was rejected.
+
+**Review.** A second reader had three devices of two versions remove the same items of a list, of a list shown as an array, and of a record that had moved. All applied, with no conflict.

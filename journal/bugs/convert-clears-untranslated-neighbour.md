@@ -9,3 +9,5 @@
 **Test.** "a write to one field leaves an untranslated neighbour" in `spec/vectors/lenses/convert.yaml`.
 
 **Cost.** None.
+
+**Review.** A second reader raced writes to the two fields from three devices in both versions, saved the whole record, cleared the neighbour, moved the record and downloaded it afresh. The text always stayed.

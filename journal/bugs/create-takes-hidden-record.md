@@ -9,3 +9,5 @@
 **Test.** `TestACreateTakesNoRecordThatItsCollectionHides` in `internal/shard/space/hidden_test.go`, and "no create or delete reaches a record on the other side of a partition" in `js/client/test/shapes.test.ts`.
 
 **Cost.** In a collection with a partition or a filter, each create of a live id takes a proposal of its own, and so does each delete over HTTP. A request that creates there takes one more read, and each other op there one more lookup. Devices can get the verdict `id_taken`.
+
+**Review.** A second reader tried a device's backlog of create, update, delete and restore, the same after the other record had moved, both creates in one edit, a deleted record, and several edits in one HTTP request. [The last two were bugs](edits-follow-a-refused-create.md), which are fixed.

@@ -9,3 +9,5 @@
 **Test.** "a deleted entity is back once a later write refers to it, and can be written" in `js/client/test/arrays.test.ts`, and "a later reading brings back one that was deleted" in `docs/cookbook.md`.
 
 **Cost.** A write over HTTP to a deleted entity reads the records that may refer to it. Nodes and devices must be upgraded together.
+
+**Review.** A second reader tried a fresh download, a restart, a pending delete with a pending order, a second delete, a racing write, and each op over HTTP. Devices and the server agreed. Two limits remain, both as for any other reference. An order that reaches the server before the delete keeps the id of a deleted customer, even if the deleter had not seen it. And in a version whose reference cascades, the entity stays deleted and hides later orders too, until it is restored.

@@ -10,3 +10,5 @@ so an older server refuses the request. The SDK and the console send it.
 **Test.** "a job whose id is … can move" in `js/client/test/moves.test.ts`.
 
 **Cost.** A second spelling of two ids in the HTTP API.
+
+**Review.** A second reader moved records with fourteen ids from the SDK, among them `...`, `/`, `//`, `./.`, `a/..`, `%2E` and `%FF.`. All arrived.

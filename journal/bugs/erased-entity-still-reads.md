@@ -9,3 +9,5 @@
 **Test.** `TestAnEntityIsNotErasedWhileRecordsImplyIt` in `internal/edge/api/erase_test.go`.
 
 **Cost.** To erase an entity reads the records that may refer to it.
+
+**Review.** A second reader judged the refusal right: the values are the orders', which the admin did not name, and nothing undoes an erasure. They tried a late order, a repeat, a reference that cascades, and deleted orders. [The last was a bug](deleted-order-revives-erased-entity.md). With a cascade, `reserve` erases the orders too, and the answer now says so.

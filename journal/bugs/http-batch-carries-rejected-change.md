@@ -10,3 +10,5 @@ A rejected item, word or street came along in the same way.
 **Test.** `TestAnEditHoldsNothingOfARejectedOneInItsRequest` in `internal/edge/api/ontop_test.go`.
 
 **Cost.** Two or three bytes in such an op.
+
+**Review.** A second reader tried a rejected edit between two applied ones, a create as the second edit, items of a list, an invalid create of a whole list, an array, and a record that had moved. No rejected change came along.

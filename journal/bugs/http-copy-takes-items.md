@@ -9,3 +9,5 @@
 **Test.** "a copy of a record leaves the original its items", in `TestWritesOfWholeLists` in `internal/edge/api/lower_test.go`.
 
 **Cost.** A request whose lists name items takes one more read. An edit that names an item which exists takes its own round trip.
+
+**Review.** A second reader copied nested lists, sent the copy twice, copied a record that had moved away, and made two copies in one edit and in one request. Each original kept its items.

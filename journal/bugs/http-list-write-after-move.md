@@ -9,3 +9,5 @@
 **Test.** "they follow a record through two moves", "so do the edits of an array's items" and "the old space learns nothing of the new one" in `internal/edge/api/lower_test.go`.
 
 **Cost.** A new read between nodes, and a few more round trips for such an edit, which also waits for the new space's shard.
+
+**Review.** A second reader sent five dependent edits in one request to a record that had moved twice, with a first item, a whole list and a new item of an array, and more once it had come back. Each did what it would have done without the moves.

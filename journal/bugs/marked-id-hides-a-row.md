@@ -11,3 +11,5 @@ could reach another record than the one that was listed under that id.
 **Test.** Three stories under "a newcomer has the id of a row" in `spec/vectors/lenses/items.yaml`, and `TestEveryItemHasARowWhateverItsID` in `model/lens/rows_test.go`.
 
 **Cost.** An HTTP read or write by a marked id passes over the collection's sources.
+
+**Review.** A second reader gave the two sources of a union six records whose ids collide with one, two and three marks. The list, each read and write by id, and a device all agreed.

@@ -9,3 +9,5 @@
 **Test.** `TestARecordThatADeleteHidesArrivesDeleted` and `TestAMoveDeletesNothingThatTheDeleterStillShows` in `internal/shard/space/parents_test.go`.
 
 **Cost.** A move also reads the other parents of its records. A version in which the reference does not cascade stops showing such a record when it moves.
+
+**Review.** A second reader moved the hidden record itself from a version that shows it, which is refused. They also restored the parent after the move, and moved the record back. It then stays deleted until it is restored itself, as the fix says.

@@ -9,3 +9,5 @@
 **Test.** `TestALateEditLeavesNoRecordWithoutItsParent` and `TestAChildIsNotCreatedUnderAParentThatItCannotFollow` in `internal/shard/space/parents_test.go`.
 
 **Cost.** None.
+
+**Review.** A second reader tried records with two parents, of which one moved. That showed [an ordinary edit that the fix rejected](late-edit-to-other-parent.md), which is fixed.

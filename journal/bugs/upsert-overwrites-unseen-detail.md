@@ -9,3 +9,5 @@
 **Test.** "a create of a live record does not write the values that it leaves as they are" in `js/client/test/arrays.test.ts`.
 
 **Cost.** None.
+
+**Review.** A second reader saved whole records with untranslated fields, and against a colleague's changes to a sum and to a plain field. The last showed that [a fill lost its base](fill-loses-its-base.md), which is fixed.

@@ -66,7 +66,7 @@ func (t *Translator) Again(ops []Op, version uint32, ticket uint64) []Op {
 			op.Follows = MakeFollows(Followed{Launch: repeats})
 		}
 		for j, set := range op.Sets {
-			if tag := set.Value.Tag(); repeats == 0 && (tag >= value.TagUint && tag <= value.TagFloat || t.setsSum(set.Slot, version)) {
+			if tag := set.Value.Tag(); repeats == 0 && (tag >= value.TagUint && tag <= value.TagFloat || t.setsSum(set.Slot, version)) && !op.fills(&set) {
 				op.Sets[j].Base = ""
 			}
 		}

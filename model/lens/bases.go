@@ -19,8 +19,11 @@ func (t *Translator) usesBase(id schema.Slot) bool {
 
 // needsBase is usesBase for a set of an op. On top of a pending edit, a write to any array or map may be rebased.
 func (t *Translator) needsBase(op *Op, set *Set) bool {
-	return t.usesBase(set.Slot) || t.slot(set.Slot).hasPieces() && op.followsPending()
+	return t.usesBase(set.Slot) || t.slot(set.Slot).hasPieces() && op.followsPending() || op.fills(set)
 }
+
+// fills reports whether a set is a fill. Only its base says so, and without that it would overwrite a record that exists.
+func (op *Op) fills(set *Set) bool { return op.Kind == Create && set.IsFill() }
 
 // UsefulBase returns the base of a set, unless it can make no difference under this catalog.
 func (t *Translator) UsefulBase(set *Set) value.Diff {
@@ -108,7 +111,7 @@ func (s *slot) mayBeBulky() bool { return s.origin.ruled && !schema.MergeSum.Sui
 func (t *Translator) Lighten(ops []Op) {
 	for _, op := range ops {
 		for i := range op.Sets {
-			if set := &op.Sets[i]; set.Clears() || !t.usesBase(set.Slot) {
+			if set := &op.Sets[i]; (set.Clears() || !t.usesBase(set.Slot)) && !op.fills(set) {
 				set.Base = ""
 			}
 		}

@@ -196,7 +196,7 @@ func (t *Translator) implied(c *composite, sh *shape, fields []*field, of subjec
 		}
 		entity := of.src.Record(c.sources[0].Slot, text(id))
 		if entity.Status() == Missing {
-			entity = &Record{Born: 1}
+			entity = &Record{Born: 1, Cells: cmp.Or(entity, &Record{}).Cells} // a device may have pending writes to it
 		} else if entity.Deleted && t.lastSet(of.Record, f) > entity.Deletion.Position {
 			entity = &Record{Born: entity.Born, Cells: entity.Cells}
 		} else {
@@ -218,23 +218,27 @@ func (t *Translator) lastSet(r *Record, f *field) uint64 {
 	return position
 }
 
-// Referrer returns the name of a collection that has a record which refers to an entity, or "". Such an entity
-// shows even if nothing is stored for it.
-func (t *Translator) Referrer(version uint32, collection, id string, src Space) (name string) {
-	c := t.composite(version, collection)
-	if c == nil {
-		return ""
-	}
-	for sh, fields := range c.referrers {
+// Referrer returns a record that refers to an entity, if there is one. Such an entity shows even if nothing is stored for it.
+// A record that is deleted or hidden counts, since to bring it back would bring back the entity.
+func (t *Translator) Referrer(version uint32, collection, id string, src Space) (_ Name, found bool) {
+	for sh, fields := range t.composite(version, collection).referrers {
 		for referrer, r := range sweep(src, sh.Slot) {
 			of := subject{referrer, r, src}
-			if !t.visible(sh, of) {
-				continue
-			}
 			doc, _ := t.view(sh, of)
-			if slices.ContainsFunc(fields, func(f *field) bool { v, _ := lookUp(doc, f.path); return text(v) == id }) {
-				return sh.Collection()
+			if slices.ContainsFunc(fields, func(f *field) bool { v, _ := lookUp(doc, f.path); return text(v) == id }) && t.meets(sh, of) {
+				return Name{sh.Collection(), referrer}, true
 			}
+		}
+	}
+	return Name{}, false
+}
+
+// LeftBehind returns a collection whose records may refer to an entity, and would not move with it, or else "".
+func (t *Translator) LeftBehind(version uint32, collection string) string {
+	c := t.composite(version, collection)
+	for sh := range c.referrers {
+		if slices.ContainsFunc(sh.Refs, func(ref schema.Ref) bool { return ref.Table == c.sources[0].Slot && !ref.Cascade }) {
+			return sh.Collection()
 		}
 	}
 	return ""

@@ -25,10 +25,12 @@ func (t *Translator) HidesIn(version uint32, table schema.Slot) bool {
 
 func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
 
-// checkShown refuses a create or a delete of a live record that a collection does not show, if the draft has the records.
+// checkShown refuses a create or a delete of a record that a collection does not show, if the draft has the records.
 func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
-	if kind != Create && kind != Delete || !sh.hides() || d.look() != nil || !d.isHidden(sh, id) {
+	if kind != Create && kind != Delete || !sh.hides() || d.look() != nil {
 		return nil
+	} else if r := d.Record(sh.Slot, id); r.Status() == Missing || r.Deleted && !d.blind || d.meets(sh, subject{id, r, d}) {
+		return nil // a device leaves a deleted record to the server, which knows what the author had seen
 	} else if kind == Delete {
 		return &Error{RecordMissing, fmt.Sprintf("%s does not show a record %s", sh.Name, quote(id))}
 	}
@@ -44,6 +46,33 @@ func takenReason(sh *shape, id string) string {
 	return fmt.Sprintf("%s is the id of a record that %s does not show: choose another", quote(id), sh.Name)
 }
 
+// Taken returns the records that some ops cannot create, since records which their collections do not show have their ids.
+func (t *Translator) Taken(version uint32, named []NamedOp, src Source) (taken []Name) {
+	for _, n := range named {
+		if sh := t.shapeNamed(version, n.Collection); sh != nil && sh.hides() && n.Op == Create.String() {
+			if r := src.Record(sh.Slot, n.ID); r.Status() != Missing && !t.meets(sh, subject{n.ID, r, src}) {
+				taken = append(taken, Name{n.Collection, n.ID})
+			}
+		}
+	}
+	return taken
+}
+
+// Sibling returns another collection of a version that has a record, if the table that is named does not. The record may be deleted.
+func (t *Translator) Sibling(version uint32, table *schema.Table, id string, src Source) string {
+	own, of := t.shape(version, table.Identity()), subject{id, src.Record(table.Slot, id), src}
+	if of.Status() == Missing || t.meets(own, of) {
+		return ""
+	}
+	for _, sh := range own.siblings {
+		isWhole := sh.Part == nil && (sh.Source == nil || sh.Source.Kind != schema.Items)
+		if isWhole && sh.Collection() != own.Collection() && t.meets(sh, of) {
+			return sh.Collection()
+		}
+	}
+	return ""
+}
+
 // MayTake reports whether [Translator.Takes] must look at the record of an op.
 func (t *Translator) MayTake(version uint32, op *Op, index Index) bool {
 	if op.Kind != Create || !t.HidesIn(version, op.Table) {
@@ -55,14 +84,15 @@ func (t *Translator) MayTake(version uint32, op *Op, index Index) bool {
 			return false
 		}
 	}
-	return index.Status(op.Table, op.ID) == Live
+	status := index.Status(op.Table, op.ID)
+	return status == Live || status == Deleted // the author's later edits might restore it
 }
 
 // Takes returns why a create must be rejected, if no collection through which it can have been written shows its record.
 // A record that may have left the collection since its author saw it is spared, since the create is then a late update.
 func (t *Translator) Takes(op *Op, from *Origin, src Source) (reason string) {
 	r := src.Record(op.Table, op.ID)
-	if r.Status() != Live {
+	if r.Status() == Missing {
 		return ""
 	}
 	for _, sh := range t.shapesOf(from.Version, op.Table) {

@@ -596,3 +596,13 @@ func TestAnHTTPWritersAdditionsAtTwoVersionsBothCount(t *testing.T) {
 		t.Errorf("the sum is %v, with %d conflicts", got, len(c.shown))
 	}
 }
+
+func TestAFillKeepsItsBase(t *testing.T) {
+	translator := newCrew(map[string]any{}, "{create: c, fields: {plain: string, empty: string}}").Translator()
+	same := map[string]any{"plain": "old", "empty": nil}
+	ops := must.Get(translator.Resolve(1, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: same, Base: same}}))
+	translator.Trim(ops)
+	if translator.Lighten(ops); len(lens.WithoutFills(ops[0].Sets)) > 0 {
+		t.Errorf("a record that exists would get %v", ops[0].Sets)
+	}
+}

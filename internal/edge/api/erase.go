@@ -29,15 +29,19 @@ func (s *Server) erase(c *call) error {
 			return err
 		}
 	}
-	q.EvenIfRetired, q.EvenIfImplied = true, in.Reserve
+	q.EvenIfRetired, q.Reserve = true, in.Reserve
 	found, err := askSpace(s, c, reads.Erasable, q)
+	for there, onward, fetches := q, found, 0; err == nil && onward.Body.Onward != "" && fetches < maxFetches; fetches++ {
+		there.Space = onward.Body.Onward
+		onward, err = askPrivately(s, c, reads.Erasable, there)
+	}
 	if err != nil {
 		return err
 	}
 	c.w.Header().Del(model.CursorHeader) // it is from before the erasure
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	spaces, err := s.Shards.Erase(ctx, q.Space, found.Body, c.grant.Subject, in.Reserve)
+	spaces, err := s.Shards.Erase(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve)
 	if errors.Is(err, routing.ErrUnknownRecord) {
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	} else if errors.Is(err, routing.ErrTrailLost) {

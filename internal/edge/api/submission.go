@@ -47,6 +47,32 @@ type submission struct {
 type earlierEdits struct {
 	first      map[string]uint64 // by the id of a record, the number of the first that names it
 	unreadable uint64            // the number of the first whose records are not known
+	// taken has the records that were not created since others have their ids, with the number of the edit that tried.
+	taken map[lens.Name]uint64
+}
+
+// checkTaken notes the records that an edit could not create. It refuses one that goes on to change such a record, or its
+// lists, since that would reach the other record.
+func (all *earlierEdits) checkTaken(e *unreadEdit, named []lens.NamedOp) error {
+	for i := 0; e.lowered != nil && i < len(e.lowered.Taken); i++ {
+		if all.taken == nil {
+			all.taken = map[lens.Name]uint64{}
+		}
+		name := e.lowered.Taken[i]
+		all.taken[name] = cmp.Or(all.taken[name], e.Seq)
+	}
+	for _, op := range named {
+		name := lens.Name{Collection: op.Collection, ID: op.ID}
+		if owner, _, isItem := strings.Cut(op.Collection, "."); isItem && op.Parent != "" {
+			name = lens.Name{Collection: owner, ID: op.Parent}
+		} else if op.Op == lens.Create.String() {
+			continue
+		}
+		if seq := all.taken[name]; seq != 0 && seq < e.Seq {
+			return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%.80q was never created, since another record has its id", name.ID)}
+		}
+	}
+	return nil
 }
 
 func (all *earlierEdits) note(id string, seq uint64) {
@@ -159,6 +185,7 @@ func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
 		return out
 	}
 	edit, err := e.resolve(t, named)
+	err = cmp.Or(earlier.checkTaken(e, named), err)
 	if earlier.follow(edit.Ops, e.Seq); err != nil {
 		for _, op := range named {
 			earlier.note(op.ID, e.Seq)

@@ -45,6 +45,8 @@ type Lowered struct {
 	Body    []byte // of a [wire.Edit]
 	Refused *lens.Error
 	Next    uint64 // the writer's next number
+	// Taken are the records that it would create, but whose ids are those of records which their collections do not show.
+	Taken []lens.Name
 	// Sought are records that it needs, and that have moved. Holders are those that may hold an item which it names.
 	Sought, Holders []space.Sought
 }
@@ -64,6 +66,8 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	if lowered.Refused, _ = errors.AsType[*lens.Error](err); err == nil {
 		edit := wire.Edit{Ops: ops, Seen: s.sightOf(s.Edit.Writer).next(s.Version, ops)}
 		lowered.Body = edit.Append(nil)
+	} else {
+		lowered.Taken = s.t.Taken(s.Version, s.Edit.Ops, l)
 	}
 	if s.Edit.Seq < next || s.Edit.Fetched != nil { // it has its verdict, or this is the second try
 		return lowered, nil
@@ -108,6 +112,8 @@ func (l *lowering) Record(table schema.Slot, id string) *lens.Record {
 	if record == nil {
 		if sought, left := l.seek(key); left {
 			l.sought[key] = sought
+		} else if l.heldItsID(key) {
+			return &lens.Record{Born: 1}
 		}
 	}
 	return record
@@ -116,6 +122,13 @@ func (l *lowering) Record(table schema.Slot, id string) *lens.Record {
 // Home makes l a [lens.ScatteredSpace].
 func (l *lowering) Home(table schema.Slot, id string) string {
 	return l.found[wire.Key{Table: table, ID: id}].Space
+}
+
+// heldItsID reports whether a record of a union has been erased since the edit's author read it. The edit is then taken to be
+// for that record, and not for a namesake in another source, which now shows under its id.
+func (l *lowering) heldItsID(record wire.Key) bool {
+	table := l.t.Catalog().Version(l.Version).TableBySlot(record.Table)
+	return l.Edit.Seen != 0 && table != nil && table.Source != nil && table.Source.Kind == schema.Union && l.ErasedSince(record, l.Edit.Seen)
 }
 
 func (l *lowering) seek(record wire.Key) (space.Sought, bool) {

@@ -39,8 +39,8 @@ type Question struct {
 	// EvenIfRetired lets an operator read at a version that apps may no longer use.
 	EvenIfRetired  bool
 	Collection, ID string
-	// EvenIfImplied lets [Erasable] name an entity to which records still refer.
-	EvenIfImplied bool `json:",omitempty"`
+	// Reserve is that of [model.Erase], for [Erasable].
+	Reserve bool `json:",omitempty"`
 	// IDs are those that [Known] is asked about.
 	IDs []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.

@@ -49,58 +49,105 @@ type Judged struct {
 	At     uint64
 }
 
+// A Doomed record is one that may be erased.
+type Doomed struct {
+	Record wire.Key
+	// Onward is the space to which it has moved, if only that can tell whether it is of the collection that was named.
+	Onward string
+}
+
 // Erasable reads the key under which a record is stored, or would be. It may be deleted, hidden or gone.
-var Erasable = define("erasable", func(s *scene) (wire.Key, *model.Problem) {
-	table := s.table
+var Erasable = define("erasable", func(s *scene) (Doomed, *model.Problem) {
+	table, id := s.table, s.ID
 	if table == nil {
-		sources := s.t.Catalog().Version(s.Version).Sources(s.Collection)
-		if sources[0].Source.Kind == schema.Items {
-			return wire.Key{}, model.Refused.With("%s are items of other records: erase one of those", s.Collection)
-		} else if referrer := s.referrer(); referrer != "" {
-			return wire.Key{}, model.Refused.With("%s %.80q is made from the %s that refer to it, and would still show: erase those first, "+
-				"or pass reserve to erase only what has been written to it", s.Collection, s.ID, referrer)
-		} else if row, problem := s.row(); problem == nil {
-			return wire.Key{Table: row.Table.Slot, ID: row.Record}, nil
+		var problem *model.Problem
+		if table, id, problem = s.sourceOfRow("erase"); problem != nil {
+			return Doomed{}, problem
+		} else if by, found := s.referrer(); found {
+			return Doomed{}, model.Refused.With("%s %.80q is made from the %s that refer to it, such as %.80q, which may be deleted: erase those first, "+
+				"or pass reserve to erase only what has been written to it, and what a delete of it would hide", s.Collection, s.ID, by.Collection, by.ID)
 		}
-		table = sources[max(0, slices.IndexFunc(sources, func(t *schema.Table) bool {
-			key := wire.Key{Table: t.Slot, ID: s.ID}
-			return s.Record(t.Slot, s.ID) != nil || s.IsErased(key) || s.Departure(key).To != ""
-		}))]
 	}
 	if table.Part != nil {
-		return wire.Key{}, model.Refused.With("%s are parts of other records: erase one of those", s.Collection)
-	} else if len(s.ID) > lens.MaxIDBytes {
-		return wire.Key{}, model.BadRequest.With("an id has at most %d bytes", lens.MaxIDBytes)
+		return Doomed{}, model.Refused.With("%s are parts of other records: erase one of those", s.Collection)
+	} else if len(id) > lens.MaxIDBytes {
+		return Doomed{}, model.BadRequest.With("an id has at most %d bytes", lens.MaxIDBytes)
 	}
-	return wire.Key{Table: table.Slot, ID: s.ID}, nil
+	doomed := Doomed{Record: wire.Key{Table: table.Slot, ID: id}}
+	// The list of erasures names a table as it began, whichever side of a partition had the record.
+	if !s.t.HidesIn(s.Version, table.Slot) || s.Reserve && s.Version == table.Slot.Version() {
+		return doomed, nil
+	} else if sibling := s.t.Sibling(s.Version, table, id, s); sibling != "" {
+		return Doomed{}, model.NoRecord.With("%.80q is not in %s, but in %s", s.ID, s.Collection, sibling)
+	} else if s.Record(table.Slot, id) == nil && !s.IsErased(doomed.Record) {
+		doomed.Onward = s.Departure(doomed.Record).To
+	}
+	return doomed, nil
 })
 
-// referrer names a collection whose records would go on implying the entity that is to be erased, unless the asker accepts that.
-func (s *scene) referrer() string {
-	if s.EvenIfImplied {
-		return ""
+// referrer returns a record that would go on implying the entity that is to be erased, unless the asker accepts that.
+func (s *scene) referrer() (_ lens.Name, found bool) {
+	if s.Reserve {
+		return lens.Name{}, false
 	}
 	return s.t.Referrer(s.Version, s.Collection, s.ID, s)
 }
 
-func (s *scene) storedAs() (wire.Key, *model.Problem) {
-	tables := []*schema.Table{s.table}
-	if s.table == nil {
-		tables = s.t.Catalog().Version(s.Version).Sources(s.Collection)
-		if tables[0].Source.Kind == schema.Items {
-			return wire.Key{}, model.Refused.With("%s are items of other records: move one of those", s.Collection)
-		} else if row, problem := s.row(); problem == nil {
-			return wire.Key{Table: row.Table.Slot, ID: row.Record}, nil
+// sourceOfRow returns the table and the id of the record that a row of a composite is, was or would be.
+//
+// Suppose that an email and a call have the id "a", and that the email is erased or moves. The call then shows as "a". So that to
+// repeat the request does not take the call too, the asker must then say which is meant: "a@emails" or "a@calls".
+func (s *scene) sourceOfRow(verb string) (*schema.Table, string, *model.Problem) {
+	sources := s.t.Catalog().Version(s.Version).Sources(s.Collection)
+	if sources[0].Source.Kind == schema.Items {
+		return nil, "", model.Refused.With("%s are items of other records: %s one of those", s.Collection, verb)
+	}
+	mark := func(t *schema.Table) string { return "@" + strings.TrimPrefix(t.Name, s.Collection+".") }
+	had := func(t *schema.Table, id string) bool {
+		key := wire.Key{Table: t.Slot, ID: id}
+		return s.Record(t.Slot, id) != nil || s.IsErased(key) || s.Departure(key).To != ""
+	}
+	holders := slices.DeleteFunc(slices.Clone(sources), func(t *schema.Table) bool { return !had(t, s.ID) })
+	holders = slices.CompactFunc(holders, func(a, b *schema.Table) bool { return a.Slot == b.Slot })
+	if len(holders) > 1 && slices.ContainsFunc(holders, func(t *schema.Table) bool { return s.Record(t.Slot, s.ID) == nil }) {
+		return nil, "", model.Refused.With("several %s have had the id %.80q, and one has been erased or has moved: name the one that you mean, as in %.200q or %.200q",
+			s.Collection, s.ID, s.ID+mark(holders[0]), s.ID+mark(holders[1]))
+	} else if row, problem := s.row(); problem == nil {
+		return row.Table, row.Record, nil
+	} else if len(holders) > 0 {
+		return holders[0], s.ID, nil
+	}
+	for _, t := range sources {
+		if id, marked := strings.CutSuffix(s.ID, mark(t)); marked && t.Source.Kind == schema.Union && had(t, id) {
+			return t, id, nil
 		}
 	}
-	for _, table := range tables {
-		key, record := wire.Key{Table: table.Slot, ID: s.ID}, s.Record(table.Slot, s.ID)
-		if record == nil && s.Departure(key).To != "" || s.t.Visible(s.Version, table.Identity(), s.ID, record, s) {
+	return sources[0], s.ID, nil
+}
+
+// storedAs returns the key of the record that is to move.
+func (s *scene) storedAs() (wire.Key, *model.Problem) {
+	table, id := s.table, s.ID
+	if table == nil {
+		var problem *model.Problem
+		if table, id, problem = s.sourceOfRow("move"); problem != nil {
+			return wire.Key{}, problem
+		} else if others := s.t.LeftBehind(s.Version, s.Collection); others != "" {
+			return wire.Key{}, model.Refused.With("%s are made from the %s that refer to them, and would go on showing here: move those", s.Collection, others)
+		}
+	}
+	key, record := wire.Key{Table: table.Slot, ID: id}, s.Record(table.Slot, id)
+	if table.Part != nil {
+		return wire.Key{}, model.Refused.With("%s are parts of other records: move one of those", s.Collection)
+	} else if record == nil && s.Departure(key).To != "" || s.t.Visible(s.Version, table.Identity(), id, record, s) {
+		return key, nil
+	} else if s.table == nil {
+		if _, problem := s.row(); problem == nil { // an entity that is only implied
 			return key, nil
 		}
 	}
-	s.table = tables[0]
-	return wire.Key{}, s.noRecord(s.Record(s.table.Slot, s.ID))
+	s.table = table
+	return wire.Key{}, s.noRecord(record)
 }
 
 func (s *scene) document(id string, record *lens.Record) (model.Document, []lens.Untranslated) {

@@ -147,6 +147,19 @@ func (v *View) ErasedAfter(position uint64) bool {
 	return false
 }
 
+// ErasedSince reports whether the space has announced the erasure of a record after a position.
+func (v *View) ErasedSince(record wire.Key, position uint64) bool {
+	if !v.IsErased(record) {
+		return false
+	}
+	for e := range v.eachErasure(position, v.head) {
+		if slices.ContainsFunc(e.Records, func(x ErasedRecord) bool { return x.Key == record }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (v *View) eachErasure(after, through uint64) iter.Seq[Erasure] {
 	prefix := v.erasureKey(erasureDone)
 	return func(yield func(Erasure) bool) {

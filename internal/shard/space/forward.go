@@ -413,7 +413,7 @@ func (d *decision) orphans(version *schema.Version) (reason string) {
 				continue
 			}
 			// A new child of two parents goes with one of them, as it would have if it had come before the move.
-			if exists && d.isLate() || d.hasLeft(parent) {
+			if exists && d.isLate() && !d.keepsItsPlace(table, op, ref) || d.hasLeft(parent) {
 				return fmt.Sprintf("%s %.60q cannot belong to %.60q, since a move has left them in different spaces", table.Name, op.ID, parent.ID)
 			}
 		}
@@ -430,6 +430,20 @@ func (d *decision) keepsFetched() bool {
 	return slices.ContainsFunc(d.edit.Ops, func(op lens.Op) bool {
 		return slices.ContainsFunc(op.Sets, writesArray) && len(d.space.address(recordOf(&op))) > 0
 	})
+}
+
+// keepsItsPlace reports whether an op that changes a reference takes its record from no parent that is here, and leaves
+// it with one that is. The move would have brought it here even if the op had come first.
+func (d *decision) keepsItsPlace(table *schema.Table, op *lens.Op, changed schema.Ref) bool {
+	s := d.space
+	return !s.has(wire.Key{Table: changed.Table, ID: s.Parent(op.Table, op.ID, changed.Slot)}) &&
+		slices.ContainsFunc(table.Parents(), func(link schema.Link) bool {
+			id := parentIn(op, link.Slot)
+			if !slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Slot == link.Slot }) {
+				id = s.Parent(op.Table, op.ID, link.Slot)
+			}
+			return s.has(wire.Key{Table: link.Table, ID: id})
+		})
 }
 
 // hasLeft reports whether a record that is not here has moved away, or is being created elsewhere by the edit just diverted.

@@ -31,6 +31,11 @@ func TestACreateTakesNoRecordThatItsCollectionHides(t *testing.T) {
 	send("", van, 2, y.head(), op("update", "alarms", "a", value)) // it has heard the verdict by now
 	send("", van, 2, 0, op("create", "alarms", "a", value))
 
+	send("", office, 2, 0, op("create", "alarms", "gone", nil))
+	send("", office, 2, 0, op("delete", "alarms", "gone", nil))
+	send(lens.IDTaken, van, 2, 0, op("create", "tags", "gone", value))
+	send(lens.RecordMissing, van, 2, 0, op("restore", "tags", "gone", nil))
+
 	send("", office, 3, 0, op("create", "tags", "t", nil))
 	shown := y.head()
 	send("", office, 3, shown, op("update", "tags", "t", map[string]any{"private": true}))

@@ -100,3 +100,16 @@ func TestAMoveDeletesNothingThatTheDeleterStillShows(t *testing.T) {
 		t.Error("version 1 has lost the reading")
 	}
 }
+
+// Had the edit come before the move, it would have been applied, and the reading would then have gone with its job.
+func TestALateEditMayChangeTheParentThatStayed(t *testing.T) {
+	y := startWithAReading(t)
+	y.gets("", office, crew, y.edit(crew, op("create", "sites", "other", nil)))
+	changesSite := y.edit(crew, reading("update", map[string]any{"site": "other", "note": "Leak"}))
+	leavesJob := y.edit(crew, reading("update", map[string]any{"site": "s", "job": nil}))
+	y.tour("wrong", crew, otherCrew)
+	if y.gets("", van, crew, changesSite); y.readingIn(otherCrew)["note"] != "Leak" {
+		t.Errorf("the reading is %v", y.readingIn(otherCrew))
+	}
+	y.gets(lens.RecordMissing, van, crew, leavesJob)
+}

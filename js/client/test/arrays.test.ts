@@ -119,6 +119,27 @@ test("a create of a live record does not write the values that it leaves as they
   expect(old.jobs.get("j")).toMatchObject({ status: "open", state: "unsure" });
 });
 
+test("nor does it undo a colleague's change to a field that has no lens", async () => {
+  const { v2, old, now, sync, another } = await pair(
+    "{create: jobs, fields: {title: string, site: string, due: date}}",
+    "{add: jobs.note, type: string}",
+  );
+  await old.jobs.create({ id: "j", site: "Leeds" });
+  await sync();
+  v2.disconnect();
+  await now.jobs.create({ ...now.jobs.get("j"), title: "Valve" });
+  await (
+    await old.jobs.update("j", { site: "York", due: "2027-03-01" })
+  ).verdict;
+  v2.connect();
+  await sync();
+  const fresh = await another(1);
+  await fresh.synced();
+  for (const { jobs } of [old, now, fresh.space(SPACE)])
+    expect(jobs.get("j")).toMatchObject({ title: "Valve", site: "York", due: "2027-03-01" });
+  expect(v2.conflicts).toEqual([]);
+});
+
 test("a deleted entity is back once a later write refers to it, and can be written", async () => {
   const { old, now, sync } = await pair(
     "{create: orders, fields: {customer: string, item: string}}",

@@ -378,3 +378,58 @@ test("a copy of a device that holds an edit which a restore lost applies nothing
   expect(await (await twin.db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
   expect(await restored.log(SPACE)).toHaveLength(3);
 });
+
+test("a pending write to an entity that a restore has lost still shows, and the next adds to it", async () => {
+  const [dir, backup, storage] = [scratchDir(), scratchDir(), memory()];
+  const write = (version: number, steps: string) =>
+    writeFileSync(join(dir, `${version}.yaml`), `{version: ${version}, steps: [${steps}]}`);
+  write(1, "{create: orders, fields: {customer: string}}");
+  write(
+    2,
+    `{extract: orders, key: customer, into: customers, reference: customer_id},
+     {add: customers.points, type: int, default: 0, merge: sum}`,
+  );
+  const [former, restored] = await Promise.all([startCluster("--migrations", dir), startCluster()]);
+  for (const { stop } of [former, restored]) onTestFinished(stop);
+  write(3, "{add: orders.note, type: string}");
+  const open = async (version: number, url: string, own = storage) => {
+    const { db } = await launch(version, { schema: generate(version, dir), url, storage: own });
+    return { db, space: db.space(SPACE) };
+  };
+  const boStorage = memory();
+  let bo = await open(2, former.url, boStorage);
+  await bo.space.orders.create({ id: "a", customer_id: "Wile" });
+  await bo.db.synced();
+  await shapeshift("backup", backup, "--url", former.url);
+  await bo.space.customers.update("Wile", { points: 20 });
+  await bo.space.orders.create({ id: "lost" });
+  await bo.db.synced();
+  await bo.db.close();
+
+  // An edit of a version that is not published holds up Ana's queue, so her download comes before any verdict.
+  let ana = await open(2, former.url);
+  await ana.db.synced();
+  await ana.db.close();
+  ana = await open(3, former.url);
+  await ana.space.orders.update("a", { note: "urgent" });
+  await ana.db.close();
+  ana = await open(2, former.url);
+  await ana.space.customers.update("Wile", { points: 25 });
+  await ana.db.close();
+  await shapeshift("restore", backup, "--url", restored.url);
+  ana = await open(2, restored.url);
+  await until(ana.db, () => !ana.space.orders.get("lost"));
+  expect(ana.space.customers.get("Wile")).toMatchObject({ points: 25 });
+  await ana.space.customers.update("Wile", { points: 30 });
+
+  await restored.migrate("publish", join(dir, "3.yaml"));
+  ana.db.connect();
+  await ana.db.synced();
+  bo = await open(2, restored.url, boStorage);
+  await bo.db.synced();
+  await bo.db.resend();
+  await bo.db.synced();
+  for (const edit of ana.db.rejected) await edit.retry();
+  await ana.db.synced();
+  expect(ana.space.customers.get("Wile")).toMatchObject({ points: 30 });
+});

@@ -93,10 +93,8 @@ function implied(space: Documents, source: Shape, id: string, by: StoredRecord, 
     isLater(Math.floor(by.born / MAX_OPS)) ||
     isLater(by.arrived) ||
     by.cells.some((cell) => isLater(cell.position) && space.marks(cell.slot, slot));
-  return (
-    shows &&
-    space.documentOf(source, id, { born: born || 1, deleted: false, cells: born ? cells : [] })
-  );
+  // Even a missing one may have pending writes, on which the next would be based.
+  return shows && space.documentOf(source, id, { born: born || 1, deleted: false, cells });
 }
 
 /** Returns the records of a composite by id. One whose id is taken adds its place: "7@relations". */

@@ -3,6 +3,7 @@ import { MAX_SLOTS, type Era, type Field, type Slot, type Value, type Version } 
 import { compileComposites } from "./composite.js";
 import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
+import { isFill } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, LONG_CHAIN, prune, pruneEnd } from "./fold.js";
 import { at } from "./itemwise.js";
@@ -160,7 +161,9 @@ export class Translator {
     return ops.map((op) => {
       const follows = repeated(op);
       if (ticket && !follows[0]) follows.push([ticket, 0, false]);
-      return follows[0] ? { ...op, follows } : { ...withoutBases(op, adds), follows };
+      return follows[0]
+        ? { ...op, follows }
+        : { ...withoutBases(op, (set) => adds(set) && !fills(op, set)), follows };
     });
   }
 
@@ -175,7 +178,10 @@ export class Translator {
     const mayRebase = (op: Op, slot: Slot) =>
       hasPieces(this.nodes.get(slot)!) && followsPending(op);
     return ops.map((op) =>
-      withoutBases(op, ({ slot }) => this.isBare(slot) && !mayRebase(op, slot)),
+      withoutBases(
+        op,
+        (set) => this.isBare(set.slot) && !mayRebase(op, set.slot) && !fills(op, set),
+      ),
     );
   }
 
@@ -185,7 +191,9 @@ export class Translator {
    */
   lighten(ops: readonly Op[]): Op[] {
     const clears = ({ value }: SlotValue) => value === null || value === "" || equal(value, []);
-    return ops.map((op) => withoutBases(op, (set) => clears(set) || this.isBare(set.slot)));
+    return ops.map((op) =>
+      withoutBases(op, (set) => (clears(set) || this.isBare(set.slot)) && !fills(op, set)),
+    );
   }
 
   /** Returns the tables of a version, parents before their children. */
@@ -453,3 +461,6 @@ export class Translator {
 function best(first: Shape | undefined, score: (shape: Shape) => number): Shape | undefined {
   return first?.siblings.reduce((a, b) => (score(b) > score(a) ? b : a));
 }
+
+/** Only its base says that a set is a fill, and without that it would overwrite a record that exists. */
+const fills = (op: Op, set: SlotValue) => op.kind === CREATE && isFill(set);
