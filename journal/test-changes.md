@@ -316,9 +316,9 @@ Each failed once, with a load of about 140 on 32 cores, because it took for gran
 | `TestLargeRecordsOfSeveralSpacesReachANewDevice` | That a node is never silent for three seconds, after which a device connects again | The device waits as long as the test does. It must still need only one connection |
 ## The changes for parts that hold a separator
 Nobody but their author has checked these yet. They go with [this fix](bugs/whole-write-recuts-parts.md).
-| Change | Why |
-|---|---|
 | The vector "an overwritten part lives on in its neighbour" has other values | It relied on the wrong cut. It keeps the same four cells, and its old start is now a story of its own |
 | The vector "a write does not continue a cell that a later one has read" writes `Ann/x` | It relied on the wrong cut too. It still fails if that condition is taken out |
 | Law 9 lets a write on top of a pending edit differ from a plain one beyond a split whose parts were odd, or beyond any split if the lens's functions are hashes | The write on top keeps such parts, and a plain one does so only if a part's own cell holds the separator |
 | The reference and the oracle of the first audit recut and track a whole | They follow section 8.4 of the specification |
+Nobody else has checked these changes yet. The model of the fold in `model/lens/model_test.go`, and the reference, now remember the inputs of an untranslated value, as the specification does. The reference, the first audit's model and the SDK's random scripts
+drop a second delete of a list's item. The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) waited for that edit to stop showing. The edit now goes on showing, so the test that replaces it waits for the download, and demands the same sum.

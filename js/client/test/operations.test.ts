@@ -418,7 +418,7 @@ test("a pending write to an entity that a restore has lost still shows, and the 
   await ana.db.close();
   await shapeshift("restore", backup, "--url", restored.url);
   ana = await open(2, restored.url);
-  await until(ana.db, () => !ana.space.orders.get("lost"));
+  await new Promise<void>((gone) => ana.space.orders.watchOne("lost", (order) => order || gone()));
   expect(ana.space.customers.get("Wile")).toMatchObject({ points: 25 });
   await ana.space.customers.update("Wile", { points: 30 });
 
