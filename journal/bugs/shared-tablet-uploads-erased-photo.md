@@ -2,10 +2,10 @@
 
 **How it showed.** Ana attached a photo to a customer offline, and signed out. The customer was erased. Bo signed in on the same tablet and synced, which took the values out of Ana's pending edit. When Ana signed in again, her edit was rejected, but her photo was uploaded. The server served it, and the tablet still had it after a restart. Without Bo's sync, both dropped the photo within about a second.
 
-**Cause.** Not confirmed. The edit no longer names the file when it reaches the server, and the reminder to upload the file seems to outlive the erasure.
+**Cause.** The server learns that a file belongs to an erased record from the late edit that names it. A device that heard of the erasure first took the reference out of that edit, but left its upload, which the server then took for any other.
 
-**Fix.** None yet.
+**Fix.** An upload counts the edits that have named it. When an erasure of a record or of a field takes the file out of the last of those, the upload goes in the same transaction, and the device's copy follows. A file that another edit has named is still sent.
 
-**Test.** `lab/bugs/shared-tablet-uploads-erased-photo.test.js`, which is expected to fail.
+**Test.** "a photo for an erased record is not sent, though a colleague hears of the erasure first" in `js/client/test/files.test.ts`.
 
-**Cost.** None.
+**Cost.** An upload's row has one more field. One that an older SDK wrote lacks it, and is sent as before.

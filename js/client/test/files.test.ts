@@ -203,6 +203,30 @@ test("signing out hides a user's files, and removes only those that the server h
     expect(readFileSync(join(dir, name)).includes("a secret that was sent")).toBe(false);
 });
 
+test("a photo for an erased record is not sent, though a colleague hears of the erasure first", async () => {
+  const spaces = [newSpace()];
+  const { db, jobs } = await device("ana", 1, { spaces });
+  for (const id of ["gone", "kept"]) await jobs.create({ id });
+  await db.synced();
+  db.disconnect();
+  const [only, shared] = [await db.files.add(photo(1000)), await db.files.add(photo(1000))];
+  await jobs.update("kept", { photo: shared });
+  await jobs.update("gone", { photo: shared });
+  await jobs.update("gone", { photo: only });
+  const admin = await shapeshift("token", "--key", key, "--subject", "ops", "--admin");
+  const flags = ["--version", "1", "--url", cluster.url, "--token", admin];
+  await shapeshift("erase", "record", spaces[0], "jobs", "gone", ...flags);
+  await db.signOut();
+  db.setToken(tokens.bo);
+  db.connect();
+  await db.synced();
+  db.disconnect();
+  await db.signOut();
+  db.setToken(tokens.ana);
+  expect((await db.files.uploads()).map(({ ref }) => ref)).toEqual([shared]);
+  await vi.waitFor(async () => expect((await statusOf(db, only)).state).toBe("remote"), PATIENTLY);
+});
+
 test("a photo crosses a link that keeps dropping, both ways, through every node", async () => {
   // No connection can carry a third of the photo.
   const flapping = "{kbit: 2000, round_trip: 20ms, up: 1s, down: 50ms, regular: true}";

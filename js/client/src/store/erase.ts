@@ -7,7 +7,8 @@ import { MAX_ERASED_KEYS, type Erased } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
-import { noteErasure, SENT } from "./layout.js";
+import { noteErasure, SENT, UPLOADS, type WrittenEdit } from "./layout.js";
+import { filesIn } from "./queue.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** An op that ends with this position is for an id that has outlived the erased record. */
@@ -64,6 +65,21 @@ export function noteErased(tx: Transaction, { space, keys, since }: Erased): voi
   }
 }
 
+/** Drops each unsent file that no edit needs once a queued one has only some ops left. The server could not tell whose it was. */
+function dropUploads(tx: Transaction, edit: WrittenEdit, editKey: string, left: readonly Op[]) {
+  const stay = filesIn(left);
+  for (const [hash] of filesIn(edit.ops)) {
+    const key = `${edit.space} ${hash} ${edit.user}`;
+    const upload = tx.get(UPLOADS, key);
+    if (stay.has(hash) || !upload?.named || editKey < upload.named[0]) continue;
+    const [first, count] = upload.named;
+    tx.put(UPLOADS, key, count > 1 ? { ...upload, named: [first, count - 1] } : undefined);
+    for (const [id, copy] of count > 1 ? [] : tx.all(FILES))
+      if (copy.hash === hash && copy.spaces.length === 0)
+        tx.put(FILES, id, { ...copy, spaces: [""] });
+  }
+}
+
 /** Carries out the erasures that this transaction has heard of, once all else is in its place. */
 export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): void {
   for (const [space, { ops }] of tx.all(ERASING)) {
@@ -82,16 +98,21 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
     const onlyPlaces = ({ sets }: Op) => sets.length === 1 && orderSlots().has(sets[0].slot);
     const redact = (ops: readonly Op[], goes: (op: Op) => boolean) =>
       ops.map((op) => ({ ...op, sets: goes(op) && !onlyPlaces(op) ? [] : op.sets.filter(stays) }));
-    const change = <T extends { space: string }>(bucket: Bucket<T>, to: (row: T) => T | void) => {
+    const change = <T extends { space: string }>(
+      bucket: Bucket<T>,
+      to: (row: T, key: string) => T | void,
+    ) => {
       for (const [key, row] of tx.all(bucket))
-        if (row.space === space) tx.put(bucket, key, to(row)!);
+        if (row.space === space) tx.put(bucket, key, to(row, key)!);
     };
 
-    change(QUEUE, (edit) => {
+    change(QUEUE, (edit, key) => {
       // If its author had seen nothing, the server gives an edit to whichever record has the id.
       const goes = (op: Op) => wasErased(op, edit.seen) && !(edit.seen === 0 && isInUse(op));
       const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
-      return { ...edit, ops: redact(edit.ops, goes), ...(erased.length > 0 && { erased }) };
+      const ops = redact(edit.ops, goes);
+      dropUploads(tx, edit, key, ops);
+      return { ...edit, ops, ...(erased.length > 0 && { erased }) };
     });
     change(REJECTED, (edit) => {
       const ops = redact(edit.ops, (op) => wasErased(op, edit.seen));

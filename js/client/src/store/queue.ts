@@ -12,7 +12,7 @@ import { hashText } from "./chunk.js";
 import { noteErasure } from "./layout.js";
 import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
 import { LAUNCHES, UPLOADS } from "./layout.js";
-import type { Grounds, QueuedEdit, StoredRejection, Trace, WrittenEdit } from "./layout.js";
+import type { Grounds, QueuedEdit, StoredRejection, Trace, Upload, WrittenEdit } from "./layout.js";
 import type { Readable, Transaction } from "./rows.js";
 
 /** How many dismissed rejections are remembered. */
@@ -27,9 +27,11 @@ export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   const { space, user } = edit;
   for (const [hash, ref] of filesIn(edit.ops)) {
     const key = `${space} ${hash} ${user}`;
-    const repeats =
-      (tx.get(UPLOADS, key)?.repeats ?? !tx.get(UPLOADS, key)) && isNamed(tx, edit, hash);
-    tx.put(UPLOADS, key, { ref, space, user, edit: numbered(edits), repeats });
+    const known = tx.get(UPLOADS, key);
+    const repeats = (known?.repeats ?? !known) && isNamed(tx, edit, hash);
+    const [first, count = 0] = known ? (known.named ?? []) : [numbered(edits)];
+    const upload: Upload = { ref, space, user, edit: numbered(edits), repeats };
+    tx.put(UPLOADS, key, first ? { ...upload, named: [first, count + 1] } : upload);
   }
   return numbered(edits);
 }
