@@ -2,10 +2,10 @@
 
 **How it showed.** Version 2 removed `customers.birthday`, and version 3 dropped `customers`. With the first two retired, `shapeshift erase field customers --version 2` said that `customers` was erased. The names went, but the birthdays stayed in the log and in an export at version 1. The same happened to a field that was added after the named version, and to a field of an object. If fields have been both added and removed, no one version names them all.
 
-**Cause.** Not yet known.
+**Cause.** The command turned the path into slots by the fields of the named version alone.
 
-**Fix.** None yet.
+**Fix.** It now follows the collection, the list or the object from that version to its parents and children, through renames, and takes the fields and lists that it has in each. It stops where the thing is removed, so a later one of the same name is safe. A field that the named version shows somewhere else is left alone. If a version in use shows any of the rest, the erasure is refused as usual.
 
-**Test.** `lab/bugs/erased-collection-keeps-other-fields.test.js`, which is expected to fail.
+**Test.** `TestWhatAnErasureOfFieldsNames` in `model/schema/migration`.
 
-**Cost.** None.
+**Cost.** An object or a collection cannot be erased as a whole while a version in use shows a field that once belonged to it. Its other fields can be named one by one.

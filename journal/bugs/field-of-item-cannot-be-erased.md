@@ -2,10 +2,10 @@
 
 **How it showed.** `photos.caption`, a field of an extracted array, was removed, and the versions that showed it were retired. `shapeshift erase field photos.caption --version 2` answered that version 2 has no such field, and so did `jobs.photos.caption` at version 1. A field of a union gets the same answer. That one can be erased under the names of its sources, such as `contacts.calls.who`, but neither the error nor the page on erasure says so.
 
-**Cause.** Not yet known.
+**Cause.** A field of a union or of an entity was looked for only under the name of its source. A field of an array's items has no slot: the array is one value, and an erasure removes whole values.
 
-**Fix.** None yet.
+**Fix.** None yet. That is for a field of an array's items; one of a union or of an entity can now be named as an app knows it. For items, the command now says that the array can be erased only as a whole, and so does the page on erasure. To do more, the server and both clients would have to rewrite every stored value of the array and every base, which is a difference from a value. A removal's lens also remembers the field in a slot of its own, and an item's id may be derived from the very content that would go. We worked that out from the code, and did not build it.
 
-**Test.** `lab/bugs/field-of-item-cannot-be-erased.test.js`, which is expected to fail.
+**Test.** `lab/bugs/field-of-item-cannot-be-erased.test.js`, which is expected to fail. `TestWhatAnErasureOfFieldsNames` and `TestAnErasureSaysThatAFieldIsInsideAnArray` in `model/schema/migration` show the parts that are fixed.
 
 **Cost.** None.

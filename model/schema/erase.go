@@ -11,11 +11,106 @@ import (
 func (c *Catalog) Erased() []Slot { return slices.Clip(c.erased) }
 
 // SlotsOf returns the slots that can hold the values of a field, which version n has at a path such as
-// "inspections.phone". A path can also name an object, a list or a collection, and so all of its fields.
+// "inspections.phone". A path can also name an object, a list or a collection, and so all the fields that it has in any
+// version, but for those which version n shows somewhere else.
 //
 // Lenses carry a value from slot to slot. If address was split into street and city, an old address cell holds a
 // city too. So the result has every slot that any chain of lenses ties to the field's own.
 func (c *Catalog) SlotsOf(n uint32, path string) (slots []Slot) {
+	var elsewhere, inOtherVersions []Slot
+	v := c.Version(n)
+	for i := range v.Tables {
+		table := &v.Tables[i]
+		within, isNamed := table.within(path)
+		for _, field := range table.Fields {
+			if isNamed && (field.Path+"." == within || strings.HasPrefix(field.Path, within) && !c.arranges(field.Slot)) {
+				slots = append(slots, field.Slot)
+			} else {
+				elsewhere = append(elsewhere, field.Slot)
+			}
+		}
+		if isNamed && v.hasBelow(table, within) {
+			inOtherVersions = append(inOtherVersions, c.fieldsEver(v, nil, table, within)...)
+		}
+	}
+	slots = c.tiedTo(slots...)
+	for _, slot := range inOtherVersions {
+		if slices.Contains(slots, slot) || c.arranges(slot) {
+			continue
+		} else if tied := c.tiedTo(slot); !slices.ContainsFunc(tied, func(s Slot) bool { return slices.Contains(elsewhere, s) }) {
+			slots = append(slots, tied...)
+		}
+	}
+	return slots
+}
+
+// within returns the part of a path that follows the name of t, with a dot at its end, or "" if the path names all of t.
+// A field of a union or of an entity can be named as an app knows it, or under one source.
+func (t *Table) within(path string) (rest string, isNamed bool) {
+	if strings.HasPrefix(t.Name+".", path+".") {
+		return "", true
+	} else if rest, isNamed = strings.CutPrefix(path+".", t.Name+"."); isNamed || t.Source == nil || t.Source.Kind == Items {
+		return rest, isNamed
+	}
+	return strings.CutPrefix(path+".", t.Source.Collection+".")
+}
+
+// hasBelow reports whether a prefix is empty, or begins the path of a field or a list of t.
+func (v *Version) hasBelow(t *Table, prefix string) bool {
+	return prefix == "" || slices.ContainsFunc(t.Fields, func(f Field) bool { return strings.HasPrefix(f.Path, prefix) }) ||
+		slices.ContainsFunc(v.ListsOf(t), func(list *Table) bool { return strings.HasPrefix(list.List.Path, prefix) })
+}
+
+// fieldsBelow returns the slots of the fields of t whose paths have a prefix, with those of such lists.
+func (v *Version) fieldsBelow(t *Table, prefix string) (slots []Slot) {
+	for _, field := range t.Fields {
+		if strings.HasPrefix(field.Path, prefix) {
+			slots = append(slots, field.Slot)
+		}
+	}
+	for _, list := range v.ListsOf(t) {
+		if strings.HasPrefix(list.List.Path, prefix) {
+			slots = append(slots, v.fieldsBelow(list, "")...)
+		}
+	}
+	return slots
+}
+
+// fieldsEver returns the fields of a table, or of its object at a prefix, in v and in each version to which it can be
+// followed without going back to from. It follows an object that is renamed, and stops where the object is removed.
+func (c *Catalog) fieldsEver(v, from *Version, t *Table, prefix string) []Slot {
+	slots := v.fieldsBelow(t, prefix)
+	for _, next := range c.Versions() {
+		if next.Parent != v.Number && next.Number != v.Parent || from != nil && next.Number == from.Number {
+			continue
+		}
+		same := next.TableBySlot(t.Identity())
+		if same == nil || same.Identity() != t.Identity() {
+			continue
+		} else if next.hasBelow(same, prefix) {
+			slots = append(slots, c.fieldsEver(next, v, same, prefix)...)
+		} else if renamed := c.renamed(t, same, prefix); renamed != "" && !v.hasBelow(t, renamed) {
+			slots = append(slots, c.fieldsEver(next, v, same, renamed)...)
+		}
+	}
+	return slots
+}
+
+// renamed returns the prefix under which another version's table shows a field that t has under a prefix, or "".
+func (c *Catalog) renamed(t, other *Table, prefix string) string {
+	for _, field := range t.Fields {
+		rest, inside := strings.CutPrefix(field.Path, prefix)
+		for i := 0; inside && i < len(other.Fields); i++ {
+			if outer, ok := strings.CutSuffix(other.Fields[i].Path, "."+rest); ok && slices.Contains(c.tiedTo(field.Slot), other.Fields[i].Slot) {
+				return outer + "."
+			}
+		}
+	}
+	return ""
+}
+
+// tiedTo returns some slots, and all that lenses tie to them, each once.
+func (c *Catalog) tiedTo(first ...Slot) (slots []Slot) {
 	add := func(more ...Slot) {
 		for _, slot := range more {
 			if !slices.Contains(slots, slot) {
@@ -23,13 +118,7 @@ func (c *Catalog) SlotsOf(n uint32, path string) (slots []Slot) {
 			}
 		}
 	}
-	for _, table := range c.Version(n).Tables {
-		for _, field := range table.Fields {
-			if full := table.Name + "." + field.Path; full == path || strings.HasPrefix(full, path+".") && !c.arranges(field.Slot) {
-				add(field.Slot)
-			}
-		}
-	}
+	add(first...)
 	for i := 0; i < len(slots); i++ {
 		for _, v := range c.Versions() {
 			for _, lens := range v.Lenses {
@@ -40,6 +129,22 @@ func (c *Catalog) SlotsOf(n uint32, path string) (slots []Slot) {
 		}
 	}
 	return slots
+}
+
+// Around returns the name of the array or the map inside which a path lies at version n, or "".
+func (c *Catalog) Around(n uint32, path string) string {
+	for _, table := range c.Version(n).Tables {
+		for _, field := range table.Fields {
+			name := table.Collection() + "." + field.Path
+			if table.Source != nil && table.Source.Kind == Items {
+				name = table.Collection()
+			}
+			if strings.HasPrefix(path, name+".") && c.Slot(field.Slot).Type.Of != nil {
+				return name
+			}
+		}
+	}
+	return ""
 }
 
 // arranges reports whether any version links or orders records by a slot.

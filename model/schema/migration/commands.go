@@ -136,7 +136,9 @@ func Erase(c *schema.Catalog, n uint32, path string) (e schema.Entry, changed bo
 		return e, false, fmt.Errorf("version %d is not published", n)
 	}
 	slots := c.SlotsOf(n, path)
-	if len(slots) == 0 {
+	if whole := c.Around(n, path); len(slots) == 0 && whole != "" {
+		return e, false, fmt.Errorf("%.80q is inside %s, which is stored as one value, and so can be erased only as a whole", path, whole)
+	} else if len(slots) == 0 {
 		return e, false, fmt.Errorf("version %d has no field %.80q: name it with its collection, as in inspections.phone", n, path)
 	}
 	if slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool { return slices.Contains(c.Erased(), slot) }); len(slots) == 0 {

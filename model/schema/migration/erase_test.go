@@ -1,0 +1,57 @@
+package migration_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+func TestWhatAnErasureOfFieldsNames(t *testing.T) {
+	objects := []string{
+		`{create: c, fields: {name: string, home: {type: object, fields: {city: string, old: string, note: string}}}}`,
+		`{remove: c.home.old}, {rename: c.home.note, to: note}`, `{rename: c.home, to: site}`, `{add: c.site.new, type: string}`,
+		`{remove: c.site}`, `{add: c.site, type: object, fields: {other: string}}`,
+	}
+	collections := []string{
+		`{create: c, fields: {name: string, old: string, pets: {type: list, of: {kind: string}}}}, {create: jobs, fields: {title: string}}`,
+		`{remove: c.old}, {remove: c.pets}`, `{rename: c, to: people}, {add: people.new, type: string}`,
+		`{drop: people}`, `{create: c, fields: {other: string}}`,
+	}
+	union := []string{`{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`}
+	entity := []string{
+		`{create: orders, fields: {customer: string}}`,
+		`{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}`,
+	}
+	for _, c := range []struct {
+		versions   []string
+		path, want string
+	}{
+		{objects, "c.home", "city new old"},
+		{objects, "c.home.city", "city"},
+		{collections, "c", "kind name new old"},
+		{union, "contacts.who", "who who"},
+		{union, "contacts.calls.who", "who"},
+		{entity, "customers.note", "note"},
+	} {
+		catalog, got := publishSteps(t, c.versions...), []string{}
+		for _, slot := range catalog.SlotsOf(2, c.path) {
+			name := catalog.Slot(slot).Name
+			got = append(got, name[strings.LastIndex(name, ".")+1:])
+		}
+		if slices.Sort(got); strings.Join(got, " ") != c.want {
+			t.Errorf("%s names %v, and should name %s", c.path, got, c.want)
+		}
+	}
+}
+
+func TestAnErasureSaysThatAFieldIsInsideAnArray(t *testing.T) {
+	catalog := publishSteps(t, `{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}`,
+		`{extract: jobs.photos, into: photos, parent: job, key: url}`, `{remove: photos.caption}`)
+	for n, path := range map[uint32]string{1: "jobs.photos.caption", 2: "photos.caption"} {
+		if _, _, err := migration.Erase(catalog, n, path); err == nil || !strings.Contains(err.Error(), "only as a whole") {
+			t.Errorf("%s: got %v", path, err)
+		}
+	}
+}
