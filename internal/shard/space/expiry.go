@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -232,7 +233,7 @@ func (e *expiry) expireRecords() bool {
 		}
 		x, indexed := e.reader.lookUp(e.spaceKeys, record)
 		begun := len(stored) > 0
-		if e.room--; (begun || indexed && x.deletedAt == position) && !e.purged(record) {
+		if e.room--; (begun || indexed && x.deletedAt == position && !e.mustStay(record)) && !e.purged(record) {
 			// Its items may take several commands. Meanwhile it cannot be restored without them.
 			e.bury(record, x.parent, indexed, reserved)
 			if !e.purge(record) {
@@ -245,6 +246,15 @@ func (e *expiry) expireRecords() bool {
 		}
 	}
 	return true
+}
+
+// mustStay reports whether to drop a deleted record could change what a composite shows. An entity's delete is all that hides it
+// from the records that refer to it, and a later one shows it again with its values. A record of a union keeps its id from a namesake.
+func (e *expiry) mustStay(record wire.Key) bool {
+	return e.reader.links.entities[record.Table] || slices.ContainsFunc(e.reader.links.unions[record.Table], func(table schema.Slot) bool {
+		_, indexed := e.reader.lookUp(e.spaceKeys, wire.Key{Table: table, ID: record.ID})
+		return indexed
+	})
 }
 
 func (e *expiry) purged(record wire.Key) bool {

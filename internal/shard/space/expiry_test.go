@@ -208,3 +208,48 @@ func TestAConflictExpiresOnlyAfterBothTimeAndEdits(t *testing.T) {
 		r.close()
 	}
 }
+
+func TestAnExpiryChangesNothingThatACompositeShows(t *testing.T) {
+	r := newRig(t, catalogOf(
+		`{create: orders, fields: {customer: string}}, {create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`,
+		`{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string},
+			{union: [calls, emails], into: contacts, by: kind}`), Config{keptDeletes: 1})
+	defer r.close()
+	seq := uint64(0)
+	write := func(version uint32, ops ...lens.NamedOp) {
+		var edit wire.Edit
+		r.view(crew, func(v *View) {
+			edit = wire.Edit{Seen: v.head, Ops: must.Get(r.translator.Load().ResolveIn(version, ops, v, false))}
+		})
+		seq++
+		run := Run{Space: crew, Seq: seq, Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+		if rejections := rejectionsIn(r.submit(office, run)); rejections != nil {
+			t.Fatal(rejections)
+		}
+	}
+	order := func(id, customer string) lens.NamedOp {
+		return op("create", "orders", id, map[string]any{"customer": customer})
+	}
+	shown := func() (all string) {
+		r.view(crew, func(v *View) {
+			for _, row := range slices.Concat(r.translator.Load().Rows(2, "customers", v), r.translator.Load().Rows(2, "contacts", v)) {
+				all += fmt.Sprintln(row.Document)
+			}
+		})
+		return all
+	}
+	write(1, order("a", "gone"), order("b", "back"), op("create", "emails", "a", nil), op("create", "calls", "a", nil))
+	write(2, op("update", "customers", "back", map[string]any{"note": "Has a dog"}))
+	write(2, op("delete", "customers", "gone", nil), op("delete", "customers", "back", nil), op("delete", "contacts", "a", nil))
+	write(1, order("c", "back"), op("create", "calls", "alone", nil), op("delete", "calls", "alone", nil))
+	write(1, order("last", ""), op("delete", "orders", "last", nil))
+	before := shown()
+	if r.runPastRetention(); shown() != before {
+		t.Errorf("they showed\n%sand now show\n%s", before, shown())
+	}
+	r.view(crew, func(v *View) {
+		if v.Record(r.catalog().Version(1).Table("calls").Slot, "alone") != nil {
+			t.Error("a record of a union has not expired, though it has no namesake")
+		}
+	})
+}

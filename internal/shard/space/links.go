@@ -25,6 +25,9 @@ type links struct {
 	below   map[schema.Slot][]ownedLink
 	// hides has the tables whose deleted records can hide others that would show if they were missing.
 	hides map[schema.Slot]bool
+	// entities has the tables that any version makes from shared values, and unions, by table, all that share a union with it.
+	entities map[schema.Slot]bool
+	unions   map[schema.Slot][]schema.Slot
 	// tables is how many all the versions have between them.
 	tables int
 	// files says that some version has a field for files.
@@ -61,7 +64,26 @@ func linksOf(catalog *schema.Catalog) *links {
 	}
 	l.tables = len(tablesOf(catalog))
 	l.findOwners(catalog)
+	l.findComposites(catalog)
 	return l
+}
+
+func (l *links) findComposites(catalog *schema.Catalog) {
+	l.entities, l.unions = map[schema.Slot]bool{}, map[schema.Slot][]schema.Slot{}
+	for _, v := range catalog.Versions() {
+		for _, table := range v.Tables {
+			if table.Source == nil {
+				continue
+			} else if table.Source.Kind == schema.Entity {
+				l.entities[table.Slot] = true
+			}
+			for _, other := range v.Sources(table.Collection()) {
+				if other.Slot != table.Slot && !slices.Contains(l.unions[table.Slot], other.Slot) {
+					l.unions[table.Slot] = append(l.unions[table.Slot], other.Slot)
+				}
+			}
+		}
+	}
 }
 
 func holdsFiles(t schema.Type) bool {
