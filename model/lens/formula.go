@@ -137,7 +137,7 @@ func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	cells, count := of.Cells, 0
 	var informed []*formula
 	for _, f := range formulas {
-		inputs := t.inputs(f, of, cells)
+		inputs := t.inputs(f, of, f.withAmendedConstants(cells))
 		if f.isInformed(inputs) {
 			informed = append(informed, f)
 		}

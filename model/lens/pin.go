@@ -81,6 +81,33 @@ func (t *Translator) withoutLapsedPin(f *formula, cells []Cell, informed []*form
 	return slices.DeleteFunc(slices.Clone(cells), isPin)
 }
 
+// withAmendedConstants returns the cells by which a condition is judged. A create that pinned it also wrote what it asked for. If an
+// amendment has since asked for something else, that counts instead, so the record stays on its side even once the pin has lapsed.
+func (f *formula) withAmendedConstants(cells []Cell) []Cell {
+	pin := len(cells) - 1
+	for pin >= 0 && (f.slot.condition == nil || cells[pin].Slot != f.Slot) {
+		pin--
+	}
+	if pin < 0 {
+		return cells
+	}
+	constants := f.Else
+	if cells[pin].Value.Decode() == true {
+		constants = f.Then
+	}
+	for i := pin - 1; i >= 0 && cells[i].Position == cells[pin].Position; i-- {
+		isFor := func(k schema.Constant) bool { return k.Slot == cells[i].Slot }
+		isAsked := func(other *formula) bool {
+			return slices.ContainsFunc(slices.Concat(other.Then, other.Else), func(k schema.Constant) bool { return isFor(k) && same(k.Value, cells[i].Value.Decode()) })
+		}
+		if at := slices.IndexFunc(constants, isFor); at >= 0 && !cells[i].contested() && !slices.ContainsFunc(f.slot.graph.formulas, isAsked) {
+			cells = slices.Clone(cells)
+			cells[i].Value, _ = value.Encode(constants[at].Value) // the catalog has checked it
+		}
+	}
+	return cells
+}
+
 // isInformed reports whether some inputs of f hold the record's id, or anything from another record.
 func (f *formula) isInformed(inputs []any) bool {
 	for i, in := range f.Inputs {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
@@ -23,7 +24,7 @@ func (s *Space) values(t *Translator, k Key, formulas int) slots {
 		if t.slot(f.Slot).Table != k.Table {
 			continue
 		}
-		own, inputs := r.foldAfter(t, k.Table, first), make([]any, len(f.Inputs))
+		own, inputs := t.asAmended(r, f).foldAfter(t, k.Table, first), make([]any, len(f.Inputs))
 		for j, in := range f.Inputs {
 			inputs[j] = s.operand(t, in, k.ID, own, i)
 			if in.From == schema.FromReferenced && inputs[j] != nil || in.From == schema.FromChildren && len(inputs[j].([]any)) > 0 {
@@ -66,6 +67,33 @@ func (s *Space) operand(t *Translator, in schema.Operand, id string, own slots, 
 		}
 	}
 	return all
+}
+
+// asAmended returns a record as a condition judges it: what a create wrote to meet the condition is what that now asks for.
+func (t *Translator) asAmended(r *record, f formula) *record {
+	pin := -1
+	for i, c := range r.cells {
+		if c.slot == f.Slot && t.conditions[f.Slot] {
+			pin = i
+		}
+	}
+	if pin < 0 {
+		return r
+	}
+	var asked []schema.Constant
+	for _, other := range t.formulas {
+		asked = slices.Concat(asked, other.Then, other.Else)
+	}
+	cells := slices.Clone(r.cells)
+	for i, c := range cells[:pin] {
+		isAsked := slices.ContainsFunc(asked, func(k schema.Constant) bool { return k.Slot == c.slot && reflect.DeepEqual(k.Value, c.value) })
+		for _, k := range map[any][]schema.Constant{true: f.Then, false: f.Else}[cells[pin].value] {
+			if k.Slot == c.slot && c.Position == cells[pin].Position && c.contested == nil && !isAsked {
+				cells[i] = &cell{Stamp: c.Stamp, slot: c.slot, value: k.Value}
+			}
+		}
+	}
+	return &record{cells: cells}
 }
 
 // foldAfter returns the record's slots as they would be had these cells come before its own.

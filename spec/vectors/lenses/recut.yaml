@@ -122,3 +122,17 @@ vectors:
     - ana v2 updates: {name: Ada van Dijk}
     - conflicts: []
     - v1 reads: {first: Ida, last: van Dijk}
+---
+about: A part that was only shortened, and is then replaced unseen, is a conflict.
+record: c/r
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {first: string, last: string}}]}
+  - {version: 2, steps: [{merge: c, from: [first, last], into: name, separator: " "}]}
+vectors:
+  although the base can be cut so that it seems unchanged:
+    - v1 creates: {first: Ada, last: van Dyke}
+    - ana goes offline
+    - v1 updates: {first: Ida, last: Dyke}
+    - ana v2 updates: {name: Eva Lee}
+    - conflicts: [v2 name over v1 first, v2 name over v1 last]

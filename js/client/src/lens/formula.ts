@@ -3,7 +3,7 @@
 // The fold knows nothing of this. A reader evaluates the formula over the record as it is now, and
 // puts the result in front of the record's cells, as if it had been written before any of them.
 
-import { entry } from "../data.js";
+import { entry, equal } from "../data.js";
 import { compile } from "../expr/index.js";
 import type { Formula, Slot, Value, Version } from "./catalog.js";
 import { makeCell } from "./conflict.js";
@@ -81,6 +81,7 @@ export class Reading {
   readonly formulas: Compiled[] = [];
 
   private readonly nodes: ReadonlyMap<Slot, SlotNode>;
+  private readonly all: readonly Compiled[];
   private readonly shown: { node: SlotNode }[];
   /** For each condition among the formulas, the slots that it reads, if it can be pinned. */
   private readonly pins = new Map<Slot, Slot[] | undefined>();
@@ -91,7 +92,7 @@ export class Reading {
     readonly slots: Slot[],
   ) {
     const { nodes, all } = formulas;
-    this.nodes = nodes;
+    [this.nodes, this.all] = [nodes, all];
     this.shown = slots.map((slot) => ({ node: nodes.get(slot)! }));
     const linked = new Set(slots);
     for (let i = all.length; i-- > 0;) {
@@ -113,7 +114,8 @@ export class Reading {
     let count = 0;
     const informed: Compiled[] = [];
     for (const formula of this.formulas) {
-      const inputs = this.inputs(formula, id, cells, source, (recall ??= new Map()));
+      const judged = this.pins.has(formula.slot) ? this.asAmended(formula, cells) : cells;
+      const inputs = this.inputs(formula, id, judged, source, (recall ??= new Map()));
       const informs = ({ from }: Formula["inputs"][number], i: number) =>
         from === "children"
           ? (inputs[i] as Value[]).length > 0
@@ -150,6 +152,24 @@ export class Reading {
     return stands && !cells.some(ends)
       ? cells
       : cells.filter(({ slot }) => slot !== condition.slot);
+  }
+
+  /**
+   * A create that pinned a condition also wrote what that asked for. If an amendment has since asked for
+   * something else, that counts instead, so the record stays on its side even once the pin has lapsed.
+   */
+  private asAmended(condition: Compiled, cells: readonly Cell[]): readonly Cell[] {
+    const pin = cells.findLastIndex(({ slot }) => slot === condition.slot);
+    if (pin < 0) return cells;
+    const constants = (cells[pin].value ? condition.then : condition.else) ?? [];
+    return cells.map((cell, i) => {
+      const wanted = constants.find(({ slot }) => slot === cell.slot);
+      if (!wanted || i > pin || cell.position !== cells[pin].position || cell.contested)
+        return cell;
+      const asked = this.all.flatMap((other) => [...(other.then ?? []), ...(other.else ?? [])]);
+      const isAsked = asked.some((k) => k.slot === cell.slot && equal(k.value, cell.value));
+      return isAsked ? cell : { ...cell, value: wanted.value };
+    });
   }
 
   private get table(): Slot {
