@@ -3,8 +3,10 @@ package reference_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
@@ -61,6 +63,19 @@ func (w *world) compareConflicts(seed uint64, step story.Step, possible []refere
 // A bool is converted, with two other fields, into a sum. The edit at 30 adds to the sum. It cannot absorb the addition at 25,
 // because the cell at 28 has read that one. Had it done so, it would have overwritten the write to the bool at 20.
 func TestNoConflictIsShownThatTheReferenceRulesOut(t *testing.T) {
+	playConflicts(t, lenstest.CrowdedHistory(rand.New(rand.NewPCG(76, 1)).IntN, 150)[:50])
+}
+
+func TestTheReferenceAllowsTheConflictsOfAWholeThatIsRecut(t *testing.T) {
+	for _, script := range must.Get(lenstest.Vectors("../../..")) {
+		if strings.HasPrefix(script.Name, "recut") {
+			playConflicts(t, script.Steps)
+		}
+	}
+}
+
+// playConflicts checks that the reference allows each conflict that some steps show.
+func playConflicts(t *testing.T, steps []story.Step) {
 	w := newWorld(t)
 	w.applied = func(step story.Step, possible []reference.Conflict) {
 		for _, c := range w.player.State.Translator().Unmerged(w.player.Conflicts...) {
@@ -69,5 +84,5 @@ func TestNoConflictIsShownThatTheReferenceRulesOut(t *testing.T) {
 			}
 		}
 	}
-	w.play(lenstest.CrowdedHistory(rand.New(rand.NewPCG(76, 1)).IntN, 150)[:50])
+	w.play(steps)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
-	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"

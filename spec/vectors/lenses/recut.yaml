@@ -133,6 +133,7 @@ vectors:
   although the base can be cut so that it seems unchanged:
     - v1 creates: {first: Ada, last: van Dyke}
     - ana goes offline
-    - v1 updates: {first: Ida, last: Dyke}
+    - v1 updates: {first: Ida}
+    - v1 updates: {last: Dyke}
     - ana v2 updates: {name: Eva Lee}
     - conflicts: [v2 name over v1 first, v2 name over v1 last]
