@@ -9,3 +9,5 @@
 **Test.** The stories "the side of a partition whose condition reads a formula or other records" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** One more cell for each such condition. Nodes and devices must upgrade together.
+
+**Review.** With the pin taken away from such conditions, the story fails. A write to another field, a part that came and went, and an amendment of the formula moved nothing. A repair that had since been given a part still moved, and [no longer does](amend-moves-record-whose-pin-lapsed.md).

@@ -9,3 +9,5 @@
 **Test.** The story "nor does it reach the empty field once a later version has converted the part" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** Without the fix, the story fails. A second reader converted the part twice, created a record with an amount, wrote the amount later, and amended the convert. All read rightly. If a later version gives the unit another default, the oldest app does see its empty depth flagged, since the record then holds a unit that it cannot show.

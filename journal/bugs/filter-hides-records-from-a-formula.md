@@ -9,3 +9,5 @@
 **Test.** The story "so does one that only starts another field from it" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** Without the fix, the story fails. A second reader had the field read only by a partition, and restored only by a later version whose descendant then removed the derived field, and created and changed records there. Each version listed what it should. A filter that also reads an older field is refused.

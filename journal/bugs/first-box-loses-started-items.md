@@ -8,4 +8,4 @@
 
 **Test.** `TestAFirstAdditionInBoxesKeepsTheLooseItemsThatAFormulaGave` in `internal/shard/space/aim_test.go`.
 
-**Cost.** The server reads the record for each addition to such a field, so that edit starts a proposal of its own, unless an earlier edit of the same push has written the field.
+**Cost.** The server reads the record for each addition to such a field, so that edit starts a proposal of its own, unless an earlier edit of the same push has written the field. A late write that clears the sum conflicts with the added op as well as with the addition.

@@ -9,3 +9,5 @@
 **Test.** "an edit that is too large with its bases loses only the largest" in `js/client/test/wire.test.ts`.
 
 **Cost.** None.
+
+**Review.** With every base dropped, the test fails. A second reader encoded 150 edits near the limit, with one to seven long texts and bases of many sizes. Each fitted, and kept the base of its sum and the edits that it followed.

@@ -10,3 +10,5 @@ The item's name went back to what it had been before the first write. `TestLaws`
 **Test.** `TestALaterConvertChangesNothingThatAnEarlierWriteLeft` in `model/lens/items_test.go`, and the vector "a convert is published between two of an old app's writes" in `spec/vectors/lenses/items.yaml`.
 
 **Cost.** One more cell for such an array, once.
+
+**Review.** Without the fix, both tests fail. A second convert between two writes, a rollback of the convert, an amendment of it, and a quantity that went back to its first value all left the item as its author had written it, with its hidden field.

@@ -9,3 +9,5 @@
 **Test.** "writes that have merged never take the place of a real conflict" in `js/client/test/chains.test.ts`.
 
 **Cost.** A device may hold twice as many rows of conflicts.
+
+**Review.** With one limit for both sorts, the test fails. A second reader made 10,100 merges before two real conflicts, one of them in a chain, and twice as many after them, stored again and again. The device kept both.

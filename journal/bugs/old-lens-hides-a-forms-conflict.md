@@ -11,3 +11,5 @@ then wrote 0.5 cm. The form overwrote that in silence, because the old lens woul
 `js/client/test/forms.test.ts`.
 
 **Cost.** One row in a device's store for each amendment or rollback.
+
+**Review.** Without the fix, the test fails. A second reader opened the form before the amendment, and had a colleague write before it and after it. Each was a conflict. A relaunch in between was not tried.

@@ -9,3 +9,5 @@
 **Test.** `TestAValueThatHasBeenReplacedIsNotLostAgain` in `lab/history/reference/conflicts_test.go`.
 
 **Cost.** None. Only the checker has changed.
+
+**Review.** A second reader let the layer share its cells again, and the test failed. The copy is shallow, which is enough for the marks that an edit sets. No other way to excuse a conflict was tried.

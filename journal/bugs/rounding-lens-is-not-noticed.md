@@ -9,3 +9,5 @@
 **Test.** The stories "a sum behind a lens that rounds in an unusual way" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** The compiler tries a lens on up to 192 figures. A version that is published already keeps its `units` until it is amended.
+
+**Review.** With the new test for rounding taken out, two stories fail. A second reader tried lenses that subtract a remainder, round up, round only above 5,000, divide by a billion, clamp at either end, or give only 0 and 1. Each kept the remainder of a lone addition, and all but the last were also tried in a race, with the same result.

@@ -10,4 +10,4 @@
 
 **Cost.** A merged write looks at up to 256 ways to cut its text when it is read.
 
-**Review.** A second reader tried the other order of arrival, backlogs, writes on top of another edit, changes to two and to all three parts, a whole that merges as text, and forks. Most of those still cut the text wrongly, and [are now fixed](whole-write-recuts-parts.md). A fault run also showed that the reference judged a conflict by the base as the lens cuts it, where the specification recuts it. The reference was corrected.
+**Review.** A second reader tried the other order of arrival, backlogs, writes on top of another edit, changes to two and to all three parts, a whole that merges as text, and forks. Most of those still cut the text wrongly, and [are now fixed](whole-write-recuts-parts.md). A fault run also showed that the reference judged a conflict by the base as the lens cuts it, where the specification recuts it. The reference was corrected, and `TestTheReferenceAllowsTheConflictsOfAWholeThatIsRecut` shows it.

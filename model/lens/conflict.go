@@ -384,15 +384,19 @@ func (t *Translator) stands(lost *Cell, cells []Cell) bool {
 	i := slices.IndexFunc(cells[:len(cells)-1], func(c Cell) bool {
 		return c.Position == lost.Position && c.Slot == lost.Slot && same(c.Value.Decode(), lost.Value.Decode())
 	})
-	if i < 0 || won.hasRules() || cells[i].hasRules() {
+	isWhole := i >= 0 && cells[i].tracked() && t.slot(lost.Slot).def.Type.Of == nil // it is tracked only for the sake of its cut
+	if i < 0 || won.hasRules() || cells[i].hasRules() && !isWhole {
 		return false
 	}
 	k, again := t.contest(t.slot(won.Slot), won.Merge), cells[i]
-	if !again.contested() { // it has kept no base, so its change is how it differs from what the winner saw
+	if !again.contested() || isWhole { // it has kept no base, so its change is how it differs from what the winner saw
 		if slices.ContainsFunc(k.from, func(s *slot) bool { return !t.slot(lost.Slot).sets(s) }) {
 			return false // the rest of the record as it was then may have been pruned
 		}
 		saw := []Cell{again, {Set: Set{Slot: won.Slot, Value: won.Base.Apply(won.Value)}}}
+		if isWhole {
+			saw = slices.Concat(cells[:i], saw)
+		}
 		base := t.statesOf([]*slot{t.slot(lost.Slot)}, saw)[0]
 		if same(base, state{value: again.Value.Decode()}) {
 			return true

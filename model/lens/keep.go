@@ -20,17 +20,17 @@ func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
 		return []Set{{Slot: side.Slot, Value: side.Value}}
 	}
 	marked := slices.DeleteFunc(slices.Clone(s.graph.slots), func(other *slot) bool { return !s.sets(other) })
-	after := rewritten(cells, side)
+	after := t.rewritten(cells, side)
 	// A sum's difference would count twice.
 	isSum := func(s *slot) bool { return t.rule(s, strangerAt(side)) == Sum }
 	if (c.Won.tracked() || c.Won.rebased()) && c.Lost.Value != "" {
 		after = t.keepingInDoubt(cells, c, side)
 	} else if c.Lost.Value != "" && c.Won.Value != "" && (len(s.route) > 0 || s.origin.ruled) && !slices.ContainsFunc(marked, isSum) {
-		chosen, other := rewritten(rewritten(cells, &c.Lost), &c.Won), rewritten(rewritten(cells, &c.Won), &c.Lost)
+		chosen, other := t.rewritten(t.rewritten(cells, &c.Lost), &c.Won), t.rewritten(t.rewritten(cells, &c.Won), &c.Lost)
 		if c.Won.Base != "" {
 			base := Cell{Set: Set{Slot: c.Won.Slot, Value: c.Won.Base.Apply(c.Won.Value)}}
-			saw := rewritten(cells, &base)
-			chosen = t.changed(rewritten(saw, &c.Lost), &c.Won, state{value: base.Value.Decode()}, c.Won.Value.Decode())
+			saw := t.rewritten(cells, &base)
+			chosen = t.changed(t.rewritten(saw, &c.Lost), &c.Won, state{value: base.Value.Decode()}, c.Won.Value.Decode())
 			other = t.changed(chosen, &c.Lost, t.stateOf(lost, saw), c.Lost.Value.Decode())
 		}
 		if side == &c.Lost {
@@ -53,9 +53,9 @@ func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
 func (t *Translator) keepingInDoubt(cells []Cell, c *Conflict, side *Cell) []Cell {
 	undone := c.Before
 	if len(undone) == 0 {
-		undone = rewritten(cells, &c.Lost)
+		undone = t.rewritten(cells, &c.Lost)
 	}
-	done := rewritten(undone, &c.Won)
+	done := t.rewritten(undone, &c.Won)
 	change := func(of *Cell, from, to []Cell) (_ []Cell, changes bool) {
 		s := t.slot(of.Slot)
 		present := t.stateOf(s, cells).value
@@ -64,7 +64,7 @@ func (t *Translator) keepingInDoubt(cells []Cell, c *Conflict, side *Cell) []Cel
 		if same(merged, present) {
 			return cells, false
 		}
-		return rewritten(cells, &Cell{Set: Set{Slot: s.id, Value: raw}}), true
+		return t.rewritten(cells, &Cell{Set: Set{Slot: s.id, Value: raw}}), true
 	}
 	after, stands := change(&c.Lost, done, undone)
 	if side == &c.Lost {
@@ -81,9 +81,13 @@ func strangerAt(c *Cell) *Origin {
 	return &Origin{Stamp: Stamp{Version: c.Version, Launch: 1}, Revision: math.MaxUint64}
 }
 
-// rewritten returns some cells followed by the value of c, as a plain cell.
-func rewritten(cells []Cell, c *Cell) []Cell {
-	return append(slices.Clip(cells), Cell{Stamp: Stamp{Position: 1}, Set: Set{Slot: c.Slot, Value: c.Value}})
+// rewritten returns some cells followed by the value of c, as a write that merges with nothing.
+func (t *Translator) rewritten(cells []Cell, c *Cell) []Cell {
+	w := write{Translator: t, slot: t.slot(c.Slot), cell: Cell{Stamp: Stamp{Position: 1}, Set: Set{Slot: c.Slot, Value: c.Value}}, from: *strangerAt(c)}
+	if w.slot != nil {
+		w.trackWhole(cells)
+	}
+	return append(slices.Clip(cells), w.cell)
 }
 
 // changed returns some cells followed by a change to the slot of c, which merges with them as far as it can.

@@ -241,7 +241,7 @@ func (t *Translator) TranslateConflict(now *Record, c Conflict, to uint32) (Name
 	show := func(side *ConflictSide, sets ...Set) {
 		cells := now.Clone().Cells
 		for _, set := range sets {
-			cells = append(cells, Cell{Set: set})
+			cells = t.rewritten(cells, &Cell{Set: set})
 		}
 		t.read(sh, subject{c.ID, &Record{Cells: cells}, nil}, fields, side.Set)
 	}

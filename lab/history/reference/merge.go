@@ -311,15 +311,22 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, before, after slots) bool {
 	at, again := slices.Index(r.cells, lost), *lost
 	rules := slices.Concat(slices.Collect(maps.Values(lost.contested)), slices.Collect(maps.Values(won.contested)))
+	isWhole := lost.tracked() && t.slot(lost.slot).Type.Of == nil
+	if isWhole {
+		rules = slices.Collect(maps.Values(won.contested))
+	}
 	if at < 0 || slices.ContainsFunc(rules, func(rule schema.MergeRule) bool { return rule != "" }) {
 		return false
 	}
 	reads, _ := t.reach(won)
-	if lost.contested == nil {
+	if lost.contested == nil || isWhole {
 		if slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !slices.Contains(t.marks(lost.slot), slot) }) {
 			return false
 		}
 		saw := &record{cells: []*cell{lost, {Stamp: won.Stamp, slot: won.slot, value: won.base}}}
+		if isWhole {
+			saw.cells = slices.Concat(r.cells[:at], saw.cells)
+		}
 		base := saw.fold(t, table)[lost.slot]
 		if same(base, held{value: lost.value}) {
 			return true

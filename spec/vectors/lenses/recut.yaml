@@ -46,6 +46,25 @@ vectors:
     - bo v2 updates: {city: York}
     - conflicts: []
     - v1 reads: {address: "Flat 3, 5 High St, York, LS1"}
+  its change stands while two others fight over another part:
+    - bo goes offline
+    - cy goes offline
+    - ana v1 updates: {address: "Flat 3, 5 High St, Leeds, LS1"}
+    - bo v2 updates: {postcode: LS2}
+    - cy v2 updates: {postcode: LS3}
+    - conflicts: [v2 postcode over v2 postcode]
+  to keep the old app's side changes only the part that was fought over:
+    - v1 updates: {address: "Flat 3, 5 High St, Hull, LS1"}
+    - ana v2 updates: {city: York}
+    - conflicts: [v2 city over v1 address]
+    - v1 compares: [{lost: {address: "Flat 3, 5 High St, Hull, LS1"}, won: {address: "Flat 3, 5 High St, York, LS1"}}]
+    - v2 compares: [{lost: {city: Hull}, won: {city: York}}]
+  so does keeping the new app's:
+    - v2 updates: {city: York}
+    - ana v1 updates: {address: "Flat 3, 5 High St, Hull, LS1"}
+    - conflicts: [v1 address over v2 city]
+    - v1 compares: [{lost: {address: "Flat 3, 5 High St, York, LS1"}, won: {address: "Flat 3, 5 High St, Hull, LS1"}}]
+    - v2 compares: [{lost: {city: York}, won: {city: Hull}}]
   an old app changes every part:
     - v1 updates: {address: "Flat 9, 1 Elm Rd, Hull, HU1"}
     - v2 reads: {street: "Flat 9, 1 Elm Rd", city: Hull, postcode: HU1}

@@ -13,7 +13,7 @@ import { merging, type Rules } from "./merge.js";
 import { isRebased } from "./rebase.js";
 import { NOBODY, type Cell, type SlotValue } from "./record.js";
 import { SUM } from "./rules.js";
-import { isTracked } from "./track.js";
+import { isTracked, trackWhole } from "./track.js";
 
 type Cells = readonly Cell[];
 
@@ -39,6 +39,7 @@ export function keeping(
     fold(nodes, shown, all);
     return shown.map(({ node }) => [node.value, node.untranslated]);
   };
+  const rewritten = (all: Cells, ...sets: SlotValue[]) => rewrite(rules, all, ...sets);
   const stateOf = (s: Slot, all: Cells) => statesOf([s], all)[0];
   /** Returns some cells followed by a change to the slot of another, which merges with them as far as it can. */
   const changed = (all: Cells, like: Cell, [from, untranslated]: State, value: Value) => {
@@ -85,8 +86,13 @@ export function keeping(
 /** Returns the origin of a write that is made now, at the version of a cell, by somebody who has seen nothing. */
 const strangerAt = ({ version }: Cell) => ({ ...NOBODY, version, launch: 1, revision: Infinity });
 
-/** Returns some cells followed by plain ones. */
-const rewritten = (cells: Cells, ...sets: SlotValue[]) => [
-  ...cells,
-  ...sets.map(({ slot, value }) => makeCell({ ...NOBODY, position: 1 }, slot, value)),
-];
+/** Returns some cells followed by writes that merge with nothing. */
+export function rewrite(rules: Rules, cells: Cells, ...sets: SlotValue[]): Cell[] {
+  const [all, era] = [[...cells], rules.era({ ...NOBODY, revision: Infinity })];
+  for (const { slot, value } of sets) {
+    const cell = makeCell({ ...NOBODY, position: 1 }, slot, value);
+    const isText = rules.nodes.get(slot)?.def.type.kind === "string";
+    all.push(isText ? trackWhole(rules.nodes, all, cell, era) : cell);
+  }
+  return all;
+}

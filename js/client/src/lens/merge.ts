@@ -1040,8 +1040,10 @@ function stands(nodes: Nodes, lost: Cell, cells: Cell[]): boolean {
       (c) => c.position === lost.position && c.slot === lost.slot && equal(c.value, lost.value),
     );
   let again = cells[i];
-  if (!again || lost.omitted || [won, again].some((c) => c.contested?.some(([, rule]) => rule)))
-    return false;
+  // A text is tracked only for the sake of its cut.
+  const isWhole = isTracked(again) && !nodes.get(lost.slot)!.def.type.of;
+  const hasRules = (c: Cell) => c.contested?.some(([, rule]) => rule);
+  if (!again || lost.omitted || hasRules(won) || (hasRules(again) && !isWhole)) return false;
   const states = (slots: SlotNode[], ...all: Cell[]) => {
     fold(
       nodes,
@@ -1051,12 +1053,12 @@ function stands(nodes: Nodes, lost: Cell, cells: Cell[]): boolean {
     return slots.map((node) => [node.value, node.untranslated]);
   };
   const { from } = new Contest(nodes, won);
-  if (!again.contested) {
+  if (!again.contested || isWhole) {
     // Unless it set all that the winner reads, the rest of the record as it was then may have been pruned.
     if (!from.every(({ slot }) => nodes.get(lost.slot)!.marks.has(slot))) return false;
     // It has kept no base, so its change is how it differs from what the winner saw.
     const seen = makeCell(won, won.slot, applyDiff(won.base!, won.value));
-    const [base] = states([nodes.get(lost.slot)!], again, seen);
+    const [base] = states([nodes.get(lost.slot)!], ...cells.slice(0, isWhole ? i : 0), again, seen);
     if (equal(base, [lost.value, false])) return true;
     again = { ...won, slot: lost.slot, value: lost.value, base: [base[0]] };
   }

@@ -1,14 +1,14 @@
 import { entry, equal, withLazy } from "../data.js";
 import { MAX_SLOTS, type Era, type Field, type Slot, type Value, type Version } from "./catalog.js";
 import { compileComposites } from "./composite.js";
-import { DELETION, makeCell, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
+import { DELETION, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
 import { isFill } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, LONG_CHAIN, prune, pruneEnd } from "./fold.js";
 import { at } from "./itemwise.js";
 import { Formulas } from "./formula.js";
-import { keeping } from "./keep.js";
+import { keeping, rewrite } from "./keep.js";
 import { join, merged } from "./merge.js";
 import { followsPending, hasPieces } from "./rebase.js";
 import {
@@ -16,7 +16,6 @@ import {
   CREATE,
   DELETE,
   MAX_OPS,
-  NOBODY,
   PURGE,
   REFUSE,
   RESTORE,
@@ -382,7 +381,7 @@ export class Translator {
       if (!sets) return { ...write, set: {} };
       // Many small conflicts may be about one large value, so it is put together only when asked for.
       return withLazy(write, "set", () => {
-        const after = [...now, ...sets().map(({ slot, value }) => makeCell(NOBODY, slot, value))];
+        const after = rewrite(this, now, ...sets());
         return this.read(contested, shape.reading.started(id, after, NO_RECORDS), {}).fields;
       });
     };
