@@ -163,3 +163,15 @@ func TestARemovalOnTopIsNotCancelledByAnAdditionThatItsAuthorHasSeenApplied(t *t
 		t.Errorf("the set is %s", got)
 	}
 }
+
+// Nobody can tell whether Ana's create was applied. It was, and Bo has since changed a field that it only filled with a default.
+func TestACreateThatIsMadeAgainWithNoTicketKeepsItsFills(t *testing.T) {
+	c := newCrew(map[string]any{}, "{create: c, fields: {title: string, n: {type: int, default: 1}}}", "{alter: c.n, default: 5}")
+	ops := must.Get(c.Translator().Resolve(2, []lens.NamedOp{{Op: "create", Collection: "c", ID: "r", Set: map[string]any{"title": "Pump"}}}))
+	c.write(c.tablet("bo", 2), "update", map[string]any{"n": 9})
+	from := &lens.Origin{Seen: c.position, Revision: 2, Stamp: lens.Stamp{Position: c.position + 1, Version: 2, Author: "ana", Launch: 1}}
+	must.Get(c.Edit(c.Translator().Again(ops, 2, 0), from))
+	if got := c.tablet("", 2).read()["n"]; got != 9.0 {
+		t.Errorf("the field reads %v", got)
+	}
+}

@@ -57,14 +57,27 @@ func (t *Translator) createAgain(cells []Cell, sets []Set) []Set {
 	return written
 }
 
+// RestOfCreate returns what an update must set to stand for some of a create's sets, in a record that exists. It keeps the pins, unless
+// nothing else is left. An update that has a pin is applied as a second create is.
+func (t *Translator) RestOfCreate(sets []Set) []Set {
+	if len(WithoutFills(sets)) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(sets), func(set Set) bool { return set.IsFill() && !t.isPin(set) })
+}
+
+func (t *Translator) isPin(set Set) bool {
+	s := t.slot(set.Slot)
+	return s != nil && s.condition != nil
+}
+
 // pinsLast returns the sets of a create with its pins at the end, so that its own fills are not taken for later writes.
 func (t *Translator) pinsLast(sets []Set) []Set {
-	isPin := func(set Set) bool { s := t.slot(set.Slot); return s != nil && s.condition != nil }
-	if !slices.ContainsFunc(sets, isPin) {
+	if !slices.ContainsFunc(sets, t.isPin) {
 		return sets
 	}
-	pins := slices.DeleteFunc(slices.Clone(sets), func(set Set) bool { return !isPin(set) })
-	return append(slices.DeleteFunc(slices.Clone(sets), isPin), pins...)
+	pins := slices.DeleteFunc(slices.Clone(sets), func(set Set) bool { return !t.isPin(set) })
+	return append(slices.DeleteFunc(slices.Clone(sets), t.isPin), pins...)
 }
 
 // withoutLapsedPin returns some cells without the one that pins a condition, unless that still holds. informed are the formulas that have

@@ -59,6 +59,8 @@ func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list list
 	}
 	if op.Kind == Create {
 		sets = t.pinsLast(sets)
+	} else if slices.ContainsFunc(sets, t.isPin) { // see [Translator.RestOfCreate]
+		sets = t.pinsLast(t.createAgain(r.Cells, sets))
 	}
 	var lensed *graph
 	atEnd := true // no cell has been absorbed, but for the last

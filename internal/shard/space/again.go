@@ -173,7 +173,7 @@ func (d *decision) dropRepeated() (found bool) {
 		}
 		if len(op.Sets) < given {
 			if op.Kind == lens.Create {
-				op.Sets = lens.WithoutFills(op.Sets)
+				op.Sets = d.translator.Load().RestOfCreate(op.Sets)
 				done = len(op.Sets) == 0
 			}
 			op.Kind = lens.Update // the record has been created since, and what is left may not be enough to create it

@@ -155,3 +155,30 @@ func TestAHeldEditConflictsWithEveryDeleteButItsOwnDevices(t *testing.T) {
 func (y *yard) refusalsIn(space string) []lens.Conflict {
 	return slices.DeleteFunc(y.conflictsIn(space), func(c lens.Conflict) bool { return c.Kind != lens.Refusal })
 }
+
+// The van's create of a repair is held. The office makes the same repair, and the van then corrects its title. So the held create is
+// applied without its title, and what is left must still keep the record on its side.
+func TestWhatIsLeftOfAHeldCreatePinsItsRecord(t *testing.T) {
+	const first = `{create: inspections, fields: {title: string, kind: string, notes: string, risk: int}}`
+	partition := func(kind string) string {
+		return `{partition: inspections, into: repairs, where: 'kind == "` + kind + `"'}`
+	}
+	y := startYardOf(t, first, partition("repiar"))
+	write := func(w Writer, seq uint64, named lens.NamedOp) {
+		edit := y.edit(crew)
+		edit.Ops = must.Get(y.translator.Load().Resolve(2, []lens.NamedOp{named}))
+		y.follow(batchOf(w, Run{Space: crew, Seq: seq, Version: 2, Edits: wire.MakeEdits(string(edit.Append(nil)))}))
+	}
+	y.publishRules(`{name: risky, collection: inspections, on: [create, update], allow: after.notes == null || 100 / after.risk > 1}`)
+	write(van, 1, op("create", "repairs", "j", map[string]any{"title": "Pump", "notes": "held", "risk": 0}))
+	write(office, 1, op("create", "repairs", "j", nil))
+	write(van, 2, op("update", "repairs", "j", map[string]any{"title": "Pump 7"}))
+	y.mend()
+	y.holds(crew, "j", "notes", "held")
+	y.holds(crew, "j", "title", "Pump 7")
+	y.view(crew, func(v *View) {
+		if repair, _ := must.Get(lens.New(catalogOf(first, partition("repair")))).Get(2, "repairs", "j", v); repair == nil {
+			t.Error("an amendment of the condition moves the record")
+		}
+	})
+}

@@ -10,6 +10,7 @@ import {
   UPDATE,
   bornKey,
   holds,
+  makeDiff,
   put,
 } from "../src/lens/index.js";
 import type { Cell, Entry, Lens, Type, Value, Version } from "../src/lens/index.js";
@@ -117,6 +118,38 @@ describe("translator", () => {
     translator.apply(record, { kind: UPDATE, table: TABLE, id: "r", sets }, 0, stamp);
     expect(record.cells.map((c) => c.value)).toEqual(["a", 1, "b"]);
     expect(translator.view(shape, "r", record.cells).fields.text).toBe("b");
+  });
+
+  test("keeps the fills of a create that is made again with no ticket", () => {
+    const sets = [{ slot: COUNT, value: 5, base: makeDiff(5, 5) }];
+    const again = (kind: 1 | 2) => translator.again([{ kind, table: TABLE, id: "r", sets }], 1);
+    expect(again(CREATE)[0].sets).toEqual(sets);
+    expect(again(UPDATE)[0].sets).toEqual([{ slot: COUNT, value: 5 }]);
+  });
+
+  test("appends last the pin of an update that is left of a create", () => {
+    const [PIN, KIND] = [8192, 8193];
+    const pinned = new Translator([
+      v1,
+      {
+        ...v1,
+        number: 2,
+        parent: 1,
+        slots: [
+          { name: "where", table: TABLE, type: { kind: "bool" } },
+          { name: "c.kind", table: TABLE, type: { kind: "bool" } },
+        ],
+        tables: [{ ...v1.tables[0], where: [{ slot: PIN, is: true }] }],
+        formulas: [{ slot: PIN, inputs: [{ from: "record", slot: KIND }], value: ["input", 0] }],
+      },
+    ]);
+    const slotsAfter = (slot: number) => {
+      const record = { born: 1, deleted: false, cells: [] as Cell[] };
+      const sets = [{ slot: PIN, value: true, base: makeDiff(true, true) }, cell(slot, null)];
+      pinned.apply(record, { kind: UPDATE, table: TABLE, id: "r", sets }, 0, stamp);
+      return record.cells.map((c) => c.slot);
+    };
+    expect([slotsAfter(KIND), slotsAfter(TEXT)]).toEqual([[KIND, PIN], [TEXT]]);
   });
 
   test("reads past an expression that is too new for it", () => {

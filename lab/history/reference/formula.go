@@ -228,7 +228,7 @@ func (t *Translator) createAgain(r *record, sets []Set) []Set {
 func (t *Translator) pinsLast(op Op) (sets []Set) {
 	var pins []Set
 	for _, set := range op.Sets {
-		if op.Kind == Create && t.conditions[set.Slot] {
+		if t.conditions[set.Slot] {
 			pins = append(pins, set)
 		} else {
 			sets = append(sets, set)

@@ -194,7 +194,8 @@ func (s *Space) deletedAncestor(v *schema.Version, table *schema.Table, r *recor
 // must be in which a slot still held what another edit wrote straight to it, and now does not.
 func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Conflict) {
 	for i, op := range ops {
-		if was := s.record(op.Key); op.Kind == Create && was != nil && was.born != 0 {
+		isPin := func(set Set) bool { return t.conditions[set.Slot] }
+		if was := s.record(op.Key); (op.Kind == Create || slices.ContainsFunc(op.Sets, isPin)) && was != nil && was.born != 0 {
 			op.Sets = t.createAgain(was, op.Sets)
 		}
 		r := s.begin(t, op, i, from)

@@ -250,8 +250,11 @@ export class Translator {
     if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
     const { cells } = record;
-    const sets =
-      op.kind === CREATE && record.born ? this.formulas.createAgain(cells, op.sets) : op.sets;
+    const isPin = ({ slot }: SlotValue) => !!this.nodes.get(slot)?.condition;
+    // An update that has a pin is what is left of a create.
+    const creates = op.kind === CREATE || op.sets.some(isPin);
+    const isSecond = creates && (op.kind !== CREATE || record.born);
+    const sets = isSecond ? this.formulas.createAgain(cells, op.sets) : op.sets;
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;
     if (op.kind === PURGE)
       Object.assign(record, {
@@ -269,8 +272,7 @@ export class Translator {
     }
     let atEnd = true; // no cell has been absorbed, but for the last
     // A create's pins go last, so that its own fills are not taken for later writes.
-    const rank = ({ slot }: SlotValue) => Number(!!this.nodes.get(slot)?.condition);
-    for (const set of op.kind === CREATE ? [...sets].sort((a, b) => rank(a) - rank(b)) : sets) {
+    for (const set of creates ? [...sets].sort((a, b) => +isPin(a) - +isPin(b)) : sets) {
       const [had, follows] = [cells.length, cells.at(-1)?.slot === set.slot];
       join(this, cells, set, op, index, from, conflicts);
       atEnd &&= cells.length > had || follows;
