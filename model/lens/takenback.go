@@ -218,6 +218,48 @@ func (t *Translator) WithoutPieces(set Set, isNoted func(Piece) bool) (_ Set, ch
 	return Set{set.Slot, raw, value.MakeDiff(base, raw)}, true
 }
 
+// Doubled returns the pieces which say that a word of a held write has been put back, if the write must remove it all the same. That is
+// so if the record has a copy for each in the base and for each that has been added since. If it has fewer, a merge may have kept one
+// copy for both. held is the stamp of the write, whose author had seen the log as far as seen.
+func (t *Translator) Doubled(set *Set, record func() *Record, held *Stamp, seen uint64) (pieces []Piece) {
+	s, base, ours, ok := t.sidesOf(set)
+	if !ok || s.hasPieces() {
+		return nil
+	}
+	r, added, unsure := record(), map[any]int{}, map[any]bool{}
+	if r == nil {
+		return nil
+	}
+	for i := range r.Cells {
+		for _, share := range r.Cells[i].Shares.All() {
+			other, words := t.slot(share.Slot), count(share.Pieces.Decode())
+			inBase := share.Position <= seen || share.Position < held.Position && share.Author == held.Author && share.Launch == held.Launch
+			if inBase || !s.sets(other) {
+				continue
+			} else if len(words) == 0 || other.unaltered() != s.unaltered() {
+				return nil // its words are not known
+			}
+			for word, copies := range words {
+				added[word], unsure[word] = added[word]+copies, unsure[word] || !share.isAddition()
+			}
+		}
+	}
+	was, is := threeway.Words(text(base.Decode())), threeway.Words(text(ours.Decode()))
+	had, has, pairs := count(base.Decode()), count(t.stateOf(s, r.Cells).value), threeway.PairWords(is, was)
+	for i, former := range pairs {
+		if former < 0 {
+			unsure[is[i].Text] = true // a later write may have removed the copy that the record lacks
+		}
+	}
+	names := wordNames(was)
+	for _, i := range unpaired(pairs, len(was)) {
+		if word := was[i].Text; !unsure[word] && has[word] == had[word]+added[word] {
+			pieces = append(pieces, pieceOf(s).with(pieceAdded, names[0][i]), pieceOf(s).with(pieceAdded, names[1][i]))
+		}
+	}
+	return pieces
+}
+
 // laterWrites reports whether a device's later writes have done something.
 type laterWrites func(Piece) bool
 

@@ -87,6 +87,8 @@ type Run struct {
 	Drafts []Draft
 	// Again is the position of the kept edit that this run, of one edit, applies again; or else 0.
 	Again uint64
+	// Doubled names the words that a held edit must remove although its device has typed them again: see [lens.Translator.Doubled].
+	Doubled []uint64
 	// Forbidden says that the subject may not write to the space. Edits decided earlier keep their verdicts.
 	Forbidden bool
 	// Digests, if given, identify the content of each edit, so that a number cannot be used for two.
@@ -181,7 +183,7 @@ func (run *Run) append(b []byte) []byte {
 	b = run.Edits.Append(wire.AppendUint(b, run.Version))
 	b = wire.AppendBool(wire.AppendList(b, run.Refused, (*wire.Rejection).Append), run.Forbidden)
 	b = wire.AppendUint(wire.AppendList(b, run.Drafts, (*Draft).append), run.Again)
-	return wire.AppendList(b, run.Digests, appendDigest)
+	return wire.AppendList(wire.AppendList(b, run.Digests, appendDigest), run.Doubled, appendDigest)
 }
 
 func (run *Run) read(r *wire.Reader) {
@@ -189,7 +191,7 @@ func (run *Run) read(r *wire.Reader) {
 	run.Edits.Read(r)
 	run.Refused, run.Forbidden = wire.ReadList(r, (*wire.Rejection).Read), r.Bool()
 	run.Drafts, run.Again = wire.ReadList(r, (*Draft).read), r.Uint()
-	run.Digests = wire.ReadList(r, readDigest)
+	run.Digests, run.Doubled = wire.ReadList(r, readDigest), wire.ReadList(r, readDigest)
 	if n := len(run.Digests); run.Edits.Count == 0 || run.Seq == 0 || n != 0 && n != run.Edits.Count {
 		r.Fail()
 	}

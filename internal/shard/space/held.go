@@ -334,7 +334,8 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 			held, how := d.heldAs(op)
 			rest, lostParts := d.translator.Load().WithoutParts(op.Sets[j], replaced)
 			rest, lostPieces := d.translator.Load().WithoutPieces(rest, func(piece lens.Piece) bool {
-				return d.space.countOf(pieceMark(recordOf(op), d.writer, how, piece)) >= held
+				mark := pieceMark(recordOf(op), d.writer, how, piece)
+				return d.space.countOf(mark) >= held && !slices.Contains(d.run.Doubled, doubledDigest(mark.record, piece))
 			})
 			if lostParts || lostPieces {
 				before = append(before, *op)
@@ -371,6 +372,7 @@ type Retry struct {
 	Version                uint32
 	Position               uint64
 	Body                   []byte
+	Doubled                []uint64 // see [Run]
 }
 
 // ReadHeld reads the held edits that are due.
@@ -391,8 +393,12 @@ var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q Hel
 			v = r.Space(name)
 		}
 		if kept := v.KeptAt(k.lastNumber()); kept != nil {
-			body := v.asRetried(kept)
-			held.Edits, size = append(held.Edits, Retry{v.name, kept.Subject, kept.Author, kept.Version, kept.Position, body}), size+len(body)
+			next := Retry{v.name, kept.Subject, kept.Author, kept.Version, kept.Position, v.asRetried(kept), nil}
+			// An earlier edit of its device is in its base, and not yet in the record.
+			if !slices.ContainsFunc(held.Edits, func(e Retry) bool { return e.Space == next.Space && e.Author == next.Author }) {
+				next.Doubled = v.doubledBy(kept)
+			}
+			held.Edits, size = append(held.Edits, next), size+len(next.Body)+8*len(next.Doubled)
 		}
 	}
 	return held, nil
@@ -436,6 +442,32 @@ func (v *View) asRetried(kept *Kept) []byte {
 		return body
 	}
 	return []byte(kept.Body)
+}
+
+// doubledBy returns the [Run.Doubled] of a held edit. A decision reads no record, so it cannot find them itself.
+func (v *View) doubledBy(kept *Kept) (digests []uint64) {
+	var edit wire.Edit
+	if edit.Decode(kept.Body) != nil {
+		return nil
+	}
+	held := lens.Stamp{Position: kept.Position, Author: kept.Author, Launch: kept.Launch}
+	for i := range edit.Ops {
+		op := &edit.Ops[i]
+		for j := 0; j < len(op.Sets) && len(digests) < maxDoubled; j++ {
+			record := func() *lens.Record { return v.Record(op.Table, op.ID) }
+			for _, piece := range v.reader.translator.Doubled(&op.Sets[j], record, &held, edit.Seen) {
+				digests = append(digests, doubledDigest(recordOf(op), piece))
+			}
+		}
+	}
+	return digests[:min(len(digests), maxDoubled)]
+}
+
+// maxDoubled bounds what one held edit is told of its records. Each word takes two.
+const maxDoubled = 1 << 10
+
+func doubledDigest(record wire.Key, piece lens.Piece) uint64 {
+	return digestOf(key{markPiece}.slot(record.Table).text(record.ID).rest(string(piece[:])))
 }
 
 // CountHeld reads how many edits each space of a shard holds. It stops at so many in all.
