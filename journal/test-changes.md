@@ -323,3 +323,8 @@ Nobody but their author has checked these yet. They go with [this fix](bugs/whol
 Nobody else has checked these changes yet. The model of the fold in `model/lens/model_test.go`, and the reference, now remember the inputs of an untranslated value, as the specification does. The reference, the first audit's model and the SDK's random scripts
 drop a second delete of a list's item. The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) waited for that edit to stop showing. The edit now goes on showing, so the test that replaces it waits for the download, and demands the same sum.
 | The SDK's core may take 121,000 bytes, where it had 118,000 | This is weaker. The fixes took it to 118,039, and the limit only keeps growth from going unnoticed |
+
+## Held edits to a text, and long chains of additions
+
+- `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed` excused every word that was typed again. It now does so only if there is a conflict. The tests that propose held edits pass on their `Doubled`.
+- The reference follows sections 3.3, 8.2 and 8.4 of the specification as they now stand: the pin of an update, the outcome with remainders, and superseding.

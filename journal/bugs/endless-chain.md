@@ -16,6 +16,8 @@ How near ordinary use comes depends on the lens. In this table, two versions tak
 | The same | 50% | The quota is full after 14,300 writes |
 | The same | 90% | The quota is full after 5,700 writes |
 
+[A sum no longer grows](additions-fill-the-quota.md) while its writers are mostly in sync. It still does behind a lens with no scale if every write races, or if two versions take turns whose units are both coarser than one between them, as boxes of 12 and of 10 are on two branches.
+
 One edit that sets the whole value, or every part, after a sync ends the chain, and the rejected edits can then be retried.
 
 **Test.** `TestAChainThatNobodyEndsStaysWithinItsQuota` in `model/lens/known_test.go` is expected to fail. `TestYearsOfTurnsLeaveAChainFarBelowItsQuota` in `model/lens/survey_test.go` shows the histories in which every part is written.

@@ -4,9 +4,9 @@
 
 **Cause.** The lens rounds towards zero, so -7 items are no whole box. No record that agrees with the lenses has both -7 in version 1 and -12 in version 3. [Putting the remainder back](loose-items-on-both-sides-of-boxes.md) would hide the author's write, so it is left out.
 
-**Fix.** None yet. We tried putting it back without running the lenses towards the author. That gave -7 and -12, but the next write in version 1 took the whole box of difference for a remainder of version 3.
-That version then stayed a box short for good, which is worse than to lose part of a box once. A lens that rounds down, such as `int(math.floor(double(n) / 12.0))`, does not have the bug.
+**Fix.** The fold carries the author's total along its route, one lens at a time, and gives each finer slot the remainder that it had. It runs no lens back, so version 1 reads -7 and version 3 reads -12.
+An earlier try left version 3 a box short for good, because it measured a remainder from the next author's base. It is now measured from the neighbouring slot, as the record holds that. This replaces the write that went only as far as it changed something.
 
-**Test.** `TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes` in `model/lens/sums_test.go`, and the stories "the loose items stay when the sum crosses zero, and when it comes back" and "an addition that races keeps them too" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
-**Cost.** None.
+**Cost.** After a crossing, the version in boxes may read -1 beside -7 items, where its lens would give 0. The next write of items puts that right. Nodes and devices must upgrade together.

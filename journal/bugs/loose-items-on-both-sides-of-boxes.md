@@ -4,7 +4,7 @@
 
 **Cause.** Each end has loose items that the boxes hide from the other. The fold could put a remainder back only with a whole write, which would have replaced the other end's.
 
-**Fix.** The fold adds in the author's units, and then puts each remainder back with a write that goes only as far as it changes something. Version 1 keeps 29, and version 3 has 25. [One case is left](loose-items-lost-below-zero.md), where the sum crosses zero.
+**Fix.** The fold adds in the author's units, and then puts each remainder back with a write that goes only as far as it changes something. Version 1 keeps 29, and version 3 has 25. [A later fix](loose-items-lost-below-zero.md) replaced that write, since it failed where the sum crosses zero.
 
 **Test.** The stories "a sum in single items, then boxes, then single items again" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and `TestLooseItemsStayOnBothSidesOfBoxes` in `model/lens/sums_test.go`.
 

@@ -4,8 +4,11 @@
 
 **Cause.** The second edit met a text that still had the word. The merge keeps one copy if the new words begin with the old ones, and else both. The held edit [leaves a word that was put back](held-edit-undoes-what-was-put-back.md), and its marks do not say which happened.
 
-**Fix.** None yet. To leave the word only if it came back after the same neighbour was tried on 1,000 random backlogs. Those with a word too many fell from 116 to 36, but 8 then lost a word, which is worse.
+**Fix.** The leader looks at the record when it proposes the held edit again. If that has a copy of the word for each in the edit's base and each that has been [added since](rejected-words-taken-back.md), no merge has kept one for two, and the held edit removes its own.
+Of 1,000 random backlogs, those with a word too many fell from 116 to 6, each of which has a conflict, and none lost a word. To go by the word's neighbour, as we first tried, lost a word in 8.
 
-**Test.** `TestAWordThatAHeldEditRemovedIsThereOnceIfItIsTypedAgain` in `internal/shard/space/known_test.go`, which is expected to fail.
+The old copy still stays where the record cannot tell, and [words that repeat](held-word-repeated.md) can still be miscounted.
 
-**Cost.** None.
+**Test.** "a word is typed again after another" and "a word is typed again key by key" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`, and `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed`, in `internal/shard/space/overruled_test.go`.
+
+**Cost.** A read of the record for each held write to a text, and up to 1,024 digests in the command. A run has a new field for those.

@@ -4,9 +4,11 @@
 
 **Cause.** The write was joined to an earlier addition, and the two were added in twelfths. Floating point left the total a hair from a whole number, and the lens truncated it.
 
-**Fix.** None yet. We tried giving no scale to a lens between an int and a number, so that such additions are never joined. That mended this history. But each edit of a backlog then adds a cell behind every such lens,
-and additions that race are still made in floating point and truncated. A lens should round instead, with `int(math.round(n * 12.0))`.
+**Fix.** If an addition in finer units would give an int another total than its own units do, the fold keeps the int's total and [carries the fraction along](loose-items-lost-below-zero.md). And an addition to an int whose author had missed nothing is no longer joined to one
+that an addition in fractions has followed. We first tried never to join additions behind such a lens, but that added a cell for each edit of a backlog, and still truncated those that raced.
 
-**Test.** `TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions` in `model/lens/known_test.go`, which is expected to fail.
+What an app writes in twelfths is still truncated, as its lens says. A lens should round, with `int(math.round(n * 12.0))`.
 
-**Cost.** None.
+**Test.** `TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions` and `TestEveryAdditionCountsInFullBehindALensThatTruncatesFractions` in `model/lens/sums_test.go`.
+
+**Cost.** One more cell for each such addition that follows a racing one in fractions, until somebody who has missed nothing writes in fractions. Nodes and devices must upgrade together.

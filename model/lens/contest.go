@@ -155,6 +155,9 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 	if k.ownRule == Sum && !k.current && base == nil && ours != nil && t.at(t.before, k.own).value != nil {
 		base = 0.0 // null would become the default of other units, and the addition would be short by that
 	}
+	if present := t.at(t.before, k.own); k.current && ours != nil && present.value != nil && !present.untranslated {
+		base = present.value // it may differ after an amendment, or once an earlier cell has been superseded
+	}
 	t.writesBase = true
 	t.base = t.write(t.before, k.own, base)
 	t.writesBase = false
@@ -192,9 +195,8 @@ func (t *trial) choose() outcome {
 	}
 	other := t.mergeByParts()
 	if ok && t.ownRule == Sum {
-		// An addition that fills a box as its author saw it need not fill one now, so its own units know best.
-		if best = t.withRemainders(best); t.keepsAll(best) && !same(t.at(best.after, t.own), t.at(other.after, t.own)) {
-			return best
+		if carried, isWhole := t.withRemainders(t.at(best.after, t.own).value); isWhole && !t.agrees(other, carried) {
+			return carried
 		}
 	}
 	if !ok || t.keepsAll(other) && !t.hidesAddition(other) {

@@ -2,12 +2,10 @@ package lens_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -70,27 +68,9 @@ func TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected(t *testing.T) {
 	}
 }
 
-// Single items became boxes, and then single items again. The newest app takes away more than there are.
-func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
-	c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
-		"{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}", "{convert: c.n, to: {n: int}, up: n * 12, down: n / 12}")
-	c.write(c.tablet("ana", 3), "update", map[string]any{"n": 24 - 36})
-	if got := c.tablet("", 1).read()["n"]; got != -7.0 && len(c.shown) == 0 {
-		must.KnownBug(t, "29 less 36 are %v", got)
-	}
-}
-
 // Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAList(t *testing.T) {
 	if told := carry(becomesList, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
 		must.KnownBug(t, "%q are told", told)
-	}
-}
-
-// A lens makes twelfths of a count, and truncates on the way back. After two races, somebody who has seen everything writes -757.
-func TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions(t *testing.T) {
-	var w world
-	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(12190, 0)).IntN, 30))[aloneIsPlain]; broken {
-		must.KnownBug(t, "%s", evidence)
 	}
 }

@@ -28,7 +28,7 @@ type Merge struct {
 	// With, if its position is not 0, is the last write by somebody else that the value includes.
 	With Stamp
 	// Current says that the cell adds to a sum whose lenses have no scale, and that its author had missed nothing. It gives its
-	// slot its value, as a plain cell does, and keeps the remainder of finer units only if the record holds its base.
+	// slot its value, as a plain cell does, but keeps the remainders of finer units.
 	Current bool
 	// Earlier are the other such writes that the cell's author had not seen, in order: the last of each writer, up to [maxEarlier].
 	Earlier []Stamp

@@ -16,6 +16,9 @@ import (
 // maxTotal bounds the additions that are kept as one cell, well within what an int holds.
 const maxTotal = 1 << 52
 
+// longSum is how many cells a sum may have before a current write supersedes some.
+const longSum = 32
+
 // withUnits returns some units with those of a version that has been published or amended.
 func withUnits(earlier map[schema.Slot]schema.Units, v *schema.Version) map[schema.Slot]schema.Units {
 	all := map[schema.Slot]schema.Units{}
@@ -161,15 +164,68 @@ func (w *write) pushSum(cells []Cell) []Cell {
 			return absorb(cells, i, c, total)
 		}
 	}
+	if c.Merge.Current && c.Value != value.Null {
+		return append(w.withoutSuperseded(cells), c)
+	}
 	return w.append(cells)
+}
+
+// withoutSuperseded shortens a long chain by the earlier sums of the write's slot. The write's cell is current, so it gives its slot its value
+// and leaves the others their remainders, whatever those sums did. So does a current cell of another slot, and it can look past one.
+//
+// A remainder that one of those sums had lost to a clamp or an overflow then comes back, which is why a short chain is left as it is.
+func (w *write) withoutSuperseded(cells []Cell) []Cell {
+	s, era := w.slot, w.era(&w.from)
+	var met []int
+	for i := range cells {
+		if w.overwrites(&cells[i]) {
+			met = append(met, i)
+		}
+	}
+	// The first addition to an empty sum has given the others their remainders, and so must stay.
+	for n := len(met) - 1; len(met) > longSum && n > 0 && cells[met[n-1]].Value != value.Null; n-- {
+		i := met[n]
+		if c := &cells[i]; !c.sums() || c.Value == value.Null || w.isRead(s, cells[i+1:]) {
+			break
+		} else if c.Slot == s.id {
+			cells = slices.Delete(cells, i, i+1)
+		} else if !c.Merge.Current || !era.keepsApart(s, w.Translator.slot(c.Slot)) {
+			break
+		}
+	}
+	return cells
+}
+
+// keepsApart reports whether two slots are of one field, and none between them is finer than both. Boxes of 12 and of 10 are not kept
+// apart: the single items that one of them leaves over depend on what the other left.
+func (e era) keepsApart(a, b *slot) bool {
+	if a.origin != b.origin {
+		return false
+	}
+	for newer, older := a, b; ; newer = newer.source {
+		if newer.id < older.id {
+			newer, older = older, newer
+		}
+		if e.rounds(newer, a) && e.rounds(newer, b) {
+			return false
+		} else if newer == older {
+			return true
+		}
+	}
 }
 
 // addsUp reports whether the cell at index i, and the additions around it, surely give the same total in any order.
 func (w *write) addsUp(cells []Cell, i, last int) bool {
-	s, c := w.slot, &w.cell
+	s, c, era := w.slot, &w.cell, w.era(&w.from)
 	// Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
 	alone := i == last && len(c.Merge.Contested) == 1 && len(cells[i].Merge.Contested) == 1
-	scale := w.era(&w.from).scale(s, c.Merge.Horizon)
+	// A lens may truncate a fraction that is a hair from a whole number, so an addition in fractions may give another int once an earlier
+	// addition has been moved past it. An author who had missed nothing would then not read what it wrote.
+	isFraction := func(c Cell) bool { return w.overwrites(&c) && w.Translator.slot(c.Slot).def.Type.Kind != schema.Int }
+	if s.def.Type.Kind == schema.Int && slices.ContainsFunc(cells[i:], isFraction) && !w.meetsUnseen(cells) {
+		return false
+	}
+	scale := era.scale(s, c.Merge.Horizon)
 	// Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
 	if alone && cells[i].Position > w.from.Seen {
 		scale = max(scale, 1)
@@ -179,14 +235,18 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 		total, first = total+cells[under].figures(), under
 	}
 	// The first addition replaces an empty value, and so must stay the first.
-	isNumber := false
+	isNumber, start := false, Set{Slot: s.origin.id, Value: s.origin.fallback}
 	if under >= 0 {
 		_, isNumber = cells[under].Value.Decode().(float64)
-		total += figure(cells[under].Value)
-	} else {
-		total += figure(s.origin.fallback)
+		start = cells[under].Set
 	}
-	return scale > 0 && total*scale <= maxTotal && (alone || isNumber || first < i)
+	// No other units give a larger figure than an int that can hold them all.
+	most := (total + figure(start.Value)) * scale
+	if from := w.Translator.slot(start.Slot); from.def.Type.Kind == schema.Int && from.origin == s.origin && era.scale(s, c.Merge.Horizon) > 0 &&
+		era.finest([]*slot{from}, s.forms(c.Merge.Horizon)) != nil {
+		most = float64(total*scale) + figure(start.Value)
+	}
+	return scale > 0 && most <= maxTotal && (alone || isNumber || first < i)
 }
 
 // sums reports whether the fold merges c as a sum in its own slot.
@@ -203,40 +263,62 @@ func figure(v value.Raw) float64 {
 	return math.Abs(n)
 }
 
-// withRemainders returns an outcome with what it dropped from the other sums put back, if it then loses nothing. Say that single items
-// became boxes, and then single items again. Each side has loose items that the boxes hide from the other, so no plain write can keep both.
-func (t *trial) withRemainders(o outcome) outcome {
-	next := o
-	for _, r := range t.others {
-		was, left, now := t.at(t.before, r.slot), t.at(next.theirs, r.slot), t.at(next.after, r.slot)
-		if r.rule != Sum || t.keeps(next, r.slot) || was.value == nil || was.untranslated || left.untranslated || now.untranslated {
+// withRemainders returns the outcome of a write of some total that leaves each finer slot its remainder, and whether that loses nothing.
+// Say that single items became boxes, and then single items again. Each side has loose items that the boxes hide from the other, so no plain
+// write can keep both. No lens is run back towards the author, since one that truncates would not give the same total.
+func (t *trial) withRemainders(total any) (_ outcome, isWhole bool) {
+	after := slices.Clone(t.before)
+	after[slices.Index(t.from, t.own)] = state{value: total}
+	for _, h := range t.own.route {
+		if !t.within(h) {
 			continue
-		} else if sum, _, ok := Sum.merge(r.slot, left.value, was.value, now.value); ok {
-			next = outcome{t.nudge(next.after, r.slot, sum), t.nudge(next.theirs, r.slot, was.value)}
+		}
+		shown := t.across(t.before, h)
+		after = t.across(after, h)
+		for _, out := range h.to {
+			was, is := t.at(t.before, out), t.at(shown, out)
+			rest := number(was) - number(is)
+			switch sum := number(t.at(after, out)) + rest; {
+			case !was.untranslated && !is.untranslated && sameButForRounding(was.value, is.value):
+			case t.present.isFiner(out, h.from[0]) && math.Abs(rest) < t.step(h) && fits(&out.def.Type, sum):
+				after[slices.Index(t.from, out)].value = sum
+			case t.present.isFiner(h.from[0], out) && math.Abs(rest) == 1: // an earlier remainder has taken the finer slot across zero
+			default:
+				return outcome{}, false
+			}
 		}
 	}
-	for _, s := range t.from { // only the contested sums may differ
-		if !slices.Contains(t.others, rival{s, Sum}) && !same(t.at(next.after, s), t.at(o.after, s)) {
-			return o
-		}
-	}
-	if !t.keepsAll(next) {
-		return o
-	}
-	return next
+	return outcome{after, t.before}, true
 }
 
-// nudge is a write that goes only as far as it changes something.
-func (t *trial) nudge(w world, s *slot, v any) world {
+// step returns how much one more of the input of a hop changes its output, as the record stood. A remainder is less than that.
+func (t *trial) step(h *hop) float64 {
+	next := slices.Clone(t.before)
+	next[slices.Index(t.from, h.from[0])].value = number(t.at(t.before, h.from[0])) + 1
+	return math.Abs(number(t.at(t.across(next, h), h.to[0])) - number(t.at(t.across(t.before, h), h.to[0])))
+}
+
+// across returns w after one hop has been run.
+func (t *trial) across(w world, h *hop) world {
 	t.load(w)
-	t.f.states[s.index] = state{value: v}
-	changed := func(s *slot) bool { return !same(t.f.states[s.index], t.at(w, s)) }
-	for _, h := range s.route {
-		if t.within(h) && slices.ContainsFunc(h.from, changed) {
-			t.run(h)
-		}
-	}
+	t.run(h)
 	return t.save()
+}
+
+// number returns the figure that a slot holds, or NaN.
+func number(s state) float64 {
+	if n, ok := s.value.(float64); ok && !s.untranslated {
+		return n
+	}
+	return math.NaN()
+}
+
+// agrees reports whether an outcome by parts is as good as one with remainders. If some units can hold every addition, the sum is
+// kept in those, whatever the order of the additions. Its author may then read another figure, but only where the sum reaches zero.
+func (t *trial) agrees(byParts, carried outcome) bool {
+	total := t.at(carried.after, t.own)
+	return t.keepsAll(byParts) && t.present.scale(t.own, t.horizon) > 0 && !t.current &&
+		(same(t.at(byParts.after, t.own), total) || number(t.at(t.before, t.own))*number(total) <= 0 && !t.hidesAddition(byParts))
 }
 
 // hidesAddition reports whether an author who added to a sum as it stood would read another value than it wrote, because of a newer
@@ -249,5 +331,5 @@ func (t *trial) hidesAddition(o outcome) bool {
 	ours, _ := t.at(t.ours, t.own).value.(float64)
 	after, _ := t.at(o.after, t.own).value.(float64)
 	return (base*ours > 0 || ours == 0 || after != ours-math.Copysign(1, ours) || t.present.scale(t.own, t.horizon) == 0) &&
-		slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id || t.present.isFiner(r.slot, t.own) })
+		(t.current || slices.ContainsFunc(t.others, func(r rival) bool { return r.id > t.own.id || t.present.isFiner(r.slot, t.own) }))
 }

@@ -1,11 +1,14 @@
 package lens_test
 
 import (
+	"flag"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 )
 
 // Two additions race through a lens, and their total is too large for an int, so the later one stands and both writers are told. An
@@ -97,6 +100,89 @@ func TestLooseItemsStayOnBothSidesOfBoxes(t *testing.T) {
 				if got := read(other); got != want || len(c.shown) > 0 {
 					t.Fatalf("seed %d: after %+d at version %d, version %d reads %d with %d conflicts, want %d", seed, count, version, other, got, len(c.shown), want)
 				}
+			}
+		}
+	}
+}
+
+// Two versions add to one sum in turn, and now and then two additions race. The record must not grow, or its quota would come to reject them.
+func TestYearsOfAdditionsLeaveAFewCells(t *testing.T) {
+	const boxes, items = "{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}", "{convert: c.n, to: {n: int}, up: n * 12, down: n / 12}"
+	const roundedUp, defaulted = "{convert: c.n, to: {n: int}, up: (n + 11) / 12, down: n * 12}", "{alter: c.n, default: 0}"
+	for name, s := range map[string]struct {
+		lenses   []string
+		versions [2]uint32
+		first    float64
+		units    [2]float64 // what one is worth in version 1, or 0 if that depends on the loose items
+	}{
+		"items and boxes":         {[]string{boxes}, [2]uint32{1, 2}, 29, [2]float64{1, 12}},
+		"boxes and crates":        {[]string{boxes, boxes}, [2]uint32{2, 3}, 29, [2]float64{12, 144}},
+		"both sides of boxes":     {[]string{boxes, items}, [2]uint32{1, 3}, 29, [2]float64{}},
+		"one side of boxes":       {[]string{boxes, items}, [2]uint32{3, 3}, 29, [2]float64{}},
+		"a lens with no scale":    {[]string{roundedUp}, [2]uint32{2, 2}, 29, [2]float64{12, 12}},
+		"two versions beyond it":  {[]string{roundedUp, defaulted}, [2]uint32{2, 3}, 29, [2]float64{12, 12}},
+		"twelfths and then boxes": {[]string{"{convert: c.n, to: {n: number}, up: double(n) / 12.0, down: int(n * 12.0)}", "{convert: c.n, to: {n: int}, up: int(n), down: double(n)}"}, [2]uint32{1, 3}, 29, [2]float64{1, 12}},
+		"gigabytes in megabytes":  {[]string{"{convert: c.n, to: {n: int}, up: n / 1000000, down: n * 1000000}"}, [2]uint32{2, 2}, 5e9 + 29, [2]float64{1e6, 1e6}},
+	} {
+		c := newCrew(map[string]any{"n": s.first}, append([]string{"{create: c, fields: {n: {type: int, merge: sum}}}"}, s.lenses...)...)
+		random, want, added := rand.New(rand.NewPCG(1, 13)), s.first, 0.0
+		for n := 0; n < *additions; n++ {
+			who := []int{n % 2}
+			if random.IntN(5) == 0 {
+				who = append(who, random.IntN(2))
+			}
+			tablets := []*tablet{c.tablet("ana", s.versions[who[0]]), c.tablet("bo", s.versions[who[len(who)-1]])}
+			for i, side := range who {
+				count := float64(1 + random.IntN(9))
+				c.write(tablets[i], "update", map[string]any{"n": tablets[i].read()["n"].(float64) + count})
+				want, added = want+count*s.units[side], added+count
+			}
+			got := c.tablet("", 1).read()["n"].(float64)
+			if s.units[0] == 0 { // version 3 has the other loose items
+				got, want = got+math.Mod(c.tablet("", 3).read()["n"].(float64), 12), s.first+added
+			}
+			if got != want || len(c.shown) > 0 || len(c.record().Cells) > 48 {
+				t.Errorf("%s: after %d turns the sum is %v with %d conflicts and %d cells, want %v", name, n, got, len(c.shown), len(c.record().Cells), want)
+				break
+			}
+		}
+	}
+}
+
+var additions = flag.Int("additions", 1000, "how many turns two versions take on one sum")
+
+// Single items became boxes, and then single items again. The newest app takes away more than there are.
+func TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes(t *testing.T) {
+	c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+		"{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}", "{convert: c.n, to: {n: int}, up: n * 12, down: n / 12}")
+	c.write(c.tablet("ana", 3), "update", map[string]any{"n": 24 - 36})
+	if got := c.tablet("", 1).read()["n"]; got != -7.0 || len(c.shown) > 0 {
+		t.Errorf("29 less 36 are %v", got)
+	}
+}
+
+// A lens makes twelfths of a count, and truncates on the way back. After two races, somebody who has seen everything writes -757.
+func TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(12190, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}
+
+// Version 2 counts in twelfths, and its lens truncates on the way back. An old app adds to a figure that is a hair from a whole number.
+func TestEveryAdditionCountsInFullBehindALensThatTruncatesFractions(t *testing.T) {
+	for seed := range uint64(40) {
+		c := newCrew(map[string]any{"n": 2900}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+			"{convert: c.n, to: {n: number}, up: double(n) / 12.0, down: int(n * 12.0)}")
+		random, ana := rand.New(rand.NewPCG(seed, 14)), c.tablet("ana", 1)
+		bo := c.tablet("bo", 2)
+		c.write(bo, "update", map[string]any{"n": bo.read()["n"].(float64) + float64(1+random.IntN(99))/12})
+		for range 20 {
+			count := float64(1 + random.IntN(999))
+			want := c.tablet("", 1).read()["n"].(float64) + count
+			c.write(ana, "update", map[string]any{"n": ana.read()["n"].(float64) + count})
+			if got := c.tablet("", 1).read()["n"]; got != want || len(c.shown) > 0 {
+				t.Fatalf("seed %d: the sum is %v with %d conflicts, want %v", seed, got, len(c.shown), want)
 			}
 		}
 	}

@@ -23,10 +23,10 @@ func TestALateEditSparesAFileThatAnAdminUploadedLongAgo(t *testing.T) {
 	}
 }
 
-// A held edit removes the last word. The next adds a word and then types that one again, which the record still has.
-func TestAWordThatAHeldEditRemovedIsThereOnceIfItIsTypedAgain(t *testing.T) {
-	y := holdFirst(t, mergedText, "Seal is worn", "Seal is", "Seal is badly worn")
-	if y.mend(); y.field(crew, "j", "f") != "Seal is badly worn" {
+// A held edit adds a word. The next adds the same word beside it, and the merge takes the two for one.
+func TestAWordThatAHeldEditAddedIsThereTwiceIfItIsRepeated(t *testing.T) {
+	y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", "Seal is very very worn")
+	if y.mend(); y.field(crew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(crew)) == 0 {
 		must.KnownBug(t, "the text is %q", y.field(crew, "j", "f"))
 	}
 }

@@ -63,6 +63,8 @@ func TestAHeldEditUndoesNoLaterChangeOfItsDevice(t *testing.T) {
 		{"a changed item is removed", keyed, `[[{"id": "p", "a": 1}], [{"id": "p", "a": 2}], []]`},
 		{"a new member changes", "type: map, of: {a: int, b: int}", `[{}, {"p": {"a": 1, "b": 1}}, {"p": {"a": 1, "b": 2}}]`},
 		{"a word is put back", mergedText, `["Seal not worn", "Seal worn", "Seal not worn"]`},
+		{"a word is typed again after another", mergedText, `["Seal is worn", "Seal is", "Seal is badly worn"]`},
+		{"a word is typed again key by key", mergedText, `["Seal is worn", "Seal is", "Seal is w", "Seal is wor", "Seal is worn"]`},
 		{"a word is changed back", mergedText, `["Worn seal", "Good seal", "Worn seal"]`},
 		{"a line is taken back", mergedText, `["Pump 7.", "Pump 7.\nSeal replaced.", "Pump 7."]`},
 		{"the same word goes elsewhere", mergedText, `["It is not leaking.", "It is not leaking. Do not start.", "It is leaking. Do not start."]`},
@@ -88,6 +90,14 @@ func TestAHeldEditKeepsAWordThatItsDeviceRemovesFromAnotherSentence(t *testing.T
 	y.gets("", van, crew, onTopOf(2, corrected))
 	y.mend()
 	y.holds(crew, "j", "f", "Valve shut. Pump. Do not start.")
+}
+
+// The van puts back the word that its held edit cut, and the merge keeps one copy. The second copy in the record is the office's.
+func TestAHeldEditLeavesAWordThatWasPutBackThoughAColleagueHasAddedItToo(t *testing.T) {
+	y := holdFirst(t, mergedText, "Seal is worn", "Seal is", "Seal is worn")
+	y.gets("", office, crew, y.edit(crew, rewriting("Seal is worn", "Belt worn too. Seal is worn")))
+	y.mend()
+	y.holds(crew, "j", "f", "Belt worn too. Seal is worn")
 }
 
 func TestAHeldEditLeavesOutAnItemThatTheNextVersionTookBack(t *testing.T) {
@@ -144,8 +154,8 @@ func TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed(t *testing.T) {
 				y.mend()
 				text := y.field(crew, "j", "f")
 				got := regexp.MustCompile(`p\d`).FindAllString(text, -1)
-				if slices.Sort(got); def == mergedText {
-					// A word that the held edit removed, and that was typed again, may stay once too often: see known_test.go.
+				if slices.Sort(got); def == mergedText && len(y.conflictsIn(crew)) > 0 {
+					// The merge may have taken a word that was typed again for one that had moved. That is a guess, and so a conflict.
 					got = slices.DeleteFunc(got, func(word string) bool { return isRetyped(word, values) })
 					shown = slices.DeleteFunc(shown, func(word string) bool { return isRetyped(word, values) && strings.Contains(text, word) })
 				}

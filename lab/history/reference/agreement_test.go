@@ -33,6 +33,14 @@ func TestTheReferenceAgreesOnSums(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnLongChainsOfAdditions(t *testing.T) {
+	for seed := range uint64(12) {
+		if newWorld(t).play(lenstest.TurnsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 70)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 // The reference never prunes, so agreeing with it also shows that pruning changes no view.
 func TestTheReferenceAgreesOnEveryRecipeAndRandomHistory(t *testing.T) {
 	for _, script := range must.Get(lenstest.Vectors("../../..")) {

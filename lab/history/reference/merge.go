@@ -280,6 +280,9 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 			}
 			isEarlier := func(other *cell) bool { return other == earlier }
 			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
+		} else if gone := then.superseded(c, met, r.alive); gone != nil {
+			isGone := func(other *cell) bool { return slices.Contains(gone, other) }
+			r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isGone), slices.DeleteFunc(r.alive, isGone), nil
 		}
 		before := r.fold(t, table)
 		after, saw := maps.Clone(before), t.writeBase(before, c)
@@ -440,20 +443,13 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, seen uint64
 		return nil
 	}
 	earlier, sum := met[len(met)-1], any(nil)
-	if addend := t.addend(c, met, seen); addend != nil {
+	if addend := t.addend(c, met, raced, seen); addend != nil {
 		if total, ok := t.merge(schema.MergeSum, c.slot, c.base, addend.value, c.value); ok {
 			earlier, sum = addend, total
 		}
 	}
-	if earlier.slot != c.slot || earlier.contested == nil || earlier.tracked() {
+	if earlier.slot != c.slot || earlier.contested == nil || earlier.tracked() || t.isRead(c, alive[slices.Index(alive, earlier)+1:]) {
 		return nil
-	}
-	for _, later := range alive[slices.Index(alive, earlier)+1:] {
-		if later.contested == nil || later.sums() {
-			continue
-		} else if reads, _ := t.reach(later); slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return slices.Contains(reads, s) }) {
-			return nil
-		}
 	}
 	knows := c.contested[c.slot] != "" && len(c.contested) == 1 && (len(earlier.contested) > 1 || earlier.contested[c.slot] == "")
 	rebased := c.contested[c.slot] == rebasing
@@ -472,6 +468,17 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, seen uint64
 		c.with = &earlier.Stamp
 	}
 	return earlier
+}
+
+// isRead reports whether one of some contested cells, other than a sum, reads a slot that c marks.
+func (t *Translator) isRead(c *cell, later []*cell) bool {
+	return slices.ContainsFunc(later, func(other *cell) bool {
+		if other.contested == nil || other.sums() {
+			return false
+		}
+		reads, _ := t.reach(other)
+		return slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return slices.Contains(reads, s) })
+	})
 }
 
 // reach returns the slots that a contested cell reads, and those that it may change.
@@ -559,6 +566,10 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	base := t.writeBase(before, c)
 	if c.adds() && c.base == nil && before[own].value != nil {
 		base = write(before, own, 0.0)
+	} else if c.current && c.value != nil && before[own].value != nil && !before[own].untranslated {
+		present := *c
+		c, present.base = &present, before[own].value
+		base = write(before, own, c.base)
 	}
 	ours := write(base, own, c.value)
 	keeps := func(theirs slots, slot schema.Slot) bool {
@@ -613,21 +624,6 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			}
 		}
 	}
-	withRemainders := func(after, theirs slots) (slots, slots) {
-		isSum := func(slot schema.Slot) bool { return c.sums() && slot != own && c.contested[slot] == schema.MergeSum }
-		a, th := after, theirs
-		for _, slot := range c.starts() {
-			if !isSum(slot) || keeps(th, slot) || before[slot].value == nil || before[slot].untranslated || th[slot].untranslated || a[slot].untranslated {
-				continue
-			} else if sum, ok := t.merge(schema.MergeSum, slot, th[slot].value, before[slot].value, a[slot].value); ok {
-				a, th = t.nudge(a, slot, sum, c.horizon), t.nudge(th, slot, before[slot].value, c.horizon)
-			}
-		}
-		if keepsAll(th) && !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !isSum(slot) && !same(a[slot], after[slot]) }) {
-			return a, th
-		}
-		return after, theirs
-	}
 	onto := before[own].value
 	if onto == nil && c.base != nil && c.contested[own] == schema.MergeSum && len(c.contested) == 1 {
 		onto = 0.0
@@ -641,10 +637,15 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		is, _ := c.value.(float64)
 		read, _ := after[own].value.(float64)
 		hidden := c.sums() && same(before[own], base[own]) && !same(after[own], ours[own]) && (was*is > 0 || is == 0 || read != is-math.Copysign(1, is) || t.scale(c) == 0) &&
-			slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return slot > own || t.finer(slot, own) })
-		a, th := withRemainders(write(before, own, merged), ownTheirs)
-		if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden || keepsAll(th) && !same(a[own], after[own]) {
-			after, theirs = a, th
+			(c.current || slices.ContainsFunc(c.starts(), func(slot schema.Slot) bool { return slot > own || t.finer(slot, own) }))
+		present, _ := before[own].value.(float64)
+		total, isNumber := merged.(float64)
+		reachesZero := isNumber && before[own].value != nil && present*total <= 0
+		agrees := keepsAll(theirs) && t.scale(c) > 0 && !c.current && (same(after[own], held{value: merged}) || reachesZero && !hidden)
+		if carried := t.withRemainders(c, before, merged); carried != nil && !keepsAll(ownTheirs) && !agrees {
+			after, theirs = carried, before
+		} else if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
+			after, theirs = write(before, own, merged), ownTheirs
 		}
 	}
 	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) {

@@ -114,21 +114,70 @@ func (c *cell) extends(met []*cell) bool {
 	return len(met) > 0 && met[len(met)-1].current && met[len(met)-1].slot == c.slot && reflect.DeepEqual(met[len(met)-1].value, c.base)
 }
 
-// nudge writes a slot, and runs only those hops of its route whose inputs have changed.
-func (t *Translator) nudge(s slots, slot schema.Slot, v any, horizon uint32) slots {
-	next := maps.Clone(s)
-	next[slot] = held{value: v}
-	t.carry(slot, func(l lens, up bool) {
-		from, _ := l.sides(up)
-		if l.version <= horizon && slices.ContainsFunc(from, func(in schema.Slot) bool { return !same(next[in], s[in]) }) {
-			t.runAfresh(l, up, next)
+// withRemainders returns the slots after a sum has written a total and left each finer slot its remainder, or nil if that would lose something.
+func (t *Translator) withRemainders(c *cell, before slots, total any) slots {
+	number := func(h held) float64 {
+		if n, ok := h.value.(float64); ok && !h.untranslated {
+			return n
+		}
+		return math.NaN()
+	}
+	after, isWhole := maps.Clone(before), c.sums()
+	after[c.slot] = held{value: total}
+	t.carry(c.slot, func(l lens, up bool) {
+		if l.version > c.horizon || !isWhole {
+			return
+		}
+		from, to := l.sides(up)
+		shown := maps.Clone(before)
+		t.runAfresh(l, up, shown)
+		t.runAfresh(l, up, after)
+		for _, out := range to {
+			was, is := before[out], shown[out]
+			rest := number(was) - number(is)
+			if !was.untranslated && same(was, is) || math.Abs(rest) <= 1e-12*math.Abs(number(was)) {
+				continue
+			}
+			sum, next := number(after[out])+rest, maps.Clone(before)
+			if t.finer(out, from[0]) && !math.IsNaN(sum) && !math.IsInf(sum, 0) && holds(t.slot(out).Type, sum) && !math.IsNaN(number(before[from[0]])) {
+				next[from[0]] = held{value: number(before[from[0]]) + 1}
+				if t.runAfresh(l, up, next); math.Abs(rest) < math.Abs(number(next[out])-number(is)) {
+					after[out] = held{value: sum}
+					continue
+				}
+			}
+			isWhole = isWhole && t.finer(from[0], out) && math.Abs(rest) == 1
 		}
 	})
-	return next
+	if !isWhole {
+		return nil
+	}
+	return after
+}
+
+// superseded returns the earlier sums that a current one removes from a long chain.
+func (t *Translator) superseded(c *cell, met, alive []*cell) (gone []*cell) {
+	for n := len(met) - 1; c.current && c.value != nil && len(met) > 32 && n > 0; n-- {
+		other := met[n]
+		if !other.sums() || other.value == nil || met[n-1].value == nil || t.isRead(c, alive[slices.Index(alive, other)+1:]) {
+			break
+		} else if other.slot == c.slot {
+			gone = append(gone, other)
+			continue
+		}
+		ours, theirs := t.lineage(c.slot), t.lineage(other.slot)
+		fork := slices.IndexFunc(ours, func(s schema.Slot) bool { return slices.Contains(theirs, s) })
+		if !other.current || fork < 0 || slices.ContainsFunc(slices.Concat(ours[:fork+1], theirs[:slices.Index(theirs, ours[fork])]), func(s schema.Slot) bool {
+			return t.rounds(s, c.slot) && t.rounds(s, other.slot)
+		}) {
+			break
+		}
+	}
+	return gone
 }
 
 // addend returns the earlier addition that a new one may be added to, or nil.
-func (t *Translator) addend(c *cell, met []*cell, seen uint64) *cell {
+func (t *Translator) addend(c *cell, met []*cell, raced bool, seen uint64) *cell {
 	if c.current && c.value != nil && c.extends(met) {
 		return met[len(met)-1]
 	}
@@ -139,7 +188,8 @@ func (t *Translator) addend(c *cell, met []*cell, seen uint64) *cell {
 			earlier = met[first-1]
 		}
 	}
-	if earlier == nil || !c.adds() {
+	isInt := func(s schema.Slot) bool { return t.slot(s).Type.Kind == schema.Int }
+	if earlier == nil || !c.adds() || !raced && isInt(c.slot) && slices.ContainsFunc(met[slices.Index(met, earlier):], func(m *cell) bool { return !isInt(m.slot) }) {
 		return nil
 	}
 	isLast, scale, under := earlier == met[len(met)-1], t.scale(c), t.slot(t.origin(c.slot)).Default
@@ -147,11 +197,16 @@ func (t *Translator) addend(c *cell, met []*cell, seen uint64) *cell {
 	if alone && earlier.Position > seen {
 		scale = max(scale, 1)
 	}
+	start := t.origin(c.slot)
 	if first > 0 {
-		under = met[first-1].value
+		start, under = met[first-1].slot, met[first-1].value
+	}
+	most := (total + figure(under)) * scale
+	if isInt(start) && t.scale(c) > 0 && slices.Contains(t.common(c, t.forms(c)), start) {
+		most = float64(total*scale) + figure(under)
 	}
 	_, isNumber := under.(float64)
-	if scale > 0 && (total+figure(under))*scale <= 1<<52 && (alone || first > 0 && isNumber || earlier != met[first]) {
+	if scale > 0 && most <= 1<<52 && (alone || first > 0 && isNumber || earlier != met[first]) {
 		return earlier
 	}
 	return nil

@@ -1,8 +1,12 @@
 package lenstest
 
 import (
+	"fmt"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // SumsHistory is a [History] of one sum. Its versions, which may fork and be amended, count in larger and smaller units, or clamp it.
@@ -36,4 +40,34 @@ func (d Dice) changeOfUnits(from, to schema.Kind) draft {
 			"up": as[to] + "(" + input + " " + functions[0] + ")", "down": as[from] + "(double(n) " + functions[1] + ")",
 		}
 	}
+}
+
+// TurnsHistory is a [History] of one sum with no scale, to which its versions add in turn for long enough to supersede cells. Most of them have missed nothing.
+func TurnsHistory(d Dice, edits int) []story.Step {
+	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
+	g.publish(1, 0, []object{{"create": "c", "fields": object{"n": object{"type": "int", "merge": "sum"}}}})
+	for number := uint32(2); number <= 4; number++ {
+		functions := choose(d, [2]string{"n / 12", "n * 12"}, [2]string{"n * 10", "n / 10"}, [2]string{"(n + 3) / 4", "n * 4"})
+		g.publish(number, choose(d, number-1, number-1, 1), []object{{"convert": "c.n", "to": object{"n": "int"}, "up": functions[0], "down": functions[1]}})
+	}
+	versions := []uint32{uint32(1 + d(4)), uint32(2 + d(3)), uint32(2 + d(3))}
+	for n := range edits {
+		step := story.Step{Do: story.Edit, Version: choose(d, versions...), Author: fmt.Sprint("tablet-", n), Launch: 1, Seen: g.edits}
+		step.Position, step.Revision = g.edits+1, g.catalog.Revision()
+		if n > 2 && d.oneIn(6) {
+			step.Seen -= uint64(1 + d(2))
+		} else if n == 0 {
+			step.Version = 1
+		}
+		table := g.catalog.Version(step.Version).Tables[0]
+		op := lens.Op{Kind: lens.Create, Table: table.Slot, ID: ids[0], Sets: []lens.Set{{Slot: table.Fields[0].Slot}}}
+		base := story.BaseOf(g.translator, story.ShownTo(&step, g.translator, g.steps, op.Table, op.ID), op.Sets[0].Slot)
+		was, _ := base.Decode().(float64)
+		if op.Sets[0].Value, _ = value.Encode(was + float64(d(59)-29)); n > 0 {
+			op.Kind, op.Sets[0].Base = lens.Update, value.MakeDiff(base, op.Sets[0].Value)
+		}
+		step.Ops = []lens.Op{op}
+		g.edits, g.steps = g.edits+1, append(g.steps, step)
+	}
+	return g.steps
 }

@@ -469,6 +469,24 @@ vectors:
     - v3 reads: {items: 61}
     - ana v3 writes: {items: 72}
     - v1 reads: {units: 78}
+  the loose items stay when the sum crosses zero, and when it comes back:
+    - ana v3 writes: {items: -12}
+    - v3 reads: {items: -12}
+    - v1 reads: {units: -7}
+    - bo v1 writes: {units: 17}
+    - v3 reads: {items: 12}
+    - ana v3 writes: {items: -15}
+    - v1 reads: {units: -7}
+    - cy v2 writes: {boxes: 2}
+    - v1 reads: {units: 29}
+    - v3 reads: {items: 21}
+  an addition that races keeps them too:
+    - ana goes offline
+    - bo v1 writes: {units: 30}
+    - ana v3 writes: {items: -12}
+    - conflicts: []
+    - v1 reads: {units: -6}
+    - v3 reads: {items: -12}
   additions that race all count:
     - ana goes offline
     - bo v1 writes: {units: 42}

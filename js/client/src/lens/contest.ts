@@ -18,6 +18,7 @@ import { isFiner, scaleOf } from "./sums.js";
 import { sure } from "./sure.js";
 import { recut, type Parts } from "./text.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
+import { holds } from "./values.js";
 
 /** The states of the slots that a contest reads. */
 type World = Map<SlotNode, State>;
@@ -31,6 +32,12 @@ interface Outcome {
    */
   theirs: World;
 }
+
+const presentUnits = (node: SlotNode) => node.units;
+
+/** Returns the figure that a slot holds, or NaN. */
+const numberIn = ({ value, untranslated }: State) =>
+  typeof value === "number" && !untranslated ? value : NaN;
 
 export class Contest {
   /** Every slot that the contest reads. */
@@ -103,8 +110,11 @@ export class Contest {
     // A null base would become the default of other units, and an addition would be short by that.
     const adds = this.ownRule === SUM && !cell.current && cell.value !== null;
     const isFromZero = adds && base === null && this.before.get(own)!.value !== null;
+    // The record may not hold a current cell's base after an amendment, or once an earlier cell has been superseded.
+    const present = numberIn(this.before.get(own)!);
+    const isFromPresent = cell.current && cell.value !== null && !isNaN(present);
     this.writesBase = true;
-    this.base = this.write(this.before, own, isFromZero ? 0 : base);
+    this.base = this.write(this.before, own, isFromPresent ? present : isFromZero ? 0 : base);
     this.writesBase = false;
     this.ours = this.write(this.base, own, cell.value);
 
@@ -132,37 +142,63 @@ export class Contest {
     const cancels = this.ownRule === SUM && this.others.size > 0 && equal(base, ours);
     if (cancels && base.value !== null && before.value === null)
       return { after: this.ours, theirs: this.base };
-    let best = this.mergeOwn();
+    const best = this.mergeOwn();
     if (best && this.keepsAll(best)) return best;
     const other = this.mergeByParts();
-    if (best && this.ownRule === SUM) {
-      // An addition that fills a box as its author saw it need not fill one now, so its own units know best.
-      best = this.withRemainders(best);
-      const differs = !equal(best.after.get(this.own), other.after.get(this.own));
-      if (differs && this.keepsAll(best)) return best;
-    }
+    const carried =
+      best && this.ownRule === SUM && this.withRemainders(best.after.get(this.own)!.value);
+    if (carried && !this.agrees(other, carried)) return carried;
     return !best || (this.keepsAll(other) && !this.hidesAddition(other)) ? other : best;
   }
 
   /**
-   * Returns an outcome with what it dropped from the other sums put back, if it then loses nothing. Say
-   * that single items became boxes, and then single items again. Each side has loose items that the boxes
-   * hide from the other, so no plain write can keep both.
+   * Returns the outcome of a write of some total that leaves each finer slot its remainder, if that loses
+   * nothing. Say that single items became boxes, and then single items again. Each side has loose items
+   * that the boxes hide from the other, so no plain write can keep both. No lens is run back towards the
+   * author, since one that truncates would not give the same total.
    */
-  private withRemainders(outcome: Outcome): Outcome {
-    let next = outcome;
-    for (const [node, rule] of this.others) {
-      const sides = [next.theirs, this.before, next.after].map((world) => world.get(node)!);
-      if (rule !== SUM || this.keeps(next, node) || sides.some((s) => s.untranslated)) continue;
-      const [left, was, now] = sides.map(({ value }) => value);
-      const sum = was !== null && merge(SUM, node.def.type, left, was, now);
-      if (!sum) continue;
-      const after = this.write(next.after, node, sum[0], true);
-      next = { after, theirs: this.write(next.theirs, node, was, true) };
+  private withRemainders(total: Value): Outcome | undefined {
+    const { own, before } = this;
+    const set = (world: World, node: SlotNode, value: Value): World =>
+      new Map(world).set(node, stateOf({ value, untranslated: false }));
+    let after = set(before, own, total);
+    for (const hop of own.route.filter((hop) => this.within(hop))) {
+      const across = (world: World) => (this.load(world), this.cross(hop), this.save());
+      const [input, shown] = [hop.from[0], across(before)];
+      after = across(after);
+      for (const node of hop.to) {
+        const [was, is] = [before.get(node)!, shown.get(node)!];
+        if (!was.untranslated && !is.untranslated && sameButForRounding(was.value, is.value))
+          continue;
+        const rest = numberIn(was) - numberIn(is);
+        const sum = numberIn(after.get(node)!) + rest;
+        // A remainder is less than what one more of the input is worth.
+        const next = () => across(set(before, input, numberIn(before.get(input)!) + 1)).get(node)!;
+        if (
+          isFiner(presentUnits, node, input) &&
+          Math.abs(rest) < Math.abs(numberIn(next()) - numberIn(is)) &&
+          holds(node.def.type, sum)
+        )
+          after = set(after, node, sum);
+        // Or an earlier remainder has taken the finer slot across zero.
+        else if (!isFiner(presentUnits, input, node) || Math.abs(rest) !== 1) return undefined;
+      }
     }
-    const isFine = (node: SlotNode) =>
-      this.others.get(node) === SUM || equal(next.after.get(node), outcome.after.get(node));
-    return this.from.every(isFine) && this.keepsAll(next) ? next : outcome;
+    return { after, theirs: before };
+  }
+
+  /**
+   * Reports whether an outcome by parts is as good as one with remainders. If some units can hold every
+   * addition, the sum is kept in those, whatever the order of the additions. Its author may then read
+   * another figure, but only where the sum reaches zero.
+   */
+  private agrees(byParts: Outcome, carried: Outcome): boolean {
+    const { own, cell } = this;
+    if (cell.current || !this.keepsAll(byParts) || !scaleOf(presentUnits, own, cell.horizon!))
+      return false;
+    const total = carried.after.get(own)!;
+    const reachesZero = numberIn(this.before.get(own)!) * numberIn(total) <= 0;
+    return equal(byParts.after.get(own), total) || (reachesZero && !this.hidesAddition(byParts));
   }
 
   /**
@@ -338,14 +374,16 @@ export class Contest {
     const { own, cell } = this;
     const [base, before, ours] = this.sides(own);
     if (this.ownRule !== SUM || !equal(before, base) || equal(after.get(own), ours)) return false;
-    const present = (node: SlotNode) => node.units;
     const [was, is, read] = [base, ours, after.get(own)!].map(({ value }) => Number(value));
     return (
       (was * is > 0 ||
         is === 0 ||
         read !== is - Math.sign(is) ||
-        scaleOf(present, own, cell.horizon!) === 0) &&
-      [...this.others.keys()].some((other) => other.slot > own.slot || isFiner(present, other, own))
+        scaleOf(presentUnits, own, cell.horizon!) === 0) &&
+      (!!cell.current ||
+        [...this.others.keys()].some(
+          (other) => other.slot > own.slot || isFiner(presentUnits, other, own),
+        ))
     );
   }
 
@@ -434,13 +472,11 @@ export class Contest {
     return [this.own, ...this.others.keys()].every((node) => this.keeps(outcome, node));
   }
 
-  /** Returns a world after a write to a slot. One that nudges goes only as far as it changes something. */
-  private write(world: World, node: SlotNode, value: Value, nudges = false): World {
+  /** Returns a world after a write to a slot. */
+  private write(world: World, node: SlotNode, value: Value): World {
     this.load(world);
     [node.value, node.untranslated] = [value, false];
-    const changed = (n: SlotNode) => !equal(stateOf(n), world.get(n));
-    for (const hop of node.route)
-      if (this.within(hop) && (!nudges || hop.from.some(changed))) this.cross(hop);
+    for (const hop of node.route) if (this.within(hop)) this.cross(hop);
     return this.save();
   }
 

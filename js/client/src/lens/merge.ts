@@ -51,6 +51,7 @@ import {
   isFiner,
   scaleOf,
   sums,
+  superseded,
 } from "./sums.js";
 import { hasStrangers, sure } from "./sure.js";
 import { surveyOf, type Survey } from "./survey.js";
@@ -454,8 +455,9 @@ class Write {
     let at = met.length - 1;
     while (adds(met[at]) && met[at].slot !== cell.slot) at--;
     const [earlier, i] = [met[at], cells.lastIndexOf(met[at])];
-    const isRead = () => cells.slice(i + 1).some((c) => isReadBy(rules.nodes, node, c));
-    if (sums(earlier) && earlier.slot === cell.slot && cell.value !== null && !isRead()) {
+    const isRead = (old: Cell) =>
+      cells.slice(cells.lastIndexOf(old) + 1).some((c) => isReadBy(rules.nodes, node, c));
+    if (sums(earlier) && earlier.slot === cell.slot && cell.value !== null && !isRead(earlier)) {
       const base = applyDiff(cell.base!, cell.value);
       const extend = cell.current && this.extends();
       const total = merge(SUM, node.def.type, base, earlier.value, cell.value);
@@ -463,11 +465,17 @@ class Write {
       if (
         total &&
         (extend ||
-          (areDifferences && addsUp(this.measured, node, cell, earlier, met, this.from.seen)))
+          (areDifferences &&
+            addsUp(this.measured, node, cell, earlier, met, this.from.seen, this.raced)))
       ) {
         cells.push(cell);
         return absorb(cells, i, total[0]);
       }
+    }
+    if (cell.current && cell.value !== null) {
+      for (const old of superseded(this.measured, node, met, isRead))
+        cells.splice(cells.lastIndexOf(old), 1);
+      return void cells.push(cell);
     }
     this.append();
   }

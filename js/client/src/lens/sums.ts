@@ -15,6 +15,9 @@ type Measured = (node: SlotNode) => Units | undefined;
 /** Bounds the additions that are kept as one cell, well within what an int holds. */
 const MAX_TOTAL = 2 ** 52;
 
+/** How many cells a sum may have before a current write supersedes some. */
+const LONG_SUM = 32;
+
 /** A lens that nobody has measured may make the units finer. */
 const unitsOf = (measured: Measured, node: SlotNode): Units =>
   node.altered ? { scale: 1 } : (measured(node) ?? { rounds_down: true });
@@ -93,7 +96,7 @@ const figures = ({ base, value }: Cell) => figure(value) + figure(applyDiff(base
 
 /**
  * Reports whether an earlier cell, and the additions around it, surely give the same total in any order.
- * `met` are the cells that the new one overwrites.
+ * `met` are the cells that the new one overwrites, and `raced` says whether its write has a rival.
  */
 export function addsUp(
   measured: Measured,
@@ -102,18 +105,71 @@ export function addsUp(
   earlier: Cell,
   met: Cell[],
   seen: number,
+  raced: boolean,
 ): boolean {
+  // A lens may truncate a fraction that is a hair from a whole number, so an addition in fractions may give another int
+  // once an earlier addition has been moved past it. An author who had missed nothing would then not read what it wrote.
+  const isFraction = ({ slot }: Cell) => !isInt(marked(node, slot));
+  if (isInt(node) && !raced && met.slice(met.indexOf(earlier)).some(isFraction)) return false;
   // Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
   const isAlone = earlier === met.at(-1) && [cell, earlier].every((c) => c.contested!.length === 1);
   // Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
   const least = isAlone && earlier.position > seen ? 1 : 0;
-  const scale = Math.max(scaleOf(measured, node, cell.horizon!), least);
+  const measuredScale = scaleOf(measured, node, cell.horizon!);
+  const scale = Math.max(measuredScale, least);
   if (!(scale > 0)) return false;
   let [total, under, origin] = [figures(cell), met.length - 1, node];
   for (; adds(met[under]); under--) total += figures(met[under]);
   while (origin.source) origin = origin.source;
-  total += figure(under < 0 ? origin.def.default : met[under].value);
+  const start = figure(under < 0 ? origin.def.default : met[under].value);
+  const from = under < 0 ? origin : marked(node, met[under].slot);
+  // No other units give a larger figure than an int that can hold them all.
+  const isLargest =
+    isInt(from) &&
+    from.origin === node.origin &&
+    measuredScale > 0 &&
+    finest(measured, [from], formsOf(node, cell.horizon!));
   // The first addition replaces an empty value, and so must stay the first.
   const mayMove = isAlone || typeof met[under]?.value === "number" || met[under + 1] !== earlier;
-  return mayMove && total * scale <= MAX_TOTAL;
+  return mayMove && (isLargest ? total * scale + start : (total + start) * scale) <= MAX_TOTAL;
+}
+
+/** Returns one of the slots that a write to another marks. */
+const marked = (node: SlotNode, slot: number) =>
+  node.route.flatMap(({ to }) => to).find((other) => other.slot === slot) ?? node;
+
+/**
+ * Returns the earlier sums of its own slot that a current cell removes from a long chain. It gives its slot its value and
+ * leaves the others their remainders, whatever those sums did. So does a current cell of another slot, and it can look past one.
+ *
+ * A remainder that one of those sums had lost to a clamp or an overflow then comes back, which is why a short chain is left as it is.
+ */
+export function superseded(
+  measured: Measured,
+  node: SlotNode,
+  met: Cell[],
+  isRead: (cell: Cell) => boolean,
+): Cell[] {
+  const found: Cell[] = [];
+  // The first addition to an empty sum has given the others their remainders, and so must stay.
+  for (let n = met.length - 1; met.length > LONG_SUM && n > 0 && met[n - 1].value !== null; n--) {
+    const cell = met[n];
+    if (!sums(cell) || cell.value === null || isRead(cell)) break;
+    if (cell.slot === node.slot) found.push(cell);
+    else if (!cell.current || !keepsApart(measured, node, marked(node, cell.slot))) break;
+  }
+  return found;
+}
+
+/**
+ * Reports whether two slots are of one field, and none between them is finer than both. Boxes of 12 and of 10 are not kept
+ * apart: the single items that one of them leaves over depend on what the other left.
+ */
+function keepsApart(measured: Measured, a: SlotNode, b: SlotNode): boolean {
+  if (a.origin !== b.origin) return false;
+  for (let [newer, older] = [a, b]; ; newer = newer.source!) {
+    if (newer.slot < older.slot) [newer, older] = [older, newer];
+    if (roundsBetween(measured, newer, a) && roundsBetween(measured, newer, b)) return false;
+    if (newer === older) return true;
+  }
 }

@@ -50,6 +50,11 @@ func main() {
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, sums %d", *seed, i), lenstest.SumsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/4))
 		check(err)
 		check(encoder.Encode(script))
+		if i%4 == 0 {
+			script, err = lenstest.Answered(fmt.Sprintf("seed %d, turns %d", *seed, i), lenstest.TurnsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 70))
+			check(err)
+			check(encoder.Encode(script))
+		}
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, words %d", *seed, i), lenstest.WordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript))
 		check(err)
 		check(encoder.Encode(script))
