@@ -4,8 +4,10 @@
 
 **Cause.** Applying an edit runs no lens, so it cannot tell that "GAS" and "gas" are one member. It can only count: [a removal on top of a pending edit](rejected-words-taken-back.md) is a conflict if the remover's base has more members than the colleague started from. That count also misses a take-back if the same backlog has removed another member.
 
-**Fix.** None yet. We applied the count to every removal, and this case became a conflict. But so did any removal that raced with a colleague's swap of two other members, which is an ordinary edit: law 4 of `model/lens/intent_rules_test.go` failed on its first seed. Still to try: store that conflict with both members, and hide it when it is read unless the lens makes them equal.
+**Fix.** A removal stores a conflict with each unseen addition that a lens may spell otherwise, and that holds the added members. When it is read, the lens translates the removal, and the conflict is hidden unless one of them has gone.
+We first applied the count to every removal, but that made a conflict of any race with a swap of two other members. [Words are left](respelled-word-written-anew.md).
 
-**Test.** `TestToRemoveARespelledMemberThatWasPutBackIsAConflict` in `model/lens/known_test.go` is expected to fail.
+**Test.** `TestToRemoveARespelledMemberThatWasPutBackIsAConflict` in `model/lens/additions_test.go`, and the stories "a set whose members a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
-**Cost.** None.
+**Cost.** Up to four more stored conflicts for such a removal. If it has missed more than four additions in other versions, the fourth conflict answers for the rest, so the remover is told but the wrong colleague may be. If the missed members take over 2 KiB and eight times the write, a conflict is shown without asking the lens.
+Nodes and devices must upgrade together.

@@ -4,8 +4,8 @@
 
 **Cause.** Behind a lens, an addition and its removal become one cell that changes nothing, so that [a colleague's equal addition stays](undo-through-a-lens-removes-addition.md). That is wrong if the record had the word all along.
 
-**Fix.** None yet. We kept every such removal in a cell of its own, and the word went. But a take-back then removed a colleague's addition, which the vectors and the laws forbid. And since each keystroke replaces the word that the last one made, typing would add a cell for each. Still to try: mark a cell whose first write was on top of a pending edit, and keep apart only the removals of whole words or members from such a cell.
+**Fix.** A write that removes what its author's last cell added keeps a cell of its own, if its author has missed nobody's write. There is then no colleague's addition to spare. To type on or back within a word does not count. [The case with a race](word-cut-again-in-a-race.md) is left.
 
-**Test.** `TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected` in `model/lens/known_test.go` is expected to fail.
+**Test.** `TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected` in `model/lens/additions_test.go`. Go, TypeScript and the reference play the random histories of `model/lens/lenstest/words.go`.
 
-**Cost.** None.
+**Cost.** Behind a lens, one more cell each time that a backlog cuts a word which it has added, until a plain write ends the chain. Nodes and devices must upgrade together.

@@ -197,3 +197,43 @@ func TestToTakeBackRejectedWordsIsAConflictWithAColleagues(t *testing.T) {
 		t.Errorf("the notes are %q, with no conflict", got)
 	}
 }
+
+// Bo removes something in an edit that is rejected. He puts it back and removes it again, in edits that are applied.
+func TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected(t *testing.T) {
+	for _, s := range []struct {
+		versions      []string
+		with, without any
+	}{
+		{[]string{mergedNotes, upperNotes}, "PUMP 7. LEAKS.", "PUMP 7."},
+		{[]string{mergedTags, upperTags}, []any{"7", "GAS"}, []any{"7"}},
+	} {
+		c := newCrew(map[string]any{"f": s.with}, s.versions...)
+		bo := c.tablet("bo", 2)
+		c.draft(bo, s.without, true)
+		c.draft(bo, s.with, false)
+		c.draft(bo, s.without, false)
+		if got := c.tablet("", 2).read()["f"]; fmt.Sprint(got) != fmt.Sprint(s.without) || len(c.shown) > 0 {
+			t.Errorf("the field reads %v, with %d conflicts", got, len(c.shown))
+		}
+	}
+}
+
+// Cy removes a member and Ana puts it back, in a version that spells it otherwise. Others then add more. Bo has seen none of this.
+func TestToRemoveARespelledMemberThatWasPutBackIsAConflict(t *testing.T) {
+	for _, others := range []int{0, 3, 9} {
+		for removed, left := range map[string]string{"gas": "oil", "oil": "gas"} {
+			c := newCrew(map[string]any{"f": []any{"oil", "gas"}}, mergedTags, upperTags)
+			bo := c.tablet("bo", 1)
+			c.write(c.tablet("cy", 2), "update", map[string]any{"f": []any{"OIL"}})
+			c.write(c.tablet("ana", 2), "update", map[string]any{"f": []any{"OIL", "GAS"}})
+			for _, tag := range numbered("T", others) {
+				tablet := c.tablet(tag, 2)
+				c.write(tablet, "update", map[string]any{"f": append(tablet.read()["f"].([]any), tag)})
+			}
+			c.write(bo, "update", map[string]any{"f": []any{left}})
+			if isTaken := removed == "gas"; isTaken != (len(c.shown) == 1) || others <= 3 && isTaken != c.isTold("ana") {
+				t.Errorf("after %d other additions, to remove %s has the conflicts %v", others, removed, c.shown)
+			}
+		}
+	}
+}

@@ -238,16 +238,61 @@ func (w *write) takenShares(c *Cell, set *Set, shares []Share) (found []Share) {
 func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
 	most := len(conflicts) + maxTakenShares
 	for _, share := range shares {
-		tells := func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() }
-		if len(conflicts) < most && !slices.ContainsFunc(conflicts[first:], tells) {
-			conflicts = append(conflicts, Conflict{
-				Table: w.op.Table, ID: w.op.ID,
-				Lost: Cell{Stamp: share.Stamp, Set: Set{Slot: set.Slot, Value: set.Base.Apply(set.Value)}},
-				Won:  Cell{Stamp: c.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}},
-			})
+		if len(conflicts) < most && !tellsOf(conflicts[first:], &share) {
+			conflicts = append(conflicts, w.takenFrom(&share, set))
 		}
 	}
 	return conflicts
+}
+
+func (w *write) takenFrom(share *Share, set *Set) Conflict {
+	return Conflict{
+		Table: w.op.Table, ID: w.op.ID,
+		Lost: Cell{Stamp: share.Stamp, Set: Set{Slot: set.Slot, Value: set.Base.Apply(set.Value)}},
+		Won:  Cell{Stamp: w.cell.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}},
+	}
+}
+
+// tellsOf reports whether one of some conflicts is with the edit of a share, and no merge can hide it.
+func tellsOf(conflicts []Conflict, share *Share) bool {
+	return slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() })
+}
+
+// listRespelled appends conflicts with the unseen shares whose members a lens may spell otherwise, if the write removes anything. Only
+// that lens can tell whether "gas" is "GAS". So each holds the members, and is hidden when it is read unless the write has removed one.
+// The last holds all that are left over, and none holds more than the write has paid for.
+func (w *write) listRespelled(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
+	if !c.merges() || w.from.Launch == 0 || len(shares) == 0 || len(takenBack(c, set)) == 0 {
+		return conflicts
+	}
+	start, room := len(conflicts), allowanceBytes+allowanceFactor*len(set.Value)
+	for _, share := range shares {
+		other := w.Translator.slot(share.Slot)
+		if w.saw(&share.Stamp) || other.def.Type.Kind != schema.Array || other.unaltered() == w.slot.unaltered() || tellsOf(conflicts[first:start], &share) {
+			continue
+		} else if len(conflicts) < start+maxTakenShares {
+			conflicts = append(conflicts, w.takenFrom(&share, set))
+		}
+		last := &conflicts[len(conflicts)-1]
+		if room -= len(share.Pieces); room < 0 || share.Pieces == value.Null {
+			last.Before = nil // so it is shown
+			break
+		}
+		last.Before = append(last.Before, Cell{Stamp: last.Lost.Stamp, Set: Set{Slot: share.Slot, Value: share.Pieces}})
+	}
+	return conflicts
+}
+
+// removesRespelled reports whether the winner of a conflict from [write.listRespelled] has removed one of the members that it holds.
+func (t *Translator) removesRespelled(c *Conflict) bool {
+	return slices.ContainsFunc(c.Before, func(share Cell) bool {
+		s := t.slot(share.Slot)
+		if s == nil {
+			return false
+		}
+		had, has := count(t.stateOf(s, []Cell{c.Lost}).value), count(t.stateOf(s, []Cell{c.Won}).value)
+		return slices.ContainsFunc(piecesOf(share.Value.Decode()), func(p any) bool { return has[keyOf(p)] < had[keyOf(p)] })
+	})
 }
 
 // takenBack returns the keys of the pieces that a write removes. A backlog that adds a piece and removes it again may have become

@@ -35,6 +35,7 @@ type Conflict struct {
 	Lost, Won Cell
 	// Before is, for an overwrite that may have merged, the cells that the merge reads. Won may have overwritten those
 	// too, and one conflict then stands for all: see [Conflict.Losses].
+	// If Won is plain, it is the members that Won may have removed under another spelling: see [write.listRespelled].
 	// In a chained conflict it is the record's cells, after the first Kept of the record's previous one: see [Chain].
 	Before []Cell
 	Kept   int
@@ -353,8 +354,10 @@ func (t *Translator) Merged(c *Conflict) bool {
 	} else if won != nil && c.Won.rebased() {
 		// A write that overwrote no cell is its own loser, and needs no context.
 		return (len(c.Before) > 0 || c.Lost.Position == c.Won.Position) && !carries(&c.Won, t.stateOf(won, c.Before).value)
-	} else if len(c.Before) == 0 || lost == nil || won == nil || !c.Won.contested() {
+	} else if len(c.Before) == 0 || lost == nil || won == nil {
 		return false
+	} else if !c.Won.contested() {
+		return !t.removesRespelled(c)
 	}
 	kept := func(cells []Cell) bool {
 		last := &cells[len(cells)-1]

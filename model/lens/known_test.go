@@ -44,26 +44,27 @@ func TestAnAmendmentRepairsAnItemThatWasMoved(t *testing.T) {
 	}
 }
 
-// Cy removes a member and Ana puts it back, in a version that spells it otherwise. Bo, who has seen neither edit, removes it too.
-func TestToRemoveARespelledMemberThatWasPutBackIsAConflict(t *testing.T) {
-	c := newCrew(map[string]any{"f": []any{"7", "gas"}}, mergedTags, upperTags)
+// Cy cuts a word and Ana writes it anew, in a version that spells it otherwise. Bo, who has seen neither edit, cuts it too.
+func TestToCutARespelledWordThatWasWrittenAnewIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
 	bo := c.tablet("bo", 1)
-	c.write(c.tablet("cy", 2), "update", map[string]any{"f": []any{"7"}})
-	c.write(c.tablet("ana", 2), "update", map[string]any{"f": []any{"7", "GAS"}})
-	c.write(bo, "update", map[string]any{"f": []any{"7"}})
-	if got := c.tablet("", 1).read()["f"]; len(got.([]any)) == 1 && !c.isTold("ana") {
-		must.KnownBug(t, "the members are %v, with no conflict", got)
+	c.write(c.tablet("cy", 2), "update", map[string]any{"f": "PUMP"})
+	c.write(c.tablet("ana", 2), "update", map[string]any{"f": "PUMP LEAKS"})
+	c.write(bo, "update", map[string]any{"f": "pump"})
+	if got := c.tablet("", 1).read()["f"]; got == "pump" && !c.isTold("ana") {
+		must.KnownBug(t, "the notes are %q, with no conflict", got)
 	}
 }
 
-// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied.
-func TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected(t *testing.T) {
+// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
+func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
 	c := newCrew(map[string]any{"f": "Pump 7. Leaks."}, mergedNotes, markedNotes)
 	bo := c.tablet("bo", 2)
+	c.write(c.tablet("ana", 1), "update", map[string]any{"f": "Old Pump 7. Leaks."})
 	c.draft(bo, "# Pump 7.", true)
 	c.draft(bo, "# Pump 7. Leaks.", false)
 	c.draft(bo, "# Pump 7.", false)
-	if got := c.tablet("", 1).read()["f"]; got != "Pump 7." {
+	if got := c.tablet("", 1).read()["f"]; got != "Old Pump 7." && len(c.shown) == 0 {
 		must.KnownBug(t, "the notes are %q", got)
 	}
 }

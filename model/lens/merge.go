@@ -236,6 +236,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	additions := slices.DeleteFunc(slices.Clone(old), func(s Share) bool { return !s.isAddition() })
 	old = slices.DeleteFunc(old, func(s Share) bool { return s.isAddition() })
 	conflicts = w.listTaken(c, set, append(w.takenShares(c, set, old), taken...), conflicts, first)
+	conflicts = w.listRespelled(c, set, old, conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
 	c.Shares = sharesOf(append(shares, w.additionsLeft(c, change, fresh, additions, words)...))
 	return cells, conflicts
@@ -437,9 +438,9 @@ func (w *write) sharedRule(s *slot) Rule {
 }
 
 // append appends the write's cell. With no rival it continues none: its author knows how the earlier one merged, and the two together
-// might take back a change that the record held all along.
+// might take back a change that the record held all along. For that reason it also stays apart if it cuts what the earlier one added.
 func (w *write) append(cells []Cell) []Cell {
-	if w.cell.contested() && !w.cell.tracked() && !w.meetsUnseen(cells) {
+	if w.cell.contested() && !w.cell.tracked() && (!w.meetsUnseen(cells) || w.cutsOwnAddition(cells)) {
 		return append(cells, w.cell)
 	}
 	cells, _ = w.push(cells, w.cell)

@@ -31,6 +31,32 @@ func (t *Translator) takesBack(c *Cell, first, middle, last any) bool {
 	return isSet && !onlyRemoves(middle, last) && mayTakeBack(kind, first, middle, last) || isWords && putsBack(text(first), text(middle), text(last))
 }
 
+// cutsOwnAddition reports whether the write removes a word or a member that its author's last cell added, and has missed nobody's write.
+// The record may have had that piece all along, if an edit that removed it was rejected, and one cell for both writes would leave it there.
+// To type on or back within a word does not count, or each key would keep a cell.
+func (w *write) cutsOwnAddition(cells []Cell) bool {
+	rule, i := w.cell.ownRule(), w.lastOverwritten(cells, w.slot)
+	if rule != Text && rule != Members || w.slot.def.Type.Keyed || i < 0 || cells[i].Slot != w.slot.id || !cells[i].contested() {
+		return false
+	}
+	for j := i; j >= 0 && cells[j].Position > w.from.Seen; j-- {
+		if w.misses(&cells[j]) {
+			return false
+		}
+	}
+	middle, last := w.cell.Base.Apply(w.cell.Value).Decode(), w.cell.Value.Decode()
+	first, had, added := count(cells[i].Base.Apply(cells[i].Value).Decode()), count(middle), rewordingOf(text(middle), text(last)).added
+	for key := range removedBy(&w.cell.Set) {
+		isTyping := func(word string) bool {
+			return strings.HasPrefix(word, text(key)) || strings.HasPrefix(text(key), word)
+		}
+		if had[key] > first[key] && !slices.ContainsFunc(added, isTyping) {
+			return true
+		}
+	}
+	return false
+}
+
 // putsBack reports whether the second of two changes to a text adds a word that the first removed.
 func putsBack(first, middle, last string) bool {
 	removed := rewordingOf(first, middle).removed

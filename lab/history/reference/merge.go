@@ -198,6 +198,8 @@ type meeting struct {
 	replaces bool
 	// taken are the unseen writes that had added a word or a member which the write has removed.
 	taken []Stamp
+	// respelled are the unseen writes whose members a lens may spell otherwise, if the write has removed one of those. Each is true if it added that one.
+	respelled map[Stamp]bool
 	// carries is the cell that a write on top of a rejected edit conflicts with, if it changes an item that the record lacks.
 	carries *cell
 }
@@ -273,7 +275,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		if c.current = c.sums() && !raced && (!onTop || c.extends(met)) && then.scale(c) == 0; c.sums() {
 			then.contestCommon(c, from)
 		}
-		if earlier := then.absorb(c, met, r.alive, raced, from.Seen); earlier != nil {
+		if earlier := then.absorb(c, met, r.alive, raced, from); earlier != nil {
 			c.include(earlier, from)
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
@@ -306,6 +308,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
 	set.Base = given
+	m.respelled = r.respelled(t, table, c, set, from)
 	m.taken = r.share(t, c, set, met, onTop, from)
 	return m
 }
@@ -438,12 +441,12 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 }
 
 // absorb makes c stand for the earlier cell that it continues, and returns that cell, or nil.
-func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, seen uint64) *cell {
+func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origin) *cell {
 	if len(met) == 0 {
 		return nil
 	}
 	earlier, sum := met[len(met)-1], any(nil)
-	if addend := t.addend(c, met, raced, seen); addend != nil {
+	if addend := t.addend(c, met, raced, from.Seen); addend != nil {
 		if total, ok := t.merge(schema.MergeSum, c.slot, c.base, addend.value, c.value); ok {
 			earlier, sum = addend, total
 		}
@@ -457,7 +460,7 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, seen uint64
 		(rebased || c.contested[c.slot] == "") && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
 	if sum != nil {
 		c.value = sum
-	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows {
+	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows || t.cutsOwnAddition(c, met, from) {
 		return nil
 	}
 	c.current = earlier.current

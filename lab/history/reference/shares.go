@@ -69,6 +69,31 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 	return taken
 }
 
+// respelled finds what [meeting] says, for a write whose cell is c.
+func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, from *Origin) map[Stamp]bool {
+	if c.with == nil && c.contested == nil || c.tracked() || from.Launch == 0 {
+		return nil
+	}
+	removes, b, o, was, is := false, pieces(*set.Base), pieces(set.Value), pieces(c.base), pieces(c.value)
+	for piece := range b {
+		removes = removes || o[piece] < b[piece] && (c.contested == nil || is[piece] < was[piece])
+	}
+	found, isTaken := map[Stamp]bool{}, false
+	for _, s := range r.shares {
+		if removes && !from.Saw(s.Stamp) && slices.Contains(t.marks(c.slot), s.slot) && t.slot(s.slot).Type.Kind == schema.Array && t.unaltered(s.slot) != t.unaltered(c.slot) {
+			copies := func(v any) int {
+				return pieces((&record{cells: []*cell{{slot: c.slot, value: v}}}).fold(t, table)[s.slot].value)[s.piece]
+			}
+			found[s.Stamp] = found[s.Stamp] || copies(set.Value) < copies(*set.Base)
+			isTaken = isTaken || found[s.Stamp]
+		}
+	}
+	if !isTaken {
+		return nil
+	}
+	return found
+}
+
 func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from *Origin) (shares []share) {
 	rule, def := t.rule(c.slot, from), t.slot(c.slot)
 	if rule != schema.MergeText && rule != schema.MergeSet || def.Type.Keyed {

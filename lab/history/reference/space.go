@@ -1,6 +1,8 @@
 package reference
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -226,6 +228,13 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				// If the write has clashed with that one too, or with many, only some of these are told.
 				alone := len(m.taken) <= 4 && !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
 				conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, alone})
+			}
+			for _, stamp := range slices.SortedFunc(maps.Keys(m.respelled), func(a, b Stamp) int { return cmp.Compare(a.Position, b.Position) }) {
+				// An edit may have two shares, and the fourth conflict holds those of all the rest.
+				if isFew := len(m.respelled) <= 2; m.respelled[stamp] || !isFew {
+					alone := !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
+					conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, isFew && alone && len(m.taken) == 0})
+				}
 			}
 			if m.doubts != nil {
 				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false})

@@ -42,6 +42,28 @@ func (t *Translator) takesBack(c *cell, first any) bool {
 	return slices.ContainsFunc(deciding, isSet) && !onlyRemoves && mayTakeBack(kind, first, c.base, c.value)
 }
 
+// cutsOwnAddition reports whether a write that has missed nothing removes a piece which the last cell added, other than by typing within it.
+func (t *Translator) cutsOwnAddition(c *cell, met []*cell, from *Origin) bool {
+	misses := func(m *cell) bool {
+		return m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.with))
+	}
+	if rule := c.contested[c.slot]; rule != schema.MergeText && rule != schema.MergeSet || t.slot(c.slot).Type.Keyed || slices.ContainsFunc(met, misses) {
+		return false
+	}
+	first, middle, last := pieces(met[len(met)-1].base), pieces(c.base), pieces(c.value)
+	for cut, n := range middle {
+		isTyping := false
+		for word, m := range last {
+			a, b := strings.TrimSuffix(cut, `"`), strings.TrimSuffix(word, `"`)
+			isTyping = isTyping || c.contested[c.slot] == schema.MergeText && m > middle[word] && (strings.HasPrefix(a, b) || strings.HasPrefix(b, a))
+		}
+		if n > first[cut] && n > last[cut] && !isTyping {
+			return true
+		}
+	}
+	return false
+}
+
 // characters cuts up those of some values that are strings or null.
 func characters(values ...any) (texts [][]string) {
 	for _, v := range values {

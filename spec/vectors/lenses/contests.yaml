@@ -1003,3 +1003,22 @@ vectors:
     - cy v1 writes: {s: "valve,1"}
     - conflicts: []
     - v1 reads: {s: "valve,roof"}
+---
+about: a set whose members a lens spells otherwise
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
+  - {version: 2, steps: [{convert: c.tags, to: {tags: {type: array, of: string}}, up: "tags.map(t, t.upperAscii())", down: "tags.map(t, t.lowerAscii())"}]}
+bases: true
+given:
+  - v1 creates: {tags: [oil, gas]}
+  - bo goes offline
+  - cy v2 writes: {tags: [OIL]}
+  - ana v2 writes: {tags: [OIL, GAS]}
+vectors:
+  to remove one that was put back unseen is a conflict:
+    - bo v1 writes: {tags: [oil]}
+    - conflicts: [v1 tags over v2 tags]
+  to remove another is none:
+    - bo v1 writes: {tags: [gas]}
+    - conflicts: []
+    - v2 reads: {tags: [GAS]}

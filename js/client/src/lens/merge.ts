@@ -10,6 +10,7 @@
 import { entry, equal } from "../data.js";
 import { additionsLeft, isAddition, reword, takenAdditions, type Rewording } from "./additions.js";
 import {
+  counter,
   merges,
   newShares,
   piecesOf,
@@ -64,7 +65,7 @@ import {
   TRACKING,
   trackWhole,
 } from "./track.js";
-import { takesBack } from "./undo.js";
+import { cutsAddition, takesBack } from "./undo.js";
 import { holds } from "./values.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
@@ -164,6 +165,8 @@ export function join(
     const taken = others[0] ? write.takenShares(others, takenBack(pushed, set)) : [];
     taken.push(...write.takenAdditions(old, set, index, words));
     write.listTaken(taken, set, conflicts!, earlier!);
+    if (others[0] && takenBack(pushed, set).size > 0)
+      write.listRespelled(others, set, conflicts!, earlier!);
   }
   const ends = (share: Share, key: string) => words.has(key) || saw(from, share, op.follows);
   const isOwn = (share: Share) => share.position > from.seen && saw(from, share, op.follows);
@@ -389,18 +392,36 @@ class Write {
    * Appends a conflict for each of some shares that the write has taken, unless one from the index `first` on is sure to
    * tell of that already. The lost side is the write's base, so to keep it puts back just what was removed.
    */
-  listTaken(
-    shares: Share[],
-    { slot, value, base }: SlotValue,
-    conflicts: Conflict[],
-    first: number,
-  ): void {
-    const [{ table, id }, most] = [this.op, conflicts.length + MAX_TAKEN_SHARES];
+  listTaken(shares: Share[], set: SlotValue, conflicts: Conflict[], first: number): void {
+    const most = conflicts.length + MAX_TAKEN_SHARES;
     for (const share of shares) {
-      const tells = ({ lost, won }: Conflict) => lost.position === share.position && !won.contested;
-      if (conflicts.length >= most || conflicts.slice(first).some(tells)) continue;
-      const lost = makeCell(share, slot, applyDiff(base!, value));
-      conflicts.push({ kind: OVERWRITE, table, id, lost, won: makeCell(this.from, slot, value) });
+      if (conflicts.length < most && !tellsOf(conflicts.slice(first), share))
+        conflicts.push(this.takenFrom(share, set));
+    }
+  }
+
+  private takenFrom(share: Share, { slot, value, base }: SlotValue): Conflict {
+    const [{ table, id }, lost] = [this.op, makeCell(share, slot, applyDiff(base!, value))];
+    return { kind: OVERWRITE, table, id, lost, won: makeCell(this.from, slot, value) };
+  }
+
+  /**
+   * Appends conflicts with the unseen shares whose members a lens may spell otherwise, for a write that removes something. Only that
+   * lens can tell whether "gas" is "GAS". So each holds the members, and is hidden when it is read unless the write has removed one.
+   * The last holds all that are left over, and none holds more than the write has paid for.
+   */
+  listRespelled(shares: Share[], set: SlotValue, conflicts: Conflict[], first: number): void {
+    const [told, most] = [conflicts.slice(first), conflicts.length + MAX_TAKEN_SHARES];
+    let room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(set.value);
+    for (const share of this.from.launch === 0 ? [] : shares) {
+      const other = this.rules.nodes.get(share.slot)!;
+      const mayRespell =
+        other.def.type.kind === "array" && unaltered(other) !== unaltered(this.node);
+      if (!mayRespell || this.saw(share) || tellsOf(told, share)) continue;
+      if (conflicts.length < most) conflicts.push(this.takenFrom(share, set));
+      const last = conflicts.at(-1)!;
+      if ((room -= sizeOf(share.pieces)) < 0 || !share.pieces) return void delete last.before; // so it is shown
+      (last.before ??= []).push(makeCell(last.lost, share.slot, share.pieces));
     }
   }
 
@@ -482,11 +503,20 @@ class Write {
 
   /**
    * Appends a contested cell. With no rival it continues none: its author knows how the earlier one merged,
-   * and the two together might take back a change that the record held all along.
+   * and the two together might take back a change that the record held all along. For that reason it also
+   * stays apart if it cuts what the earlier one added, unless it has missed a write.
    */
   append(): void {
-    if (this.raced) push(this.rules.nodes, this.cells, this.cell);
-    else this.cells.push(this.cell);
+    const { rules, cells, cell, node, from } = this;
+    const [rule, last] = [ownRuleOf(cell), cells[lastOverwritten(cells, node)]];
+    const misses = (c: Cell) =>
+      c.position > from.seen && node.marks.has(c.slot) && !(this.saw(c) && this.saw(c.with));
+    const mayCut =
+      (rule === TEXT || rule === SET) && !node.def.type.keyed && last?.slot === cell.slot;
+    const isApart = () =>
+      mayCut && last.contested && !cells.some(misses) && cutsAddition(last, cell);
+    if (this.raced && !isApart()) push(rules.nodes, cells, cell);
+    else cells.push(cell);
   }
 
   /** Whether the write has a rival. */
@@ -1016,6 +1046,7 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     return (!!before || lost.position === won.position) && !carries(won, wonNode.value);
   }
   if (!before || !lostNode || !wonNode) return false;
+  if (!won.contested) return !before.some((share) => removesRespelled(nodes, lost, won, share));
   const keeps = (cells: Cell[]) => {
     const contest = new Contest(nodes, cells.at(-1)!);
     const reads = contest.from.map((node) => ({ node }));
@@ -1034,6 +1065,20 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     !keeps(before.slice(0, earlier + 1)) &&
     keeps([...before, won])
   );
+}
+
+/** Reports whether one of some conflicts is with the edit of a share, and no merge can hide it. */
+const tellsOf = (conflicts: Conflict[], share: Share) =>
+  conflicts.some(({ lost, won }) => lost.position === share.position && !won.contested);
+
+/** Reports whether the change from one cell to another removes a member of a share, as the share's slot spells it. */
+function removesRespelled(nodes: Nodes, from: Cell, to: Cell, { slot, value }: Cell): boolean {
+  const node = nodes.get(slot);
+  if (!node) return false;
+  const [had, has] = [from, to].map(
+    (cell) => (fold(nodes, [{ node }], [cell]), counter(node.value)),
+  );
+  return piecesOf(value).some((piece) => has(keyOf(piece)) < had(keyOf(piece)));
 }
 
 /**

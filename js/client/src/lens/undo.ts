@@ -5,7 +5,9 @@
 
 import { equal, isPlain } from "../data.js";
 import { reword } from "./additions.js";
+import { counter, piecesOf } from "./agreed.js";
 import type { Slot, Value } from "./catalog.js";
+import { applyDiff } from "./diff.js";
 import { REBASING } from "./rebase.js";
 import type { Cell } from "./record.js";
 import type { SlotNode } from "./route.js";
@@ -35,6 +37,21 @@ export function takesBack(
   if (isWords && putsBack(first, middle, value)) return true;
   if (isRuled && (!isSet || onlyRemoves(middle, value))) return false;
   return mayTakeBack(nodes.get(slot)!.def.type.kind, first, middle, value);
+}
+
+/**
+ * Reports whether a cell removes a word or a member that an earlier one added. The record may have had that piece all along, if an
+ * edit that removed it was rejected. To type on or back within a word does not count, or each key would keep a cell.
+ */
+export function cutsAddition(earlier: Cell, cell: Cell): boolean {
+  const [first, middle] = [earlier, cell].map(({ base, value }) => applyDiff(base!, value));
+  const [f, m, l] = [first, middle, cell.value].map(counter);
+  const [added] = reword(middle, cell.value);
+  return piecesOf(middle).some((piece) => {
+    const [key, cut] = [keyOf(piece), String(piece)];
+    const isTyping = (word: string) => word.startsWith(cut) || cut.startsWith(word);
+    return m(key) > Math.max(f(key), l(key)) && !added.some(isTyping);
+  });
 }
 
 /** Reports whether the second of two changes to a text adds a word that the first removed. */
