@@ -327,4 +327,4 @@ drop a second delete of a list's item. The expected failure for [a write that to
 ## Held edits to a text, and long chains of additions
 
 - `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed` excused every word that was typed again. It now does so only if there is a conflict. The tests that propose held edits pass on their `Doubled`.
-- The reference follows sections 3.3, 8.2 and 8.4 of the specification as they now stand: the pin of an update, the outcome with remainders, superseding, a cut of one's own addition, and members that a lens respells.
+- The reference follows sections 3.3, 8.2 and 8.4 of the specification as they now stand: the pin of an update, the outcome with remainders, superseding, a cut of one's own addition, members that a lens respells, and an HTTP writer's cursor on a text or a set.

@@ -3,11 +3,10 @@
 **How it showed.** In the promise check's run of clashes, with seed 8141 on one node and no faults, episode 134 lost a tag with no conflict. An HTTP writer and a device had both added it. The HTTP writer
 then removed it, with a `base` and with a `seen` from before the device's addition. The same removal from a device is a conflict.
 
-**Cause.** Not known for certain, since this was found from outside. The guide to HTTP says that a write is no conflict if the field still has the value in `base`, and here it has, because the second addition changed nothing.
-The guide to migrations says that this very case is a conflict. The two cannot both hold.
+**Cause.** An HTTP write whose base is the field's value was stored as a plain cell, whatever its `seen`. But the second addition had not changed that value, and only a cell that merges looks at [who has added what](removal-drops-unseen-addition.md).
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** A write to a text or a set that has a cursor merges as a device's does. It is still a conflict only if two people have added the piece. The guide to HTTP names the exception.
 
-**Test.** `lab/bugs/http-removal-of-unseen-addition.test.js`, which is expected to fail.
+**Test.** `TestToTakeBackOverHTTPWhatAColleagueHasAddedUnseenIsAConflict` in `model/lens/additions_test.go`.
 
-**Cost.** None.
+**Cost.** Nodes and devices must upgrade together.

@@ -237,3 +237,24 @@ func TestToRemoveARespelledMemberThatWasPutBackIsAConflict(t *testing.T) {
 		}
 	}
 }
+
+// The office and Bo both add a piece. The office takes it back over HTTP, with a cursor from before Bo's edit or from after it.
+func TestToTakeBackOverHTTPWhatAColleagueHasAddedUnseenIsAConflict(t *testing.T) {
+	for version, values := range map[string][2]any{mergedTags: {[]any{}, []any{"wet"}}, mergedNotes: {"Floor", "Floor wet"}} {
+		for seen, want := range map[uint64]bool{2: true, 3: false} {
+			c := newCrew(map[string]any{"f": values[0]}, version)
+			post := func(from, to any, seen uint64) {
+				op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"f": to}, Base: map[string]any{"f": from}}
+				c.position++
+				origin := &lens.Origin{Seen: seen, Revision: 1, Stamp: lens.Stamp{Position: c.position, Version: 1, Author: "back end"}}
+				c.shown = append(c.shown, must.Get(c.Edit(must.Get(c.Translator().Resolve(1, []lens.NamedOp{op})), origin))...)
+			}
+			bo := c.tablet("bo", 1)
+			post(values[0], values[1], 1)
+			c.write(bo, "update", map[string]any{"f": values[1]})
+			if post(values[1], values[0], seen); c.isTold("bo") != want {
+				t.Errorf("to take back %v, having seen %d, has the conflicts %v", values[1], seen, c.shown)
+			}
+		}
+	}
+}

@@ -319,8 +319,9 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, index int) bool {
 	if rule != Last && same(ours, base) {
 		w.cell.Value = last.Value // which is not even decoded, since this can be done to it again and again
 	} else if theirs := last.Value.Decode(); same(theirs, base) {
-		if overHTTP {
-			return true // an HTTP caller need not send a cursor to show that it saw this value
+		// An HTTP caller need not send a cursor to show that it saw this value. But only one can show that it saw a second, equal addition.
+		if hasShares := rule == Text || rule == Members && !w.slot.def.Type.Keyed; overHTTP && (!hasShares || w.from.Seen == 0) {
+			return true
 		}
 	} else if w.deferred = rule != Last && tooBulky(base, theirs, ours, slackOf(index)); w.deferred {
 		return false

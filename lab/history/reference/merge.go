@@ -355,7 +355,8 @@ func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bo
 	if last.slot != c.slot || last.contested != nil {
 		return false
 	}
-	if unchanged := rule != "" && reflect.DeepEqual(c.value, base); !unchanged && from.Launch == 0 && reflect.DeepEqual(last.value, base) {
+	needsCursor := from.Seen != 0 && (rule == schema.MergeText || rule == schema.MergeSet && !t.slot(c.slot).Type.Keyed)
+	if unchanged := rule != "" && reflect.DeepEqual(c.value, base); !unchanged && !needsCursor && from.Launch == 0 && reflect.DeepEqual(last.value, base) {
 		return true
 	}
 	merged, ok := t.merge(rule, c.slot, base, last.value, c.value)

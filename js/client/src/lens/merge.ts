@@ -695,9 +695,10 @@ class Write {
     const last = cells[lastOverwritten(cells, node)];
     const base = last?.slot === node.slot && !last.contested ? this.baseOf(diff) : undefined;
     if (base === undefined) return false;
-    // An HTTP caller need not send a cursor to show that it saw this value.
-    if (!from.launch && equal(last.value, base) && (rule === LAST || !equal(cell.value, base)))
-      return true;
+    // An HTTP caller need not send a cursor to show that it saw this value. But only one can show that it saw a second, equal addition.
+    const hasShares = rule === TEXT || (rule === SET && !node.def.type.keyed);
+    const isVouched = !from.launch && (!hasShares || !from.seen) && equal(last.value, base);
+    if (isVouched && (rule === LAST || !equal(cell.value, base))) return true;
     const changed = rule !== LAST && !equal(cell.value, base) && !equal(last.value, base);
     if ((this.deferred = changed && tooBulky(base, last.value, cell.value, index))) return false;
     const merged = merge(rule, node.def.type, base, last.value, cell.value);
