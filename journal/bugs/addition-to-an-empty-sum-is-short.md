@@ -9,3 +9,5 @@
 **Test.** The story "an addition to an empty sum starts from 0, and not from the default of other units" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and `TestLawsOnSums` in `model/lens/laws_test.go`.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** Without the fix in Go, the vector fails. We cleared a sum in items, boxes and pairs of boxes, with and without a default, and raced additions from every two of those versions. The later addition always counted in full.

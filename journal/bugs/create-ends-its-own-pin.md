@@ -9,3 +9,5 @@
 **Test.** The stories "the side of a partition, when a later version has converted what the condition reads" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** Without the fix in Go, two vectors fail. We then held a create and applied it again, and found that [it could lose its pin](held-create-drops-its-pin.md).

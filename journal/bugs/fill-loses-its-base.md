@@ -9,3 +9,5 @@
 **Test.** "nor does it undo a colleague's change to a field that has no lens" in `js/client/test/arrays.test.ts`, and `TestAFillKeepsItsBase` in `model/lens/merging_test.go`.
 
 **Cost.** A fill takes a few more bytes to send, or its size again if it is a map. So to save an unchanged map of over half a megabyte by `create` is refused as too large.
+
+**Review.** We came upon the same fault in a create that is made again after `writer_forgotten`, which put a colleague's number back to its default. `TestACreateThatIsMadeAgainWithNoTicketKeepsItsFills` in `model/lens/ontop_test.go`, and its twin in `js/client/test/lens.test.ts`, fail without the fix.

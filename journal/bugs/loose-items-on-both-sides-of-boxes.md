@@ -9,3 +9,5 @@
 **Test.** The stories "a sum in single items, then boxes, then single items again" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play, and `TestLooseItemsStayOnBothSidesOfBoxes` in `model/lens/sums_test.go`.
 
 **Cost.** A few more runs of the lenses, in a merge over finer units. Nodes and devices must upgrade together.
+
+**Review.** Thousands of additions from both ends showed that [each kept a cell](additions-fill-the-quota.md). The reviewer has since replaced the fix, to mend the crossing of zero, and its tests fail without the new one. Three writers at all three versions then made 60 random histories of 60 additions, with backlogs and across zero. No item was lost, each addition counted in full in its own units, and none was a conflict.

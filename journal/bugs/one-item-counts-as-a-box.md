@@ -9,3 +9,5 @@
 **Test.** The story "an addition that filled a box as its author saw it need not fill one" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play. `TestLooseItemsStayOnBothSidesOfBoxes` in `model/lens/sums_test.go` found it.
 
 **Cost.** None.
+
+**Review.** The reviewer has since [replaced the fix](loose-items-lost-below-zero.md), and the vector fails without the new one. Three writers at all three versions then made 60 random histories of 60 additions, with backlogs and across zero. No item was lost, each addition counted in full in its own units, and none was a conflict.

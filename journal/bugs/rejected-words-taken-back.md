@@ -16,3 +16,5 @@ A first try kept a share for each edit, and took 6.6 KB for a note of 1.4 KB. Pa
 - The same holds behind a lens that respells the words or members, if the colleague has removed any and added any.
 - It is made on top of a pending edit, by somebody who has missed over 16 KiB of new words.
 - Its author saw only the first of two additions that have become one, and removes a word of that.
+
+**Review.** Without the fix in Go, four tests fail. A word that is [written anew under another spelling](respelled-word-written-anew.md) is still cut in silence. So was one that two people had added, if [the removal came over HTTP](http-removal-of-unseen-addition.md).

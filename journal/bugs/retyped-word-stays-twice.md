@@ -11,4 +11,4 @@ The old copy still stays where the record cannot tell, and [words that repeat](h
 
 **Test.** "a word is typed again after another" and "a word is typed again key by key" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`, and `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed`, in `internal/shard/space/overruled_test.go`.
 
-**Cost.** A read of the record for each held write to a text, and up to 1,024 digests in the command. A run has a new field for those.
+**Cost.** A read of the record for each held write to a text, and up to 1,024 digests in the command. The run of a held edit has a new field for those.

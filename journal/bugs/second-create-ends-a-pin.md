@@ -9,3 +9,5 @@
 **Test.** The story "a second create pins the record again" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** Without the fix in Go, the vector fails. A second create that had been held, and had lost a set to its device's later write, [still ended the pin](held-create-drops-its-pin.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAWordThatIsWrittenAgainArrivesThoughItsFirstEditWasRejected` in `model/lens/additions_test.go`.
 
 **Cost.** One more cell each time that a backlog puts a word back behind a lens, until a plain write ends the chain.
+
+**Review.** Without the fix in Go, the test fails. One writer then made 1,500 random backlogs of a text behind a lens, and as many of a set, with a quarter of the edits rejected. No word or member that an applied edit had added went missing. A word whose cut was rejected can stay beside the copy that is typed later, as it does with no lens.

@@ -9,3 +9,5 @@
 **Test.** `TestAWriteAfterAnOverflowOnTopReadsAsWritten` in `model/lens/sums_test.go`.
 
 **Cost.** Each such write adds a cell, until the field is written by somebody who has no edit pending on the record.
+
+**Review.** Without the fix in Go, the test fails. Of 10,000 further random histories of a sum, one broke law 9, with or without the later fixes to sums: [a write on top of a figure that did not translate](write-on-top-of-an-untranslated-sum.md).

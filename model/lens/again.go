@@ -57,7 +57,7 @@ func (op *Op) SetRepeats(ticket uint64) {
 // Again returns the ops of a rejected edit as they should be when they are made again, as a new edit.
 //
 // ticket is 0 if nobody can tell whether the edit was applied. A write that may be added to a sum then loses its
-// base, so that it replaces the present value and cannot count twice. A fill adds nothing, and without its base it would be a write.
+// base, so that it replaces the present value and cannot count twice.
 func (t *Translator) Again(ops []Op, version uint32, ticket uint64) []Op {
 	again := make([]Op, len(ops))
 	for i, op := range ops {

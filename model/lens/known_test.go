@@ -2,10 +2,12 @@ package lens_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -73,5 +75,13 @@ func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAList(t *testing.T) {
 	if told := carry(becomesList, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
 		must.KnownBug(t, "%q are told", told)
+	}
+}
+
+// A sum is too large for the int of one version. Somebody there who has seen everything writes it, on top of a pending edit.
+func TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(7708, 0)).IntN, 30))[aloneIsPlain]; broken {
+		must.KnownBug(t, "%s", evidence)
 	}
 }

@@ -184,7 +184,7 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 		for _, stamp := range lost.stampsLostTo(&c.Won) {
 			overwrite := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Before: context}
 			overwrite.Lost = Cell{Stamp: stamp, Set: Set{Slot: lost.Slot, Value: lost.Value}}
-			if won.sets(p.slot(lost.Slot)) && c.missed(&stamp) && !p.Merged(&overwrite) {
+			if won.sets(p.slot(lost.Slot)) && c.missed(&stamp) && (!c.Won.contested() || !p.Merged(&overwrite)) {
 				overwrite.Before = nil
 				shown = append(shown, overwrite)
 			}

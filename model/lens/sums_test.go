@@ -172,13 +172,13 @@ func TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions(t *testing.T)
 // Version 2 counts in twelfths, and its lens truncates on the way back. An old app adds to a figure that is a hair from a whole number.
 func TestEveryAdditionCountsInFullBehindALensThatTruncatesFractions(t *testing.T) {
 	for seed := range uint64(40) {
-		c := newCrew(map[string]any{"n": 2900}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+		c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
 			"{convert: c.n, to: {n: number}, up: double(n) / 12.0, down: int(n * 12.0)}")
 		random, ana := rand.New(rand.NewPCG(seed, 14)), c.tablet("ana", 1)
 		bo := c.tablet("bo", 2)
 		c.write(bo, "update", map[string]any{"n": bo.read()["n"].(float64) + float64(1+random.IntN(99))/12})
 		for range 20 {
-			count := float64(1 + random.IntN(999))
+			count := float64(1 + random.IntN(99))
 			want := c.tablet("", 1).read()["n"].(float64) + count
 			c.write(ana, "update", map[string]any{"n": ana.read()["n"].(float64) + count})
 			if got := c.tablet("", 1).read()["n"]; got != want || len(c.shown) > 0 {

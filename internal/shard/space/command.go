@@ -178,12 +178,18 @@ func (b *Batch) read(r *wire.Reader) {
 	}
 }
 
+// isHeld reports whether the run applies a held edit again, in the space that holds it.
+func (run *Run) isHeld() bool { return run.Launch == RetryLaunch && run.Again != 0 }
+
 func (run *Run) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendString(b, run.Space), run.Launch), run.Seq)
 	b = run.Edits.Append(wire.AppendUint(b, run.Version))
 	b = wire.AppendBool(wire.AppendList(b, run.Refused, (*wire.Rejection).Append), run.Forbidden)
 	b = wire.AppendUint(wire.AppendList(b, run.Drafts, (*Draft).append), run.Again)
-	return wire.AppendList(wire.AppendList(b, run.Digests, appendDigest), run.Doubled, appendDigest)
+	if run.isHeld() {
+		b = wire.AppendList(b, run.Doubled, appendDigest)
+	}
+	return wire.AppendList(b, run.Digests, appendDigest)
 }
 
 func (run *Run) read(r *wire.Reader) {
@@ -191,7 +197,10 @@ func (run *Run) read(r *wire.Reader) {
 	run.Edits.Read(r)
 	run.Refused, run.Forbidden = wire.ReadList(r, (*wire.Rejection).Read), r.Bool()
 	run.Drafts, run.Again = wire.ReadList(r, (*Draft).read), r.Uint()
-	run.Digests, run.Doubled = wire.ReadList(r, readDigest), wire.ReadList(r, readDigest)
+	if run.isHeld() {
+		run.Doubled = wire.ReadList(r, readDigest)
+	}
+	run.Digests = wire.ReadList(r, readDigest)
 	if n := len(run.Digests); run.Edits.Count == 0 || run.Seq == 0 || n != 0 && n != run.Edits.Count {
 		r.Fail()
 	}
