@@ -67,10 +67,20 @@ export function check(record) {
       queued = [...x.pending, ...x.setAside, ...x.rejected.map(([key]) => key)],
       held = new Set([...queued, ...x.marks]);
     const unsure = x.pending
-      .filter((key) => doomed.has(key) || (edits.get(key).side && repeated.has(key)))
+      .filter((key) => doomed.has(key) || edits.get(key).side)
       .map((key) => edits.get(key));
+    // So may an update whose record a colleague has yet to send again.
+    const early = (promise, detail) =>
+      promise === "D1" &&
+      detail
+        .split(": ")[1]
+        .split(",")
+        .every((key) => x.pending.includes(key));
     for (const [promise, kind, detail, space] of x.wrongs)
-      if (!unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`)))
+      if (
+        !early(promise, detail) &&
+        !unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`))
+      )
         wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
