@@ -321,7 +321,7 @@ Nobody but their author has checked these yet. They go with [this fix](bugs/whol
 | Law 9 lets a write on top of a pending edit differ from a plain one beyond a split whose parts were odd, or beyond any split if the lens's functions are hashes | The write on top keeps such parts, and a plain one does so only if a part's own cell holds the separator |
 | The reference and the oracle of the first audit recut and track a whole | They follow section 8.4 of the specification |
 Nobody else has checked these changes yet. The model of the fold in `model/lens/model_test.go`, and the reference, now remember the inputs of an untranslated value, as the specification does. The reference, the first audit's model and the SDK's random scripts
-drop a second delete of a list's item. The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) waited for that edit to stop showing. The edit now goes on showing, so the test that replaces it waits for the download, and demands the same sum.
+drop a second delete of a list's item. The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) waited for that edit to stop showing. The edit now goes on showing, so the test that replaces it waits for the download, and demands the same sum. Meanwhile it expects the device to read only its own addition, as [a later fix](bugs/restore-counts-twice.md) has it.
 | The SDK's core may take 121,000 bytes, where it had 118,000 | This is weaker. The fixes took it to 118,039, and the limit only keeps growth from going unnoticed |
 
 ## Held edits to a text, and long chains of additions

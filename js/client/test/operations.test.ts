@@ -419,8 +419,8 @@ test("a pending write to an entity that a restore has lost still shows, and the 
   await shapeshift("restore", backup, "--url", restored.url);
   ana = await open(2, restored.url);
   await new Promise<void>((gone) => ana.space.orders.watchOne("lost", (order) => order || gone()));
-  expect(ana.space.customers.get("Wile")).toMatchObject({ points: 25 });
-  await ana.space.customers.update("Wile", { points: 30 });
+  expect(ana.space.customers.get("Wile")).toMatchObject({ points: 5 }); // hers, without Bo's 20
+  await ana.space.customers.update("Wile", { points: 10 });
 
   await restored.migrate("publish", join(dir, "3.yaml"));
   ana.db.connect();
