@@ -11,4 +11,4 @@
 **Cost.** An item's row gains a suffix when a second item takes its id, and loses it when it is the only one again.
 
 **Review.** The test fails without the fix. On a node with real devices, a delete over HTTP by the bare id was refused, and so was an update by a suffix that had gone. An offline device's change reached the item that it had seen. A third item whose own id was `1@a` stayed apart, and the device and the node listed the same ids.
-Two things are awkward, and neither is silent. An item that is moved while it has a suffix keeps that in its id. And an offline move into a record which has meanwhile gained an item with the same id replaces that item, as a conflict that holds it.
+An item that is moved while it has a suffix keeps that in its id, and [a late edit then reached its namesake](third-move-doubles-item.md), which is fixed. An offline move into a record which has meanwhile gained an item with the same id replaces that item, as a conflict that holds it.

@@ -3,10 +3,12 @@
 **How it showed.** In the promise check's run of clashes, with seed 8143 on one node and no faults, episode 154 ended with one item of an extracted array in two records. A device heard of a colleague's move while its own move
 was pending, showed the item twice, and moved its own copy on. The item was then in one record, until a third device's late move from the first record added another. Conflicts are listed.
 
-**Cause.** Not known, since this was found from outside. The result is right if the device moves the colleague's copy, or has not heard of that. So the server seems to lose track of the item at the move of the device's own copy.
+The same fault was worse where old apps number their items. Line `p` of job a was moved to job b, which had a line `p` of its own. A late change to the first then overwrote the second, and nobody was told.
 
-**Fix.** None yet. Nothing has been tried.
+**Cause.** Two rows with one id [each gain a suffix](bare-id-reaches-another-item.md), and a move keeps that. The shard noted only the id with which the item had left, and looked for that in the other record.
 
-**Test.** `lab/bugs/third-move-doubles-item.test.js`, which is expected to fail.
+**Fix.** A departure also says under which id the item arrived. A late edit follows it through each such change.
 
-**Cost.** None.
+**Test.** `TestALateEditFollowsAnItemThatItsMoveHasRenamed` and `TestAnOldAppsLateEditSparesTheNamesakeOfARenamedItem` in `internal/shard/space/items_test.go`.
+
+**Cost.** A departure has one more field.

@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 // A Departure says that an item has left a record for another of the same table.
 type Departure struct {
 	Item, To string // the id of the item's row, and of the record
+	As       string // the row's id there, if that is another: one that two items share gains a suffix, which a move keeps
 	Position uint64 // of the edit
 	Author   string // likewise
 	// Undone says that the item never left To: the edit that would have brought it here was rejected.
@@ -36,11 +38,14 @@ func (d Departure) Supersedes(old Departure) bool { return d.Topic() == old.Topi
 
 // Topic returns what d shares with each departure that it supersedes.
 func (d Departure) Topic() Departure {
-	if d.To, d.Position = "", 0; !d.isPrivate() {
+	if d.To, d.As, d.Position = "", "", 0; !d.isPrivate() {
 		d.Author = ""
 	}
 	return d
 }
+
+// arrivesAs returns the id of the item's row in the record to which it has gone.
+func (d Departure) arrivesAs() string { return cmp.Or(d.As, d.Item) }
 
 // isPrivate reports whether d concerns only its author.
 func (d Departure) isPrivate() bool { return d.Undone || d.Lingers }
@@ -324,10 +329,20 @@ func idsOf(left []Departure) map[string]bool {
 // Moves returns the moves of items that the edit makes, as it was sent.
 func (e *ItemEdit) Moves() (moves []ItemMove) {
 	for _, w := range e.writes {
-		for _, n := range slices.Sorted(maps.Keys(w.goesTo)) {
-			d := Departure{Item: rowID(w.record.id, w.base[n]), To: w.goesTo[n].record.id, Position: e.from.Position, Author: e.from.Author}
-			moves = append(moves, ItemMove{w.record.table, w.record.id, d})
+		moves = append(moves, w.moves(w.base, &e.from.Stamp)...)
+	}
+	return moves
+}
+
+// moves returns those of the items that a write takes from its base, as that was sent.
+func (w *arrayWrite) moves(base []any, by *Stamp) (moves []ItemMove) {
+	for _, n := range slices.Sorted(maps.Keys(w.goesTo)) {
+		to := w.goesTo[n]
+		d := Departure{Item: rowID(w.record.id, base[n]), To: to.record.id, Position: by.Position, Author: by.Author}
+		if as := rowID(d.To, to.ours[to.index]); as != d.Item {
+			d.As = as
 		}
+		moves = append(moves, ItemMove{w.record.table, w.record.id, d})
 	}
 	return moves
 }
@@ -344,13 +359,15 @@ func (e *ItemEdit) MovesIfRejected() (moves []ItemMove) {
 		mayShow := w.mayBeOneOf(shown)
 		for _, d := range left {
 			if !d.Changed && !d.Undone && mayShow(d) {
-				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, Position: e.from.Position, Author: e.from.Author, Lingers: true}})
+				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, As: d.As, Position: e.from.Position, Author: e.from.Author, Lingers: true}})
 			}
 		}
 	}
 	for _, m := range e.Moves() {
 		if _, known := e.left[key{m.Table, m.To}]; known { // or else the steps were spent first
-			m.From, m.To, m.Undone = m.To, m.From, true
+			if m.From, m.To, m.Undone = m.To, m.From, true; m.As != "" {
+				m.Item, m.As = m.As, m.Item
+			}
 			moves = append(moves, m)
 		}
 	}
@@ -444,21 +461,23 @@ type emitted struct {
 // Relocate returns the edit's ops with each change to an item made where the item now is, and the moves that they then make.
 // An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it. It reports false if
 // that would take too long. Afterwards e no longer has the edit as it was sent.
-func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, _ []ItemMove, ok bool) {
+func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok bool) {
 	r := relocation{ItemEdit: e, space: space, records: map[key]*Record{}, waiting: map[key][]emitted{}, arrays: map[key]map[*slot][]any{}}
-	writes, moves := e.writes, e.Moves()
+	writes := e.writes
 	e.mustFollow = e.mayRemoveMoved()
 	outdated := r.outdated()
 	for i, op := range e.ops {
 		op.Sets = slices.Clone(op.Sets)
 		for ; len(writes) > 0 && writes[0].op == i && !r.isSpent(); writes = writes[1:] {
 			w, set := writes[0], &op.Sets[writes[0].set]
+			base := w.base
 			if w.rewritten {
 				w.paired = nil
 			}
 			if (outdated[w] || r.meetsMoved(w)) && r.record(w.record).Status() == Live {
 				r.relocate(w, &op)
 			}
+			moves = append(moves, w.moves(base, &e.from.Stamp)...)
 			holds := func(raw value.Raw, items []any) bool {
 				return raw == encodeArray(items) || raw == value.Null && len(items) == 0
 			}
@@ -470,10 +489,11 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, _ []ItemMove, ok bool) {
 			return nil, nil, false
 		}
 	}
-	for i := range r.moves { // an id may be part of a record, whose memory is not the caller's to keep
-		r.moves[i].Item = strings.Clone(r.moves[i].Item)
+	moves = append(moves, r.moves...)
+	for i := range moves { // an id may be part of a record, whose memory is not the caller's to keep
+		moves[i].Item, moves[i].As = strings.Clone(moves[i].Item), strings.Clone(moves[i].As)
 	}
-	return r.ops, append(moves, r.moves...), true
+	return r.ops, moves, true
 }
 
 // outdated returns the writes that change or move an item, by its id, which is no longer as their author saw it. It reads each
@@ -585,6 +605,7 @@ func arraySet(s *slot, base, ours []any) Set {
 type place struct {
 	record key
 	id     string // of its row
+	was    string // the id that its row had in the record of the write
 	undone bool   // no edit has really moved it
 	// lingers says that the writer has seen it move, and still shows it in the old record too.
 	lingers bool
@@ -594,15 +615,15 @@ type place struct {
 
 // find follows an item from record to record.
 func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
-	queue, visited := []place{{record: key{w.record.table, d.To}, id: d.Item, undone: d.Undone, lingers: d.Lingers}}, map[string]bool{d.To: true}
+	queue, visited := []place{{record: key{w.record.table, d.To}, id: d.arrivesAs(), was: d.Item, undone: d.Undone, lingers: d.Lingers}}, map[string]bool{d.To: true}
 	for ; len(queue) > 0 && !r.isSpent(); queue = queue[1:] {
 		at := queue[0]
 		if r.indexAt(w, at) >= 0 {
 			return at, true
 		}
 		for _, next := range r.departures(at.record) {
-			if next.Item == d.Item && !visited[next.To] {
-				queue, visited[next.To] = append(queue, place{record: key{at.record.table, next.To}, id: d.Item, undone: at.undone && next.Undone, lingers: d.Lingers}), true
+			if next.Item == at.id && !visited[next.To] {
+				queue, visited[next.To] = append(queue, place{record: key{at.record.table, next.To}, id: next.arrivesAs(), was: d.Item, undone: at.undone && next.Undone, lingers: d.Lingers}), true
 			}
 		}
 	}
@@ -645,7 +666,7 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	consider := func(at place) {
 		r.steps += len(all)
 		if known := slices.IndexFunc(all, func(other place) bool { return other.record == at.record && other.id == at.id }); known >= 0 {
-			all[known].lingers = all[known].lingers && at.lingers
+			all[known].lingers, all[known].was = all[known].lingers && at.lingers, cmp.Or(all[known].was, at.was)
 		} else if i := r.indexAt(w, at); i >= 0 && at.record != w.record {
 			all, items = append(all, at), append(items, r.array(at.record, w.slot)[i])
 		}
@@ -666,18 +687,27 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	if !r.spend(weigh(items)) {
 		return nil
 	}
+	isInBase := map[string]bool{}
+	for _, item := range w.base {
+		isInBase[rowID(w.record.id, item)] = true
+	}
+	for i := range all {
+		if isInBase[all[i].id] && !isInBase[all[i].was] { // the writer has seen it under its new id
+			all[i].was = ""
+		}
+	}
 	found, taken := map[int]place{}, map[int]bool{}
-	match := func(as func(record string, item any) any, may func(n int) bool) {
+	match := func(as func(id string, item any) any, may func(n int) bool) {
 		var ns, is []int
 		var former, candidates []any
 		for n, item := range w.base {
 			if _, ok := found[n]; !ok && may(n) {
-				ns, former = append(ns, n), append(former, as(w.record.id, item))
+				ns, former = append(ns, n), append(former, as(rowID(w.record.id, item), item))
 			}
 		}
 		for i, item := range items {
 			if !taken[i] && len(ns) > 0 {
-				is, candidates = append(is, i), append(candidates, as(all[i].record.id, item))
+				is, candidates = append(is, i), append(candidates, as(cmp.Or(all[i].was, all[i].id), item))
 			}
 		}
 		for n, i := range w.follow(former, candidates) {
@@ -689,10 +719,15 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	}
 	every := func(int) bool { return true }
 	if w.slot.def.Type.Keyed {
-		match(func(record string, item any) any { return withID(item, rowID(record, item)) }, every)
+		match(func(id string, item any) any { return withID(item, id) }, every)
 		match(func(_ string, item any) any { return withID(item, nil) }, func(n int) bool { return w.mayBe(n, "") || renamed[rowID("", w.base[n])] })
 	} else {
-		match(func(_ string, item any) any { return item }, every)
+		match(func(id string, item any) any {
+			if isInBase[id] && strings.HasPrefix(rowID("", item), id+"@") { // a move has renamed it
+				return withID(item, id)
+			}
+			return item
+		}, every)
 	}
 	return found
 }
@@ -704,9 +739,11 @@ func withID(item, id any) any {
 	return object
 }
 
+func hasID(item any) bool { return rowID("", item) != "" }
+
 // like returns an item with the id of another, if the write's items have ids.
 func (w *arrayWrite) like(item, other any) any {
-	if !w.slot.def.Type.Keyed {
+	if !w.slot.def.Type.Keyed && !(hasID(item) && hasID(other)) {
 		return item
 	}
 	return withID(item, other.(map[string]any)["id"])
@@ -802,7 +839,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			replaced := func(item any) []any { return slices.Replace(slices.Clone(present), i, i+1, item) }
 			r.emitWrite(op, at.record, arraySet(w.slot, replaced(was), replaced(changed)))
 			gone = append(gone, fate)
-			lingers := Departure{Item: at.id, To: at.record.id, Position: r.from.Position, Author: r.from.Author, Lingers: true}
+			lingers := Departure{Item: cmp.Or(at.was, at.id), To: at.record.id, As: at.id, Position: r.from.Position, Author: r.from.Author, Lingers: true}
 			r.moves = append(r.moves, ItemMove{w.record.table, w.record.id, lingers})
 		}
 	}

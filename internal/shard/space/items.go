@@ -20,13 +20,14 @@ type itemDepartures []lens.Departure
 
 func appendItemDeparture(d *lens.Departure, b []byte) []byte {
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, d.Item), d.To), d.Position)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed), d.Lingers)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed), d.Lingers)
+	return wire.AppendString(b, d.As)
 }
 
 func (all *itemDepartures) read(r *wire.Reader) {
 	*all = wire.ReadList(r, func(d *lens.Departure, r *wire.Reader) {
 		d.Item, d.To, d.Position, d.Author, d.Undone, d.Changed = r.Text(), r.Text(), r.Uint(), r.Text(), r.Bool(), r.Bool()
-		d.Lingers = r.Bool()
+		d.Lingers, d.As = r.Bool(), r.Text()
 	})
 }
 
@@ -51,7 +52,7 @@ func (s *state) noteItemMoves(moves []lens.ItemMove) {
 	rows := map[wire.Key][]lens.Departure{}
 	for _, m := range moves {
 		record := wire.Key{Table: m.Table, ID: m.From}
-		if !lens.IsID(m.Item) || !s.has(record) {
+		if !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) {
 			continue
 		} else if rows[record] == nil {
 			records, rows[record] = append(records, record), s.Departures(m.Table, m.From)

@@ -280,3 +280,40 @@ func TestAMoveThatCannotBeFollowedNeverRevivesAnItem(t *testing.T) {
 		}
 	}
 }
+
+// Two jobs each have a part p, so that of job a is called p@a, and keeps that id when it is moved.
+func TestALateEditFollowsAnItemThatItsMoveHasRenamed(t *testing.T) {
+	for _, c := range []struct {
+		late   lens.NamedOp
+		onward bool
+		b, c   string
+	}{
+		{op("update", "parts", "p", map[string]any{"note": "late"}), false, "[map[id:p note:other] map[id:p@a note:late]]", "<nil>"},
+		{op("update", "parts", "p", map[string]any{"note": "late"}), true, "[map[id:p note:other]]", "[map[id:p@a note:late]]"},
+		{moving("p", "c"), false, "[map[id:p note:other]]", "[map[id:p@a note:mine]]"},
+		{op("delete", "parts", "p", nil), true, "[map[id:p note:other]]", "[]"},
+	} {
+		d := startDepot(t, part("p", "mine"))
+		c.late.Base = map[string]any{"note": "mine"}
+		late := d.lowered(c.late)
+		d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": []any{part("p", "other")}})))
+		if d.sendNew(ana, d.lowered(moving("p@a", "b"))); c.onward {
+			d.sendNew(ana, d.lowered(moving("p@a", "c")))
+		}
+		d.sendNew(bo, late)
+		d.holds(crew, "a", "parts", "[]")
+		d.holds(crew, "b", "parts", c.b)
+		d.holds(crew, "c", "parts", c.c)
+	}
+}
+
+// An old app sees the ids, and its late change must not reach the other part p either.
+func TestAnOldAppsLateEditSparesTheNamesakeOfARenamedItem(t *testing.T) {
+	d := startDepot(t, part("p", "mine"))
+	late := d.edit(crew, replacing([]any{part("p", "mine")}, part("p", "late")))
+	d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": []any{part("p", "other")}})))
+	d.sendNew(ana, d.lowered(moving("p@a", "b")))
+	d.gets("", van, crew, late)
+	d.holds(crew, "a", "parts", "[]")
+	d.holds(crew, "b", "parts", "[map[id:p note:other] map[id:p@a note:late]]")
+}
