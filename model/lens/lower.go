@@ -45,6 +45,8 @@ type draft struct {
 	under   Space // may be nil
 	// blind says that the author may not have seen the records, but only named some of them.
 	blind bool
+	// amongDeleted says that an item may be in a record that a delete hides.
+	amongDeleted bool
 
 	// listed has, once an item has needed them, the ids in each whole list that the edit writes, by the list and its parent.
 	listed map[key]map[string]bool
@@ -207,8 +209,8 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		if i := slices.IndexFunc(rows, func(r Row) bool { return r.ID == n.ID || r.ID+"@"+parent == n.ID }); i >= 0 {
 			row, exists = rows[i], true
 		}
-	} else {
-		row, exists = d.itemRow(c, n)
+	} else if row, exists = d.itemRow(c, n); !exists && d.amongDeleted {
+		row, exists = d.deletedItemRow(sh, n)
 	}
 	switch {
 	case !creates && n.Op != Update.String() && n.Op != Delete.String():
@@ -277,6 +279,25 @@ func (d *draft) itemRow(c *composite, n NamedOp) (Row, bool) {
 		}
 	}
 	return Row{}, false
+}
+
+// deletedItemRow returns the item that an op names among the records that a delete hides, if there is only one such.
+func (d *draft) deletedItemRow(sh *shape, n NamedOp) (found Row, _ bool) {
+	count, parent := 0, text(n.Base[sh.Source.Parent])
+	for id, r := range sweep(d, sh.Slot) {
+		of := subject{id, r, d}
+		if parent != "" && id != parent || d.visible(sh, of) || !d.meets(sh, of) {
+			continue
+		}
+		array, _ := d.array(sh, id)
+		for _, row := range sh.itemRows(id, array) {
+			if row.ID == n.ID || row.ID+"@"+id == n.ID {
+				row.detach()
+				found, count = row, count+1
+			}
+		}
+	}
+	return found, count == 1
 }
 
 // holdsMore reports whether another version, which is neither withdrawn nor retired, holds something in an item that it could not

@@ -46,10 +46,20 @@ func (t *Translator) Resolve(version uint32, named []NamedOp) ([]Op, error) {
 // ResolveIn is [Translator.Resolve] that can also lower ops (lower.go), against the records of a space.
 // blind says that the author may not have seen those records.
 func (t *Translator) ResolveIn(version uint32, named []NamedOp, space Space, blind bool) ([]Op, error) {
-	if t.version(version) == nil {
+	return (&draft{Translator: t, version: version, named: named, under: space, blind: blind}).resolveAll()
+}
+
+// ResolveAmongDeleted is [Translator.ResolveIn] for a blind author who has named an item that no record shows. It also looks in the
+// records that a delete hides, so that the edit is rejected as any other edit to one of those is, and can be applied again.
+func (t *Translator) ResolveAmongDeleted(version uint32, named []NamedOp, space Space) ([]Op, error) {
+	return (&draft{Translator: t, version: version, named: named, under: space, blind: true, amongDeleted: true}).resolveAll()
+}
+
+func (d *draft) resolveAll() ([]Op, error) {
+	t, version, named := d.Translator, d.version, d.named
+	if d.ops = make([]Op, 0, len(named)); t.version(version) == nil {
 		return nil, invalid("version %d is not published", version)
 	}
-	d := &draft{Translator: t, version: version, named: named, under: space, blind: blind, ops: make([]Op, 0, len(named))}
 	for i := range named {
 		n := &named[i]
 		if t.shapeNamed(version, n.Collection) == nil && t.composite(version, n.Collection) == nil {

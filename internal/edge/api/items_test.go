@@ -1,11 +1,14 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 func startWithPhotos(t *testing.T) *server {
@@ -51,4 +54,55 @@ func TestALateEditToAnItemShowsNothingOfTheNewSpace(t *testing.T) {
 		s.get("/v1/spaces/" + a + path).omits("secret")
 		s.get("/v1/spaces/" + c + path).omits("secret")
 	}
+}
+
+// The office adds one photo to each job, and an old app another, whose id is derived from its job's.
+func photographed(t *testing.T, s *server, space string, jobs ...string) (office *desk, ids map[string][]string) {
+	office, ids = s.desk("office", space), map[string][]string{}
+	for _, job := range jobs {
+		office.send(1, op("create", "jobs", job, `{"photos": [{"url": "old"}]}`))
+		office.send(2, op("create", "photos", "of-"+job, fmt.Sprintf(`{"job": %q, "url": "new"}`, job)))
+	}
+	var page model.Records
+	must.Do(t, json.Unmarshal(s.get("/v1/spaces/"+space+"/records/photos?version=2").body, &page))
+	for _, photo := range page.Records {
+		ids[photo["job"].(string)] = append(ids[photo["job"].(string)], photo["id"].(string))
+	}
+	return office, ids
+}
+
+func TestAnEditToAnItemOfADeletedRecordIsAConflict(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office, ids := photographed(t, s, spaces[0], "here", "moves")
+	s.moveJob("moves", spaces[0], spaces[1])
+	for i, job := range []string{"here", "moves"} {
+		s.desk("bo", spaces[i]).send(2, op("delete", "jobs", job, "")).verdicts("applied")
+		for _, id := range ids[job] {
+			office.send(2, op("update", "photos", id, `{"caption": "Leaks"}`)).verdicts("record_deleted")
+		}
+		s.get("/v1/spaces/" + spaces[i] + "/conflicts?version=2").says("Leaks")
+	}
+	office.send(2, op("update", "photos", "unknown", `{"caption": "Leaks"}`)).verdicts("record_missing")
+}
+
+func TestAnEditToAnItemOfAnErasedRecordLeavesNoValue(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office, ids := photographed(t, s, spaces[0], "here", "moves", "stays")
+	office.send(2, op("create", "photos", "given", `{"job": "here", "url": "given"}`), op("update", "photos", "given", `{"job": "stays"}`))
+	office.send(2, op("update", "photos", "given", `{"url": 5, "caption": "Earlier"}`)).verdicts("invalid")
+	for _, id := range slices.Concat(ids["here"], ids["moves"]) {
+		office.send(2, op("update", "photos", id, `{"url": 5, "caption": "secret"}`)).verdicts("invalid")
+	}
+	office.send(2, op("create", "photos", "never", `{"job": "here", "url": 5, "caption": "secret"}`)).verdicts("invalid")
+	s.moveJob("moves", spaces[0], spaces[1])
+	for _, job := range []string{"here", "moves"} {
+		must.Get(s.client().EraseRecord(t.Context(), spaces[0], "jobs", job, 2, model.Erase{}))
+		for _, id := range ids[job] {
+			office.send(2, op("update", "photos", id, `{"caption": "secret"}`)).verdicts("record_erased")
+		}
+	}
+	office.send(2, op("update", "photos", "given", `{"url": 5}`), op("update", "photos", "unknown", `{"caption": "Later"}`)).verdicts("invalid", "record_missing")
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("secret").says("Earlier").says("Later")
 }

@@ -63,6 +63,11 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	l := s.lowering()
 	lowered.Next = next
 	ops, err := l.resolveEdit()
+	refusal, _ := errors.AsType[*lens.Error](err)
+	isMissing := refusal != nil && refusal.Code == lens.RecordMissing
+	if isMissing {
+		ops, err = s.t.ResolveAmongDeleted(s.Version, s.Edit.Ops, l)
+	}
 	if lowered.Refused, _ = errors.AsType[*lens.Error](err); err == nil {
 		edit := wire.Edit{Ops: ops, Seen: s.sightOf(s.Edit.Writer).next(s.Version, ops)}
 		lowered.Body = edit.Append(nil)
@@ -72,7 +77,7 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	if s.Edit.Seq < next || s.Edit.Fetched != nil { // it has its verdict, or this is the second try
 		return lowered, nil
 	}
-	if lowered.Refused != nil && lowered.Refused.Code == lens.RecordMissing {
+	if isMissing {
 		lowered.Holders = l.seekHolders()
 	}
 	lowered.Sought = slices.Collect(maps.Values(l.sought))
@@ -282,6 +287,9 @@ func (s *scene) holdsNamedItem(key wire.Key) bool {
 		return false
 	}
 	s.use(record.Weight())
+	if record.Deleted { // an edit to its items is then rejected as record_deleted
+		record = &lens.Record{Born: record.Born, Cells: record.Cells}
+	}
 	alone.Put(key.Table, key.ID, record)
 	rows := map[string][]lens.Row{}
 	return slices.ContainsFunc(s.Edit.Ops, func(op lens.NamedOp) bool {

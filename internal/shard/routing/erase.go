@@ -94,7 +94,7 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			continue
 		case !plan.Known && !e.reserve && q.Next == "" && !q.Resume:
 			return ErrUnknownRecord
-		case !plan.More.IsEmpty():
+		case !plan.More.IsEmpty() || len(plan.Items) > 0:
 			command, mine, e.spaces = plan.Add(q.Space, e.subject, now()), true, appendNew(e.spaces, q.Space)
 		case !mine && !plan.Busy: // the record has been here twice
 			return nil

@@ -215,11 +215,18 @@ func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
 	more := p.More
 	more.Subject, more.Time, more.Position = subject, unixMilli, p.Head
 	more.Records = more.Records[:min(len(more.Records), addedRecords)]
-	return wire.AppendBool(more.command(erasureAdd, space), p.Absent)
+	if len(p.Items) > addedRecords { // they go first, since a purge may take the last trace of them
+		more.Records = nil
+	}
+	return wire.AppendList(wire.AppendBool(more.command(erasureAdd, space), p.Absent), p.Items[:min(len(p.Items), addedRecords)], appendText)
 }
 
 // Added takes out of the plan what [ErasurePlan.Add] has added, and reports whether there is more for it to add.
 func (p *ErasurePlan) Added() (more bool) {
+	if p.Items = p.Items[min(len(p.Items), addedRecords):]; len(p.Items) > 0 {
+		p.More = Erasure{Root: p.More.Root, Records: p.More.Records}
+		return true
+	}
 	p.More = Erasure{Root: p.More.Root, Records: p.More.Records[min(len(p.More.Records), addedRecords):]}
 	return !p.More.IsEmpty()
 }
@@ -248,6 +255,10 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	step, name := r.Uint(), r.Text()
 	given.read(r)
 	absent := step == erasureAdd && r.Bool()
+	var items []string
+	if step == erasureAdd && r.More() {
+		items = wire.ReadList(r, readText)
+	}
 	var files WaitingFiles
 	if step == erasureAnnounce && r.More() {
 		files.read(r)
@@ -267,6 +278,10 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	switch {
 	case step == erasureAdd:
 		result.Refusal = s.addToErasure(&given, absent)
+		for i := 0; i < len(items) && result.Refusal == NotRefused; i++ {
+			s.beginErasing()
+			s.markErased(itemMark(items[i]), erasedHere)
+		}
 	case partial && roomInRound(open.Records) > 0:
 		result.Refusal = Changed // another node has closed that round, and this one would pass for the last
 	case step == erasureAnnounce && open.Position == 0:
@@ -402,7 +417,9 @@ func (s *state) announce(open *Erasure, now uint64) error {
 			known[record.Key] = s.tenuresOf(record.Key)
 		}
 		x.tenuresOf = func(record wire.Key) tenures { return known[record] }
-		s.redactRows(r.Space(s.name), x)
+		v := r.Space(s.name)
+		x.isErasedItem = v.isErasedItem
+		s.redactRows(v, x)
 		return nil
 	})
 }
@@ -523,6 +540,16 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 			reason = erasedRecordReason(record.ID)
 		}
 		return erased
+	}
+	if len(d.run.Drafts) <= len(d.run.Refused) { // otherwise the node has found the items, in another space
+		x.isErasedItem = func(id string) bool {
+			lookups++
+			erased := lookups <= maxDraftLookups && s.isErased(itemMark(hashOfItem(id)))
+			if erased && reason == "" {
+				reason = erasedRecordReason(id)
+			}
+			return erased
+		}
 	}
 	for i := range edit.Ops {
 		op := &edit.Ops[i]

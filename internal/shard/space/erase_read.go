@@ -35,6 +35,7 @@ type ErasurePlan struct {
 	Head    uint64
 	Open    Erasure      // what is under way
 	More    Erasure      // what has yet to be added to that
+	Items   []string     // and the hashes of the items that go with it: see erase_items.go
 	Waiting WaitingFiles // what its announcement is to take
 	Partial bool         // Open is a full round, so the erasure goes on once that is closed
 	Moved   Departure    // where the root has gone, if it is to be erased there first
@@ -108,7 +109,8 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	}
 	x := newRedaction(r.translator.Catalog(), all)
 	x.offered = sync.OnceValue(v.offeredFiles)
-	p.Known = v.search(x, all.Records) || p.Known
+	found, items := v.searchWithItems(x, all.Records)
+	p.Known, p.Items = p.Known || found, items
 	v.eachDelivered(func(body string) {
 		_, held := x.edit(body, 1)
 		p.Busy = p.Busy || held

@@ -183,6 +183,13 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 			}
 			return isErased(record)
 		}
+		records.isErasedItem = func(id string) bool {
+			found := erased[itemMark(hashOfItem(id))]
+			if found && left.Record == "" {
+				left.Record = id
+			}
+			return found
+		}
 		noteOrphans(&edit, func(wire.Key) bool { return true })
 		hadFields := len(fields.slots) > 0 && fields.draft(&draft, q.Version, 0)
 		if hadRecords := len(erased)+len(known) > 0 && records.draft(&draft, q.Version, 0); !hadFields && !hadRecords {

@@ -23,6 +23,9 @@ type redaction struct {
 	tenuresOf func(wire.Key) tenures
 	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
 	offered func() map[string]bool
+	// itemIDs, if it is set, gets the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
+	itemIDs      map[string]bool
+	isErasedItem func(id string) bool
 }
 
 func newRedaction(catalog *schema.Catalog, erasures ...Erasure) *redaction {
@@ -53,6 +56,9 @@ func (x *redaction) noteFiles(encoded string) {
 
 // drops reports whether a write goes: all do if whole is set.
 func (x *redaction) drops(set *lens.Set, whole bool) bool {
+	if whole && x.itemIDs != nil {
+		x.noteItems(set)
+	}
 	if whole = whole || slices.Contains(x.slots, set.Slot); whole {
 		x.noteFiles(string(set.Value))
 	}
@@ -257,7 +263,8 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 	}
 	slots := slotsByName(version)
 	isErased := func(item any) bool {
-		return slices.ContainsFunc(idsIn(item), func(id string) bool { return x.coversID(id, position) })
+		return slices.ContainsFunc(idsIn(item), func(id string) bool { return x.coversID(id, position) }) ||
+			x.isErasedItem != nil && x.coversItem(item, version, position)
 	}
 	erases := func(slot schema.Slot) bool { return slices.Contains(x.slots, slot) }
 	var strip func(v any) any
