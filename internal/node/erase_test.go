@@ -186,3 +186,33 @@ func TestErasuresAreAppliedAgainAfterARestore(t *testing.T) {
 	run(second, "backup", filepath.Join(dir, "later"))
 	run(second, "restore", "--check", filepath.Join(dir, "later"))
 }
+
+func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
+	t.Parallel()
+	first, dir := start(t, local.Config{Shards: 1, Migrations: migrations}), t.TempDir()
+	run := func(s *site, args ...string) (string, error) {
+		out, err := exec.CommandContext(s.ctx, localtest.Binary(t), append(args, "--url", s.URLs[0])...).CombinedOutput()
+		return string(out), err
+	}
+	photo := func(op, id, job string, set map[string]any) lens.NamedOp {
+		return lens.NamedOp{Op: op, Collection: "inspections.photos", ID: id, Parent: job, Set: set}
+	}
+	first.check(first.edit(crew, "ana", "", titled("create", "wrong", "gone-wrong."), titled("create", "right", "kept-right."), titled("create", "whole", "gone-whole."),
+		photo("create", "spared", "wrong", map[string]any{"url": "kept-photo."}), photo("create", "listed", "whole", map[string]any{"url": "gone-photo."})))
+	must.Get(run(first, "backup", filepath.Join(dir, "backup")))
+	first.check(first.edit(crew, "bo", "", photo("update", "spared", "right", nil)))
+	for _, id := range []string{"wrong", "whole"} {
+		must.Get(run(first, "erase", "record", crew, "inspections", id, "--version", "5"))
+	}
+	list := filepath.Join(dir, "erasures.ndjson")
+	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
+
+	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
+	must.Get(run(second, "restore", filepath.Join(dir, "backup")))
+	if out, err := run(second, "erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(out, "2 of 3") {
+		t.Fatalf("got %v: %s", err, out)
+	}
+	second.check(second.edit(crew, "bo", "", photo("update", "spared", "right", nil)))
+	must.Get(run(second, "erase", "again", list))
+	second.holdOnly([]string{"kept-photo.", "kept-right."})
+}

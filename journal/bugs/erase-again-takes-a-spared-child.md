@@ -2,10 +2,10 @@
 
 **How it showed.** A photo was filed under the wrong job when a backup was taken. It was then given to the right job, and the wrong one was erased. The list of erasures named only that job. After a restore, `erase again` erased the photo as well, without saying so. The backup had the photo, and nobody had asked to erase it.
 
-**Cause.** Not confirmed. Each line of the list seems to be a new erasure, which takes the children that the record has in the restored cluster.
+**Cause.** Each line of the list was a new erasure, which took the children that the record had in the restored cluster.
 
-**Fix.** None yet.
+**Fix.** `erase again` asks for each record alone, and the server refuses one that has a child. The command tries those again once other lines have been applied, so a record goes as soon as its listed children have. One that is left has a child that nobody asked to erase. The command names that child and fails, and the admin gives it another parent or erases it. To erase the parent and leave the child would hide an item of a list from every app, with no word to anybody.
 
-**Test.** `lab/bugs/erase-again-takes-a-spared-child.test.js`, which is expected to fail.
+**Test.** `TestErasingAgainTakesNoChildThatTheListLacks` in `internal/node`.
 
-**Cost.** None.
+**Cost.** Such a record stays until the admin has acted, and so do records that are each other's parents, which `erase record` takes. A parent takes two requests. A list that was rebuilt from the nodes' logs lacks the children, so it must be repeated with `erase record`.

@@ -41,10 +41,14 @@ func (s *Server) erase(c *call) error {
 	c.w.Header().Del(model.CursorHeader) // it is from before the erasure
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	spaces, err := s.Shards.Erase(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve)
+	erase := s.Shards.Erase
+	if in.Childless {
+		erase = s.Shards.EraseChildless
+	}
+	spaces, err := erase(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve)
 	if errors.Is(err, routing.ErrUnknownRecord) {
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
-	} else if errors.Is(err, routing.ErrTrailLost) {
+	} else if errors.Is(err, routing.ErrTrailLost) || errors.Is(err, routing.ErrHasChild) {
 		return model.Refused.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	} else if err != nil {
 		return err

@@ -192,6 +192,7 @@ paths:
               type: object
               properties:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
+                childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
       responses:
         "200":
           description: The record is erased. These are the spaces in which this request found something to erase.

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -107,7 +109,8 @@ func newEraseAgainCommand(r *remote) *cobra.Command {
 		Use:   "again FILE",
 		Short: "Apply the erasures in a list again, after a restore",
 		Long: `Apply each erasure in a file that "shapeshift erase list" wrote. Those that the cluster has already change nothing.
-One that fails is reported, and the rest go on.`,
+One that fails is reported, and the rest go on. A record is refused if the backup gives it a child that the list lacks:
+give that child another parent, or erase it, and run the command again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			file, err := os.Open(args[0])
@@ -115,23 +118,53 @@ One that fails is reported, and the rest go on.`,
 				return err
 			}
 			defer file.Close()
-			var failures []error
-			for lines, n := json.NewDecoder(file), 1; ; n++ {
-				var e model.Erasure
-				if err = lines.Decode(&e); err == io.EOF {
-					fmt.Fprintf(cmd.OutOrStdout(), "%d of %d erasures are in force.\n", n-1-len(failures), n-1)
-					return errors.Join(failures...)
+			var all []listedErasure
+			for lines := json.NewDecoder(file); ; {
+				e := listedErasure{line: len(all) + 1}
+				if err = lines.Decode(&e.Erasure); err == io.EOF {
+					break
 				} else if err != nil {
-					return fmt.Errorf("%s, line %d: %w", args[0], n, err)
-				} else if e.Field != "" {
-					_, err = client.EraseField(cmd.Context(), model.EraseField{Version: e.Version, Field: e.Field})
-				} else {
-					_, err = client.EraseRecord(cmd.Context(), e.Space, e.Collection, e.ID, e.Version, model.Erase{Reserve: true})
+					return fmt.Errorf("%s, line %d: %w", args[0], e.line, err)
 				}
-				if err != nil {
-					failures = append(failures, fmt.Errorf("%s, line %d: %w", args[0], n, err))
-				}
+				all = append(all, e)
 			}
+			var failures []error
+			for _, e := range eraseAgain(cmd.Context(), client, all) {
+				failures = append(failures, fmt.Errorf("%s, line %d: %w", args[0], e.line, e.err))
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d erasures are in force.\n", len(all)-len(failures), len(all))
+			return errors.Join(failures...)
 		}),
+	}
+}
+
+type listedErasure struct {
+	model.Erasure
+	line int
+	err  error
+}
+
+// eraseAgain returns those that have failed. The list has each child that went with its parent, and the restored cluster may
+// give that parent others. So each record is erased alone, and one that is refused is tried again once others have gone.
+func eraseAgain(ctx context.Context, client *admin.Client, due []listedErasure) (failed []listedErasure) {
+	for {
+		var refused []listedErasure
+		for _, e := range due {
+			if e.Field != "" {
+				_, e.err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
+			} else {
+				_, e.err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, model.Erase{Reserve: true, Childless: true})
+			}
+			if problem, ok := errors.AsType[*model.Problem](e.err); ok && problem.Code == model.Refused.Code && e.Field == "" {
+				refused = append(refused, e)
+			} else if e.err != nil {
+				failed = append(failed, e)
+			}
+		}
+		if len(refused) == len(due) {
+			return slices.SortedFunc(slices.Values(append(failed, refused...)), func(a, b listedErasure) int { return a.line - b.line })
+		}
+		slices.Reverse(refused) // so that a chain takes few rounds, whichever end of it is listed first
+		due = refused
 	}
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -30,6 +32,9 @@ var ErrUnknownRecord = errors.New("the space has no such record, and no trace of
 // ErrTrailLost says that an erasure has followed a record to a space which no longer knows what became of it.
 var ErrTrailLost = errors.New("the record has moved, and has since expired or moved on so long ago that it cannot be followed: name the last space that had it")
 
+// ErrHasChild says that an erasure which was to take one record would take another too.
+var ErrHasChild = errors.New("it has a child that would go with it")
+
 // Erase erases a record, with all below it, in the space where it now is and in each where it has been. It returns the
 // spaces in which it found something to do. With reserve, an id of which there is no trace is erased too, so that no
 // edit can create it.
@@ -38,6 +43,13 @@ var ErrTrailLost = errors.New("the record has moved, and has since expired or mo
 func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
 	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
 	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record})
+	return e.spaces, err
+}
+
+// EraseChildless is [Client.Erase], but does nothing and fails with [ErrHasChild] if the record has a child as it begins.
+func (c *Client) EraseChildless(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
+	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
+	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record, Childless: true})
 	return e.spaces, err
 }
 
@@ -86,6 +98,9 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 		switch open := &plan.Open; {
 		case plan.Lost:
 			return ErrTrailLost
+		case plan.Child.ID != "":
+			name := e.Translator().Describe(plan.Child.Table.Version(), &lens.Op{Kind: lens.Delete, Table: plan.Child.Table}).Collection
+			return fmt.Errorf("%w, %s %.80q in %s: give that another parent, or erase it first", ErrHasChild, name, plan.Child.ID, q.Space)
 		case plan.Moved.To != "":
 			if err := e.awaitCreate(ctx, plan.Origin, q.Root); err != nil {
 				return err

@@ -18,6 +18,8 @@ type ErasureQuestion struct {
 	Root  wire.Key
 	// Resume asks only about an erasure that is under way. The root may be the id of a record that is to stay.
 	Resume bool
+	// Childless asks for a Child in place of a plan, if the erasure has yet to begin and there is one.
+	Childless bool
 	// After, unless it is 0, is a position at which the root was in this space. Its next departure is then the one to
 	// follow, whatever has its id here now.
 	After uint64
@@ -40,6 +42,7 @@ type ErasurePlan struct {
 	Partial bool         // Open is a full round, so the erasure goes on once that is closed
 	Moved   Departure    // where the root has gone, if it is to be erased there first
 	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
+	Child   wire.Key     // see [ErasureQuestion]
 	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
 	Absent  bool         // the space does not have the root
 	Known   bool         // it has it, has erased it, or has some trace of it
@@ -88,6 +91,11 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		return p, nil
 	case v.IsErased(q.Root):
 	default:
+		if q.Childless {
+			if children := without(v.childrenOf(q.Root), []wire.Key{q.Root}); len(children) > 0 {
+				return ErasurePlan{Known: true, Child: children[0]}, nil
+			}
+		}
 		all.Records = append(all.Records, ErasedRecord{Key: q.Root, Through: forEver})
 	}
 	if p.Open.Position != 0 && len(all.Records) == len(p.Open.Records) && len(all.Slots) == len(p.Open.Slots) {

@@ -7,6 +7,8 @@ type Erase struct {
 	// Reserve erases an id even if the space has no trace of it, so that no late edit can create the record.
 	// It also erases what has been written to an entity that other records go on implying.
 	Reserve bool `json:"reserve,omitempty"`
+	// Childless refuses the erasure while the record has a child, so that it takes no record but this one.
+	Childless bool `json:"childless,omitempty"`
 }
 
 // ErasedRecord answers a request to erase a record.
