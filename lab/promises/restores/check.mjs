@@ -69,13 +69,11 @@ export function check(record) {
     const unsure = x.pending
       .filter((key) => doomed.has(key) || edits.get(key).side)
       .map((key) => edits.get(key));
-    // So may an update whose record a colleague has yet to send again.
+    // A device's own update can also be ahead of its record, which a colleague has sent again and the device has yet to receive.
+    const ahead = (key) =>
+      x.pending.includes(key) || (edits.get(key)?.a === x.a && repeated.has(key));
     const early = (promise, detail) =>
-      promise === "D1" &&
-      detail
-        .split(": ")[1]
-        .split(",")
-        .every((key) => x.pending.includes(key));
+      promise === "D1" && detail.split(": ")[1].split(",").every(ahead);
     for (const [promise, kind, detail, space] of x.wrongs)
       if (
         !early(promise, detail) &&
