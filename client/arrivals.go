@@ -60,7 +60,7 @@ type journey struct {
 	Passed bool `json:"passed,omitempty"`
 	// Over has, by space, the indexes of the ops that are shown on records which have arrived there.
 	Over map[string][]int `json:"over,omitempty"`
-	// Ended has the moving records whose cells are known to hold its ops.
+	// Ended has the moving records whose cells are known to hold its ops, or that have left a space which did not show them.
 	Ended []replica.Key `json:"ended,omitempty"`
 }
 
@@ -202,8 +202,10 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 	}
 	for _, on := range c.editsTo(&arrival{Space: s.name, Position: change.Position, Keys: all}, nil) {
 		for _, i := range on.indexes {
-			if isShown := on.Space == s.name && !on.entry.Logged || slices.Contains(on.entry.Over[s.name], i); left.Exact && !isShown {
-				on.entry.end(keyOf(&on.ops[i]))
+			if key := keyOf(&on.ops[i]); on.Space == s.name && !on.entry.Logged { // even if the copy in another space did not show it
+				on.entry.Ended = slices.DeleteFunc(on.entry.Ended, func(k replica.Key) bool { return k == key })
+			} else if left.Exact && !slices.Contains(on.entry.Over[s.name], i) {
+				on.entry.end(key)
 			}
 		}
 		on.entry.Left, left.Keys = true, all
@@ -281,7 +283,7 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 		known[key] = true
 	}
 	for _, e := range c.queue {
-		if e.Space == a.Space && e.seen >= a.Position {
+		if e.Space == a.Space && e.reached() >= a.Position {
 			continue
 		}
 		has := func(key replica.Key) bool {
@@ -289,7 +291,7 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 				return known[key]
 			}
 			home := c.space(e.Space).stored(key)
-			return home == nil || home.Arrived > e.seen
+			return home == nil || home.Arrived > e.reached()
 		}
 		on := editOn{Edit: e}
 		for i := range e.ops {
@@ -331,20 +333,24 @@ func (c *Client) noteForwarded(s *Space, change *wire.Change) {
 		if e.entry.Seq < first || c.identity.Subjects[e.entry.User] != change.Subject {
 			continue
 		}
-		var logged wire.Edit
-		body := bodies[e.entry.Seq-first]
-		isRejected := wire.Rejected(body) || logged.Decode(body) != nil
-		endsHere := func(i int) bool {
-			return isRejected || slices.ContainsFunc(logged.Ops, func(op lens.Op) bool { return op.Kind != lens.Forward && keyOf(&op) == keyOf(&e.ops[i]) })
-		}
-		c.showOver(e, s.name, slices.DeleteFunc(slices.Clone(e.entry.Over[s.name]), endsHere))
-		for i := range e.ops {
-			if endsHere(i) {
-				e.entry.end(keyOf(&e.ops[i]))
-			}
-		}
+		c.noteEnded(e, s.name, bodies[e.entry.Seq-first])
 		e.entry.Away, e.entry.Passed = true, true
 		c.saveEdit(e)
+	}
+}
+
+// noteEnded takes in the body that a space has logged for an edit. The ops that it has not passed on are no longer shown on top there.
+func (c *Client) noteEnded(e *Edit, space, body string) {
+	var logged wire.Edit
+	isRejected := wire.Rejected(body) || logged.Decode(body) != nil
+	endsHere := func(i int) bool {
+		return isRejected || slices.ContainsFunc(logged.Ops, func(op lens.Op) bool { return op.Kind != lens.Forward && keyOf(&op) == keyOf(&e.ops[i]) })
+	}
+	c.showOver(e, space, slices.DeleteFunc(slices.Clone(e.entry.Over[space]), endsHere))
+	for i := range e.ops {
+		if endsHere(i) {
+			e.entry.end(keyOf(&e.ops[i]))
+		}
 	}
 }
 
@@ -389,7 +395,9 @@ func (e *Edit) over(space string) *Edit {
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
 	part.entry.Erased, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Saw, e.entry.Behind
 	for _, i := range e.entry.Over[space] {
-		part.ops = append(part.ops, e.ops[i])
+		op := e.ops[i]
+		op.Follows = op.Follows.Retag(e.Space, space)
+		part.ops = append(part.ops, op)
 	}
 	return part
 }

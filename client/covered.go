@@ -54,9 +54,10 @@ func (e *Edit) wasBehind(cell *lens.Cell) bool {
 }
 
 // uncovered lowers a cursor to just before the writes which some ops replace, and which pending edits have kept off the
-// screen. The ops then have to follow the device's own writes that have been logged since.
-func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
+// screen. The ops then have to follow the device's own writes that have been logged since, and the cursor itself.
+func (s *Space) uncovered(ops []lens.Op, cursor uint64) uint64 {
 	var cover *Edit
+	seen := cursor
 	for i := range ops {
 		if position, by := s.firstCovered(&ops[i]); by != nil && position <= seen {
 			seen, cover = position-1, by
@@ -70,10 +71,18 @@ func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
 				followed = append(followed, lens.Followed{Launch: cell.Launch, Seq: cell.Seq})
 			}
 		}
-		followed = slices.AppendSeq(slices.Compact(followed), op.Follows.All)
+		followed = append(slices.AppendSeq(slices.Compact(followed), op.Follows.All), lens.AtCursor(cursor))
 		op.Follows = lens.MakeFollows(followed[max(0, len(followed)-lens.MaxFollows):]...)
 	}
 	return seen
+}
+
+// reached is [wire.Edit.Reached].
+func (e *Edit) reached() uint64 {
+	if e.seen == 0 || len(e.ops) == 0 {
+		return e.seen
+	}
+	return max(e.seen, e.ops[0].Cursor())
 }
 
 // firstCovered returns the position of the first such write that one op replaces, and the edit that covers it, if any.

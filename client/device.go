@@ -167,8 +167,9 @@ func (d *device) Change(change *wire.Change) error {
 // recognise finds the device's own edits in a change.
 func (c *Client) recognise(change *wire.Change) {
 	applied, forwarded := make([]bool, change.Edits.Count), make([]bool, change.Edits.Count)
+	bodies := make([]string, change.Edits.Count)
 	for i, body := range change.Edits.All {
-		forwarded[i] = wire.Forwarded(body)
+		bodies[i], forwarded[i] = body, wire.Forwarded(body)
 		applied[i] = !wire.Rejected(body) && !forwarded[i]
 	}
 	for e := range c.writtenBy(change.Space, change.Launch, change.Seq+uint64(len(applied))) {
@@ -176,7 +177,9 @@ func (c *Client) recognise(change *wire.Change) {
 		if e.entry.Seq < change.Seq || c.identity.Subjects[e.entry.User] != change.Subject {
 			continue
 		}
-		if !forwarded[i] {
+		if forwarded[i] {
+			c.noteEnded(e, change.Space, bodies[i])
+		} else {
 			c.expireOver(e)
 			e.entry.journey = journey{}
 			for j := 0; j < len(e.ops) && !applied[i]; j++ { // no copy of a record that has moved is to show it

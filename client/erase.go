@@ -146,7 +146,7 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 		// If its author had seen nothing, the server gives an edit to whichever record has the id.
 		mayApply := e.seen == 0 && (e.entry.Verdict == nil || e.entry.Verdict.Code == "")
 		isGone := func(key replica.Key) bool {
-			return erased[key] && !spared[key].Has(e.seen) && !(mayApply && spared[key].InUse())
+			return erased[key] && !spared[key].Has(e.reached()) && !(mayApply && spared[key].InUse())
 		}
 		c.redact(e, func(op *lens.Op, set lens.Set) bool {
 			if len(op.Sets) == 1 && c.translator.IsOrder(set.Slot) { // see [lens.OnlyPlaces]

@@ -236,7 +236,7 @@ func TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy(t *testing.
 	log(c.Author(), 8, elsewhere("fax"))
 
 	e := update(map[string]any{"notes": "Again", "title": "Again", "fax": "Again"})
-	want := []lens.Followed{{Launch: earlier.entry.Launch, Seq: 2}, {Seq: 1, Shown: true}}
+	want := []lens.Followed{{Launch: earlier.entry.Launch, Seq: 2}, {Seq: 1, Shown: true}, lens.AtCursor(4)}
 	if got := slices.Collect(e.Follows()[0].All); e.Seen() != 1 || !slices.Equal(got, want) {
 		t.Errorf("it has seen %d and follows %v, want 1 and %v", e.Seen(), got, want)
 	}

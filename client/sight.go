@@ -11,24 +11,25 @@ import (
 // The server renumbers the cursor too, but a device may not follow the spaces that the record has passed through.
 //
 // So an edit names the writes that it replaces, by what no move changes. That matters only to a write through a lens,
-// which merges with an unseen cell and replaces one that it has seen. The TypeScript SDK does the same, in view/sight.ts.
+// which merges with an unseen cell and replaces one that it has seen, and to one on top of a pending edit, which is
+// rebased only if it has missed nothing. The TypeScript SDK does the same, in view/sight.ts.
 
 func nameOfWrite(s *lens.Stamp) string {
 	return fmt.Sprintf("%d %d %d", s.Launch, lens.Untag(s.Launch, s.Seq), s.Time)
 }
 
-// writesSeenBy returns the names of the stored writes that some ops replace, if a lens has a say in that.
+// writesSeenBy returns the names of the stored writes that some ops replace, if a lens or a pending edit has a say in that.
 func (s *Space) writesSeenBy(ops []lens.Op, seen uint64) (names []string) {
 	for i := range ops {
 		record := s.stored(keyOf(&ops[i]))
 		for j := 0; record != nil && j < len(ops[i].Sets); j++ {
-			set, lensed := &ops[i].Sets[j], false
+			set, matters := &ops[i].Sets[j], false
 			for k := range record.Cells {
 				cell := &record.Cells[k]
 				if set.Base == "" || cell.Position > seen || !s.client.translator.Moves(set.Slot, cell.Slot) {
 					continue
 				}
-				if lensed = lensed || cell.Slot != set.Slot || cell.Merge != nil; lensed {
+				if matters = matters || cell.Slot != set.Slot || cell.Merge != nil || cell.Value != set.Base.Apply(set.Value); matters {
 					names = append(names, nameOfWrite(&cell.Stamp))
 				}
 			}

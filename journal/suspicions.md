@@ -91,9 +91,10 @@ These were not:
 - **Devices on bad links did not drain.** Not reproduced: in the same runs every device drained while its link went on dropping. [A backlog with many moves](bugs/backlog-and-moves-stall-a-device.md) could stall a device for minutes, and may have been the cause.
 - **Wrong reads of merged fields on devices.** The same tests found a cause: [addition-shown-twice-after-return](bugs/addition-shown-twice-after-return.md).
 - **A conflict is missing under `fleet faults --moves`.** One run of seed 7302 had seven. Five were the checker's, which took a cursor among the writes that came along with a record to have seen nothing. That is mended.
-  The other two are one event, and are not settled. A postcode that its pattern cannot split lost to a write of `district`, and the history says so, with the value. The checker also wants it listed against a later such write. By reading, that is because it excuses a loser only if the first conflict was one that it had demanded.
-- **A device shows a moved record's array otherwise than the checker expects.** Not settled. It was one read of 12,414 in a second run of that seed. The device had pending writes to the array in the old space, and between them one with no base in the new.
-  It showed that one's item, where the checker expects none. No stored value was wrong.
+  The other two were one event, whose history is lost. A random search over a postcode and its parts found the same report wherever the conflict was a chained one. The checker was wrong each time: see [the changes to tests](test-changes.md).
+- **A device shows a moved record's array otherwise than the checker expects.** That history is lost too, but further runs had such reads. They were bugs: [moved-record-shows-a-rejected-item](bugs/moved-record-shows-a-rejected-item.md),
+  [shown-edit-vanishes-at-a-move](bugs/shown-edit-vanishes-at-a-move.md) and [edit-that-partly-left-is-shown-twice](bugs/edit-that-partly-left-is-shown-twice.md).
+- **An edit to a withheld record may reach a namesake of another record that it writes.** Not tried. Such an edit is as old as the withheld record's arrival, and carries no later cursor. The same goes for a record that the SDK is holding steady.
 - **A record shows without the device's edit after two moves and a download.** A bug: [download-forgets-moved-record](bugs/download-forgets-moved-record.md).
 
 ## HTTP, feeds, backups and hostile input

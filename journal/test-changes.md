@@ -288,6 +288,20 @@ and a pending edit of the device to that field had missed it. All 116 lower curs
 That reader changed one expectation of the checker of moves, and nobody else has checked it yet. An edit may now say that it has seen the log only up to
 [a write that a pending edit had covered](bugs/covered-write-is-overwritten.md), and that write may have come along with a moved record. The checker took such an edit to have seen none of the record,
 and in one run demanded a delete's conflict with a write that its author had seen. It now finds the covered write's place in the record's own log. A conflict with any earlier write is then a failure.
+
+A second reader has checked those two changes.
+
+- **The audit's exception (`sight.js`) is sound**, by reading. It asks for all that the rule says, and the upper bound on `seen` is as it was. It does not demand that `seen` be lowered, so the clients' own tests must show that.
+- **The change to the checker of moves was right, but incomplete.** It did not ask whose arrival the position lay in. And it took an edit for one to a record on the screen if the record had been there at `seen`, though it had left since. Runs of seeds 7302 and 7411 failed for that.
+
+That reader made these changes, which nobody else has checked yet.
+
+- A history records [the cursor that such an edit carries](bugs/covered-edit-reaches-a-namesake.md), and the checker of moves goes by it to say whether the device had the record. So an edit to a record that had left need not be shown,
+  and one to a record that had arrived since `seen` now must be. See `TestAnEditThatMissedACoveredWriteIsBlindOnlyIfItsRecordHadLeft`. `TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy` expects the cursor as well.
+- An edit must follow only a record that its own space has held, or has passed on a create of that was applied. In a run of seed 7411, a device updated a child that only another crew's space had ever had. It was refused with a reason and kept, as it should be.
+  See `TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad`.
+- If the last write of a whole field stands, the reference demands a conflict with an earlier one, so that somebody answers for what was lost. It no longer does if the winner's own part held a later write's value, and that write must be told.
+  Nor does the checker if the same value has in fact been reported as lost to an earlier edit. Listed conflicts tell such a write again, and still may. Chained ones do not. See `lab/history/reference/parts_test.go`.
 A second version of that change was written independently. On a recorded run both cleared five of seven reports, and left the same two.
 
 ## The changes for corrected keys and moved items

@@ -16,3 +16,6 @@ that it does not conflict with those. At first the Go client also named those of
 
 **Cost.** An edit has one `seen`. So if such an edit also replaces another field that a colleague has written since, that is listed as a
 conflict too, although its author saw it. The same is true of a form. A queued edit in the Go client lists the launches that were ahead of it.
+
+**Review.** Every use of `seen` in the server and both clients was read, and such edits were tried with reused ids, erasure and moves, by hand and in fault runs. That found [a bug that the fix had caused](covered-edit-reaches-a-namesake.md).
+The needless conflicts that the cost names are still there. Held edits were only read.

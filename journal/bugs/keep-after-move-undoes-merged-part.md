@@ -16,3 +16,5 @@ no such call.
 
 **Review.** The test fails if `keep` writes to the old space, and also if it does not work from the conflict's cells. It passes without the
 lowered cursor, which it therefore does not guard.
+
+**Review.** No test failed if the edit claimed the device's cursor. Now "keeping a side reaches the job that has left …" does. To reuse the job's id found [another bug](keep-changes-a-namesake.md).

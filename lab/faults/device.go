@@ -210,7 +210,7 @@ func (d *device) made(edit *client.Edit, intent *history.Edit) {
 		intent.Ops[i].Base, intent.Ops[i].OnTop = op.Base, history.IsOnTop(follows[i])
 	}
 	if d.config.Moves {
-		intent.Over = history.Over(intent, follows, d.spaces)
+		intent.Over, intent.Reached = history.Over(intent, follows, d.spaces), history.Reached(follows[0])
 	}
 	d.recorder.Record(history.Event{Edit: intent})
 	d.last[intent.Writer()] = intent.Seq

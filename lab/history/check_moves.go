@@ -285,7 +285,21 @@ func (j *journeys) shouldHaveFollowed(e *edit, made []Op, refusal *place) bool {
 			op.ID = j.nameOf(op.ID)
 		}
 		entered := j.entered[[2]string{refusal.in, op.ID}]
-		return entered == 0 || entered > refusal.Position
+		return entered == 0 || entered > refusal.Position || refusal != e.place && !j.hasHad(e.place, op.ID)
+	})
+}
+
+// hasHad reports whether a space had held a record before a place in its log, or had passed on a create of it that was applied.
+// Its writers have no claim on any other record.
+func (j *journeys) hasHad(p *place, id string) bool {
+	if entered := j.entered[[2]string{p.in, id}]; entered != 0 && entered < p.Position {
+		return true
+	}
+	creates := func(q *place) bool {
+		return slices.ContainsFunc(j.ops[q], func(op Op) bool { return op.Op == reference.Create && op.ID == id })
+	}
+	return slices.ContainsFunc(j.moving[p.in].log[:p.Position], func(q *place) bool {
+		return q.edit != nil && slices.ContainsFunc(q.edit.forwarded, creates)
 	})
 }
 
@@ -299,19 +313,28 @@ func (f *family) seenOf(space string, position uint64) uint64 {
 }
 
 // seenBy is [family.seenOf] for an edit. If a pending edit hid a write from its author, it has seen only up to that write, which
-// may be one of those that came along with the family.
-func (j *journeys) seenBy(f *family, space string, seen uint64) uint64 {
-	cameAlong := func(position uint64) uint64 {
-		if p := j.original(space, position); p != nil && p != j.moving[space].log[position-1] {
-			return j.numbers[p][f]
-		}
+// may be one of those that came along with the family. It has seen nothing of a family that left before its device had read on.
+func (j *journeys) seenBy(f *family, space string, seen, reached uint64) uint64 {
+	if j.moving[space] == nil {
 		return 0
 	}
-	if last, next := cameAlong(seen), cameAlong(seen+1); last > 0 && next > last {
-		return next - 1
+	log, end := j.moving[space].log, seen // end is the arrival, if seen is among the writes that came with one
+	for end > 0 && end < uint64(len(log)) && log[end-1].MovedFrom != "" && len(j.ops[log[end-1]]) == 0 {
+		end++
 	}
-	return f.seenOf(space, seen)
+	switch s := f.stayAt(space, end); {
+	case s == nil || reached >= s.to:
+		return 0
+	case seen >= s.from:
+		return f.seenOf(space, seen)
+	case seen+1 == s.from:
+		return s.before
+	}
+	return max(j.numbers[j.original(space, seen+1)][f], 1) - 1
 }
+
+// reached returns the position at which the edit's device had the records that the edit is for.
+func (e *edit) reached() uint64 { return max(e.Seen, e.Reached) }
 
 // join makes the family's log, and checks that it has each author's edits to a record in the order made.
 func (j *journeys) join(f *family) {
@@ -337,7 +360,7 @@ func (j *journeys) join(f *family) {
 				continue
 			}
 			e, made := *real.edit, decodeOps(real.edit.Ops)
-			if e.Seen = j.seenBy(f, e.Space, cmp.Or(e.place.Seen, e.Seen)); len(j.opsIn(f, made)) < len(made) {
+			if e.Seen = j.seenBy(f, e.Space, cmp.Or(e.place.Seen, e.Seen), e.Reached); len(j.opsIn(f, made)) < len(made) {
 				e.Ops, _ = json.Marshal(j.opsIn(f, made))
 			}
 			p.edit, p.Seen, e.place, e.made, e.refusedElsewhere = &e, e.Seen, p, real.edit, false
@@ -459,10 +482,10 @@ func (j *journeys) shareReads(s *space) {
 					if own == nil { // it was never decided where the family was
 						own = new(*e)
 						own.Ops, _ = json.Marshal(j.opsIn(f, decodeOps(e.Ops)))
-						own.Seen, own.place, own.made = j.seenBy(f, e.Space, e.Seen), nil, e
+						own.Seen, own.place, own.made = j.seenBy(f, e.Space, e.Seen, e.Reached), nil, e
 						own.refusedElsewhere, own.partlyApplied = e.place != nil, false
 					}
-					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (own.Seen == 0 || j.namesAStranger(own)) {
+					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (f.seenOf(e.Space, e.reached()) == 0 || j.namesAStranger(own)) {
 						part.blind = append(part.blind, own)
 					}
 				}
@@ -481,7 +504,7 @@ func (j *journeys) shareReads(s *space) {
 func (j *journeys) namesAStranger(part *edit) bool {
 	return slices.ContainsFunc(decodeOps(part.Ops), func(op Op) bool {
 		entered := j.entered[[2]string{part.Space, op.ID}]
-		return op.Op != reference.Create && (entered == 0 || entered > part.made.Seen)
+		return op.Op != reference.Create && (entered == 0 || entered > part.made.reached())
 	})
 }
 

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 )
@@ -55,6 +56,52 @@ func TestReadsAreCheckedWhileEditsAreOnTheirWay(t *testing.T) {
 	} {
 		s := newJourney(t)
 		test.change(s)
+		if report := s.check(t, 1); test.breaks == "" && !report.OK() || test.breaks != "" && report.Broken[test.breaks] == 0 {
+			t.Errorf("%s: %s", name, report)
+		}
+	}
+}
+
+// Bo's second edit is not shown in the east. It replaces a covered write to another, and so says
+// that he has seen the north only as far as a position at which the first was still there.
+func TestAnEditThatMissedACoveredWriteIsBlindOnlyIfItsRecordHadLeft(t *testing.T) {
+	for reached, breaks := range map[uint64]Promise{0: OwnReads, 2: ""} {
+		s := newJourney(t)
+		s.events["late 1"].Edit.Seen, s.events["late 1"].Edit.Reached, s.events["late 1 logged"].Logged.Seen = 1, reached, 1
+		if report := s.check(t, 1); breaks == "" && !report.OK() || breaks != "" && report.Broken[breaks] == 0 {
+			t.Errorf("having reached %d: %s", reached, report)
+		}
+	}
+}
+
+// The east gives the moved record a photo, and both move on. Bo updates that photo through the north, which never had it.
+func TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad(t *testing.T) {
+	const south = "south:crew"
+	photo := func(op string) Op {
+		return Op{Op: op, Collection: "inspections.photos", ID: "p1", Set: fields{"url": op}}
+	}
+	for name, test := range map[string]struct {
+		op     Op
+		breaks Promise
+	}{"the photo": {photo("update"), ""}, "the record": {Op{Op: "update", ID: "i1", Set: fields{"fax": "1"}}, WorkIsKept}} {
+		s := newJourney(t)
+		s.edit("photo", EditID{east, "cy", 9, 1}, 1, Op{}, 4, 3, 600, 610)
+		created := photo("create")
+		created.Parent, created.Position = "i1", "a0"
+		s.events["photo"].Edit.Ops[0], s.events["photo logged"].Logged.Ops[0] = created, created
+		moved := []Op{{Op: "create", Collection: "inspections", ID: "i1"}, {Op: "create", Collection: created.Collection, ID: "p1"}}
+		s.add("leave again", Event{Logged: &Logged{EditID: EditID{Space: east}, Position: 5, Version: 1, Revision: 6, Ops: moved, MovedTo: south, Time: 900}})
+		s.add("arrive again", Event{Logged: &Logged{EditID: EditID{Space: south}, Position: 1, Version: 1, Revision: 6, Ops: moved, MovedFrom: east, Time: 900}})
+		s.add("south audit", Event{Audit: &Audit{Space: south, Head: 1, Revision: 6}})
+
+		s.edit("stray", EditID{north, "bo", 8, 3}, 1, test.op, 5, 4, 700, 710)
+		s.events["stray"].Edit.Ops[0].Collection = cmp.Or(test.op.Collection, "inspections")
+		sent, verdict := s.events["stray logged"].Logged, s.events["stray verdict"].Verdict
+		refused := *sent
+		refused.Space, refused.Via, refused.Position, refused.Seen, refused.Ops = east, north, 6, 0, nil
+		sent.Ops, verdict.Code, verdict.Reason = []Op{{Op: opForward, Collection: created.Collection, ID: test.op.ID}}, "forbidden", "it did not come along"
+		s.add("stray refused", Event{Logged: &refused})
+		s.events["north audit"].Audit.Head, s.events["east audit"].Audit.Head = 5, 6
 		if report := s.check(t, 1); test.breaks == "" && !report.OK() || test.breaks != "" && report.Broken[test.breaks] == 0 {
 			t.Errorf("%s: %s", name, report)
 		}

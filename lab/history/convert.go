@@ -36,6 +36,9 @@ func Over(e *Edit, follows []lens.Follows, spaces []string) map[string][]EditID 
 	return over
 }
 
+// Reached returns the cursor that an op follows, or 0.
+func Reached(follows lens.Follows) uint64 { return (&lens.Op{Follows: follows}).Cursor() }
+
 // IsOnTop reports whether an op that follows these edits says that its bases show a pending one.
 func IsOnTop(follows lens.Follows) bool {
 	for f := range follows.All {

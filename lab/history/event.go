@@ -58,8 +58,10 @@ type Edit struct {
 	Ops     []Op   `json:"ops"`
 	Seen    uint64 `json:"seen,omitempty"` // the last position that its client had seen
 	Start   Time   `json:"start"`          // before the edit could have left the client
-	// Cursor is set if the device had read further than Seen, but was withholding one of the records.
+	// Cursor is set if the device had read further than Seen, but was withholding one of the records or had covered a write.
 	Cursor uint64 `json:"cursor,omitempty"`
+	// Reached is set if the edit says that its device had read further than Seen, and is for the records that were then on show.
+	Reached uint64 `json:"reached,omitempty"`
 	// Over has the device's earlier edits that this one names as having been on show, by the id of the record.
 	// Each stands for its launch's edits to its space up to that one. They matter only if records move.
 	Over map[string][]EditID `json:"over,omitempty"`

@@ -61,9 +61,12 @@ func (op *Op) SetRepeats(ticket uint64) {
 func (t *Translator) Again(ops []Op, version uint32, ticket uint64) []Op {
 	again := make([]Op, len(ops))
 	for i, op := range ops {
-		repeats := cmp.Or(op.Repeats(), ticket)
+		repeats, cursor := cmp.Or(op.Repeats(), ticket), op.Cursor()
 		if op.Follows, op.Sets = "", slices.Clone(op.Sets); repeats != 0 {
 			op.Follows = MakeFollows(Followed{Launch: repeats})
+		}
+		if cursor != 0 {
+			op.Follows += MakeFollows(AtCursor(cursor))
 		}
 		for j, set := range op.Sets {
 			if tag := set.Value.Tag(); repeats == 0 && (tag >= value.TagUint && tag <= value.TagFloat || t.setsSum(set.Slot, version)) && !op.fills(&set) {

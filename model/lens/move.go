@@ -81,12 +81,12 @@ func Untag(launch, seq uint64) uint64 {
 	return seq % seqSpan
 }
 
-// Retag is [Retag] for each edit of another launch.
+// Retag is [Retag] for each edit of another launch. It leaves out a cursor, which means nothing in another space.
 func (f Follows) Retag(from, to string) Follows {
 	if f == "" {
 		return f
 	}
-	edits := slices.Collect(f.All)
+	edits := slices.DeleteFunc(slices.Collect(f.All), Followed.IsCursor)
 	for i, e := range edits {
 		if e.Seq != 0 { // see [Op.Repeats]
 			edits[i].Seq = Retag(e.Launch, e.Seq, from, to)

@@ -73,6 +73,25 @@ type Followed struct {
 	Shown bool
 }
 
+// An edit may say that its author had seen less than its device had, so that it meets a write which was never on the screen. It
+// is still for the records that then had its ids. So each of its ops also follows the device's cursor.
+
+// AtCursor returns the entry that holds a device's cursor. No edit of an op's own launch has so high a number.
+func AtCursor(cursor uint64) Followed { return Followed{Seq: seqSpan + cursor} }
+
+// IsCursor reports whether the entry holds a device's cursor, and names no edit.
+func (e Followed) IsCursor() bool { return e.Launch == 0 && e.Seq >= seqSpan }
+
+// Cursor returns the device's cursor, if the op has it, or 0.
+func (op *Op) Cursor() uint64 {
+	for e := range op.Follows.All {
+		if e.IsCursor() && op.Kind != Erase {
+			return e.Seq - seqSpan
+		}
+	}
+	return 0
+}
+
 // Follows is a list of [Followed], as it is on the wire: for each, the launch, and twice the number
 // plus one if it was shown.
 type Follows string

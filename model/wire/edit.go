@@ -9,11 +9,21 @@ import (
 // An Edit is an atomic list of ops on one space. Its version, writer and number are those of the
 // [Run] or [Change] that carries it.
 type Edit struct {
-	Seen uint64 // the cursor that its author had reached when it was made
+	Seen uint64 // how much of the log its author had seen when it was made
 	Time uint64 // when it was made, in Unix milliseconds by its device's clock; 0 if it has no device
 	Ops  []lens.Op
 
-	sets []lens.Set // backs the ops' Sets after Decode, and is reused by the next
+	sets   []lens.Set // backs the ops' Sets after Decode, and is reused by the next
+	cursor uint64     // the greatest that a decoded op has
+}
+
+// Reached returns how far the device of a decoded edit had read. That says which of the records that have had an id the edit is for.
+// It is more than Seen if a write was kept off the screen: see [lens.AtCursor]. A restore makes both 0.
+func (e *Edit) Reached() uint64 {
+	if e.Seen == 0 {
+		return 0
+	}
+	return max(e.Seen, e.cursor)
 }
 
 // Append appends the body of e. The ops that an op of kind [lens.Refuse] holds come after it.
@@ -79,12 +89,15 @@ func (e *Edit) DecodeHead(body string) {
 
 // readOps reads ops whose kinds go up to last.
 func (e *Edit) readOps(r *Reader, last lens.OpKind) {
-	e.Ops, e.sets = e.Ops[:0], e.sets[:0]
+	e.Ops, e.sets, e.cursor = e.Ops[:0], e.sets[:0], 0
 	for n := r.Count(); n > 0 && !r.failed; n-- {
 		kind := r.Uint()
 		op := lens.Op{Kind: lens.OpKind(kind), Table: readSlot(r), ID: r.Text(), Follows: readFollows(r)}
 		if kind < uint64(lens.Create) || kind > uint64(last) {
 			r.Fail()
+		}
+		if op.Follows != "" {
+			e.cursor = max(e.cursor, op.Cursor())
 		}
 		first := len(e.sets)
 		for n := r.Count(); n > 0 && !r.failed; n-- {

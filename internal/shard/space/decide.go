@@ -294,7 +294,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		case d.isOverruled():
 			code, reason = lens.TooLarge, overruledReason
 		default:
-			d.space.seen, d.progress.made = d.edit.Seen, max(d.progress.made, d.edit.Time)
+			d.space.seen, d.progress.made = d.edit.Reached(), max(d.progress.made, d.edit.Time)
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
 			var verdict wire.Rejection
 			if moves, written, verdict, refusal = d.followItems(seq); refusal != NotRefused {

@@ -529,7 +529,7 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 	}
 	isErased, lookups, hasOrphans := s.isErased, 0, false
 	if !forwarded {
-		isErased = func(record wire.Key) bool { return s.isErasedFor(record, edit.Seen) }
+		isErased = func(record wire.Key) bool { return s.isErasedFor(record, edit.Reached()) }
 	}
 	x.links, x.covers = d.links.Load(), func(record wire.Key, _ uint64) bool {
 		if lookups++; lookups > maxDraftLookups {
@@ -595,9 +595,9 @@ func (d *decision) passesErased(body string) (passes bool) {
 	if s.moves.departed == 0 || len(body) > maxForwardedBytes || d.edit.Decode(body) != nil {
 		return false
 	}
-	s.seen = d.edit.Seen
+	s.seen = d.edit.Reached()
 	d.beginForwarding()
-	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.edit.Seen) }
+	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.edit.Reached()) }
 	created, version := map[wire.Key]uint64{}, d.catalog().Version(d.run.Version)
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -614,7 +614,7 @@ func (d *decision) passesErased(body string) (passes bool) {
 		if isErased(recordOf(op)) || op.Kind == lens.Create && slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
 			// A device that has heard of the erasure has emptied the op, which must then not be acknowledged.
 			emptied := op.Kind <= lens.Update && len(op.Sets) == 0
-			meant := s.tenuresOf(recordOf(op)).meantBy(d.edit.Seen)
+			meant := s.tenuresOf(recordOf(op)).meantBy(d.edit.Reached())
 			if passes = route != 0 && d.departureAt(route).to != "" && !emptied && (meant == nil || !meant.died); !passes {
 				return false
 			}

@@ -146,7 +146,7 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
 	records.files, records.links = fields.files, r.links
 	isErasedFor := func(edit *wire.Edit, record wire.Key) bool {
-		if meant := known[record].meantBy(edit.Seen); meant != nil {
+		if meant := known[record].meantBy(edit.Reached()); meant != nil {
 			return meant.erased
 		}
 		return erased[record]

@@ -357,7 +357,7 @@ func (d *decision) route(op *lens.Op, created map[wire.Key]uint64) uint64 {
 // routeOf returns the departure of a record that the edit just decoded follows. needed says that the edit
 // would be rejected without the record.
 func (d *decision) routeOf(record wire.Key, needed bool) uint64 {
-	s, seen, direct := d.space, d.edit.Seen, !d.isLate()
+	s, seen, direct := d.space, d.edit.Reached(), !d.isLate()
 	if s.moves.departed == 0 {
 		return 0
 	} else if seen == 0 && d.again != nil {
@@ -522,7 +522,7 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 	for _, route := range slices.Sorted(maps.Keys(parts)) {
 		p, went := f.parcelFor(route, seq), d.departureAt(route)
 		seen := went.Base // if its author had heard of the departure, its copy of the space had none of the cells
-		if d.edit.Seen < route {
+		if d.edit.Reached() < route {
 			seen = went.Position(d.edit.Seen)
 		}
 		body := (&wire.Edit{Seen: seen, Time: d.edit.Time, Ops: parts[route]}).Append(nil)

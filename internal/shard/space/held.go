@@ -429,7 +429,7 @@ func (v *View) asRetried(kept *Kept) []byte {
 		// Its author had seen the earlier edits of its own launch, which is no longer the edit's.
 		follows := slices.Collect(op.Follows.All)
 		for j, e := range follows {
-			if e.Launch == 0 {
+			if e.Launch == 0 && !e.IsCursor() {
 				follows[j].Launch, follows[j].Seq = kept.Launch, kept.numberIn(v.name, e.Seq)
 			}
 		}

@@ -231,7 +231,7 @@ func (x *redaction) meantBy(edit *wire.Edit, record wire.Key) *tenure {
 	if x.tenuresOf == nil {
 		return nil
 	}
-	return x.tenuresOf(record).meantBy(edit.Seen)
+	return x.tenuresOf(record).meantBy(edit.Reached())
 }
 
 // orphans drops the ops of a rejected edit on the children of erased records whose ids no record can have. Such an id

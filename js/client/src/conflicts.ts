@@ -13,6 +13,7 @@ import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from
 import {
   REFUSAL,
   CHAINED,
+  MAX_OPS,
   RESTORE,
   UPDATE,
   type Conflict as Found,
@@ -37,6 +38,7 @@ import { changedCopy, type Transaction } from "./store/rows.js";
 import type { Store } from "./store/store.js";
 import type { Conflict, Edit } from "./types.js";
 import { describe } from "./view/describe.js";
+import { nameOfWrite } from "./view/sight.js";
 import type { Views } from "./view/views.js";
 
 const APPLIED: Edit = { verdict: Promise.resolve({ status: "applied" }) };
@@ -181,33 +183,40 @@ export class Conflicts {
     return user === undefined ? 1 : user === this.user || user === "" ? 3 : 2;
   }
 
-  /** Returns the space that shows a conflict's record, which may have moved from the one where that came about. */
-  private whereIs(from: string, { table, id }: Found): string {
-    const shows = (space: string) => {
+  /**
+   * Returns the space that shows a conflict's record, if one surely does. The record may have moved, and another may have
+   * its id. One that has arrived since is known by a write that the conflict holds.
+   */
+  private whereIs(from: string, found: Found): string | undefined {
+    const names = [found.lost, found.won, ...(found.before ?? [])].map(nameOfWrite);
+    return [from, ...this.store.rows.all(SPACES).keys()].find((space) => {
       const view = this.views.space(space);
       view.refresh();
-      const { born, arrived } = view.record(table, id);
-      return born && (arrived || space === from);
-    };
-    return [from, ...this.store.rows.all(SPACES).keys()].find(shows) ?? from;
+      const { born, arrived, cells } = view.record(found.table, found.id);
+      if (born && space === from && born < (positionOf(found) + 1) * MAX_OPS) return true;
+      return arrived && cells.some((cell) => names.includes(nameOfWrite(cell)));
+    });
   }
 
   /** Makes one side's change again, in the version that made it, unless the record already shows it. */
   private async writeAgain(from: string, found: Found, side: "lost" | "won"): Promise<Edit> {
     const [{ table, id }, { version, omitted }] = [found, found[side]];
-    const space = this.whereIs(from, found);
+    const shownIn = this.whereIs(from, found);
+    const space = shownIn ?? from;
     const view = this.views.space(space);
-    view.refresh();
     const record = view.record(table, id);
     if (found.kind !== OVERWRITE) {
-      return record.deleted ? APPLIED : this.write(space, version, [bare(DELETE, found)]);
+      if (shownIn && record.deleted) return APPLIED;
+      const seen = shownIn ? undefined : positionOf(found);
+      return this.write(space, version, [bare(DELETE, found)], seen);
     }
     if (omitted) throw invalid("the value was too large for the conflict to hold");
     const { reader } = view.lenses;
     // If the record has left the device, the change is made to what the conflict holds, and merges with the rest.
+    // The edit is as old as the conflict, so the server gives it to the record that had the id then.
     const { lost, won, before } = found;
-    const cells = record.born ? record.cells : [...(before ?? [lost]), won];
-    const seen = record.born ? undefined : won.position - (before ? 1 : 0);
+    const cells = shownIn ? record.cells : [...(before ?? [lost]), won];
+    const seen = shownIn ? undefined : won.position - (before ? 1 : 0);
     const sets = keeping(reader, cells, found, side).map(({ slot, value }) => {
       return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };
     });
@@ -231,7 +240,8 @@ export class Conflicts {
     );
     const refusals = related.map(([, c]) => c).sort((a, b) => a.lost.position - b.lost.position);
 
-    const edits = [this.write(space, found.won.version, [bare(RESTORE, found)])];
+    const age = this.whereIs(space, found) === space ? undefined : positionOf(found);
+    const edits = [this.write(space, found.won.version, [bare(RESTORE, found)], age)];
     await edits[0];
     for (const { lost, work, seen } of refusals) {
       edits.push(this.write(space, lost.version, work!, seen, ticketOf(lost, tagOf(space))));
@@ -268,7 +278,7 @@ export class Conflicts {
   }
 }
 
-const positionOf = ({ lost, won }: Conflict) => Math.max(lost.position, won.position);
+const positionOf = ({ lost, won }: Conflict | Found) => Math.max(lost.position, won.position);
 const recordOf = ({ table, id }: Op) => `${table} ${id}`;
 const bare = (kind: Op["kind"], { table, id }: Found): Op => ({ kind, table, id, sets: [] });
 

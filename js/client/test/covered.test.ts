@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import WebSocket from "ws";
 import { memory } from "../src/storage/memory.js";
-import { startCluster, type Cluster } from "./support/cluster.js";
+import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
 import { launch } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
@@ -164,3 +164,54 @@ test("such a write does not conflict with its author's earlier launch", async ()
   expect(await release(again)).toEqual(["Bo's"]);
   expect(again.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
 });
+
+// The record "k" moves away after Bo's write, and another takes its id. Ana sees that one.
+test.each([
+  ["on top of a pending edit", "never"],
+  ["on top of a pending edit", "before"],
+  ["on top of a pending edit", "after"],
+  ["from a form", "never"],
+  ["from a form", "after"],
+])(
+  "an edit %s reaches the namesake on the screen (the first is erased: %s)",
+  async (how, erased) => {
+    const { ana, bo, options, edit, release } = await oneWay();
+    const [space, other] = [options.spaces[0], `south:${spaces}`];
+    const until = (holds: (job?: { note?: string }) => boolean, id: string) =>
+      new Promise<void>((resolve) => ana.jobs.watchOne(id, (job) => holds(job) && resolve()));
+    const hear = async (when: string) => {
+      if (erased === when)
+        await shapeshift(
+          "erase",
+          "record",
+          other,
+          "jobs",
+          "k",
+          "--version",
+          "1",
+          "--url",
+          cluster.url,
+        );
+      await bo.jobs.update("gone", { note: when });
+      await until((job) => job?.note === when, "gone");
+    };
+    await bo.jobs.create({ id: "k", note: "The first" });
+    await until((job) => !!job, "k");
+    const shown = ana.jobs.get("j");
+    if (how !== "from a form") await edit({ note: "one" }, false);
+    await bo.jobs.update("j", { note: "Bo's" });
+    await bo.jobs.move("k", other);
+    await bo.jobs.create({ id: "k", note: "The second" });
+    await bo.db.synced();
+    await hear("before");
+    await ana.db.transact(space, ({ jobs }) => {
+      if (how === "from a form") jobs.update(shown, { ...shown, note: "two" });
+      else jobs.update("j", { note: "two" });
+      jobs.update("k", { other: "For the second" });
+    });
+    await hear("after");
+    expect(ana.jobs.get("k").other).toBe("For the second");
+    expect([...new Set(await release())]).toEqual(["Bo's"]);
+    expect([bo.jobs.get("k").other, ana.db.rejected]).toEqual(["For the second", []]);
+  },
+);

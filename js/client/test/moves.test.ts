@@ -452,6 +452,151 @@ test.each([
   },
 );
 
+test.each(["is free", "is taken", "is taken by a job that has left too"])(
+  "keeping a side reaches the job that has left, and conflicts with nothing, if its id %s",
+  async (id) => {
+    const [north, south, east] = ["north", "south", "east"].map((at) => `${at}:kept-${id.length}`);
+    const [ana, office] = [await device(1, north), await device(1, north, south, east)];
+    await ana.inspections.create({ id: "x", title: "Pump" });
+    for (const { db } of [ana, office]) await db.synced();
+    office.db.disconnect();
+    await ana.inspections.update("x", { title: "Ana's" });
+    await ana.db.synced();
+    await office.inspections.update("x", { title: "The office's" });
+    office.db.connect();
+    await office.inspections.move("x", south);
+    if (id !== "is free") await office.inspections.create({ id: "x", title: "Another" });
+    if (id.endsWith("too")) await office.inspections.move("x", east);
+    for (const { db } of [office, ana]) await db.synced();
+    expect(await (await ana.db.conflicts[0].keep("lost")).verdict).toEqual({ status: "applied" });
+    for (const { db } of [ana, office]) await db.synced();
+    const titles = (space: string) => office.db.space(space).inspections.get("x")?.title ?? [];
+    expect([south, north, east].flatMap(titles)).toEqual(
+      id === "is free" ? ["Ana's"] : ["Ana's", "Another"],
+    );
+    expect(ana.inspections.get("x")?.title).toBe(id === "is taken" ? "Another" : undefined);
+    expect(office.db.conflicts.map(({ outcome }) => outcome)).toEqual(["won"]);
+  },
+);
+
+test.each(["created", "moved"])(
+  "keeping a delete spares another job that has been %s under the id",
+  async (how) => {
+    const [north, south, east] = ["north", "south", "east"].map((at) => `${at}:spared-${how}`);
+    const [ana, office] = [await device(1, north), await device(1, north, south, east)];
+    await ana.inspections.create({ id: "x", title: "Pump" });
+    for (const { db } of [ana, office]) await db.synced();
+    office.db.disconnect();
+    await ana.inspections.delete("x");
+    await ana.db.synced();
+    await office.inspections.update("x", { title: "Refused" });
+    office.db.connect();
+    await office.db.synced();
+    await office.inspections.restore("x");
+    await office.inspections.move("x", south);
+    const { inspections } = office.db.space(how === "moved" ? east : north);
+    await inspections.create({ id: "x", title: "Another" });
+    if (how === "moved") await inspections.move("x", north);
+    for (const { db } of [office, ana]) await db.synced();
+    expect(await (await ana.db.conflicts[0].keep("won")).verdict).toEqual({ status: "applied" });
+    await ana.db.synced();
+    expect([await cluster.records(south, 1), ana.inspections.list()]).toMatchObject([
+      [],
+      [{ title: "Another" }],
+    ]);
+  },
+);
+
+/** A node on which the office moves the jobs x and y, while Ana's edits wait in her queue. */
+async function relay(...followed: string[]) {
+  const dir = scratchDir();
+  const first =
+    "{create: jobs, fields: {title: string, mark: int, tags: {type: array, of: string}}}";
+  writeFileSync(join(dir, "001.yaml"), `{version: 1, steps: [${first}]}`);
+  const own = await startCluster("--migrations", dir);
+  onTestFinished(() => own.stop());
+  const open = (...spaces: string[]) =>
+    launch(1, { url: own.url, spaces, schema: generate(1, dir) });
+  const [{ db: office }, { db: ana }] = [await open(NORTH, SOUTH, WEST), await open(...followed)];
+  for (const id of ["x", "y"]) await office.space(NORTH).jobs.create({ id, tags: ["a"] });
+  for (const db of [office, ana]) await db.synced();
+  const until = (db: typeof ana, space: string, holds: (job: any) => boolean) =>
+    new Promise<any>((done) => db.space(space).jobs.watchOne("x", (j) => holds(j) && done(j)));
+  let marks = 0;
+  return {
+    own,
+    office,
+    ana,
+    until,
+    /** Holds up the rest of Ana's queue until the result is called. */
+    async block(space: string) {
+      await (
+        await office.space(space).jobs.create({})
+      ).verdict;
+      await quarantine(space, true, own);
+      await ana.space(space).jobs.create({});
+      return () => quarantine(space, false, own);
+    },
+    /** Resolves to x as Ana shows it, with all that has been written to it. */
+    async hear(space: string) {
+      const mark = ++marks;
+      await office.space(space).jobs.update("x", { mark });
+      return until(ana, space, (job) => job?.mark === mark);
+    },
+  };
+}
+const [NORTH, SOUTH, WEST] = ["north:crew", "south:crew", "west:crew"];
+
+test("the part of an edit that stays at home does not cover later writes", async () => {
+  const { own, office, ana, until, block, hear } = await relay(NORTH);
+  await office.space(NORTH).jobs.move("x", WEST);
+  await until(ana, NORTH, (job) => !job);
+  const release = await block("north:blocked");
+  await ana.transact(NORTH, ({ jobs }) => {
+    jobs.create({ id: "x", title: "Ana's" });
+    jobs.update("y", { title: "Ana's" });
+  });
+  await office.space(WEST).jobs.move("x", NORTH);
+  await office.space(NORTH).jobs.move("y", SOUTH);
+  await hear(NORTH);
+  await quarantine(SOUTH, true, own); // so the edit gets no verdict
+  await release();
+  await until(office, NORTH, (job) => job?.title === "Ana's");
+  await office.space(NORTH).jobs.update("x", { title: "Later" });
+  expect((await hear(NORTH)).title).toBe("Later");
+}, 60_000);
+
+test("an edit that has been shown stays on a job that moves on", async () => {
+  const { office, ana, until, block, hear } = await relay(NORTH, SOUTH);
+  const { mark } = await hear(NORTH);
+  await block("north:blocked");
+  await ana.space(SOUTH).jobs.create({ id: "x", title: "Ana's" });
+  for (const [from, to] of [
+    [NORTH, SOUTH],
+    [SOUTH, NORTH],
+  ]) {
+    await office.space(from).jobs.move("x", to);
+    expect((await until(ana, to, (job) => job?.mark === mark)).title).toBe("Ana's");
+  }
+});
+
+test("a rejected item leaves a pending edit that is shown in another space", async () => {
+  const { office, ana, block, hear } = await relay(NORTH, SOUTH);
+  const release = await block("north:first");
+  const rejected = await ana.transact(NORTH, ({ jobs }) => {
+    jobs.update("x", { tags: ["a", "rejected"] });
+    jobs.update("y", { title: "Ana's" });
+  });
+  await office.space(NORTH).jobs.delete("y");
+  await block("north:rest");
+  await ana.space(NORTH).jobs.update("x", { tags: ["a", "rejected", "b"] });
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await hear(SOUTH);
+  await release();
+  expect(await rejected.verdict).toMatchObject({ code: "record_deleted" });
+  expect((await hear(SOUTH)).tags).toEqual(["a", "b"]);
+}, 60_000);
+
 test.each([".", "..", "/"])("a job whose id is %s can move", async (id) => {
   const [north, south] = ["north", "south"].map(
     (group) => `${group}:dots-${id.length}${id > ".."}`,

@@ -5,7 +5,7 @@
 // is not yet saved fails with it, since any of them may have been built on one that failed.
 
 import { ShapeshiftError } from "../errors.js";
-import { afterRestore, decide, MAX_OPS, repeated, type Op } from "../lens/index.js";
+import { afterRestore, decide, MAX_OPS, repeated, withCursor, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { device, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
@@ -87,9 +87,13 @@ export class Editor {
   ): Promise<Edit> {
     const { store, views, onChange } = this.options;
     if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
-    const sight: Sight = { missed: new Set(), covered: new Set() };
+    const sight = { missed: new Set<number>(), covered: new Set<number>(), cursor: 0 };
     const shown = this.build(space, build, version, sight);
-    const { ops, seen } = shown.layer;
+    const { seen } = shown.layer;
+    const ops: readonly Op[] =
+      seen < sight.cursor
+        ? shown.layer.ops.map((op) => withCursor(op, sight.cursor))
+        : shown.layer.ops;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
     const user = this.options.user();
@@ -193,16 +197,17 @@ export class Editor {
     return this.saved();
   }
 
-  /** It adds to `sight` what its forms had not shown. */
+  /** It adds to `sight` what its forms had not shown, and the cursor by which its ids go. */
   private build(
     space: string,
     build: (write: Write) => void,
     version: number,
-    sight?: Sight,
+    sight?: Sight & { cursor: number },
   ): Shown {
     if (this.building) throw new ShapeshiftError("invalid", "an edit cannot start inside another");
     const { views } = this.options;
     const shown = views.begin(space, version);
+    if (sight) sight.cursor = shown.layer.seen;
     let open = (this.building = true);
     try {
       build((ops, form) => {
@@ -216,11 +221,13 @@ export class Editor {
             shown.layer.seen = Math.min(shown.layer.seen, position - 1);
           }
         }
-        shown.layer.seen = Math.min(
-          shown.layer.seen,
-          form?.seen ?? Infinity,
+        // An edit that is made again is as old as it says. A form is for the record that is on show now.
+        const age = Math.min(
+          (form?.missed ? Infinity : form?.seen) ?? Infinity,
           views.seenBy(space, ops),
         );
+        if (sight) sight.cursor = Math.min(sight.cursor, age);
+        shown.layer.seen = Math.min(shown.layer.seen, form?.seen ?? Infinity, age);
         shown.view.extend(shown.layer, ops);
         shown.view.refresh();
       });

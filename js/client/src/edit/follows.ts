@@ -161,7 +161,7 @@ export function following(edit: WrittenEdit, launch: number, followed: Followed)
         if (e.launch !== launch || e.seq >= SEQ_SPAN) return [[e.launch, e.seq, shown]];
         return shown ? [[0, e.seq, shown]] : [];
       })
-      .concat(op.follows ?? []) // its ticket, or what says that a restore may have lost its base
+      .concat(op.follows ?? []) // its ticket, its cursor, or what says that a restore may have lost its base
       .slice(-MAX_FOLLOWS);
     return follows.length > 0 ? { ...op, follows } : op;
   });

@@ -257,3 +257,22 @@ export function ticketOf(edit: { launch: number; seq: number; position?: number 
 
 /** Returns the ticket of the edit that an op makes again, if it does. The op follows it, with the number 0. */
 export const repeated = ({ follows = [] }: Op) => follows.filter(([, seq]) => !seq);
+
+// An edit may say that its author had seen less than its device had, so that it meets a write which was never on the
+// screen. It is still for the records that then had its ids. So each of its ops also follows the device's cursor.
+
+/** No edit of an op's own launch has so high a number. */
+const CURSOR_BASE = 2 ** 32;
+
+/** Returns the entry that holds the device's cursor, if an op has one. */
+export const atCursor = ({ follows = [] }: Op) =>
+  follows.filter(([launch, seq]) => !launch && seq >= CURSOR_BASE);
+
+export const withCursor = (op: Op, cursor: number): Op =>
+  atCursor(op)[0]
+    ? op
+    : { ...op, follows: [...(op.follows ?? []), [0, CURSOR_BASE + cursor, false]] };
+
+/** Returns how far an edit's device had read, which says what records it is for. A restore makes it 0. */
+export const reached = ({ seen, ops: [op] }: { seen: number; ops: readonly Op[] }) =>
+  seen && Math.max(seen, ((op && atCursor(op)[0]?.[1]) ?? 0) - CURSOR_BASE);

@@ -21,6 +21,7 @@ import {
   RESTORE,
   text,
   repeated,
+  atCursor,
   withoutBases,
 } from "./record.js";
 import type { Cell, ConflictSide, Fields, NamedConflict, Op, Origin, SlotValue } from "./record.js";
@@ -160,9 +161,8 @@ export class Translator {
     return ops.map((op) => {
       const follows = repeated(op);
       if (ticket && !follows[0]) follows.push([ticket, 0, false]);
-      return follows[0]
-        ? { ...op, follows }
-        : { ...withoutBases(op, (set) => adds(set) && !fills(op, set)), follows };
+      const kept = follows[0] ? op : withoutBases(op, (set) => adds(set) && !fills(op, set));
+      return { ...kept, follows: follows.concat(atCursor(op)) };
     });
   }
 

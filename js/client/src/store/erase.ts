@@ -1,7 +1,15 @@
 // Forgetting what the server has erased: records, fields and files. docs/erasure.md says what goes.
 
 import { entry } from "../data.js";
-import { CHAINED, ERASE, makeCell, type Cell, type Op, type SlotValue } from "../lens/index.js";
+import {
+  CHAINED,
+  ERASE,
+  makeCell,
+  reached,
+  type Cell,
+  type Op,
+  type SlotValue,
+} from "../lens/index.js";
 import { decodeRecord, encodeRecord } from "../wire/bodies.js";
 import { MAX_ERASED_KEYS, type Erased } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
@@ -108,21 +116,23 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
 
     change(QUEUE, (edit, key) => {
       // If its author had seen nothing, the server gives an edit to whichever record has the id.
-      const goes = (op: Op) => wasErased(op, edit.seen) && !(edit.seen === 0 && isInUse(op));
+      const goes = (op: Op) => wasErased(op, reached(edit)) && !(edit.seen === 0 && isInUse(op));
       const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
       const ops = redact(edit.ops, goes);
       dropUploads(tx, edit, key, ops);
       return { ...edit, ops, ...(erased.length > 0 && { erased }) };
     });
     change(REJECTED, (edit) => {
-      const ops = redact(edit.ops, (op) => wasErased(op, edit.seen));
+      const ops = redact(edit.ops, (op) => wasErased(op, reached(edit)));
       const hasLost = ops.some(({ sets }, i) => sets.length < edit.ops[i].sets.length);
       // The reason may have quoted a value.
       return { ...edit, ops, ...(edit.code === "invalid" && hasLost && { reason: "erased" }) };
     });
     changeApplied(tx, space, (edit) => ({
       ...edit,
-      ops: redact(edit.ops, (op) => wasErased(op, edit.seen || (isInUse(op) && edit.after) || 0)),
+      ops: redact(edit.ops, (op) =>
+        wasErased(op, reached(edit) || (isInUse(op) && edit.after) || 0),
+      ),
     }));
     for (const bucket of [CONFLICTS, DELETIONS])
       change(bucket, (c) => {

@@ -20,7 +20,7 @@
 // The Go client has the same rules, in arrivals.go. journal/one-copy.md has the alternatives.
 
 import { entry } from "../data.js";
-import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, text } from "../lens/index.js";
+import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, text, reached } from "../lens/index.js";
 import type { StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
@@ -60,10 +60,16 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): A
     editsTo(tx, { ...arrival }, reader, []),
   ];
   for (const [key, edit, indexes] of own) {
-    const isShown = (i: number) =>
-      (edit.space === space && !edit.absorbed) || edit.over?.[space]?.includes(i);
-    const held = indexes.filter((i) => exact && !isShown(i)).map((i) => nameOf(edit.ops[i]));
-    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held) });
+    const names = (some: number[]) => some.map((i) => nameOf(edit.ops[i]));
+    // The records lack an edit that their space has yet to log, even if the copy in another space did not show it.
+    const ended =
+      edit.space === space && !edit.absorbed
+        ? (edit.ended ?? []).filter((name) => !names(indexes).includes(name))
+        : union(
+            edit.ended,
+            names(indexes.filter((i) => exact && !edit.over?.[space]?.includes(i))),
+          );
+    tx.put(QUEUE, key, { ...edit, left: true, ended });
   }
   if ((own.length > 0 || tx.records.arrived(space, ops[0])) && tx.before.all(SPACES).size > 1)
     tx.put(ARRIVALS, `${space} ${arrival.position}`, departure);
@@ -209,7 +215,7 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
     tx,
     arrival.keys.map(({ id }) => id),
   )) {
-    const { space, seen, version, ops } = edit;
+    const [{ space, version, ops }, seen] = [edit, reached(edit)];
     if (space === arrival.space && seen >= arrival.position) continue;
     const mayBeNamesake = space !== arrival.space && level.includes(space);
     const has = (k: Key) =>
@@ -231,7 +237,7 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
   return edits;
 }
 
-/** Returns an edit that a change has forwarded here. Those of its ops that end here are in the cells now. */
+/** Returns an edit that a change has forwarded, to a space or from it. Those of its ops that end there are in the cells now. */
 export function forwarded(edit: QueuedEdit, space: string, body: Uint8Array): QueuedEdit {
   const rejected = firstKind(body) === REFUSE;
   const ended = rejected ? edit.ops : decodeEdit(body).ops.filter((op) => op.kind !== FORWARD);
@@ -239,7 +245,7 @@ export function forwarded(edit: QueuedEdit, space: string, body: Uint8Array): Qu
   const { [space]: shown = [], ...others } = edit.over ?? {};
   const rest = shown.filter((i) => !names.has(nameOf(edit.ops[i])));
   const over = rest.length > 0 ? { ...others, [space]: rest } : others;
-  return { ...edit, away: true, passed: true, over, ended: union(edit.ended, names) };
+  return { ...edit, away: true, over, ended: union(edit.ended, names) };
 }
 
 /** Returns an edit that its own space has rejected, which no copy of its records is to show. */

@@ -152,8 +152,8 @@ function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
     if (!body || (edit.user !== user && !isAnybodys)) continue;
     // The log says whether it was applied here. If not, its verdict is still to come, or has come.
     const kind = firstKind(body);
-    if (via) tx.put(QUEUE, key, forwarded(edit, space, body));
-    else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(edit, true));
+    if (via) tx.put(QUEUE, key, { ...forwarded(edit, space, body), passed: true });
+    else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(forwarded(edit, space, body), true));
     else tx.put(QUEUE, key, kind === REFUSE ? refused(edit) : undefined);
   }
 }

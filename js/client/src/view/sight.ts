@@ -3,25 +3,28 @@
 // record has passed through.
 //
 // So an edit names the writes that it replaces, by what no move changes. That matters only to a write
-// through a lens, which merges with an unseen cell and replaces one that it has seen.
+// through a lens, which merges with an unseen cell and replaces one that it has seen, and to one
+// on top of a pending edit, which is rebased only if it has missed nothing.
 
-import { SEQ_SPAN, type Stamp, type StoredRecord } from "../lens/index.js";
+import { equal } from "../data.js";
+import { applyDiff, SEQ_SPAN, type Stamp, type StoredRecord } from "../lens/index.js";
 import type { WrittenEdit } from "../store/layout.js";
 import type { Layer, SpaceView } from "./space-view.js";
 
-const nameOf = ({ launch, seq, time }: Stamp) => `${launch} ${seq % SEQ_SPAN} ${time}`;
+export const nameOfWrite = ({ launch, seq, time }: Stamp) => `${launch} ${seq % SEQ_SPAN} ${time}`;
 
-/** Returns the names of the stored writes that an edit replaces, if a lens has a say in that. */
+/** Returns the names of the stored writes that an edit replaces, if a lens or a pending edit has a say in that. */
 export function writesSeenBy({ rows, lenses }: SpaceView, { space, ops, seen }: WrittenEdit) {
   const names = new Set<string>();
   for (const { table, id, sets } of ops) {
     const based = sets.filter((set) => set.base);
     if (based.length === 0) continue;
     const { cells } = lenses.decode(rows.copy(space).table(table).get(id));
-    for (const { slot } of based) {
+    for (const { slot, value, base } of based) {
       const met = cells.filter((c) => c.position <= seen && lenses.reader.marks(slot, c.slot));
-      if (!met.some((c) => c.slot !== slot || c.contested)) continue;
-      for (const cell of met) names.add(nameOf(cell));
+      const shown = applyDiff(base!, value);
+      if (!met.some((c) => c.slot !== slot || c.contested || !equal(c.value, shown))) continue;
+      for (const cell of met) names.add(nameOfWrite(cell));
     }
   }
   return [...names];
@@ -30,5 +33,5 @@ export function writesSeenBy({ rows, lenses }: SpaceView, { space, ops, seen }: 
 /** Returns how much an edit's author had seen of a record, in the positions of the space that has it now. */
 export function seenOf({ arrived = 0, cells }: StoredRecord, { seen, saw }: Layer): number {
   if (arrived <= seen || !saw) return seen;
-  return Math.max(0, ...cells.filter((c) => saw.includes(nameOf(c))).map((c) => c.position));
+  return Math.max(0, ...cells.filter((c) => saw.includes(nameOfWrite(c))).map((c) => c.position));
 }

@@ -10,7 +10,7 @@
 
 import { entry, equal, freeze } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
-import { MAX_OPS, NOBODY, text, visible } from "../lens/index.js";
+import { atCursor, MAX_OPS, NOBODY, text, visible } from "../lens/index.js";
 import type { Child, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { device } from "../store/layout.js";
@@ -467,7 +467,10 @@ export class SpaceView implements Source {
     // An op names the edits that it follows only once it is saved, and must show the same before.
     const [op, last] = [ops[index], record.cells.at(-1)];
     const isOnTop =
-      !op.follows?.length && last?.launch === 1 && last.position < position && !last.seq;
+      (op.follows?.length ?? 0) === atCursor(op).length &&
+      last?.launch === 1 &&
+      last.position < position &&
+      !last.seq;
     this.lenses.reader.apply(
       record,
       isOnTop ? { ...op, follows: [[0, 1, true]] } : op,

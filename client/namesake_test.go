@@ -1,0 +1,71 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// Bo's write to "j" is covered by Ana's pending edit. Then "k" moves away, and another record takes its id. Ana sees that one, and
+// changes both in one edit, which does not claim to have seen Bo's write.
+func TestAnEditThatMissedACoveredWriteReachesTheNamesakeOnItsScreen(t *testing.T) {
+	t.Parallel()
+	url := startNode(t)
+	for i, erased := range []string{"never", "before the edit", "after the edit"} {
+		t.Run(fmt.Sprint("the first is erased ", erased), func(t *testing.T) {
+			w, tablet := &world{T: t, ctx: t.Context(), url: url, space: fmt.Sprint("north:", i)}, client.NewMemory()
+			other := fmt.Sprint("south:", i)
+			signIn := func(user string) (*client.Client, *client.Space) {
+				config := w.config(1, tablet)
+				config.User = user
+				return w.open(config)
+			}
+			config := w.config(1, client.NewMemory())
+			config.Spaces = append(config.Spaces, other)
+			bo, bos := w.open(config)
+			for _, id := range []string{"j", "k"} {
+				must.Get(bos.Create(inspections, id, fields{"title": "First"}))
+			}
+			ana, anas := signIn("ana")
+			w.sync(bo, ana)
+			must.Get(anas.Update(inspections, "j", fields{"notes": "one"}))
+			ana.Close()
+			hear := func(when string) {
+				if erased == when {
+					must.Get(admin.New(url, "").EraseRecord(w.ctx, other, inspections, "k", 1, model.Erase{}))
+				}
+				cy, _ := signIn("cy") // who sends none of Ana's edits
+				w.sync(bo, cy)
+				cy.Close()
+			}
+
+			must.Get(bos.Update(inspections, "j", fields{"notes": "Bo's"}))
+			bo.Connect()
+			must.Do(t, bos.Move(w.ctx, inspections, "k", other))
+			must.Get(bos.Create(inspections, "k", fields{"title": "Second"}))
+			w.sync(bo)
+			hear("before the edit")
+			ana, anas = signIn("ana")
+			must.Get(anas.Edit(
+				lens.NamedOp{Op: "update", Collection: inspections, ID: "j", Set: fields{"notes": "two"}},
+				lens.NamedOp{Op: "update", Collection: inspections, ID: "k", Set: fields{"notes": "For the second"}},
+			))
+			ana.Close()
+			hear("after the edit")
+
+			ana, anas = signIn("ana")
+			w.shows(anas, "k", "notes", "For the second")
+			w.sync(ana, bo)
+			w.shows(bos, "j", "notes", "two")
+			w.shows(bos, "k", "notes", "For the second")
+			if first, _ := bo.Space(other).Get(inspections, "k"); first["notes"] == "For the second" || len(ana.Rejected()) > 0 {
+				t.Errorf("the first record is %v, and %d edits are rejected", first, len(ana.Rejected()))
+			}
+		})
+	}
+}

@@ -1,0 +1,11 @@
+# A pending edit vanished from a record when that moved on
+
+**How it showed.** In `fleet faults --moves` with seed 7302. A device sent an edit to a space that did not yet have the job. The job arrived and showed the edit. When it moved on, the edit was gone from the screen until it had been applied.
+
+**Cause.** As a record leaves a space, the device notes the edits that it did not show there, and takes the record to hold those. Nothing took the note back.
+
+**Fix.** Both clients take it back when the record leaves the edit's own space before that has logged the edit.
+
+**Test.** `TestAnEditThatHasBeenShownStaysOnARecordThatMovesOn` in `client/moving_view_test.go`, and "an edit that has been shown stays on a job that moves on" in `js/client/test/moves.test.ts`.
+
+**Cost.** None.
