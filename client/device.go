@@ -178,7 +178,7 @@ func (c *Client) recognise(change *wire.Change) {
 			continue
 		}
 		if forwarded[i] {
-			c.noteEnded(e, change.Space, bodies[i])
+			c.noteEnded(e, e.Space, bodies[i])
 		} else {
 			c.expireOver(e)
 			e.entry.journey = journey{}

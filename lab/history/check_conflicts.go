@@ -69,7 +69,7 @@ func (r *replay) checkConflicts() {
 	possible := map[pair][]collision{}
 	required := map[string][]collision{} // by author, and for the server under ""
 	for _, o := range r.possible {
-		if possible[o.pair()] = append(possible[o.pair()], o); !o.Required {
+		if possible[o.pair()] = append(possible[o.pair()], o); !o.Required || o.Once && r.wasToldEarlier(&o) {
 			continue
 		}
 		required[o.Lost.Author] = append(required[o.Lost.Author], o)
@@ -95,6 +95,17 @@ func (r *replay) checkConflicts() {
 			r.checkReported(name, possible, required[name], settled.Kept.Conflicts)
 		}
 	}
+}
+
+// wasToldEarlier reports whether the record's history, or the loser's device, tells that the same value lost to an earlier edit.
+func (r *replay) wasToldEarlier(o *collision) bool {
+	told := slices.Concat(r.audit.Conflicts, r.told[""], r.told[o.Lost.Author])
+	if a := r.authors[o.Lost.Author]; a != nil && a.settled != nil && a.settled.Kept != nil {
+		told = append(told, a.settled.Kept.Conflicts...)
+	}
+	return slices.ContainsFunc(told, func(c Conflict) bool {
+		return c.Space == r.name && c.ID == o.ID && c.Lost == o.Lost.Position && c.Won < o.Won.Position && !c.Delete && o.toldBy(c)
+	})
 }
 
 // A pair is two edits that collided in one record.

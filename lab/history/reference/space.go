@@ -69,6 +69,8 @@ type Conflict struct {
 	Value     any // for an overwrite
 	// Required says that it must be reported. Otherwise it may be.
 	Required bool
+	// Once says that it need not be reported after all, if the lost value has been reported as lost to an earlier edit.
+	Once bool
 }
 
 // A Space is every cell that was ever written to one space.
@@ -205,8 +207,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			m := r.join(t, op.Table, set, op.OnTop, from)
 			r.cells[len(r.cells)-1].fill = op.Kind == Create && len(m.met) == 0 && t.fillsPart(set)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
+			paid := false                  // but not if the write's own slot held a later write's value, and that one must be told
 			for _, lost := range slices.Backward(m.rivals) {
-				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !m.replaced(lost) && !lost.done
+				kept, answers := m.kept(lost.slot), r.writers[lost.slot] == lost || owed[lost.slot] && !paid && !m.replaced(lost) && !lost.done
 				stands := !kept && m.stands(lost)
 				if m.mistaken(lost) {
 					kept, stands = false, false
@@ -219,32 +222,33 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				for _, stamp := range stamps {
 					repeated := lost == m.repeats && stamp == lost.with
 					if hidden := kept || stands && stamp == &lost.Stamp; stamp != nil && !from.Saw(*stamp) && !hidden {
-						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, answers && !repeated})
+						conflicts = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, lost.value, answers && !repeated, r.writers[lost.slot] != lost})
 						lost.done = lost.done || answers && stamp == &lost.Stamp
+						paid = paid || answers && stamp == &lost.Stamp && lost.slot == set.Slot
 					}
 				}
 			}
 			for _, stamp := range m.taken {
 				// If the write has clashed with that one too, or with many, only some of these are told.
 				alone := len(m.taken) <= 4 && !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
-				conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, alone})
+				conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, alone, false})
 			}
 			for _, stamp := range slices.SortedFunc(maps.Keys(m.respelled), func(a, b Stamp) int { return cmp.Compare(a.Position, b.Position) }) {
 				// An edit may have two shares, and the fourth conflict holds those of all the rest.
 				if isFew := len(m.respelled) <= 2; m.respelled[stamp] || !isFew {
 					alone := !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
-					conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, isFew && alone && len(m.taken) == 0})
+					conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, isFew && alone && len(m.taken) == 0, false})
 				}
 			}
 			if m.doubts != nil {
-				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false})
+				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false, false})
 			}
 			if m.carries != nil {
-				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false})
+				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false, false})
 				if t.rule(set.Slot, from) == "" { // it may have only its own author as the loser
 					own := from.Stamp
 					own.Version = m.carries.Version
-					conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false})
+					conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false, false})
 				}
 			}
 			for _, c := range m.met {

@@ -1,0 +1,98 @@
+package reference_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/story"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// A partWrite sets a postcode, or one of its two parts. It has no base if that is empty.
+type partWrite struct {
+	author, field string
+	value, base   any
+	seen          uint64
+}
+
+// playParts plays some writes to one record on both implementations. With long names, a write soon has a chained conflict.
+func playParts(w *world, nameBytes int, writes ...partWrite) {
+	catalog, steps := schema.NewCatalog(), []story.Step(nil)
+	for _, source := range []string{
+		"{version: 1, steps: [{create: c, fields: {postcode: string}}]}",
+		`{version: 2, steps: [{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}`,
+	} {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte(source))))
+		catalog, steps = must.Get(catalog.Apply(must.Get(entry, err))), append(steps, story.Step{Do: story.Migrate, Entry: &entry})
+	}
+	translator := must.Get(lens.New(catalog))
+	for i, write := range writes {
+		op, version := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{write.field: write.value}}, uint32(2)
+		if write.field == "postcode" {
+			version = 1
+		}
+		if i == 0 {
+			op.Op = "create"
+		} else if write.base != "" {
+			op.Base = map[string]any{write.field: write.base}
+		}
+		steps = append(steps, story.Step{Do: story.Edit, Version: version, Ops: must.Get(translator.Resolve(version, []lens.NamedOp{op})),
+			Position: uint64(i + 1), Author: write.author + strings.Repeat("x", nameBytes), Launch: 1, Seen: write.seen, Revision: 2})
+	}
+	w.play(steps)
+}
+
+// Di replaces Cy's district, and Cy must be told. Ana's district had gone already, so it is not lost a second time.
+func TestAWholeIsNotLostToAWriteThatReplacesALaterPart(t *testing.T) {
+	w := newWorld(t)
+	var required []uint64
+	w.applied = func(step story.Step, possible []reference.Conflict) {
+		w.compareConflicts(0, step, possible)
+		required = nil
+		for _, c := range slices.DeleteFunc(possible, func(c reference.Conflict) bool { return !c.Required }) {
+			required = append(required, c.Lost.Position)
+		}
+	}
+	playParts(w, 500,
+		partWrite{"office", "postcode", "unsplit", "", 0},
+		partWrite{"ana", "postcode", "b-1", "", 0},
+		partWrite{"cy", "district", "b", "b", 2},
+		partWrite{"bo", "postcode", "other", "unsplit", 1},
+		partWrite{"di", "district", "e", nil, 1},
+	)
+	if !slices.Equal(required, []uint64{3}) {
+		t.Errorf("the authors of the writes at %v must be told of the last, want only that at 3", required)
+	}
+}
+
+// Cy replaces the district of Ana's postcode, and Bo its sector. She is told of that, so Cy's next district need not tell her again.
+func TestAWholeThatHasLostNeedsTellingOnlyOnce(t *testing.T) {
+	w := newWorld(t)
+	var demands []reference.Conflict
+	var told []uint64
+	w.applied = func(step story.Step, possible []reference.Conflict) {
+		demands = slices.DeleteFunc(possible, func(c reference.Conflict) bool { return !c.Required })
+		for _, c := range w.player.State.Translator().Unmerged(w.player.Conflicts...) {
+			if c.Lost.Position == 4 {
+				told = append(told, step.Position)
+			}
+		}
+	}
+	playParts(w, 500,
+		partWrite{"office", "postcode", "unsplit", "", 0},
+		partWrite{"di", "sector", nil, "", 0},
+		partWrite{"ana", "district", nil, nil, 1},
+		partWrite{"ana", "postcode", "d-3", nil, 0},
+		partWrite{"cy", "district", "4", "d", 4},
+		partWrite{"bo", "postcode", nil, "unsplit", 1},
+		partWrite{"cy", "district", "6", nil, 3},
+	)
+	if !slices.Equal(told, []uint64{6}) || len(demands) != 1 || !demands[0].Once {
+		t.Errorf("Ana is told at %v, and the last write must tell of %v", told, demands)
+	}
+}
