@@ -200,17 +200,20 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 	for key := range s.withheld {
 		left.Exact = left.Exact && !slices.Contains(all, key)
 	}
+	isDoubtful := false
 	for _, on := range c.editsTo(&arrival{Space: s.name, Position: change.Position, Keys: all}, nil) {
 		for _, i := range on.indexes {
-			if key := keyOf(&on.ops[i]); on.Space == s.name && !on.entry.Logged { // even if the copy in another space did not show it
-				on.entry.Ended = slices.DeleteFunc(on.entry.Ended, func(k replica.Key) bool { return k == key })
-			} else if left.Exact && !slices.Contains(on.entry.Over[s.name], i) {
-				on.entry.end(key)
+			isShown := on.Space == s.name && !on.entry.Logged || slices.Contains(on.entry.Over[s.name], i)
+			if left.Exact && !isShown {
+				on.entry.end(keyOf(&on.ops[i]))
 			}
+			// Another copy did not show it. That one may have been later and held it, or earlier and not known of it.
+			isDoubtful = isDoubtful || isShown && !on.entry.Passed && slices.Contains(on.entry.Ended, keyOf(&on.ops[i]))
 		}
 		on.entry.Left, left.Keys = true, all
 		c.saveEdit(on.Edit)
 	}
+	left.Exact = left.Exact && !isDoubtful
 	if left.Digest = s.digest(all); len(left.Keys) > 0 && len(c.spaces) > 1 {
 		c.setArrival(left.key(), left)
 	}

@@ -4,8 +4,9 @@
 
 **Cause.** As a record leaves a space, the device notes the edits that it did not show there, and takes the record to hold those. Nothing took the note back.
 
-**Fix.** Both clients take it back when the record leaves the edit's own space before that has logged the edit.
+**Fix.** If a record leaves a space that shows such an edit, both clients withhold it in the next until a barrier has settled the matter.
+To take the note back was tried first, but one feed may lag another, and the random tests then showed an addition twice.
 
 **Test.** `TestAnEditThatHasBeenShownStaysOnARecordThatMovesOn` in `client/moving_view_test.go`, and "an edit that has been shown stays on a job that moves on" in `js/client/test/moves.test.ts`.
 
-**Cost.** None.
+**Cost.** Such a record shows a round trip later, and not at all while its spaces cannot answer.

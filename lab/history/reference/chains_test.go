@@ -86,3 +86,12 @@ func playConflicts(t *testing.T, steps []story.Step) {
 	}
 	w.play(steps)
 }
+
+// The edit at 81 seems to continue an earlier write of its author, but a cell in between has read that one. Without that cell in
+// their context, its conflicts would be judged as those of another merge.
+func TestAConflictIsJudgedWithTheCellThatKeptItsWriteFromAbsorbingAnother(t *testing.T) {
+	w := newWorld(t)
+	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(632, step, possible) }
+	steps := lenstest.CrowdedHistory(rand.New(rand.NewPCG(632, 1)).IntN, 150)
+	w.play(steps[:slices.IndexFunc(steps, func(s story.Step) bool { return s.Position == 81 })+1])
+}

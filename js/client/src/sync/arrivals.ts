@@ -60,16 +60,13 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): A
     editsTo(tx, { ...arrival }, reader, []),
   ];
   for (const [key, edit, indexes] of own) {
-    const names = (some: number[]) => some.map((i) => nameOf(edit.ops[i]));
-    // The records lack an edit that their space has yet to log, even if the copy in another space did not show it.
-    const ended =
-      edit.space === space && !edit.absorbed
-        ? (edit.ended ?? []).filter((name) => !names(indexes).includes(name))
-        : union(
-            edit.ended,
-            names(indexes.filter((i) => exact && !edit.over?.[space]?.includes(i))),
-          );
-    tx.put(QUEUE, key, { ...edit, left: true, ended });
+    const isShown = (i: number) =>
+      (edit.space === space && !edit.absorbed) || edit.over?.[space]?.includes(i);
+    const held = indexes.filter((i) => exact && !isShown(i)).map((i) => nameOf(edit.ops[i]));
+    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held) });
+    // If another copy did not show it, that one may have been later and held it, or earlier and not known of it.
+    const isDoubtful = (i: number) => isShown(i) && edit.ended?.includes(nameOf(edit.ops[i]));
+    if (!edit.passed && indexes.some(isDoubtful)) departure.exact = false;
   }
   if ((own.length > 0 || tx.records.arrived(space, ops[0])) && tx.before.all(SPACES).size > 1)
     tx.put(ARRIVALS, `${space} ${arrival.position}`, departure);
