@@ -12,4 +12,7 @@ did absorb the addition, and was judged as another merge than the one that had b
 
 **Cost.** None. Conflicts that are stored already are shown as before.
 
-**Review.** With the last reader left out of the context, the test now passes, and some 800 crowded histories of 50 edits show the same conflicts. The likely reason is that a conflict's write is no longer added to an earlier sum when it is read. The rule stays for a write that continues a cell, but **no test shows that it is needed**.
+**Review.** With the last reader left out of the context, the test now passes, and some 800 crowded histories of 50 edits show the same conflicts. The likely reason is that a conflict's write is no longer added to an earlier sum when it is read. The rule stays for a write that continues a cell, but no test then showed that it is needed.
+
+Since then, `TestAConflictHoldsTheCellThatKeptItsWriteFromAbsorbingAnother` guards it, and fails without it. It looks at the stored conflict, and not at what is shown. In 1,600 further crowded histories,
+three writes would have continued a cell in their contexts without the rule, and for one of them (seed 632) `Merged` gave another answer. That case could not be replayed against the reference.

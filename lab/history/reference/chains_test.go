@@ -87,11 +87,16 @@ func playConflicts(t *testing.T, steps []story.Step) {
 	w.play(steps)
 }
 
-// The edit at 81 seems to continue an earlier write of its author, but a cell in between has read that one. Without that cell in
-// their context, its conflicts would be judged as those of another merge.
-func TestAConflictIsJudgedWithTheCellThatKeptItsWriteFromAbsorbingAnother(t *testing.T) {
-	w := newWorld(t)
-	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(632, step, possible) }
-	steps := lenstest.CrowdedHistory(rand.New(rand.NewPCG(632, 1)).IntN, 150)
-	w.play(steps[:slices.IndexFunc(steps, func(s story.Step) bool { return s.Position == 81 })+1])
+// In the same history, the write at 30 does not depend on the cell at 28. Its conflict holds that cell all the same, so that the
+// write absorbs nothing in its context that it did not absorb in the record.
+func TestAConflictHoldsTheCellThatKeptItsWriteFromAbsorbingAnother(t *testing.T) {
+	w, isHeld := newWorld(t), false
+	w.applied = func(step story.Step, _ []reference.Conflict) {
+		for _, c := range w.player.Conflicts {
+			isHeld = isHeld || step.Position == 30 && c.Kind == lens.Overwrite && slices.ContainsFunc(c.Before, func(c lens.Cell) bool { return c.Position == 28 })
+		}
+	}
+	if w.play(lenstest.CrowdedHistory(rand.New(rand.NewPCG(76, 1)).IntN, 150)[:50]); !isHeld {
+		t.Error("no conflict of the write at 30 holds the cell at 28")
+	}
 }
