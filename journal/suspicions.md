@@ -150,3 +150,12 @@ The review listed twelve things that a checker let pass, C1 to C12.
 - With the recipe for two fields that become child rows, two bindings can be given the same `side`. An old app's next write to the arrow then drops one of them, with no conflict. That recipe's `up` does not read `was.bindings`, so this is what its lens says.
 - To clear a field that is unwrapped from child rows deletes the first row, so the writer then reads the second row's value, and not null. Nothing else is lost.
 - An HTTP update that sends back a whole record writes every field in `set`, even one that equals its `base`, and so can replace a more detailed value of another version. The guide says that `set` names only the fields to change.
+
+## Erasure and access
+
+- **A held edit is applied after its subject's tokens are revoked.** It is, and should be. The server accepted the edit while the token was good, and only a broken rule has delayed it. A revocation takes back tokens, and no edit: those that were applied at once stay too.
+  The usual reason for one is a lost tablet, whose owner's work must not go with it. To stop a subject's held edits, mend the rule so that it refuses them, by `auth.sub`. They are then kept as rejected edits.
+- **The key of an erased entity survives as its id.** It does, as every erased id does: the id is what lets a device drop its copy, and the server turn away a late edit. An entity's id is its key, so [the page on erasure](../docs/erasure.md#a-record) now says that its advice on ids is for keys too.
+- **A late photo for an erased record is served for about a second.** The server decides in the background whether anything else names the file, since any writer can name any file in such an edit, and that takes a pass over the space's history. It then deletes the file, well within the hour of P18.
+  Meanwhile a reader needs its hash, and the edit that held it is neither logged nor kept. To refuse the upload at once would not close the gap, since a file may arrive before its edit.
+- **A move does not copy a default's file.** [That was a bug](bugs/move-leaves-a-defaults-file.md).

@@ -409,6 +409,16 @@ func TestAMoveTakesAFileThatOnlyItsHashNames(t *testing.T) {
 	}
 }
 
+func TestAMoveTakesAFileThatOnlyADefaultNames(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	f, operator := s.put(crew, newFile(100)), admin.New(s.nodes[0].URL, s.as(auth.Grant{Subject: "operator", Admin: true}).token)
+	s.write(1, 0, "create", "a", fields{"title": "Pump"})
+	next := s.nodes[0].Shards.Translator().Catalog().Head() + 1
+	must.Get(operator.Publish(s.ctx, model.File{Name: "m.yaml", Source: fmt.Sprintf("{version: %d, steps: [{add: jobs.logo, type: file, default: %q}]}", next, f.String())}))
+	s.move("a", crew, other)
+	s.reads(other, f, "")
+}
+
 func TestAnErasureTakesAFileThatOnlyItsHashNames(t *testing.T) {
 	s := start(t, 1, files.Options{})
 	f := s.put(crew, newFile(100))

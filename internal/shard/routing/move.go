@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -210,6 +212,15 @@ func (c *Client) carry(ctx context.Context, name space.DeliveryName, account *bu
 // eachBatchOfFiles gives f the files that a delivery names for each space. Like the collector, it goes by their hashes.
 func (c *Client) eachBatchOfFiles(ctx context.Context, d *space.Delivery, f func(to string, hashes []string) error) error {
 	files, bare := d.Files()
+	if d.Move != nil { // a record can show a file that only a default or a lens names
+		catalog, err := json.Marshal(c.Translator().Catalog().Entries())
+		if err != nil {
+			return err
+		}
+		if hashes := schema.HashesOfRefs(string(catalog)); len(hashes) > 0 {
+			bare[d.Move.To] = append(bare[d.Move.To], hashes...)
+		}
+	}
 	for to, hashes := range bare {
 		if found, err := c.Files.Among(ctx, d.Name.Space, hashes); err != nil {
 			return err
