@@ -342,3 +342,7 @@ drop a second delete of a list's item. The expected failure for [a write that to
 
 - `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed` excused every word that was typed again. It now does so only if there is a conflict. The tests that propose held edits pass on their `Doubled`.
 - The reference follows sections 3.3, 8.2 and 8.4 of the specification as they now stand: the pin of an update, the outcome with remainders, superseding, a cut of one's own addition, members that a lens respells, and an HTTP writer's cursor on a text or a set.
+
+## Erasure of items
+
+- `lab/bugs/moved-item-outlives-erasure.test.js` now passes `reserve`, since the erasure is otherwise refused. It asserts what it did, and is still expected to fail.

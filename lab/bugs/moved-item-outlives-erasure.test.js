@@ -1,6 +1,7 @@
 // Promised (docs/erasure.md): a record's children go with it, and so does their history.
 //
 // A photo of an extracted array is given to a second job, which is then erased. The feed still has the photo's values.
+// Without `reserve`, the erasure is refused for that reason.
 import assert from "node:assert";
 import { knownBug, show, World } from "./world.js";
 
@@ -20,7 +21,7 @@ knownBug("an erased record's item leaves no value where it was before", async ()
     },
   ]);
   await w.post(2, { op: "update", collection: "photos", id: "p", set: { job: "second" } });
-  await w.http("records/jobs/second/erase?version=2", {});
+  await w.http("records/jobs/second/erase?version=2", { reserve: true });
   const log = show((await w.http("log")).edits.map((edit) => edit.ops));
   assert.ok(!log.includes("secret"), `the log has ${log}`);
 });

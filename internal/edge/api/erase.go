@@ -48,7 +48,7 @@ func (s *Server) erase(c *call) error {
 	spaces, err := erase(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve)
 	if errors.Is(err, routing.ErrUnknownRecord) {
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
-	} else if errors.Is(err, routing.ErrTrailLost) || errors.Is(err, routing.ErrHasChild) {
+	} else if errors.Is(err, routing.ErrTrailLost) || errors.Is(err, routing.ErrHasChild) || errors.Is(err, routing.ErrItemElsewhere) {
 		return model.Refused.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	} else if err != nil {
 		return err

@@ -106,3 +106,26 @@ func TestAnEditToAnItemOfAnErasedRecordLeavesNoValue(t *testing.T) {
 	office.send(2, op("update", "photos", "given", `{"url": 5}`), op("update", "photos", "unknown", `{"caption": "Later"}`)).verdicts("invalid", "record_missing")
 	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("secret").says("Earlier").says("Later")
 }
+
+func TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory(t *testing.T) {
+	t.Parallel()
+	s, space := startWithPhotos(t), crews(t)[0]
+	office, ids := photographed(t, s, space, "a", "b", "c", "d", "e")
+	give := func(id, job string) {
+		office.send(2, op("update", "photos", id, fmt.Sprintf(`{"job": %q}`, job))).verdicts("applied")
+	}
+	erase := func(job, body string) answer {
+		return s.do("POST", "/v1/spaces/"+space+"/records/jobs/"+job+"/erase?version=2", body)
+	}
+	give("of-a", "b")
+	give("of-a", "c")
+	give(ids["d"][0], "e") // its id is derived
+	erase("c", "").says(`jobs \"a\"`).fails(model.Refused)
+	erase("e", "").says(`jobs \"d\"`).fails(model.Refused)
+	s.get("/v1/spaces/" + space + "/records/photos/of-a?version=2").has(`{"job": "c"}`)
+	for _, job := range []string{"b", "a", "c"} {
+		erase(job, "").has(`{}`)
+	}
+	s.get("/v1/spaces/" + space + "/log").omits("of-a")
+	erase("e", `{"reserve": true}`).has(`{}`)
+}

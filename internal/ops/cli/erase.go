@@ -32,7 +32,8 @@ func withVersion(cmd *cobra.Command, version *uint32, usage string) *cobra.Comma
 
 func newEraseRecordCommand(r *remote) *cobra.Command {
 	var version uint32
-	return withVersion(&cobra.Command{
+	var how model.Erase
+	cmd := withVersion(&cobra.Command{
 		Use:   "record SPACE COLLECTION ID --version N",
 		Short: "Erase a record, with its children, its history and its files",
 		Long: `Erase a record, deleted or not, with its children, its history, its conflicts, its rejected edits and its files, in
@@ -41,7 +42,7 @@ changed. To run the command again is safe.`,
 		Example: "  shapeshift erase record north:crew-12 customers c-4711 --version 5",
 		Args:    cobra.ExactArgs(3),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			done, err := client.EraseRecord(cmd.Context(), args[0], args[1], args[2], version, model.Erase{})
+			done, err := client.EraseRecord(cmd.Context(), args[0], args[1], args[2], version, how)
 			if err != nil {
 				return err
 			}
@@ -55,6 +56,8 @@ changed. To run the command again is safe.`,
 			})
 		}),
 	}, &version, "a version that has a collection of that name")
+	cmd.Flags().BoolVar(&how.Reserve, "reserve", false, "erase it even if the space has no trace of it, or if other records keep some of its values")
+	return cmd
 }
 
 const erasureFollows = "The nodes' disks are rid of it within an hour, and each device when it next syncs."

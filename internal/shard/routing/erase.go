@@ -35,21 +35,24 @@ var ErrTrailLost = errors.New("the record has moved, and has since expired or mo
 // ErrHasChild says that an erasure which was to take one record would take another too.
 var ErrHasChild = errors.New("it has a child that would go with it")
 
+// ErrItemElsewhere says that an erasure would leave some values of a record's items.
+var ErrItemElsewhere = errors.New("one of its items is also in the history of a record that had it before")
+
 // Erase erases a record, with all below it, in the space where it now is and in each where it has been. It returns the
 // spaces in which it found something to do. With reserve, an id of which there is no trace is erased too, so that no
-// edit can create it.
+// edit can create it, and [ErrItemElsewhere] is no reason to refuse.
 //
-// After any error but those two, the erasure may yet be finished. To ask again is safe.
+// After any error but those above, the erasure may yet be finished. To ask again is safe.
 func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
 	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
-	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record})
+	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record, Wholly: !reserve})
 	return e.spaces, err
 }
 
 // EraseChildless is [Client.Erase], but does nothing and fails with [ErrHasChild] if the record has a child as it begins.
 func (c *Client) EraseChildless(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
 	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
-	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record, Childless: true})
+	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record, Wholly: !reserve, Childless: true})
 	return e.spaces, err
 }
 
@@ -99,8 +102,10 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 		case plan.Lost:
 			return ErrTrailLost
 		case plan.Child.ID != "":
-			name := e.Translator().Describe(plan.Child.Table.Version(), &lens.Op{Kind: lens.Delete, Table: plan.Child.Table}).Collection
-			return fmt.Errorf("%w, %s %.80q in %s: give that another parent, or erase it first", ErrHasChild, name, plan.Child.ID, q.Space)
+			return fmt.Errorf("%w, %s in %s: give that another parent, or erase it first", ErrHasChild, e.describe(plan.Child), q.Space)
+		case plan.Holder.ID != "":
+			return fmt.Errorf("%w, %s in %s: erase that one first, or pass reserve to leave the item's earlier values there",
+				ErrItemElsewhere, e.describe(plan.Holder), q.Space)
 		case plan.Moved.To != "":
 			if err := e.awaitCreate(ctx, plan.Origin, q.Root); err != nil {
 				return err
@@ -143,6 +148,12 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// describe names a record as the version that began its table does.
+func (e *eraser) describe(record wire.Key) string {
+	named := e.Translator().Describe(record.Table.Version(), &lens.Op{Kind: lens.Delete, Table: record.Table})
+	return fmt.Sprintf("%s %.80q", named.Collection, record.ID)
 }
 
 // awaitCreate waits until a space, if one is given, is forwarding no edit that creates a record. Every space that such

@@ -39,13 +39,13 @@ func (x *redaction) noteItems(set *lens.Set) {
 	}
 }
 
-// searchWithItems is [View.search], and also returns the hashes of the items that go, if the space has yet to note them.
-func (v *View) searchWithItems(x *redaction, records []ErasedRecord) (found bool, hashes []string) {
+// searchWithItems is [View.search], and also returns the ids of the items that go, if the space has yet to note them.
+func (v *View) searchWithItems(x *redaction, records []ErasedRecord) (found bool, ids map[string]bool) {
 	t := v.reader.translator
 	if !t.ExtractsItems() || len(records) == 0 {
 		return v.search(x, records), nil
 	}
-	ids := map[string]bool{}
+	ids = map[string]bool{}
 	x.itemIDs = ids
 	found = v.search(x, records)
 	maps.DeleteFunc(ids, func(id string, _ bool) bool { return v.isErasedItem(id) })
@@ -71,10 +71,25 @@ func (v *View) searchWithItems(x *redaction, records []ErasedRecord) (found bool
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found
 	}
-	for _, id := range slices.Sorted(maps.Keys(ids)) {
-		hashes = append(hashes, hashOfItem(id))
+	return found, ids
+}
+
+// formerHolder returns a record that an erasure spares, and that one of the items which go has left, if there is one. An array is
+// one value, so the item stays in that record's history.
+func (v *View) formerHolder(x *redaction, items map[string]bool) wire.Key {
+	prefix := v.key(kindItems)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		if len(items) == 0 {
+			break
+		}
+		var all itemDepartures
+		v.reader.fail(decode(string(stored), all.read))
+		goes := func(d lens.Departure) bool { return items[d.Item] || items[d.As] }
+		if record := k.recordKey(len(prefix)); !x.covers(record, forEver) && slices.ContainsFunc(all, goes) {
+			return record
+		}
 	}
-	return found, hashes
+	return wire.Key{}
 }
 
 // coversItem reports whether an HTTP writer's op is on an item of an erased record.

@@ -5,7 +5,8 @@ import "time"
 // Erase asks for a record to be erased. It may be left out.
 type Erase struct {
 	// Reserve erases an id even if the space has no trace of it, so that no late edit can create the record.
-	// It also erases what has been written to an entity that other records go on implying.
+	// It also erases what has been written to an entity that other records go on implying, and a record whose items
+	// are also in the history of another.
 	Reserve bool `json:"reserve,omitempty"`
 	// Childless refuses the erasure while the record has a child, so that it takes no record but this one.
 	Childless bool `json:"childless,omitempty"`
