@@ -408,8 +408,9 @@ func (t *Translator) stands(lost *Cell, cells []Cell) bool {
 		again.Base, again.Merge = value.MakeDiff(raw, again.Value), won.Merge
 	}
 	// A change that a later one has replaced is not there, but the winner has left it alone if their order makes no difference.
-	twice := t.statesOf(k.from, append(slices.Clip(cells), again))
-	return same(twice, t.statesOf(k.from, cells)) || same(twice, t.statesOf(k.from, slices.Insert(slices.Clip(cells), len(cells)-1, again)))
+	// That says nothing of a winner with no change of its own, which may still have put an old value back.
+	twice, isIdle := t.statesOf(k.from, append(slices.Clip(cells), again)), same(won.Base.Apply(won.Value).Decode(), won.Value.Decode())
+	return same(twice, t.statesOf(k.from, cells)) || !isIdle && same(twice, t.statesOf(k.from, slices.Insert(slices.Clip(cells), len(cells)-1, again)))
 }
 
 func (c *Cell) hasRules() bool {

@@ -347,7 +347,7 @@ func (r *record) stands(t *Translator, table schema.Slot, lost, won *cell, befor
 	agrees := func(s slots) bool {
 		return !slices.ContainsFunc(reads, func(slot schema.Slot) bool { return !same(s[slot], twice[slot]) })
 	}
-	return agrees(after) || agrees(swapped)
+	return agrees(after) || !reflect.DeepEqual(won.base, won.value) && agrees(swapped)
 }
 
 func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bool {

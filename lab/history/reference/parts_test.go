@@ -96,3 +96,19 @@ func TestAWholeThatHasLostNeedsTellingOnlyOnce(t *testing.T) {
 		t.Errorf("Ana is told at %v, and the last write must tell of %v", told, demands)
 	}
 }
+
+// Ana corrects the district. Bo gives the sector a value that the pattern does not fit, so Cy's stale district cannot merge, and puts the old one back.
+func TestAnUnchangedPartThatPutsAnOldValueBackIsAConflict(t *testing.T) {
+	w := newWorld(t)
+	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(0, step, possible) }
+	playParts(w, 0,
+		partWrite{"office", "postcode", "a-0", "", 0},
+		partWrite{"ana", "postcode", "b-1", "a-0", 1},
+		partWrite{"bo", "sector", "c", "1", 2},
+		partWrite{"cy", "district", "a", "a", 1},
+	)
+	told := w.player.State.Translator().Unmerged(w.player.Conflicts...)
+	if district := w.space.Read(w.last, 2, "c", "r")["r"]["district"]; district != "b" && (len(told) != 1 || told[0].Lost.Position != 2) {
+		t.Errorf("the district is %v, and the conflicts are %v", district, told)
+	}
+}

@@ -1117,9 +1117,11 @@ function stands(nodes: Nodes, lost: Cell, cells: Cell[]): boolean {
     again = { ...won, slot: lost.slot, value: lost.value, base: [base[0]] };
   }
   // A change that a later one has replaced is not there, but the winner has left it alone if their order makes no difference.
+  // That says nothing of a winner with no change of its own, which may still have put an old value back.
   const twice = states(from, ...cells, again);
+  const isIdle = equal(applyDiff(won.base!, won.value), won.value);
   return (
     equal(twice, states(from, ...cells)) ||
-    equal(twice, states(from, ...cells.slice(0, -1), again, won))
+    (!isIdle && equal(twice, states(from, ...cells.slice(0, -1), again, won)))
   );
 }
