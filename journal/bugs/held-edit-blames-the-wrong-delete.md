@@ -9,3 +9,5 @@
 **Test.** `TestAHeldEditConflictsWithEveryDeleteButItsOwnDevices` in `internal/shard/space/held_test.go`, and "a held edit conflicts with every delete but that of its own device" in `js/client/test/chains.test.ts`.
 
 **Cost.** None.
+
+**Review.** The Go test fails if a device's own delete is not excused. Also tried on the shard: a delete by the same user on another device, by another user of the same device, by a later launch, and by the device after the office had deleted and restored the record. Each was right. The SDK was not tried.

@@ -13,3 +13,7 @@ One edit may leave 16,384 marks. Beyond that the held edit is not applied, but k
 **Test.** `TestAHeldEditUndoesNoLaterChangeOfItsDevice` and the rest of `internal/shard/space/overruled_test.go`, one of which plays random backlogs.
 
 **Cost.** More marks while a device has had an edit to the record held, and their names have changed.
+
+**Review.** The test fails if overruled pieces are not left out. Eleven more backlogs were tried on the shard: equal items, a piece that goes and returns twice, a cleared set, nested maps, JSON that changes its kind, and texts in Japanese or cleared and typed again.
+Nine ended as the device had last written them. Two texts did not, though no word was lost: "a b c", held as "c b a" and then put back, ended as "c a b", and "Seal worn", held as empty and then typed as "Seal", gained a leading space.
+Both write the same words again before the verdict, which the README's known issues already list for held texts. They were not pursued.

@@ -9,3 +9,5 @@
 **Test.** `TestAWriteThatFollowsItsRecordBackKeepsItsBase` in `internal/shard/space/held_test.go`.
 
 **Cost.** None.
+
+**Review.** The same journey was tried with a sum and with a set, and both merged with the colleague's write. The fix removed code, so it was not taken out to see the test fail.

@@ -97,14 +97,14 @@ func TestAWholeThatHasLostNeedsTellingOnlyOnce(t *testing.T) {
 	}
 }
 
-// Ana corrects the district. Bo gives the sector a value that the pattern does not fit, so Cy's stale district cannot merge, and puts the old one back.
+// Ana corrects the district. Bo empties the sector, which the pattern does not allow, so Cy's stale district cannot merge, and puts the old one back.
 func TestAnUnchangedPartThatPutsAnOldValueBackIsAConflict(t *testing.T) {
 	w := newWorld(t)
 	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(0, step, possible) }
 	playParts(w, 0,
 		partWrite{"office", "postcode", "a-0", "", 0},
 		partWrite{"ana", "postcode", "b-1", "a-0", 1},
-		partWrite{"bo", "sector", "c", "1", 2},
+		partWrite{"bo", "sector", "", "1", 2},
 		partWrite{"cy", "district", "a", "a", 1},
 	)
 	told := w.player.State.Translator().Unmerged(w.player.Conflicts...)
