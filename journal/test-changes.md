@@ -346,3 +346,12 @@ drop a second delete of a list's item. The expected failure for [a write that to
 ## Erasure of items
 
 - `lab/bugs/moved-item-outlives-erasure.test.js` now passes `reserve`, since the erasure is otherwise refused. It asserts what it did, and is still expected to fail.
+
+## The promise check, on backups and restores
+
+Nobody else has checked these changes yet.
+
+- The main run failed with seed 8183, because a restored backup lacked a photo. Its author had deleted that photo, and the edit was between two spaces when the backup was taken. The old cluster then erased the record,
+  and so rejected the edit. The restored cluster knew of no erasure, and rightly applied it, as its log shows. `lab/promises/check.mjs` now lets a backup show an edit that was rejected as `record_erased` after the backup began. It allows nothing else that it did not before.
+- The checker in `lab/promises/restores` is new. It does not judge a record on a device while that has a pending edit which is later rejected, or a pending create in a partition. It lets a device's own pending or repeated update be ahead of its record,
+  and accepts `record_missing` for an update whose author had yet to hear that its create was rejected. None of that excuses a value in the server's final state.

@@ -341,8 +341,12 @@ export function check(events, judged = () => true) {
     const factors = [...(t0 < amend.t ? [100] : []), ...(t > amend.t0 ? [10] : [])],
       when = `${who} at v${v}, ${time(t0)} to ${time(t)}, ${space}`;
     const due = (e, f) => (e.a === own ? e.saved <= t : e.n <= (f[e.a] ?? 0)) && applied(e);
+    // A backup can hold an edit that is between two spaces. The restored cluster decides it, and knows of no later erasure.
+    const undecided = (e) =>
+      who === "backup" && e.verdict?.code === "record_erased" && e.verdict.t > t0;
     const possible = (e) =>
-      e.t <= t && (applied(e) || (e.a === own && !((e.verdict?.t ?? e.failed) < t - 1)));
+      e.t <= t &&
+      (applied(e) || undecided(e) || (e.a === own && !((e.verdict?.t ?? e.failed) < t - 1)));
     const complain = (job, f, got, h, lo, raised) => {
       const miss = h[lo]?.e,
         older = h.findLastIndex(
