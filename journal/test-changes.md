@@ -298,6 +298,8 @@ That reader made these changes, which nobody else has checked yet.
 
 - A history records [the cursor that such an edit carries](bugs/covered-edit-reaches-a-namesake.md), and the checker of moves goes by it to say whether the device had the record. So an edit to a record that had left need not be shown,
   and one to a record that had arrived since `seen` now must be. See `TestAnEditThatMissedACoveredWriteIsBlindOnlyIfItsRecordHadLeft`. `TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy` expects the cursor as well.
+- Likewise, an edit to a withheld record claims less than its device's cursor. If another of its records had left by that cursor, the edit need not be shown on that one, as for any edit to a copy that lacks the record.
+  A run of seed 7415 failed for that. See `TestAnEditToAWithheldRecordIsBlindToOneThatHadLeft`.
 - An edit must follow only a record that its own space has held, or has passed on a create of that was applied. In a run of seed 7411, a device updated a child that only another crew's space had ever had. It was refused with a reason and kept, as it should be.
   See `TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad`.
 - If the last write of a whole field stands, the reference demands a conflict with an earlier one, so that somebody answers for what was lost. It no longer does if the winner's own part held a later write's value, and that write must be told.

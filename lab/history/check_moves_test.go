@@ -107,3 +107,12 @@ func TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad(t *testing.T) {
 		}
 	}
 }
+
+// Bo's second edit also writes to a record that his device is withholding, and so is as old as that one's arrival.
+func TestAnEditToAWithheldRecordIsBlindToOneThatHadLeft(t *testing.T) {
+	s := newJourney(t)
+	s.events["late 1"].Edit.Seen, s.events["late 1"].Edit.Cursor, s.events["late 1 logged"].Logged.Seen = 1, 2, 1
+	if report := s.check(t, 1); !report.OK() {
+		t.Error(report)
+	}
+}
