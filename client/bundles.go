@@ -56,6 +56,18 @@ func (c *Client) readable(catalog *schema.Catalog) *schema.Catalog {
 	return catalog
 }
 
+// merger returns the translator that lays pending edits over a space's records. Until the catalog has come again after
+// a restore, they must merge with the old records under the versions that wrote those.
+func (c *Client) merger(s *Space) *lens.Translator {
+	wrote := slices.DeleteFunc(slices.Clone(c.translator.Catalog().Versions()), func(v *schema.Version) bool {
+		return s.former[v.Number] != v.Fingerprint
+	})
+	if slices.ContainsFunc(wrote, func(v *schema.Version) bool { return c.catalog.Version(v.Number) == nil }) {
+		return c.translator.AsPublished(wrote)
+	}
+	return c.translator
+}
+
 // canRead reports whether an edit's slots mean to the app what they meant to its writer.
 func (c *Client) canRead(e *Edit) bool {
 	known := c.translator.Catalog().Version(e.Version)

@@ -242,6 +242,9 @@ func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == n
 // commit removes whatever the failed one may have left.
 func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	s.view().ground(ops, c.launch)
+	if s.former != nil { // it still shows what a restore may have lost
+		ops = lens.AfterRestore(ops)
+	}
 	body := wire.Edit{Seen: s.uncovered(ops, s.seenBy(ops)), Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
 	e, err := c.newEdit(c.lastID+1, entry{
 		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,

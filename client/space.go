@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
@@ -111,7 +112,7 @@ func (s *Space) Denied() string { return locked(s.client, &s.denied) }
 
 func (s *Space) view() *overlay {
 	if c := s.client; s.overlay == nil {
-		s.overlay = &overlay{Overlay: lens.Overlay{Under: c.serverCells(s), Top: lens.NewState(c.translator)},
+		s.overlay = &overlay{Overlay: lens.Overlay{Under: c.serverCells(s), Top: lens.NewState(c.merger(s))},
 			position: pendingBase, subject: c.identity.Subjects[c.config.User]}
 		for key := range s.withheld {
 			s.overlay.Top.Put(key.Table, key.ID, new(lens.Record))
@@ -160,7 +161,7 @@ func (o *overlay) apply(e *Edit) {
 		}
 	}
 	o.position++
-	from := lens.Origin{Revision: e.client.catalog.Revision(), Stamp: lens.Stamp{
+	from := lens.Origin{Revision: math.MaxUint64, Stamp: lens.Stamp{
 		Position: o.position, Version: e.Version, Subject: o.subject, Author: e.client.identity.Author,
 		Launch: e.entry.Launch, Seq: e.entry.Seq, Time: e.time,
 	}}
@@ -168,6 +169,9 @@ func (o *overlay) apply(e *Edit) {
 		op := &e.ops[i]
 		if from.Seen = e.seen; e.entry.Saw != nil {
 			from.Seen = e.seenOf(o.Under.Record(op.Table, op.ID))
+		}
+		if ground := o.Top.Translator().Ground(op, &from, o); len(ground.Sets) > 0 {
+			o.Top.ApplyOp(&ground, i, &from, nil)
 		}
 		o.Top.ApplyOp(op, i, &from, nil)
 	}

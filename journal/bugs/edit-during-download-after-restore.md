@@ -2,12 +2,13 @@
 
 **How it showed.** In the promise check's run of restores, with seed 8171 on five nodes, a sum ended as 51 where its additions came to 44. This is what the fix to [an addition that counts twice](restore-counts-twice.md) leaves.
 A device had heard of the restore, but had not yet downloaded the space again, so it still showed a lost addition. Its user added to that. The field had no value in the backup, so the write was stored whole, and the lost addition counted twice when it was sent again.
-In the same interval, devices with pending edits to a converted array were seen to hide their colleagues' items until the download. That has no test yet.
+The SDK did the same with an edit that was made while the news was being saved, with a form that had been opened before the restore, and with a record that `steady()` held on show.
 
-**Cause.** The device marks the updates that are pending when it hears of the restore, and not those that are made later on the same records.
+**Cause.** The device marked the updates that were pending when it heard of the restore, and not those that were made later from the same values.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** The SDK and the Go client mark every update to a space whose records are from before a restore. The SDK also marks an edit that is saved after a restore of which it knew nothing, and a form that showed a value
+for which no write accounts, on a device that has been through a restore. The news and the download each let go of the records that are held steady.
 
-**Test.** `lab/bugs/edit-during-download-after-restore.test.js`, which is expected to fail.
+**Test.** The first four tests in `js/client/test/restores.test.ts`, and `TestAnAdditionBetweenTheNewsOfARestoreAndTheDownloadCountsAlone` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** Two bytes for each such op, and the bases of its arrays and maps are sent. A record that is held steady may change on the screen at a restore.

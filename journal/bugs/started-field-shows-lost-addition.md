@@ -3,10 +3,11 @@
 **How it showed.** In the promise check's run of restores, with seeds 8186 and 8187, devices that had downloaded the restored space showed 49 for a sum that the server then stored as 41. The field starts `from` another,
 and had no value of its own in the backup. The device's pending addition had been made on top of one that the restore lost. The view is right once the edit has its verdict, and nothing stored is wrong.
 
-**Cause.** Not known, since this was found from outside. The server [makes only the edit's own change](restore-counts-twice.md), and the device seems to show the whole value that was written. Other sums are shown rightly.
+**Cause.** The server puts an update before such a write, which gives the field its formula's value, so that the write [makes only its own change](restore-counts-twice.md). Neither the SDK nor the Go client did that
+in its view, so each showed the whole value that was written.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** Both now apply the same update before a pending write. The formula reads other records as the edit will find them: with the earlier pending edits, and without the later ones.
 
-**Test.** `lab/bugs/started-field-shows-lost-addition.test.js`, which is expected to fail.
+**Test.** "a pending addition to a sum that starts from another field shows as it will be stored" and the test after it, in `js/client/test/restores.test.ts`, and `TestAPendingAdditionToAStartedSumShowsAsItWillBeStored` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** While such an edit is pending, the SDK works out its record again after each change to the space.

@@ -33,7 +33,7 @@ type version struct {
 
 // New compiles the routes and shapes of a catalog.
 func New(c *schema.Catalog) (*Translator, error) {
-	t := &Translator{catalog: c, versions: make([]*version, c.Latest()+1), eras: erasOf(c), below: map[schema.Slot][]childLink{}}
+	t := &Translator{catalog: c, versions: make([]*version, c.Latest()+1), eras: erasOf(c, c.Entries()), below: map[schema.Slot][]childLink{}}
 	graphs := graphs{}
 	for _, v := range c.Versions() {
 		if err := t.addSlots(v, graphs); err != nil {

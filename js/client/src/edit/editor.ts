@@ -7,7 +7,7 @@
 import { ShapeshiftError } from "../errors.js";
 import { afterRestore, decide, MAX_OPS, repeated, withCursor, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
-import { device, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
+import { device, FORMER, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
@@ -24,7 +24,10 @@ import { following, PendingWrites, shownSince, type Followed, type Sight } from 
 import type { Form } from "./form.js";
 
 /** Adds ops to the edit that is being made. `form` is given if they rest on an older view. */
-export type Write = (ops: readonly Op[], form?: Partial<Pick<Form, "seen" | keyof Sight>>) => void;
+export type Write = (
+  ops: readonly Op[],
+  form?: Partial<Pick<Form, "seen" | "mayShowLost" | keyof Sight>>,
+) => void;
 
 /** An edit that is about to be queued, and the queued edits that it followed when it was made. */
 interface Made {
@@ -213,6 +216,7 @@ export class Editor {
       build((ops, form) => {
         if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
         if (ops.length > 0) check(shown, ops);
+        if (form?.mayShowLost || shown.view.rows.get(FORMER, space)) ops = ops.map(afterRestore);
         for (const position of form?.missed ?? []) sight?.missed.add(position);
         for (const position of form?.covered ?? []) sight?.covered.add(position);
         for (const op of ops) {
@@ -248,8 +252,8 @@ export class Editor {
       const [{ restores }, user] = [device(tx), this.options.user()];
       batch = [...this.unsaved];
       return batch.map(({ edit, followed, held, restores: then }) => {
-        const seen = then === restores ? edit.seen : 0;
-        return { edit: { ...edit, user: edit.user || user, seen }, followed, held };
+        if (then !== restores) edit = { ...edit, seen: 0, ops: edit.ops.map(afterRestore) };
+        return { edit: { ...edit, user: edit.user || user }, followed, held };
       });
     };
     const committed = (keys: string[]) => {

@@ -35,6 +35,8 @@ export class Form {
   readonly missed = new Set<number>();
   /** The positions of the device's own writes on top of which the form may have shown a rejected one. */
   readonly covered = new Set<number>();
+  /** It showed a value that no write accounts for, and a restore may have lost the one that did. */
+  mayShowLost = false;
 
   /** What the user was shown in each field that they changed. */
   readonly bases: Bases = new Map();
@@ -155,13 +157,13 @@ export class Form {
     const { reader } = this.view.lenses;
     const { born, cells } = this.view.record(shape.slot, id);
     const created = Math.floor(born / MAX_OPS);
-    for (let end = cells.length; end > 0 && cells[end - 1].position > created; end--) {
+    const readsAsShown = (end: number) =>
+      equal(shown, valueAt(reader.view(shape, id, cells.slice(0, end), this.view).fields, keys));
+    let end = cells.length;
+    for (; end > 0 && cells[end - 1].position > created; end--) {
       const { position, author, slot: written, value, with: merged } = cells[end - 1];
       if (!reader.marks(written, slot)) continue;
-      if (
-        equal(shown, valueAt(reader.view(shape, id, cells.slice(0, end), this.view).fields, keys))
-      )
-        return;
+      if (readsAsShown(end)) return;
       if (this.wasShownBefore(shape, id, field, cells.slice(0, end), shown)) return;
       if (this.wasCovered(cells[end - 1], id, field, shown)) return;
       // The device's own write may have been merged with somebody else's, whose cell has then gone. That is the
@@ -178,6 +180,7 @@ export class Form {
       if (wasShown) this.seen = Math.min(this.seen, position - 1);
       else this.miss(logged);
     }
+    this.mayShowLost ||= device(this.view.rows).restores > 0 && !readsAsShown(end);
   }
 
   /**

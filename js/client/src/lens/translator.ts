@@ -3,13 +3,13 @@ import { MAX_SLOTS, type Era, type Field, type Slot, type Value, type Version } 
 import { compileComposites } from "./composite.js";
 import { DELETION, OVERWRITE, REFUSAL, stampOf, type Conflict } from "./conflict.js";
 import { Deletions } from "./deletion.js";
-import { isFill } from "./diff.js";
+import { applyDiff, isFill, makeDiff } from "./diff.js";
 import { buried, items, meets, NO_RECORDS, visible, type Source } from "./family.js";
 import { dependencies, fold, LONG_CHAIN, prune, pruneEnd } from "./fold.js";
 import { at } from "./itemwise.js";
-import { Formulas } from "./formula.js";
+import { Formulas, Reading } from "./formula.js";
 import { keeping, rewrite } from "./keep.js";
-import { join, merged } from "./merge.js";
+import { join, lastOverwritten, merged } from "./merge.js";
 import { followsPending, hasPieces } from "./rebase.js";
 import {
   bornKey,
@@ -19,6 +19,7 @@ import {
   PURGE,
   REFUSE,
   RESTORE,
+  UPDATE,
   text,
   repeated,
   atCursor,
@@ -280,6 +281,21 @@ export class Translator {
     if (atEnd && this.pruned.has(cells)) pruneEnd(this.nodes, cells, sets.length);
     else prune(this.nodes, cells);
     if (cells.length > LONG_CHAIN) this.pruned.add(cells);
+  }
+
+  /**
+   * Returns the sets that a server would log before an op. If that is on top of a write which the record lacks, they
+   * give each slot that a formula starts its present value, so that the op makes only its own change.
+   */
+  ground(op: Op, { born, deleted, cells }: StoredRecord, source: () => Source): SlotValue[] {
+    if (op.kind !== UPDATE || !born || deleted || !followsPending(op)) return [];
+    return op.sets.flatMap(({ slot, value, base }) => {
+      const node = this.nodes.get(slot);
+      if (!base || !node?.started || node.condition || lastOverwritten(cells, node) >= 0) return [];
+      const [present] = new Reading(this.formulas, [slot]).values(op.id, cells, source());
+      if (equal(present, applyDiff(base, value))) return [];
+      return { slot, value: present, base: makeDiff(present, present) };
+    });
   }
 
   /** Returns the fields of one record, with its id but without its lists. */

@@ -11,6 +11,14 @@ import { AMENDED, bundleKey, BUNDLES, CATALOG, device, FORMER, numbered } from "
 import type { WrittenEdit } from "./layout.js";
 import type { Rows, Transaction } from "./rows.js";
 
+/** Returns the catalog that has published some versions, and done nothing else. */
+const asPublished = (versions: Version[]) =>
+  new Catalog(
+    versions
+      .sort((a, b) => a.number - b.number)
+      .map((version, i) => ({ revision: i + 1, kind: "publish", number: version.number, version })),
+  );
+
 /** A new one is made whenever the catalog or the bundles change. */
 export class Lenses {
   readonly version: number;
@@ -31,6 +39,7 @@ export class Lenses {
 
   private readonly versions: Map<number, Version>;
   private readonly writers = new Map<string, Translator>();
+  private readonly formers = new Map<string, Lenses>();
   private readonly lacksBundle: boolean;
   private plain?: Translator;
   private earlier?: [Translator, Record<string, number>][];
@@ -47,7 +56,12 @@ export class Lenses {
     this.catalog = new Catalog(this.tooNew ? entries.slice(0, beyond) : entries);
     this.versions = new Map(this.catalog.withBundle(bundle).map((v) => [v.number, v]));
     for (const other of rows.all(BUNDLES).values()) this.fillIn(other);
-    this.reader = new Translator(this.versions.values(), this.catalog.eras);
+    // Until the catalog has come again, pending edits must merge with the old records under the versions that wrote those.
+    const wrote = [...this.versions.values()].filter((v) => former?.[v.number] === v.fingerprint);
+    const { eras } = wrote.some(({ number }) => !this.catalog.versions.has(number))
+      ? asPublished(wrote)
+      : this.catalog;
+    this.reader = new Translator(this.versions.values(), eras);
 
     this.version = bundle.version;
     this.shapes = this.reader.shapes(this.version);
@@ -82,10 +96,12 @@ export class Lenses {
   /** Returns the lenses for one space, whose records may be from before a restore. */
   of(space: string): Lenses {
     const former = this.rows.get(FORMER, space);
-    const differs = ([number, { fingerprint }]: [number, Version]) =>
-      (former![number] ?? fingerprint) !== fingerprint;
-    const isForeign = former && [...this.versions].some(differs);
-    return isForeign ? new Lenses(this.rows, this.bundle, former) : this;
+    const differs = ([number, fingerprint]: [string, string]) =>
+      !this.isPublished({ version: +number, fingerprint }) ||
+      this.versions.get(+number)?.fingerprint !== fingerprint;
+    if (!former || !Object.entries(former).some(differs)) return this;
+    const key = JSON.stringify(former);
+    return entry(this.formers, key, () => new Lenses(this.rows, this.bundle, former));
   }
 
   /** Stores the app's bundle, by which other versions can read its edits. */

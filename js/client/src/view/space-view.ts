@@ -62,6 +62,8 @@ class TableCache {
   readonly dirty = new Set<string>();
   /** For each reference by which children have been asked for, the records that may hold each id. */
   readonly referrers = new Map<Slot, Map<string, Set<string>>>();
+  /** The records whose pending edits show a formula's value, which may come from other records. */
+  readonly grounded = new Set<string>();
   /** The key of the last chunk whose records have been taken as changed. */
   lastChunk: string;
 
@@ -301,6 +303,7 @@ export class SpaceView implements Source {
       if (layers.get(id)?.size === 0) layers.delete(id);
       dirty.add(id);
     }
+    this.doubtGrounded();
   }
 
   /** Says that the server's records may have changed, or whether the user may see them. */
@@ -372,6 +375,7 @@ export class SpaceView implements Source {
   /** Marks the records of new chunks as dirty, or else everything. */
   private followStore(): void {
     this.behindStore = false;
+    this.doubtGrounded();
     let [tracked, limit] = [true, MAX_TRACKED_CHANGES];
     for (const { documents } of this.caches.values()) limit += documents.size / 8;
     for (const [table, cache] of this.tables) {
@@ -389,6 +393,13 @@ export class SpaceView implements Source {
     if (!tracked) this.expireAll();
   }
 
+  private doubtGrounded(): void {
+    for (const { grounded, dirty } of this.tables.values()) {
+      for (const id of grounded) dirty.add(id);
+      grounded.clear();
+    }
+  }
+
   /** Returns the records that the device has edited, and those that an ancestor may hide. */
   private doubtful(shape: Shape): Set<string> {
     const ids = new Set(this.table(shape.slot).layers.keys());
@@ -404,14 +415,16 @@ export class SpaceView implements Source {
 
   /** Does for a reference what `childIds` does for a link. It reads the whole table once. */
   private referrers(table: Slot, slot: Slot, target: string): Iterable<string> {
-    const index = entry(this.table(table).referrers, slot, () => {
+    const { referrers, layers } = this.table(table);
+    if (!referrers.has(slot)) {
       const byTarget = new Map<string, Set<string>>();
-      for (const id of this.ids(table)) {
-        entry(byTarget, text(this.peek(table, id), slot), () => new Set()).add(id);
-      }
-      return byTarget;
-    });
-    return index.get(target) ?? [];
+      const add = (id: string, record: StoredRecord) =>
+        entry(byTarget, text(record, slot), () => new Set()).add(id);
+      for (const id of this.ids(table)) add(id, this.merge(table, id, 0));
+      referrers.set(slot, byTarget); // to apply an edit may take the index
+      for (const id of layers.keys()) add(id, this.peek(table, id));
+    }
+    return referrers.get(slot)!.get(target) ?? [];
   }
 
   /** Returns the ids of the server's records that the index marks as not shown. */
@@ -449,13 +462,28 @@ export class SpaceView implements Source {
     return this.table(table).records.get(id) ?? this.merge(table, id);
   }
 
-  private merge(table: Slot, id: string): StoredRecord {
+  /** It stops before the op with an index in the layer at a position. */
+  private merge(table: Slot, id: string, position = Infinity, end = 0): StoredRecord {
     const { stored, layers } = this.table(table);
     const record = this.lenses.decode(stored.get(id));
     layers.get(id)?.forEach((indexes, layer) => {
-      for (const index of indexes) this.apply(record, layer, index);
+      for (const index of indexes)
+        if ((layer.position - position || index - end) < 0) this.apply(record, layer, index);
     });
     return record;
+  }
+
+  /** Returns the space as one op of a layer will find it. */
+  private before({ position }: Layer, index: number): Source {
+    const record = (table: Slot, id: string) => this.merge(table, id, position, index);
+    const children = (table: Slot, link: Slot, parent: string) => {
+      const shape = this.shapes.find((each) => each.slot === table && each.link?.slot === link);
+      const known = shape ? this.childIds(shape, parent) : this.referrers(table, link, parent);
+      const { layers, dirty } = this.table(table);
+      const ids = new Set([...known, ...layers.keys(), ...dirty]);
+      return [...ids].map((id) => ({ id, record: record(table, id) }));
+    };
+    return { record, children };
   }
 
   /** Only the server finds conflicts, but a pending edit shows as it would merge if it were sent now. */
@@ -466,6 +494,11 @@ export class SpaceView implements Source {
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
     // An op names the edits that it follows only once it is saved, and must show the same before.
     const [op, last] = [ops[index], record.cells.at(-1)];
+    const sets = this.lenses.reader.ground(op, record, () => {
+      this.table(op.table).grounded.add(op.id);
+      return this.before(layer, index);
+    });
+    if (sets[0]) this.lenses.reader.apply(record, { ...op, follows: [], sets }, index, from);
     const isOnTop =
       (op.follows?.length ?? 0) === atCursor(op).length &&
       last?.launch === 1 &&

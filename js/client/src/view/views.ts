@@ -131,7 +131,8 @@ export class Views {
     let restack = user !== this.user;
     if (restack) this.rows.deferred.finish();
     this.user = user;
-    if (restack || writes.some(([, key]) => key === "erasures")) this.unpin();
+    if (restack || writes.some(([bucket, key]) => key === "erasures" || bucket === FORMER))
+      this.unpin();
     if (restack || writes.some(([bucket]) => bucket === READERS)) {
       for (const [name, view] of this.spaces) view.invalidate(!mayRead(this.rows, name, user));
     }

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A scene is a device that follows one space of a server which the test plays. The space has one job.
+type scene struct {
+	*testing.T
+	*Space
+	catalog *schema.Catalog
+}
+
+// newScene publishes a version for each step.
+func newScene(t *testing.T, version uint32, steps ...string) scene {
+	dir := t.TempDir()
+	for i, step := range steps {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, step), 0o600))
+	}
+	catalog := must.Get(migration.Catalog(dir))
+	s := scene{t, offline(t, NewMemory(), catalog.Bundle(version), "a:b").Space("a:b"), catalog}
+	s.sendCatalog()
+	return s
+}
+
+func (s scene) sendCatalog() {
+	for _, entry := range s.catalog.Entries() {
+		must.Do(s.T, (*device)(s.client).Catalog(string(must.Get(json.Marshal(entry)))))
+	}
+}
+
+// log sends a colleague's write to a field.
+func (s scene) log(kind lens.OpKind, field string, to any) {
+	c, op := s.client, lens.NamedOp{Op: kind.String(), Collection: "jobs", ID: "j", Set: map[string]any{field: to}}
+	edit := wire.Edit{Seen: s.Cursor(), Ops: must.Get(c.translator.Resolve(c.version.Number, []lens.NamedOp{op}))}
+	must.Do(s.T, (*device)(c).Change(&wire.Change{Space: s.name, Position: s.Cursor() + 1, Author: "office", Launch: 7, Seq: s.Cursor() + 1,
+		Version: c.version.Number, Revision: s.catalog.Revision(), Edits: wire.MakeEdits(string(edit.Append(nil)))}))
+}
+
+func (s scene) write(field string, to any) {
+	must.Get(s.Update("jobs", "j", map[string]any{field: to}))
+}
+
+func (s scene) hearOfRestore() { must.Do(s.T, (*device)(s.client).Restored(2)) }
+
+// download sends the catalog again, and an empty space.
+func (s scene) download() {
+	s.sendCatalog()
+	must.Do(s.T, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true}))
+}
+
+func (s scene) read(field string) any {
+	job, _ := s.Get("jobs", "j")
+	return job[field]
+}
+
+func TestAnAdditionBetweenTheNewsOfARestoreAndTheDownloadCountsAlone(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string, used: {type: int, default: 0, merge: sum}}}")
+	s.log(lens.Create, "name", "Pump")
+	s.log(lens.Update, "used", 5.0)
+	s.hearOfRestore()
+	s.write("used", 6.0)
+	s.download()
+	s.log(lens.Create, "name", "Pump")
+	if got := s.read("used"); got != 1.0 {
+		t.Errorf("the sum is %v, want 1", got)
+	}
+}
+
+func TestAPendingAdditionToAStartedSumShowsAsItWillBeStored(t *testing.T) {
+	s := newScene(t, 2, "{create: jobs, fields: {stock: int}}", "{add: jobs.left, type: int, from: stock, merge: sum}")
+	s.log(lens.Create, "stock", 38.0)
+	s.log(lens.Update, "left", 46.0)
+	s.write("left", 49.0)
+	s.hearOfRestore()
+	s.download()
+	s.log(lens.Create, "stock", 38.0)
+	if got := s.read("left"); got != 41.0 {
+		t.Errorf("the sum is %v, want 41", got)
+	}
+}
+
+func TestAColleaguesItemStaysOnShowBetweenTheNewsOfARestoreAndTheDownload(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {tools: {type: array, of: {name: string}}}}", "{alter: jobs.tools, type: list, key: name}")
+	s.log(lens.Create, "tools", []any{})
+	s.write("tools", []any{map[string]any{"name": "saw"}})
+	s.log(lens.Update, "tools", []any{map[string]any{"name": "awl"}})
+	before := slices.Clone(s.read("tools").([]any))
+	s.hearOfRestore()
+	if after := s.read("tools"); len(before) != 2 || !reflect.DeepEqual(after, before) {
+		t.Errorf("the tools were %v, and are %v", before, after)
+	}
+}

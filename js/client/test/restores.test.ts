@@ -1,0 +1,165 @@
+// What a device shows and writes from the news of a restore until its edits have their verdicts.
+
+import { expect, test } from "vitest";
+import { CREATE, makeDiff, NOBODY, Translator, UPDATE } from "../src/lens/index.js";
+import type { Bundle, Fields, Op, OpKind } from "../src/lens/index.js";
+import { memory } from "../src/storage/memory.js";
+import { decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import { compareKeys } from "../src/wire/pages.js";
+import { intercept, launch, SPACE } from "./support/device.js";
+import { inline } from "./support/schemas.js";
+import { change, close, page, pass, scripted } from "./support/script.js";
+import { encodePage } from "./support/wire.js";
+
+const USED = "{create: jobs, fields: {used: {type: int, default: 0, merge: sum}}}";
+
+/** A device of one version, and a server that has the whole schema. */
+async function world(schema: Bundle, version = schema.version, storage = memory()) {
+  const [server, reader] = [scripted(), new Translator(schema.versions)];
+  const own = { ...schema, version, versions: schema.versions.slice(0, version) };
+  const { db, jobs } = await launch(1, { schema: own, storage, ...server.options });
+  let [line, position] = [await server.accept(), 0];
+  await line.welcome({ schema });
+  return {
+    db,
+    jobs,
+    op(kind: OpKind, name: string, set: Fields, bases: Fields = {}): Op {
+      const [collection, id] = name.split("/");
+      const { slot: table, fields } = reader.shape(version, collection)!;
+      const sets = fields
+        .filter(({ path }) => path in set)
+        .map(({ slot, path }) => {
+          const based = path in bases && { base: makeDiff(bases[path], set[path]) };
+          return { slot, value: set[path], ...based };
+        });
+      return { kind, table, id, sets: sets.sort((a, b) => a.slot - b.slot) };
+    },
+    /** Logs a colleague's edit. */
+    log(...ops: Op[]) {
+      const edits = [encodeEdit({ seen: position, time: 0, ops })];
+      return line.say({ ...change(++position, []), version, revision: schema.version, edits });
+    },
+    hear: () => line.say(close("restored", { epoch: 2, wait: 1000 })),
+    /** Sends the restored space, which has only the records that some ops create. */
+    async download(...creates: Op[]) {
+      [line, position] = [await server.accept(), 1];
+      await line.welcome({ epoch: 2, schema });
+      const records = creates.map((op) => {
+        const record = decodeRecord(undefined);
+        reader.apply(record, op, 0, { ...NOBODY, position, version, author: "office" });
+        return { table: op.table, id: op.id, body: encodeRecord(record) };
+      });
+      records.sort(compareKeys);
+      const all = encodePage({ ...records[0], id: "" }, records.at(-1)!, 1, records);
+      await line.say(page({}, { page: all, pageBytes: all.length, cursor: 1 }));
+    },
+  };
+}
+
+/** The job has no value in the backup, and the restore will lose a colleague's addition of 5. */
+async function lostAddition(storage = memory()) {
+  const w = await world(inline(USED), 1, storage);
+  const create = w.op(CREATE, "jobs/j", {});
+  await w.log(create);
+  await w.log(w.op(UPDATE, "jobs/j", { used: 5 }));
+  return { ...w, download: () => w.download(create) };
+}
+
+test("an addition between the news of a restore and the download counts alone", async () => {
+  const { jobs, hear, download } = await lostAddition();
+  await hear();
+  await jobs.update("j", (job) => void job.used++);
+  expect(jobs.get("j").used).toBe(6);
+  await download();
+  expect(jobs.get("j").used).toBe(1);
+});
+
+test("an addition that is made while the news of a restore is being saved counts alone", async () => {
+  let gate: Promise<void> | undefined;
+  const storage = intercept(memory(), async (commit) => (await gate, commit()));
+  const { jobs, hear, download } = await lostAddition(storage);
+  let open!: () => void;
+  gate = new Promise((resolve) => (open = resolve));
+  await hear();
+  const saved = jobs.update("j", { used: 6 });
+  open();
+  await Promise.all([saved, pass()]);
+  await download();
+  expect(jobs.get("j").used).toBe(1);
+});
+
+test("a form that was opened before a restore saves only its own addition", async () => {
+  const { jobs, hear, download } = await lostAddition();
+  const shown = jobs.get("j");
+  await hear();
+  await download();
+  await jobs.update(shown, { used: 6 });
+  expect(jobs.get("j").used).toBe(1);
+});
+
+test("a record that is held steady does not go on showing a lost addition", async () => {
+  const { db, jobs, hear, download } = await lostAddition();
+  const end = db.steady();
+  await jobs.update("j", { used: 6 });
+  await hear();
+  await download();
+  expect(jobs.get("j").used).toBe(1);
+  end();
+});
+
+test("a pending addition to a sum that starts from another field shows as it will be stored", async () => {
+  const { jobs, op, log, hear, download } = await world(
+    inline(
+      "{create: jobs, fields: {stock: int}}",
+      "{add: jobs.left, type: int, from: stock, merge: sum}",
+    ),
+  );
+  const create = op(CREATE, "jobs/j", { stock: 38 });
+  await log(create);
+  await log(op(UPDATE, "jobs/j", { left: 46 }, { left: 38 }));
+  await jobs.update("j", { left: 49 });
+  await hear();
+  await download(create);
+  expect(jobs.get("j").left).toBe(41);
+});
+
+test("such a sum starts from its children as the edit will find them", async () => {
+  const { db, jobs, op, log, hear, download } = await world(
+    inline(
+      "{create: jobs, fields: {stock: int}}, {create: parts, fields: {size: int, job: {type: ref, to: jobs}}}",
+      "{add: jobs.total, type: int, from: parts.size.sum(), merge: sum}",
+      "{add: parts.share, type: int, from: job.total, merge: sum}",
+    ),
+  );
+  const { parts } = db.space(SPACE);
+  const part = (id: string, size: number) => op(CREATE, `parts/${id}`, { job: "j", size });
+  const creates = [op(CREATE, "jobs/j", {}), part("a", 1)];
+  await log(...creates);
+  await log(part("lost", 10));
+  await parts.create({ id: "earlier", job: "j", size: 100 });
+  await parts.update("a", { share: 111 + 2 });
+  await jobs.update("j", { total: 111 + 3 });
+  await parts.create({ id: "later", job: "j", size: 1000 });
+  await hear();
+  await download(...creates);
+  expect([jobs.get("j").total, parts.get("a").share]).toEqual([104, 103]);
+  await log(part("b", 20));
+  expect([jobs.get("j").total, parts.get("a").share]).toEqual([124, 123]);
+});
+
+test("a colleague's item stays on show between the news of a restore and the download", async () => {
+  const { jobs, op, log, hear } = await world(
+    inline(
+      "{create: jobs, fields: {tools: {type: array, of: {name: string}}}}",
+      "{alter: jobs.tools, type: list, key: name}",
+    ),
+    1,
+  );
+  await log(op(CREATE, "jobs/j", { tools: [] }));
+  await jobs.update("j", { tools: [{ name: "saw" }] });
+  await log(op(UPDATE, "jobs/j", { tools: [{ name: "awl" }] }, { tools: [] }));
+  const { tools } = jobs.get("j");
+  expect(tools).toHaveLength(2);
+  await hear();
+  expect(jobs.get("j").tools).toEqual(tools);
+});
