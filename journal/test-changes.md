@@ -357,3 +357,7 @@ Nobody else has checked these changes yet.
   and so rejected the edit. The restored cluster knew of no erasure, and rightly applied it, as its log shows. `lab/promises/check.mjs` now lets a backup show an edit that was rejected as `record_erased` after the backup began. It allows nothing else that it did not before.
 - The checker in `lab/promises/restores` is new. It does not judge a record on a device while that has a pending edit which is later rejected, or a pending create in a partition. It lets a device's own pending or repeated update be ahead of its record,
   and accepts `record_missing` for an update whose author had yet to hear that its create was rejected. None of that excuses a value in the server's final state.
+
+## The change for restatements
+
+The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before. Nobody else has checked this yet.

@@ -1,15 +1,19 @@
-# An amendment does not repair an item that was moved to another record
+# An amendment did not repair an item that was moved to another record
 
 **How it showed.** An old app measured a part as 200 mm. Under a wrong divisor, a new app moved the part to another job. After the amendment it read 2,000 mm.
 
-**Cause.** A move adds the item to the other array as the mover's version shows it. That record has no earlier cell for it, so each of its values counts as typed by the mover.
+**Cause.** A move adds the item to the other array as the mover's version shows it. That record has no earlier cell for it, so each of its values counted as typed by the mover.
+The same befell the items that stayed behind when two moves raced, since the server then writes the array with no base.
 
-**Fix.** None yet. To write the move as an old app would repairs this part, but then spoils one that a new app had measured: 20 cm read 2 after the amendment. A move must carry, for each field, the version that wrote it, and an op cannot name another version's slots.
-A second design left the move as it is, and added an op that states the old app's value again in the old slot, with a base that lacks it. In a prototype that repaired the part, with an id of its own or without, and kept its row's id.
-But the edit is then invalid for its version, and the log shows that op as empty. The cells of an edit share one version, in which a conflict's side is written again. So the shard would have to log the op as an edit of its own, which has not been tried.
-Two more designs were reasoned about, and not built. The move could state the old value in the lens's memory, which is a slot of the mover's own version. But a lens keeps what it remembers only while the item still reads as that, which after an amendment it does not.
-Or a read could take the moved item back through the lens of its time, and forward through the amended one. That loses whatever the wrong lens had rounded off, and the cell would still have to say which fields its author had only copied.
+**Fix.** The server ends such an edit with a restatement (`model/lens/restate.go`). That is an op which writes 200 mm again, in the old app's slot of the new record, with a base that lacks it. It changes nothing until the lens is amended.
+To write the whole move as an old app would had spoilt a part that a new app had measured, so each field is restated only on the side that wrote it. The server finds that side by folding the record with lenses whose expressions all give null.
+It works in both directions, so a value that a newer version wrote also survives an older version's move.
 
-**Test.** `TestAnAmendmentRepairsAnItemThatWasMoved` in `model/lens/known_test.go`, which is expected to fail.
+The restatement is not an op of the edit's version. Its conflicts are hidden, since the move beside it has the same ones, and it is left out of the work that a refusal keeps.
 
-**Cost.** None.
+**Test.** `TestAnAmendmentRepairsAnItemThatWasMoved` in `model/lens/restate_test.go`. The test beside it plays random races of three versions under a wrong lens and under the right one, and compares them after the amendment.
+`js/client/test/arrays.test.ts` has the case on a real node, and a clash with such an edit.
+
+**Cost.** Each move behind a converting lens reads its records, and so starts a proposal of its own. It logs the array once more, and leaves two more cells in the new record until that array is emptied. The log and a record's history show the op as an update that sets nothing. Nodes and devices must upgrade together.
+
+A restatement is left out if it would pass the limit on an edit's size or on [the steps of a relocation](relocation-holds-a-shard.md), or if the lens would take the item for another, as it may if the item has no key and no other field. A null that the lens had turned into a value is not restated either. `migrate review` lists every move that was made under the wrong lens, these included.

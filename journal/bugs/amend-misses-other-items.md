@@ -10,4 +10,4 @@
 
 **Cost.** An array whose items are converted keeps a cell for each time that two versions take turns to write it, and for each race, and every read folds them all.
 
-**Review.** An item beside a deleted one was repaired, and the vector fails without the fix. An item that was moved to another record [is not repaired](amend-misses-a-moved-item.md).
+**Review.** An item beside a deleted one was repaired, and the vector fails without the fix. An item that was moved to another record [was not repaired](amend-misses-a-moved-item.md).

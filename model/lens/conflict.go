@@ -349,7 +349,9 @@ func (t *Translator) Unmerged(conflicts ...Conflict) (shown []Conflict) {
 // unless it loses something more.
 func (t *Translator) Merged(c *Conflict) bool {
 	lost, won := t.slot(c.Lost.Slot), t.slot(c.Won.Slot)
-	if won != nil && c.Won.tracked() {
+	if c.Kind == Overwrite && t.isWithRestatement(c) {
+		return true
+	} else if won != nil && c.Won.tracked() {
 		return !t.guessed(c)
 	} else if won != nil && c.Won.rebased() {
 		// A write that overwrote no cell is its own loser, and needs no context.

@@ -48,13 +48,14 @@ type fold struct {
 	wanted  slotSet
 	steps   []step // last first
 	in, out []any
+	blank   bool // lenses over items compute nothing: see restate.go
 }
 
 var folds = sync.Pool{New: func() any { return new(fold) }}
 
 func newFold(g *graph) *fold {
 	f := folds.Get().(*fold)
-	f.states = resize(f.states, len(g.slots))
+	f.states, f.blank = resize(f.states, len(g.slots)), false
 	f.wanted = resize(f.wanted, g.words())
 	return f
 }
@@ -142,7 +143,13 @@ func (f *fold) planHops(route []*hop) {
 }
 
 // run carries values across one lens. It holds all the rules for defaults and failures.
-func (f *fold) run(h *hop) { f.runBy(h, h.run) }
+func (f *fold) run(h *hop) {
+	if f.blank && h.items != nil {
+		f.runBy(h, h.items.RunBlank)
+	} else {
+		f.runBy(h, h.run)
+	}
+}
 
 // runBy is run with another function in place of the hop's own.
 func (f *fold) runBy(h *hop, compute function) {

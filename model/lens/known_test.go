@@ -31,18 +31,15 @@ func TestAChainThatNobodyEndsStaysWithinItsQuota(t *testing.T) {
 	}
 }
 
-// A lens takes millimetres for centimetres. A new app moves a part, which an old app had measured, and the lens is then amended.
-func TestAnAmendmentRepairsAnItemThatWasMoved(t *testing.T) {
+// The ids of parts that have no key come from what a wrong lens made of them. Two tablets measure one part, and the lens is then amended.
+func TestAnAmendmentKeepsTheIdentityOfAnItemThatHasNoKey(t *testing.T) {
 	versions := func(divisor string) *lens.Translator {
-		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, mm: int}}}}",
-			"{convert: jobs.parts, from: [mm], to: {cm: number}, up: double(mm) / "+divisor+", down: int(cm * "+divisor+")}, {extract: jobs.parts, into: parts, parent: job}")
+		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, lot: string, colour: string, mm: int}}}}",
+			toCentimetres("jobs.parts", divisor), "{extract: jobs.parts, into: parts, parent: job}")
 	}
-	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
-	d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "mm": 200}]}}`), false)
-	d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": "b"}`), false)
-	d.log(d.copy("ana", 2), parse[lens.NamedOp](`{"op": "update", "collection": "parts", "id": "p", "set": {"job": "b"}}`), false)
-	if job, _ := versions("10.0").Get(1, "jobs", "b", d.State); fmt.Sprint(job["parts"]) != "[map[id:p mm:200]]" {
-		must.KnownBug(t, "a part of 200 mm reads %v", job["parts"])
+	d, _ := playMeasures(versions("1.0"), false, 4)
+	if d.SetTranslator(versions("10.0")); len(measures(d.State)) != 3 {
+		must.KnownBug(t, "three parts read %q", measures(d.State))
 	}
 }
 

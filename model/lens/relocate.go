@@ -407,7 +407,8 @@ func (e *ItemEdit) TakesBack() bool { return e.takesBack }
 // MayRelocate reports whether [ItemEdit.Relocate] could change the edit. It says yes if that would take long to tell.
 func (e *ItemEdit) MayRelocate() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
-		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending()) || e.meetsMoved(w) || e.steps > MaxUnpaidSteps
+		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
+			e.meetsMoved(w) || e.steps > MaxUnpaidSteps
 	})
 }
 
@@ -450,6 +451,9 @@ type relocation struct {
 	arrays  map[key]map[*slot][]any
 	ops     []Op
 	moves   []ItemMove
+	// copyings are the writes that may need a restatement: see restate.go.
+	copyings []copying
+	sources  map[itemAt][]itemAt // where each item that has arrived may have been before the edit
 }
 
 // An emitted op has its index in the rewritten edit.
@@ -464,6 +468,7 @@ type emitted struct {
 func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok bool) {
 	r := relocation{ItemEdit: e, space: space, records: map[key]*Record{}, waiting: map[key][]emitted{}, arrays: map[key]map[*slot][]any{}}
 	writes := e.writes
+	r.sources = map[itemAt][]itemAt{}
 	e.mustFollow = e.mayRemoveMoved()
 	outdated := r.outdated()
 	for i, op := range e.ops {
@@ -477,7 +482,9 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 			if (outdated[w] || r.meetsMoved(w)) && r.record(w.record).Status() == Live {
 				r.relocate(w, &op)
 			}
-			moves = append(moves, w.moves(base, &e.from.Stamp)...)
+			if moves = append(moves, w.moves(base, &e.from.Stamp)...); len(w.arrived) > 0 {
+				r.copyings = append(r.copyings, copying{w.record, w})
+			}
 			holds := func(raw value.Raw, items []any) bool {
 				return raw == encodeArray(items) || raw == value.Null && len(items) == 0
 			}
@@ -493,6 +500,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 	for i := range moves { // an id may be part of a record, whose memory is not the caller's to keep
 		moves[i].Item, moves[i].As = strings.Clone(moves[i].Item), strings.Clone(moves[i].As)
 	}
+	r.restate(moves)
 	return r.ops, moves, true
 }
 
@@ -554,7 +562,7 @@ func (r *relocation) array(record key, s *slot) []any {
 		r.arrays[record] = map[*slot][]any{}
 	}
 	slots := append(slices.DeleteFunc(slices.Clone(r.extracted), func(rows *slot) bool { return rows == s || !s.sets(rows) }), s)
-	for i, state := range r.meteredStates(&r.meter, slots, r.record(record).Cells) {
+	for i, state := range r.meteredStates(&r.meter, slots, r.record(record).Cells, false) {
 		r.arrays[record][slots[i]], _ = state.value.([]any)
 	}
 	return r.arrays[record][s]
@@ -818,8 +826,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			if merged = withID(merged, at.id); at.record == w.record {
 				merged = w.like(merged, to.ours[to.index])
 			}
-			if !same(was, is) {
-				came := Departure{Item: rowID(to.record.id, merged), To: origin.id, Position: r.from.Position, Author: r.from.Author, Changed: true}
+			arrival := itemAt{to.record, rowID(to.record.id, merged)}
+			if r.sources[arrival] = append(r.sources[arrival], itemAt{at.record, at.id}); !same(was, is) {
+				came := Departure{Item: arrival.id, To: origin.id, Position: r.from.Position, Author: r.from.Author, Changed: true}
 				r.moves = append(r.moves, ItemMove{to.record.table, to.record.id, came})
 			}
 			if to.ours[to.index] = merged; !trouble.Clashed {
@@ -898,7 +907,7 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to string)
 	}
 	set := arraySet(w.slot, slices.Replace(slices.Clone(present), i, i+1, was), slices.Delete(slices.Clone(present), i, i+1))
 	if !at.undone {
-		set.Base = ""
+		set.Base, r.copyings = "", append(r.copyings, copying{at.record, w})
 	}
 	if r.emitWrite(op, at.record, set); to != "" {
 		r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: to, Position: r.from.Position, Author: r.from.Author}})

@@ -58,7 +58,12 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 		d.left[m.From] = append(slices.DeleteFunc(d.left[m.From], m.Supersedes), m.Departure)
 	}
 	if !rejected {
-		d.shown = append(d.shown, t.Unmerged(must.Get(d.Edit(ops, from))...)...)
+		last := len(t.WithoutRestatements(by.version, ops)) // the others would not be valid
+		conflicts := must.Get(d.Edit(ops[:last], from))
+		for ; last < len(ops); last++ {
+			conflicts = d.ApplyOp(&ops[last], last, from, conflicts)
+		}
+		d.shown = append(d.shown, t.Unmerged(conflicts...)...)
 	}
 }
 

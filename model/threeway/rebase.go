@@ -1,7 +1,10 @@
 package threeway
 
 import (
+	"maps"
 	"reflect"
+	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 )
@@ -22,7 +25,7 @@ func Rebase(base, present, ours any) any {
 	case []any:
 		was, _ := base.([]any)
 		is, _ := present.([]any)
-		if !inStep(was, is) {
+		if is = withDerivedIDs(is, was); !inStep(was, is) {
 			return ours
 		}
 		items := make([]any, len(ours))
@@ -53,6 +56,28 @@ func Rebase(base, present, ours any) any {
 		return members
 	}
 	return ours
+}
+
+// withDerivedIDs returns the present items with the ids that those in their places had. An id that is derived from an item's
+// content changes when an amendment converts that otherwise. Only such an id is replaced, and only by one that no item has now.
+func withDerivedIDs(present, base []any) []any {
+	idOf := func(item any) string {
+		object, _ := item.(map[string]any)
+		id, _ := object["id"].(string)
+		return id
+	}
+	taken := map[string]bool{}
+	for _, item := range present {
+		taken[idOf(item)] = true
+	}
+	items := slices.Clone(present)
+	for i := 0; len(items) == len(base) && i < len(items); i++ {
+		if was := idOf(base[i]); strings.HasPrefix(was, "~") && strings.HasPrefix(idOf(items[i]), "~") && !taken[was] {
+			object := maps.Clone(items[i].(map[string]any))
+			object["id"], items[i] = was, object
+		}
+	}
+	return items
 }
 
 // inStep reports whether two arrays may hold the same items in the same places.

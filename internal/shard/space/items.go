@@ -112,7 +112,15 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 		return nil, nil, verdict, Costly
 	} else if d.of.OnlyNew && edit.TakesBack() {
 		return nil, nil, movedAway, NotRefused
-	} else if body := (&wire.Edit{Ops: ops}).Append(nil); !fits || len(ops) > lens.MaxOps || len(body) > max(wire.MaxEditBytes, len(d.edit.Append(nil))) {
+	}
+	isTooLarge := func() bool {
+		return len(ops) > lens.MaxOps || len((&wire.Edit{Ops: ops}).Append(nil)) > max(wire.MaxEditBytes, len(d.edit.Append(nil)))
+	}
+	if fits && isTooLarge() {
+		ops = t.WithoutRestatements(d.run.Version, ops)
+		fits = !isTooLarge()
+	}
+	if !fits {
 		if edit.MustFollow() {
 			verdict = unfollowed
 		}

@@ -17,7 +17,7 @@ import (
 func (d *decision) refusal(version *schema.Version, code lens.Code) string {
 	var op lens.Op
 	var found bool
-	switch ops := d.edit.Ops; code {
+	switch ops := d.translator.Load().WithoutRestatements(d.run.Version, d.edit.Ops); code {
 	case lens.RecordDeleted:
 		op, found = lens.Refusing(version, ops, d.space)
 	case lens.RecordMissing: // perhaps only because an earlier edit of the run failed to create it

@@ -14,6 +14,7 @@ import {
   REFUSAL,
   CHAINED,
   MAX_OPS,
+  MAX_SLOTS,
   RESTORE,
   UPDATE,
   type Conflict as Found,
@@ -221,7 +222,8 @@ export class Conflicts {
       return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };
     });
     if (sets.length === 0) return APPLIED;
-    return this.write(space, version, [{ kind: UPDATE, table, id, sets }], seen);
+    const writer = reader.restates(found[side]) ? Math.floor(sets[0].slot / MAX_SLOTS) : version;
+    return this.write(space, writer, [{ kind: UPDATE, table, id, sets }], seen);
   }
 
   /**

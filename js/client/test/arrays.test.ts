@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import type { Database } from "../src/index.js";
 import { startCluster } from "./support/cluster.js";
-import { launch, SPACE } from "./support/device.js";
+import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 /** Starts a node with two versions, each given as its steps, and an app of each. */
@@ -25,7 +25,13 @@ async function pair(first: string, second: string) {
     for (const db of [v1, v2, v1]) await db.synced();
   };
   await sync();
-  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync, another };
+  const amend = async (steps: string) => {
+    const file = join(scratchDir(), "2.yaml");
+    writeFileSync(file, `{version: 2, steps: [${steps}]}`);
+    await cluster.migrate("amend", file);
+    await sync();
+  };
+  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync, another, amend, cluster };
 }
 
 test("a pending write to a field that starts from another reads as it was written", async () => {
@@ -379,6 +385,57 @@ test.each([true, false])(
     expect([ana.conflicts.length, bo.conflicts.length]).toEqual([1, 1]);
   },
 );
+
+const inCentimetres = (divisor: string) =>
+  `{convert: jobs.parts, from: [mm], to: {cm: number}, up: double(mm) / ${divisor}, down: int(cm * ${divisor})}, {extract: jobs.parts, into: parts, parent: job}`;
+
+/** An old app has measured a seal and a hose, and a wrong lens takes its millimetres for centimetres. */
+async function mismeasured() {
+  const apps = await pair(
+    "{create: jobs, fields: {parts: {type: array, of: {name: string, mm: int}}}}",
+    inCentimetres("1.0"),
+  );
+  const { old, now, sync } = apps;
+  const parts = ["seal", "hose"].map((name) => ({ name, mm: 200 }));
+  await old.jobs.create({ id: "a", parts });
+  await old.jobs.create({ id: "b", parts: [{ name: "valve", mm: 50 }] });
+  await sync();
+  const [seal, hose] = parts.map(({ name }) => now.parts.list().find((p) => p.name === name)!.id);
+  return { ...apps, seal, hose };
+}
+
+test("an amendment repairs a moved item, and spares one that the new app measured", async () => {
+  const { v1, v2, old, now, sync, amend, seal, hose } = await mismeasured();
+  await now.parts.update(hose, { cm: 30 });
+  for (const id of [seal, hose]) await now.parts.update(id, { job: "b" });
+  await sync();
+  await amend(inCentimetres("10.0"));
+  expect(old.jobs.get("b")!.parts).toEqual([
+    { name: "valve", mm: 50 },
+    { name: "seal", mm: 200 },
+    { name: "hose", mm: 300 },
+  ]);
+  expect([seal, hose].map((id) => now.parts.get(id)!.cm)).toEqual([20, 30]);
+  expect([v1.conflicts, v2.conflicts]).toEqual([[], []]);
+});
+
+test("a clash with an edit that moved a converted item is told once, and can be settled", async () => {
+  const { v1, v2, old, now, sync, seal } = await mismeasured();
+  v1.disconnect();
+  const valve = now.parts.list().find((part) => part.name === "valve")!.id;
+  await v2.transact(SPACE, ({ parts }) => {
+    parts.update(seal, { job: "b" });
+    parts.update(valve, { cm: 7 });
+  });
+  await v2.synced();
+  await old.jobs.update("b", { parts: [{ name: "valve", mm: 60 }] });
+  v1.connect();
+  await sync();
+  expect(v2.conflicts.filter(({ lost }) => lost.field === "parts")).toEqual([]);
+  const { verdict } = await v2.conflicts.at(-1)!.keep("lost");
+  expect(await verdict).toEqual({ status: "applied" });
+  expect([seal, valve].map((id) => now.parts.get(id)!.cm)).toEqual([200, 7]);
+});
 
 test("an edit on top of a pending one shows the same before it is saved as after", async () => {
   const { v1, v2, old, now } = await pair(

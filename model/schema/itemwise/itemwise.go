@@ -29,6 +29,7 @@ type Direction struct {
 	compute  []*expr.Program // one for each of to, unless those are only remembered
 	start    *expr.Program   // may be nil
 	back     *Direction
+	blank    bool // every expression of compute gives null
 }
 
 // Compile returns both directions of l, whose first slot on each side has these types.
@@ -57,6 +58,13 @@ func (d *Direction) Run(in, out []any) {
 	if out[0] = d.translate(in[0], memory); len(out) > 1 {
 		out[1] = in[0]
 	}
+}
+
+// RunBlank is Run for a lens whose expressions all give null. A field then has a value only on the side where somebody wrote it.
+func (d *Direction) RunBlank(in, out []any) {
+	forth, back := *d, *d.back
+	forth.blank, forth.back, back.blank, back.back = true, &back, true, &forth
+	forth.Run(in, out)
 }
 
 // Computes reports whether the direction has expressions, which may fail or be wrong.
@@ -197,6 +205,7 @@ func (p *pass) object(t schema.Type, item map[string]any, former, shown any) any
 		switch {
 		case keeps:
 			v = field(former, name)
+		case p.blank && p.Computes():
 		case p.Computes():
 			v, _ = p.evaluate(p.compute[i], inputs, t.Fields[name])
 		case p.start != nil:

@@ -395,6 +395,26 @@ vectors:
     - v1 reads: {probes: [{name: north, cm: 120}, {name: east, cm: 200}, {name: south, cm: 80}]}
     - v2 reads probes/e: {m: 2}
 ---
+about: a conversion of items is amended, and their ids come from their content
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+given:
+  - v1 creates: {probes: [{name: north, cm: 120}]}
+  - v2 creates probes/e: {job: r, name: east, m: 2}
+  - amend:
+      version: 2
+      steps:
+        - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+        - {extract: c.probes, into: probes, parent: job}
+vectors:
+  an item that nobody touched is repaired:
+    - v1 reads: {probes: [{name: north, cm: 120}, {name: east, cm: 200}]}
+---
 about: an item comes back under another id
 bases: true
 migrations:

@@ -151,7 +151,8 @@ export function rebase(base: Value, present: Value, ours: Value): Value {
   const part = (base: Value, present: Value, ours: Value) =>
     base !== null && equal(base, ours) ? present : rebase(base, present, ours);
   if (Array.isArray(ours)) {
-    const [was, is] = [base, present].map(itemsOf);
+    const was = itemsOf(base);
+    const is = withDerivedIds(itemsOf(present), was);
     const isInStep = (j: number, i: number) =>
       j === i || (j < 0 && at(fieldsOf(was[i]), "id") === null);
     if (was.length !== is.length || !pair(was, is).every(isInStep)) return ours;
@@ -165,6 +166,22 @@ export function rebase(base: Value, present: Value, ours: Value): Value {
     return member === null && v !== null ? [] : [[name, member]];
   });
   return Object.fromEntries(members);
+}
+
+/**
+ * Returns the present items with the ids that those in their places had. An id that is derived from
+ * an item's content changes when an amendment converts that otherwise.
+ */
+function withDerivedIds(present: Value[], base: Value[]): Value[] {
+  const idOf = (item: Value) => at(fieldsOf(item), "id");
+  const isDerived = (id: Value) => typeof id === "string" && id.startsWith("~");
+  const taken = new Set(present.map(idOf));
+  return present.map((item, i) => {
+    const id = idOf(base[i] ?? null);
+    return isDerived(id) && isDerived(idOf(item)) && !taken.has(id)
+      ? { ...fieldsOf(item), id }
+      : item;
+  });
 }
 
 /** Merges arrays whose objects have no ids. Each has those of the items in the same places of another array. */

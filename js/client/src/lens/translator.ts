@@ -10,7 +10,7 @@ import { at } from "./itemwise.js";
 import { Formulas, Reading } from "./formula.js";
 import { keeping, rewrite } from "./keep.js";
 import { join, lastOverwritten, merged } from "./merge.js";
-import { followsPending, hasPieces } from "./rebase.js";
+import { followsPending, hasPieces, isRebased } from "./rebase.js";
 import {
   bornKey,
   CREATE,
@@ -30,7 +30,7 @@ import type { StoredRecord, View, Write } from "./record.js";
 import { compileSlots, type Hop, type SlotNode } from "./route.js";
 import { LAST, ruleFor, SUM, type Rule } from "./rules.js";
 import { checkOp, compileShapes, parentsOf, type Shape, type ShapeField } from "./shape.js";
-import { lacks, remembers } from "./track.js";
+import { converts, isTracked, lacks, remembers } from "./track.js";
 import { put, zero } from "./values.js";
 
 /** A catalog, compiled for reading and writing. */
@@ -361,6 +361,27 @@ export class Translator {
     });
   }
 
+  /**
+   * Reports whether a write is a restatement: one that a server has added to the move of an item, in
+   * the slot of the version that wrote the item's values, so that an amendment can repair them.
+   */
+  restates({ version, slot }: Cell): boolean {
+    const node = this.nodes.get(slot);
+    const shape = node && converts(node, Infinity) && this.shape(version, node.def.table);
+    return !!shape && !shape.siblings.some(({ bySlot }) => bySlot.has(slot));
+  }
+
+  /**
+   * Reports whether an overwrite says nothing but what one with the restatement's own edit does. The
+   * loser of a doubt has no such other conflict. Nor may the loser of a share.
+   */
+  private isWithRestatement({ lost, won }: Conflict): boolean {
+    if (this.restates(won)) return true;
+    if (!this.restates(lost) || isTracked(won) || isRebased(won)) return false;
+    const { def, origin } = this.nodes.get(lost.slot)!;
+    return !!def.type.keyed || !this.ruled.has(origin);
+  }
+
   /** Names a cell as its writer did. */
   write({ position, version, subject, author, time, slot, value }: Cell): Write {
     const table = this.nodes.get(slot)?.def.table ?? 0;
@@ -387,6 +408,7 @@ export class Translator {
     const shape = this.showing(version, table, id, cells, (work[0]?.sets[0] ?? won).slot);
     if (!shape || c.kind === DELETION || merged(this.nodes, c)) return undefined;
     const overwrite = c.kind === OVERWRITE;
+    if (overwrite && this.isWithRestatement(c)) return undefined;
     const own = work.flatMap((op) => (op.table === table && op.id === id ? op.sets : []));
     const contested = shape.fields.filter(({ slot }) => {
       if (overwrite) return this.marks(lost.slot, slot) && this.marks(won.slot, slot);

@@ -1,0 +1,11 @@
+# An amendment did not repair the untouched items of an array that has no key
+
+**How it showed.** A version converted millimetres with a wrong divisor, and then extracted the array with no key. A new app changed one part. After the amendment the other part read 2,000 mm, for 200. A test of [moved items](amend-misses-a-moved-item.md) found it.
+
+**Cause.** Such an item's id is a hash of its content, so the amendment changed it. The tracked cell's base no longer had the ids of the present array, and the fold took the cell whole.
+
+**Fix.** When a tracked cell is rebased, an item whose id is derived takes the id that the author saw in its place, provided that no item has that id now.
+
+**Test.** "a conversion of items is amended, and their ids come from their content" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
+
+**Cost.** None. A cell that has raced is not rebased, and [has the same trouble](amend-doubles-item-without-a-key.md).
