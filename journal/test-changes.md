@@ -361,3 +361,8 @@ Nobody else has checked these changes yet.
 ## The change for restatements
 
 The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before. Nobody else has checked this yet.
+
+## The stand-in for a browser's quota
+
+Nobody else has checked this yet. In `js/client/test/support/quota.ts`, a row that has been discarded is now missing at the next launch, as it is in a browser. Before, only its room was freed.
+No test's expectation has changed. See [the bug](bugs/download-rewrites-a-full-queue.md) that needed it.

@@ -106,7 +106,9 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
           if (device) sealed.unshift(NOTICE, await seal(device, DEVICE_COPY));
           return inner.commit(expected, sealed, erases);
         },
-        discard: async (rows) => inner.discard?.(await mapPaced(rows, (row) => seal(row))),
+        discard:
+          inner.discard &&
+          (async (rows) => inner.discard!(await mapPaced(rows, (row) => seal(row)))),
         close: () => inner.close(),
         lost: inner.lost,
         onRebuilt: (listener) => inner.onRebuilt?.(listener),

@@ -208,8 +208,11 @@ export const ARRIVALS: Bucket<Arrival> = "arrivals";
 
 /** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */
 export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";
-/** The spaces whose stored records are damaged, until they have been downloaded again. */
-export const DAMAGED: Bucket<object> = "damaged";
+/**
+ * The spaces whose stored records are damaged, until they have been downloaded again. With `through`, they only
+ * lack some of the device's own edits, until the cursor has got there.
+ */
+export const DAMAGED: Bucket<{ through?: number }> = "damaged";
 /** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
 export const FORMER: Bucket<Record<number, string>> = "former";
 /** By collection, the fields that the queries of the last launch used. */

@@ -120,6 +120,15 @@ export class Store {
       .catch(() => {});
   }
 
+  get canDiscard(): boolean {
+    return !!this.storage.discard;
+  }
+
+  /** Deletes rows from the storage, even over its quota, and leaves them in the mirror. */
+  discard(rows: readonly RowWrite[]): Promise<void> {
+    return this.inTurn(() => guard(() => this.storage.discard!(rows)));
+  }
+
   /** Stores a part of a file, which must leave the reserve alone too. */
   putPart(key: string, part: Uint8Array): Promise<void> {
     const { files } = this.storage;

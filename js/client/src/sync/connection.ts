@@ -254,6 +254,8 @@ export class Connection {
       await makeRoom(this.store, true);
     } else if (tried > 1) {
       this.batchLimit = tried >> 1;
+    } else if (session.mayDiscard && this.store.canDiscard && inbox[0].kind !== "verdicts") {
+      await this.store.discard(session.discard());
     } else if (session.economize(inbox[0])) {
       await this.store.shed(shedApplied);
     } else {

@@ -25,6 +25,7 @@ import { Download } from "./progress.js";
 import { Pushes } from "./push.js";
 import type { Route } from "./route.js";
 import { Session, type Carried } from "./session.js";
+import { Shortage } from "./shortage.js";
 
 /** How long a token callback may take before it is asked again. */
 const TOKEN_TIMEOUT_MS = 30_000;
@@ -247,6 +248,7 @@ export class Link {
           inbox: new Inbox(),
           download: new Download(),
           goals: new Goals(),
+          shortage: new Shortage(store.rows),
         };
       }
       const session = new Session(store.rows, lenses, this.carried);

@@ -326,6 +326,9 @@ function continues(run: Run | undefined, edit: QueuedEdit): boolean {
   );
 }
 
+export const rejectionOf = (rejections: Outcome["rejections"], seq: number) =>
+  rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);
+
 export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): void {
   if (outcome.status === GAP) checkGap(tx, run.space, run.launch, outcome.next);
   if (outcome.status !== DECIDED) return;
@@ -333,8 +336,7 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     const edit = tx.get(QUEUE, key);
     // The feed, or another process, may have dealt with it since it was sent.
     if (!edit || edit.through !== undefined) continue;
-    const seq = run.seq + i;
-    const rejection = outcome.rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);
+    const rejection = rejectionOf(outcome.rejections, run.seq + i);
     if (edit.resent && rejection?.code === "overtaken") renumber(tx, key);
     else if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
     else if (rejection) reject(tx, key, rejection);

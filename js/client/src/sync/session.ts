@@ -8,6 +8,7 @@
 
 import { LEVEL } from "../expr/index.js";
 import type { Entry } from "../lens/index.js";
+import type { RowWrite } from "../storage/storage.js";
 import { keepApplied, shedApplied } from "../store/applied.js";
 import { erase, erasureQuestions, noteErased } from "../store/erase.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
@@ -35,6 +36,7 @@ import type { Inbox } from "./inbox.js";
 import { applyChanges, changesAt, applyStep, type Speaker } from "./intake.js";
 import type { Download } from "./progress.js";
 import { applyOutcome, type Pushes } from "./push.js";
+import type { Shortage } from "./shortage.js";
 import { Visits } from "./visits.js";
 
 /** What one tab asks of the connection. */
@@ -64,6 +66,7 @@ export interface Carried {
   inbox: Inbox;
   download: Download;
   goals: Goals;
+  shortage: Shortage;
 }
 
 interface Feed {
@@ -75,6 +78,8 @@ interface Feed {
 
 export class Session {
   welcomed = false;
+  /** The last connection was starved, so this one may delete applied edits ahead of their feeds, once. */
+  mayDiscard: boolean;
 
   private readonly speaker: Speaker;
   private readonly restores: number;
@@ -104,7 +109,7 @@ export class Session {
   private blocked = false;
   private toldCursors = false;
   /** The storage is too full to keep applied edits in case of a restore. */
-  private frugal = false;
+  private frugal: boolean;
   /** It is too full for the feeds as well, so the connection only sends the queue. */
   private starved = false;
 
@@ -117,6 +122,8 @@ export class Session {
     this.speaker = { user, subject: user };
     this.restores = device(rows).restores;
     this.visits = new Visits(rows, user);
+    // In a browser, a large commit that is refused leaves garbage. So it does not try those again.
+    this.frugal = this.mayDiscard = carried.shortage.reconnect();
   }
 
   hello(token: string, home: string): Hello {
@@ -273,11 +280,18 @@ export class Session {
         this.recordFrame(tx, frame);
       }
     }
+    if (!this.starved) this.carried.shortage.record(tx);
     dropApplied(tx);
     if (this.frugal) shedApplied(tx);
     else keepApplied(tx);
     erase(tx, () => this.lenses().server.deletions.orders);
     return taken;
+  }
+
+  /** Returns the applied edits to delete, since a frame does not fit beside them. */
+  discard(): RowWrite[] {
+    this.mayDiscard = false;
+    return this.carried.shortage.discard((space) => this.feeds.has(space));
   }
 
   /** Gives up something more, since a frame does not fit by itself. Returns false if there is nothing left. */
@@ -287,7 +301,7 @@ export class Session {
     this.syncs.clear();
     this.forgetBarriers();
     this.passed = undefined;
-    return (this.starved = true);
+    return (this.starved = this.carried.shortage.starved = true);
   }
 
   /**
@@ -297,7 +311,9 @@ export class Session {
   passOver(frame: ServerFrame): boolean {
     if (frame.kind !== "verdicts" || frame.outcomes.some(({ status }) => status === GAP))
       return false;
-    this.carried.pushes.passOver(frame.outcomes);
+    const { pushes, shortage } = this.carried;
+    shortage.passOver(pushes.runs(0)!, frame.outcomes);
+    pushes.passOver(frame.outcomes);
     return true;
   }
 
@@ -334,6 +350,7 @@ export class Session {
       case "synced":
         for (const [name] of this.passedEarly(frame)) this.early.delete(name);
         if (frame.early) return;
+        if (!this.starved && this.rows.all(QUEUE).size === 0) this.frugal = this.mayDiscard = false;
         if (this.moves && this.moves.id <= frame.id) this.moves = undefined;
         this.notePassed(this.syncs.get(frame.id));
         for (const id of this.syncs.keys()) if (id <= frame.id) this.syncs.delete(id);

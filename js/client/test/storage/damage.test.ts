@@ -345,6 +345,61 @@ test("edits reach the server even if the storage can record nothing at all", asy
   await arrived();
 });
 
+describe("edits that the server has applied, and whose verdicts have found no room,", () => {
+  /** The record ends far smaller than its log, so the next connection gets a download. */
+  async function sent(length: number) {
+    const [space, storage] = [`north:${randomBytes(4).toString("hex")}`, quota(Infinity)];
+    const options = { url: cluster.url, spaces: [space], storage };
+    const { db, inspections } = await launch(1, options);
+    await inspections.create({ id: "a", title: "Valve" });
+    await db.synced();
+    db.disconnect();
+    const notes = Array.from({ length: 600 }, () => randomBytes(500).toString("hex"));
+    notes.push(randomBytes(length / 2).toString("hex"));
+    for (const each of notes) await inspections.update("a", { notes: each });
+    storage.limit = 0;
+    db.connect();
+    const arrived = async () =>
+      expect(await cluster.records(space, 1)).toMatchObject([{ notes: notes.at(-1) }]);
+    await vi.waitFor(arrived, { timeout: 100_000, interval: 100 });
+    await db.close();
+    return { storage, options, last: notes.at(-1) };
+  }
+
+  test.each([
+    ["has no room to write them again", 20_000, false],
+    ["is over its quota", -500_000, true],
+  ])("leave a storage that %s", async (_, room, canDiscard) => {
+    const { storage, options, last } = await sent(1000);
+    storage.limit = storage.used + room;
+    const open = async () => ({
+      ...(await storage.open()),
+      ...(!canDiscard && { discard: undefined }),
+    });
+    const { db, inspections } = await launch(1, { ...options, storage: { open } });
+    await db.synced();
+    expect([db.pending, db.rejected, inspections.get("a").notes]).toEqual([[], [], last]);
+    const { verdict } = await inspections.update("a", { notes: "Fits" });
+    expect([await verdict, db.details.storage]).toEqual([{ status: "applied" }, undefined]);
+  });
+
+  test("stay on show if their download never fits, and the next launch says what it lacks", async () => {
+    const { storage, options, last } = await sent(100_000);
+    storage.limit = 50_000;
+    const first = await launch(1, options);
+    const saved = async () => (await (await storage.open()).load()).rows.map(([bucket]) => bucket);
+    await vi.waitFor(async () => expect(await saved()).toContain("damaged"), 100_000);
+    expect(first.inspections.get("a").notes).toBe(last);
+    await first.db.close();
+    storage.limit = Infinity;
+    const { db, inspections } = await launch(1, { ...options, connect: false });
+    expect(db.details.storage?.message).toMatch("may be missing or old");
+    db.connect();
+    await db.synced();
+    expect([inspections.get("a").notes, db.details.storage]).toEqual([last, undefined]);
+  });
+});
+
 test("an upgraded app opens a storage that has no room, and sends its edits", async () => {
   const storage = quota(Infinity);
   const { space, options } = await fill(storage);

@@ -11,6 +11,7 @@ const sizeOf = (value?: RowValue) =>
  */
 export function quota(limit: number) {
   const [rows, parts, sizes] = [memory(), new Map<string, Uint8Array>(), new Map<string, number>()];
+  const discarded = new Set<string>();
   const admit = (bytes: number) => {
     if (storage.used + bytes > storage.limit) throw new DOMException("", "QuotaExceededError");
   };
@@ -26,15 +27,24 @@ export function quota(limit: number) {
       const inner = await rows.open();
       return {
         ...inner,
+        async load() {
+          const { revision, rows } = await inner.load();
+          return { revision, rows: rows.filter(([b, key]) => !discarded.has(`${b} ${key}`)) };
+        },
         async commit(expected, writes) {
           admit(writes.reduce((sum, [, , value]) => sum + sizeOf(value), 1));
           const found = await inner.commit(expected, writes);
-          for (const [bucket, key, value] of found === expected ? writes : [])
+          for (const [bucket, key, value] of found === expected ? writes : []) {
             sizes.set(`${bucket} ${key}`, sizeOf(value));
+            discarded.delete(`${bucket} ${key}`);
+          }
           return found;
         },
         async discard(doomed) {
-          for (const [bucket, key] of doomed) sizes.delete(`${bucket} ${key}`);
+          for (const [bucket, key] of doomed) {
+            sizes.delete(`${bucket} ${key}`);
+            discarded.add(`${bucket} ${key}`);
+          }
         },
         files: {
           get: async (key) => parts.get(key),
