@@ -68,7 +68,7 @@ export class Shortage {
       else if ((tx.get(DAMAGED, space) ?? { through: 0 }).through! < through)
         tx.put(DAMAGED, space, { through });
     }
-    for (const [space, { through = Infinity }] of [...tx.all(DAMAGED)])
+    for (const [space, { through = Infinity }] of tx.all(DAMAGED))
       if (cursorOf(tx, space) >= through) tx.delete(DAMAGED, space);
   }
 
