@@ -34,8 +34,8 @@ import (
 //     If it cannot have applied the entry, it abstains, and doubts the entry from then on.
 //
 // Suppose that an entry is refused, and take a replica that has yet to apply it. If that is a decider, it has barred the entry.
-// It can have forgotten that only at a start. Whoever relied on its word had barred the entry before asking, and all the deciders
-// did so before any went on, so the fence finds the entry in a good report. If it is no decider, it gets as far as the entry in one of two
+// It can have forgotten that only at a start. Whoever relied on its word had heard before asking that all the deciders
+// had barred the entry, so the fence finds the entry in a good report. If it is no decider, it gets as far as the entry in one of two
 // ways. Its leader has applied the entry, and says in the same pulse that it is barred. Or it is promoted, by a leader that had
 // barred the entry by then, or that was itself promoted in this way. In each case the entry is doubted.
 //

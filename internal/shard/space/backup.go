@@ -87,6 +87,7 @@ func (b *backup) write(m moment) (done bool, _ error) {
 	for group := key(nil); len(next) > 0 && m.err == nil; {
 		space := slices.MinFunc(slices.Collect(maps.Values(next)), func(a, b key) int { return bytes.Compare(a, b) })
 		if !bytes.HasPrefix(space, group) && m.hasOutlasted(1) {
+			b.from = group.end() // the group may have more spaces by then
 			return false, nil
 		}
 		group, b.from = space[:hashBytes], space.clone().end()

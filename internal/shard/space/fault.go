@@ -27,6 +27,7 @@ import (
 //
 //  1. A replica waits until all the others have failed too. If it is restarted meanwhile, it tries the command again.
 //  2. It stores that it will never apply the command, and waits until all the others have stored that too.
+//     It then asks them all once more. The first to answer may have lost its disk, and started again, before the last had stored anything.
 //
 // If another replica turns out to have applied the command, this one is damaged after all, and is rebuilt.
 //
@@ -272,6 +273,7 @@ func (m *machine) poll(done func(others []fate, all bool) (bool, error)) error {
 
 // awaitOthers waits until all the other replicas have reached a stage after the same failure.
 func (m *machine) awaitOthers(failed failure, stage entryStage, cause error) error {
+	mustAskAgain := stage == entryBarred
 	return m.poll(func(others []fate, all bool) (bool, error) {
 		for _, other := range others {
 			switch {
@@ -281,6 +283,9 @@ func (m *machine) awaitOthers(failed failure, stage entryStage, cause error) err
 				return true, nil
 			}
 			all = all && other.stage >= stage && other.failure == failed
+		}
+		if all && mustAskAgain {
+			all, mustAskAgain = false, false
 		}
 		return all, nil
 	})

@@ -110,12 +110,12 @@ func TestACommandIsRefusedOnlyIfNoReplicaCanEverApplyIt(t *testing.T) {
 		script []poll
 		want   error
 	}{
-		"all fail":                              {[]poll{{entryFailed, entryAhead}, failed, barred}, nil},
+		"all fail":                              {[]poll{{entryFailed, entryAhead}, failed, barred, barred}, nil},
 		"one has refused it and the other left": {[]poll{failed, {entryRefused, silent}}, nil},
 		"the slowest applies it":                {[]poll{{entryFailed, entryAhead}, {entryFailed, entryAhead}, {entryFailed, entryApplied}}, cluster.ErrCorrupt},
-		"one restarts and applies it":           {[]poll{failed, {entryBarred, entryFailed}, {entryBarred, entryApplied}}, cluster.ErrCorrupt},
-		"one is down":                           {[]poll{{entryBarred, silent}, {entryBarred, silent}}, errStopping},
-		"one has kept less of it":               {[]poll{{entryBarred, failedSooner}, barred}, errStopping},
+		"one restarts and applies it":           {[]poll{failed, {entryBarred, entryFailed}, {entryBarred, entryFailed}, {entryBarred, entryApplied}}, cluster.ErrCorrupt},
+		"one is down":                           {[]poll{{entryBarred, silent}, {entryBarred, silent}, {entryBarred, silent}}, errStopping},
+		"one has kept less of it":               {[]poll{{entryBarred, failedSooner}, barred, barred}, errStopping},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startRig(t, fernhollow()).containing()
@@ -123,6 +123,16 @@ func TestACommandIsRefusedOnlyIfNoReplicaCanEverApplyIt(t *testing.T) {
 				t.Errorf("Apply gives %v, %v", refusal, err)
 			}
 		})
+	}
+}
+
+// This replica asks the first sibling, and is then paused and loses its vote. That sibling is put back to a disk from before its bar.
+// It starts on the word of the second alone, which is slow to store its own bar, and applies the command. Then the second is asked.
+func TestACommandIsNotRefusedOnAWordFromBeforeAllHadBarredIt(t *testing.T) {
+	r := startRig(t, fernhollow()).containing()
+	script := []poll{{entryFailed, entryFailed}, {entryBarred, entryBarred}, {entryApplied, entryBarred}}
+	if refusal, err := r.meet(r.poison(), script...); !errors.Is(err, cluster.ErrCorrupt) {
+		t.Errorf("Apply gives %v, %v", refusal, err)
 	}
 }
 
@@ -135,7 +145,7 @@ func TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused(t *testing.T) {
 	}{
 		"it was waiting for a replica that is down": {[]poll{{entryFailed, silent}}, entryAhead, entryApplied, 3},
 		"it had barred the command":                 {[]poll{failed}, entryBarredBefore, entryRefused, 1},
-		"it had refused the command":                {[]poll{failed, barred}, entryRefused, entryRefused, 1},
+		"it had refused the command":                {[]poll{failed, barred, barred}, entryRefused, entryRefused, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startRig(t, fernhollow()).containing()
@@ -145,7 +155,7 @@ func TestAFixedReleaseDoesNotApplyWhatMayHaveBeenRefused(t *testing.T) {
 				t.Errorf("after the restart it says %d", r.stageOf(entry))
 			}
 			if r.applied < entry {
-				must.Get(r.meet(command, barred))
+				must.Get(r.meet(command, barred, barred))
 			}
 			r.check(r.Restore(r.transferred()))
 			if r.stageOf(entry) != c.after || r.head() != c.head {
@@ -165,7 +175,7 @@ func TestACommandThatMayHaveBeenAcknowledgedIsNotRefusedOnReplay(t *testing.T) {
 	}{
 		"the others fail too":                  {[]poll{failed, failed, failed}, errStopping},
 		"another has applied it":               {[]poll{{entryFailed, entryApplied}}, cluster.ErrCorrupt},
-		"another has barred it on an old word": {[]poll{{entryBarred, entryFailed}, barred, barred}, errStopping},
+		"another has barred it on an old word": {[]poll{{entryBarred, entryFailed}, barred, barred, barred}, errStopping},
 		"another has refused it":               {[]poll{{entryRefused, silent}, {entryRefused, silent}, {entryRefused, silent}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -247,12 +257,12 @@ func TestAReplicaThatMayHaveAppliedACommandDoesNotStandByABarOnItsDisk(t *testin
 	mayHave := true
 	r.config.MayHaveApplied = func(uint32, uint64) bool { return mayHave }
 	r.crash()
-	if _, err := r.meet(command, barred, barred); !errors.Is(err, errStopping) || r.stageOf(entry) >= entryFailed {
+	if _, err := r.meet(command, barred, barred, barred); !errors.Is(err, errStopping) || r.stageOf(entry) >= entryFailed {
 		t.Fatalf("Apply gives %v, and the replica says %d", err, r.stageOf(entry))
 	}
 	mayHave = false // on an operator's word
 	r.crash()
-	if refusal, err := r.meet(command, barred); refusal != Faulted {
+	if refusal, err := r.meet(command, barred, barred); refusal != Faulted {
 		t.Errorf("Apply gives %v, %v", refusal, err)
 	}
 }

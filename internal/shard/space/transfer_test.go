@@ -444,6 +444,34 @@ func TestASlowBackupTakesAllTheSpacesOfAGroupFromOneMoment(t *testing.T) {
 	}
 }
 
+// A space that is made in a group which has been sent would be of a later moment than the group's others.
+func TestASlowBackupTakesNoLaterSpaceOfAGroupThatItHasSent(t *testing.T) {
+	y, spaces := startRigWithSpaces(t, "region-%d:a")
+	var backup bytes.Buffer
+	moved := false
+	y.check(y.store.Backup(y.shard, 0, slowLink{&backup, func() {
+		for i := 0; i < len(spaces) && !moved; i++ {
+			for _, name := range []string{spaces[i], spaces[i] + "z"} {
+				y.gets("", office, name, y.edit(name, create("later")))
+			}
+		}
+		moved = true
+		y.outlast(16 * time.Minute)
+	}}))
+	cut := NewCut()
+	y.check(ReadBackup(&backup, func(item Item) error {
+		cut.Add(item)
+		return nil
+	}))
+	for _, name := range spaces {
+		var head uint64
+		y.view(name, func(v *View) { head = v.head })
+		if hasFirst, hasSecond := cut.Heads[name] == head, cut.Heads[name+"z"] > 0; hasFirst != hasSecond {
+			t.Errorf("in the group of %s, the logs end at %d and %d", name, cut.Heads[name], cut.Heads[name+"z"])
+		}
+	}
+}
+
 // The shard goes through the stages of a split while it is sent, and the last deletes spaces that have been sent already.
 func TestACopyThatGoesOnAfterASplitLacksTheSpacesThatHaveLeft(t *testing.T) {
 	y, spaces := startSpacesRig(t)
