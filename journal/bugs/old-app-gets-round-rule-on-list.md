@@ -9,3 +9,5 @@
 **Test.** Two stories in `spec/vectors/rules.yaml`, for Go and for the SDK: "an item that an old app takes out of a list is deleted", and "an item that an old app makes before its parent".
 
 **Cost.** An op on a list that has rules looks up its parent's status. Some edits that were allowed are now refused.
+
+**Review.** Both stories fail without the fix, in Go and in the SDK. I tried rules that read `parent`, and lists inside lists, with the child made before or after its parent. That found two bugs, now fixed: [a rightful removal was refused](item-leaves-list-under-no-parent.md), and [an inner list still got round a rule](nested-orphan-gets-round-rule.md).

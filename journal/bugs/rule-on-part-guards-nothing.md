@@ -9,3 +9,5 @@
 **Test.** "a part is created when it is filled in, and deleted when it is cleared" in `spec/vectors/rules.yaml`, for Go and for the SDK.
 
 **Cost.** The rules keep all the fields of such a part in their excerpt.
+
+**Review.** The story fails without the fix. I tried a part with a required field, a sum and an array, after a rename, cleared by each of three versions and in two ops, and filled in again after a delete. All were judged rightly, and that is now a story. A rule that is also on `update` takes the first filling for an update, which the guide now says.

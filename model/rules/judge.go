@@ -160,6 +160,9 @@ func (j *Judge) judgeRelink(c change) {
 		return
 	}
 	c.before.live, c.after.live = j.current(c.table.parent, c.before.parent).live, j.current(c.table.parent, c.after.parent).live
+	if c.before.live {
+		c.after.parent = c.before.parent // a delete has only the one parent
+	}
 	if c.before.live != c.after.live {
 		j.judge(&c)
 	}
@@ -177,7 +180,7 @@ func (j *Judge) judgeParents(c *change) {
 			outer.before.live = !parent.created // the first items of a record are part of its creation
 			j.judge(&outer)
 			j.judgeParents(&outer)
-		} else if id != "" && id == c.after.parent && c.after.live && c.list == 0 {
+		} else if id != "" && id == c.after.parent && c.after.live {
 			j.orphans = append(j.orphans, orphan{c.table, id})
 		}
 	}

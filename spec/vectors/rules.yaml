@@ -174,3 +174,56 @@
     - [tom, 7, [{op: delete, collection: bills}], refused keep]
     - [tom, 6, [{op: update, set: {cost: null}}], refused keep]
     - [sue, 7, [{op: delete, collection: bills}], allowed]
+
+- about: an item that leaves its list for none is judged with the parent that it leaves
+  further:
+    - "{version: 6, steps: [{create: readings, fields: {of: string}}]}"
+    - "{version: 7, steps: [{embed: readings, into: inspections, parent: of}]}"
+  rules: |
+    version: 7
+    rules:
+      - {name: own, collection: inspections.readings, on: [create, delete], allow: parent.title == auth.sub}
+  edits:
+    - [tom, 6, [{op: create, set: {title: tom}}, {op: create, collection: readings, id: r, set: {of: i}}], allowed]
+    - [bob, 6, [{op: update, collection: readings, id: r, set: {of: null}}], refused own]
+    - [tom, 6, [{op: update, collection: readings, id: r, set: {of: null}}], allowed]
+    - [bob, 6, [{op: update, collection: readings, id: r, set: {of: i}}], refused own]
+    - [tom, 6, [{op: update, collection: readings, id: r, set: {of: i}}], allowed]
+
+- about: a part with a required field, a sum and an array is blank under any of its names
+  further:
+    - "{version: 6, steps: [{create: jobs, fields: {name: string, cost: {type: int, required: true}, tags: {type: array, of: string}, n: {type: int, default: 0, merge: sum}}}]}"
+    - "{version: 7, steps: [{extract: jobs, fields: [cost, tags, n], into: bills, parent: of}]}"
+    - "{version: 8, steps: [{rename: bills.cost, to: price}]}"
+  rules: |
+    version: 8
+    rules:
+      - {name: keep, collection: bills, on: delete, allow: auth.role == "supervisor"}
+      - {name: add, collection: bills, on: create, allow: has(auth.role)}
+  edits:
+    - [bob, 7, [{op: create, collection: jobs, set: {name: t}}], allowed]
+    - [bob, 6, [{op: create, collection: jobs, id: z, set: {name: t, cost: 4}}], refused add]
+    - [bob, 7, [{op: create, collection: bills, set: {cost: 90}}], refused add]
+    - [tom, 7, [{op: create, collection: bills, set: {cost: 90, n: 3, tags: [a]}}], allowed]
+    - [tom, 8, [{op: delete, collection: bills}], refused keep]
+    - [tom, 6, [{op: update, collection: jobs, set: {cost: 0, n: 0, tags: null}}], refused keep]
+    - [tom, 6, [{op: update, collection: jobs, set: {cost: 0}}, {op: update, collection: jobs, set: {n: 0, tags: null}}], refused keep]
+    - [tom, 6, [{op: update, collection: jobs, set: {name: u}}], allowed]
+    - [sue, 8, [{op: delete, collection: bills}], allowed]
+    - [bob, 7, [{op: create, collection: bills, set: {cost: 90}}], refused add]
+
+- about: an item of an item whose parent does not exist yet is a change to that parent
+  further:
+    - "{version: 6, steps: [{create: readings, fields: {of: string}}, {create: marks, fields: {of: string, n: int}}]}"
+    - "{version: 7, steps: [{embed: marks, into: readings, parent: of}, {embed: readings, into: inspections, parent: of}]}"
+  rules: |
+    version: 7
+    rules:
+      - {name: list, collection: inspections, fields: readings, allow: has(auth.role)}
+  edits:
+    - [tom, 6, [{op: create, set: {title: tom}}], allowed]
+    - [bob, 6, [{op: create, collection: marks, id: m, set: {of: r}}, {op: create, collection: readings, id: r, set: {of: i}}], refused list]
+    - [tom, 6, [{op: create, collection: readings, id: r, set: {of: i}}, {op: create, collection: marks, id: m, set: {of: r}}], allowed]
+    - [bob, 6, [{op: update, collection: marks, id: m, set: {of: null}}], refused list]
+    - [tom, 6, [{op: create, collection: readings, id: q, set: {of: later}}], allowed]
+    - [bob, 6, [{op: create, collection: marks, id: n, set: {of: q}}], refused list]

@@ -115,8 +115,8 @@ export class Judge {
     const shape = this.shape(table);
     if (!shape?.list || !before.live || !after.live) return;
     const [was, is = was] = this.parents(change, shape).map(({ live }) => live);
-    if (was !== is)
-      this.judge({ ...change, before: { ...before, live: was }, after: { ...after, live: is } });
+    const left = { ...(is ? after : before), live: is }; // a delete has only the one parent
+    if (was !== is) this.judge({ ...change, before: { ...before, live: was }, after: left });
   }
 
   /** Judges a change to an item as an update of the record whose list it is in, or leaves. */
@@ -125,7 +125,7 @@ export class Judge {
     for (const parent of shape?.list ? this.parents(change, shape) : []) {
       if (!parent.exists) {
         const holds = change.after.live && parent.id === text(change.after, shape!.link!.slot);
-        if (parent.id && holds && !change.list) this.orphans.push([change.table, parent.id]);
+        if (parent.id && holds) this.orphans.push([change.table, parent.id]);
         continue;
       }
       const after = { ...parent, live: true }; // a deleted one may be restored, with the item
