@@ -10,3 +10,5 @@ no value in the backup. Ana sees that, and adds 1 offline. After the restore the
 **Test.** "an addition counts once if a restore loses the only write that it was made on top of" in `js/client/test/operations.test.ts`, and `TestAfterARestoreAPendingUpdateMakesOnlyItsOwnChange` in `client/queue_test.go`.
 
 **Cost.** Two bytes for each such op, and the bases of its arrays and maps are sent.
+
+**Review.** The tests fail if any one of the three calls is taken out. On a real node I tried sums with and without a default, a text, a set, a list and a sum behind a lens, with three devices on two versions, the lost edit sent again first or last, and two pending edits across a relaunch. Each change counted once. The first test's count of words was wrong, as said above: it split " badly leaks" at each space. The leading space is Ana's own, and the order is the same if the backup had a text. An HTTP writer [still had the bug](http-write-takes-in-lost-addition.md), which is now fixed.

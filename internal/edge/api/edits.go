@@ -120,6 +120,7 @@ func (s *Server) checkVersions(ctx context.Context, space string, in *submission
 
 // forgetLostCursors makes an edit say that its author had seen nothing, if what it had seen was a history
 // that the cluster has since lost. The same positions now hold other edits, which it must not overwrite quietly.
+// Its bases may show that history too, and after a restore so may those of an edit with no cursor.
 func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) error {
 	identity := s.Cluster.Identity()
 	trusted := map[model.Cursor]bool{}
@@ -145,9 +146,10 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 			delete(trusted, cursor)
 		}
 	}
+	restored := identity.Epoch != s.Shards.Translator().Catalog().FirstEpoch()
 	for i := range edits {
 		if !trusted[edits[i].Seen] {
-			edits[i].Seen = model.Cursor{}
+			edits[i].Seen, edits[i].adrift = model.Cursor{}, restored || edits[i].Seen.Position > 0
 		}
 	}
 	return nil

@@ -84,14 +84,18 @@ func (all *earlierEdits) note(id string, seq uint64) {
 	}
 }
 
-// follow notes the ops of an edit, and marks those that are on top of an earlier one.
-func (all *earlierEdits) follow(ops []lens.Op, seq uint64) {
+// follow notes the ops of an edit, and marks those that are on top of an earlier one, or perhaps of a write that has been lost.
+func (all *earlierEdits) follow(ops []lens.Op, seq uint64, adrift bool) {
 	for i := range ops {
 		op := &ops[i]
 		all.note(op.ID, seq)
 		earlier := min(all.first[op.ID], cmp.Or(all.unreadable, seq))
-		if earlier != 0 && earlier < seq && op.Kind == lens.Update && slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" }) {
+		if op.Kind != lens.Update || !slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" }) {
+			continue
+		} else if earlier != 0 && earlier < seq {
 			op.Follows = lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
+		} else if adrift {
+			*op = lens.AfterRestore(ops[i : i+1])[0]
 		}
 	}
 }
@@ -108,6 +112,8 @@ type unreadEdit struct {
 	examined, needsRecords bool
 	// private says that it was resolved against records in a space that its writer may not read.
 	private bool
+	// adrift says that its bases may show writes which the cluster has lost.
+	adrift bool
 }
 
 func (e *unreadEdit) tooLarge() bool { return len(e.Ops) > maxOpsBytes || e.weight > maxOpsWeight }
@@ -186,7 +192,7 @@ func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
 	}
 	edit, err := e.resolve(t, named)
 	err = cmp.Or(earlier.checkTaken(e, named), err)
-	if earlier.follow(edit.Ops, e.Seq); err != nil {
+	if earlier.follow(edit.Ops, e.Seq, e.adrift); err != nil {
 		for _, op := range named {
 			earlier.note(op.ID, e.Seq)
 		}

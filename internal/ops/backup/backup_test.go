@@ -295,6 +295,31 @@ func TestDamageIsFoundBeforeAnythingIsSent(t *testing.T) {
 	}
 }
 
+// Bo has read a sum of 5, and adds 1. The backup has no value for it, and whoever added the 5 sends that again.
+func TestAnHTTPWriteOnTopOfALostOneMakesOnlyItsOwnChange(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	source := "{version: 1, steps: [{create: inspections, fields: {used: {type: int, default: 0, merge: sum}}}]}"
+	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
+	old, restored := start(t, local.Config{Shards: 1, Migrations: dir}), start(t, local.Config{Shards: 1})
+	old.write(crew, "ana", edit(1, "create", "a", nil), edit(2, "create", "b", nil))
+	must.Do(t, old.backUp().Restore(restored.ctx, restored.Client, quiet))
+	add := func(seq int, id string, from, to int, seen model.Cursor) model.Edit {
+		e := edit(seq, "update", id, fields{"used": to})
+		e.Ops[0].Base, e.Seen = fields{"used": from}, seen
+		return e
+	}
+	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx)).Epoch}
+	for i, seen := range []model.Cursor{lost, {}} {
+		id := []string{"a", "b"}[i]
+		restored.write(crew, "bo", add(i+1, id, 5, 6, seen))
+		restored.write(crew, "ana", add(i+3, id, 0, 5, model.Cursor{}))
+		if got := must.Get(admin.Get[fields](restored.ctx, restored.Client, "/v1/spaces/"+crew+"/records/inspections/"+id+"?version=1")); got["used"] != 6.0 {
+			t.Errorf("with the cursor %q the sum is %v, want 6", seen, got["used"])
+		}
+	}
+}
+
 func TestABarePositionIsNotTrustedAfterARestore(t *testing.T) {
 	t.Parallel()
 	old, restored := start(t, local.Config{Shards: 1, Migrations: migrations}), start(t, local.Config{Shards: 1})
