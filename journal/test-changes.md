@@ -322,7 +322,7 @@ Nobody else has checked these yet. They come with [a corrected key](bugs/correct
 
 ## Four tests that failed on an overloaded machine
 
-Each failed once, with a load of about 140 on 32 cores, because it took for granted who wins a race. Their causes were found by reading. Nobody else has checked these changes yet.
+Each failed once, with a load of about 140 on 32 cores, because it took for granted who wins a race. Their causes were found by reading.
 
 | Test | What it took for granted | Change |
 |---|---|---|
@@ -330,6 +330,13 @@ Each failed once, with a load of about 140 on 32 cores, because it took for gran
 | `TestAnErasedRecordLeavesNoValueInAnyFileOfAnyNode` | That the request reaches the record's earlier space before the leader does, which carries on with any open erasure. The answer lists only the spaces in which the request itself found something | It allows either list, and still searches every file at once. Each journey in `internal/shard/routing/erase_test.go` now checks the list exactly |
 | `TestAnErasureThatNamesASkippedSpaceWaitsForTheEdit` | That the leader's carrier does not deliver the edit in the moment for which the test lets moves go on | The erasure may begin without waiting only if the photo has arrived |
 | `TestLargeRecordsOfSeveralSpacesReachANewDevice` | That a node is never silent for three seconds, after which a device connects again | The device waits as long as the test does. It must still need only one connection |
+
+A second reader accepts all four, as follows.
+
+- `TestOnlyCopyIsNeverDiscarded` asserts what it did, and only its setup has changed. The reader did not reproduce the first failure, so its cause is still only reasoned.
+- The test of an erased record expects less of the answer, which is right, since the API promises only the spaces in which the request found something. With the earlier space left out of the answer on purpose, the journeys fail. With that space not erased at all, this test times out.
+- With the wait for the edit taken out, the test of a skipped space failed five times in five. It passed 20 times with it.
+- The test of large records still counts connections, so it would see a node that drops one. It no longer shows that a node is never silent for three seconds while it prepares such a download, but nothing promises that.
 ## The changes for parts that hold a separator
 Nobody but their author has checked these yet. They go with [this fix](bugs/whole-write-recuts-parts.md).
 | The vector "an overwritten part lives on in its neighbour" has other values | It relied on the wrong cut. It keeps the same four cells, and its old start is now a story of its own |
