@@ -36,6 +36,7 @@ func Items(base, theirs, ours any) (merged any, clashed, ok bool) {
 		}
 	}
 	clashed = findReturned(&ids, sides)
+	clashed = findBrought(ids[2], sides) || clashed
 	// An item that they removed and we changed comes back, as if we had added it.
 	ids[0] = slices.DeleteFunc(ids[0], func(id any) bool {
 		revived := t[id] == nil && o[id] != nil && differ(o[id], b[id])
@@ -105,6 +106,29 @@ func findReturned(ids *[3][]any, sides [3]map[any]map[string]any) (doubt bool) {
 		}
 	}
 	return slices.ContainsFunc(expr.Align(guessed, removed, ""), func(at int) bool { return at >= 0 })
+}
+
+// findBrought looks for the items that we add, and that they have under an id made from a key. That happens when an addition
+// is made again, after an older app's change to the item has brought it along. The item takes their id, and findBrought reports
+// whether it so loses one that somebody chose.
+func findBrought(ours []any, sides [3]map[any]map[string]any) (doubt bool) {
+	b, t, o := sides[0], sides[1], sides[2]
+	for i, id := range ours {
+		if b[id] != nil || t[id] != nil {
+			continue
+		}
+		item := o[id]
+		for _, name := range slices.Sorted(maps.Keys(item)) {
+			if name == "id" || item[name] == nil {
+				continue
+			} else if other := expr.KeyID(item[name]); b[other] == nil && o[other] == nil && reflect.DeepEqual(t[other][name], item[name]) {
+				ours[i], o[other], doubt = other, either(item, map[string]any{"id": other}), doubt || !expr.IsGuessed(id.(string))
+				delete(o, id)
+				break
+			}
+		}
+	}
+	return doubt
 }
 
 // byID fails unless each item has an id of its own.

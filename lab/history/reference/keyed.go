@@ -66,6 +66,7 @@ func mergeKeyed(base, theirs, ours any) (merged any, clashed, ok bool) {
 	}
 	separateTwins(b, t, o)
 	clashed = followReturns(b, t, o)
+	clashed = followBrought(b, t, o) || clashed
 	var old []any // the ids of the base, less those that come back because we changed them
 	for _, was := range b {
 		their, our := t.find(was["id"]), o.find(was["id"])
@@ -143,6 +144,22 @@ func followReturns(b, t, o keyed) (doubt bool) {
 		}
 	}
 	return slices.ContainsFunc(expr.Align(guessed, removed, ""), func(at int) bool { return at >= 0 })
+}
+
+// followBrought renames the items that only we have, and that they have under an id made from a key. It reports whether
+// one of them had an id that is no guess.
+func followBrought(b, t, o keyed) (doubt bool) {
+	for _, our := range o {
+		id, names := our["id"].(string), namesIn(our)
+		key := slices.IndexFunc(names, func(name string) bool {
+			other := expr.KeyID(our[name])
+			return name != "id" && our[name] != nil && slices.Concat(b, o).find(other) == nil && reflect.DeepEqual(t.find(other)[name], our[name])
+		})
+		if key >= 0 && slices.Concat(b, t).find(id) == nil {
+			our["id"], doubt = expr.KeyID(our[names[key]]), doubt || !strings.HasPrefix(id, "~_")
+		}
+	}
+	return doubt
 }
 
 // mergeLike merges arrays of objects that have no ids. Each has those in the same places of a keyed array.

@@ -692,3 +692,40 @@ vectors:
     - v1 keeps: [v2 parts]
     - v2 updates: {parts: [{name: seal, qty: 1}]}
     - v1 reads: {parts: [{name: seal, qty: "1"}]}
+---
+about: an addition comes after an older app has brought its item along, as when a restore has lost it
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          tools: {type: array, of: {name: string, state: string, fits: string}}
+          photos: {type: array, of: {url: string, caption: string}}
+  - version: 2
+    steps:
+      - {alter: c.tools, type: list, key: name}
+      - {extract: c.photos, into: photos, parent: job, key: url}
+given:
+  - v2 creates: {}
+  - bo goes offline
+  - ana v1 updates: {tools: [{name: drill, state: worn}], photos: [{url: a.jpg, caption: Valve}]}
+vectors:
+  it is one item:
+    - bo v2 updates: {tools: [{name: drill, fits: M6}]}
+    - v1 reads: {tools: [{name: drill, state: worn, fits: M6}]}
+    - conflicts: []
+  a field that both have set is a conflict:
+    - bo v2 updates: {tools: [{name: drill, state: new}]}
+    - v1 reads: {tools: [{name: drill, state: new}]}
+    - conflicts: [v2 tools over v1 tools]
+  so is the loss of an id that its author chose, whose later edits still find it:
+    - bo v2 creates photos/p: {job: r, url: a.jpg}
+    - v1 reads: {photos: [{url: a.jpg, caption: Valve}]}
+    - conflicts: [v2 items over v1 photos]
+    - bo v2 updates photos/p: {caption: Pipe}
+    - v1 reads: {photos: [{url: a.jpg, caption: Pipe}]}
+  an item that merely names it is another:
+    - bo v2 updates: {tools: [{name: bit, fits: drill}]}
+    - v1 reads: {tools: [{name: drill, state: worn}, {name: bit, fits: drill}]}
+    - conflicts: []

@@ -125,15 +125,24 @@ export function mergeItems(...sides: Value[]): Merged | undefined {
   // An item that was removed comes back under another id if an older app that still has it writes it again.
   const isNew = (id: Value) => t.has(id) && !b.has(id) && !o.has(id);
   const [renamed, taken, removed] = [new Map<Value, Value>(), new Set<Value>(), [] as Item[]];
+  const follow = (item: Item, fits = (_their: Item, _key: string) => true) => {
+    for (const name of Object.keys(item).sort(compareText)) {
+      if (name === "id" || item[name] === null) continue;
+      const other = identify([[{ key: item[name] }], "key"])[0].id as string;
+      if (isNew(other) && !taken.has(other) && fits(t.get(other)!, name))
+        return renamed.set(item.id, other) && taken.add(other);
+    }
+  };
   for (const [id, item] of b) {
     if (t.has(id) || (o.has(id) && changes(item, o.get(id)).length === 0)) continue;
-    const keys = Object.keys(item).filter((name) => name !== "id" && item[name] !== null);
-    const other = keys
-      .sort(compareText)
-      .map((name) => identify([[{ key: item[name] }], "key"])[0].id as string)
-      .find((each) => isNew(each) && !taken.has(each));
-    if (other && taken.add(other)) renamed.set(id, other);
-    else if (!o.has(id)) removed.push({ ...item, id: null });
+    if (!follow(item) && !o.has(id)) removed.push({ ...item, id: null });
+  }
+  // Likewise one that we add again, after such an app has brought it along. To lose an id that somebody chose is a clash.
+  let clashed = false;
+  for (const [id, item] of o) {
+    if (b.has(id) || t.has(id)) continue;
+    if (follow(item, (their, key) => equal(at(their, key), item[key])))
+      clashed ||= !(id as string).startsWith(GUESSED);
   }
   for (const side of renamed.size > 0 ? [b, o] : []) {
     const items = [...side];
@@ -145,9 +154,7 @@ export function mergeItems(...sides: Value[]): Merged | undefined {
   }
   // If its new id is only a guess, it may not be the item that we removed.
   const guessed = arrays[1].filter(({ id }) => isNew(id) && (id as string).startsWith(GUESSED));
-  let clashed = align([guessed.map((item) => ({ ...item, id: null })), removed]).some(
-    (i) => i >= 0,
-  );
+  clashed ||= align([guessed.map((item) => ({ ...item, id: null })), removed]).some((i) => i >= 0);
   // An item that they removed and we changed comes back, as if we had added it.
   const old = [...b].filter(([id, item]) => {
     const revived = !t.has(id) && changes(item, o.get(id)).length > 0;
