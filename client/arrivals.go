@@ -12,6 +12,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -92,15 +93,31 @@ func (c *Client) setArrival(key string, a *arrival) {
 	c.saveJSON(key, a)
 }
 
-// withheld ranges over the records that a space holds and does not show.
+// withheld ranges over the records that a space holds and does not show: those of its arrivals, and any made below them since.
 func (s *Space) withheld(yield func(replica.Key) bool) {
+	since := map[replica.Key]uint64{} // when the record was born, or the one above it that arrived
 	for _, a := range s.client.arrivals {
 		for i := 0; i < len(a.Keys) && a.Space == s.name && !a.Left; i++ {
-			if !yield(a.Keys[i]) {
-				return
+			if since[a.Keys[i]] = 0; s.stored(a.Keys[i]) != nil {
+				since[a.Keys[i]] = s.stored(a.Keys[i]).Born
 			}
 		}
 	}
+	for count := 0; count < len(since); {
+		count = len(since)
+		links := map[schema.Slot][]schema.Link{}
+		for _, table := range s.client.version.Tables {
+			links[table.Slot] = append(links[table.Slot], table.Parents()...)
+		}
+		for key, r := range s.replica.All {
+			for _, link := range links[key.Table] {
+				if born, below := since[replica.Key{Table: link.Table, ID: r.Text(link.Slot)}]; below && r.Born > born {
+					since[key] = born
+				}
+			}
+		}
+	}
+	maps.Keys(since)(yield)
 }
 
 // seenBy returns how much of the log the author of some ops has seen, which is nothing of a withheld record.

@@ -178,6 +178,23 @@ func TestAPendingCreateOfAnErasedRecordIsNotShown(t *testing.T) {
 	}
 }
 
+func TestTheRecordsMadeBelowAWithheldOneShowWhenItDoes(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 5), "a:b")
+	s, jobs, photos := c.Space("a:b"), c.version.Table("inspections"), c.version.Table("photos")
+	of := lens.Cell{Set: lens.Set{Slot: photos.Link.Slot, Value: must.Get(value.Encode("i1"))}}
+	s.replica.Put(jobs.Slot, "i1", &lens.Record{Born: lens.MaxOps, Arrived: 2})
+	s.replica.Put(photos.Slot, "p", &lens.Record{Born: 3 * lens.MaxOps, Cells: []lens.Cell{of}})
+	s.replica.Cursor = 3
+	a := &arrival{Space: "a:b", Position: 2, Keys: []wire.Key{{Table: jobs.Slot, ID: "i1"}}}
+	c.setArrival(a.key(), a)
+	if shown, seen := s.List("photos"), s.seenBy([]lens.Op{{Table: photos.Slot, ID: "p"}}); len(shown) != 0 || seen != 2 {
+		t.Errorf("the device shows %v, and a write to the photo has seen position %d", shown, seen)
+	}
+	if c.setArrival(a.key(), nil); len(s.List("photos")) != 1 {
+		t.Error("the photo does not show with its inspection")
+	}
+}
+
 // Its next place may have a slower feed, which would bring an older copy.
 func TestADownloadNotesTheMovedRecordsThatItRemoves(t *testing.T) {
 	c := offline(t, NewMemory(), bundle(t, 1), "a:b", "a:c")

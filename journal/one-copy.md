@@ -40,7 +40,7 @@ It also dropped the edit at its verdict, which can come before the new space's c
 
 A record notes the position at which it arrived, in a byte that it already had. So a download shows which records have moved, and which moved together.
 
-A device withholds the records of one move if another of its spaces has one of them, or had since the last barrier, or if a queued edit from before the move touches one. It then sends a Sync. When the answer comes:
+A device withholds the records of one move if another of its spaces has one of them, or had since the last barrier, or if a queued edit from before the move touches one. It withholds with them any record that is made below them. It then sends a Sync. When the answer comes:
 
 | A queued edit to those records | Is it in the new copy? | The device |
 |---|---|---|

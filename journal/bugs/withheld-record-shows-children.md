@@ -5,8 +5,8 @@ The children had been made in the new space after the move, in edits that also c
 
 **Cause.** A device [withholds the records of the move](../one-copy.md#the-rules), and a later child is not one of them.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** The SDK and the Go client also withhold each record that was made below a withheld one, at any depth. A write to such a record has seen nothing of it, as for the records of the move.
 
-**Test.** `lab/bugs/withheld-record-shows-children.test.js`, which is expected to fail.
+**Test.** "the records that are made below a withheld one show when it does" in `js/client/test/consistency.test.ts`, and `TestTheRecordsMadeBelowAWithheldOneShowWhenItDoes` in `client/queue_test.go`.
 
-**Cost.** None.
+**Cost.** While it withholds a record, the Go client goes through that space's records for each edit, and for the first read after each change.

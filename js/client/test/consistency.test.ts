@@ -249,6 +249,34 @@ test("after a download has removed a record that had moved, an older copy is wit
   expect([jobs.count(), db.space(other).jobs.count()]).toEqual([0, 0]);
 });
 
+test("the records that are made below a withheld one show when it does", async () => {
+  const schema = inline(
+    `{create: jobs, fields: {status: string}},
+    {create: readings, fields: {of: {type: ref, to: jobs, on_delete: cascade}}},
+    {create: marks, fields: {of: {type: ref, to: readings, on_delete: cascade}}}`,
+  );
+  const [server, other] = [scripted(), "south:depot"];
+  const { db, line } = await connected(server, schema, memory());
+  await db.follow(other);
+  const ops = [{ ...job(schema, ARRIVE, "a", "status", ""), sets: [] }];
+  const body = new Writer()
+    .raw(encodeEdit({ seen: 0, time: 0, ops }))
+    .bytes(encodeRecord({ ...decodeRecord(undefined), born: 4096 }))
+    .number(0);
+  const arrival = { ...logged(schema, 1, []), edits: [body.finish()], author: "", via: "east:a" };
+  const { jobs, readings, marks } = db.space(other);
+  const counts = () => [jobs, readings, marks].map((each) => each.count());
+  const child = (name: string, id: string, value: string): Op => {
+    const { slot: table, fields } = schema.versions[0].tables.find((each) => each.name === name)!;
+    return { kind: CREATE, table, id, sets: [{ slot: fields[0].slot, value }] };
+  };
+  const children = logged(schema, 2, [child("readings", "r", "a"), child("marks", "m", "r")]);
+  await line.say(arrival, { ...arrival, space: other }, { ...children, space: other });
+  expect(counts()).toEqual([0, 0, 0]);
+  await line.say({ ...logged(schema, 2, [{ ...ops[0], kind: PURGE }]), author: "", via: other });
+  expect(counts()).toEqual([1, 1, 1]);
+});
+
 test("a log that comes between pages is applied only to the records whose pages have come", async () => {
   const [server, schema] = [scripted(), inline(JOBS)];
   const { jobs, line } = await connected(server, schema, memory());

@@ -10,7 +10,7 @@
 
 import { entry, equal, freeze } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
-import { atCursor, MAX_OPS, NOBODY, text, visible } from "../lens/index.js";
+import { atCursor, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
 import type { Child, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { device } from "../store/layout.js";
@@ -94,6 +94,8 @@ export class SpaceView implements Source {
   private readonly readers = new Readers();
   private nextPosition = FIRST_PENDING_POSITION;
   private behindStore = false;
+  /** The layers that hide records which have moved here. */
+  private readonly withholding = new Set<Layer>();
   /** The user may not read the space, so only their own edits are shown. */
   private hidden = false;
 
@@ -196,15 +198,35 @@ export class SpaceView implements Source {
     // A shape of earlier lenses would not fail by itself, but read every field as null.
     if (!this.shapes.includes(shape)) throw new Error(`the shape of ${shape.name} is out of date`);
     const source = shape.readsOthers ? this.readers.watching(this, shape, id) : this;
-    const view = this.hasGoneWithParent(shape, id, source)
-      ? undefined
-      : this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
+    const record = this.peek(shape.slot, id);
+    const view =
+      this.hasGoneWithParent(shape, id, source) || this.isBelowWithheld(shape, record, source)
+        ? undefined
+        : this.lenses.reader.document(shape, id, record, source);
     if (view) {
       const before = cached?.view?.fields;
       view.fields = before && equal(before, view.fields) ? before : freeze(view.fields);
     }
     documents.set(id, { view, stale: false });
     return view;
+  }
+
+  /** Reports whether the server has made a record below one that the device withholds, since that arrived. */
+  isBelowWithheld(shape: Shape, record: StoredRecord, source: Source = this): boolean {
+    if (this.withholding.size === 0 || record.born >= FIRST_PENDING_POSITION * MAX_OPS)
+      return false;
+    const queue = [{ shape, below: record }];
+    for (const { shape, below } of queue) {
+      for (const { slot, to } of shape.ties) {
+        const id = text(below, slot);
+        const parent = id && source.record(to.slot, id);
+        const { stored, layers } = this.table(to.slot);
+        if ([...(layers.get(id)?.keys() ?? [])].some((layer) => this.withholding.has(layer))) {
+          if (this.lenses.decode(stored.get(id)).born < record.born) return true;
+        } else if (parent && queue.length < MAX_ANCESTORS) queue.push({ shape: to, below: parent });
+      }
+    }
+    return false;
   }
 
   /** Returns nothing unless the record, or one of its ancestors, is deleted. */
@@ -272,6 +294,7 @@ export class SpaceView implements Source {
   addLayer(version: number, ops: readonly Op[], seen: number, saw?: readonly string[]): Layer {
     const layer = { version, position: this.nextPosition++, seen, saw, ops: [] };
     this.extend(layer, ops);
+    if (ops[0]?.kind === PURGE) this.withholding.add(layer);
     return layer;
   }
 
@@ -297,6 +320,7 @@ export class SpaceView implements Source {
 
   removeLayer(layer: Layer): void {
     this.rows.deferred.finish();
+    this.withholding.delete(layer);
     for (const { table, id } of layer.ops) {
       const { layers, dirty } = this.table(table);
       layers.get(id)?.delete(layer);
@@ -407,7 +431,9 @@ export class SpaceView implements Source {
     const parents = this.doubtful(shape.parent);
     for (const id of this.unshown(shape.parent)) parents.add(id);
     for (const parent of parents) {
-      if (visible(shape.parent, parent, this.record(shape.parent.slot, parent), this)) continue;
+      const record = this.record(shape.parent.slot, parent);
+      const isShown = visible(shape.parent, parent, record, this);
+      if (isShown && !this.isBelowWithheld(shape.parent, record)) continue;
       for (const id of this.childIds(shape, parent)) ids.add(id);
     }
     return ids;

@@ -78,9 +78,12 @@ export class Views {
       seen = Math.min(seen, this.pins.get(pinKey(space, op))?.layer.seen ?? Infinity);
     for (const arrival of this.rows.all(ARRIVALS).values()) {
       for (const { table, id } of arrival.space === space && !arrival.left ? ops : []) {
-        if (!arrival.keys.some((key) => key.table === table && key.id === id)) continue;
-        const { born } = this.lenses.decode(this.rows.copy(space).table(table).get(id));
-        if (born) seen = Math.min(seen, Math.floor(born / MAX_OPS) - 1);
+        const record = this.lenses.decode(this.rows.copy(space).table(table).get(id));
+        const [view, shape] = [this.space(space), this.space(space).shape(table)];
+        const isWithheld =
+          arrival.keys.some((key) => key.table === table && key.id === id) ||
+          (shape && view.isBelowWithheld(shape, record));
+        if (isWithheld && record.born) seen = Math.min(seen, Math.floor(record.born / MAX_OPS) - 1);
       }
     }
     return seen;
