@@ -2,10 +2,10 @@
 
 **How it showed.** Two spaces each had a photo `1`, in an extracted array. One job moved to the other space. The move was not refused as `id_taken`. The photos became `1@a` and `1@b`, and an update of `1` in the new space was rejected as `record_missing`. A late edit can do the same: a writer with no right to the new space created a photo under an id that it used, and was not refused as `forbidden`.
 
-**Cause.** Not yet known.
+**Cause.** An item of an extracted array is no stored record, and a move checked only the ids of stored records.
 
-**Fix.** None yet.
+**Fix.** Before the records arrive, the carrier asks the new space whether one of its items would lose its id, and the move is then refused as `id_taken`. The items of deleted records count. The late edit is [a bug of its own](late-edit-renames-item-of-new-space.md).
 
-**Test.** `lab/bugs/move-renames-items-of-new-space.test.js`, which is expected to fail.
+**Test.** `TestAMoveLeavesTheItemsOfTheNewSpaceTheirIDs` in `internal/edge/api/move_test.go`.
 
-**Cost.** None.
+**Cost.** Items have no index. So a move of a record that has an item whose id was chosen, and not derived, waits for a pass over that table in the new space, which the mover pays for.

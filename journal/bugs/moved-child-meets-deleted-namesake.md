@@ -2,10 +2,10 @@
 
 **How it showed.** A reading belonged to a job and to the meter `m1`, by two references that cascade. The job moved to a space that had once had, and deleted, a meter `m1` of its own. The move succeeded, and the reading showed in neither space. If that meter is live, the reading shows, but an erasure of the meter then destroys it.
 
-**Cause.** Not yet known.
+**Cause.** A move checked only the ids of the records that it carries. A child keeps the id of its other parent, and any record of the new space with that id became its parent.
 
-**Fix.** None yet.
+**Fix.** Before the records arrive, the carrier asks both spaces about each such parent. The move is refused as `id_taken` if both have a record of that id, since one is then a namesake. It is also refused if the new space's record would hide the child, unless the child is coming back. A live entity is no obstacle, since its id means the same everywhere. If only the new space has a live record of that id, the child belongs to it, as when it follows its own parent. The guide now says so.
 
-**Test.** `lab/bugs/moved-child-meets-deleted-namesake.test.js`, which is expected to fail.
+**Test.** `TestAMovedChildNeverBelongsToANamesakeOfItsOtherParent` in `internal/edge/api/move_test.go`.
 
-**Cost.** None.
+**Cost.** Two more reads, while the records are frozen, for a move in which a record has a parent that is not carried. Some moves that succeeded are now refused. Nodes have a new kind of read.

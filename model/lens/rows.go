@@ -216,3 +216,77 @@ func (r *Row) detach() {
 	r.bytes, r.Record = rowBytes+len(r.ID), strings.Clone(r.Record)
 	r.Document = detach(r.Document).(map[string]any)
 }
+
+// ItemIDs are ids of the items of one extracted array, as a version shows it.
+type ItemIDs struct {
+	Version    uint32
+	Collection string
+	IDs        []string
+}
+
+// ItemIDsIn returns the ids of the items in some records that arrive. It leaves out those that start with their record's id, since
+// no other record derives them.
+func (t *Translator) ItemIDsIn(arrivals []Op) (all []ItemIDs) {
+	type item struct {
+		table      schema.Slot
+		collection string
+		id         string
+	}
+	known, nothing := map[item]bool{}, NewState(t)
+	for _, v := range slices.Backward(t.catalog.Versions()) {
+		if t.catalog.Withdrawn(v.Number) || t.catalog.Retired(v.Number) {
+			continue
+		}
+		for name, c := range t.version(v.Number).composites {
+			found, sh := ItemIDs{Version: v.Number, Collection: name}, c.sources[0]
+			for i := 0; i < len(arrivals) && c.kind == schema.Items; i++ {
+				if op := &arrivals[i]; op.Table == sh.Slot {
+					for _, id := range t.chosenIDs(sh, subject{op.ID, &op.Carried.Record, nothing}) {
+						if k := (item{sh.Slot, name, id}); !known[k] {
+							known[k], found.IDs = true, append(found.IDs, id)
+						}
+					}
+				}
+			}
+			if found.IDs != nil {
+				all = append(all, found)
+			}
+		}
+	}
+	return all
+}
+
+// chosenIDs returns the ids of a record's items that do not start with its own. The record may be deleted.
+func (t *Translator) chosenIDs(sh *shape, of subject) (ids []string) {
+	doc, _ := t.view(sh, of)
+	for _, row := range sh.itemRows(of.id, doc[schema.ItemsField]) {
+		if !row.derived() {
+			ids = append(ids, row.ID)
+		}
+	}
+	return ids
+}
+
+// RenamesItem reports whether an item of a space would lose its id if others with some ids joined it. One that shares its id has lost
+// it already. The items of a deleted record count, since it may be restored.
+func (t *Translator) RenamesItem(joining ItemIDs, src Space, ignore func(table schema.Slot, id string) bool) bool {
+	c := t.composite(joining.Version, joining.Collection)
+	if c == nil {
+		return false
+	}
+	sh, uses := c.sources[0], map[string]int{}
+	for _, id := range joining.IDs {
+		uses[id] = 0
+	}
+	for record, r := range sweep(src, sh.Slot) {
+		if ignore(sh.Slot, record) {
+			continue
+		}
+		for _, id := range t.chosenIDs(sh, subject{record, r, src}) {
+			if _, joins := uses[id]; joins {
+				uses[strings.Clone(id)]++
+			}
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(uses)), 1)
+}

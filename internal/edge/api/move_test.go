@@ -520,3 +520,52 @@ func TestASecondTryRestoresTheRecordsToWhichReferencesCascade(t *testing.T) {
 		s.get("/v1/spaces/" + last + "/records/visits/v?version=1").has(`{"notes": "rust"}`)
 	}
 }
+
+func TestAMovedChildNeverBelongsToANamesakeOfItsOtherParent(t *testing.T) {
+	t.Parallel()
+	s := startWith(t, version(1, `{create: inspections, fields: {title: string}}, {create: meters},
+		{create: readings, fields: {job: {type: ref, to: inspections, on_delete: cascade}, meter: {type: ref, to: meters, on_delete: cascade}}}`))
+	spaces := crews(t)
+	a, b, c := spaces[0], spaces[1], spaces[2]
+	ana, bo := s.desk("ana", a), s.desk("bo", b)
+	for _, id := range []string{"live", "deleted"} {
+		ana.send(1, create(id, `{}`), op("create", "meters", id, `{}`), op("create", "readings", id, fmt.Sprintf(`{"job": %q, "meter": %q}`, id, id)))
+		bo.send(1, op("create", "meters", id, `{}`))
+	}
+	bo.send(1, op("delete", "meters", "deleted", ""))
+	for _, id := range []string{"live", "deleted"} {
+		s.move(id, a, b).fails(model.IDTaken)
+		s.get("/v1/spaces/" + a + "/records/readings/" + id + "?version=1").has(`{}`)
+	}
+	// The reading has lost its meter on the way, and is still not to be hidden. It may go back to its own.
+	s.move("deleted", a, c).has(`{}`)
+	s.move("deleted", c, b).fails(model.IDTaken)
+	s.move("deleted", c, a).has(`{}`)
+	s.get("/v1/spaces/" + a + "/records/readings/deleted?version=1").has(`{}`)
+	// A reading may also follow its meter.
+	s.move("live", a, c).has(`{}`)
+	s.do("POST", "/v1/spaces/"+a+"/records/meters/live/move?version=1", fmt.Sprintf(`{"to": %q}`, a+"2")).has(`{}`)
+	s.move("live", c, a+"2").has(`{}`)
+}
+
+func TestAMoveLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: inspections, fields: {photos: {type: array, of: {url: string}}}}`,
+		`{extract: inspections.photos, into: photos, parent: job, key: url}`)
+	spaces := crews(t)
+	a, b := spaces[0], spaces[1]
+	ana, bo := s.desk("ana", a), s.desk("bo", b)
+	with := func(job, photo string) []string {
+		return []string{create(job, `{}`), op("create", "photos", photo, fmt.Sprintf(`{"job": %q, "url": "a.jpg"}`, job))}
+	}
+	ana.send(2, slices.Concat(with("x", "1"), with("y", "2"), with("z", "3"))...)
+	bo.send(2, slices.Concat(with("theirs", "1"), with("gone", "2"), []string{op("delete", "inspections", "gone", "")})...)
+	s.move("x", a, b).fails(model.IDTaken)
+	s.move("y", a, b).fails(model.IDTaken)
+	s.tour("z", a, b, a, b)
+	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
+	// An id that comes from a key starts with that of its record.
+	ana.send(1, create("old", `{"photos": [{"url": "b.jpg"}]}`))
+	bo.send(1, create("older", `{"photos": [{"url": "b.jpg"}]}`))
+	s.move("old", a, b).has(`{}`)
+}

@@ -51,7 +51,7 @@ type Files interface {
 var (
 	ErrNoRecord  = errors.New("the record does not exist, is deleted, or has moved elsewhere")
 	ErrHasParent = errors.New("the record belongs to another: move that one")
-	ErrIDTaken   = errors.New("the other space has a record with the same id, or with that of one of its children")
+	ErrIDTaken   = errors.New("the other space has a record with the same id, or with that of one of its children, its items or its children's other parents")
 	ErrTooLarge  = errors.New("a move carries at most 4,096 records, 4 MiB with their conflicts, and 64 MiB of notes on retried writes")
 	ErrOverQuota = errors.New("the other space is full, or the subject has written its quota for today")
 )
@@ -284,6 +284,13 @@ func (c *Client) carryRecords(ctx context.Context, d *space.Delivery, account *b
 		work += budget.Query + budget.Edits(1, 0, len(command))
 		return c.proposeAbout(ctx, d.Move.To, command)
 	}, now())
+	if err == nil && found == space.NoObstacle {
+		found, err = d.FindCollisions(c.Translator(), func(q space.CollisionQuestion) (space.Collisions, error) {
+			work += budget.Query
+			q.Payer = account.Subject()
+			return AskAbout(ctx, c, q.Space, space.ReadCollisions, q)
+		})
+	}
 	if err != nil {
 		return space.Reply{}, err
 	}
