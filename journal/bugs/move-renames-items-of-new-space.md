@@ -8,4 +8,4 @@
 
 **Test.** `TestAMoveLeavesTheItemsOfTheNewSpaceTheirIDs` in `internal/edge/api/move_test.go`.
 
-**Cost.** Items have no index. So a move of a record that has an item whose id was chosen, and not derived, waits for a pass over that table in the new space, which the mover pays for.
+**Cost.** Items have no index. So a move of a record that has an item whose id was chosen, and not derived, waits for a pass over that table in the new space, which the mover pays for. For 100,000 records with 300,000 items, the move took 2.8 s on a busy machine. So that it always ends, the pass stops after 256 MiB, and the bug remains for the items beyond that.

@@ -268,8 +268,8 @@ func (t *Translator) chosenIDs(sh *shape, of subject) (ids []string) {
 }
 
 // RenamesItem reports whether an item of a space would lose its id if others with some ids joined it. One that shares its id has lost
-// it already. The items of a deleted record count, since it may be restored.
-func (t *Translator) RenamesItem(joining ItemIDs, src Space, ignore func(table schema.Slot, id string) bool) bool {
+// it already. The items of a deleted record count, since it may be restored. It looks at no more records than take some bytes.
+func (t *Translator) RenamesItem(joining ItemIDs, src Space, bytes int, ignore func(table schema.Slot, id string) bool) bool {
 	c := t.composite(joining.Version, joining.Collection)
 	if c == nil {
 		return false
@@ -279,7 +279,9 @@ func (t *Translator) RenamesItem(joining ItemIDs, src Space, ignore func(table s
 		uses[id] = 0
 	}
 	for record, r := range sweep(src, sh.Slot) {
-		if ignore(sh.Slot, record) {
+		if bytes -= r.Weight(); bytes < 0 {
+			break
+		} else if ignore(sh.Slot, record) {
 			continue
 		}
 		for _, id := range t.chosenIDs(sh, subject{record, r, src}) {

@@ -15,6 +15,9 @@ import (
 // To find that out can take a pass over a table, so the carrier asks before the records arrive. Whatever the new space
 // makes after it has answered might as well have been made after the arrival.
 
+// maxSearchedBytes bounds that pass to some seconds. One that outlasted every carrier would leave the records frozen for good.
+const maxSearchedBytes = 256 << 20
+
 // A CollisionQuestion asks a space about the ids that the records of a move use.
 type CollisionQuestion struct {
 	PaidFor
@@ -63,8 +66,9 @@ var ReadCollisions = Read[CollisionQuestion, Collisions]{Name: "collisions", Run
 	for _, k := range q.Holders {
 		holders[k] = true // if it is here already, the arrival says what that means
 	}
+	isCarried := func(table schema.Slot, id string) bool { return holders[wire.Key{Table: table, ID: id}] }
 	for _, items := range q.Items {
-		collides = collides || r.translator.RenamesItem(items, v, func(table schema.Slot, id string) bool { return holders[wire.Key{Table: table, ID: id}] })
+		collides = collides || r.translator.RenamesItem(items, v, maxSearchedBytes/len(q.Items), isCarried)
 	}
 	if _, began := v.Leaving(); collides && began != 0 {
 		found.Obstacle = StillLeaving
