@@ -50,10 +50,13 @@ func (s *Server) erase(c *call) error {
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	} else if errors.Is(err, routing.ErrTrailLost) || errors.Is(err, routing.ErrHasChild) || errors.Is(err, routing.ErrItemElsewhere) {
 		return model.Refused.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, routing.ErrItemLeft) {
 		return err
 	}
 	s.Logger.Info("a record was erased", "space", q.Space, "collection", q.Collection, "id", q.ID, "version", q.Version, "by", c.grant.Subject)
+	if err != nil {
+		return model.Refused.With("%s %.80q has been erased, but %v", q.Collection, q.ID, err)
+	}
 	return c.reply(model.ErasedRecord{Spaces: append([]string{}, spaces...)})
 }
 

@@ -127,5 +127,71 @@ func TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory(t *testing.T) {
 		erase(job, "").has(`{}`)
 	}
 	s.get("/v1/spaces/" + space + "/log").omits("of-a")
-	erase("e", `{"reserve": true}`).has(`{}`)
+	for _, body := range []string{`{"reserve": true}`, ""} {
+		erase("e", body).says(`has been erased, but`).says(`jobs \"d\"`).fails(model.Refused)
+		s.get("/v1/spaces/" + space + "/records/jobs/e?version=2").fails(model.NoRecord)
+	}
+	erase("d", "").has(`{}`)
+	erase("e", "").has(`{}`)
+}
+
+// In each story a photo goes from the job "first" to the job "last", which is then to be erased.
+func TestAnErasureFindsAnItemsFormerHolderWhateverHasHappenedSince(t *testing.T) {
+	t.Parallel()
+	type story struct {
+		*server
+		office *desk
+		spaces [3]string
+	}
+	give := func(job string) string { return op("update", "photos", "of-first", fmt.Sprintf(`{"job": %q}`, job)) }
+	for name, play := range map[string]func(story) (between []string){
+		"the first has moved": func(s story) []string {
+			s.office.send(2, give("last")).verdicts("applied")
+			s.moveJob("first", s.spaces[0], s.spaces[1])
+			return nil
+		},
+		"the first has moved and come back": func(s story) []string {
+			s.office.send(2, give("last")).verdicts("applied")
+			s.moveJob("first", s.spaces[0], s.spaces[1])
+			s.moveJob("first", s.spaces[1], s.spaces[0])
+			return nil
+		},
+		"the last has moved twice": func(s story) []string {
+			s.office.send(2, give("last")).verdicts("applied")
+			s.moveJob("last", s.spaces[0], s.spaces[1])
+			s.moveJob("last", s.spaces[1], s.spaces[2])
+			return nil
+		},
+		"another photo has its id": func(s story) []string {
+			s.office.send(2, give("last"), op("create", "jobs", "other", `{}`),
+				op("create", "photos", "of-first", `{"job": "other", "url": "other"}`)).verdicts("applied", "applied", "applied")
+			return nil
+		},
+		"it has been through more jobs than a row lists": func(s story) (between []string) {
+			for i := range 40 {
+				between = append(between, fmt.Sprint("job-", i))
+				s.office.send(2, op("create", "jobs", between[i], `{}`), give(between[i])).verdicts("applied", "applied")
+			}
+			s.office.send(2, give("last")).verdicts("applied")
+			return between
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithPhotos(t), crews(t)
+			office, _ := photographed(t, s, spaces[0], "first", "last")
+			erase := func(job string) answer {
+				return s.do("POST", "/v1/spaces/"+spaces[0]+"/records/jobs/"+job+"/erase?version=2", "")
+			}
+			between := play(story{s, office, spaces})
+			for _, job := range append([]string{"first"}, between...) {
+				erase("last").says("cannot be erased").fails(model.Refused)
+				erase(job).has(`{}`)
+			}
+			erase("last").has(`{}`)
+			for _, space := range spaces {
+				s.get("/v1/spaces/" + space + "/log").omits(`"url":"new"`)
+			}
+		})
+	}
 }

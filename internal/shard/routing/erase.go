@@ -24,6 +24,8 @@ const (
 	erasureRounds = 16
 	// erasureRest is the pause before a plan is read again, when it must wait for a move or for a replica.
 	erasureRest = 50 * time.Millisecond
+	// holdersAsked is the most records in one question about their items' former holders.
+	holdersAsked = 1 << 14
 )
 
 // ErrUnknownRecord says that a space has no trace of the record that was to be erased.
@@ -35,25 +37,62 @@ var ErrTrailLost = errors.New("the record has moved, and has since expired or mo
 // ErrHasChild says that an erasure which was to take one record would take another too.
 var ErrHasChild = errors.New("it has a child that would go with it")
 
-// ErrItemElsewhere says that an erasure would leave some values of a record's items.
+// ErrItemElsewhere says that an erasure would leave some values of a record's items, and so has not begun.
 var ErrItemElsewhere = errors.New("one of its items is also in the history of a record that had it before")
+
+// ErrItemLeft says that an erasure has been carried out, and has left some such values.
+var ErrItemLeft = errors.New("the earlier values of one of its items remain in the history of a record that had it before")
 
 // Erase erases a record, with all below it, in the space where it now is and in each where it has been. It returns the
 // spaces in which it found something to do. With reserve, an id of which there is no trace is erased too, so that no
-// edit can create it, and [ErrItemElsewhere] is no reason to refuse.
+// edit can create it, and it fails with [ErrItemLeft] in place of [ErrItemElsewhere].
 //
 // After any error but those above, the erasure may yet be finished. To ask again is safe.
 func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
-	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
-	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record, Wholly: !reserve})
-	return e.spaces, err
+	return c.eraseAsAsked(ctx, space.ErasureQuestion{Space: name, Root: record}, subject, reserve)
 }
 
 // EraseChildless is [Client.Erase], but does nothing and fails with [ErrHasChild] if the record has a child as it begins.
 func (c *Client) EraseChildless(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
-	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve}
-	err = e.run(ctx, space.ErasureQuestion{Space: name, Root: record, Wholly: !reserve, Childless: true})
+	return c.eraseAsAsked(ctx, space.ErasureQuestion{Space: name, Root: record, Childless: true}, subject, reserve)
+}
+
+func (c *Client) eraseAsAsked(ctx context.Context, q space.ErasureQuestion, subject string, reserve bool) (spaces []string, err error) {
+	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve, wholly: !reserve}
+	if err = e.run(ctx, q); err == nil { // it may have been given an item since it was asked about
+		err = e.findHolder(ctx, q.Root, ErrItemLeft, "only an erasure of that one removes them")
+	}
 	return e.spaces, err
+}
+
+// findHolder fails with a reason and some advice if a record that stays, in any space, has had an item of one that goes with a root.
+func (e *eraser) findHolder(ctx context.Context, root wire.Key, reason error, advice string) error {
+	type visit struct {
+		space, next string
+		record      wire.Key
+	}
+	asked := map[visit]bool{}
+	for due := []space.HolderQuestion{{Space: e.home, Root: root}}; len(due) > 0 && e.Translator().ExtractsItems(); due = due[1:] {
+		name := due[0].Space
+		answer, err := AskAbout(ctx, e.Client, name, space.FindHolder, due[0])
+		if err != nil {
+			return err
+		} else if answer.Holder.ID != "" {
+			return fmt.Errorf("%w, %s in %s: %s", reason, e.describe(answer.Holder), name, advice)
+		}
+		for _, source := range answer.Sources {
+			var records []wire.Key
+			for _, record := range answer.Records {
+				if v := (visit{source, name, record}); !asked[v] {
+					records, asked[v] = append(records, record), true
+				}
+			}
+			for some := range slices.Chunk(records, holdersAsked) {
+				due = append(due, space.HolderQuestion{Space: source, Next: name, Records: some})
+			}
+		}
+	}
+	return nil
 }
 
 type eraser struct {
@@ -61,6 +100,8 @@ type eraser struct {
 	plan    func(context.Context, space.ErasureQuestion) (space.ErasurePlan, error) // a test moves records between its calls
 	subject string
 	reserve bool
+	wholly  bool   // it must not begin if it would fail with [ErrItemLeft]
+	home    string // the space to which it has followed the root
 	spaces  []string
 	waiting []string // the spaces whose steps go on once those of the present one are done
 	done    []doneErasure
@@ -97,15 +138,15 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 		if q.After == 0 && !plan.Absent {
 			q.After = plan.Head // so that it is this record which is followed, if it leaves now
 		}
+		if q.Next == "" {
+			e.home = q.Space
+		}
 		var command []byte
 		switch open := &plan.Open; {
 		case plan.Lost:
 			return ErrTrailLost
 		case plan.Child.ID != "":
 			return fmt.Errorf("%w, %s in %s: give that another parent, or erase it first", ErrHasChild, e.describe(plan.Child), q.Space)
-		case plan.Holder.ID != "":
-			return fmt.Errorf("%w, %s in %s: erase that one first, or pass reserve to leave the item's earlier values there",
-				ErrItemElsewhere, e.describe(plan.Holder), q.Space)
 		case plan.Moved.To != "":
 			if err := e.awaitCreate(ctx, plan.Origin, q.Root); err != nil {
 				return err
@@ -115,6 +156,11 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 		case !plan.Known && !e.reserve && q.Next == "" && !q.Resume:
 			return ErrUnknownRecord
 		case !plan.More.IsEmpty() || len(plan.Items) > 0:
+			if e.wholly && e.spaces == nil && open.IsEmpty() {
+				if err := e.findHolder(ctx, q.Root, ErrItemElsewhere, "erase that one first, or pass reserve to erase all but those values"); err != nil {
+					return err
+				}
+			}
 			command, mine, e.spaces = plan.Add(q.Space, e.subject, now()), true, appendNew(e.spaces, q.Space)
 		case !mine && !plan.Busy: // the record has been here twice
 			return nil

@@ -53,6 +53,7 @@ func roomInRound(records []ErasedRecord) int {
 const (
 	erasureDone     = 'e' // position -> the Erasure that was announced there
 	erasureFile     = 'f' // root, hash -> nothing: see erase_files.go
+	erasureHolders  = 'h' // table, id, the hash of an item's id, and two numbers if the row is full -> holders
 	erasureLateFile = 'l' // hash -> the subjects whose late edits have named it
 	erasureOpen     = 'o' // table, id -> an Erasure that is under way
 	erasureSummary  = 's' // -> erasures
@@ -669,6 +670,9 @@ func checkErasure(rest string, r *wire.Reader) bool {
 		key := wire.NewReader(rest[1:])
 		wire.ReadKey(&key)
 		return schema.IsHash(key.Rest())
+	case string(erasureHolders):
+		new(holders).read(r)
+		return size > slot
 	case string(erasureLateFile):
 		readSubjects(r)
 		return schema.IsHash(rest[1:])

@@ -74,24 +74,6 @@ func (v *View) searchWithItems(x *redaction, records []ErasedRecord) (found bool
 	return found, ids
 }
 
-// formerHolder returns a record that an erasure spares, and that one of the items which go has left, if there is one. An array is
-// one value, so the item stays in that record's history.
-func (v *View) formerHolder(x *redaction, items map[string]bool) wire.Key {
-	prefix := v.key(kindItems)
-	for k, stored := range v.reader.scan(prefix, nil) {
-		if len(items) == 0 {
-			break
-		}
-		var all itemDepartures
-		v.reader.fail(decode(string(stored), all.read))
-		goes := func(d lens.Departure) bool { return items[d.Item] || items[d.As] }
-		if record := k.recordKey(len(prefix)); !x.covers(record, forEver) && slices.ContainsFunc(all, goes) {
-			return record
-		}
-	}
-	return wire.Key{}
-}
-
 // coversItem reports whether an HTTP writer's op is on an item of an erased record.
 func (x *redaction) coversItem(named any, version *schema.Version, position uint64) bool {
 	op := map[string]any{}

@@ -20,8 +20,6 @@ type ErasureQuestion struct {
 	Resume bool
 	// Childless asks for a Child in place of a plan, if the erasure has yet to begin and there is one.
 	Childless bool
-	// Wholly likewise asks for a Holder: a record that stays, and whose history has an item of one that goes.
-	Wholly bool
 	// After, unless it is 0, is a position at which the root was in this space. Its next departure is then the one to
 	// follow, whatever has its id here now.
 	After uint64
@@ -45,7 +43,6 @@ type ErasurePlan struct {
 	Moved   Departure    // where the root has gone, if it is to be erased there first
 	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
 	Child   wire.Key     // see [ErasureQuestion]
-	Holder  wire.Key     // likewise
 	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
 	Absent  bool         // the space does not have the root
 	Known   bool         // it has it, has erased it, or has some trace of it
@@ -121,11 +118,6 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	x := newRedaction(r.translator.Catalog(), all)
 	x.offered = sync.OnceValue(v.offeredFiles)
 	found, items := v.searchWithItems(x, all.Records)
-	if q.Wholly && q.Next == "" && len(p.Open.Records) == 0 {
-		if holder := v.formerHolder(x, items); holder.ID != "" {
-			return ErasurePlan{Known: true, Holder: holder}, nil
-		}
-	}
 	for _, id := range slices.Sorted(maps.Keys(items)) {
 		p.Items = append(p.Items, hashOfItem(id))
 	}

@@ -48,6 +48,7 @@ func (s *state) forgetItems(record wire.Key) {
 
 // noteItemMoves remembers where the items of an edit that has a verdict are.
 func (s *state) noteItemMoves(moves []lens.ItemMove) {
+	s.noteHolders(moves)
 	var records []wire.Key
 	rows := map[wire.Key][]lens.Departure{}
 	for _, m := range moves {

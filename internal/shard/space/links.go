@@ -28,6 +28,8 @@ type links struct {
 	// entities has the tables that any version makes from shared values, and unions, by table, all that share a union with it.
 	entities map[schema.Slot]bool
 	unions   map[schema.Slot][]schema.Slot
+	// holdsItems has the tables with an array whose items some version shows as records.
+	holdsItems map[schema.Slot]bool
 	// tables is how many all the versions have between them.
 	tables int
 	// files says that some version has a field for files.
@@ -69,13 +71,15 @@ func linksOf(catalog *schema.Catalog) *links {
 }
 
 func (l *links) findComposites(catalog *schema.Catalog) {
-	l.entities, l.unions = map[schema.Slot]bool{}, map[schema.Slot][]schema.Slot{}
+	l.entities, l.holdsItems, l.unions = map[schema.Slot]bool{}, map[schema.Slot]bool{}, map[schema.Slot][]schema.Slot{}
 	for _, v := range catalog.Versions() {
 		for _, table := range v.Tables {
 			if table.Source == nil {
 				continue
 			} else if table.Source.Kind == schema.Entity {
 				l.entities[table.Slot] = true
+			} else if table.Source.Kind == schema.Items {
+				l.holdsItems[table.Slot] = true
 			}
 			for _, other := range v.Sources(table.Collection()) {
 				if other.Slot != table.Slot && !slices.Contains(l.unions[table.Slot], other.Slot) {
