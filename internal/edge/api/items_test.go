@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
@@ -191,6 +192,35 @@ func TestAnErasureFindsAnItemsFormerHolderWhateverHasHappenedSince(t *testing.T)
 			erase("last").has(`{}`)
 			for _, space := range spaces {
 				s.get("/v1/spaces/" + space + "/log").omits(`"url":"new"`)
+			}
+		})
+	}
+}
+
+// Whatever the writer may read, the old space has other readers.
+func TestARejectedLateEditToAnItemLeavesNothingOfTheNewSpaceInTheOld(t *testing.T) {
+	t.Parallel()
+	for _, reads := range []string{"one", "both"} {
+		t.Run(reads, func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithPhotos(t), crews(t)
+			a, b := spaces[0], spaces[1]
+			office, _ := photographed(t, s, a, "goes", "deleted", "stays")
+			if reads == "both" {
+				office.server = s.as(auth.Grant{Subject: "office", Write: []string{a, b}})
+			}
+			s.moveJob("goes", a, b)
+			s.desk("bo", a).send(2, op("delete", "jobs", "deleted", "")).verdicts("applied")
+			cleo := s.desk("cleo", b)
+			cleo.send(2, op("update", "photos", "of-goes", `{"caption": "secret"}`)).verdicts("applied")
+			late, title := op("update", "photos", "of-goes", `{"url": "late"}`), func(id string) string { return op("update", "jobs", id, `{"title": "Late"}`) }
+			office.send(2, late+","+title("deleted"), title("deleted")+","+late, late+","+title("unknown"), late+","+title("stays"),
+				op("create", "jobs", "unborn", `{}`)+","+title("deleted"), title("unborn")+","+late, op("update", "photos", "of-goes", `{"url": 5}`),
+			).verdicts("record_deleted", "record_deleted", "record_missing", "applied", "record_deleted", "record_missing", "invalid")
+			cleo.send(2, op("delete", "jobs", "goes", "")).verdicts("applied")
+			office.send(2, late, late+","+title("stays")).verdicts("record_deleted", "partly_applied")
+			for _, path := range []string{"/log", "/rejections", "/conflicts?version=2", "/changes?version=2&follow=false"} {
+				s.get("/v1/spaces/" + a + path).says("Late").omits("secret")
 			}
 		})
 	}

@@ -20,9 +20,10 @@ import (
 // maxFetches bounds the reads that follow the records of one edit from space to space.
 const maxFetches = 256
 
-// privateReason replaces one that may quote a whole array, with the items that the edit does not name.
+// privateReason replaces one that may quote a whole array, with the items that the edit does not name. The space keeps the
+// reason for all its readers, so it makes no difference what the writer may read.
 const privateReason = "an op has a wrong field or value, or cannot be made at this version: " +
-	"the details could quote a record that has moved to a space which you may not read"
+	"the details could quote a record that has moved to another space, so send the edit there to get them"
 
 // mayLower reports, without decoding it, whether an edit may need the records of its space.
 func mayLower(t *lens.Translator, e *unreadEdit) bool {
@@ -145,7 +146,7 @@ func (s *Server) fetch(c *call, edit *unreadEdit, ops []lens.NamedOp, rest reads
 			return nil, err
 		}
 		found := answer.Body
-		all, edit.private = append(all, found.Records...), edit.private || len(found.Records) > 0 && !c.grant.CanRead(name)
+		all, edit.private = append(all, found.Records...), edit.private || len(found.Records) > 0
 		rest.Sought, rest.Holders = append(rest.Sought, found.Sought...), append(rest.Holders, found.Holders...)
 	}
 	if len(rest.Sought) > 0 {

@@ -110,7 +110,7 @@ type unreadEdit struct {
 	lowered *reads.Lowered // if a replica had to resolve it
 	// Once it has been examined, needsRecords says whether a replica has to.
 	examined, needsRecords bool
-	// private says that it was resolved against records in a space that its writer may not read.
+	// private says that it was resolved against records in another space, which the readers of this one must not see.
 	private bool
 	// adrift says that its bases may show writes which the cluster has lost.
 	adrift bool

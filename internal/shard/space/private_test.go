@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// The node has put an array from the new space into each edit, and its writer may not read that space.
+// The node has put an array from the new space into each edit.
 func TestAnArrayFromAnotherSpaceIsNotStoredHere(t *testing.T) {
 	y := startYardOf(t, `{create: inspections, fields: {title: string, photos: {type: array, of: {url: string}}}}`,
 		`{extract: inspections.photos, into: photos, parent: job, key: url}`)
