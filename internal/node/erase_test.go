@@ -216,3 +216,42 @@ func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
 	must.Get(run(second, "erase", "again", list))
 	second.holdOnly([]string{"kept-photo.", "kept-right."})
 }
+
+func TestErasingAgainTakesNoItemThatWasGivenAway(t *testing.T) {
+	t.Parallel()
+	dir, versions := t.TempDir(), t.TempDir()
+	for i, step := range []string{`{create: jobs, fields: {photos: {type: array, of: {url: string}}}}`, `{extract: jobs.photos, into: photos, parent: job}`} {
+		must.Do(t, os.WriteFile(filepath.Join(versions, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, step), 0o600))
+	}
+	run := func(s *site, args ...string) (string, error) {
+		out, err := exec.CommandContext(s.ctx, localtest.Binary(t), append(args, "--url", s.URLs[0])...).CombinedOutput()
+		return string(out), err
+	}
+	write := func(s *site, writer string, ops ...lens.NamedOp) {
+		verdicts := must.Get(s.Submit(s.ctx, crew, model.Edits{Version: 2, Writer: writer, Edits: []model.Edit{{Seq: 1, Ops: ops}}}))
+		if verdicts[0].Code != "" {
+			t.Fatalf("got %+v", verdicts)
+		}
+	}
+	photo := func(op, id string, set map[string]any) lens.NamedOp {
+		return lens.NamedOp{Op: op, Collection: "photos", ID: id, Set: set}
+	}
+	job := func(id string) lens.NamedOp { return lens.NamedOp{Op: "create", Collection: "jobs", ID: id} }
+	first, give := start(t, local.Config{Shards: 1, Migrations: versions}), photo("update", "spared", map[string]any{"job": "right"})
+	write(first, "ana", job("wrong"), job("right"),
+		photo("create", "spared", map[string]any{"job": "wrong", "url": "kept-photo."}), photo("create", "other", map[string]any{"job": "wrong", "url": "gone-photo."}))
+	must.Get(run(first, "backup", filepath.Join(dir, "backup")))
+	write(first, "bo", give)
+	must.Get(run(first, "erase", "record", crew, "jobs", "wrong", "--version", "2"))
+	list := filepath.Join(dir, "erasures.ndjson")
+	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
+
+	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
+	must.Get(run(second, "restore", filepath.Join(dir, "backup")))
+	if out, err := run(second, "erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) {
+		t.Fatalf("got %v: %s", err, out)
+	}
+	write(second, "bo", give)
+	must.Get(run(second, "erase", "again", list))
+	second.holdOnly([]string{"kept-photo."})
+}

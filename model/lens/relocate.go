@@ -82,6 +82,19 @@ func (t *Translator) itemSources() (sources []*slot) {
 // ExtractsItems reports whether any version can move an item from one record's array to another's.
 func (t *Translator) ExtractsItems() bool { return len(t.extracted) > 0 }
 
+// ItemIDs returns the ids of the items that a record, deleted or not, has in the arrays which any version shows as records.
+// They lack the suffix that a row gains when another record has an item with its id.
+func (t *Translator) ItemIDs(table schema.Slot, id string, r *Record) (ids []string) {
+	for _, s := range t.extracted {
+		if r != nil && s.def.Table == table {
+			for _, item := range keyed(t.statesOf([]*slot{s}, r.Cells)[0].value) {
+				ids = append(ids, rowID(id, item))
+			}
+		}
+	}
+	return ids
+}
+
 // An ItemEdit is an edit that may concern items which have moved. It counts the work of finding out: see steps.go.
 type ItemEdit struct {
 	*Translator

@@ -87,22 +87,37 @@ func (c *Catalog) fieldsEver(v, from *Version, t *Table, prefix string) []Slot {
 		same := next.TableBySlot(t.Identity())
 		if same == nil || same.Identity() != t.Identity() {
 			continue
-		} else if next.hasBelow(same, prefix) {
-			slots = append(slots, c.fieldsEver(next, v, same, prefix)...)
-		} else if renamed := c.renamed(t, same, prefix); renamed != "" && !v.hasBelow(t, renamed) {
+		}
+		// If the object has been renamed, a new one may have its name.
+		renamed, formerly := c.renamed(v, t, same, prefix), c.renamed(next, same, t, prefix)
+		switch stays := c.shownUnder(t, same, prefix, func(outer string) bool { return outer == prefix }) != ""; {
+		case !stays && renamed != "":
 			slots = append(slots, c.fieldsEver(next, v, same, renamed)...)
+		case next.hasBelow(same, prefix) && (stays || formerly == ""):
+			slots = append(slots, c.fieldsEver(next, v, same, prefix)...)
 		}
 	}
 	return slots
 }
 
-// renamed returns the prefix under which another version's table shows a field that t has under a prefix, or "".
-func (c *Catalog) renamed(t, other *Table, prefix string) string {
+// renamed returns a prefix that a table of v lacks, and under which another version's shows a field that t has under a prefix, or "".
+func (c *Catalog) renamed(v *Version, t, other *Table, prefix string) string {
+	return c.shownUnder(t, other, prefix, func(outer string) bool { return !v.hasBelow(t, outer) })
+}
+
+// shownUnder returns the first acceptable prefix under which another version's table shows, at the same depth and by any name, a
+// field that t has under a prefix, or "".
+func (c *Catalog) shownUnder(t, other *Table, prefix string, accepts func(outer string) bool) string {
 	for _, field := range t.Fields {
 		rest, inside := strings.CutPrefix(field.Path, prefix)
-		for i := 0; inside && i < len(other.Fields); i++ {
-			if outer, ok := strings.CutSuffix(other.Fields[i].Path, "."+rest); ok && slices.Contains(c.tiedTo(field.Slot), other.Fields[i].Slot) {
-				return outer + "."
+		if !inside || prefix == "" {
+			continue
+		}
+		tied := c.tiedTo(field.Slot)
+		for _, there := range other.Fields {
+			names := strings.Split(there.Path, ".")
+			if n := len(names) - 1 - strings.Count(rest, "."); n > 0 && slices.Contains(tied, there.Slot) && accepts(strings.Join(names[:n], ".")+".") {
+				return strings.Join(names[:n], ".") + "."
 			}
 		}
 	}

@@ -41,11 +41,12 @@ func (s *Server) erase(c *call) error {
 	c.w.Header().Del(model.CursorHeader) // it is from before the erasure
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	erase := s.Shards.Erase
+	var spaces []string
 	if in.Childless {
-		erase = s.Shards.EraseChildless
+		spaces, err = s.Shards.EraseChildless(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve, in.Spared)
+	} else {
+		spaces, err = s.Shards.Erase(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve)
 	}
-	spaces, err := erase(ctx, q.Space, found.Body.Record, c.grant.Subject, in.Reserve)
 	if errors.Is(err, routing.ErrUnknownRecord) {
 		return model.NoRecord.With("%s %.80q cannot be erased: %v", q.Collection, q.ID, err)
 	} else if errors.Is(err, routing.ErrTrailLost) || errors.Is(err, routing.ErrHasChild) || errors.Is(err, routing.ErrItemElsewhere) {
@@ -103,7 +104,7 @@ func (s *Server) erasures(c *call) error {
 		version := catalog.Version(e.Root.Table.Version())
 		page.Erasures = append(page.Erasures, model.Erasure{
 			Version: version.Number, Space: e.Space, Collection: version.TableBySlot(e.Root.Table).Name, ID: e.Root.ID,
-			Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(),
+			Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared,
 		})
 	}
 	if list.Next == nil {

@@ -10,11 +10,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 )
 
-func startWithPhotos(t *testing.T) *server {
+func startWithPhotos(t *testing.T, adjust ...func(*node.Config)) *server {
 	return startTwoVersions(t, `{create: jobs, fields: {title: string, photos: {type: array, of: {url: string, caption: string}}}}`,
-		`{extract: jobs.photos, into: photos, parent: job, key: url}`)
+		`{extract: jobs.photos, into: photos, parent: job, key: url}`, adjust...)
 }
 
 func (a answer) omits(text string) answer {
@@ -224,4 +225,54 @@ func TestARejectedLateEditToAnItemLeavesNothingOfTheNewSpaceInTheOld(t *testing.
 			}
 		})
 	}
+}
+
+// The old space has dropped its log, and with it the last trace of which items the job had.
+func TestAnItemIsErasedFromASpaceThatNoLongerKnowsWhoseItWas(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t, func(c *node.Config) { c.LogBytes = 1 }), crews(t)
+	office, _ := photographed(t, s, spaces[0], "moves", "stays")
+	office.send(2, op("create", "photos", "shared", `{"job": "moves", "url": "a"}`), op("update", "photos", "of-moves", `{"url": 5, "caption": "secret"}`))
+	s.moveJob("moves", spaces[0], spaces[1])
+	s.moveJob("moves", spaces[1], spaces[2])
+	office.send(2, op("create", "photos", "shared", `{"job": "stays", "url": "b"}`), op("update", "photos", "shared", `{"url": 5, "caption": "Earlier"}`))
+	for i := 0; strings.Contains(string(s.get("/v1/spaces/"+spaces[0]+"/log").body), `"of-moves"`); i++ {
+		if i == 10_000 {
+			t.Fatal("the log is not trimmed")
+		}
+		office.send(2, op("update", "jobs", "stays", fmt.Sprintf(`{"title": "%2000d"}`, i)))
+	}
+	must.Get(s.client().EraseRecord(t.Context(), spaces[0], "jobs", "moves", 2, model.Erase{}))
+	office.send(2, op("update", "photos", "of-moves", `{"caption": "secret"}`)).verdicts("record_erased")
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("secret").says("Earlier")
+}
+
+func TestMoreItemsAreErasedThanOneCommandNames(t *testing.T) {
+	t.Parallel()
+	s, space := startTwoVersions(t, `{create: jobs, fields: {photos: {type: array, of: {id: string, caption: string}}}}`,
+		`{extract: jobs.photos, into: photos, parent: job}`), crews(t)[0]
+	var photos, late []string
+	for i := range 2500 {
+		photos = append(photos, fmt.Sprintf(`{"id": "p%d"}`, i))
+		if i%100 == 99 {
+			late = append(late, op("update", "photos", fmt.Sprint("p", i), `{"caption": "secret"}`))
+		}
+	}
+	office := s.desk("office", space)
+	office.send(1, op("create", "jobs", "big", `{"photos": [`+strings.Join(photos, ",")+`]}`)).verdicts("applied")
+	must.Get(s.client().EraseRecord(t.Context(), space, "jobs", "big", 2, model.Erase{}))
+	s.get("/v1/spaces/" + space + "/records/jobs/big?version=1").fails(model.NoRecord)
+	office.send(2, late...).verdicts(slices.Repeat([]string{"record_erased"}, len(late))...)
+}
+
+func TestALargeRejectedEditIsKeptWithoutItsOpsOnErasedItems(t *testing.T) {
+	t.Parallel()
+	s, space := startWithPhotos(t), crews(t)[0]
+	office, ids := photographed(t, s, space, "gone")
+	must.Get(s.client().EraseRecord(t.Context(), space, "jobs", "gone", 2, model.Erase{}))
+	for _, id := range ids["gone"] {
+		ops := append(slices.Repeat([]string{op("update", "jobs", "other", `{"title": "Work"}`)}, 20_000), op("update", "photos", id, `{"caption": "secret"}`))
+		office.send(2, strings.Join(ops, ",")).verdicts("record_erased")
+	}
+	s.get("/v1/spaces/" + space + "/rejections").says("Work").omits("secret")
 }

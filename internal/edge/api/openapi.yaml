@@ -193,6 +193,7 @@ paths:
               properties:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
+                spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
       responses:
         "200":
           description: The record is erased. These are the spaces in which this request found something to erase.
@@ -505,6 +506,7 @@ paths:
                         id: { type: string }
                         subject: { type: string }
                         time: { type: string, format: date-time }
+                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. }
         default: *problem
 
   /v1/admin/rules:

@@ -150,13 +150,18 @@ type listedErasure struct {
 // eraseAgain returns those that have failed. The list has each child that went with its parent, and the restored cluster may
 // give that parent others. So each record is erased alone, and one that is refused is tried again once others have gone.
 func eraseAgain(ctx context.Context, client *admin.Client, due []listedErasure) (failed []listedErasure) {
+	spared := map[[2]string][]string{} // the backup may have a record in another space than the one where it gave an item away
+	for _, e := range due {
+		spared[[2]string{e.Collection, e.ID}] = append(spared[[2]string{e.Collection, e.ID}], e.Spared...)
+	}
 	for {
 		var refused []listedErasure
 		for _, e := range due {
 			if e.Field != "" {
 				_, e.err = client.EraseField(ctx, model.EraseField{Version: e.Version, Field: e.Field})
 			} else {
-				_, e.err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, model.Erase{Reserve: true, Childless: true})
+				how := model.Erase{Reserve: true, Childless: true, Spared: spared[[2]string{e.Collection, e.ID}]}
+				_, e.err = client.EraseRecord(ctx, e.Space, e.Collection, e.ID, e.Version, how)
 			}
 			if problem, ok := errors.AsType[*model.Problem](e.err); ok && problem.Code == model.Refused.Code && e.Field == "" {
 				refused = append(refused, e)

@@ -52,9 +52,10 @@ func (c *Client) Erase(ctx context.Context, name string, record wire.Key, subjec
 	return c.eraseAsAsked(ctx, space.ErasureQuestion{Space: name, Root: record}, subject, reserve)
 }
 
-// EraseChildless is [Client.Erase], but does nothing and fails with [ErrHasChild] if the record has a child as it begins.
-func (c *Client) EraseChildless(ctx context.Context, name string, record wire.Key, subject string, reserve bool) (spaces []string, err error) {
-	return c.eraseAsAsked(ctx, space.ErasureQuestion{Space: name, Root: record, Childless: true}, subject, reserve)
+// EraseChildless is [Client.Erase], but does nothing and fails with [ErrHasChild] if the record has a child as it begins,
+// or one of the items that a [space.ListedErasure] has spared.
+func (c *Client) EraseChildless(ctx context.Context, name string, record wire.Key, subject string, reserve bool, spared []string) (spaces []string, err error) {
+	return c.eraseAsAsked(ctx, space.ErasureQuestion{Space: name, Root: record, Childless: true, Spared: spared}, subject, reserve)
 }
 
 func (c *Client) eraseAsAsked(ctx context.Context, q space.ErasureQuestion, subject string, reserve bool) (spaces []string, err error) {
@@ -147,6 +148,8 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			return ErrTrailLost
 		case plan.Child.ID != "":
 			return fmt.Errorf("%w, %s in %s: give that another parent, or erase it first", ErrHasChild, e.describe(plan.Child), q.Space)
+		case plan.Item != "":
+			return fmt.Errorf("%w, the item %.80q in %s: give that another parent, or delete it first", ErrHasChild, plan.Item, q.Space)
 		case plan.Moved.To != "":
 			if err := e.awaitCreate(ctx, plan.Origin, q.Root); err != nil {
 				return err
@@ -228,7 +231,7 @@ func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.Er
 	e.waiting = append(e.waiting, name)
 	defer func() { e.waiting = e.waiting[:len(e.waiting)-1] }()
 	err := e.Files.Erase(ctx, name, plan.Open.Files)
-	q := space.ErasureQuestion{Root: plan.Open.Root, Next: name, Records: plan.Incomers, Identities: plan.Identities}
+	q := space.ErasureQuestion{Root: plan.Open.Root, Next: name, Records: plan.Incomers, Identities: plan.Identities, Items: plan.ErasedItems}
 	for i := 0; i < len(plan.Sources) && q.Records != nil; i++ {
 		q.Space = plan.Sources[i]
 		err = errors.Join(err, e.erase(ctx, q))

@@ -281,7 +281,7 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 		result.Refusal = s.addToErasure(&given, absent)
 		for i := 0; i < len(items) && result.Refusal == NotRefused; i++ {
 			s.beginErasing()
-			s.markErased(itemMark(items[i]), erasedHere)
+			s.markErased(itemMark(items[i]), goesWith(given.Root))
 		}
 	case partial && roomInRound(open.Records) > 0:
 		result.Refusal = Changed // another node has closed that round, and this one would pass for the last
@@ -672,7 +672,8 @@ func checkErasure(rest string, r *wire.Reader) bool {
 		return schema.IsHash(key.Rest())
 	case string(erasureHolders):
 		new(holders).read(r)
-		return size > slot
+		key := wire.NewReader(rest[min(1+slot, len(rest)):])
+		return key.Text() != "" && len(key.Rest()) >= 2*itemHashBytes
 	case string(erasureLateFile):
 		readSubjects(r)
 		return schema.IsHash(rest[1:])

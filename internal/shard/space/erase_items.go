@@ -9,21 +9,38 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // An HTTP edit to an item of an extracted array need not name the item's record. If it cannot be put into slots, it is kept as it
 // was sent, and only the item's id ties it to an erased record. So an erasure notes a hash of the id of each item that goes with it.
 
+const itemHashBytes = 16
+
 func hashOfItem(id string) string {
 	sum := sha256.Sum256([]byte(id))
-	return hex.EncodeToString(sum[:16])
+	return hex.EncodeToString(sum[:itemHashBytes])
 }
 
 // itemMark returns the key under which such a hash counts as erased. No record can have it.
 func itemMark(hash string) wire.Key { return wire.Key{ID: "\xff" + hash} }
 
 func (v *View) isErasedItem(id string) bool { return v.IsErased(itemMark(hashOfItem(id))) }
+
+// goesWith returns what the mark of an item holds, so that the items which went with one root can be found again.
+func goesWith(root wire.Key) uint64 { return 1 + digestOf(key{}.record(root))%(value.MaxSafeInt-1) }
+
+// itemsErasedWith returns their hashes. A space in which the root has been may have dropped its last trace of them.
+func (v *View) itemsErasedWith(root wire.Key) (hashes []string) {
+	prefix, mark := v.erasureKey(erasureID).record(itemMark("")), string(wire.AppendUint(nil, goesWith(root)))
+	for k, stored := range v.reader.scan(prefix, nil) {
+		if string(stored) == mark {
+			hashes = append(hashes, string(k[len(prefix):]))
+		}
+	}
+	return hashes
+}
 
 // noteItems notes the ids in a value of an erased record, if that is an array of objects.
 func (x *redaction) noteItems(set *lens.Set) {
@@ -34,44 +51,40 @@ func (x *redaction) noteItems(set *lens.Set) {
 	for _, item := range items {
 		object, _ := item.(map[string]any)
 		if id, _ := object["id"].(string); id != "" {
-			x.itemIDs[strings.Clone(id)] = true
+			x.items[hashOfItem(id)] = true
 		}
 	}
 }
 
-// searchWithItems is [View.search], and also returns the ids of the items that go, if the space has yet to note them.
-func (v *View) searchWithItems(x *redaction, records []ErasedRecord) (found bool, ids map[string]bool) {
-	t := v.reader.translator
+// searchWithItems is [View.search], and also returns the hashes of the items that go, if the space has yet to note them.
+// Some of those are known from another space.
+func (v *View) searchWithItems(x *redaction, records []ErasedRecord, known []string) (found bool, hashes []string) {
+	t, items := v.reader.translator, map[string]bool{}
 	if !t.ExtractsItems() || len(records) == 0 {
 		return v.search(x, records), nil
 	}
-	ids = map[string]bool{}
-	x.itemIDs = ids
+	for _, hash := range known {
+		items[hash] = true
+	}
+	x.items = items
 	found = v.search(x, records)
-	maps.DeleteFunc(ids, func(id string, _ bool) bool { return v.isErasedItem(id) })
-	searched := map[schema.Slot]bool{}
-	for _, version := range slices.Backward(t.Catalog().Versions()) {
-		for _, table := range version.Tables {
-			if len(ids) == 0 || table.Source == nil || table.Source.Kind != schema.Items || searched[table.Identity()] {
-				continue
-			}
-			searched[table.Identity()] = true
-			rows, others := t.RowsAmong(version.Number, table.Collection(), slices.Collect(maps.Keys(ids)), v)
-			for _, row := range rows {
-				if !x.covers(wire.Key{Table: table.Slot, ID: row.Record}, forEver) {
-					others = append(others, row.ID)
+	maps.DeleteFunc(items, func(hash string, _ bool) bool { return v.IsErased(itemMark(hash)) })
+	for _, table := range slices.Sorted(maps.Keys(v.reader.links.holdsItems)) {
+		for id, record := range v.Sweep(table) {
+			if len(items) == 0 {
+				break
+			} else if !x.covers(wire.Key{Table: table, ID: id}, forEver) {
+				for _, item := range t.ItemIDs(table, id, record) { // another record has an item with that id now
+					delete(items, hashOfItem(item))
 				}
-			}
-			for _, id := range others { // another record has an item with that id now
-				delete(ids, id)
 			}
 		}
 	}
-	x.itemIDs, x.isErasedItem = nil, func(id string) bool { return ids[id] || v.isErasedItem(id) }
+	x.items, x.isErasedItem = nil, func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found
 	}
-	return found, ids
+	return found, slices.Sorted(maps.Keys(items))
 }
 
 // coversItem reports whether an HTTP writer's op is on an item of an erased record.

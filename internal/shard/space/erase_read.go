@@ -20,6 +20,8 @@ type ErasureQuestion struct {
 	Resume bool
 	// Childless asks for a Child in place of a plan, if the erasure has yet to begin and there is one.
 	Childless bool
+	// Spared has the hashes of some items, which count as children.
+	Spared []string
 	// After, unless it is 0, is a position at which the root was in this space. Its next departure is then the one to
 	// follow, whatever has its id here now.
 	After uint64
@@ -30,6 +32,8 @@ type ErasureQuestion struct {
 	Records []wire.Key
 	// Identities has, for each of those, the ones that have been erased. If it has none, the last to go there is meant.
 	Identities [][]uint64
+	// Items has the hashes of the items that went with them.
+	Items []string
 }
 
 // An ErasurePlan is the answer to an [ErasureQuestion].
@@ -43,6 +47,7 @@ type ErasurePlan struct {
 	Moved   Departure    // where the root has gone, if it is to be erased there first
 	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
 	Child   wire.Key     // see [ErasureQuestion]
+	Item    string       // likewise, the id of a spared item
 	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
 	Absent  bool         // the space does not have the root
 	Known   bool         // it has it, has erased it, or has some trace of it
@@ -50,8 +55,9 @@ type ErasurePlan struct {
 	Busy     bool
 	Sources  []string   // the spaces from which any record has come here
 	Incomers []wire.Key // those of the records that may have come from them
-	// Identities is for the question about those.
-	Identities [][]uint64
+	// Identities and ErasedItems are for the question about those.
+	Identities  [][]uint64
+	ErasedItems []string
 }
 
 // PlanErasure reads that. It goes through all of the space's history.
@@ -95,6 +101,11 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 			if children := without(v.childrenOf(q.Root), []wire.Key{q.Root}); len(children) > 0 {
 				return ErasurePlan{Known: true, Child: children[0]}, nil
 			}
+			for _, item := range r.translator.ItemIDs(q.Root.Table, q.Root.ID, v.Record(q.Root.Table, q.Root.ID)) {
+				if slices.Contains(q.Spared, hashOfItem(item)) {
+					return ErasurePlan{Known: true, Item: item}, nil
+				}
+			}
 		}
 		all.Records = append(all.Records, ErasedRecord{Key: q.Root, Through: forEver})
 	}
@@ -105,6 +116,9 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 			if q.Root != (wire.Key{}) && (record.Through != forEver || identities != nil || !v.hasMadeNamesake(record.Key)) {
 				p.Incomers, p.Identities = append(p.Incomers, record.Key), append(p.Identities, identities)
 			}
+		}
+		if len(p.Sources) > 0 && len(p.Incomers) > 0 {
+			p.ErasedItems = v.itemsErasedWith(q.Root)
 		}
 		return p, nil
 	} else if all.IsEmpty() {
@@ -117,11 +131,8 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	}
 	x := newRedaction(r.translator.Catalog(), all)
 	x.offered = sync.OnceValue(v.offeredFiles)
-	found, items := v.searchWithItems(x, all.Records)
-	for _, id := range slices.Sorted(maps.Keys(items)) {
-		p.Items = append(p.Items, hashOfItem(id))
-	}
-	p.Known = p.Known || found
+	found, items := v.searchWithItems(x, all.Records, q.Items)
+	p.Items, p.Known = items, p.Known || found
 	v.eachDelivered(func(body string) {
 		_, held := x.edit(body, 1)
 		p.Busy = p.Busy || held
@@ -425,6 +436,7 @@ type ListedErasure struct {
 	OpenErasure
 	Subject string
 	Time    uint64
+	Spared  []string // the hashes of the items that it had given to records which stay
 }
 
 // ErasureList is some of a shard's erasures.
@@ -437,6 +449,7 @@ type ErasureList struct {
 // too, since a backup may be from before one was given to its parent.
 var ListErasures = Read[[]byte, ErasureList]{Name: "erasures", Run: func(r *Reader, from []byte) (list ErasureList, _ error) {
 	prefix, listed := shardKey(r.shard, kindErasure), map[OpenErasure]bool{}
+	given := map[string]map[wire.Key][]string{} // by space
 	for k, stored := range r.scan(prefix, append(prefix.clone(), from...)) {
 		if len(list.Erasures) >= erasuresListed {
 			list.Next = slices.Clone(k[len(prefix):])
@@ -448,10 +461,13 @@ var ListErasures = Read[[]byte, ErasureList]{Name: "erasures", Run: func(r *Read
 		}
 		var e Erasure
 		r.fail(decode(string(stored), e.read))
+		if given[name] == nil {
+			given[name] = r.Space(name).givenAway()
+		}
 		// An erasure is announced again if more is added to it, as it is when two nodes carry it out at once.
 		for _, record := range e.Records {
 			if one := (OpenErasure{name, record.Key}); record.Through == forEver && !listed[one] {
-				list.Erasures, listed[one] = append(list.Erasures, ListedErasure{one, e.Subject, e.Time}), true
+				list.Erasures, listed[one] = append(list.Erasures, ListedErasure{one, e.Subject, e.Time, given[name][record.Key]}), true
 			}
 		}
 	}

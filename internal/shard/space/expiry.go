@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -250,12 +249,33 @@ func (e *expiry) expireRecords() bool {
 
 // mustStay reports whether to drop a deleted record could change what a composite shows. An entity's delete is all that hides it
 // from the records that refer to it, and a later one shows it again with its values. A record of a union keeps its id from a namesake.
+// So does one that would go with its parent. If there are too many such children to look at, the parent stays.
 func (e *expiry) mustStay(record wire.Key) bool {
-	return e.reader.links.entities[record.Table] || slices.ContainsFunc(e.reader.links.unions[record.Table], func(table schema.Slot) bool {
-		_, indexed := e.reader.lookUp(e.spaceKeys, wire.Key{Table: table, ID: record.ID})
-		return indexed
-	})
+	links, left := e.reader.links, maxUnionChildren
+	var keepsID func(record wire.Key) bool
+	keepsID = func(record wire.Key) bool {
+		for _, table := range links.unions[record.Table] {
+			if _, indexed := e.reader.lookUp(e.spaceKeys, wire.Key{Table: table, ID: record.ID}); indexed {
+				return true
+			}
+		}
+		for _, link := range links.owned[record.Table] {
+			if !links.leadsToUnion(link.child) {
+				continue
+			}
+			for id := range e.reader.indexedIDs(e.spaceKeys, childrenOf(link.slot, record.ID), "") {
+				if left, e.room = left-1, e.room-1; left < 0 || keepsID(wire.Key{Table: link.child, ID: id}) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	return links.entities[record.Table] || keepsID(record)
 }
+
+// maxUnionChildren bounds that search, for which the shard waits.
+const maxUnionChildren = 4096
 
 func (e *expiry) purged(record wire.Key) bool {
 	return slices.ContainsFunc(e.ops, func(op lens.Op) bool { return recordOf(&op) == record })

@@ -211,9 +211,11 @@ func TestAConflictExpiresOnlyAfterBothTimeAndEdits(t *testing.T) {
 
 func TestAnExpiryChangesNothingThatACompositeShows(t *testing.T) {
 	r := newRig(t, catalogOf(
-		`{create: orders, fields: {customer: string}}, {create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`,
+		`{create: orders, fields: {customer: string}}, {create: calls, fields: {who: string}}, {create: emails, fields: {who: string}},
+			{create: jobs, fields: {faults: {type: list, of: {text: string}}, hints: {type: list, of: {text: string}}}},
+			{extract: jobs.faults, parent: job}, {extract: jobs.hints, parent: job}`,
 		`{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string},
-			{union: [calls, emails], into: contacts, by: kind}`), Config{keptDeletes: 1})
+			{union: [calls, emails], into: contacts, by: kind}, {union: [faults, hints], into: notes, by: kind}`), Config{keptDeletes: 1})
 	defer r.close()
 	seq := uint64(0)
 	write := func(version uint32, ops ...lens.NamedOp) {
@@ -232,8 +234,10 @@ func TestAnExpiryChangesNothingThatACompositeShows(t *testing.T) {
 	}
 	shown := func() (all string) {
 		r.view(crew, func(v *View) {
-			for _, row := range slices.Concat(r.translator.Load().Rows(2, "customers", v), r.translator.Load().Rows(2, "contacts", v)) {
-				all += fmt.Sprintln(row.Document)
+			for _, collection := range []string{"customers", "contacts", "notes"} {
+				for _, row := range r.translator.Load().Rows(2, collection, v) {
+					all += fmt.Sprintln(row.Document)
+				}
 			}
 		})
 		return all
@@ -242,14 +246,20 @@ func TestAnExpiryChangesNothingThatACompositeShows(t *testing.T) {
 	write(2, op("update", "customers", "back", map[string]any{"note": "Has a dog"}))
 	write(2, op("delete", "customers", "gone", nil), op("delete", "customers", "back", nil), op("delete", "contacts", "a", nil))
 	write(1, order("c", "back"), op("create", "calls", "alone", nil), op("delete", "calls", "alone", nil))
+	for _, child := range [][3]string{{"first", "faults", "a"}, {"second", "hints", "a"}, {"third", "faults", "alone"}} {
+		write(1, op("create", "jobs", child[0], nil), op("create", child[1], child[2], map[string]any{"job": child[0]}))
+	}
+	write(1, op("delete", "jobs", "first", nil), op("delete", "jobs", "third", nil))
 	write(1, order("last", ""), op("delete", "orders", "last", nil))
 	before := shown()
 	if r.runPastRetention(); shown() != before {
 		t.Errorf("they showed\n%sand now show\n%s", before, shown())
 	}
 	r.view(crew, func(v *View) {
-		if v.Record(r.catalog().Version(1).Table("calls").Slot, "alone") != nil {
-			t.Error("a record of a union has not expired, though it has no namesake")
+		for _, source := range []string{"calls", "faults"} {
+			if v.Record(r.catalog().Version(1).Table(source).Slot, "alone") != nil {
+				t.Errorf("one of the %s has not expired, though it has no namesake", source)
+			}
 		}
 	})
 }

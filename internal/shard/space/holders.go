@@ -150,3 +150,22 @@ func (v *View) wasErasedAt(record wire.Key, position uint64) bool {
 	}
 	return v.IsErased(record)
 }
+
+// givenAway returns, for each erased record, the hashes of the items that it has had and that have not been erased with another.
+func (v *View) givenAway() map[wire.Key][]string {
+	given, prefix := map[wire.Key][]string{}, v.erasureKey(erasureHolders)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		var all holders
+		v.reader.fail(decode(string(stored), all.read))
+		record := k.recordKey(len(prefix))
+		rest := wire.NewReader(record.ID)
+		record.ID = rest.Text()
+		hash := rest.Rest()[:2*itemHashBytes]
+		for _, h := range all {
+			if former := (wire.Key{Table: record.Table, ID: h.id}); v.IsErased(former) && !v.IsErased(record) && !slices.Contains(given[former], hash) {
+				given[former] = append(given[former], hash)
+			}
+		}
+	}
+	return given
+}

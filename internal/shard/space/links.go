@@ -90,6 +90,11 @@ func (l *links) findComposites(catalog *schema.Catalog) {
 	}
 }
 
+// leadsToUnion reports whether a table, or one that it owns at any depth, is a source of a union.
+func (l *links) leadsToUnion(table schema.Slot) bool {
+	return len(l.unions[table]) > 0 || slices.ContainsFunc(l.owned[table], func(link ownedLink) bool { return l.leadsToUnion(link.child) })
+}
+
 func holdsFiles(t schema.Type) bool {
 	return t.Kind == schema.File || t.Of != nil && holdsFiles(*t.Of) || slices.ContainsFunc(slices.Collect(maps.Values(t.Fields)), holdsFiles)
 }

@@ -23,8 +23,8 @@ type redaction struct {
 	tenuresOf func(wire.Key) tenures
 	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
 	offered func() map[string]bool
-	// itemIDs, if it is set, gets the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
-	itemIDs      map[string]bool
+	// items, if it is set, gets the hashes of the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
+	items        map[string]bool
 	isErasedItem func(id string) bool
 }
 
@@ -56,7 +56,7 @@ func (x *redaction) noteFiles(encoded string) {
 
 // drops reports whether a write goes: all do if whole is set.
 func (x *redaction) drops(set *lens.Set, whole bool) bool {
-	if whole && x.itemIDs != nil {
+	if whole && x.items != nil {
 		x.noteItems(set)
 	}
 	if whole = whole || slices.Contains(x.slots, set.Slot); whole {

@@ -227,6 +227,32 @@ test("a photo for an erased record is not sent, though a colleague hears of the 
   await vi.waitFor(async () => expect((await statusOf(db, only)).state).toBe("remote"), PATIENTLY);
 });
 
+test("a photo that an erasure takes out of one space's edit is still sent to another", async () => {
+  const spaces = [newSpace(), newSpace()];
+  const { db } = await device("ana", 1, { spaces });
+  for (const space of spaces) await db.space(space).jobs.create({ id: "a" });
+  await db.synced();
+  db.disconnect();
+  const ref = await db.files.add(photo(1000));
+  for (const space of spaces) await db.space(space).jobs.update("a", { photo: ref });
+  const admin = await shapeshift("token", "--key", key, "--subject", "ops", "--admin");
+  const flags = ["--version", "1", "--url", cluster.url, "--token", admin];
+  await shapeshift("erase", "record", spaces[0], "jobs", "a", ...flags);
+  await db.signOut();
+  db.setToken(tokens.bo);
+  db.connect();
+  await db.synced();
+  db.disconnect();
+  await db.signOut();
+  db.setToken(tokens.ana);
+  expect((await db.files.uploads()).map(({ space }) => space)).toEqual([spaces[1]]);
+  db.connect();
+  await vi.waitFor(async () => expect(await db.files.uploads()).toEqual([]), PATIENTLY);
+  const { db: other } = await device("bo", 1, { spaces: [spaces[1]] });
+  await other.synced();
+  expect((await other.files.get(ref)).size).toBe(1000);
+});
+
 test("a photo crosses a link that keeps dropping, both ways, through every node", async () => {
   // No connection can carry a third of the photo.
   const flapping = "{kbit: 2000, round_trip: 20ms, up: 1s, down: 50ms, regular: true}";

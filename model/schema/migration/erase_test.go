@@ -19,6 +19,10 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 		`{remove: c.old}, {remove: c.pets}`, `{rename: c, to: people}, {add: people.new, type: string}`,
 		`{drop: people}`, `{create: c, fields: {other: string}}`,
 	}
+	home := []string{`{create: c, fields: {name: string, home: {type: object, fields: {city: string, old: string}}}}`, `{remove: c.home.old}`}
+	anew := `{rename: c.home, to: site}, {add: c.home, type: object, fields: {other: string}}`
+	succeeded := append(home[:2:2], anew, `{add: c.site.new, type: string}`)
+	respelled := append(home[:2:2], `{rename: c.home, to: site}, {rename: c.site.city, to: site.town}`, `{add: c.site.new, type: string}`)
 	union := []string{`{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`}
 	entity := []string{
 		`{create: orders, fields: {customer: string}}`,
@@ -30,6 +34,9 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 	}{
 		{objects, "c.home", "city new old"},
 		{objects, "c.home.city", "city"},
+		{succeeded, "c.home", "city new old"},
+		{[]string{home[0], `{remove: c.home.old}, ` + anew}, "c.home", "other"},
+		{respelled, "c.home", "city new old"},
 		{collections, "c", "kind name new old"},
 		{union, "contacts.who", "who who"},
 		{union, "contacts.calls.who", "who"},

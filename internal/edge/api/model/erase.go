@@ -6,10 +6,12 @@ import "time"
 type Erase struct {
 	// Reserve erases an id even if the space has no trace of it, so that no late edit can create the record.
 	// It also erases what has been written to an entity that other records go on implying, and a record whose items
-	// are also in the history of another.
+	// are also in the history of another. The answer to that is still an error, which says what is left.
 	Reserve bool `json:"reserve,omitempty"`
 	// Childless refuses the erasure while the record has a child, so that it takes no record but this one.
 	Childless bool `json:"childless,omitempty"`
+	// Spared is that of an [Erasure]. Those items count as children.
+	Spared []string `json:"spared,omitempty"`
 }
 
 // ErasedRecord answers a request to erase a record.
@@ -33,6 +35,8 @@ type Erasure struct {
 	ID         string    `json:"id,omitempty"`
 	Subject    string    `json:"subject,omitempty"` // who asked for it
 	Time       time.Time `json:"time"`
+	// Spared has a hash of the id of each item that the record had given to another. A restore may give one back.
+	Spared []string `json:"spared,omitempty"`
 }
 
 // Erasures is a page of a cluster's erasures.
