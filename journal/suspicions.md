@@ -158,4 +158,5 @@ The review listed twelve things that a checker let pass, C1 to C12.
 - **The key of an erased entity survives as its id.** It does, as every erased id does: the id is what lets a device drop its copy, and the server turn away a late edit. An entity's id is its key, so [the page on erasure](../docs/erasure.md#a-record) now says that its advice on ids is for keys too.
 - **A late photo for an erased record is served for about a second.** The server decides in the background whether anything else names the file, since any writer can name any file in such an edit, and that takes a pass over the space's history. It then deletes the file, well within the hour of P18.
   Meanwhile a reader needs its hash, and the edit that held it is neither logged nor kept. To refuse the upload at once would not close the gap, since a file may arrive before its edit.
+- A second reader checked those three against the code and the documents, and agrees. A held edit is judged by the claims that it came with, so holding gives it no right that it lacked, and a rule can read `auth.sub`. An erasure of a *field* that is an entity's key leaves the ids too, as the page says of ids and links. The late photo goes within the hour even if an admin uploaded it, which adds half of that.
 - **A move does not copy a default's file.** [That was a bug](bugs/move-leaves-a-defaults-file.md).

@@ -355,6 +355,14 @@ drop a second delete of a list's item. The expected failure for [a write that to
 ## Erasure of items
 
 - `lab/bugs/moved-item-outlives-erasure.test.js` now passes `reserve`, since the erasure is otherwise refused. It asserts what it did, and is still expected to fail.
+  A second reader agrees: the erasure is carried out, the assertion is the same, and a trial that cut the item out of the log made it pass.
+- That reader also checked the options for tokens, spaces and settings in `lab/bugs/world.js`. Each default is what the file did before, and `knownBug` is unchanged. A writer's numbers are counted across spaces and subjects, so a story with two of either needs two writers, or it reports that it could not be set up.
+
+Nobody but their author has checked these yet:
+
+- That lab test has a second case, with an old app's write, since the trial passed the first while it left values.
+- `TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory` expected 200 with `reserve`. It now expects the record to go, and 422 until the former holder has gone too.
+- `TestAnExpiryChangesNothingThatACompositeShows` also has a union of children, and `TestWhatAnErasureOfFieldsNames` three more cases.
 
 ## The promise check, on backups and restores
 

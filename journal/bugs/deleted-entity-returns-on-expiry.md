@@ -9,3 +9,5 @@
 **Test.** `TestAnExpiryChangesNothingThatACompositeShows` in `internal/shard/space`.
 
 **Cost.** Those records keep their values and their room, on the server and on devices, until they are erased.
+
+**Review.** The test fails without the fix. We tried a union whose records expire with their parents, and [the id still passed on](expired-parent-passes-on-an-id.md).

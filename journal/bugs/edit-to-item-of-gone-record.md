@@ -9,3 +9,5 @@
 **Test.** `TestAnEditToAnItemOfADeletedRecordIsAConflict` and `TestAnEditToAnItemOfAnErasedRecordLeavesNoValue` in `internal/edge/api`.
 
 **Cost.** A space keeps a row for each erased item, and the command that begins an erasure lists them. An edit to a missing item takes a second pass over its collection. If a live item takes the id of an erased one, or began in an erased record, an invalid op on it is rejected as `record_erased`, and is not kept.
+
+**Review.** The test of a deleted record fails without the fix. We added `TestALargeRejectedEditIsKeptWithoutItsOpsOnErasedItems`, which fails if the search of a large edit ignores items, and `TestMoreItemsAreErasedThanOneCommandNames`, with 2,500 items. Both passed. A record that had moved from a space which then trimmed its log [did not](old-space-keeps-edit-to-erased-item.md).

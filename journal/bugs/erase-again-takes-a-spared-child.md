@@ -9,3 +9,5 @@
 **Test.** `TestErasingAgainTakesNoChildThatTheListLacks` in `internal/node`.
 
 **Cost.** Such a record stays until the admin has acted, and so do records that are each other's parents, which `erase record` takes. A parent takes two requests. A list that was rebuilt from the nodes' logs lacks the children, so it must be repeated with `erase record`.
+
+**Review.** We played the same story with an extracted array in place of the list, and [the photo was destroyed](erase-again-takes-a-spared-item.md).

@@ -9,3 +9,5 @@
 **Test.** `TestWhatAnErasureOfFieldsNames` in `model/schema/migration`.
 
 **Cost.** An object or a collection cannot be erased as a whole while a version in use shows a field that once belonged to it. Its other fields can be named one by one.
+
+**Review.** The test fails without the fix. It erases no field that a version in use needs, since every slot that it adds passes the catalog's check as before. We tried objects and lists that were renamed, replaced, turned into a text or given all new fields, and it [followed the wrong object](erased-object-is-mistaken.md) in two cases.

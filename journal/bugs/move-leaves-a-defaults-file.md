@@ -9,3 +9,5 @@
 **Test.** `TestAMoveTakesAFileThatOnlyADefaultNames` in `internal/edge/files`.
 
 **Cost.** Each move searches the catalog. The new space gets such a file even if no record that moves shows it.
+
+**Review.** The test fails without the fix. We ran no other story. By the code, neither the collector nor an erasure takes the copy, since both search the catalog.

@@ -4,8 +4,19 @@
 
 **Cause.** An array is one value. To give an item to another record is to write both arrays, so the item is in the first record's earlier values, and in the base of the write that took it out.
 
-**Fix.** None yet. The erasure no longer claims success, though: if a record that stays has had one of the items, it is refused with 422 and names that record, unless the admin passes `reserve`. That check uses the space's notes on where items went, so it misses an item that came before either record moved to another space. To drop the first record's earlier values whole would break its merges, and the log for devices that are catching up. To cut one item out of them, the server and both clients would have to rewrite every value and base, in every version's slot, and old apps' items have no ids but those derived from their content. We worked that out from the code, and did not build it.
+**Fix.** None yet. No erasure [claims success](erasure-hides-a-former-holder.md) while such values remain, and an erasure of the former holder removes them.
 
-**Test.** `lab/bugs/moved-item-outlives-erasure.test.js`, which is expected to fail. `TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory` in `internal/edge/api` shows the refusal.
+We built a trial that cut the item out of every value and base that the former holder has in the log. It found the item in each version's slot by putting that one value through the lenses. It passed the simple story, and failed four others:
 
-**Cost.** Such an erasure takes a second request.
+| Story | What the trial did |
+|---|---|
+| An old app wrote the array while the photo was in it | The log kept the caption. That write has no ids, and only the record as it then was says which item is which |
+| The array has no key, and an old app had changed the photo | Likewise for the earlier value, whose content gives another id |
+| An old app's edit came after the erasure | The log had the caption again, and that device showed the erased photo, which the server did not. Its records were uncut, and the move that it replayed had lost its base |
+| An old app later added another photo with the same key | That one has the same id, so it was cut too. A device that was catching up never got a photo which the server had |
+
+The last two corrupt live data, so we did not keep it. A fix must replay the former holder to follow the item from write to write, which it cannot do from before the log's floor. It must also replace that record on every device at one position, cut their queued and applied edits, and cut each late edit of an old app, which only a hash of the erased content could identify.
+
+**Test.** `lab/bugs/moved-item-outlives-erasure.test.js`, whose two cases are expected to fail.
+
+**Cost.** To be rid of the values, an admin must erase the former holder too.

@@ -9,3 +9,5 @@
 **Test.** "a photo for an erased record is not sent, though a colleague hears of the erasure first" in `js/client/test/files.test.ts`.
 
 **Cost.** An upload's row has one more field. One that an older SDK wrote lacks it, and is sent as before.
+
+**Review.** The test fails without the fix. We looked for a photo that it now loses, since it marks every unsent copy with that hash. One that was attached in two spaces, and erased in one, was still sent to the other and read there, which is now a test. We found nothing.
