@@ -291,6 +291,11 @@ func (c *Client) startOver(epoch uint64) error {
 	}
 	c.identity.Epoch, c.restores, c.installs = epoch, c.restores+1, c.installs+1
 	c.saveIdentity()
+	for _, e := range c.queue {
+		if c.space(e.Space).former == nil {
+			e.entry.InFormer = e.entry.Logged
+		}
+	}
 	for _, s := range c.spaces {
 		if s.replica.Cursor > 0 {
 			s.former = former

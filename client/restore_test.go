@@ -103,3 +103,19 @@ func TestAColleaguesItemStaysOnShowBetweenTheNewsOfARestoreAndTheDownload(t *tes
 		t.Errorf("the tools were %v, and are %v", before, after)
 	}
 }
+
+// The device has had the edit's effect, but not its verdict.
+func TestAnEditThatTheOldRecordsHoldIsNotShownTwiceAfterARestore(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {used: {type: int, merge: sum}}}")
+	s.log(lens.Create, "used", 1.0)
+	s.write("used", 6.0)
+	s.log(lens.Update, "used", 6.0)
+	s.client.queue[0].entry.Logged = true // as the marks of a download would say
+	s.hearOfRestore()
+	before := s.read("used")
+	s.download()
+	s.log(lens.Create, "used", 1.0)
+	if after := s.read("used"); before != 6.0 || after != 6.0 {
+		t.Errorf("the sum is %v before the download and %v after it, want 6", before, after)
+	}
+}

@@ -120,6 +120,7 @@ func (s *Space) view() *overlay {
 		for _, e := range c.queue {
 			switch {
 			case !c.own(e) || e.entry.Aside || !c.canRead(e):
+			case e.Space == s.name && e.entry.InFormer && s.former != nil:
 			case e.Space == s.name && !e.entry.Logged:
 				s.overlay.apply(e.unerased())
 			case e.entry.Over[s.name] != nil:

@@ -148,7 +148,8 @@ These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-
 | The search for the planted bug `any-log-decrees` begins at seed 3000099 | A story caught it before, and no longer does. The seed given for `rejections-not-throttled` had already stopped catching that bug, and 500 seeds tried since did not catch it either |
 | `refusal.txt` expects a refusal without a voter that has just died, and counts one more write | That is the fix. The expected failure that it replaces passed as it stood |
 
-A second reader would not accept the first and the third of those, since a seed must not be changed until a test passes, and a planted bug was left uncaught. Two readers made the changes below. The second checked the first two rows, and **nobody else has checked the others.**
+A second reader would not accept the first and the third of those, since a seed must not be changed until a test passes, and a planted bug was left uncaught. Two readers made the changes below. The second checked the first two rows, and a third reader the others.
+That reader found them as strict. The old expectation let a replica refuse what it may have acknowledged, the case that must end in a refusal is still there, and each changed case fails with its part of the fix taken out. The setting up was only moved.
 
 | Change | Why |
 |---|---|
@@ -366,12 +367,25 @@ Nobody but their author has checked these yet:
 
 ## The promise check, on backups and restores
 
-Nobody else has checked these changes yet.
+A second reader has checked the first two changes, and accepts them with the remarks that follow them.
 
 - The main run failed with seed 8183, because a restored backup lacked a photo. Its author had deleted that photo, and the edit was between two spaces when the backup was taken. The old cluster then erased the record,
   and so rejected the edit. The restored cluster knew of no erasure, and rightly applied it, as its log shows. `lab/promises/check.mjs` now lets a backup show an edit that was rejected as `record_erased` after the backup began. It allows nothing else that it did not before.
 - The checker in `lab/promises/restores` is new. It does not judge a record on a device while that has a pending edit which is later rejected, or a pending create in a partition. It lets a device's own pending or repeated update be ahead of its record,
   and accepts `record_missing` for an update whose author had yet to hear that its create was rejected. None of that excuses a value in the server's final state.
+
+The first is right, and a little wider than its reason: the edit need not have been between two spaces. But it may only appear, is never demanded, and must have been made before the backup ended. A record that was erased
+before the backup began is still caught, by P18. The reader judged the record of seed 8183 again: it passes, and all 21 tamperings are caught.
+
+The second has more allowances than are listed. After the first restore it accepts any `record_missing`, but demands that a retry succeeds in the end. For a record that moves it demands neither that, nor that a device always shows its own edit.
+In the final state, a removal or a change need not outlast an earlier edit that was sent again after it, since `resend()` makes a new edit. All of those are sound but the two for records that move, which only leave something unchecked.
+A lost edit is caught whatever its record. The checker was too strict in one place, which the first change below mends.
+
+**Nobody else has checked these two.**
+
+- With seed 8301, the checker of restores took an item's state for one that nobody had written. Its author had passed the whole list back while a write to that state was pending, and the SDK then writes the state again, on purpose.
+  A mark now lists the states of its author's own items that were passed, and the checker accepts those too. The workload's choices are the same.
+- A replica now [asks once more before it refuses a command](bugs/refusal-on-one-round-of-words.md), so nine scripts in `fault_test.go` have one more round, which repeats another. Five of them expect no refusal, and would otherwise have passed with the check that they guard taken out. All expect the same.
 
 ## The change for restatements
 

@@ -9,3 +9,5 @@
 **Test.** `TestASlowBackupTakesAllTheSpacesOfAGroupFromOneMoment` in `internal/shard/space/transfer_test.go`.
 
 **Cost.** While erasures go on, the link must carry a whole group in half an hour, where one space was enough. Otherwise the backup fails and says why.
+
+**Review.** Its test fails without the fix. A second reader made a new space in a group that had just been sent, and the backup [took that from a later moment](backup-takes-a-later-space.md).

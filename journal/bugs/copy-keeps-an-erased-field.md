@@ -10,3 +10,5 @@ At most four passes of one copy hurry, so that every copy ends.
 **Test.** `TestACopyKeepsNoErasedValuesAfterAllItsRowsHaveChanged` and `TestACopyWhosePassesAreCutShortEndsAsItsLastMoment` in `internal/shard/space/transfer_test.go`.
 
 **Cost.** The stream of a copy has one more marker. A pass that is cut short throws away rows that may not have changed, so at worst a repair sends the shard four more times.
+
+**Review.** Its tests fail if no pass may hurry. A second reader ran the test of passes that are cut short with 100 new seeds, with files from 1 KiB to 8 MiB and from no churn to four times as much. Every copy ended as its last state.

@@ -9,3 +9,5 @@
 **Test.** `TestACopyGoesOnFromALaterMomentOnceValuesHaveLeftItsNode` in `internal/shard/space/transfer_test.go`.
 
 **Cost.** A copy of over 15 minutes goes on from a later state more often. A backup that spends 45 minutes on one group fails after such an event, although nothing may have been erased.
+
+**Review.** A second reader took out the notice at a deletion, and then that at a replacement, and its test failed each time. They looked by reading for another way in which values leave a node, and found none. They ran nothing else.

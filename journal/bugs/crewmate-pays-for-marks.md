@@ -9,3 +9,5 @@
 **Test.** `TestWhoeverCarriesOutAnothersMoveDoesNotPayForItsMarks` in `internal/shard/routing/routing_test.go`.
 
 **Cost.** The time that another writer spends on marks is charged to nobody. That writer still pays for the records themselves, which are at most 4 MiB.
+
+**Review.** A second reader saw its test fail without the fix, and otherwise only read it. A mover that holds a second subject's token could have that one carry its marks, for which nobody then pays in time. That is the cost above, and the daily quota still counts them.

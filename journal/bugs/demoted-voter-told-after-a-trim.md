@@ -9,3 +9,5 @@
 **Test.** `TestAMemberIsToldOfNoCommitFromBeforeItsLeadersLogBegins` in `internal/replication/replica/refusal_test.go`.
 
 **Cost.** None. Such a member must acknowledge the beginning of that log, or take a copy, before it can be sent anything.
+
+**Review.** Its test fails without the fix. A second reader ran 200 new seeds of the simulator from 4,830,000 on, with refusals, bad disks and 12,309 changes of members. None failed or stalled.

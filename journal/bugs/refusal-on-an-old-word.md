@@ -10,3 +10,5 @@ A further round of questions before each bar was considered. It would not have c
 **Test.** `TestAReplicaThatMayHaveAppliedACommandPromisesNothingInItsDoubt`, `TestAReplicaThatMayHaveAppliedACommandDoesNotStandByABarOnItsDisk` and `TestACommandThatMayHaveBeenAcknowledgedIsNotRefusedOnReplay` in `internal/shard/space/fault_test.go`.
 
 **Cost.** Availability. If a voter restarts, or comes back from a restart and regains its vote, after one replica has barred a command and before any has refused it, which usually takes a second or two, the shard [waits](refusal-waits-for-a-voter.md) for `cluster abandon`. A fixed release does not end that wait. The stages that replicas report to each other have one more value.
+
+**Review.** A second reader took out each of the three parts, and a test failed each time. They then went through the argument with replicas that are paused, demoted, put back to older disks or abstaining between two questions. The three parts held. The older claim that a start always finds a bar [did not](refusal-on-one-round-of-words.md). No real node was restarted in the window.

@@ -9,3 +9,5 @@
 **Test.** `TestAReplayOfMoreRecordsThanTheCacheHoldsEnds` in `internal/edge/api/slow_page_test.go`.
 
 **Cost.** Up to 1 MiB on each node. If the cache is too small, one request stops in vain before the next finishes.
+
+**Review.** Its test fails without the fix. A second reader ran it five times each with 3, 16 and 24 records, 3 to 13 rounds and caches of 128 to 512 KiB. The feed always went on.

@@ -5,6 +5,7 @@ import { CREATE, makeDiff, NOBODY, Translator, UPDATE } from "../src/lens/index.
 import type { Bundle, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import type { Snapshot } from "../src/wire/frames.js";
 import { compareKeys } from "../src/wire/pages.js";
 import { intercept, launch, SPACE } from "./support/device.js";
 import { inline } from "./support/schemas.js";
@@ -20,6 +21,16 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
   const { db, jobs } = await launch(1, { schema: own, storage, ...server.options });
   let [line, position] = [await server.accept(), 0];
   await line.welcome({ schema });
+  const send = (creates: Op[], rest: Partial<Snapshot> = {}) => {
+    const records = creates.map((op) => {
+      const record = decodeRecord(undefined);
+      reader.apply(record, op, 0, { ...NOBODY, position: 1, version, author: "office" });
+      return { table: op.table, id: op.id, body: encodeRecord(record) };
+    });
+    records.sort(compareKeys);
+    const all = encodePage({ ...records[0], id: "" }, records.at(-1)!, 1, records);
+    return line.say(page({}, { page: all, pageBytes: all.length, cursor: position, ...rest }));
+  };
   return {
     db,
     jobs,
@@ -44,15 +55,16 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     async download(...creates: Op[]) {
       [line, position] = [await server.accept(), 1];
       await line.welcome({ epoch: 2, schema });
-      const records = creates.map((op) => {
-        const record = decodeRecord(undefined);
-        reader.apply(record, op, 0, { ...NOBODY, position, version, author: "office" });
-        return { table: op.table, id: op.id, body: encodeRecord(record) };
-      });
-      records.sort(compareKeys);
-      const all = encodePage({ ...records[0], id: "" }, records.at(-1)!, 1, records);
-      await line.say(page({}, { page: all, pageBytes: all.length, cursor: 1 }));
+      await send(creates);
     },
+    /** Sends a download which holds the edits that the device has pushed, and gives no verdict. */
+    absorb(...creates: Op[]) {
+      const [{ launch, seq, edits }] = line.runs;
+      position += edits.length;
+      return send(creates, { marks: [{ launch, next: seq + edits.length }] });
+    },
+    /** Logs the edits that the device has pushed. */
+    echo: () => line.say({ ...line.echo(line.runs[0], ++position), revision: schema.version }),
   };
 }
 
@@ -162,4 +174,35 @@ test("a colleague's item stays on show between the news of a restore and the dow
   expect(tools).toHaveLength(2);
   await hear();
   expect(jobs.get("j").tools).toEqual(tools);
+});
+
+test("an edit that the old records hold is not shown twice after a restore", async () => {
+  const { jobs, op, log, absorb, hear, download } = await world(inline(USED));
+  await log(op(CREATE, "jobs/j", { used: 1 }));
+  await jobs.update("j", { used: 6 });
+  await pass();
+  await absorb(op(CREATE, "jobs/j", { used: 6 }));
+  await hear();
+  expect(jobs.get("j").used).toBe(6);
+  await download(op(CREATE, "jobs/j", { used: 1 }));
+  expect(jobs.get("j").used).toBe(6);
+});
+
+test("an item that a later change has brought along is not added again by a lost edit", async () => {
+  const { db, jobs, op, log, echo, hear, download } = await world(
+    inline(
+      "{create: jobs, fields: {tools: {type: array, of: {name: string, state: string}}}}",
+      "{alter: jobs.tools, type: list, key: name}",
+    ),
+  );
+  const create = op(CREATE, "jobs/j", { tools: [] });
+  await log(create);
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  await echo();
+  await jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await hear();
+  await download(create);
+  expect(await db.resend()).toHaveLength(1);
+  expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
 });

@@ -115,7 +115,10 @@ export function choose({ a, key, v, s, r, tick }) {
         items = item
           ? job[list].map((x) => (x === item ? { ...x, state: key } : x))
           : [...job[list], { name: key, state: key }];
-      return update("jobs", job, { [list]: items }, { list, item: item ? item.name : key });
+      // The SDK writes a field of a list's item again if it is passed back while a write to it is pending.
+      const mine = list === "visits" ? items.filter((x) => x.name.startsWith(`${a}-`)) : [],
+        passed = mine.map((x) => `${x.name} ${x.state}`);
+      return update("jobs", job, { [list]: items }, { list, item: item ? item.name : key, passed });
     }),
     () => overwrite("jobs", job, v > 1 && r() < 0.2 ? "label" : "name"),
     () => {
@@ -191,6 +194,9 @@ export function plain(v, c, rec) {
   return c === "alarms" ? { ...rec, kind: "alarm" } : rec;
 }
 
+const wrote = (e, { name, state }) =>
+  (e.item === name && e.key === state) || e.passed.includes(`${name} ${state}`);
+
 // Lists what is wrong with one space as version `v` shows it, as [promise, kind, detail]. A detail begins with the record's name.
 export function judge(v, view) {
   const wrongs = [],
@@ -240,7 +246,7 @@ export function judge(v, view) {
             names = rec[list].map((x) => x.name);
           members(list, names, [...new Set(changes.map((e) => e.item))]);
           for (const x of rec[list])
-            if (!changes.some((e) => e.item === x.name && e.key === x.state))
+            if (!changes.some((e) => wrote(e, x)))
               wrong("D44", `an item of ${list} has none of its writes`, JSON.stringify(x));
         }
         unwritten("name", "new");

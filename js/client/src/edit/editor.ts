@@ -19,6 +19,7 @@ import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
+import { lessBrought } from "./brought.js";
 import { coveredWrites } from "./covered.js";
 import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
 import type { Form } from "./form.js";
@@ -179,7 +180,10 @@ export class Editor {
         if (aside !== "restored") return [];
         lost.push(key);
         // The edits that it followed are gone, or have new numbers.
-        const ops = edit.ops.map((op) => afterRestore({ ...op, follows: repeated(op) }));
+        const view = this.options.views.space(edit.space);
+        const ops = edit.ops.map((op) =>
+          afterRestore({ ...lessBrought(view, edit, op), follows: repeated(op) }),
+        );
         return { edit: { ...asWritten(edit), ops } };
       });
     };

@@ -65,6 +65,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   tx.clear(CATALOG);
   tx.clear(AMENDED);
   tx.clear(ARRIVALS);
+  const awaited = new Map(tx.all(FORMER));
   for (const [space] of tx.all(SPACES)) {
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
     rewind(tx, space);
@@ -72,6 +73,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   }
   for (const [key, edit] of tx.all(QUEUE)) {
     const { author, launch, seq, aside, resent, unnamed } = edit;
+    const inFormer = awaited.has(edit.space) ? edit.inFormer : edit.absorbed;
     tx.put(QUEUE, key, {
       ...asWritten(edit),
       ops: edit.ops.map(afterRestore),
@@ -81,6 +83,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
       seq,
       ...(aside && { aside }),
       ...(resent && { resent }),
+      ...(inFormer && { inFormer }),
       ...(unnamed && { unnamed }),
     });
   }

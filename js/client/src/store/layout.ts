@@ -59,6 +59,8 @@ export interface QueuedEdit extends WrittenEdit {
   through?: number;
   /** The server's cells show whatever effect it had, but its verdict has not come. */
   absorbed?: boolean;
+  /** It was absorbed when a restore came, so it is not shown again on the records from before that. */
+  inFormer?: boolean;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
   /** Its records may have left its space, so it stays until a barrier that began after its verdict. */

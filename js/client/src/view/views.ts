@@ -190,6 +190,7 @@ export class Views {
     return (
       isOwn(edit, this.user, this.rows.tab) &&
       !edit.absorbed &&
+      !(edit.inFormer && this.rows.get(FORMER, edit.space)) &&
       !edit.aside &&
       this.lenses.canRead(edit)
     );
