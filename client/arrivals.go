@@ -57,6 +57,8 @@ type journey struct {
 	Away bool `json:"away,omitempty"`
 	// Left says that its space has told of the departure of one of its records, or of the parent of one.
 	Left bool `json:"left,omitempty"`
+	// Gone has those of its records that have left its space. Its ops do not show on others that take their ids.
+	Gone []replica.Key `json:"gone,omitempty"`
 	// Passed says that some log has had it as an edit that was forwarded there.
 	Passed bool `json:"passed,omitempty"`
 	// Over has, by space, the indexes of the ops that are shown on records which have arrived there.
@@ -223,6 +225,9 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 			isShown := on.Space == s.name && !on.entry.Logged || slices.Contains(on.entry.Over[s.name], i)
 			if left.Exact && !isShown {
 				on.entry.end(keyOf(&on.ops[i]))
+			}
+			if key := keyOf(&on.ops[i]); on.Space == s.name && slices.Contains(all, key) && !slices.Contains(on.entry.Gone, key) {
+				on.entry.Gone = append(on.entry.Gone, key)
 			}
 			// Another copy did not show it. That one may have been later and held it, or earlier and not known of it.
 			isDoubtful = isDoubtful || isShown && !on.entry.Passed && slices.Contains(on.entry.Ended, keyOf(&on.ops[i]))

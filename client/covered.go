@@ -54,24 +54,24 @@ func (e *Edit) wasBehind(cell *lens.Cell) bool {
 }
 
 // uncovered lowers a cursor to just before the writes which some ops replace, and which pending edits have kept off the
-// screen. The ops then have to follow the device's own writes that have been logged since, and the cursor itself.
-func (s *Space) uncovered(ops []lens.Op, cursor uint64) uint64 {
+// screen. The ops then have to follow the device's own writes that have been logged since. If the result is less than the
+// device's cursor, for that reason or another, they also follow the cursor itself.
+func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
 	var cover *Edit
-	seen := cursor
 	for i := range ops {
 		if position, by := s.firstCovered(&ops[i]); by != nil && position <= seen {
 			seen, cover = position-1, by
 		}
 	}
-	for i := 0; i < len(ops) && cover != nil; i++ {
+	for i := 0; i < len(ops) && seen < s.replica.Cursor; i++ {
 		op := &ops[i]
 		var followed []lens.Followed
 		for _, cell := range s.storedCells(op) {
-			if cell.Position > seen && cover.wasBehind(&cell) && s.replaces(op, cell.Slot) {
+			if cover != nil && cell.Position > seen && cover.wasBehind(&cell) && s.replaces(op, cell.Slot) {
 				followed = append(followed, lens.Followed{Launch: cell.Launch, Seq: cell.Seq})
 			}
 		}
-		followed = append(slices.AppendSeq(slices.Compact(followed), op.Follows.All), lens.AtCursor(cursor))
+		followed = append(slices.AppendSeq(slices.Compact(followed), op.Follows.All), lens.AtCursor(s.replica.Cursor))
 		op.Follows = lens.MakeFollows(followed[max(0, len(followed)-lens.MaxFollows):]...)
 	}
 	return seen

@@ -69,3 +69,52 @@ func TestAnEditThatMissedACoveredWriteReachesTheNamesakeOnItsScreen(t *testing.T
 		})
 	}
 }
+
+// Ana's tablet withholds "x", since her edit to it has gone to a space that she does not follow. Then "y" moves away. An edit to "x" can
+// have seen nothing of it, and is still for the "y" that is on the screen, or makes a new one.
+func TestAnEditToAWithheldRecordSparesOneThatHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, op := range []string{"update", "create"} {
+		t.Run(op, func(t *testing.T) {
+			t.Parallel()
+			r := newRelay(t, northCrew)
+			anas, theirs := r.ana.Space(northCrew), r.office.Space(northCrew)
+			r.move("x", northCrew, westCrew)
+			r.await(r.ana, northCrew, "title", nil)
+			release := r.block("north:blocked")
+			must.Get(r.ana.Space(westCrew).Update(inspections, "x", fields{"mark": "Ana's"}))
+			r.move("x", westCrew, northCrew)
+			r.move("y", northCrew, southCrew)
+			if op == "update" {
+				must.Get(theirs.Create(inspections, "y", fields{"title": "Second"}))
+			}
+			r.sync(r.office)
+			for changed := r.ana.Changed(); anas.Cursor() < theirs.Cursor(); changed = r.ana.Changed() {
+				<-changed
+			}
+			r.expect(northCrew, "title", nil)
+			must.Get(anas.Edit(
+				lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"title": "Ana's"}},
+				lens.NamedOp{Op: op, Collection: inspections, ID: "y", Set: fields{"title": "Ana's"}},
+			))
+			release()
+			r.sync(r.ana, r.office)
+			r.shows(theirs, "x", "title", "Ana's")
+			r.shows(theirs, "y", "title", "Ana's")
+		})
+	}
+}
+
+func TestAPendingEditToARecordThatHasLeftDoesNotShowOnItsNamesake(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew)
+	release := r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.move("x", northCrew, southCrew)
+	must.Get(r.office.Space(northCrew).Create(inspections, "x", fields{"title": "Second"}))
+	r.hear(northCrew)
+	r.expect(northCrew, "title", "Second")
+	release()
+	r.sync(r.ana)
+	r.expect(northCrew, "title", "Second")
+}

@@ -94,7 +94,9 @@ These were not:
   The other two were one event, whose history is lost. A random search over a postcode and its parts found the same report wherever the conflict was a chained one. The checker was wrong each time: see [the changes to tests](test-changes.md).
 - **A device shows a moved record's array otherwise than the checker expects.** That history is lost too, but further runs had such reads. They were bugs: [moved-record-shows-a-rejected-item](bugs/moved-record-shows-a-rejected-item.md),
   [shown-edit-vanishes-at-a-move](bugs/shown-edit-vanishes-at-a-move.md) and [edit-that-partly-left-is-shown-twice](bugs/edit-that-partly-left-is-shown-twice.md).
-- **An edit to a withheld record may reach a namesake of another record that it writes.** Not tried. Such an edit is as old as the withheld record's arrival, and carries no later cursor. The same goes for a record that the SDK is holding steady.
+- **An edit to a withheld record may reach a namesake of another record that it writes.** A bug: [edit-to-withheld-record-reaches-a-namesake](bugs/edit-to-withheld-record-reaches-a-namesake.md).
+- **Such an edit may still miss its record if `seen` is 0.** Not tried. That needs the withheld record to be the first thing in its space's log, and the server then ignores the cursor, as it must after a restore.
+- **A pending edit may still show on a namesake** until its verdict, if that one has moved in, if a download told of the departure, or if the edit is a retry. Not tried: [the fix](bugs/pending-edit-shows-on-a-namesake.md) goes by departures in the log.
 - **A record shows without the device's edit after two moves and a download.** A bug: [download-forgets-moved-record](bugs/download-forgets-moved-record.md).
 
 ## HTTP, feeds, backups and hostile input

@@ -295,12 +295,12 @@ A second reader has checked those two changes.
 - **The audit's exception (`sight.js`) is sound**, by reading. It asks for all that the rule says, and the upper bound on `seen` is as it was. It does not demand that `seen` be lowered, so the clients' own tests must show that.
 - **The change to the checker of moves was right, but incomplete.** It did not ask whose arrival the position lay in. And it took an edit for one to a record on the screen if the record had been there at `seen`, though it had left since. Runs of seeds 7302 and 7411 failed for that.
 
-That reader made these changes, which nobody else has checked yet.
+That reader made these changes. A third reader's verdict is [below](#the-second-reading-of-the-checkers-of-moves-and-parts).
 
 - A history records [the cursor that such an edit carries](bugs/covered-edit-reaches-a-namesake.md), and the checker of moves goes by it to say whether the device had the record. So an edit to a record that had left need not be shown,
   and one to a record that had arrived since `seen` now must be. See `TestAnEditThatMissedACoveredWriteIsBlindOnlyIfItsRecordHadLeft`. `TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy` expects the cursor as well.
 - Likewise, an edit to a withheld record claims less than its device's cursor. If another of its records had left by that cursor, the edit need not be shown on that one, as for any edit to a copy that lacks the record.
-  A run of seed 7415 failed for that. See `TestAnEditToAWithheldRecordIsBlindToOneThatHadLeft`.
+  A run of seed 7415 failed for that. That excuse has since been removed.
 - An edit must follow only a record that its own space has held, or has passed on a create of that was applied. In a run of seed 7411, a device updated a child that only another crew's space had ever had. It was refused with a reason and kept, as it should be.
   See `TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad`.
 - If the last write of a whole field stands, the reference demands a conflict with an earlier one, so that somebody answers for what was lost. It no longer does if the winner's own part held a later write's value, and that write must be told.
@@ -399,3 +399,20 @@ No test's expectation has changed. See [the bug](bugs/download-rewrites-a-full-q
 ## The size of the SDK's core, again
 
 The core may take 124,000 bytes, where it had 121,000. This is weaker. Further fixes, the last of which [withholds a moved record's new children](bugs/withheld-record-shows-children.md), took it to 121,081. Nobody else has checked this yet.
+
+## The second reading of the checkers of moves and parts
+
+Somebody who did not write [the changes for covered writes and lost parts](bugs/covered-edit-reaches-a-namesake.md) has checked them, and planted failures. Three of them could hide one.
+
+| Change | Verdict |
+|---|---|
+| `seenBy` goes by the cursor that an edit carries | Right, but nothing bounded that cursor, so a device could have excused itself with a later one. It is now held to the device's next read, as `seen` is |
+| `wasAbsentFor` excused an edit to a withheld record | It covered for [a real bug](bugs/edit-to-withheld-record-reaches-a-namesake.md): that edit did not say which records it was for. It is removed. `TestAnEditToAWithheldRecordIsBlindOnlyIfItCarriesItsCursor` replaces its test, and plants both this failure and the one above |
+| `hasHad` | Sound. A planted refusal is still caught for the record itself, and for a child whose create went through the edit's own space. The second is a new case in its test |
+| `Once` and `wasToldEarlier` | A conflict in the record's history excused the loser's own device, even if that told of nothing. The device must now tell of one of the two, unless it does not follow the space of the first. `TestAValueThatNeedsTellingOnceIsToldOnItsAuthorsDevice` plants that |
+| `paid` | Sound, by reading: it waives a demand only for a write that has just been given another. In 6,000 random histories of a postcode, 7,212 parts were replaced unseen, and the reference made no demand for 193 of them, with `paid` or without |
+| The cursor in `client/queue_test.go` | Sound. It demands one more entry, and all that it did before |
+
+Those 193 are an older gap in the reference. In the one that we read, a later write to one part had left the other part of a whole to be lost with a conflict allowed, but not demanded. The system reported a conflict in all 7,212.
+
+The three changes in the table only add demands, and nobody else has checked them yet. `TestRefusalsOfTheSameWorkInTwoRequestsHaveDifferentTimes` is no longer expected to fail, and has a second case.

@@ -11,3 +11,6 @@ Her change was applied to the job that had left. If that one had been erased, he
 **Test.** `TestAnEditThatMissedACoveredWriteReachesTheNamesakeOnItsScreen` in `client/namesake_test.go`, and "an edit … reaches the namesake on the screen" in `js/client/test/covered.test.ts`.
 
 **Cost.** Protocol: six bytes or so in each op of such an edit. If it also writes to a record that has arrived since the covered write, it counts as having seen nothing of that one, and may have a needless conflict there.
+
+**Review.** We tried the other reasons for which `seen` is lowered, and followed the cursor through a refusal and a move. That found [an edit to a withheld or steady record](edit-to-withheld-record-reaches-a-namesake.md),
+[a cursor in refused work](refused-work-keeps-an-old-cursor.md) and [a form on a namesake](form-overwrites-a-namesake.md), which are fixed. The checker took the cursor on trust, and now bounds it.

@@ -10,3 +10,6 @@ Otherwise the edit goes to the conflict's space and is as old as the conflict, s
 **Test.** "keeping a side reaches the job that has left …" and "keeping a delete spares another job …" in `js/client/test/moves.test.ts`. The first also fails if the edit claims the device's cursor.
 
 **Cost.** If the record has moved and all of the conflict's writes have been replaced since, whoever wrote last is told of a conflict, although the user may have seen that write.
+
+**Review.** We kept a side offline, before the move, after a move there and back, with the namesake in a third space, over a pending namesake of the device's own, and brought a record back past a deleted namesake.
+The server changed the right record each time. But the device [showed the pending edit on the namesake](pending-edit-shows-on-a-namesake.md), which is fixed. The trip there and back had the needless conflict that is named above.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a conflict shows a time that is a little late.
 
-**Review.** The test fails without the fix. Sixty repeats in one request are all listed, and only once if the request is sent again. But requests in quick succession share times, over more than the one millisecond that is said above: see [the open bug](twin-refusals-of-two-requests.md).
+**Review.** The test fails without the fix. Sixty repeats in one request are all listed, and only once if the request is sent again. But requests in quick succession share times, over more than the one millisecond that is said above: see [the later fix](twin-refusals-of-two-requests.md).

@@ -66,10 +66,21 @@ func (r *replay) checkConflicts() {
 	for _, burial := range r.state.Burials(r.versions.latest()) {
 		r.possible = append(r.possible, collision{burial, true})
 	}
+	r.checkTold()
+}
+
+// checkTold holds what has been told to the collisions that the replay has found.
+func (r *replay) checkTold() {
 	possible := map[pair][]collision{}
 	required := map[string][]collision{} // by author, and for the server under ""
 	for _, o := range r.possible {
-		if possible[o.pair()] = append(possible[o.pair()], o); !o.Required || o.Once && r.wasToldEarlier(&o) {
+		if possible[o.pair()] = append(possible[o.pair()], o); !o.Required {
+			continue
+		} else if earlier := r.toldEarlier(&o, r.audit.Conflicts, r.told[""], r.toldOn(o.Lost.Author)); earlier != nil {
+			// That excuses the loser's own device only if it has told of it too, or cannot have heard.
+			if r.toldEarlier(&o, r.toldOn(o.Lost.Author)) == nil && (!r.moved || r.authors[o.Lost.Author] != nil && r.hears(o.Lost.Author, earlier)) {
+				required[o.Lost.Author] = append(required[o.Lost.Author], o)
+			}
 			continue
 		}
 		required[o.Lost.Author] = append(required[o.Lost.Author], o)
@@ -97,15 +108,27 @@ func (r *replay) checkConflicts() {
 	}
 }
 
-// wasToldEarlier reports whether the record's history, or the loser's device, tells that the same value lost to an earlier edit.
-func (r *replay) wasToldEarlier(o *collision) bool {
-	told := slices.Concat(r.audit.Conflicts, r.told[""], r.told[o.Lost.Author])
-	if a := r.authors[o.Lost.Author]; a != nil && a.settled != nil && a.settled.Kept != nil {
-		told = append(told, a.settled.Kept.Conflicts...)
+// toldOn returns the conflicts that a device has told of.
+func (r *replay) toldOn(device string) []Conflict {
+	if a := r.authors[device]; !r.moved && a != nil && a.settled != nil && a.settled.Kept != nil {
+		return a.settled.Kept.Conflicts
 	}
-	return slices.ContainsFunc(told, func(c Conflict) bool {
-		return c.Space == r.name && c.ID == o.ID && c.Lost == o.Lost.Position && c.Won < o.Won.Position && !c.Delete && o.toldBy(c)
-	})
+	return r.told[device]
+}
+
+// toldEarlier returns the collision in which a value that need be told of only once lost to an earlier edit, if some lists have it.
+func (r *replay) toldEarlier(o *collision, lists ...[]Conflict) *collision {
+	if !o.Once {
+		return nil
+	}
+	for _, c := range slices.Concat(lists...) {
+		if c.Space == r.name && c.ID == o.ID && c.Lost == o.Lost.Position && c.Won < o.Won.Position && !c.Delete && o.toldBy(c) {
+			earlier := *o
+			earlier.Won.Position = c.Won
+			return &earlier
+		}
+	}
+	return nil
 }
 
 // A pair is two edits that collided in one record.

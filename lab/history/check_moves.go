@@ -485,7 +485,7 @@ func (j *journeys) shareReads(s *space) {
 						own.Seen, own.place, own.made = j.seenBy(f, e.Space, e.Seen, e.Reached), nil, e
 						own.refusedElsewhere, own.partlyApplied = e.place != nil, false
 					}
-					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (f.wasAbsentFor(e) || j.namesAStranger(own)) {
+					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (f.seenOf(e.Space, e.reached()) == 0 || j.namesAStranger(own)) {
 						part.blind = append(part.blind, own)
 					}
 				}
@@ -498,11 +498,6 @@ func (j *journeys) shareReads(s *space) {
 			}
 		}
 	}
-}
-
-// wasAbsentFor reports whether a device's copy of an edit's space did not show the family when it made the edit.
-func (f *family) wasAbsentFor(e *edit) bool {
-	return f.seenOf(e.Space, e.reached()) == 0 || e.Cursor != 0 && f.seenOf(e.Space, e.Cursor) == 0
 }
 
 // namesAStranger reports whether a family's part of an edit changes a record that its device had not received.

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -81,9 +82,14 @@ func TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad(t *testing.T) {
 		return Op{Op: op, Collection: "inspections.photos", ID: "p1", Set: fields{"url": op}}
 	}
 	for name, test := range map[string]struct {
-		op     Op
-		breaks Promise
-	}{"the photo": {photo("update"), ""}, "the record": {Op{Op: "update", ID: "i1", Set: fields{"fax": "1"}}, WorkIsKept}} {
+		op       Op
+		isHisOwn bool // the photo's create went through the north after all
+		breaks   Promise
+	}{
+		"the photo":     {photo("update"), false, ""},
+		"his own photo": {photo("update"), true, WorkIsKept},
+		"the record":    {Op{Op: "update", ID: "i1", Set: fields{"fax": "1"}}, false, WorkIsKept},
+	} {
 		s := newJourney(t)
 		s.edit("photo", EditID{east, "cy", 9, 1}, 1, Op{}, 4, 3, 600, 610)
 		created := photo("create")
@@ -102,17 +108,28 @@ func TestAnEditNeedFollowOnlyARecordThatItsSpaceHasHad(t *testing.T) {
 		sent.Ops, verdict.Code, verdict.Reason = []Op{{Op: opForward, Collection: created.Collection, ID: test.op.ID}}, "forbidden", "it did not come along"
 		s.add("stray refused", Event{Logged: &refused})
 		s.events["north audit"].Audit.Head, s.events["east audit"].Audit.Head = 5, 6
-		if report := s.check(t, 1); test.breaks == "" && !report.OK() || test.breaks != "" && report.Broken[test.breaks] == 0 {
+		if test.isHisOwn {
+			s.drop("photo", "photo verdict", "photo logged")
+			s.events["late 1"].Edit.Ops, s.events["late 1 forwarded"].Logged.Ops = []Op{created}, []Op{created}
+			s.events["late 1 logged"].Logged.Ops = []Op{{Op: opForward, Collection: created.Collection, ID: "p1"}}
+			s.events["leave again"].Logged.Position, refused.Position, s.events["east audit"].Audit.Head = 4, 5, 5
+		}
+		report := s.check(t, 1)
+		if test.breaks == "" && !report.OK() || test.breaks != "" && !strings.Contains(report.String(), "that its record had left") {
 			t.Errorf("%s: %s", name, report)
 		}
 	}
 }
 
-// Bo's second edit also writes to a record that his device is withholding, and so is as old as that one's arrival.
-func TestAnEditToAWithheldRecordIsBlindToOneThatHadLeft(t *testing.T) {
-	s := newJourney(t)
-	s.events["late 1"].Edit.Seen, s.events["late 1"].Edit.Cursor, s.events["late 1 logged"].Logged.Seen = 1, 2, 1
-	if report := s.check(t, 1); !report.OK() {
-		t.Error(report)
+// Bo's second edit also writes to a record that his device is withholding, and so is as old as that one's arrival. It must carry
+// its cursor all the same, and no later one.
+func TestAnEditToAWithheldRecordIsBlindOnlyIfItCarriesItsCursor(t *testing.T) {
+	for reached, breaks := range map[uint64]Promise{0: OwnReads, 2: "", 3: NoQuietOverwrite} {
+		s := newJourney(t)
+		late := s.events["late 1"].Edit
+		late.Seen, late.Cursor, late.Reached, s.events["late 1 logged"].Logged.Seen = 1, 2, reached, 1
+		if report := s.check(t, 1); breaks == "" && !report.OK() || breaks != "" && report.Broken[breaks] == 0 {
+			t.Errorf("having reached %d: %s", reached, report)
+		}
 	}
 }

@@ -190,7 +190,7 @@ func (c *checker) checkSeen(s *space) {
 	checked := map[string]int{} // by device, how many of its edits
 	for _, r := range s.reads {
 		for _, e := range s.byAuthor[r.Author][checked[r.Author]:r.made] {
-			seen := e.Seen
+			seen := e.reached()
 			if e.place != nil {
 				seen = max(seen, e.place.Seen)
 			}

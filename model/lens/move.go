@@ -37,6 +37,9 @@ func (t *Translator) Renumber(arrivals []Op, from, to string, base uint64) Renum
 		for j := range c.Conflicts {
 			conflict := &c.Conflicts[j]
 			conflict.Seen, conflict.Follows = n.Position(conflict.Seen), conflict.Follows.Retag(from, to)
+			for k := range conflict.Work {
+				conflict.Work[k].Follows = conflict.Work[k].Follows.withoutCursor()
+			}
 			if conflict.Kind == Chained {
 				conflict.Since = n.Position(conflict.Since)
 			}
@@ -81,12 +84,17 @@ func Untag(launch, seq uint64) uint64 {
 	return seq % seqSpan
 }
 
-// Retag is [Retag] for each edit of another launch. It leaves out a cursor, which means nothing in another space.
+// withoutCursor leaves out the device's cursor, which means nothing in another space.
+func (f Follows) withoutCursor() Follows {
+	return MakeFollows(slices.DeleteFunc(slices.Collect(f.All), Followed.IsCursor)...)
+}
+
+// Retag is [Retag] for each edit of another launch, and leaves out a cursor.
 func (f Follows) Retag(from, to string) Follows {
 	if f == "" {
 		return f
 	}
-	edits := slices.DeleteFunc(slices.Collect(f.All), Followed.IsCursor)
+	edits := slices.Collect(f.withoutCursor().All)
 	for i, e := range edits {
 		if e.Seq != 0 { // see [Op.Repeats]
 			edits[i].Seq = Retag(e.Launch, e.Seq, from, to)

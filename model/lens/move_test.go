@@ -151,3 +151,15 @@ func TestAMoveKeepsWhoAddedWhat(t *testing.T) {
 		}
 	}
 }
+
+// A deleter makes a refused edit again where the record is now. The cursor of that edit's device is a position in the old space.
+func TestAMoveTakesTheCursorFromRefusedWork(t *testing.T) {
+	translator := must.Get(lens.New(must.Get(migration.Catalog("../../examples/fernhollow/migrations/001-initial.yaml"))))
+	ticket := lens.Followed{Launch: 7}
+	work := []lens.Op{{Kind: lens.Update, Follows: lens.MakeFollows(ticket, lens.AtCursor(900))}}
+	carried := &lens.Carried{Conflicts: []lens.Conflict{{Kind: lens.Refusal, Work: work}}}
+	translator.Renumber([]lens.Op{{Kind: lens.Arrive, Carried: carried}}, "a:a", "b:b", 5)
+	if op := carried.Conflicts[0].Work[0]; op.Follows != lens.MakeFollows(ticket) {
+		t.Errorf("the work follows %q, and has the cursor %d", op.Follows, op.Cursor())
+	}
+}

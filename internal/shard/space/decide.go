@@ -40,13 +40,13 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	if *standing, err = m.standingOf(b.Subject, b.Time); err != nil {
 		return Result{}, err
 	}
-	d.partsRoom, d.refusedWork, d.itemSteps = wire.MaxDeviceMessageBytes, nil, 0
+	d.partsRoom, d.itemSteps = wire.MaxDeviceMessageBytes, 0
 	for i := range b.Runs {
 		run := &b.Runs[i]
 		m.save()
 		*d = decision{
 			machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came,
-			partsRoom: d.partsRoom, refusedWork: d.refusedWork, itemSteps: d.itemSteps,
+			partsRoom: d.partsRoom, itemSteps: d.itemSteps,
 		}
 		if m.bounds.reached(Frozen, run.Space) {
 			result.Refusal = Moved
@@ -88,8 +88,6 @@ type decision struct {
 	firstSeq, firstPosition uint64
 
 	neverCreated map[wire.Key]lens.Op // records whose creates a delete has turned away, and which delete
-	// refusedWork counts the batch's HTTP edits that a delete has turned away, by a digest: see [decision.refusalTime].
-	refusedWork map[uint64]uint64
 
 	guests map[wire.Key]uint64 // the records that the edit just decoded would make guests, each with its move
 

@@ -53,6 +53,7 @@ const (
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
 	movesNamesake  = 'n' // table, id -> see namesake.go
 	movesOrigin    = 'w' // table, id -> the space that forwarded the edit which created the record, if that skipped this one
+	movesRefusal   = 'f' // -> the time of the last HTTP edit that a delete turned away: see [decision.refusalTime]
 	movesReply     = 'r' // another space -> the Reply to its last move here
 	movesSummary   = 's' // -> moves
 	movesTenures   = 'u' // table, id -> tenures
@@ -406,6 +407,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, identities n
 		record := recordOf(&edit.Ops[i])
 		s.beginTenure(record, cmp.Or(identities[i], firstIdentity(mv.From, reply.number, record)))
 		s.index(record, &edit.Ops[i].Carried.Record)
+		s.takeRefusals(edit.Ops[i].Carried.Conflicts)
 		s.addGuest(mv.From, record, reply.number)
 		s.forgetNamesake(record)
 		s.forgetExcerpt(rulesKey(record), arrivedAt(&reply.Renumbering))

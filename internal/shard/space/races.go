@@ -40,29 +40,39 @@ func (d *decision) refusal(version *schema.Version, code lens.Code) string {
 	return wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.refusalTime(), Ops: []lens.Op{op}}).Append(nil))
 }
 
+// maxRefusalLead is how far the last refusal may be ahead of the next, in milliseconds, unless a clock has been put right since.
+const maxRefusalLead = 24 * 60 * 60 * 1000
+
 // refusalTime returns the time of the edit just decoded. An HTTP writer's edit has no number that outlasts a move, so a device
-// knows its conflict by its time and its work. Each edit of a batch that repeats both is therefore a millisecond later.
+// knows its conflict by its time and its work. Each such refusal in a space is therefore at least a millisecond after the last.
 func (d *decision) refusalTime() uint64 {
 	if d.run.Launch != 0 {
 		return d.edit.Time
 	}
-	work := key{}.number(d.edit.Time)
-	for _, op := range d.edit.Ops {
-		work = work.slot(op.Table).text(op.ID)
-		for _, set := range op.Sets {
-			if !d.translator.Load().IsOrder(set.Slot) {
-				work = work.slot(set.Slot).text(string(set.Value))
-			}
+	time := cmp.Or(d.edit.Time, d.time)
+	if last := d.space.lastRefusal(); time <= last && last-time < maxRefusalLead {
+		time = min(last+1, value.MaxSafeInt)
+	}
+	d.space.setLastRefusal(time)
+	return time
+}
+
+func (s *state) lastRefusal() (time uint64) {
+	s.err = cmp.Or(s.err, s.machine.recall(s.movesKey(movesRefusal), func(r *wire.Reader) { time = r.Uint() }))
+	return time
+}
+
+func (s *state) setLastRefusal(time uint64) {
+	s.machine.remember(s.movesKey(movesRefusal), wire.AppendUint(nil, time))
+}
+
+// takeRefusals notes the times of the refusals that a record has brought along.
+func (s *state) takeRefusals(conflicts []lens.Conflict) {
+	for i := range conflicts {
+		if c := &conflicts[i]; c.Kind == lens.Refusal && c.Lost.Launch == 0 && c.Lost.Time > s.lastRefusal() {
+			s.setLastRefusal(c.Lost.Time)
 		}
 	}
-	if d.refusedWork == nil {
-		d.refusedWork = map[uint64]uint64{}
-	}
-	digest := digestOf(work)
-	if d.refusedWork[digest]++; d.refusedWork[digest] == 1 {
-		return d.edit.Time
-	}
-	return min(cmp.Or(d.edit.Time, d.time)+d.refusedWork[digest]-1, value.MaxSafeInt)
 }
 
 // needsBases reports whether the edit just decoded must come again with the bases that its device left out, and if so

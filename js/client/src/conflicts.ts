@@ -6,7 +6,7 @@
 // it moves, so a download of its new space brings them again. Only the last copy of each is shown.
 
 import { entry, equal, freeze } from "./data.js";
-import type { Editor } from "./edit/editor.js";
+import type { Editor, Write } from "./edit/editor.js";
 import { tagOf } from "./edit/follows.js";
 import { invalid } from "./errors.js";
 import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from "./lens/index.js";
@@ -206,10 +206,11 @@ export class Conflicts {
     const space = shownIn ?? from;
     const view = this.views.space(space);
     const record = view.record(table, id);
+    const gone = shownIn ? undefined : [recordOf(found)];
     if (found.kind !== OVERWRITE) {
       if (shownIn && record.deleted) return APPLIED;
       const seen = shownIn ? undefined : positionOf(found);
-      return this.write(space, version, [bare(DELETE, found)], seen);
+      return this.write(space, version, [bare(DELETE, found)], { seen, gone });
     }
     if (omitted) throw invalid("the value was too large for the conflict to hold");
     const { reader } = view.lenses;
@@ -223,7 +224,7 @@ export class Conflicts {
     });
     if (sets.length === 0) return APPLIED;
     const writer = reader.restates(found[side]) ? Math.floor(sets[0].slot / MAX_SLOTS) : version;
-    return this.write(space, writer, [{ kind: UPDATE, table, id, sets }], seen);
+    return this.write(space, writer, [{ kind: UPDATE, table, id, sets }], { seen, gone });
   }
 
   /**
@@ -242,11 +243,14 @@ export class Conflicts {
     );
     const refusals = related.map(([, c]) => c).sort((a, b) => a.lost.position - b.lost.position);
 
-    const age = this.whereIs(space, found) === space ? undefined : positionOf(found);
+    const gone = this.whereIs(space, found) === space ? undefined : [recordOf(found)];
+    const age = { seen: gone && positionOf(found), gone };
     const edits = [this.write(space, found.won.version, [bare(RESTORE, found)], age)];
     await edits[0];
     for (const { lost, work, seen } of refusals) {
-      edits.push(this.write(space, lost.version, work!, seen, ticketOf(lost, tagOf(space))));
+      edits.push(
+        this.write(space, lost.version, work!, { seen, gone }, ticketOf(lost, tagOf(space))),
+      );
     }
     const made = await Promise.all(edits);
 
@@ -273,15 +277,21 @@ export class Conflicts {
     return { verdict: verdicts.then((all) => all.find((v) => v.status === "rejected") ?? all[0]) };
   }
 
-  private write(space: string, version: number, ops: Op[], seen?: number, ticket?: number) {
+  private write(
+    space: string,
+    version: number,
+    ops: Op[],
+    age: Parameters<Write>[1],
+    ticket?: number,
+  ) {
     // The other side of the conflict may make the same write.
     const again = this.views.lenses.reader.again(ops, version, ticket);
-    return this.editor.edit(space, (write) => write(again, { seen }), version);
+    return this.editor.edit(space, (write) => write(again, age), version);
   }
 }
 
 const positionOf = ({ lost, won }: Conflict | Found) => Math.max(lost.position, won.position);
-const recordOf = ({ table, id }: Op) => `${table} ${id}`;
+const recordOf = ({ table, id }: Op | Found) => `${table} ${id}`;
 const bare = (kind: Op["kind"], { table, id }: Found): Op => ({ kind, table, id, sets: [] });
 
 const hasParts = ({ kind }: Found) => kind === DELETION || kind === CHAINED;

@@ -597,6 +597,111 @@ test("a rejected item leaves a pending edit that is shown in another space", asy
   expect((await hear(SOUTH)).tags).toEqual(["a", "b"]);
 }, 60_000);
 
+test.each(["withheld", "held steady"])(
+  "an edit to a job that is %s reaches the namesake of another on the screen",
+  async (how) => {
+    const { office, ana, until, block } = await relay(NORTH);
+    const [theirs, release] = [office.space(NORTH).jobs, await block("north:blocked")];
+    const end = ana.steady();
+    if (how === "withheld") {
+      end();
+      await theirs.move("x", WEST);
+      await until(ana, NORTH, (job) => !job);
+      await ana.space(WEST).jobs.create({ id: "x", mark: 1 });
+      await office.space(WEST).jobs.move("x", NORTH);
+    } else await ana.space(NORTH).jobs.update("x", { mark: 1 });
+    await replace(office, ana, "y");
+    expect(!ana.space(NORTH).jobs.get("x")).toBe(how === "withheld");
+    await ana.transact(NORTH, ({ jobs }) => {
+      if (how === "withheld") jobs.create({ id: "x", title: "Ana's" });
+      else jobs.update("x", { title: "Ana's" });
+      jobs.update("y", { title: "Ana's" });
+    });
+    end();
+    await release();
+    for (const db of [ana, office]) await db.synced();
+    const titles = [theirs.get("x"), theirs.get("y"), office.space(SOUTH).jobs.get("y")];
+    expect(titles.map(({ title }) => title)).toEqual(["Ana's", "Ana's", null]);
+  },
+  60_000,
+);
+
+test("a job that is held steady gets its edits after it has left, but none that is also for a newer job", async () => {
+  const { office, ana } = await relay(NORTH);
+  const [{ jobs }, end] = [ana.space(NORTH), ana.steady()];
+  await jobs.update("x", { title: "A" });
+  await replace(office, ana, "x", "y");
+  const both = ana.transact(NORTH, ({ jobs }) => {
+    for (const id of ["x", "y"]) jobs.update(id, { mark: 1 });
+  });
+  await expect(both).rejects.toMatchObject({ code: "invalid" });
+  await jobs.update("x", { title: "Ana's" });
+  end();
+  for (const db of [ana, office]) await db.synced();
+  const titles = [SOUTH, NORTH].map((space) => office.space(space).jobs.get("x").title);
+  expect(titles).toEqual(["Ana's", "Second"]);
+});
+
+test("a pending edit to a job that has left does not show on its namesake", async () => {
+  const { office, ana, block } = await relay(NORTH);
+  const [{ jobs }, release] = [ana.space(NORTH), await block("north:blocked")];
+  await jobs.update("x", { mark: 1 });
+  await jobs.delete("y");
+  await replace(office, ana, "y", "x");
+  expect(jobs.list()).toMatchObject([0, 1].map(() => ({ title: "Second", mark: null })));
+  await jobs.update("x", { tags: ["b"] });
+  await release();
+  for (const db of [ana, office]) await db.synced();
+  expect(jobs.list()).toMatchObject([{ mark: null, tags: ["b"] }, { id: "y" }]);
+  expect(office.space(SOUTH).jobs.list()).toMatchObject([{ mark: 1, tags: ["a"] }]);
+}, 60_000);
+
+test("a form that is saved on a namesake tells its author what has been replaced", async () => {
+  const { office, ana } = await relay(NORTH);
+  const { jobs } = ana.space(NORTH);
+  const shown = jobs.get("x");
+  await replace(office, ana, "x");
+  await jobs.update(shown, { ...shown, title: "Typed" });
+  for (const db of [ana, office]) await db.synced();
+  for (const db of [ana, office])
+    expect(db.conflicts).toMatchObject([{ lost: { value: "Second" }, won: { value: "Typed" } }]);
+});
+
+test.each(["stands", "is deleted"])(
+  "keeping a side does not show on a namesake that %s",
+  async (how) => {
+    const { office, ana } = await relay(NORTH);
+    const { jobs } = ana.space(NORTH);
+    ana.disconnect();
+    await (
+      await office.space(NORTH).jobs.update("x", { title: "The office's" })
+    ).verdict;
+    await jobs.update("x", { title: "Ana's" });
+    ana.connect();
+    await ana.synced();
+    await replace(office, ana, "x");
+    if (how === "is deleted") await office.space(NORTH).jobs.delete("x");
+    for (const db of [office, ana]) await db.synced();
+    ana.disconnect();
+    await ana.conflicts[0].keep("lost");
+    expect(jobs.get("x")?.title).toBe(how === "stands" ? "Second" : undefined);
+    ana.connect();
+    for (const db of [ana, office]) await db.synced();
+    expect(office.space(SOUTH).jobs.get("x").title).toBe("The office's");
+  },
+);
+
+/** Moves jobs to the south and gives their ids to others, and resolves once Ana shows the last of those. */
+async function replace(office: any, ana: any, ...ids: string[]) {
+  for (const id of ids) {
+    await office.space(NORTH).jobs.move(id, SOUTH);
+    await office.space(NORTH).jobs.create({ id, title: "Second" });
+  }
+  await new Promise<void>((done) =>
+    ana.space(NORTH).jobs.watchOne(ids.at(-1), (job: any) => job?.title === "Second" && done()),
+  );
+}
+
 test.each([".", "..", "/"])("a job whose id is %s can move", async (id) => {
   const [north, south] = ["north", "south"].map(
     (group) => `${group}:dots-${id.length}${id > ".."}`,

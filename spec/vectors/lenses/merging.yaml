@@ -493,3 +493,18 @@ vectors:
     - publish: {version: 2, steps: [{alter: c.folder, type: ref, to: folders, on_delete: cascade}]}
     - conflicts: []
     - v1 reads: {folder: zero one two}
+---
+about: a part is saved unchanged
+migrations:
+  - {version: 1, steps: [{create: c, fields: {postcode: string}}]}
+  - {version: 2, steps: [{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}
+bases: true
+vectors:
+  it cannot merge, puts the old value back, and is a conflict:
+    - v1 creates: {postcode: a-0}
+    - cy goes offline
+    - ana v1 writes: {postcode: b-1}
+    - bo v2 writes: {sector: ""}
+    - cy v2 writes: {district: a}
+    - v2 reads: {district: a, sector: ""}
+    - conflicts: [v2 district over v1 postcode]

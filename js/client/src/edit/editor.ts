@@ -24,10 +24,10 @@ import { coveredWrites } from "./covered.js";
 import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
 import type { Form } from "./form.js";
 
-/** Adds ops to the edit that is being made. `form` is given if they rest on an older view. */
+/** Adds ops to the edit that is being made. `form` is given if they rest on an older view, or if their records have gone. */
 export type Write = (
   ops: readonly Op[],
-  form?: Partial<Pick<Form, "seen" | "mayShowLost" | keyof Sight>>,
+  form?: Partial<Pick<Form, "seen" | "mayShowLost" | keyof Sight> & Pick<WrittenEdit, "gone">>,
 ) => void;
 
 /** An edit that is about to be queued, and the queued edits that it followed when it was made. */
@@ -104,6 +104,7 @@ export class Editor {
     const fingerprint = views.lenses.fingerprintOf(version);
     const edit: WrittenEdit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
     if (this.options.awaitsUser()) edit.unnamed = store.rows.tab;
+    if (shown.layer.gone) edit.gone = shown.layer.gone;
     const fitted = fitsWhole(edit);
     if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
     if (!fitted && !fitsWhole(edit)) {
@@ -219,6 +220,7 @@ export class Editor {
     try {
       build((ops, form) => {
         if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
+        if (form?.gone) shown.layer.gone = form.gone;
         if (ops.length > 0) check(shown, ops);
         if (form?.mayShowLost || shown.view.rows.get(FORMER, space)) ops = ops.map(afterRestore);
         for (const position of form?.missed ?? []) sight?.missed.add(position);
@@ -230,15 +232,13 @@ export class Editor {
           }
         }
         // An edit that is made again is as old as it says. A form is for the record that is on show now.
-        const age = Math.min(
-          (form?.missed ? Infinity : form?.seen) ?? Infinity,
-          views.seenBy(space, ops),
-        );
-        if (sight) sight.cursor = Math.min(sight.cursor, age);
-        shown.layer.seen = Math.min(shown.layer.seen, form?.seen ?? Infinity, age);
+        const age = form?.seen ?? Infinity;
+        if (sight && !form?.missed) sight.cursor = Math.min(sight.cursor, age);
+        shown.layer.seen = Math.min(shown.layer.seen, age, views.seenBy(space, ops));
         shown.view.extend(shown.layer, ops);
         shown.view.refresh();
       });
+      if (sight) sight.cursor = Math.min(sight.cursor, views.reachedBy(space, shown.layer.ops));
       if (shown.layer.ops.length === 0) views.discard(shown);
       return shown;
     } catch (error) {
@@ -333,7 +333,7 @@ function check({ view, layer }: Shown, ops: readonly Op[]): void {
   const problem = view.lenses.reader.validate(layer.version, ops);
   if (problem) throw new ShapeshiftError("invalid", problem);
   const rejection = decide(view.lenses.reader, layer.version, ops, view);
-  if (rejection?.code === "record_deleted") {
+  if (rejection?.code === "record_deleted" && !layer.gone) {
     throw new ShapeshiftError(rejection.code, rejection.reason);
   }
 }

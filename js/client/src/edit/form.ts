@@ -181,6 +181,24 @@ export class Form {
       else this.miss(logged);
     }
     this.mayShowLost ||= device(this.view.rows).restores > 0 && !readsAsShown(end);
+    if (this.hasNeverShown(shape, id, field, shown)) this.miss(created);
+  }
+
+  /**
+   * Reports whether a field still has the value that its record was created with, and that is not what was shown. The
+   * form was then opened on another record that had the id.
+   */
+  private hasNeverShown(shape: Shape, id: string, field: ShapeField, shown: unknown): boolean {
+    const { reader } = this.view.lenses;
+    const { born, cells } = this.view.record(shape.slot, id);
+    const last = cells.filter(({ slot }) => reader.marks(slot, field.slot)).at(-1);
+    return (
+      last?.position === Math.floor(born / MAX_OPS) &&
+      last.position < FIRST_PENDING_POSITION &&
+      !equal(shown, valueAt(reader.view(shape, id, cells, this.view).fields, field.keys)) &&
+      !this.wasShownBefore(shape, id, field, cells, shown) &&
+      !this.wasEditedSince(last, id, field.slot)
+    );
   }
 
   /**

@@ -47,6 +47,8 @@ export interface WrittenEdit {
   time: number;
   /** Names some of the writes that its author had seen (view/sight.ts). */
   saw?: string[];
+  /** Names those of its records that have left its space. Its ops do not show on others that take their ids. */
+  gone?: readonly string[];
 }
 
 /** An edit stays in the queue until it has its verdict and the server's cells hold it. */

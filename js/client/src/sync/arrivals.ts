@@ -59,11 +59,17 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): A
     { ...arrival, left: true, exact },
     editsTo(tx, { ...arrival }, reader, []),
   ];
+  const names = new Set(keys.map(nameOf));
   for (const [key, edit, indexes] of own) {
     const isShown = (i: number) =>
       (edit.space === space && !edit.absorbed) || edit.over?.[space]?.includes(i);
     const held = indexes.filter((i) => exact && !isShown(i)).map((i) => nameOf(edit.ops[i]));
-    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held) });
+    const named = edit.space === space ? indexes.map((i) => nameOf(edit.ops[i])) : [];
+    const gone = union(
+      edit.gone,
+      named.filter((name) => names.has(name)),
+    );
+    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held), gone });
     // If another copy did not show it, that one may have been later and held it, or earlier and not known of it.
     const isDoubtful = (i: number) => isShown(i) && edit.ended?.includes(nameOf(edit.ops[i]));
     if (!edit.passed && indexes.some(isDoubtful)) departure.exact = false;

@@ -45,6 +45,8 @@ export interface Layer {
   /** Names some of the writes that its author had seen (sight.ts). */
   readonly saw?: readonly string[];
   readonly ops: Op[];
+  /** Names those of its records that have left the space. */
+  gone?: readonly string[];
   /** Some of its records may have moved to another space. */
   moving?: boolean;
 }
@@ -291,8 +293,13 @@ export class SpaceView implements Source {
   }
 
   /** Puts an edit on top of all others. */
-  addLayer(version: number, ops: readonly Op[], seen: number, saw?: readonly string[]): Layer {
-    const layer = { version, position: this.nextPosition++, seen, saw, ops: [] };
+  addLayer(
+    version: number,
+    ops: readonly Op[],
+    seen: number,
+    { saw, gone }: Pick<Layer, "saw" | "gone"> = {},
+  ): Layer {
+    const layer = { version, position: this.nextPosition++, seen, saw, gone, ops: [] };
     this.extend(layer, ops);
     if (ops[0]?.kind === PURGE) this.withholding.add(layer);
     return layer;
@@ -520,6 +527,8 @@ export class SpaceView implements Source {
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
     // An op names the edits that it follows only once it is saved, and must show the same before.
     const [op, last] = [ops[index], record.cells.at(-1)];
+    // Unless the record has come back, whatever has its id is another. A restore makes `seen` 0.
+    if (layer.seen && !record.arrived && layer.gone?.includes(`${op.table} ${op.id}`)) return;
     const sets = this.lenses.reader.ground(op, record, () => {
       this.table(op.table).grounded.add(op.id);
       return this.before(layer, index);

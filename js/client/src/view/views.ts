@@ -1,6 +1,7 @@
 // The views of all spaces, kept in step with the store and with edits on their way to it.
 
 import { entry } from "../data.js";
+import { invalid } from "../errors.js";
 import { ARRIVE, MAX_OPS, PURGE, UPDATE, type Bundle, type Op } from "../lens/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import {
@@ -45,7 +46,7 @@ export class Views {
   /** Unsaved layers that hide the new copy of a record which has moved while an edit to it is being saved. */
   private veils: Shown[] = [];
   /** By record, an unsaved layer that shows it as the device last edited it: see `Database.steady`. */
-  private readonly pins = new Map<string, Shown>();
+  private readonly pins = new Map<string, Shown & { born: number }>();
 
   constructor(
     private readonly rows: Rows,
@@ -89,6 +90,26 @@ export class Views {
     return seen;
   }
 
+  /**
+   * Returns the position at which some ops' ids stood for the records that are on show. That is the cursor, unless one
+   * of them is pinned and may have left. No position will do if another has come since then.
+   */
+  reachedBy(space: string, ops: readonly Op[]): number {
+    let [reached, left, newest] = [Infinity, Infinity, 0];
+    for (const op of this.pins.size > 0 ? ops : []) {
+      const [pin, born] = [this.pins.get(pinKey(space, op)), this.bornIn(space, op)];
+      if (!pin || pin.born === born) newest = Math.max(newest, Math.floor(born / MAX_OPS));
+      else if (pin.born) left = Math.min(left, pin.layer.seen);
+      else reached = Math.min(reached, pin.layer.seen);
+    }
+    if (newest > left) throw invalid("one record has left the space, and another has come since");
+    return Math.min(reached, left);
+  }
+
+  private bornIn(space: string, { table, id }: Key): number {
+    return this.lenses.decode(this.rows.copy(space).table(table).get(id)).born;
+  }
+
   /** Goes on showing the records that an edit has updated just as they are now, whatever else changes them. */
   pin({ view, layer }: Shown): void {
     for (const op of layer.ops.filter(({ kind }) => kind === UPDATE)) {
@@ -105,7 +126,8 @@ export class Views {
       };
       if (earlier) this.discard(earlier);
       const seen = earlier?.layer.seen ?? cursorOf(this.rows, view.name);
-      const pin = this.show({ space: view.name, version: layer.version, ops: [whole], seen });
+      const shown = this.show({ space: view.name, version: layer.version, ops: [whole], seen });
+      const pin = { ...shown, born: earlier?.born ?? this.bornIn(view.name, op) };
       this.pins.set(key, pin);
       this.unsaved.add(pin);
       view.refresh();
@@ -176,7 +198,10 @@ export class Views {
     const shown = this.queued.get(key);
     if (this.late.has(key) || Object.keys(edit?.over ?? {}).length > 0) return false;
     if (edit && this.belongs(edit)) {
-      if (shown) return !shown.layer.moving === !(edit.away || edit.left);
+      if (shown) {
+        const { moving, gone } = shown.layer;
+        return !moving === !(edit.away || edit.left) && gone?.length === edit.gone?.length;
+      }
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
       this.saved(this.show(edit), key);
     } else if (shown) {
@@ -217,7 +242,7 @@ export class Views {
     }
     for (const shown of this.unsaved) {
       const { version, ops, seen } = shown.layer;
-      shown.layer = shown.view.addLayer(version, ops, seen);
+      shown.layer = shown.view.addLayer(version, ops, seen, shown.layer);
     }
   }
 
@@ -225,19 +250,14 @@ export class Views {
   private show(
     edit: Pick<
       QueuedEdit,
-      "space" | "version" | "ops" | "seen" | "saw" | "away" | "left" | "erased"
+      "space" | "version" | "ops" | "seen" | "saw" | "gone" | "away" | "left" | "erased"
     >,
     indexes?: readonly number[],
   ): Shown {
     const view = this.space(edit.space);
     const { ops, erased } = edit;
     const shown = (indexes ?? (erased && [...ops.keys()]))?.filter((i) => !erased?.includes(i));
-    const layer = view.addLayer(
-      edit.version,
-      shown?.map((i) => ops[i]) ?? ops,
-      edit.seen,
-      edit.saw,
-    );
+    const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen, edit);
     layer.moving = edit.away || edit.left;
     return { view, layer };
   }
