@@ -185,6 +185,8 @@ type meeting struct {
 	kept func(schema.Slot) bool
 	// stands reports whether what a rival changed is still there, although its slot was not kept.
 	stands func(*cell) bool
+	// supplants reports whether the write was rebased, and has itself given one of its parts another value than its author saw there.
+	supplants func(*cell) bool
 	// mistaken reports whether the write replaced a rival's value, which only looks like the one that its author saw.
 	mistaken func(*cell) bool
 	// replaced reports whether a plain write to a rival's very slot came after it, and so has answered for it.
@@ -227,7 +229,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	m.met = met
 	raced, then := len(m.rivals) > 0, cmp.Or(from.Then, t)
 	m.kept, m.stands = func(schema.Slot) bool { return false }, func(*cell) bool { return false }
-	m.mistaken = func(*cell) bool { return false }
+	m.mistaken, m.supplants = func(*cell) bool { return false }, func(*cell) bool { return false }
 	m.replaced = func(lost *cell) bool {
 		return slices.ContainsFunc(met[slices.Index(met, lost)+1:], func(c *cell) bool { return c.slot == lost.slot && c.contested == nil })
 	}
@@ -293,6 +295,11 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		m.mistaken = func(lost *cell) bool {
 			has := func(s slots) bool { return reflect.DeepEqual(s[lost.slot].value, lost.value) }
 			return t.destroys(c, before, lost.slot) || t.setsWhole(c, lost.slot) && has(before) && has(saw) && !has(after)
+		}
+		m.supplants = func(last *cell) bool {
+			rule, isPart := c.contested[last.slot]
+			return c.contested[c.slot] == rebasing && isPart && rule == "" && from.Saw(last.Stamp) &&
+				same(before[last.slot], saw[last.slot]) && !same(before[last.slot], after[last.slot])
 		}
 		c.kept = m.kept(c.slot)
 	}

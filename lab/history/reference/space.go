@@ -255,7 +255,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				c.done = c.done || from.Saw(c.Stamp) && m.undoes(t, c, r.cells[len(r.cells)-1])
 			}
 			for _, slot := range t.marks(set.Slot) {
-				if last := r.writers[slot]; last == nil || last.slot != slot || !m.kept(slot) || m.mistaken(last) || slot == set.Slot {
+				if last := r.writers[slot]; last == nil || last.slot != slot || !m.kept(slot) || m.mistaken(last) || m.supplants(last) || slot == set.Slot {
 					r.writers[slot] = r.cells[len(r.cells)-1]
 				}
 			}
