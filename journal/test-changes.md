@@ -416,3 +416,10 @@ Somebody who did not write [the changes for covered writes and lost parts](bugs/
 Those 193 are an older gap in the reference. In the one that we read, a later write to one part had left the other part of a whole to be lost with a conflict allowed, but not demanded. The system reported a conflict in all 7,212.
 
 The three changes in the table only add demands, and nobody else has checked them yet. `TestRefusalsOfTheSameWorkInTwoRequestsHaveDifferentTimes` is no longer expected to fail, and has a second case.
+
+Two more changes came from fault runs with `--moves`. Each relaxes a demand, and nobody else has checked either.
+
+- Seed 8401: the reference demanded a conflict for a first name that a later write of the whole name had already replaced, although its author had seen it. That write was on top of a pending edit, and the reference took such a write to leave each part in place.
+  It now counts as the part's last writer if it has changed the value (`supplants`). A part that it leaves alone must still be told. `TestAPartThatARebasedWriteHasReplacedIsNotLostAgain` has both cases.
+- Seed 8403: an edit to a withheld record now carries its cursor, so the checker demanded that the old copy show it. It had excused that before, by the edit's `seen`, and does so again only for a copy that is older than the one edited (`wasHiddenFrom`).
+  See `TestTheOldCopyNeedNotShowAnEditToTheWithheldOne`.

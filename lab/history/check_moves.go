@@ -485,7 +485,7 @@ func (j *journeys) shareReads(s *space) {
 						own.Seen, own.place, own.made = j.seenBy(f, e.Space, e.Seen, e.Reached), nil, e
 						own.refusedElsewhere, own.partlyApplied = e.place != nil, false
 					}
-					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (f.seenOf(e.Space, e.reached()) == 0 || j.namesAStranger(own)) {
+					if part.onItsWay = append(part.onItsWay, own); e.Space != rd.Space && (f.wasHiddenFrom(e, at) || j.namesAStranger(own)) {
 						part.blind = append(part.blind, own)
 					}
 				}
@@ -498,6 +498,16 @@ func (j *journeys) shareReads(s *space) {
 			}
 		}
 	}
+}
+
+// wasHiddenFrom reports whether a device's copy of an edit's space did not show the family when it made the edit. Either the family
+// was not there, or it was withheld: the edit then claims none of that stay, and the device still shows an earlier one.
+func (f *family) wasHiddenFrom(e *edit, shown *stay) bool {
+	order := func(s *stay) int {
+		return slices.IndexFunc(f.stays, func(each stay) bool { return each.space == s.space && each.from == s.from })
+	}
+	edited := f.stayAt(e.Space, e.reached())
+	return f.seenOf(e.Space, e.reached()) == 0 || e.Seen < edited.from && order(shown) < order(edited)
 }
 
 // namesAStranger reports whether a family's part of an edit changes a record that its device had not received.

@@ -133,3 +133,17 @@ func TestAnEditToAWithheldRecordIsBlindOnlyIfItCarriesItsCursor(t *testing.T) {
 		}
 	}
 }
+
+// Ed still shows the record in the north when he edits it in the east. The old copy may lack that edit only if the new one was withheld.
+func TestTheOldCopyNeedNotShowAnEditToTheWithheldOne(t *testing.T) {
+	for seen, breaks := range map[uint64]Promise{0: "", 1: OwnReads} {
+		s := newJourney(t)
+		s.edit("early", EditID{east, "ed", 9, 1}, 1, Op{Op: "update", ID: "i1", Set: fields{"notes": "Leak"}}, 4, seen, 60, 600)
+		s.events["early"].Edit.Seen, s.events["early"].Edit.Reached, s.events["east audit"].Audit.Head = seen, 1, 4
+		s.read("ed north", "ed", 1, 1, 70, atVersion1("5 High St"))
+		s.events["ed north"].Read.Local = true
+		if report := s.check(t, 1); breaks == "" && !report.OK() || breaks != "" && report.Broken[breaks] == 0 {
+			t.Errorf("having seen %d: %s", seen, report)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -28,5 +29,21 @@ func TestAWordThatAHeldEditAddedIsThereTwiceIfItIsRepeated(t *testing.T) {
 	y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", "Seal is very very worn")
 	if y.mend(); y.field(crew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(crew)) == 0 {
 		must.KnownBug(t, "the text is %q", y.field(crew, "j", "f"))
+	}
+}
+
+// The van's create of a photo follows its job, and is rejected. The office makes a photo with that id, and the job moves on and
+// comes back. The van's update of the photo, which is as old as its create, goes the same way and is rejected too.
+func TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince(t *testing.T) {
+	y := startYard(t, "j")
+	made := y.edit(crew, photoOf("p", "j"))
+	changed := y.edit(crew, op("update", "inspections.photos", "p", map[string]any{"url": "late"}))
+	y.tour("j", crew, otherCrew)
+	y.gets("", office, otherCrew, y.edit(otherCrew, remove("j")))
+	y.gets(lens.RecordDeleted, van, crew, made)
+	y.gets("", office, otherCrew, y.edit(otherCrew, restore("j"), photoOf("p", "j")))
+	y.tour("j", otherCrew, thirdCrew, crew)
+	if verdict := y.send(van, crew, changed); verdict.Code != "" {
+		must.KnownBug(t, "the update is rejected: %s", verdict.Reason)
 	}
 }
