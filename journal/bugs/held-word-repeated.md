@@ -4,9 +4,12 @@
 
 **Cause.** The held edit is merged after its device's later ones, as if somebody else had made those. Two people who add one word in one place mean one copy, but one person who adds it twice means two. The marks of what later edits did also know a word only by its number and its neighbours.
 
-**Fix.** None yet. [To count the copies in the record](retyped-word-stays-twice.md) mends a held removal, but it changed none of the 14 losses. It also says nothing if the device had an earlier edit held, if the record has moved, or if another version has since added words through a lens.
-Still to try: keep the last text that the device showed, and apply the difference between that and what its later edits alone make of the base. That needs a row that holds a value, and so must follow moves and erasures.
+**Fix.** The log has the device's later writes. When the leader proposes a held edit again, it applies those to the edit's base and to its value, and the held write becomes the change from the one result to the other. No word needs a name.
+This replaces [the counting of copies](retyped-word-stays-twice.md). If the device writes the record after the leader has read the log, the edit waits for the next pass. And a held write no longer becomes one cell with a later write of its device, whose base the record may never have held.
 
-**Test.** `TestAWordThatAHeldEditAddedIsThereTwiceIfItIsRepeated` in `internal/shard/space/known_test.go`, which is expected to fail.
+We played 2,000 backlogs over four words that often repeat, half of them behind a lens, with a quarter of the later edits held too. With the marks alone, 864 ended with another text than the device last showed. Now none of 3,000 does.
+[A record that has moved](held-word-repeated-after-a-move.md) still relies on the marks.
 
-**Cost.** None.
+**Test.** `internal/shard/space/overtaken_test.go`, whose flag `-backlogs` makes it longer, and "a word is repeated" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`.
+
+**Cost.** The leader reads the record's later ops for each such write, and merges up to 64 MiB of text. The run of a held edit carries two texts for it, and a record has one more mark. In about 3% of those backlogs the held edit has a needless conflict with its own device.

@@ -5,7 +5,7 @@
 **Cause.** Applying an edit runs no lens, so it cannot tell that "GAS" and "gas" are one member. It can only count: [a removal on top of a pending edit](rejected-words-taken-back.md) is a conflict if the remover's base has more members than the colleague started from. That count also misses a take-back if the same backlog has removed another member.
 
 **Fix.** A removal stores a conflict with each unseen addition that a lens may spell otherwise, and that holds the added members. When it is read, the lens translates the removal, and the conflict is hidden unless one of them has gone.
-We first applied the count to every removal, but that made a conflict of any race with a swap of two other members. [Words are left](respelled-word-written-anew.md).
+We first applied the count to every removal, but that made a conflict of any race with a swap of two other members. [Words came later](respelled-word-written-anew.md).
 
 **Test.** `TestToRemoveARespelledMemberThatWasPutBackIsAConflict` in `model/lens/additions_test.go`, and the stories "a set whose members a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 

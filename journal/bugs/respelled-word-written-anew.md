@@ -4,8 +4,11 @@
 
 **Cause.** Applying an edit runs no lens, so it cannot tell that the two are one word.
 
-**Fix.** None yet. [The fix for sets](respelled-member-put-back.md) does not carry over as it is, since a text repeats its words: to cut one "the" would conflict with whoever had added another. The conflict would have to hold the colleague's whole text too, at each keystroke that races. We have not tried that.
+**Fix.** [The fix for sets](respelled-member-put-back.md) now serves texts too. A cut stores a conflict with each colleague who has added words unseen in another version, which holds those words and the text that they are in.
+When it is read, the lens translates the cut, and the conflict is shown only if the numbers of copies say that the colleague's has gone, as with no lens. Typing stores none, since only a cut of a word that the backlog began with counts.
 
-**Test.** `TestToCutARespelledWordThatWasWrittenAnewIsAConflict` in `model/lens/known_test.go`, which is expected to fail.
+[Where those texts are too large to keep](respelled-word-in-a-long-text.md), nobody is told yet.
 
-**Cost.** None.
+**Test.** `TestToCutARespelledWordThatWasWrittenAnewIsAConflict` and `TestToCutAnotherCopyOfARespelledWordIsNoConflict` in `model/lens/additions_test.go`, and the stories "a text whose words a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`.
+
+**Cost.** Behind a `convert`, up to four more stored conflicts for a cut that races. Past four colleagues, the wrong one may be told. Nodes and devices must upgrade together.

@@ -7,7 +7,7 @@
 **Fix.** The leader looks at the record when it proposes the held edit again. If that has a copy of the word for each in the edit's base and each that has been [added since](rejected-words-taken-back.md), no merge has kept one for two, and the held edit removes its own.
 Of 1,000 random backlogs, those with a word too many fell from 116 to 6, each of which has a conflict, and none lost a word. To go by the word's neighbour, as we first tried, lost a word in 8.
 
-The old copy still stays where the record cannot tell, and [words that repeat](held-word-repeated.md) can still be miscounted.
+That counting has since been replaced by [a fix that follows the later writes](held-word-repeated.md), and so has its cost.
 
 **Test.** "a word is typed again after another" and "a word is typed again key by key" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`, and `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed`, in `internal/shard/space/overruled_test.go`.
 

@@ -4,8 +4,9 @@
 
 **Cause.** His last two writes become one cell that changes nothing, so that an equal addition of Ana's would stay. Only a lens can tell whether the record's copy is hers, and applying an edit runs none.
 
-**Fix.** None yet. To keep every such removal apart made the word go, but a take-back then removed a colleague's addition, which is worse and far more common. The additions that a text remembers would often tell, but a device folds its pending edits without them, so they may not decide a value.
+**Fix.** The second cut keeps a cell of its own if the colleague's value has the piece more often than Bo's cell began with, and none of the additions that he has missed accounts for it. The record then had it all along.
+A device now passes those additions on while it folds its pending edits, so that it decides the same. [A lens that spells the piece otherwise](respelled-word-cut-again.md) is left.
 
-**Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile` in `model/lens/additions_test.go`, and the stories "a member that is removed again, after the first removal was rejected" in `spec/vectors/lenses/contests.yaml`.
 
-**Cost.** None.
+**Cost.** In a text the colleague is told of a conflict, as she is with no lens. If her own addition is not known, as when she wrote with no base, a take-back of the same piece removes it and is a conflict, where it used to leave it. Nodes and devices must upgrade together.

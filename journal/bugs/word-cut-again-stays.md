@@ -4,7 +4,7 @@
 
 **Cause.** Behind a lens, an addition and its removal become one cell that changes nothing, so that [a colleague's equal addition stays](undo-through-a-lens-removes-addition.md). That is wrong if the record had the word all along.
 
-**Fix.** A write that removes what its author's last cell added keeps a cell of its own, if its author has missed nobody's write. There is then no colleague's addition to spare. To type on or back within a word does not count. [The case with a race](word-cut-again-in-a-race.md) is left.
+**Fix.** A write that removes what its author's last cell added keeps a cell of its own, if its author has missed nobody's write. There is then no colleague's addition to spare. To type on or back within a word does not count. [The case with a race](word-cut-again-in-a-race.md) came later.
 
 **Test.** `TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected` in `model/lens/additions_test.go`. Go, TypeScript and the reference play the random histories of `model/lens/lenstest/words.go`.
 

@@ -4,8 +4,8 @@
 
 **Cause.** A write on top of a pending edit is a difference, since its base may come from an edit that is rejected. The fold adds that difference in the units that hold the real figure. With nothing pending, the write replaces the figure.
 
-**Fix.** None yet, and nothing has been tried. The addition does count in full, so nothing is lost, but law 9 says that the two writes read the same.
+**Fix.** A write to a sum whose base is the stand-in replaces the hidden figure, as a write to any other untranslated field does. Whether an edit is pending no longer matters, and nor does whether the lens has a scale. Law 9 has lost its exception for untranslated sums.
 
-**Test.** `TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten` in `model/lens/sums_test.go`, and the story "a write there replaces the stand-in that its author saw" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
-**Cost.** None.
+**Cost.** Somebody may have seen a true figure that equals the stand-in, while a colleague made the sum too large. That addition used to be counted. It now replaces the colleague's figure, and is a conflict. Nodes and devices must upgrade together.

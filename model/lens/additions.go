@@ -110,10 +110,7 @@ func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share) (
 	// Each addition is counted in the first cell that includes it.
 	byCell, order := map[int][]Share{}, []int(nil)
 	for _, share := range missed {
-		i, _ := slices.BinarySearchFunc(cells, share.Position, func(c Cell, p uint64) int { return cmp.Compare(c.Position, p) })
-		for i < len(cells)-1 && !w.overwrites(&cells[i]) {
-			i++
-		}
+		i := w.holderOf(cells, &share)
 		if byCell[i] == nil && i < len(cells)-1 {
 			order = append(order, i)
 		}
@@ -123,6 +120,15 @@ func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share) (
 		found = append(found, r.takenFrom(&cells[i], byCell[i])...)
 	}
 	return found, r.taken
+}
+
+// holderOf returns the index of the first cell that includes a share, or else that of the last cell, which is the write's.
+func (w *write) holderOf(cells []Cell, share *Share) int {
+	i, _ := slices.BinarySearchFunc(cells[:len(cells)-1], share.Position, func(c Cell, p uint64) int { return cmp.Compare(c.Position, p) })
+	for i < len(cells)-1 && !w.overwrites(&cells[i]) {
+		i++
+	}
+	return i
 }
 
 // findPieces finds the pieces that both a set and the change that its cell makes remove. It leaves out unseen words that a merge

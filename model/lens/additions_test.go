@@ -258,3 +258,59 @@ func TestToTakeBackOverHTTPWhatAColleagueHasAddedUnseenIsAConflict(t *testing.T)
 		}
 	}
 }
+
+// Cy cuts a word and Ana writes it anew, in a version that spells it otherwise. Bo, who has seen neither edit, cuts it too, or another word.
+func TestToCutARespelledWordThatWasWrittenAnewIsAConflict(t *testing.T) {
+	const shouted = `{convert: c.f, to: {f: string}, up: '"NOTE " + f.upperAscii()', down: f.substring(5).lowerAscii()}`
+	for version, start := range map[string]string{upperNotes: "", shouted: "NOTE "} {
+		for _, after := range []int{0, 100} {
+			for left, want := range map[string]bool{"pump": true, "leaks": false} {
+				c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, version)
+				bo := c.tablet("bo", 1)
+				c.write(c.tablet("cy", 2), "update", map[string]any{"f": start + "PUMP"})
+				ana := c.tablet("ana", 2)
+				c.typeOn(ana, append([]string{"LEAKS"}, numbered("W", after)...)...)
+				if c.write(bo, "update", map[string]any{"f": left}); c.isTold("ana") != want || len(c.shown) > 1 {
+					t.Errorf("after %d more words, to leave only %q has %d conflicts", after, left, len(c.shown))
+				}
+			}
+		}
+	}
+}
+
+// Bo cuts a word that he has seen. Colleagues have used it again, in a version that spells it otherwise, and may have written far more than he has.
+func TestToCutAnotherCopyOfARespelledWordIsNoConflict(t *testing.T) {
+	for _, words := range []int{1, 1000} {
+		for _, colleagues := range []int{1, 9} {
+			c := newCrew(map[string]any{"f": "the pump leaks"}, mergedNotes, upperNotes)
+			bo := c.tablet("bo", 1)
+			for _, name := range numbered("c", colleagues) {
+				c.typeOn(c.tablet(name, 2), "THE "+strings.Join(numbered("W", words), " "))
+			}
+			if c.write(bo, "update", map[string]any{"f": "pump leaks"}); len(c.shown) > 0 {
+				t.Errorf("%d colleagues add %d words each, and there are %d conflicts", colleagues, words, len(c.shown))
+			}
+		}
+	}
+}
+
+// Bo cuts something in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
+func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
+	for _, s := range []struct {
+		versions                         []string
+		start, hers, with, without, want any
+	}{
+		{[]string{mergedNotes, markedNotes}, "Pump 7. Leaks.", "Old Pump 7. Leaks.", "# Pump 7. Leaks.", "# Pump 7.", "Old Pump 7."},
+		{[]string{mergedTags, "{alter: c.f, default: []}"}, []any{"7", "gas"}, []any{"7", "gas", "old"}, []any{"7", "gas"}, []any{"7"}, []any{"7", "old"}},
+	} {
+		c := newCrew(map[string]any{"f": s.start}, s.versions...)
+		bo := c.tablet("bo", 2)
+		c.write(c.tablet("ana", 1), "update", map[string]any{"f": s.hers})
+		c.draft(bo, s.without, true)
+		c.draft(bo, s.with, false)
+		c.draft(bo, s.without, false)
+		if got := c.tablet("", 1).read()["f"]; fmt.Sprint(got) != fmt.Sprint(s.want) {
+			t.Errorf("the field reads %v, and not %v", got, s.want)
+		}
+	}
+}

@@ -258,41 +258,103 @@ func tellsOf(conflicts []Conflict, share *Share) bool {
 	return slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() })
 }
 
-// listRespelled appends conflicts with the unseen shares whose members a lens may spell otherwise, if the write removes anything. Only
-// that lens can tell whether "gas" is "GAS". So each holds the members, and is hidden when it is read unless the write has removed one.
+// A respelling is some pieces that were added unseen, in a slot whose lens may spell them otherwise.
+type respelling struct {
+	Share
+	// holder is, for words, the first cell that includes them. A text repeats its words, so it takes that to tell which copy has gone.
+	holder *Cell
+	words  []any
+}
+
+// respellings returns those of some shares. The words that one writer has added to one cell count as one, with the latest stamp.
+// The last cell is the write's.
+func (w *write) respellings(cells []Cell, shares []Share, told []Conflict) (found []respelling) {
+	isText := func(id schema.Slot) bool { return w.Translator.slot(id).def.Type.Kind == schema.String }
+	for _, share := range shares {
+		other := w.Translator.slot(share.Slot)
+		if w.saw(&share.Stamp) || other.unaltered() == w.slot.unaltered() || tellsOf(told, &share) {
+			continue
+		} else if other.def.Type.Kind == schema.Array {
+			found = append(found, respelling{Share: share})
+			continue
+		}
+		holder, words := &cells[w.holderOf(cells, &share)], piecesOf(share.Pieces.Decode())
+		if holder == &cells[len(cells)-1] || !isText(holder.Slot) || !isText(w.slot.id) || len(words) == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(found, func(r respelling) bool {
+			return r.holder == holder && r.Slot == share.Slot && r.Subject == share.Subject && r.Author == share.Author
+		}); i < 0 {
+			found = append(found, respelling{share, holder, words})
+		} else if found[i].words = append(found[i].words, words...); share.Position > found[i].Position {
+			found[i].Share = share
+		}
+	}
+	return found
+}
+
+// listRespelled appends conflicts with the unseen shares whose pieces a lens may spell otherwise, if the write removes anything. Only
+// that lens can tell whether "gas" is "GAS". So each holds the pieces, and is hidden when it is read unless the write has removed one.
 // The last holds all that are left over, and none holds more than the write has paid for.
-func (w *write) listRespelled(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
-	if !c.merges() || w.from.Launch == 0 || len(shares) == 0 || len(takenBack(c, set)) == 0 {
+func (w *write) listRespelled(cells []Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
+	if c := &cells[len(cells)-1]; !c.merges() || w.from.Launch == 0 || len(shares) == 0 || len(takenBack(c, set)) == 0 {
 		return conflicts
 	}
 	start, room := len(conflicts), allowanceBytes+allowanceFactor*len(set.Value)
-	for _, share := range shares {
-		other := w.Translator.slot(share.Slot)
-		if w.saw(&share.Stamp) || other.def.Type.Kind != schema.Array || other.unaltered() == w.slot.unaltered() || tellsOf(conflicts[first:start], &share) {
-			continue
+	for _, r := range w.respellings(cells, shares, conflicts[first:]) {
+		sets := []Set{{Slot: r.Slot, Value: r.Pieces}}
+		if r.holder != nil {
+			sets[0].Value, _ = value.Encode(r.words) // they are parts of a value
+			sets = []Set{{Slot: r.holder.Slot, Value: r.holder.Value}, sets[0]}
+		}
+		cost := 0
+		for _, set := range sets {
+			cost += len(set.Value)
+		}
+		if cost > room && r.holder != nil {
+			continue // to show it unchecked would make a conflict of nearly any cut in a crowded text
 		} else if len(conflicts) < start+maxTakenShares {
-			conflicts = append(conflicts, w.takenFrom(&share, set))
+			conflicts = append(conflicts, w.takenFrom(&r.Share, set))
 		}
 		last := &conflicts[len(conflicts)-1]
-		if room -= len(share.Pieces); room < 0 || share.Pieces == value.Null {
+		if room -= cost; room < 0 || r.Pieces == value.Null {
 			last.Before = nil // so it is shown
 			break
 		}
-		last.Before = append(last.Before, Cell{Stamp: last.Lost.Stamp, Set: Set{Slot: share.Slot, Value: share.Pieces}})
+		for _, set := range sets {
+			last.Before = append(last.Before, Cell{Stamp: last.Lost.Stamp, Set: set})
+		}
 	}
 	return conflicts
 }
 
-// removesRespelled reports whether the winner of a conflict from [write.listRespelled] has removed one of the members that it holds.
+// removesRespelled reports whether the winner of a conflict from [write.listRespelled] has removed one of the pieces that it holds.
 func (t *Translator) removesRespelled(c *Conflict) bool {
-	return slices.ContainsFunc(c.Before, func(share Cell) bool {
+	for i, share := range c.Before {
 		s := t.slot(share.Slot)
-		if s == nil {
-			return false
+		added, isPieces := share.Value.Decode().([]any)
+		if s == nil || !isPieces {
+			continue
 		}
-		had, has := count(t.stateOf(s, []Cell{c.Lost}).value), count(t.stateOf(s, []Cell{c.Won}).value)
-		return slices.ContainsFunc(piecesOf(share.Value.Decode()), func(p any) bool { return has[keyOf(p)] < had[keyOf(p)] })
-	})
+		read := func(cell Cell) any { return t.stateOf(s, []Cell{cell}).value }
+		base, ours := read(c.Lost), read(c.Won)
+		had, has := count(base), count(ours)
+		isTaken := func(key any, _ int) bool { return true }
+		if i > 0 && s.def.Type.Kind == schema.String {
+			theirs := read(c.Before[i-1])
+			merged, _, _ := Text.merge(s, base, theirs, ours)
+			held, left := count(theirs), count(merged)
+			isTaken = func(key any, copies int) bool {
+				return left[key] < min(held[key], copies) && held[key] < had[key]+copies
+			}
+		}
+		for key, copies := range count(added) {
+			if has[key] < had[key] && isTaken(key, copies) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // takenBack returns the keys of the pieces that a write removes. A backlog that adds a piece and removes it again may have become

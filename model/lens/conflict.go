@@ -35,7 +35,7 @@ type Conflict struct {
 	Lost, Won Cell
 	// Before is, for an overwrite that may have merged, the cells that the merge reads. Won may have overwritten those
 	// too, and one conflict then stands for all: see [Conflict.Losses].
-	// If Won is plain, it is the members that Won may have removed under another spelling: see [write.listRespelled].
+	// If Won is plain, it is the words or members that Won may have removed under another spelling: see [write.listRespelled].
 	// In a chained conflict it is the record's cells, after the first Kept of the record's previous one: see [Chain].
 	Before []Cell
 	Kept   int

@@ -186,6 +186,9 @@ func (t *trial) choose() outcome {
 	if t.current && !same(t.at(t.before, t.own), t.at(t.base, t.own)) {
 		return outcome{t.ours, t.base}
 	}
+	if was := t.at(t.before, t.own); t.ownRule == Sum && was.untranslated && same(was.value, t.at(t.base, t.own).value) {
+		return outcome{t.ours, t.base} // its author saw only a stand-in, which any write replaces
+	}
 	if base := t.at(t.base, t.own); t.ownRule == Sum && len(t.others) > 0 && base.value != nil && t.at(t.before, t.own).value == nil && same(base, t.at(t.ours, t.own)) {
 		return outcome{t.ours, t.base} // any addition beats a clearing, so several that cancel out must too
 	}

@@ -3,11 +3,14 @@ package lens_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
+	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -43,31 +46,6 @@ func TestAnAmendmentKeepsTheIdentityOfAnItemThatHasNoKey(t *testing.T) {
 	}
 }
 
-// Cy cuts a word and Ana writes it anew, in a version that spells it otherwise. Bo, who has seen neither edit, cuts it too.
-func TestToCutARespelledWordThatWasWrittenAnewIsAConflict(t *testing.T) {
-	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
-	bo := c.tablet("bo", 1)
-	c.write(c.tablet("cy", 2), "update", map[string]any{"f": "PUMP"})
-	c.write(c.tablet("ana", 2), "update", map[string]any{"f": "PUMP LEAKS"})
-	c.write(bo, "update", map[string]any{"f": "pump"})
-	if got := c.tablet("", 1).read()["f"]; got == "pump" && !c.isTold("ana") {
-		must.KnownBug(t, "the notes are %q, with no conflict", got)
-	}
-}
-
-// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
-func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
-	c := newCrew(map[string]any{"f": "Pump 7. Leaks."}, mergedNotes, markedNotes)
-	bo := c.tablet("bo", 2)
-	c.write(c.tablet("ana", 1), "update", map[string]any{"f": "Old Pump 7. Leaks."})
-	c.draft(bo, "# Pump 7.", true)
-	c.draft(bo, "# Pump 7. Leaks.", false)
-	c.draft(bo, "# Pump 7.", false)
-	if got := c.tablet("", 1).read()["f"]; got != "Old Pump 7." && len(c.shown) == 0 {
-		must.KnownBug(t, "the notes are %q", got)
-	}
-}
-
 // Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAList(t *testing.T) {
 	if told := carry(becomesList, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
@@ -75,10 +53,49 @@ func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAList(t *testing.T) {
 	}
 }
 
-// A sum is too large for the int of one version. Somebody there who has seen everything writes it, on top of a pending edit.
-func TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten(t *testing.T) {
-	var w world
-	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(7708, 0)).IntN, 30))[aloneIsPlain]; broken {
-		must.KnownBug(t, "%s", evidence)
+// An old app reads a negative count of boxes as none, so its loose items are lost there. Sixty additions later, they come back.
+func TestARemainderThatAClampHasLostStaysLost(t *testing.T) {
+	c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+		`{convert: c.n, to: {n: int}, up: n / 12, down: "n < 0 ? 0 : n * 12"}`, "{alter: c.n, default: 0}")
+	for n, count := range slices.Concat([]float64{-5, 1, 4}, slices.Repeat([]float64{1}, 80)) {
+		was, tablet := c.tablet("", 1).read()["n"].(float64), c.tablet("ana", uint32(2+n%2))
+		c.write(tablet, "update", map[string]any{"n": tablet.read()["n"].(float64) + count})
+		if got := c.tablet("", 1).read()["n"]; n > 2 && got != was+12 {
+			must.KnownBug(t, "%v items and a box of 12 make %v", was, got)
+		}
+	}
+}
+
+// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
+func TestARespelledWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
+	bo := c.tablet("bo", 2)
+	c.write(c.tablet("ana", 1), "update", map[string]any{"f": "old pump leaks"})
+	c.draft(bo, "PUMP", true)
+	c.draft(bo, "PUMP LEAKS", false)
+	c.draft(bo, "PUMP", false)
+	if got := c.tablet("", 1).read()["f"]; got != "old pump" && len(c.shown) == 0 {
+		must.KnownBug(t, "the notes are %q", got)
+	}
+}
+
+// Cy cuts a word and Ana writes it anew, with far more besides, in a version that spells it otherwise. Bo, who has seen neither edit, cuts it too.
+func TestToCutARespelledWordThatWasWrittenAnewInALongTextIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
+	bo := c.tablet("bo", 1)
+	c.write(c.tablet("cy", 2), "update", map[string]any{"f": "PUMP"})
+	c.typeOn(c.tablet("ana", 2), "LEAKS", strings.Repeat("W ", 1000))
+	if c.write(bo, "update", map[string]any{"f": "pump"}); !c.isTold("ana") {
+		must.KnownBug(t, "the word goes, with no conflict")
+	}
+}
+
+// Two launches of one device write a text in turn. The last write has seen both, but not the colleagues' that they merged with, and it clashes.
+func TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn(t *testing.T) {
+	var player story.Player
+	for _, step := range lenstest.MixedWordsHistory(rand.New(rand.NewPCG(49, 1)).IntN, 40) {
+		if must.Get(player.Do(step)); step.Position == 20 && len(player.Conflicts) == 0 {
+			must.KnownBug(t, "the authors of the writes at 16 and 17 are not told")
+		}
 	}
 }

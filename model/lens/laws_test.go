@@ -309,11 +309,8 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	// An addition over finer units keeps its base, so that their remainder stays. Its author must still read what it wrote.
 	for i, set := range op.Sets {
 		if slices.ContainsFunc(with.Cells, func(c lens.Cell) bool { return c.Position == step.Position && c.Slot == set.Slot && w.addsOverFiner(c) }) {
-			// One who saw only a stand-in for the sum adds to a figure that it did not know.
-			if !w.translator().IsUntranslated(set.Slot, before.Cells) {
-				got, want := w.translator().Values(op.ID, with, nil, []schema.Slot{set.Slot})[0], set.Value.Decode()
-				w.expect(aloneIsPlain, got == want || !w.arbitrary && truncatesAcrossZero(set.Base.Apply(set.Value).Decode(), want, got), true, step.Position, got, want)
-			}
+			got, want := w.translator().Values(op.ID, with, nil, []schema.Slot{set.Slot})[0], set.Value.Decode()
+			w.expect(aloneIsPlain, got == want || !w.arbitrary && truncatesAcrossZero(set.Base.Apply(set.Value).Decode(), want, got), true, step.Position, got, want)
 		} else if !fillsPart(op.Kind, set, w.model.catalog.Slot(set.Slot)) {
 			op.Sets[i].Base = ""
 		}

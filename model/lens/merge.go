@@ -167,11 +167,12 @@ type write struct {
 	// deferred says that it would have been merged at once, but for the size of what it met.
 	deferred bool
 	survey   *survey
+	shares   []Share // those that have passed to it
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
 func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, list listing, conflicts []Conflict) ([]Cell, []Conflict) {
-	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey}
+	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey, nil}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	} else if w.slot.condition != nil { // a pin, which only follows from the create's other sets
@@ -220,6 +221,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 // finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
 func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
 	fresh, old, change := w.newShares(cells, set, index), w.takeShares(cells), w.reword(cells, set)
+	w.shares = old
 	var replaced *Merge
 	for i := len(cells) - 1; w.cell.merges() && i >= 0; i-- {
 		if cells[i].Slot == w.slot.id {
@@ -247,7 +249,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	additions := slices.DeleteFunc(slices.Clone(old), func(s Share) bool { return !s.isAddition() })
 	old = slices.DeleteFunc(old, func(s Share) bool { return s.isAddition() })
 	conflicts = w.listTaken(c, set, append(w.takenShares(c, set, old), taken...), conflicts, first)
-	conflicts = w.listRespelled(c, set, old, conflicts, first)
+	conflicts = w.listRespelled(cells, set, slices.Concat(old, additions), conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
 	c.Shares = sharesOf(append(shares, w.additionsLeft(c, change, fresh, additions, words)...))
 	return cells, conflicts
@@ -477,6 +479,8 @@ func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
 	earlier := cells[i]
 	own := earlier.Subject == c.Subject && earlier.Author == c.Author
 	first := earlier.Base.Apply(earlier.Value)
+	// A held edit was made before the others of its device, whose bases the record may never have held.
+	own = own && (c.Launch != RetryLaunch || earlier.Launch == RetryLaunch)
 	continued = own && same(earlier.Value.Decode(), base) && !t.takesBack(&c, first.Decode(), base, ours)
 	// A split that was published in between would bring back parts that the earlier write has replaced.
 	isNew := func(k Contest) bool {

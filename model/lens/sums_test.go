@@ -187,3 +187,11 @@ func TestEveryAdditionCountsInFullBehindALensThatTruncatesFractions(t *testing.T
 		}
 	}
 }
+
+// A sum is too large for the int of one version. Somebody there who has seen everything writes it, on top of a pending edit.
+func TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(7708, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}

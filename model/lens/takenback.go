@@ -3,6 +3,7 @@ package lens
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -218,46 +219,35 @@ func (t *Translator) WithoutPieces(set Set, isNoted func(Piece) bool) (_ Set, ch
 	return Set{set.Slot, raw, value.MakeDiff(base, raw)}, true
 }
 
-// Doubled returns the pieces which say that a word of a held write has been put back, if the write must remove it all the same. That is
-// so if the record has a copy for each in the base and for each that has been added since. If it has fewer, a merge may have kept one
-// copy for both. held is the stamp of the write, whose author had seen the log as far as seen.
-func (t *Translator) Doubled(set *Set, record func() *Record, held *Stamp, seen uint64) (pieces []Piece) {
-	s, base, ours, ok := t.sidesOf(set)
-	if !ok || s.hasPieces() {
-		return nil
+// Overtaken returns a held write to a text as it would be if it had been made after some later writes of its device. Its base is what
+// those make of its base, and its value what they make of its value. That is exact however often a word repeats, which pieces are not.
+//
+// It takes the work from room, in bytes. It reports false if that runs out, or if no later write to the text can be followed.
+func (t *Translator) Overtaken(held *Set, later iter.Seq2[*Op, *Origin], room *int) (_ Set, ok bool) {
+	s, base, ours, isText := t.sidesOf(held)
+	if !isText || s.hasPieces() {
+		return Set{}, false
 	}
-	r, added, unsure := record(), map[any]int{}, map[any]bool{}
-	if r == nil {
-		return nil
-	}
-	for i := range r.Cells {
-		for _, share := range r.Cells[i].Shares.All() {
-			other, words := t.slot(share.Slot), count(share.Pieces.Decode())
-			inBase := share.Position <= seen || share.Position < held.Position && share.Author == held.Author && share.Launch == held.Launch
-			if inBase || !s.sets(other) {
+	sides := [...]Record{{Born: 1, Cells: []Cell{{Set: Set{Slot: s.id, Value: base}}}}, {Born: 1, Cells: []Cell{{Set: Set{Slot: s.id, Value: ours}}}}}
+	for op, from := range later {
+		for i, set := range op.Sets {
+			if other := t.slot(set.Slot); other == nil || other.origin != s.origin {
 				continue
-			} else if len(words) == 0 || other.unaltered() != s.unaltered() {
-				return nil // its words are not known
 			}
-			for word, copies := range words {
-				added[word], unsure[word] = added[word]+copies, unsure[word] || !share.isAddition()
+			for n := range sides {
+				cells := sides[n].Cells
+				if *room -= len(set.Value) + len(cells[len(cells)-1].Value) + len(cells)*stampBytes; *room < 0 {
+					return Set{}, false
+				}
+				t.Update(&sides[n], &Op{Kind: Update, Table: op.Table, ID: op.ID, Sets: op.Sets[i : i+1], Follows: op.Follows}, 0, from)
 			}
+			ok = true
 		}
 	}
-	was, is := threeway.Words(text(base.Decode())), threeway.Words(text(ours.Decode()))
-	had, has, pairs := count(base.Decode()), count(t.stateOf(s, r.Cells).value), threeway.PairWords(is, was)
-	for i, former := range pairs {
-		if former < 0 {
-			unsure[is[i].Text] = true // a later write may have removed the copy that the record lacks
-		}
-	}
-	names := wordNames(was)
-	for _, i := range unpaired(pairs, len(was)) {
-		if word := was[i].Text; !unsure[word] && has[word] == had[word]+added[word] {
-			pieces = append(pieces, pieceOf(s).with(pieceAdded, names[0][i]), pieceOf(s).with(pieceAdded, names[1][i]))
-		}
-	}
-	return pieces
+	was, is := t.stateOf(s, sides[0].Cells), t.stateOf(s, sides[1].Cells)
+	base, _ = value.Encode(was.value) // they came from a fold
+	ours, _ = value.Encode(is.value)
+	return Set{s.id, ours, value.MakeDiff(base, ours)}, ok && !was.untranslated && !is.untranslated
 }
 
 // laterWrites reports whether a device's later writes have done something.

@@ -31,18 +31,13 @@ func (t *Translator) takesBack(c *Cell, first, middle, last any) bool {
 	return isSet && !onlyRemoves(middle, last) && mayTakeBack(kind, first, middle, last) || isWords && putsBack(text(first), text(middle), text(last))
 }
 
-// cutsOwnAddition reports whether the write removes a word or a member that its author's last cell added, and has missed nobody's write.
-// The record may have had that piece all along, if an edit that removed it was rejected, and one cell for both writes would leave it there.
-// To type on or back within a word does not count, or each key would keep a cell.
+// cutsOwnAddition reports whether the write removes a word or a member that its author's last cell added, and no colleague
+// can have added that too. The record may have had that piece all along, if an edit that removed it was rejected, and one cell for both writes would
+// leave it there. To type on or back within a word does not count, or each key would keep a cell.
 func (w *write) cutsOwnAddition(cells []Cell) bool {
 	rule, i := w.cell.ownRule(), w.lastOverwritten(cells, w.slot)
 	if rule != Text && rule != Members || w.slot.def.Type.Keyed || i < 0 || cells[i].Slot != w.slot.id || !cells[i].contested() {
 		return false
-	}
-	for j := i; j >= 0 && cells[j].Position > w.from.Seen; j-- {
-		if w.misses(&cells[j]) {
-			return false
-		}
 	}
 	middle, last := w.cell.Base.Apply(w.cell.Value).Decode(), w.cell.Value.Decode()
 	first, had, added := count(cells[i].Base.Apply(cells[i].Value).Decode()), count(middle), rewordingOf(text(middle), text(last)).added
@@ -50,11 +45,34 @@ func (w *write) cutsOwnAddition(cells []Cell) bool {
 		isTyping := func(word string) bool {
 			return strings.HasPrefix(word, text(key)) || strings.HasPrefix(text(key), word)
 		}
-		if had[key] > first[key] && !slices.ContainsFunc(added, isTyping) {
+		if had[key] > first[key] && !slices.ContainsFunc(added, isTyping) && !w.mayBeColleagues(cells, key, first[key]) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayBeColleagues reports whether a colleague may have added a piece, of which the write's author began with so many copies. None has if
+// the write has missed nothing. Nor has one if the last cell that it has missed has more copies, and no unseen share accounts for them.
+// A share that a merge has given to both sides shows only that both had the piece.
+func (w *write) mayBeColleagues(cells []Cell, key any, copies int) bool {
+	i := len(cells) - 1
+	for i >= 0 && cells[i].Position > w.from.Seen && !w.misses(&cells[i]) {
+		i--
+	}
+	if i < 0 || !w.misses(&cells[i]) {
+		return false
+	} else if len(cells[i].Value) > allowanceBytes+allowanceFactor*len(w.cell.Value) || count(cells[i].Value.Decode())[key] <= copies {
+		return true
+	}
+	return slices.ContainsFunc(w.shares, func(s Share) bool {
+		if w.saw(&s.Stamp) || s.isAddition() != (w.cell.ownRule() == Text) {
+			return false
+		}
+		pieces := count(s.Pieces.Decode())
+		return (len(pieces) == 0 || pieces[key] > 0) &&
+			!slices.ContainsFunc(cells, func(c Cell) bool { return c.Position == s.Position && c.Slot != s.Slot && w.overwrites(&c) })
+	})
 }
 
 // putsBack reports whether the second of two changes to a text adds a word that the first removed.

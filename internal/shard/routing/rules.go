@@ -189,7 +189,7 @@ func (c *Client) retry(ctx context.Context, edits []space.Retry, revision uint64
 		if version == nil {
 			return fmt.Errorf("version %d is not known yet", e.Version)
 		}
-		s.Runs = append(s.Runs, Run{Again: e.Position, Doubled: e.Doubled, Run: wire.Run{
+		s.Runs = append(s.Runs, Run{Again: e.Position, Overtaken: e.Overtaken, Run: wire.Run{
 			Space: e.Space, Launch: space.RetryLaunch, Seq: 1, Version: e.Version, Fingerprint: version.Fingerprint,
 			Edits: wire.MakeEdits(string(e.Body)),
 		}})

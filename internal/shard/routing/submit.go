@@ -87,7 +87,7 @@ type Run struct {
 	Refused   []wire.Rejection // in order: edits already found wanting, whatever their bodies
 	Drafts    []space.Draft    // what each of those held, if not its body; and see [space.Run]
 	Again     uint64           // see [space.Run]
-	Doubled   []uint64         // likewise
+	Overtaken space.Overtaken  // likewise
 	Digests   []uint64         // for an HTTP writer, one for each edit
 }
 
@@ -285,7 +285,7 @@ func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
 	work.runs, work.bytes = work.runs+1, work.bytes+in.Edits.Size()
 	out := space.Run{
 		Space: in.Space, Launch: in.Launch, Seq: in.Seq, Version: in.Version,
-		Edits: in.Edits, Forbidden: in.Forbidden, Digests: in.Digests, Again: in.Again, Doubled: in.Doubled,
+		Edits: in.Edits, Forbidden: in.Forbidden, Digests: in.Digests, Again: in.Again, Overtaken: in.Overtaken,
 	}
 	if in.Forbidden {
 		out.Edits = wire.MakeEdits(make([]string, in.Edits.Count)...)

@@ -52,6 +52,7 @@ const (
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markLastHeld = 'n' // device
+	markOvertook = 'v' // device, space: see overtaken.go
 	markReplaced = 'r' // device, slot
 	markPiece    = 't' // 'r' or 'l', device, piece: what the device has done to an item, a member or a word
 	markLate     = 'l' // device, slot: the same, by an edit that has followed the record to another space

@@ -132,7 +132,7 @@ func (y *yard) retryHeld() {
 			return
 		}
 		for _, e := range held.Edits {
-			run := Run{Space: e.Space, Launch: RetryLaunch, Seq: 1, Version: e.Version, Again: e.Position, Doubled: e.Doubled, Edits: wire.MakeEdits(string(e.Body))}
+			run := Run{Space: e.Space, Launch: RetryLaunch, Seq: 1, Version: e.Version, Again: e.Position, Overtaken: e.Overtaken, Edits: wire.MakeEdits(string(e.Body))}
 			y.follow(Batch{Subject: e.Subject, Author: e.Author, Caller: 1, Runs: []Run{run}, Retry: held.Revision})
 		}
 	}

@@ -87,8 +87,8 @@ type Run struct {
 	Drafts []Draft
 	// Again is the position of the kept edit that this run, of one edit, applies again; or else 0.
 	Again uint64
-	// Doubled names the words that a held edit must remove although its device has typed them again: see [lens.Translator.Doubled].
-	Doubled []uint64
+	// Overtaken is, for a held edit, what has become of its writes to texts.
+	Overtaken Overtaken
 	// Forbidden says that the subject may not write to the space. Edits decided earlier keep their verdicts.
 	Forbidden bool
 	// Digests, if given, identify the content of each edit, so that a number cannot be used for two.
@@ -187,7 +187,7 @@ func (run *Run) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendList(b, run.Refused, (*wire.Rejection).Append), run.Forbidden)
 	b = wire.AppendUint(wire.AppendList(b, run.Drafts, (*Draft).append), run.Again)
 	if run.isHeld() {
-		b = wire.AppendList(b, run.Doubled, appendDigest)
+		b = run.Overtaken.append(b)
 	}
 	return wire.AppendList(b, run.Digests, appendDigest)
 }
@@ -198,7 +198,7 @@ func (run *Run) read(r *wire.Reader) {
 	run.Refused, run.Forbidden = wire.ReadList(r, (*wire.Rejection).Read), r.Bool()
 	run.Drafts, run.Again = wire.ReadList(r, (*Draft).read), r.Uint()
 	if run.isHeld() {
-		run.Doubled = wire.ReadList(r, readDigest)
+		run.Overtaken.read(r)
 	}
 	run.Digests = wire.ReadList(r, readDigest)
 	if n := len(run.Digests); run.Edits.Count == 0 || run.Seq == 0 || n != 0 && n != run.Edits.Count {
@@ -243,7 +243,7 @@ const (
 	Costly               // the rules, or an item that has moved, need more than the run has paid for; its first edits may have been decided
 	Leaving              // the space must finish its move first; the run's first edits may have been decided
 	Forwarding           // the writer's [Delivery] must be finished first; the run's first edits may have been decided
-	Changed              // the record is not as it was when it was asked to move
+	Changed              // the record is not as it was when it was asked to move, or when its held edit was read
 
 	// These four are the refusals of a [FileCommand].
 	SpaceFilesFull

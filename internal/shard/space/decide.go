@@ -380,7 +380,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.admitGuests(kept)
 			d.space.noteItemMoves(moves)
 			d.noteSettled(kept)
-			d.noteReplaced(kept, d.edit.Seen, markReplaced)
+			d.noteReplaced(kept, d.edit.Seen, d.positionOf(seq), markReplaced)
 			if d.ruling.accept(); altered {
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))
 			}

@@ -609,7 +609,7 @@ func (m *machine) finishForwarding(s *state, w Writer, delivery *Delivery, rejec
 			if verdict != nil && edits[seq] != nil {
 				edits[seq].reject(verdict, part.Ops)
 			} else if run.Launch != RetryLaunch {
-				d.noteReplaced(part.Ops, 0, markLate) // for an edit that was held here after its record had left
+				d.noteReplaced(part.Ops, 0, 0, markLate) // for an edit that was held here after its record had left
 			}
 		}
 	}

@@ -257,8 +257,8 @@ func (s *state) watch(kept *Kept) {
 }
 
 // noteReplaced notes the fields that some applied ops have replaced, if their device has had an edit to the same record held.
-// Their author had seen the log as far as seen.
-func (d *decision) noteReplaced(ops []lens.Op, seen uint64, how byte) {
+// Their author had seen the log as far as seen, and they have a position in it unless that is 0.
+func (d *decision) noteReplaced(ops []lens.Op, seen, position uint64, how byte) {
 	room := maxPieces
 	for i := 0; i < len(ops) && d.space.aging.watching; i++ {
 		op := &ops[i]
@@ -272,6 +272,9 @@ func (d *decision) noteReplaced(ops []lens.Op, seen uint64, how byte) {
 		}
 		var slots []schema.Slot
 		mayShowHeld := seen < d.space.countOf(watchMark(recordOf(op), d.writer, markLastHeld, 0, 0))
+		if mayShowHeld && position != 0 {
+			d.noteOvertaking(recordOf(op), position)
+		}
 		for j := range op.Sets {
 			slots = append(slots, d.translator.Load().Replaces(op, &op.Sets[j])...)
 			pieces := d.translator.Load().Pieces(&op.Sets[j], mayShowHeld, room)
@@ -332,11 +335,14 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 		replaced := d.replacedIn(op)
 		for j := 0; replaced != nil && j < len(op.Sets); j++ {
 			held, how := d.heldAs(op)
-			rest, lostParts := d.translator.Load().WithoutParts(op.Sets[j], replaced)
-			rest, lostPieces := d.translator.Load().WithoutPieces(rest, func(piece lens.Piece) bool {
-				mark := pieceMark(recordOf(op), d.writer, how, piece)
-				return d.space.countOf(mark) >= held && !slices.Contains(d.run.Doubled, doubledDigest(mark.record, piece))
-			})
+			rest, isExact := d.run.Overtaken.inPlaceOf(op, op.Sets[j], how)
+			lostPieces := rest != op.Sets[j]
+			rest, lostParts := d.translator.Load().WithoutParts(rest, replaced)
+			if !isExact {
+				rest, lostPieces = d.translator.Load().WithoutPieces(rest, func(piece lens.Piece) bool {
+					return d.space.countOf(pieceMark(recordOf(op), d.writer, how, piece)) >= held
+				})
+			}
 			if lostParts || lostPieces {
 				before = append(before, *op)
 				before[len(before)-1].Sets, op.Sets[j] = []lens.Set{op.Sets[j]}, rest
@@ -372,7 +378,7 @@ type Retry struct {
 	Version                uint32
 	Position               uint64
 	Body                   []byte
-	Doubled                []uint64 // see [Run]
+	Overtaken              Overtaken
 }
 
 // ReadHeld reads the held edits that are due.
@@ -393,12 +399,10 @@ var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q Hel
 			v = r.Space(name)
 		}
 		if kept := v.KeptAt(k.lastNumber()); kept != nil {
-			next := Retry{v.name, kept.Subject, kept.Author, kept.Version, kept.Position, v.asRetried(kept), nil}
-			// An earlier edit of its device is in its base, and not yet in the record.
-			if !slices.ContainsFunc(held.Edits, func(e Retry) bool { return e.Space == next.Space && e.Author == next.Author }) {
-				next.Doubled = v.doubledBy(kept)
-			}
-			held.Edits, size = append(held.Edits, next), size+len(next.Body)+8*len(next.Doubled)
+			next := Retry{v.name, kept.Subject, kept.Author, kept.Version, kept.Position, v.asRetried(kept), Overtaken{}}
+			room := overtakingBytes
+			next.Overtaken = v.overtaken(kept, wire.MaxEditBytes-len(next.Body), &room)
+			held.Edits, size = append(held.Edits, next), size+len(next.Body)+next.Overtaken.size()+(overtakingBytes-room)/overtakingDiscount
 		}
 	}
 	return held, nil
@@ -442,32 +446,6 @@ func (v *View) asRetried(kept *Kept) []byte {
 		return body
 	}
 	return []byte(kept.Body)
-}
-
-// doubledBy returns the [Run.Doubled] of a held edit. A decision reads no record, so it cannot find them itself.
-func (v *View) doubledBy(kept *Kept) (digests []uint64) {
-	var edit wire.Edit
-	if edit.Decode(kept.Body) != nil {
-		return nil
-	}
-	held := lens.Stamp{Position: kept.Position, Author: kept.Author, Launch: kept.Launch}
-	for i := range edit.Ops {
-		op := &edit.Ops[i]
-		for j := 0; j < len(op.Sets) && len(digests) < maxDoubled; j++ {
-			record := func() *lens.Record { return v.Record(op.Table, op.ID) }
-			for _, piece := range v.reader.translator.Doubled(&op.Sets[j], record, &held, edit.Seen) {
-				digests = append(digests, doubledDigest(recordOf(op), piece))
-			}
-		}
-	}
-	return digests[:min(len(digests), maxDoubled)]
-}
-
-// maxDoubled bounds what one held edit is told of its records. Each word takes two.
-const maxDoubled = 1 << 10
-
-func doubledDigest(record wire.Key, piece lens.Piece) uint64 {
-	return digestOf(key{markPiece}.slot(record.Table).text(record.ID).rest(string(piece[:])))
 }
 
 // CountHeld reads how many edits each space of a shard holds. It stops at so many in all.

@@ -24,11 +24,12 @@ func TestALateEditSparesAFileThatAnAdminUploadedLongAgo(t *testing.T) {
 	}
 }
 
-// A held edit adds a word. The next adds the same word beside it, and the merge takes the two for one.
-func TestAWordThatAHeldEditAddedIsThereTwiceIfItIsRepeated(t *testing.T) {
+// A held edit adds a word, and the next adds the same word beside it. The record then goes to another space.
+func TestAWordThatAHeldEditAddedIsThereTwiceThoughItsRecordHasMoved(t *testing.T) {
 	y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", "Seal is very very worn")
-	if y.mend(); y.field(crew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(crew)) == 0 {
-		must.KnownBug(t, "the text is %q", y.field(crew, "j", "f"))
+	y.tour("j", crew, otherCrew)
+	if y.mend(); y.field(otherCrew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(otherCrew)) == 0 {
+		must.KnownBug(t, "the text is %q", y.field(otherCrew, "j", "f"))
 	}
 }
 

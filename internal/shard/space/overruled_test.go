@@ -65,6 +65,7 @@ func TestAHeldEditUndoesNoLaterChangeOfItsDevice(t *testing.T) {
 		{"a word is put back", mergedText, `["Seal not worn", "Seal worn", "Seal not worn"]`},
 		{"a word is typed again after another", mergedText, `["Seal is worn", "Seal is", "Seal is badly worn"]`},
 		{"a word is typed again key by key", mergedText, `["Seal is worn", "Seal is", "Seal is w", "Seal is wor", "Seal is worn"]`},
+		{"a word is repeated", mergedText, `["Seal is worn", "Seal is very worn", "Seal is very very worn"]`},
 		{"a word is changed back", mergedText, `["Worn seal", "Good seal", "Worn seal"]`},
 		{"a line is taken back", mergedText, `["Pump 7.", "Pump 7.\nSeal replaced.", "Pump 7."]`},
 		{"the same word goes elsewhere", mergedText, `["It is not leaking.", "It is not leaking. Do not start.", "It is leaking. Do not start."]`},

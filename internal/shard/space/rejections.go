@@ -176,7 +176,9 @@ func (d *decision) findAgain() (_ Refusal, found bool, err error) {
 		return NotKept, found, err
 	} else if found { // otherwise the run is passed over
 		d.caller, d.came = d.again.Caller, d.again.came
-		found, err = d.isDue()
+		if found, err = d.isDue(); found && err == nil && d.isOvertakenAgain() {
+			return Changed, false, nil // so that those after it wait too
+		}
 	}
 	return NotRefused, found && err == nil, err
 }

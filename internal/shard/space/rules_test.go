@@ -196,7 +196,7 @@ func TestAHeldEditThatWasReadUnderAnOlderCatalogWaitsForThoseBeforeIt(t *testing
 	}
 	retry := func(held Held) {
 		for _, e := range held.Edits {
-			run := Run{Space: crew, Launch: RetryLaunch, Seq: 1, Version: 1, Again: e.Position, Doubled: e.Doubled, Edits: wire.MakeEdits(string(e.Body))}
+			run := Run{Space: crew, Launch: RetryLaunch, Seq: 1, Version: 1, Again: e.Position, Overtaken: e.Overtaken, Edits: wire.MakeEdits(string(e.Body))}
 			r.execute((&Batch{Subject: e.Subject, Author: e.Author, Caller: 1, Runs: []Run{run}, Retry: held.Revision}).Command())
 		}
 	}

@@ -210,7 +210,7 @@ func (s *sequence) send(edits ...offered) {
 func (s *sequence) retryHeld() {
 	held := must.Get(ReadHeld.Answer(must.Get(s.Query(must.Get(ReadHeld.Query(HeldQuestion{}))))))
 	for _, e := range held.Edits {
-		run := Run{Space: e.Space, Launch: RetryLaunch, Seq: 1, Version: e.Version, Again: e.Position, Doubled: e.Doubled, Edits: wire.MakeEdits(string(e.Body))}
+		run := Run{Space: e.Space, Launch: RetryLaunch, Seq: 1, Version: e.Version, Again: e.Position, Overtaken: e.Overtaken, Edits: wire.MakeEdits(string(e.Body))}
 		s.follow(Batch{Subject: e.Subject, Author: e.Author, Caller: 1, Runs: []Run{run}, Retry: held.Revision, Prepaid: true})
 	}
 }

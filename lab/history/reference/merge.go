@@ -200,7 +200,7 @@ type meeting struct {
 	replaces bool
 	// taken are the unseen writes that had added a word or a member which the write has removed.
 	taken []Stamp
-	// respelled are the unseen writes whose members a lens may spell otherwise, if the write has removed one of those. Each is true if it added that one.
+	// respelled are the unseen writes whose words or members a lens may spell otherwise, if the write has removed one of those. Each is true if it added that one.
 	respelled map[Stamp]bool
 	// carries is the cell that a write on top of a rejected edit conflicts with, if it changes an item that the record lacks.
 	carries *cell
@@ -277,7 +277,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		if c.current = c.sums() && !raced && (!onTop || c.extends(met)) && then.scale(c) == 0; c.sums() {
 			then.contestCommon(c, from)
 		}
-		if earlier := then.absorb(c, met, r.alive, raced, from); earlier != nil {
+		if earlier := then.absorb(c, met, r.alive, raced, from, r.mayBeColleagues(t, c, met, from)); earlier != nil {
 			c.include(earlier, from)
 			if !earlier.kept && earlier == met[len(met)-1] && earlier.Author == c.Author && reflect.DeepEqual(earlier.value, base) {
 				m.repeats = earlier
@@ -449,7 +449,7 @@ func (t *Translator) contest(c *cell, base any, met, rivals []*cell, from *Origi
 }
 
 // absorb makes c stand for the earlier cell that it continues, and returns that cell, or nil.
-func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origin) *cell {
+func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origin, isColleagues func(piece string, copies int) bool) *cell {
 	if len(met) == 0 {
 		return nil
 	}
@@ -468,7 +468,8 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origi
 		(rebased || c.contested[c.slot] == "") && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
 	if sum != nil {
 		c.value = sum
-	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows || t.cutsOwnAddition(c, met, from) {
+	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows ||
+		c.Launch == heldLaunch && earlier.Launch != heldLaunch || t.cutsOwnAddition(c, earlier, isColleagues) {
 		return nil
 	}
 	c.current = earlier.current
@@ -659,7 +660,8 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 			after, theirs = write(before, own, merged), ownTheirs
 		}
 	}
-	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) {
+	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) ||
+		c.sums() && before[own].untranslated && same(before[own].value, base[own].value) {
 		after, theirs = ours, base
 	}
 	spared := func(slot schema.Slot) bool {

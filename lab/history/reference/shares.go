@@ -88,10 +88,59 @@ func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, f
 			isTaken = isTaken || found[s.Stamp]
 		}
 	}
+	if removes && r.respelledWords(t, table, c, set, from, found) {
+		isTaken = true
+	}
 	if !isTaken {
 		return nil
 	}
 	return found
+}
+
+// respelledWords adds to found the latest of each writer's unseen additions to each cell, and reports whether the write has taken a word of any.
+func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool) (isTaken bool) {
+	type writer struct {
+		holder *cell
+		slot   schema.Slot
+		author string
+	}
+	isText := func(slot schema.Slot) bool { return t.slot(slot).Type.Kind == schema.String }
+	all, latest, words := slices.Clone(r.additions), map[writer]Stamp{}, map[writer]map[string]int{}
+	for _, s := range r.shares {
+		all = append(all, addition{s.Stamp, s.slot, map[string]int{s.piece: 1}})
+	}
+	for _, a := range all {
+		i := slices.IndexFunc(r.alive, func(m *cell) bool {
+			return m != c && m.Position >= a.Position && slices.Contains(t.marks(c.slot), m.slot)
+		})
+		if i < 0 || a.words == nil || from.Saw(a.Stamp) || !slices.Contains(t.marks(c.slot), a.slot) || t.unaltered(a.slot) == t.unaltered(c.slot) ||
+			!isText(a.slot) || !isText(c.slot) || !isText(r.alive[i].slot) {
+			continue
+		}
+		who := writer{r.alive[i], a.slot, a.Author}
+		if words[who] == nil {
+			words[who] = map[string]int{}
+		}
+		if a.Position > latest[who].Position {
+			latest[who] = a.Stamp
+		}
+		for word, n := range a.words {
+			words[who][word] += n
+		}
+	}
+	for who, stamp := range latest {
+		read := func(slot schema.Slot, v any) any {
+			return (&record{cells: []*cell{{slot: slot, value: v}}}).fold(t, table)[who.slot].value
+		}
+		base, theirs, ours := read(c.slot, *set.Base), read(who.holder.slot, who.holder.value), read(c.slot, set.Value)
+		merged, _ := t.merge(schema.MergeText, who.slot, base, theirs, ours)
+		b, th, o, m, taken := pieces(base), pieces(theirs), pieces(ours), pieces(merged), false
+		for word, u := range words[who] {
+			taken = taken || o[word] < b[word] && m[word] < th[word] && m[word] < u && th[word] < b[word]+u
+		}
+		found[stamp], isTaken = found[stamp] || taken, isTaken || taken
+	}
+	return isTaken
 }
 
 func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from *Origin) (shares []share) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // This file says when a write may take back part of the one before it, as section 8.2 of the spec does.
@@ -42,22 +43,48 @@ func (t *Translator) takesBack(c *cell, first any) bool {
 	return slices.ContainsFunc(deciding, isSet) && !onlyRemoves && mayTakeBack(kind, first, c.base, c.value)
 }
 
-// cutsOwnAddition reports whether a write that has missed nothing removes a piece which the last cell added, other than by typing within it.
-func (t *Translator) cutsOwnAddition(c *cell, met []*cell, from *Origin) bool {
-	misses := func(m *cell) bool {
-		return m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.with))
-	}
-	if rule := c.contested[c.slot]; rule != schema.MergeText && rule != schema.MergeSet || t.slot(c.slot).Type.Keyed || slices.ContainsFunc(met, misses) {
+// heldLaunch is the launch under which a server applies held edits.
+const heldLaunch = 1<<53 - 1
+
+// mayBeColleagues returns a test of whether a colleague may have added a piece, of which the author of c began with so many copies.
+func (r *record) mayBeColleagues(t *Translator, c *cell, met []*cell, from *Origin) func(piece string, copies int) bool {
+	size := func(v any) int { raw, _ := value.Encode(v); return len(raw) } // it came from a cell
+	return func(piece string, copies int) bool {
+		for _, m := range slices.Backward(met) {
+			if m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.with)) {
+				return size(m.value) > 2048+8*size(c.value) || pieces(m.value)[piece] <= copies || r.addedUnseen(t, c, piece, from)
+			}
+		}
 		return false
 	}
-	first, middle, last := pieces(met[len(met)-1].base), pieces(c.base), pieces(c.value)
+}
+
+// addedUnseen reports whether a write that the author of c had not seen has added a piece, given as JSON.
+func (r *record) addedUnseen(t *Translator, c *cell, piece string, from *Origin) bool {
+	counts := func(stamp Stamp, slot schema.Slot) bool {
+		return !from.Saw(stamp) && slices.Contains(t.marks(c.slot), slot) && !slices.ContainsFunc(r.alive, func(other *cell) bool {
+			return other.Position == stamp.Position && other.slot != slot && slices.Contains(t.marks(c.slot), other.slot)
+		})
+	}
+	if c.contested[c.slot] == schema.MergeText {
+		return slices.ContainsFunc(r.additions, func(a addition) bool { return (a.words == nil || a.words[piece] > 0) && counts(a.Stamp, a.slot) })
+	}
+	return slices.ContainsFunc(r.shares, func(s share) bool { return s.piece == piece && counts(s.Stamp, s.slot) })
+}
+
+// cutsOwnAddition reports whether a write removes a piece which an earlier cell added and no colleague did, other than by typing within it.
+func (t *Translator) cutsOwnAddition(c, earlier *cell, isColleagues func(piece string, copies int) bool) bool {
+	if rule := c.contested[c.slot]; rule != schema.MergeText && rule != schema.MergeSet || t.slot(c.slot).Type.Keyed {
+		return false
+	}
+	first, middle, last := pieces(earlier.base), pieces(c.base), pieces(c.value)
 	for cut, n := range middle {
 		isTyping := false
 		for word, m := range last {
 			a, b := strings.TrimSuffix(cut, `"`), strings.TrimSuffix(word, `"`)
 			isTyping = isTyping || c.contested[c.slot] == schema.MergeText && m > middle[word] && (strings.HasPrefix(a, b) || strings.HasPrefix(b, a))
 		}
-		if n > first[cut] && n > last[cut] && !isTyping {
+		if n > first[cut] && n > last[cut] && !isTyping && !isColleagues(cut, first[cut]) {
 			return true
 		}
 	}

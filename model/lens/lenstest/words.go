@@ -60,6 +60,19 @@ func WordsHistory(d Dice, edits int) []story.Step {
 	return g.steps
 }
 
+// MixedWordsHistory is a [WordsHistory] in which one writer uses HTTP, and some edits of another are held ones that are applied at last.
+func MixedWordsHistory(d Dice, edits int) []story.Step {
+	steps := WordsHistory(d, edits)
+	for i := range steps {
+		if step := &steps[i]; step.Author == "tablet-0" {
+			step.Launch, step.Ops[0].Follows = 0, ""
+		} else if step.Author == "tablet-1" && d.oneIn(2) {
+			step.Launch = lens.RetryLaunch
+		}
+	}
+	return steps
+}
+
 // changeWords adds a word to a text or a set, or removes one, or does both.
 func (d Dice) changeWords(old any, fresh string, isSet bool) value.Raw {
 	text, _ := old.(string)

@@ -1022,3 +1022,96 @@ vectors:
     - bo v1 writes: {tags: [gas]}
     - conflicts: []
     - v2 reads: {tags: [GAS]}
+---
+about: a text whose words a lens spells otherwise
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
+  - {version: 2, steps: [{convert: c.notes, to: {notes: string}, up: notes.upperAscii(), down: notes.lowerAscii()}]}
+bases: true
+given:
+  - v1 creates: {notes: pump leaks}
+  - bo goes offline
+vectors:
+  to cut one that was written anew unseen is a conflict:
+    - cy v2 writes: {notes: PUMP}
+    - ana v2 writes: {notes: PUMP LEAKS}
+    - bo v1 writes: {notes: pump}
+    - conflicts: [v1 notes over v2 notes]
+  to cut another copy is none:
+    - ana v2 writes: {notes: PUMP LEAKS AND VALVE LEAKS}
+    - bo v1 writes: {notes: pump}
+    - conflicts: []
+    - v1 reads: {notes: pump and valve leaks}
+---
+about: a member that is removed again, after the first removal was rejected
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
+  - {version: 2, steps: [{alter: c.tags, default: []}]}
+bases: true
+given:
+  - v1 creates: {tags: [oil, gas]}
+  - bo starts a backlog
+vectors:
+  it goes:
+    - bo v2 edits: [{op: update, collection: c, id: r, set: {tags: [oil]}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - bo v2 writes: {tags: [oil, gas]}
+    - bo v2 writes: {tags: [oil]}
+    - v1 reads: {tags: [oil]}
+  it goes although a colleague has written meanwhile:
+    - ana v1 writes: {tags: [oil, gas, wet]}
+    - bo v2 edits: [{op: update, collection: c, id: r, set: {tags: [oil]}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - bo v2 writes: {tags: [oil, gas]}
+    - bo v2 writes: {tags: [oil]}
+    - conflicts: []
+    - v1 reads: {tags: [oil, wet]}
+  but one that the colleague has added stays:
+    - ana v1 writes: {tags: [oil, gas, wet]}
+    - bo v2 writes: {tags: [oil, gas, wet]}
+    - bo v2 writes: {tags: [oil, gas]}
+    - conflicts: []
+    - v1 reads: {tags: [oil, gas, wet]}
+---
+about: a sum in bytes and in megabytes
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: int}, up: n / 1000000, down: n * 1000000}]}
+bases: true
+vectors:
+  additions to a large figure become one cell:
+    - v1 creates: {n: 5000000029}
+    - ana v2 writes: {n: 5001}
+    - bo v2 writes: {n: 5003}
+    - v1 reads: {n: 5003000029}
+    - v1 keeps: [v1 n, v2 n]
+---
+about: a sum in items and in twelfths
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: number}, up: double(n) / 12.0, down: int(n * 12.0)}]}
+bases: true
+vectors:
+  an addition that has missed nothing is not moved past one in fractions:
+    - v1 creates: {n: 24}
+    - ana goes offline
+    - bo goes offline
+    - v2 writes: {n: 2.5}
+    - ana v1 writes: {n: 36}
+    - bo v2 writes: {n: 2.25}
+    - cy v1 writes: {n: 57}
+    - v2 reads: {n: 4.75}
+    - v1 keeps: [v2 n, v1 n, v2 n, v1 n]
+---
+about: a sum that is too large for one version
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: {type: int, default: 0}}, up: int(n), down: double(n)}]}
+bases: true
+vectors:
+  a write there replaces the stand-in that its author saw:
+    - v1 creates: {n: 1.0e+17}
+    - v2 reads: {n: 0}
+    - ana v2 writes: {n: 7}
+    - v2 reads: {n: 7}
+    - v1 reads: {n: 7}

@@ -138,6 +138,9 @@ export class Contest {
   private choose(): Outcome {
     const [base, before, ours] = this.sides(this.own);
     if (this.cell.current && !equal(before, base)) return { after: this.ours, theirs: this.base };
+    // Its author saw only a stand-in, which any write replaces.
+    if (this.ownRule === SUM && before.untranslated && equal(before.value, base.value))
+      return { after: this.ours, theirs: this.base };
     // Any addition beats a clearing, so several that cancel out must too.
     const cancels = this.ownRule === SUM && this.others.size > 0 && equal(base, ours);
     if (cancels && base.value !== null && before.value === null)

@@ -145,28 +145,29 @@ export function join(
   }
   if (!node) return void cells.push(kept);
 
-  // The cell takes over what those before it knew of other people's work. Shares matter only to conflicts,
-  // and a caller that wants none does not keep its cells.
+  // The cell takes over what those before it knew of other people's work. A caller that wants no conflicts
+  // does not keep its cells, and needs only what colleagues have added, so it passes the shares on as they are.
   const fresh = write && conflicts ? write.newShares(set, index, merges(kept)) : [];
-  const old = conflicts ? takeShares(cells, node) : [];
+  const old = takeShares(cells, node);
   const change = conflicts && rewording(rules, cells, node, set, from);
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (horizon && empties(node, kept, horizon)) {
     const others = cells.filter(({ slot }) => !node.marks.has(slot));
     cells.splice(0, cells.length, ...others, makeCell(from, set.slot, kept.value));
   } else if (write && sums(kept)) write.pushSum();
-  else if (write && kept.contested && !isTracked(kept)) write.append();
+  else if (write && kept.contested && !isTracked(kept)) write.append(old);
   else push(rules.nodes, cells, kept);
   const pushed = cells.at(-1)!;
   if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
   if (!fresh[0] && !old[0] && !change) return;
+  if (!conflicts) return void (cells[cells.length - 1] = { ...pushed, shares: old });
   const [others, words] = [old.filter((share) => !isAddition(share)), new Set<string>()];
   if (write && merges(pushed)) {
     const taken = others[0] ? write.takenShares(others, takenBack(pushed, set)) : [];
     taken.push(...write.takenAdditions(old, set, index, words));
-    write.listTaken(taken, set, conflicts!, earlier!);
-    if (others[0] && takenBack(pushed, set).size > 0)
-      write.listRespelled(others, set, conflicts!, earlier!);
+    write.listTaken(taken, set, conflicts, earlier!);
+    if (old[0] && from.launch && takenBack(pushed, set).size > 0)
+      write.listRespelled([...others, ...old.filter(isAddition)], set, conflicts, earlier!);
   }
   const ends = (share: Share, key: string) => words.has(key) || saw(from, share, op.follows);
   const isOwn = (share: Share) => share.position > from.seen && saw(from, share, op.follows);
@@ -405,23 +406,62 @@ class Write {
     return { kind: OVERWRITE, table, id, lost, won: makeCell(this.from, slot, value) };
   }
 
+  /** Returns the first cell that includes a share, unless that is the write's own, which is the last. */
+  private holderOf({ position }: Share): Cell | undefined {
+    const { cells, node } = this;
+    const holder = cells.find((c) => c.position >= position && node.marks.has(c.slot));
+    return holder === cells.at(-1) ? undefined : holder;
+  }
+
   /**
-   * Appends conflicts with the unseen shares whose members a lens may spell otherwise, for a write that removes something. Only that
-   * lens can tell whether "gas" is "GAS". So each holds the members, and is hidden when it is read unless the write has removed one.
+   * Returns the unseen shares whose pieces a lens may spell otherwise. A text repeats its words, so it takes the cell that holds
+   * them to tell which copy has gone. Those that one writer has added to one cell count as one share, with the latest stamp.
+   */
+  private respellings(shares: Share[], told: Conflict[]): [Share, holder?: Cell][] {
+    const { rules, node } = this;
+    const kindOf = (slot: Slot) => rules.nodes.get(slot)!.def.type.kind;
+    const found: [Share, Cell?][] = [];
+    for (const share of shares) {
+      const isAlike = unaltered(rules.nodes.get(share.slot)!) === unaltered(node);
+      if (isAlike || this.saw(share) || tellsOf(told, share)) continue;
+      const [holder, words] = [this.holderOf(share), piecesOf(share.pieces)];
+      if (kindOf(share.slot) === "array") found.push([share]);
+      else if (holder && words[0] && [holder, node].every((c) => kindOf(c.slot) === "string")) {
+        const same = found.find(
+          ([s, h]) =>
+            h === holder &&
+            s.slot === share.slot &&
+            s.subject === share.subject &&
+            s.author === share.author,
+        );
+        if (!same) found.push([{ ...share, pieces: words }, holder]);
+        else {
+          const latest = share.position > same[0].position ? share : same[0];
+          same[0] = { ...latest, pieces: [...piecesOf(same[0].pieces), ...words] };
+        }
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Appends conflicts with the unseen shares whose pieces a lens may spell otherwise, for a write that removes something. Only that
+   * lens can tell whether "gas" is "GAS". So each holds the pieces, and is hidden when it is read unless the write has removed one.
    * The last holds all that are left over, and none holds more than the write has paid for.
    */
   listRespelled(shares: Share[], set: SlotValue, conflicts: Conflict[], first: number): void {
-    const [told, most] = [conflicts.slice(first), conflicts.length + MAX_TAKEN_SHARES];
+    const most = conflicts.length + MAX_TAKEN_SHARES;
     let room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(set.value);
-    for (const share of this.from.launch === 0 ? [] : shares) {
-      const other = this.rules.nodes.get(share.slot)!;
-      const mayRespell =
-        other.def.type.kind === "array" && unaltered(other) !== unaltered(this.node);
-      if (!mayRespell || this.saw(share) || tellsOf(told, share)) continue;
+    for (const [share, holder] of this.respellings(shares, conflicts.slice(first))) {
+      const cost = sizeOf(share.pieces) + (holder ? sizeOf(holder.value) : 0);
+      // To show it unchecked would make a conflict of nearly any cut in a crowded text.
+      if (cost > room && holder) continue;
       if (conflicts.length < most) conflicts.push(this.takenFrom(share, set));
       const last = conflicts.at(-1)!;
-      if ((room -= sizeOf(share.pieces)) < 0 || !share.pieces) return void delete last.before; // so it is shown
-      (last.before ??= []).push(makeCell(last.lost, share.slot, share.pieces));
+      if ((room -= cost) < 0 || !share.pieces) return void delete last.before; // so it is shown
+      last.before ??= [];
+      if (holder) last.before.push(makeCell(last.lost, holder.slot, holder.value));
+      last.before.push(makeCell(last.lost, share.slot, share.pieces));
     }
   }
 
@@ -498,23 +538,41 @@ class Write {
         cells.splice(cells.lastIndexOf(old), 1);
       return void cells.push(cell);
     }
-    this.append();
+    this.append([]);
   }
 
   /**
    * Appends a contested cell. With no rival it continues none: its author knows how the earlier one merged,
    * and the two together might take back a change that the record held all along. For that reason it also
-   * stays apart if it cuts what the earlier one added, unless it has missed a write.
+   * stays apart if it cuts what the earlier one added, unless a colleague may have added that too. None has
+   * if the last cell that it has missed has more copies than its author began with, and no share accounts for them.
    */
-  append(): void {
-    const { rules, cells, cell, node, from } = this;
+  append(shares: Share[]): void {
+    const { rules, cells, cell, node } = this;
     const [rule, last] = [ownRuleOf(cell), cells[lastOverwritten(cells, node)]];
-    const misses = (c: Cell) =>
-      c.position > from.seen && node.marks.has(c.slot) && !(this.saw(c) && this.saw(c.with));
+    const misses = (c: Cell) => node.marks.has(c.slot) && !(this.saw(c) && this.saw(c.with));
+    // A share that a merge has given to both sides shows only that both had the piece.
+    const isAdded = (key: string) =>
+      shares.some(
+        (s) =>
+          !this.saw(s) &&
+          isAddition(s) === (rule === TEXT) &&
+          (!s.pieces || counter(s.pieces)(key) > 0) &&
+          !cells.some(
+            (c) => c.position === s.position && c.slot !== s.slot && node.marks.has(c.slot),
+          ),
+      );
+    const mayBeColleagues = (key: string, copies: number) => {
+      const missed = cells.filter((c) => c.position > this.from.seen && misses(c)).at(-1);
+      const room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(cell.value);
+      return (
+        !!missed &&
+        (sizeOf(missed.value, room) > room || counter(missed.value)(key) <= copies || isAdded(key))
+      );
+    };
     const mayCut =
       (rule === TEXT || rule === SET) && !node.def.type.keyed && last?.slot === cell.slot;
-    const isApart = () =>
-      mayCut && last.contested && !cells.some(misses) && cutsAddition(last, cell);
+    const isApart = () => mayCut && last.contested && cutsAddition(last, cell, mayBeColleagues);
     if (this.raced && !isApart()) push(rules.nodes, cells, cell);
     else cells.push(cell);
   }
@@ -996,7 +1054,9 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   // One that contests only its own slot has missed nothing, so its author knows how the earlier one merged.
   const raced = known.size > 1 || ownRuleOf(earlier) === LAST;
   const knows = ownRuleOf(cell) !== LAST && cell.contested.length === 1 && raced;
-  const follows = own && isAlike && !knows && equal(earlier.value, base);
+  // A held edit was made before the others of its device, whose bases the record may never have held.
+  const isLate = cell.launch === RETRY_LAUNCH && earlier.launch !== RETRY_LAUNCH;
+  const follows = own && !isLate && isAlike && !knows && equal(earlier.value, base);
   const continued =
     follows && !takesBack(nodes, cell, first, base) && affordable(first, cell.value);
   if (continued) absorb(cells, i, cell.value);
@@ -1047,7 +1107,8 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     return (!!before || lost.position === won.position) && !carries(won, wonNode.value);
   }
   if (!before || !lostNode || !wonNode) return false;
-  if (!won.contested) return !before.some((share) => removesRespelled(nodes, lost, won, share));
+  if (!won.contested)
+    return !before.some((share, i) => removesRespelled(nodes, lost, won, share, before[i - 1]));
   const keeps = (cells: Cell[]) => {
     const contest = new Contest(nodes, cells.at(-1)!);
     const reads = contest.from.map((node) => ({ node }));
@@ -1072,14 +1133,26 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
 const tellsOf = (conflicts: Conflict[], share: Share) =>
   conflicts.some(({ lost, won }) => lost.position === share.position && !won.contested);
 
-/** Reports whether the change from one cell to another removes a member of a share, as the share's slot spells it. */
-function removesRespelled(nodes: Nodes, from: Cell, to: Cell, { slot, value }: Cell): boolean {
+/** Reports whether the change from one cell to another removes a piece of a share, as the share's slot spells it. Words have a holder. */
+function removesRespelled(
+  nodes: Nodes,
+  from: Cell,
+  to: Cell,
+  { slot, value }: Cell,
+  holder?: Cell,
+): boolean {
   const node = nodes.get(slot);
-  if (!node) return false;
-  const [had, has] = [from, to].map(
-    (cell) => (fold(nodes, [{ node }], [cell]), counter(node.value)),
-  );
-  return piecesOf(value).some((piece) => has(keyOf(piece)) < had(keyOf(piece)));
+  if (!node || !Array.isArray(value)) return false;
+  const read = (cell: Cell) => (fold(nodes, [{ node }], [cell]), node.value);
+  const [base, ours, isText] = [read(from), read(to), holder && node.def.type.kind === "string"];
+  const theirs = isText ? read(holder!) : null;
+  const result = isText ? (merge(TEXT, node.def.type, base, theirs, ours)?.[0] ?? null) : null;
+  const [had, has, held, left, added] = [base, ours, theirs, result, value].map(counter);
+  const isTaken = (key: string) =>
+    left(key) < Math.min(held(key), added(key)) && held(key) < had(key) + added(key);
+  return piecesOf(value)
+    .map(keyOf)
+    .some((key) => has(key) < had(key) && (!isText || isTaken(key)));
 }
 
 /**

@@ -40,17 +40,23 @@ export function takesBack(
 }
 
 /**
- * Reports whether a cell removes a word or a member that an earlier one added. The record may have had that piece all along, if an
- * edit that removed it was rejected. To type on or back within a word does not count, or each key would keep a cell.
+ * Reports whether a cell removes a word or a member that an earlier one added, and no colleague did. The record may have had that piece
+ * all along, if an edit that removed it was rejected. To type on or back within a word does not count, or each key would keep a cell.
  */
-export function cutsAddition(earlier: Cell, cell: Cell): boolean {
+export function cutsAddition(
+  earlier: Cell,
+  cell: Cell,
+  mayBeColleagues: (key: string, copies: number) => boolean,
+): boolean {
   const [first, middle] = [earlier, cell].map(({ base, value }) => applyDiff(base!, value));
   const [f, m, l] = [first, middle, cell.value].map(counter);
   const [added] = reword(middle, cell.value);
   return piecesOf(middle).some((piece) => {
     const [key, cut] = [keyOf(piece), String(piece)];
     const isTyping = (word: string) => word.startsWith(cut) || cut.startsWith(word);
-    return m(key) > Math.max(f(key), l(key)) && !added.some(isTyping);
+    return (
+      m(key) > Math.max(f(key), l(key)) && !added.some(isTyping) && !mayBeColleagues(key, f(key))
+    );
   });
 }
 

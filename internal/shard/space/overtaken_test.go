@@ -1,0 +1,79 @@
+package space
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+var backlogs = flag.Uint64("backlogs", 100, "how many random backlogs have a held edit to a text")
+
+const shouting = "{convert: inspections.f, to: {f: string}, up: f.upperAscii(), down: f.lowerAscii()}"
+
+func TestAHeldEditEndsWithTheTextThatItsDeviceLastShowed(t *testing.T) {
+	for seed := range *backlogs {
+		t.Run(fmt.Sprint("plain ", seed), func(t *testing.T) { playHeldBacklog(t, seed) })
+		t.Run(fmt.Sprint("behind a lens ", seed), func(t *testing.T) { playHeldBacklog(t, seed, shouting) })
+	}
+}
+
+// playHeldBacklog has a device add and remove words that often repeat. Its first edit is held, and so are some of the others.
+func playHeldBacklog(t *testing.T, seed uint64, lenses ...string) {
+	random, words := rand.New(rand.NewPCG(seed, 6)), []string{"a", "b", "a", "c"}
+	texts := []string{strings.Join(words, " ")}
+	y := startYardOf(t, append([]string{"{create: inspections, fields: {notes: string, risk: int, f: {" + mergedText + "}}}"}, lenses...)...)
+	y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"risk": 0, "f": texts[0]})))
+	y.publishRules(riskyNotes)
+	seen, story := y.edit(crew).Seen, ""
+	for n := range 2 + random.IntN(4) {
+		for range 1 + random.IntN(2) {
+			if at := random.IntN(len(words) + 1); at < len(words) && random.IntN(2) == 0 {
+				words = slices.Delete(words, at, at+1)
+			} else {
+				words = slices.Insert(words, at, string(rune('a'+random.IntN(4))))
+			}
+		}
+		texts = append(texts, strings.Join(words, " "))
+		named, version, want := rewriting(texts[n], texts[n+1]), uint32(1), lens.Code("")
+		if n == 0 || random.IntN(4) == 0 {
+			named.Set["notes"], want = "held", lens.RuleUndecided
+		} else if lenses != nil && random.IntN(2) == 0 {
+			named, version = rewriting(strings.ToUpper(texts[n]), strings.ToUpper(texts[n+1])), 2
+		}
+		edit := wire.Edit{Seen: seen, Ops: must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named}))}
+		if story += fmt.Sprintf("%q at %d %s\n", texts[n+1], version, want); n > 0 {
+			edit = onTopOf(uint64(n), edit)
+		}
+		y.follow(batchOf(van, Run{Space: crew, Seq: uint64(n + 1), Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}))
+	}
+	if y.mend(); y.field(crew, "j", "f") != texts[len(texts)-1] {
+		t.Errorf("%sends as %q", story, y.field(crew, "j", "f"))
+	}
+}
+
+// The rule is mended while the device is still sending its backlog.
+func TestAHeldEditWaitsIfItsDeviceWritesAfterTheLeaderHasReadIt(t *testing.T) {
+	y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn")
+	y.publishRules()
+	held := must.Get(ReadHeld.Answer(must.Get(y.Query(must.Get(ReadHeld.Query(HeldQuestion{}))))))
+	e, later := held.Edits[0], onTopOf(1, y.edit(crew, rewriting("Seal is very worn", "Seal is very very worn")))
+	later.Seen = e.Position - 1
+	y.gets("", van, crew, later)
+	run := Run{Space: crew, Launch: RetryLaunch, Seq: 1, Version: 1, Again: e.Position, Overtaken: e.Overtaken, Edits: wire.MakeEdits(string(e.Body))}
+	y.execute((&Batch{Subject: e.Subject, Author: e.Author, Caller: 1, Runs: []Run{run}, Retry: held.Revision}).Command())
+	y.retryHeld()
+	y.holds(crew, "j", "notes", "held")
+	y.holds(crew, "j", "f", "Seal is very very worn")
+}
+
+// The second held edit starts from the text that the applied ones have left. As one cell with those, it would start from one that the record never had.
+func TestAHeldEditDoesNotContinueALaterOneOfItsDevice(t *testing.T) {
+	playHeldBacklog(t, 323, shouting)
+}

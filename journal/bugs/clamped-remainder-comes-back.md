@@ -1,0 +1,11 @@
+# Loose items that a lens had clamped away come back, sixty additions later
+
+**How it showed.** An old app counts items, and reads a negative count of boxes as none. The count went below zero and came back, and its 5 loose items were gone. Sixty additions later, one more box of 12 took it from 744 to 761, and nobody was told.
+
+**Cause.** [A long chain of additions is shortened](additions-fill-the-quota.md), and the cells that went were those in which the clamp had dropped the remainder. Law 9 was given an exception for this, but it is a wrong answer. It is less than one of the coarser units.
+
+**Fix.** None yet, and none has been built. Applying an edit runs no lens, so it cannot tell which cells met a clamp. To undo the shortening would have ordinary additions rejected, which is worse. The fold could keep a remainder where a lens is flat, if it could tell that from what the clamp has cut off.
+
+**Test.** `TestARemainderThatAClampHasLostStaysLost` in `model/lens/known_test.go`, which is expected to fail.
+
+**Cost.** None.
