@@ -45,6 +45,11 @@ func TestTheReferenceAgreesOnTheConflictsOfWordsAndMembers(t *testing.T) {
 	}
 }
 
+// The write at 7 lacks a member only because an earlier edit was rejected, so the share in that member stays.
+func TestTheReferenceKeepsAShareThatARejectedEditWouldHaveEnded(t *testing.T) {
+	playConflicts(t, lenstest.WordsHistory(rand.New(rand.NewPCG(90, 1)).IntN, 40))
+}
+
 func TestTheReferenceAgreesOnWordsAndMembersOverHTTPAndInHeldEdits(t *testing.T) {
 	for seed := range *histories {
 		w := newWorld(t)

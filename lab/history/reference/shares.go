@@ -46,7 +46,8 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 	}
 	r.add(t, c, set, met, fresh, from, told)
 	if !merges {
-		r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool { return s.slot == c.slot && o[s.piece] == 0 })...)
+		has := pieces(c.value) // a write on top of a rejected one has been merged all the same
+		r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool { return s.slot == c.slot && has[s.piece] == 0 })...)
 		return nil
 	}
 	b, was, is := pieces(*set.Base), pieces(c.base), pieces(c.value)
