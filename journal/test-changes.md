@@ -353,6 +353,21 @@ drop a second delete of a list's item. The expected failure for [a write that to
 - `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed` excused every word that was typed again. It now does so only if there is a conflict. The tests that propose held edits pass on their `Doubled`.
 - The reference follows sections 3.3, 8.2 and 8.4 of the specification as they now stand: the pin of an update, the outcome with remainders, superseding, a cut of one's own addition, members that a lens respells, and an HTTP writer's cursor on a text or a set.
 
+A second reader has compared these with the specification. The test of held edits is stricter than it was, and the reference's changes are sound. Past two unseen shares, the reference allows a conflict over respelled members with any of them and demands none, which is looser than the specification.
+The new exception to law 9 is not sound: it excuses [a wrong answer](bugs/clamped-remainder-comes-back.md), which is now listed as open. No test of the laws relies on it.
+
+## Repeated and respelled words, and untranslated sums
+
+Nobody else has checked these yet.
+
+| Change | Why |
+|---|---|
+| Law 9 and its test no longer excuse a write to an untranslated sum | This is stricter |
+| The reference follows sections 8.2 and 8.4 as they now stand: respelled words, a second cut in a race, a held write that continues no other, and a stand-in that is replaced | They go with the fixes |
+| The reference ends a share by what a cell holds, and not by what was written | It forbade a right conflict in seed 90 of the words, after a rejected removal. It now demands more |
+| The SDK's random scripts have one more kind of history, `MixedWordsHistory` | The others are as they were |
+| The tests that propose held edits pass on `Overtaken` in place of `Doubled` | The field has been replaced |
+
 ## Erasure of items
 
 - `lab/bugs/moved-item-outlives-erasure.test.js` now passes `reserve`, since the erasure is otherwise refused. It asserts what it did, and is still expected to fail.

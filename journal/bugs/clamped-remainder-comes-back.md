@@ -4,7 +4,8 @@
 
 **Cause.** [A long chain of additions is shortened](additions-fill-the-quota.md), and the cells that went were those in which the clamp had dropped the remainder. Law 9 was given an exception for this, but it is a wrong answer. It is less than one of the coarser units.
 
-**Fix.** None yet, and none has been built. Applying an edit runs no lens, so it cannot tell which cells met a clamp. To undo the shortening would have ordinary additions rejected, which is worse. The fold could keep a remainder where a lens is flat, if it could tell that from what the clamp has cut off.
+**Fix.** None yet. Applying an edit runs no lens, so it cannot tell which cells met a clamp. To undo the shortening would have ordinary additions rejected, which is worse.
+We had the fold keep a remainder wherever the lens is flat, and the test passed. But behind a lens that reads any count over 10 boxes as 120 items, 500 items then became 416 when somebody wrote 3 boxes. Still to try: also compare the remainder with the lens's step at the new value.
 
 **Test.** `TestARemainderThatAClampHasLostStaysLost` in `model/lens/known_test.go`, which is expected to fail.
 

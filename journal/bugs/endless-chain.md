@@ -4,7 +4,10 @@
 
 **Cause.** A record keeps a merged write until later ones that missed nothing have replaced all that it could affect. That never happens if every write of the version that sees the whole value races. Nor does it if both versions see parts, and one part is never written.
 
-**Fix.** None yet. The cells cannot be dropped while an amendment may give a lens any functions, and must then give what they would always have given. Some amendment reads every one of them ([the proof](../pruning.md#what-pruning-cannot-bound)). To fold old cells into a value, on the server or by having a device write every part, would replace a rejection that keeps the work with a value that no amendment repairs. The proof does not say that the cells must stay in the record. The server could keep old ones elsewhere, give devices their fold, and compute that anew for each amendment. That is a new kind of storage, and we have not tried it.
+**Fix.** None yet. The cells cannot be dropped while an amendment may give a lens any functions, and must then give what they would always have given. Some amendment reads every one of them ([the proof](../pruning.md#what-pruning-cannot-bound)). To fold old cells into a value, on the server or by having a device write every part, would replace a rejection that keeps the work with a value that no amendment repairs. The proof does not say that the cells must stay in the record. The server could keep old ones elsewhere, give devices their fold, and compute that anew for each amendment. That is a new kind of storage, and we have not built it.
+
+We did build the first way as an experiment: at 32 cells, a plain write of every part ended the chain. In 60 histories of 150 racing writes behind a wrong lens, that kept a record to 31 cells where it had 153, and no version read anything else.
+But once the lens had been amended, 31 of the 60 had a value that was wrong tenfold, in a field that none of the racing writes had touched, and nobody was told. So it is not used.
 
 How near ordinary use comes depends on the lens. In this table, two versions take turns at random on one value of one record, and nobody writes its third part. With all three parts written, none of these histories leaves 1,000 cells.
 

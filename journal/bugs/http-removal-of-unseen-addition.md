@@ -10,3 +10,5 @@ then removed it, with a `base` and with a `seen` from before the device's additi
 **Test.** `TestToTakeBackOverHTTPWhatAColleagueHasAddedUnseenIsAConflict` in `model/lens/additions_test.go`.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** With the fix taken out of TypeScript, no test failed, since no random history of words had an HTTP writer. `MixedWordsHistory` now has one, and held edits, and both TypeScript and the reference play it. It found [a clash that is not told](clash-after-two-own-launches.md), which needs two launches of one device.

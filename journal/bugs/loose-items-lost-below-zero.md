@@ -10,3 +10,5 @@ An earlier try left version 3 a box short for good, because it measured a remain
 **Test.** `TestLooseItemsStayWhenASumGoesBelowZeroBeyondBoxes` in `model/lens/sums_test.go`, and the stories "the loose items stay when the sum crosses zero, and when it comes back" and "an addition that races keeps them too" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** After a crossing, the version in boxes may read -1 beside -7 items, where its lens would give 0. The next write of items puts that right. Nodes and devices must upgrade together.
+
+**Review.** With the outcome with remainders taken out of TypeScript, its stories fail. We crossed zero behind three lenses that clamp. The loose items stay if the lens clamps on the way to boxes, and are dropped if it clamps on the way back.

@@ -9,3 +9,5 @@
 **Test.** The stories "a sum in boxes on one side of a partition" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Such a field keeps two cells. Nodes and devices must upgrade together.
+
+**Review.** In 200 random histories of 40 additions, three tablets counted in boxes and in crates on that side of the partition. They raced, and half of their writes were on top of a pending edit. The old app read the exact total after each, with no conflict. We did not move a record between the sides meanwhile.

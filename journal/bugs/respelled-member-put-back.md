@@ -11,3 +11,6 @@ We first applied the count to every removal, but that made a conflict of any rac
 
 **Cost.** Up to four more stored conflicts for such a removal. If it has missed more than four additions in other versions, the fourth conflict answers for the rest, so the remover is told but the wrong colleague may be. If the missed members take over 2 KiB and eight times the write, a conflict is shown without asking the lens.
 Nodes and devices must upgrade together.
+
+**Review.** With the fix taken out of TypeScript, its story fails. In 1,500 random histories, four tablets in both spellings added and removed one member, and a quarter of their edits were rejected. No addition went unseen and in silence.
+From reading the code, a removal over HTTP is still not checked by the lens.

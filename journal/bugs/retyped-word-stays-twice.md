@@ -12,3 +12,5 @@ That counting has since been replaced by [a fix that follows the later writes](h
 **Test.** "a word is typed again after another" and "a word is typed again key by key" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`, and `TestAHeldEditEndsWithThePiecesThatItsDeviceLastShowed`, in `internal/shard/space/overruled_test.go`.
 
 **Cost.** A read of the record for each held write to a text, and up to 1,024 digests in the command. The run of a held edit has a new field for those.
+
+**Review.** We played backlogs in which words repeat, later edits are held too, and some are made in another version. The counting could not speak for those, by its own account, so we replaced it. The two stories of this entry still pass, and fail with the marks alone.

@@ -9,3 +9,5 @@
 **Test.** `TestAnAdditionThatIsTakenBackAtOnceLeavesAColleaguesShare` in `model/lens/additions_test.go`.
 
 **Cost.** None.
+
+**Review.** In 3,000 random histories, four tablets in two versions added and took back one member, and a quarter of their edits were rejected. Half were behind a lens that respells it. No addition went unseen and in silence.

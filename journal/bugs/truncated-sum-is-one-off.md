@@ -12,3 +12,5 @@ What an app writes in twelfths is still truncated, as its lens says. A lens shou
 **Test.** `TestAnAdditionReadsAsWrittenBehindALensThatTruncatesFractions` and `TestEveryAdditionCountsInFullBehindALensThatTruncatesFractions` in `model/lens/sums_test.go`.
 
 **Cost.** One more cell for each such addition that follows a racing one in fractions, until somebody who has missed nothing writes in fractions. Nodes and devices must upgrade together.
+
+**Review.** With the condition on fractions taken out of TypeScript, no test failed. There is now a story for it, "an addition that has missed nothing is not moved past one in fractions", on which Go, TypeScript and the reference agree.

@@ -9,3 +9,5 @@
 **Test.** `TestAWordThatIsCutAgainGoesThoughItsFirstCutWasRejected` in `model/lens/additions_test.go`. Go, TypeScript and the reference play the random histories of `model/lens/lenstest/words.go`.
 
 **Cost.** Behind a lens, one more cell each time that a backlog cuts a word which it has added, until a plain write ends the chain. Nodes and devices must upgrade together.
+
+**Review.** With the fix taken out of TypeScript, no test failed. There is now a story for it, on which Go, TypeScript and the reference agree. We went on to the case with a race.
