@@ -1110,8 +1110,10 @@ migrations:
 bases: true
 vectors:
   a write there replaces the stand-in that its author saw:
-    - v1 creates: {n: 1.0e+17}
+    - v1 creates: {n: 9.007199254740992e+15}
     - v2 reads: {n: 0}
-    - ana v2 writes: {n: 7}
-    - v2 reads: {n: 7}
-    - v1 reads: {n: 7}
+    - ana starts a backlog
+    - ana v2 creates c/other: {n: 1}
+    - ana v2 writes: {n: -7}
+    - v2 reads: {n: -7}
+    - v1 reads: {n: -7}
