@@ -363,7 +363,7 @@ Nobody else has checked these yet.
 | Change | Why |
 |---|---|
 | Law 9 and its test no longer excuse a write to an untranslated sum | This is stricter |
-| The reference follows sections 8.2 and 8.4 as they now stand: respelled words, a second cut in a race, a held write that continues no other, and a stand-in that is replaced | They go with the fixes |
+| The reference follows sections 8.2 and 8.4 as they now stand: respelled words, a second cut in a race, a held write that continues no other, an addition in fractions, and a stand-in that is replaced | They go with the fixes |
 | The reference ends a share by what a cell holds, and not by what was written | It forbade a right conflict in seed 90 of the words, after a rejected removal. It now demands more |
 | The SDK's random scripts have one more kind of history, `MixedWordsHistory` | The others are as they were |
 | The tests that propose held edits pass on `Overtaken` in place of `Doubled` | The field has been replaced |

@@ -2,10 +2,10 @@
 
 **How it showed.** In one of 5,000 random histories of a sum, somebody who had seen everything wrote 383.312 on top of a pending edit, and read 383.187.
 
-**Cause.** The write is joined to an earlier addition. We think that a lens then truncates the two together otherwise than it did apart, as in [an earlier bug](truncated-sum-is-one-off.md), whose fix covers only a write to an int. We have not confirmed that.
+**Cause.** The write was joined to an earlier addition in fractions, which so moved past some additions to ints. Their lenses then dropped another fraction than before. [The fix for the opposite case](truncated-sum-is-one-off.md) covered only a write to an int.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** That rule now holds both ways: a write that has missed nothing is not joined to an addition that one of the other kind has followed.
 
-**Test.** `TestAWriteInFractionsOnTopOfAPendingEditReadsAsWritten` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestAWriteInFractionsOnTopOfAPendingEditReadsAsWritten` in `model/lens/sums_test.go`, and the story "nor is one in fractions moved past one to an int" in `spec/vectors/lenses/contests.yaml`.
 
-**Cost.** None.
+**Cost.** One more cell for each such write, until one in fractions that is on top of no pending edit ends the chain. Nodes and devices must upgrade together.

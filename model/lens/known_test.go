@@ -99,11 +99,3 @@ func TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn(t *testing.T) {
 		}
 	}
 }
-
-// A sum is held in fractions and in whole numbers. Somebody who has seen everything writes 383.312 on top of a pending edit, and reads 383.187.
-func TestAWriteInFractionsOnTopOfAPendingEditReadsAsWritten(t *testing.T) {
-	var w world
-	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(1109, 0)).IntN, 30))[aloneIsPlain]; broken {
-		must.KnownBug(t, "%s", evidence)
-	}
-}

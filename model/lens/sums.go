@@ -220,9 +220,11 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 	// Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
 	alone := i == last && len(c.Merge.Contested) == 1 && len(cells[i].Merge.Contested) == 1
 	// A lens may truncate a fraction that is a hair from a whole number, so an addition in fractions may give another int once an earlier
-	// addition has been moved past it. An author who had missed nothing would then not read what it wrote.
-	isFraction := func(c Cell) bool { return w.overwrites(&c) && w.Translator.slot(c.Slot).def.Type.Kind != schema.Int }
-	if s.def.Type.Kind == schema.Int && slices.ContainsFunc(cells[i:], isFraction) && !w.meetsUnseen(cells) {
+	// addition has been moved past it, and an addition to an int may drop another fraction. An author who had missed nothing would then not read what it wrote.
+	isOtherKind := func(c Cell) bool {
+		return w.overwrites(&c) && (w.Translator.slot(c.Slot).def.Type.Kind == schema.Int) != (s.def.Type.Kind == schema.Int)
+	}
+	if slices.ContainsFunc(cells[i:], isOtherKind) && !w.meetsUnseen(cells) {
 		return false
 	}
 	scale := era.scale(s, c.Merge.Horizon)

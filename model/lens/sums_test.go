@@ -195,3 +195,11 @@ func TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten(t *testing.T) {
 		t.Error(evidence)
 	}
 }
+
+// A sum is held in fractions and in whole numbers. Somebody who has seen everything writes 383.312 on top of a pending edit.
+func TestAWriteInFractionsOnTopOfAPendingEditReadsAsWritten(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(1109, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}

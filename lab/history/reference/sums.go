@@ -189,7 +189,7 @@ func (t *Translator) addend(c *cell, met []*cell, raced bool, seen uint64) *cell
 		}
 	}
 	isInt := func(s schema.Slot) bool { return t.slot(s).Type.Kind == schema.Int }
-	if earlier == nil || !c.adds() || !raced && isInt(c.slot) && slices.ContainsFunc(met[slices.Index(met, earlier):], func(m *cell) bool { return !isInt(m.slot) }) {
+	if earlier == nil || !c.adds() || !raced && slices.ContainsFunc(met[slices.Index(met, earlier):], func(m *cell) bool { return isInt(m.slot) != isInt(c.slot) }) {
 		return nil
 	}
 	isLast, scale, under := earlier == met[len(met)-1], t.scale(c), t.slot(t.origin(c.slot)).Default

@@ -1102,6 +1102,18 @@ vectors:
     - cy v1 writes: {n: 57}
     - v2 reads: {n: 4.75}
     - v1 keeps: [v2 n, v1 n, v2 n, v1 n]
+  nor is one in fractions moved past one to an int:
+    - v1 creates: {n: 24}
+    - ana goes offline
+    - bo goes offline
+    - v1 writes: {n: 30}
+    - ana v2 writes: {n: 2.25}
+    - bo v1 writes: {n: 36}
+    - cy starts a backlog
+    - cy v2 creates c/other: {n: 1}
+    - cy v2 writes: {n: 4}
+    - v1 reads: {n: 48}
+    - v1 keeps: [v1 n, v2 n, v1 n, v2 n]
 ---
 about: a sum that is too large for one version
 migrations:

@@ -108,9 +108,10 @@ export function addsUp(
   raced: boolean,
 ): boolean {
   // A lens may truncate a fraction that is a hair from a whole number, so an addition in fractions may give another int
-  // once an earlier addition has been moved past it. An author who had missed nothing would then not read what it wrote.
-  const isFraction = ({ slot }: Cell) => !isInt(marked(node, slot));
-  if (isInt(node) && !raced && met.slice(met.indexOf(earlier)).some(isFraction)) return false;
+  // once an earlier addition has been moved past it, and an addition to an int may drop another fraction.
+  // An author who had missed nothing would then not read what it wrote.
+  const isOtherKind = ({ slot }: Cell) => isInt(marked(node, slot)) !== isInt(node);
+  if (!raced && met.slice(met.indexOf(earlier)).some(isOtherKind)) return false;
   // Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
   const isAlone = earlier === met.at(-1) && [cell, earlier].every((c) => c.contested!.length === 1);
   // Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
