@@ -11,4 +11,4 @@ then removed it, with a `base` and with a `seen` from before the device's additi
 
 **Cost.** Nodes and devices must upgrade together.
 
-**Review.** With the fix taken out of TypeScript, no test failed, since no random history of words had an HTTP writer. `MixedWordsHistory` now has one, and held edits, and both TypeScript and the reference play it. It found [a clash that is not told](clash-after-two-own-launches.md), which needs two launches of one device.
+**Review.** With the fix taken out of TypeScript, no test failed. One in `js/client/test/lens-agreement.test.ts` now does. No random history of words had an HTTP writer, so `MixedWordsHistory` has one, and held edits, and both TypeScript and the reference play it. It found [a clash that is not told](clash-after-two-own-launches.md), which needs two launches of one device.

@@ -19,7 +19,13 @@ function play({ name, steps }: Script): void {
 }
 
 describe("vectors", () => {
-  for (const script of vectors()) test(script.name, () => play(script));
+  const all = vectors();
+  for (const script of all) test(script.name, () => play(script));
+
+  test("a member is taken back over HTTP, with a cursor from before a colleague added it too", () => {
+    const { name, steps } = all.find(({ name }) => name.includes("that two people have added"))!;
+    play({ name, steps: steps.map((s) => (s.author === "office" ? { ...s, launch: 0 } : s)) });
+  });
 });
 
 test("agrees with Go on random histories", { timeout: TIME_LIMIT_MS }, async ({ annotate }) => {

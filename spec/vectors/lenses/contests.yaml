@@ -1129,3 +1129,17 @@ vectors:
     - ana v2 writes: {n: -7}
     - v2 reads: {n: -7}
     - v1 reads: {n: -7}
+---
+about: a member that two people have added
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
+bases: true
+vectors:
+  to take it back, unaware of the other, is a conflict:
+    - v1 creates: {tags: [oil]}
+    - office goes offline
+    - bo goes offline
+    - office v1 writes: {tags: [oil, wet]}
+    - bo v1 writes: {tags: [oil, wet]}
+    - office v1 writes: {tags: [oil]}
+    - conflicts: [v1 tags over v1 tags]
