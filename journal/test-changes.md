@@ -438,3 +438,8 @@ Two more changes came from fault runs with `--moves`. Each relaxes a demand, and
   It now counts as the part's last writer if it has changed the value (`supplants`). A part that it leaves alone must still be told. `TestAPartThatARebasedWriteHasReplacedIsNotLostAgain` has both cases.
 - Seed 8403: an edit to a withheld record now carries its cursor, so the checker demanded that the old copy show it. It had excused that before, by the edit's `seen`, and does so again only for a copy that is older than the one edited (`wasHiddenFrom`).
   See `TestTheOldCopyNeedNotShowAnEditToTheWithheldOne`.
+
+## A test whose node published a version by itself
+
+"A pending write to an entity that a restore has lost still shows", in `js/client/test/operations.test.ts`, failed twice on a busy machine. It needs version 3 to stay unpublished, but saved that file in a folder
+which its node watches. With a pause of three seconds it fails every time in the same way. The node now does not watch, and the test passes with that pause too. No expectation has changed.

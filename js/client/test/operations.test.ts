@@ -389,7 +389,10 @@ test("a pending write to an entity that a restore has lost still shows, and the 
     `{extract: orders, key: customer, into: customers, reference: customer_id},
      {add: customers.points, type: int, default: 0, merge: sum}`,
   );
-  const [former, restored] = await Promise.all([startCluster("--migrations", dir), startCluster()]);
+  const [former, restored] = await Promise.all([
+    startCluster("--migrations", dir, "--watch=false"),
+    startCluster(),
+  ]);
   for (const { stop } of [former, restored]) onTestFinished(stop);
   write(3, "{add: orders.note, type: string}");
   const open = async (version: number, url: string, own = storage) => {
