@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -98,10 +99,13 @@ func (c *conflict) read(r *wire.Reader) {
 func (c *Client) Conflicts() (all []Conflict) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	records := map[string]func(schema.Slot, string) *lens.Record{}
 	show := func(key string, found conflict, losses ...lens.Conflict) {
-		space := c.space(found.space).replica
+		if records[found.space] == nil {
+			records[found.space] = c.translator.Summaries(c.space(found.space).replica)
+		}
 		for _, each := range losses {
-			named, ok := c.translator.TranslateConflict(space.Record(each.Table, each.ID), each, c.version.Number)
+			named, ok := c.translator.TranslateConflict(records[found.space](each.Table, each.ID), each, c.version.Number)
 			part := fmt.Sprint(each.Lost.Position, each.Lost.Slot)
 			if ok && each.Concerns(c.identity.Author) && !slices.Contains(found.dismissed, part) {
 				shown := Conflict{Space: found.space, NamedConflict: named, key: key, part: part, at: each.Position()}

@@ -135,6 +135,9 @@ func (t *Translator) Computes(version uint32, stored schema.Slot) bool {
 // started returns the cells of a record, after one for each of these formulas that has a value.
 func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	cells, count := of.Cells, 0
+	if len(formulas) > 0 && slices.ContainsFunc(cells, Cell.isSummary) { // it would hide the formulas' cells
+		cells = slices.DeleteFunc(slices.Clone(cells), Cell.isSummary)
+	}
 	var informed []*formula
 	for _, f := range formulas {
 		inputs := t.inputs(f, of, f.withAmendedConstants(cells))

@@ -2,6 +2,8 @@ package lens
 
 import (
 	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A write of a long chain may have missed thousands of others, and asking [Translator.Merged] of each pair would take far too
@@ -281,7 +283,7 @@ func (t *Translator) Summarized(r *Record) *Record {
 		return r
 	}
 	s := t.slot(r.Cells[0].Slot)
-	if s == nil || len(s.graph.formulas) > 0 { // whose cells would come before all these
+	if s == nil {
 		return r
 	}
 	p, summarized := pass{Translator: t, all: s.graph.newReading(s.graph.slots...).shape}, r.Clone()
@@ -289,4 +291,19 @@ func (t *Translator) Summarized(r *Record) *Record {
 	summary.Position = r.Cells[len(r.Cells)-1].Position // cells are in order
 	summarized.Cells = append(summarized.Cells, summary)
 	return summarized
+}
+
+// isSummary reports whether c stands for all the cells before it.
+func (c Cell) isSummary() bool { return c.Merge != nil && c.Merge.states != nil }
+
+// Summaries returns a function that gives the [Translator.Summarized] records of a source, and works out each only once.
+// It is for [Translator.TranslateConflict], which reads a record some twenty times. The source must not change meanwhile.
+func (t *Translator) Summaries(src Source) func(table schema.Slot, id string) *Record {
+	known := map[key]*Record{}
+	return func(table schema.Slot, id string) *Record {
+		if _, ok := known[key{table, id}]; !ok {
+			known[key{table, id}] = t.Summarized(src.Record(table, id))
+		}
+		return known[key{table, id}]
+	}
 }

@@ -199,6 +199,32 @@ func TestASummarizedRecordShowsTheSameSidesOfAConflict(t *testing.T) {
 	}
 }
 
+// Nobody writes the copy, so only its formula gives it.
+func TestARecordIsSummarizedAlthoughItsTableHasAFormula(t *testing.T) {
+	c := newCrew(map[string]any{"old": "a,b,c"}, "{create: c, fields: {old: string}}", "{add: c.s, type: string, from: old}", splits[1], splits[2],
+		"{add: c.copy, type: string, from: old}")
+	tablets := c.together(4, func(i int) uint32 { return 2 + uint32(i%3) })
+	for n := range 60 {
+		c.write(tablets[n%4], "update", changePart(tablets[n%4], n/4%2, fmt.Sprint("x", n)))
+	}
+	summarized := c.Translator().Summarized(c.record())
+	if summarized == c.record() {
+		t.Fatalf("a record of %d cells has no summary", len(summarized.Cells))
+	}
+	for i, conflict := range c.shown[len(c.shown)-20:] {
+		want, _ := c.Translator().TranslateConflict(c.record(), conflict, 2+uint32(i%3))
+		if got, _ := c.Translator().TranslateConflict(summarized, conflict, 2+uint32(i%3)); !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+	}
+	reader := c.tablet("", 5)
+	want := reader.read()
+	reader.Put(c.Translator().Catalog().Version(1).Tables[0].Slot, "r", summarized)
+	if got := reader.read(); !reflect.DeepEqual(got, want) || got["copy"] != "a,b,c" {
+		t.Errorf("it reads %v, want %v", got, want)
+	}
+}
+
 // Only the street still depends on Ana's postcode. Di's edit replaces the street first, so its district does not read her cell.
 func TestAChangeStandsAlthoughTheWriteDoesNotReadItsCell(t *testing.T) {
 	c := newCrew(map[string]any{"address": "s,c,d-1"}, "{create: c, fields: {address: string}}",

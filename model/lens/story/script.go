@@ -85,6 +85,8 @@ type Player struct {
 	Conflicts []lens.Conflict // of the last edit
 
 	reason string // why the last edit was rejected
+	// shown is what Conflicts stand for, once that has been asked. To find out folds whole chains, and every version asks.
+	shown []lens.Conflict
 }
 
 // Play plays a script, and returns an error for the first wrong answer.
@@ -105,8 +107,10 @@ func (p *Player) Play(script Script) error {
 func (p *Player) Do(step Step) (any, error) {
 	switch step.Do {
 	case Migrate:
+		p.shown = nil
 		return nil, p.migrate(*step.Entry)
 	case Edit:
+		p.shown = nil
 		return p.edit(step), nil
 	case Conflicts:
 		return p.conflicts(step), nil
@@ -176,9 +180,8 @@ func (p *Player) edit(step Step) string {
 	return Applied
 }
 
-func (p *Player) conflicts(step Step) []any {
-	var shown []lens.Conflict
-	t := p.State.Translator()
+func (p *Player) expand() []lens.Conflict {
+	t, shown := p.State.Translator(), []lens.Conflict{}
 	for _, c := range p.Conflicts {
 		for c := range t.Expand(c, p.State) {
 			if !t.Merged(&c) {
@@ -186,14 +189,23 @@ func (p *Player) conflicts(step Step) []any {
 			}
 		}
 	}
-	return expr.MapItems(shown, func(c lens.Conflict) any {
+	return shown
+}
+
+func (p *Player) conflicts(step Step) []any {
+	if p.shown == nil {
+		p.shown = p.expand()
+	}
+	t := p.State.Translator()
+	summarized := t.Summaries(p.State)
+	return expr.MapItems(p.shown, func(c lens.Conflict) any {
 		if step.Do == Conflicts && c.Kind == lens.Burial {
 			lost := lens.Cell{Stamp: c.Lost.Stamp, Set: c.Work[0].Sets[0]}
 			return fmt.Sprintf("v%d delete over %s", c.Won.Version, p.label(lost))
 		} else if step.Do == Conflicts {
 			return fmt.Sprintf("%s over %s", p.label(c.Won), p.label(c.Lost))
 		}
-		named, ok := p.State.Translator().TranslateConflict(p.State.Record(c.Table, c.ID), c, step.Version)
+		named, ok := t.TranslateConflict(summarized(c.Table, c.ID), c, step.Version)
 		if !ok {
 			return nil
 		}
