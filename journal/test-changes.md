@@ -443,3 +443,11 @@ Two more changes came from fault runs with `--moves`. Each relaxes a demand, and
 
 "A pending write to an entity that a restore has lost still shows", in `js/client/test/operations.test.ts`, failed twice on a busy machine. It needs version 3 to stay unpublished, but saved that file in a folder
 which its node watches. With a pause of three seconds it fails every time in the same way. The node now does not watch, and the test passes with that pause too. No expectation has changed.
+
+## A bug in a change, and the player of scripts
+
+Nobody else has checked these changes yet.
+
+- `TestABugEndsOnlyTheConnectionThatMeetsIt/in_a_change` failed once under load. It plants its bug in the pacer, and took for granted that one edit's change goes there. It does not if the connection is still pulling, or is being written to.
+  With a pause of 30 ms before each write, the test failed three times of three. Now another device makes edits until the follower's connection has ended. That passes with the pause, and fails if `follow.Changed` has no guard.
+- `story.Player` works out an edit's conflicts once for all versions, and translates them from [a summary](bugs/formula-stops-summaries.md). Its scripts and their answers are the same.

@@ -22,6 +22,20 @@ func (f faultyTokens) Verify(ctx context.Context, token string) (*auth.Grant, er
 	return f.tokens.Verify(ctx, token)
 }
 
+// editUntilAlone has a new device make one edit after another, until the gateway has no other connection. One edit would
+// not do: its change passes the pacer by if the follower is still pulling, or is being written to just then.
+func (s server) editUntilAlone(t *testing.T) {
+	writer := s.dial(t, hello("cy:north", 1))
+	defer func() { _ = writer.socket.CloseNow() }()
+	for seq, deadline := uint64(1), time.Now().Add(patience); time.Now().Before(deadline); seq++ {
+		writer.push(run(crew, seq, 1, create(fmt.Sprint("cy", seq), "Pump")))
+		if open, _ := s.Gateway.Connections(); open == 1 {
+			return
+		}
+	}
+	t.Fatal("no change has ended the follower's connection")
+}
+
 func TestABugEndsOnlyTheConnectionThatMeetsIt(t *testing.T) {
 	t.Parallel()
 	var backlog []string
@@ -36,7 +50,7 @@ func TestABugEndsOnlyTheConnectionThatMeetsIt(t *testing.T) {
 		"under a lock":    {"follows", &wire.Sync{ID: 1}},
 		"in a push":       {"lanes", &wire.Push{Runs: []wire.Run{run(crew, 1, 1, backlog...)}}},
 		"in a pull":       {"lanes", &wire.Follow{Space: "north:other"}},
-		"in a change":     {"pacer", &wire.Push{Runs: []wire.Run{run(crew, 1, 1, backlog[0])}}},
+		"in a change":     {spoiled: "pacer"},
 		"in the greeting": {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -44,13 +58,17 @@ func TestABugEndsOnlyTheConnectionThatMeetsIt(t *testing.T) {
 			s := startNodes(t, 1, func(config *node.Config) { config.Verifier = faultyTokens{} })[0]
 			var d *device
 			mend := func() {}
-			if bug.frame == nil {
+			if bug.frame == nil && bug.spoiled == "" {
 				d = s.dial(t, hello("bug", 1))
 			} else {
 				d = s.dial(t, hello("ana:north", 1), &wire.Follow{Space: crew})
 				await[*wire.CaughtUp](d)
 				mend = s.Gateway.Spoil(bug.spoiled)
-				d.send(bug.frame)
+				if bug.frame != nil {
+					d.send(bug.frame)
+				} else {
+					s.editUntilAlone(t)
+				}
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
