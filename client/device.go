@@ -279,7 +279,12 @@ func (c *Client) saveVerdicts(s *Space) error {
 
 func (d *device) Restored(epoch uint64) error {
 	c := (*Client)(d)
-	return c.update(func() error { return c.startOver(epoch) })
+	return c.update(func() error {
+		if err := c.startOver(epoch); err != nil || c.commit() == nil {
+			return err
+		}
+		return c.commitEditsFirst() // if it is cut short, the next connection is told of the restore again
+	})
 }
 
 // startOver forgets all that the device believed about the cluster's history. Its records stay on show

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -70,6 +71,27 @@ func (c *Client) commit() error {
 		return c.commitBesideReserve()
 	}
 	return err
+}
+
+// commitEditsFirst saves the queue's unsaved edits a few at a time, and then the rest, for a storage that has no room for all at once.
+func (c *Client) commitEditsFirst() error {
+	for rest, count := c.queue, 64; len(rest) > 0 && count > 0; {
+		some, writes := rest[:min(count, len(rest))], map[string][]byte{}
+		for _, e := range some {
+			if data := c.unsaved[editKey(e.id)]; data != nil && !e.entry.InFormer { // which is true only with the rest
+				writes[editKey(e.id)] = data
+			}
+		}
+		if c.config.Storage.Commit(writes) != nil {
+			count /= 2
+			continue
+		}
+		for key := range writes {
+			delete(c.unsaved, key)
+		}
+		rest = rest[len(some):]
+	}
+	return c.commit()
 }
 
 // hasEdits reports whether the queue has any, or had at the last commit.
@@ -216,7 +238,9 @@ func (c *Client) rewind(s *Space, queue []*Edit) error {
 			return false
 		}
 		e.entry.Logged, e.entry.journey = was.Logged, was.journey
-		c.saveEdit(e)
+		if c.saveEdit(e); bytes.Equal(c.unsaved[editKey(e.id)], stored[editKey(e.id)]) {
+			delete(c.unsaved, editKey(e.id)) // or no commit would fit until the whole queue fits twice
+		}
 		return false
 	})
 	return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -117,5 +118,33 @@ func TestAnEditThatTheOldRecordsHoldIsNotShownTwiceAfterARestore(t *testing.T) {
 	s.log(lens.Create, "used", 1.0)
 	if after := s.read("used"); before != 6.0 || after != 6.0 {
 		t.Errorf("the sum is %v before the download and %v after it, want 6", before, after)
+	}
+}
+
+// A narrow storage refuses a commit of more than so many writes.
+type narrow struct {
+	Storage
+	writes int
+}
+
+func (s narrow) Commit(writes map[string][]byte) error {
+	if len(writes) > s.writes {
+		return syscall.ENOSPC
+	}
+	return s.Storage.Commit(writes)
+}
+
+func TestARestoreIsSavedAlthoughTheQueueDoesNotFitASecondTime(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {title: string}}")
+	s.log(lens.Create, "title", "Valve")
+	for i := range 100 {
+		s.write("title", fmt.Sprint(i))
+	}
+	storage := s.client.config.Storage
+	s.client.config.Storage = narrow{storage, 20}
+	s.hearOfRestore()
+	c := offline(t, storage, s.catalog.Bundle(1), "a:b")
+	if c.identity.Epoch != 2 || len(c.queue) != 100 || slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.seen > 0 }) {
+		t.Errorf("the next launch has epoch %d, and %d edits, of which some may have seen the old one", c.identity.Epoch, len(c.queue))
 	}
 }

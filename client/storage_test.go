@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"encoding/hex"
 	"encoding/json"
+	"math/rand/v2"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -98,4 +101,29 @@ func TestAStorageThatIsFullOfEditsDrains(t *testing.T) {
 		c, s = w.open(config)
 		w.sync(c)
 	}
+}
+
+// A copy of the device has sent its edits, so the next connection brings a download that holds them all, ahead of their verdicts.
+func TestEditsThatADownloadHoldsLeaveAStorageWithNoRoomToWriteThemAgain(t *testing.T) {
+	t.Parallel()
+	w, storage := &world{t, t.Context(), startNode(t), "north:crew"}, client.NewMemory()
+	c, s := w.open(w.config(1, storage))
+	must.Get(s.Create(inspections, "a", fields{"title": "Valve"}))
+	w.sync(c)
+	all := make([]byte, 1<<20)
+	must.Get(rand.NewChaCha8([32]byte{}).Read(all))
+	for noise := range slices.Chunk(all, 2<<10) {
+		must.Get(s.Update(inspections, "a", fields{"notes": hex.EncodeToString(noise)}))
+	}
+	must.Get(s.Update(inspections, "a", fields{"notes": "Last"}))
+	full := &limited{client.NewMemory(), 0}
+	must.Do(t, full.Memory.Commit(must.Get(storage.Load())))
+	for _, value := range must.Get(full.Load()) {
+		full.room += len(value)
+	}
+	w.sync(c)
+
+	c, s = w.open(w.config(1, full))
+	w.sync(c)
+	w.shows(s, "a", "notes", "Last")
 }

@@ -39,8 +39,9 @@ type connection struct {
 	change     wire.Change
 	subject    string
 	held       bool
-	proven     bool // a Pong or Verdicts have come, so a later silence is a break and not a slow link
-	useful     bool // the server has said more than Welcome, and the device has failed at none of it
+	proven     bool  // a Pong or Verdicts have come, so a later silence is a break and not a slow link
+	unsaved    error // why the device has refused a step of a download, if it has
+	useful     bool  // the server has said more than Welcome, and the device has failed at none of it
 
 	// These are guarded by Session.mu.
 	window       flow.Window

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -94,6 +95,9 @@ func (c *connection) handleMessage(message string, joined bool) error {
 
 func (c *connection) handle(f wire.Frame) error {
 	c.trace(false, f)
+	if c.unsaved != nil {
+		return c.finishPushes(f)
+	}
 	switch f := f.(type) {
 	case *wire.Begin, *wire.Part:
 		return c.part(f)
@@ -111,7 +115,7 @@ func (c *connection) handle(f wire.Frame) error {
 	case *wire.Segment:
 		return f.EachChange(func(change *wire.Change) error { return c.handle(change) })
 	case *wire.Snapshot:
-		return onFeed(c, f.Space, f, (*feed).takeSnapshot, Device.Snapshot)
+		return c.snapshot(f)
 	case *wire.Erased:
 		c.erased(f)
 		return nil
@@ -150,6 +154,47 @@ func (c *connection) part(f wire.Frame) (err error) {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	return c.handleMessage(whole, true)
+}
+
+// snapshot delivers a step of a download. If the device cannot save it, the connection lasts until the pushes have their verdicts.
+// A download that holds queued edits takes no room for them once they have those, and otherwise as much again.
+func (c *connection) snapshot(step *wire.Snapshot) error {
+	c.mu.Lock()
+	f, before := c.feed(step.Space), uint64(0)
+	if f != nil {
+		before = f.cursor
+	}
+	c.mu.Unlock()
+	err := onFeed(c, step.Space, step, (*feed).takeSnapshot, Device.Snapshot)
+	if err == nil || errors.Is(err, ErrProtocol) {
+		return err
+	}
+	c.mu.Lock()
+	if c.unsaved = err; f != nil {
+		f.cursor = before // so that no Sync takes the download for done
+	}
+	c.mu.Unlock()
+	return c.finishPushes(nil)
+}
+
+// finishPushes handles only what pushes need, and ends the connection once none is in flight.
+func (c *connection) finishPushes(f wire.Frame) (err error) {
+	switch f := f.(type) {
+	case *wire.Begin, *wire.Part:
+		err = c.part(f)
+	case *wire.Ping, *wire.Pong, *wire.Holding:
+		err = c.steer(f)
+	case *wire.Verdicts:
+		err = c.verdicts(f)
+	case *wire.Close:
+		err = f
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && len(c.pushes.flights) == 0 {
+		return c.unsaved
+	}
+	return err
 }
 
 func (c *connection) shortChange(f *wire.ShortChange) (err error) {

@@ -6,7 +6,8 @@ import { decodeEdit } from "../src/wire/bodies.js";
 import { GAP, UNPUBLISHED, type Snapshot } from "../src/wire/frames.js";
 import { launch, SPACE } from "./support/device.js";
 import { editing } from "./support/editing.js";
-import { change, close, op, page, pass, verdicts } from "./support/script.js";
+import { quota } from "./support/quota.js";
+import { change, close, op, page, pass, scripted, verdicts } from "./support/script.js";
 import { encodeServerFrames } from "./support/wire.js";
 
 const deleted = { seq: 1, count: 1, code: "record_deleted", reason: "gone" } as const;
@@ -347,6 +348,22 @@ test("a device says how far it had read a space that it has left, while it has e
     each.some(({ kind }) => kind === "push"),
   );
   expect(frames[0]).toMatchObject({ kind: "cursor", space: SPACE, position: 1 });
+});
+
+test("a backlog is sent after a restore, although the storage has no room for it twice", async () => {
+  const [server, storage] = [scripted(), quota(Infinity)];
+  const { db, inspections } = await launch(1, { storage, ...server.options });
+  const first = await server.accept();
+  await first.welcome();
+  await first.say(page({ a: "Valve" }, { cursor: 1 }));
+  db.disconnect();
+  for (let i = 0; i < 500; i++) await inspections.update("a", { notes: `${i}`.padEnd(3000) });
+  storage.limit = storage.used - 900_000; // which leaves 150 KB without the reserve
+  db.connect();
+  await (await server.accept()).say(close("restored", { epoch: 2 }));
+  const next = await server.accept();
+  expect([next.hello.epoch, db.pending.length]).toEqual([2, 500]);
+  expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
 });
 
 test("an edit does not follow one that a restore has lost", async () => {

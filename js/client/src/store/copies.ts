@@ -16,7 +16,7 @@ import {
 } from "./layout.js";
 import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
-import type { Transaction } from "./rows.js";
+import type { Readable, Transaction } from "./rows.js";
 
 export function keep(tx: Transaction, space: string): void {
   if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0 });
@@ -65,29 +65,37 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   tx.clear(CATALOG);
   tx.clear(AMENDED);
   tx.clear(ARRIVALS);
-  const awaited = new Map(tx.all(FORMER));
   for (const [space] of tx.all(SPACES)) {
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
     rewind(tx, space);
     doubtApplied(tx, space);
   }
-  for (const [key, edit] of tx.all(QUEUE)) {
-    const { author, launch, seq, aside, resent, unnamed } = edit;
-    const inFormer = awaited.has(edit.space) ? edit.inFormer : edit.absorbed;
-    tx.put(QUEUE, key, {
-      ...asWritten(edit),
-      ops: edit.ops.map(afterRestore),
-      seen: 0,
-      author,
-      launch,
-      seq,
-      ...(aside && { aside }),
-      ...(resent && { resent }),
-      ...(inFormer && { inFormer }),
-      ...(unnamed && { unnamed }),
-    });
-  }
-  for (const [key, edit] of tx.all(REJECTED)) tx.put(REJECTED, key, { ...edit, seen: 0 });
+  for (const key of editKeys(tx)) unsee(tx, key);
+}
+
+/** Returns the keys of the edits that are queued or rejected. */
+export const editKeys = (rows: Readable) =>
+  [...rows.all(QUEUE), ...rows.all(REJECTED)].map(([key]) => key);
+
+/** Takes from an edit what a restore has made untrue. Unless it was absorbed, to do so again changes nothing. */
+export function unsee(tx: Transaction, key: string): void {
+  const [edit, rejected] = [tx.get(QUEUE, key), tx.get(REJECTED, key)];
+  if (rejected) tx.put(REJECTED, key, { ...rejected, seen: 0 });
+  if (!edit) return;
+  const { author, launch, seq, aside, resent, unnamed } = edit;
+  const inFormer = tx.before.get(FORMER, edit.space) ? edit.inFormer : edit.absorbed;
+  tx.put(QUEUE, key, {
+    ...asWritten(edit),
+    ops: edit.ops.map(afterRestore),
+    seen: 0,
+    author,
+    launch,
+    seq,
+    ...(aside && { aside }),
+    ...(resent && { resent }),
+    ...(inFormer && { inFormer }),
+    ...(unnamed && { unnamed }),
+  });
 }
 
 /** Makes the next connection download all of a space. */

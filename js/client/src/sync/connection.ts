@@ -3,7 +3,7 @@
 import { isFull, messageOf } from "../errors.js";
 import { shedApplied } from "../store/applied.js";
 import { QUEUE } from "../store/layout.js";
-import { makeRoom } from "../store/repair.js";
+import { makeRoom, prepareForRestore } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { PATH } from "../wire/frames.js";
@@ -252,6 +252,8 @@ export class Connection {
     if (!this.hasMadeRoom) {
       this.hasMadeRoom = true;
       await makeRoom(this.store, true);
+      if (inbox[0].kind === "close" && inbox[0].cause === "restored")
+        await prepareForRestore(this.store);
     } else if (tried > 1) {
       this.batchLimit = tried >> 1;
     } else if (session.mayDiscard && this.store.canDiscard && inbox[0].kind !== "verdicts") {
