@@ -17,4 +17,4 @@ which a browser allows over its quota. They stay in memory, and so on show, unti
 "edits that fill the quota are all sent, and more can then be saved" then passed in Chromium 60 times of 60, five at a time on a busy machine.
 
 **Cost.** A site that is over its quota can write nothing until it has deleted something, so no order of writes can keep those edits on disk until their copy is there. If the app is closed in between, which is usually a second or two,
-the next launch shows the records without them until it has synced. The server has them all. `db.details.storage` then says that the records may be old, unless the browser had refused that small note too.
+[the next launch shows the records without them](discarded-edits-are-hidden-until-a-sync.md) until it has synced. The server has them all. `db.details.storage` then says that the records may be old, unless the browser had refused that small note too.

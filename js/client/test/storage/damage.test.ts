@@ -383,7 +383,7 @@ describe("edits that the server has applied, and whose verdicts have found no ro
     expect([await verdict, db.details.storage]).toEqual([{ status: "applied" }, undefined]);
   });
 
-  test("stay on show if their download never fits, and the next launch says what it lacks", async () => {
+  async function relaunchedBeforeTheirDownload() {
     const { storage, options, last } = await sent(100_000);
     storage.limit = 50_000;
     const first = await launch(1, options);
@@ -392,7 +392,17 @@ describe("edits that the server has applied, and whose verdicts have found no ro
     expect(first.inspections.get("a").notes).toBe(last);
     await first.db.close();
     storage.limit = Infinity;
-    const { db, inspections } = await launch(1, { ...options, connect: false });
+    return { ...(await launch(1, { ...options, connect: false })), last };
+  }
+
+  // This is a known issue.
+  test.fails("show at the next launch, although their download has not fitted", async () => {
+    const { inspections, last } = await relaunchedBeforeTheirDownload();
+    expect(inspections.get("a").notes).toBe(last);
+  });
+
+  test("stay on show if their download never fits, and the next launch says what it lacks", async () => {
+    const { db, inspections, last } = await relaunchedBeforeTheirDownload();
     expect(db.details.storage?.message).toMatch("may be missing or old");
     db.connect();
     await db.synced();
