@@ -451,3 +451,9 @@ Nobody else has checked these changes yet.
 - `TestABugEndsOnlyTheConnectionThatMeetsIt/in_a_change` failed once under load. It plants its bug in the pacer, and took for granted that one edit's change goes there. It does not if the connection is still pulling, or is being written to.
   With a pause of 30 ms before each write, the test failed three times of three. Now another device makes edits until the follower's connection has ended. That passes with the pause, and fails if `follow.Changed` has no guard.
 - `story.Player` works out an edit's conflicts once for all versions, and translates them from [a summary](bugs/formula-stops-summaries.md). Its scripts and their answers are the same.
+
+## A covered write behind a rejected edit
+
+One short run of the first audit, with seed 1, failed P15: an edit claimed to have seen the log to 66, when its device had reached 287. The device was right. A pending edit had covered write 67, and the next edit to that field, made while the first
+was pending, had itself claimed only 66. That one was rejected, so the log did not show its claim, and the checker took its cursor for it. The checker now allows a rejected edit the claim that it would have allowed a logged one.
+The same record then passes, and fails if the claim is changed to 65, 67 or 207. Nobody else has checked this yet.

@@ -37,11 +37,17 @@ export function placeSight(run, edit) {
  */
 function stopsAtCovered(log, edit) {
   const covered = log.find(({ position }) => position === edit.seen + 1);
-  if (!covered || holds(edit, covered) || !meet(edit, covered)) return false;
+  return !!covered && !holds(edit, covered) && wasCovered(edit, covered);
+}
+
+/** The log does not say what a rejected edit claimed. It too may have left the write out, for an earlier edit's sake. */
+function wasCovered(edit, covered) {
+  if (!edit.cursors || !meet(edit, covered)) return false;
   for (let own = edit.previous; own; own = own.previous) {
     const wasPending = !own.index || own.position > edit.cursors[0];
-    const missed = (own.seen ?? own.cursors?.[0]) < covered.position;
-    if (wasPending && missed && meet(edit, own)) return true;
+    if (!wasPending || !meet(edit, own)) continue;
+    if ((own.seen ?? own.cursors?.[0]) < covered.position) return true;
+    if (!own.index && wasCovered(own, covered)) return true;
   }
   return false;
 }
