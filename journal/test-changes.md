@@ -456,4 +456,4 @@ Nobody else has checked these changes yet.
 
 One short run of the first audit, with seed 1, failed P15: an edit claimed to have seen the log to 66, when its device had reached 287. The device was right. A pending edit had covered write 67, and the next edit to that field, made while the first
 was pending, had itself claimed only 66. That one was rejected, so the log did not show its claim, and the checker took its cursor for it. The checker now allows a rejected edit the claim that it would have allowed a logged one.
-The same record then passes, and fails if the claim is changed to 65, 67 or 207. Nobody else has checked this yet.
+The same record then passes, and fails if the claim is changed to 65 or 67. It passes with 207, which stops at another write that the rejected edit had covered. Nobody else has checked this yet.
