@@ -396,8 +396,9 @@ The second has more allowances than are listed. After the first restore it accep
 In the final state, a removal or a change need not outlast an earlier edit that was sent again after it, since `resend()` makes a new edit. All of those are sound but the two for records that move, which only leave something unchecked.
 A lost edit is caught whatever its record. The checker was too strict in one place, which the first change below mends.
 
-**Nobody else has checked these two.**
+**Nobody else has checked these three.**
 
+- With seed 8300, a device was read while an edit that was later rejected was still being saved. The checker of restores now counts such an edit as pending, as the view does.
 - With seed 8301, the checker of restores took an item's state for one that nobody had written. Its author had passed the whole list back while a write to that state was pending, and the SDK then writes the state again, on purpose.
   A mark now lists the states of its author's own items that were passed, and the checker accepts those too. The workload's choices are the same.
 - A replica now [asks once more before it refuses a command](bugs/refusal-on-one-round-of-words.md), so nine scripts in `fault_test.go` have one more round, which repeats another. Five of them expect no refusal, and would otherwise have passed with the check that they guard taken out. All expect the same.

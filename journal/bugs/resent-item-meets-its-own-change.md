@@ -6,7 +6,7 @@ A later change to the item brought it along. When the addition was sent again, t
 **Cause.** Such an item's id is made from its first content. The merge takes two new items with one such id for two that are merely alike, since it cannot tell that one addition is being made again.
 
 **Fix.** The SDK can tell. When it sends a lost edit again, it puts into the edit's base each added item that the record already has, under that id and in a changed form. The Go client sends no lost edit again.
-That goes by what the device has received, so a colleague's change that reaches the server between the device's last sync and the addition is not covered. Nor is the retry of a rejected addition.
+That goes by what the device has received, so a colleague's change that reaches the server between the device's last sync and the addition is not covered. Nor is [the retry of a rejected addition](retried-item-is-doubled.md).
 
 **Test.** "an item that a later change has brought along is not added again by a lost edit" in `js/client/test/restores.test.ts`.
 

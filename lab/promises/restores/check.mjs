@@ -26,6 +26,7 @@ export function check(record) {
     of = (e) => record.filter((x) => x.e === e),
     edits = new Map(of("edit").map((x) => [x.key, x])),
     saved = of("saved"),
+    savedAt = new Map(saved.map((x) => [x.key, x.t])),
     repeated = new Set([...of("resend"), ...of("retry")].flatMap((x) => x.keys)),
     firstLoss = of("wipe")[0]?.t ?? Infinity,
     mobile = (key) => edits.get(key).id.startsWith("mobile"),
@@ -66,7 +67,9 @@ export function check(record) {
     const where = `${x.a} v${x.v} at ${x.t}`,
       queued = [...x.pending, ...x.setAside, ...x.rejected.map(([key]) => key)],
       held = new Set([...queued, ...x.marks]);
-    const unsure = x.pending
+    // An edit shows at once, and is listed as pending only once it is saved.
+    const unsaved = x.marks.filter((key) => savedAt.get(key) > x.t);
+    const unsure = [...x.pending, ...unsaved]
       .filter((key) => doomed.has(key) || edits.get(key).side)
       .map((key) => edits.get(key));
     // A device's own update can also be ahead of its record, which a colleague has sent again and the device has yet to receive.
