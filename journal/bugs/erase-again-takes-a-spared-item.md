@@ -8,4 +8,4 @@
 
 **Test.** `TestErasingAgainTakesNoItemThatWasGivenAway` in `internal/node`.
 
-**Cost.** Each page of the list reads the rows of its spaces' moved items. An item is known by the id that it had in its last record, so one that a move has renamed, since another had its id, is not recognised.
+**Cost.** Each page of the list reads the rows of its spaces' moved items.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAnErasureFindsAnItemsFormerHolderWhateverHasHappenedSince` and `TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory` in `internal/edge/api`.
 
-**Cost.** A space keeps a small row for each item that has moved, for good, and no quota counts it. Where arrays are extracted, an erasure takes two more reads in each of its spaces. `erase again` fails for such a record, though it erases it. The check errs towards 422: it does not know that the log has dropped the values, or that the item has been given on in a later space, or that the record is a namesake of the one that had it.
+**Cost.** A space keeps a small row for each item that has moved, for good. Where arrays are extracted, an erasure takes two more reads in each of its spaces. `erase again` fails for such a record, though it erases it. The check [errs towards 422](erasure-refused-for-an-item-that-is-gone.md): it does not know that the log has dropped the values, or that the item has been given on in a later space, or that the record is a namesake of the one that had it.

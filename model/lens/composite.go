@@ -126,9 +126,14 @@ func HoldersNamedBy(id string) (records []string) {
 	return records
 }
 
+// IsDerivedIn reports whether the id of an item's row is one that was derived in some record, and not chosen.
+func IsDerivedIn(record, id string) bool {
+	rest, ok := strings.CutPrefix(id, record)
+	return ok && isDerived(rest)
+}
+
 func (r *Row) derived() bool {
-	rest, ok := strings.CutPrefix(r.ID, r.Record)
-	return r.Table.Source.Kind == schema.Items && ok && isDerived(rest)
+	return r.Table.Source.Kind == schema.Items && IsDerivedIn(r.Record, r.ID)
 }
 
 // rowsOf returns the rows that one record of a source gives.

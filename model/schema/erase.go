@@ -88,9 +88,9 @@ func (c *Catalog) fieldsEver(v, from *Version, t *Table, prefix string) []Slot {
 		if same == nil || same.Identity() != t.Identity() {
 			continue
 		}
-		// If the object has been renamed, a new one may have its name.
-		renamed, formerly := c.renamed(v, t, same, prefix), c.renamed(next, same, t, prefix)
-		switch stays := c.shownUnder(t, same, prefix, func(outer string) bool { return outer == prefix }) != ""; {
+		// If the object has been renamed, another may have its name.
+		renamed, formerly := c.renamed(t, same, prefix), c.renamed(same, t, prefix)
+		switch stays := c.stays(t, same, prefix); {
 		case !stays && renamed != "":
 			slots = append(slots, c.fieldsEver(next, v, same, renamed)...)
 		case next.hasBelow(same, prefix) && (stays || formerly == ""):
@@ -100,9 +100,15 @@ func (c *Catalog) fieldsEver(v, from *Version, t *Table, prefix string) []Slot {
 	return slots
 }
 
-// renamed returns a prefix that a table of v lacks, and under which another version's shows a field that t has under a prefix, or "".
-func (c *Catalog) renamed(v *Version, t, other *Table, prefix string) string {
-	return c.shownUnder(t, other, prefix, func(outer string) bool { return !v.hasBelow(t, outer) })
+// stays reports whether another version's table shows some field of an object of t under the same prefix.
+func (c *Catalog) stays(t, other *Table, prefix string) bool {
+	return c.shownUnder(t, other, prefix, func(outer string) bool { return outer == prefix }) != ""
+}
+
+// renamed returns the prefix under which another version's table shows a field that t has under a prefix, or "".
+// An object of t that stays does not count, since the field has then only moved into that.
+func (c *Catalog) renamed(t, other *Table, prefix string) string {
+	return c.shownUnder(t, other, prefix, func(outer string) bool { return !c.stays(t, other, outer) })
 }
 
 // shownUnder returns the first acceptable prefix under which another version's table shows, at the same depth and by any name, a

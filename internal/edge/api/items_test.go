@@ -276,3 +276,120 @@ func TestALargeRejectedEditIsKeptWithoutItsOpsOnErasedItems(t *testing.T) {
 	}
 	s.get("/v1/spaces/" + space + "/rejections").says("Work").omits("secret")
 }
+
+func give(id, job string) string { return op("update", "photos", id, fmt.Sprintf(`{"job": %q}`, job)) }
+
+func (s *server) eraseJob(space, id, body string) answer {
+	s.t.Helper()
+	return s.do("POST", "/v1/spaces/"+space+"/records/jobs/"+id+"/erase?version=2", body)
+}
+
+// In each story a photo goes from the job "first" to "last" by way of others, which are erased with reserve.
+func TestAnErasureLooksPastTheHoldersThatHaveBeenErased(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		between int
+		moves   bool
+	}{"one has moved": {1, true}, "they fill a row": {20, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithPhotos(t), crews(t)
+			home, between := spaces[0], []string{}
+			office, _ := photographed(t, s, home, "first")
+			for i := range c.between {
+				between = append(between, fmt.Sprint("job-", i))
+				office.send(2, op("create", "jobs", between[i], `{}`), give("of-first", between[i])).verdicts("applied", "applied")
+			}
+			if c.moves {
+				home = spaces[1]
+				s.moveJob(between[0], spaces[0], home)
+			}
+			s.desk("bo", home).send(2, op("create", "jobs", "last", `{}`), give("of-first", "last")).verdicts("applied", "applied")
+			for _, job := range between {
+				s.eraseJob(home, job, `{"reserve": true}`)
+			}
+			s.eraseJob(home, "last", "").says(`jobs \"first\"`).fails(model.Refused)
+			s.eraseJob(spaces[0], "first", "").has(`{}`)
+			s.eraseJob(home, "last", "").has(`{}`)
+			s.get("/v1/spaces/" + spaces[0] + "/log").omits("of-first")
+		})
+	}
+}
+
+// Whoever does as the refusal says must not erase another job.
+func TestARefusalSendsNobodyToTheNamesakeOfAFormerHolder(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office, _ := photographed(t, s, spaces[0], "first", "last")
+	office.send(2, give("of-first", "last")).verdicts("applied")
+	s.moveJob("first", spaces[0], spaces[1])
+	office.seen = office.get("/v1/spaces/" + spaces[0] + "/records/jobs?version=2").header.Get(model.CursorHeader)
+	office.send(2, op("create", "jobs", "first", `{}`)).verdicts("applied")
+	s.eraseJob(spaces[0], "last", "").says(`jobs \"first\" in ` + spaces[1]).fails(model.Refused)
+	s.eraseJob(spaces[1], "first", "").has(`{}`)
+	s.eraseJob(spaces[0], "last", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/records/jobs/first?version=2").has(`{}`)
+}
+
+// Each story follows a backup, and gives one photo of the job "wrong" away. A second cluster stands for the restored one.
+func TestTheListOfErasuresSparesAnItemWhateverHasBecomeOfIt(t *testing.T) {
+	t.Parallel()
+	type story struct {
+		*server
+		office *desk
+		spaces [3]string
+	}
+	for name, play := range map[string]func(story){
+		"another photo had its id": func(s story) {
+			s.office.send(2, op("create", "photos", "of-wrong", `{"job": "other", "url": "other"}`), give("of-wrong@wrong", "right")).verdicts("applied", "applied")
+			s.eraseJob(s.spaces[0], "wrong", "").has(`{}`)
+		},
+		"its next job has moved, given it on and been erased": func(s story) {
+			s.office.send(2, give("of-wrong", "right")).verdicts("applied")
+			s.moveJob("right", s.spaces[0], s.spaces[1])
+			s.desk("bo", s.spaces[1]).send(2, op("create", "jobs", "last", `{}`), give("of-wrong", "last")).verdicts("applied", "applied")
+			s.eraseJob(s.spaces[0], "wrong", "").has(`{}`)
+			s.eraseJob(s.spaces[1], "right", "").has(`{}`)
+		},
+		"an old app has changed the key from which its id is derived": func(s story) {
+			s.office.send(1, op("update", "jobs", "wrong", `{"photos": [{"url": "corrected"}, {"url": "new"}]}`)).verdicts("applied")
+			var page model.Records
+			must.Do(s.t, json.Unmarshal(s.get("/v1/spaces/"+s.spaces[0]+"/records/photos?version=2").body, &page))
+			at := slices.IndexFunc(page.Records, func(photo map[string]any) bool { return photo["url"] == "corrected" })
+			s.office.send(2, give(page.Records[at]["id"].(string), "right")).verdicts("applied")
+			s.eraseJob(s.spaces[0], "wrong", "").has(`{}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, restored, spaces := startWithPhotos(t), startWithPhotos(t), crews(t)
+			office, _ := photographed(t, s, spaces[0], "wrong", "right", "other")
+			play(story{s, office, spaces})
+			var list model.Erasures
+			must.Do(t, json.Unmarshal(s.get("/v1/admin/erasures").body, &list))
+			at := slices.IndexFunc(list.Erasures, func(e model.Erasure) bool { return e.ID == "wrong" })
+			again := must.Get(json.Marshal(model.Erase{Reserve: true, Childless: true, Spared: list.Erasures[at].Spared}))
+			office, ids := photographed(t, restored, spaces[0], "wrong", "right")
+			restored.eraseJob(spaces[0], "wrong", string(again)).says("has a child").fails(model.Refused)
+			given := "of-wrong"
+			if strings.Contains(name, "derived") {
+				given = ids["wrong"][slices.IndexFunc(ids["wrong"], func(id string) bool { return id != given })]
+			}
+			office.send(2, give(given, "right")).verdicts("applied")
+			restored.eraseJob(spaces[0], "wrong", string(again)).has(`{}`)
+		})
+	}
+}
+
+// The job that has the photo has left, so nothing in the space shows it.
+func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenAway(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office, _ := photographed(t, s, spaces[0], "first", "last")
+	office.send(2, give("of-first", "last"), op("update", "photos", "of-first", `{"url": 5, "caption": "Work"}`)).verdicts("applied", "invalid")
+	s.moveJob("last", spaces[0], spaces[1])
+	s.eraseJob(spaces[0], "first", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work")
+	s.eraseJob(spaces[1], "last", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work")
+}

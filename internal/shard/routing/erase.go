@@ -24,7 +24,7 @@ const (
 	erasureRounds = 16
 	// erasureRest is the pause before a plan is read again, when it must wait for a move or for a replica.
 	erasureRest = 50 * time.Millisecond
-	// holdersAsked is the most records in one question about their items' former holders.
+	// holdersAsked is the most records or items in one question about former holders.
 	holdersAsked = 1 << 14
 )
 
@@ -70,7 +70,7 @@ func (c *Client) eraseAsAsked(ctx context.Context, q space.ErasureQuestion, subj
 func (e *eraser) findHolder(ctx context.Context, root wire.Key, reason error, advice string) error {
 	type visit struct {
 		space, next string
-		record      wire.Key
+		item        space.HeldItem
 	}
 	asked := map[visit]bool{}
 	for due := []space.HolderQuestion{{Space: e.home, Root: root}}; len(due) > 0 && e.Translator().ExtractsItems(); due = due[1:] {
@@ -79,17 +79,22 @@ func (e *eraser) findHolder(ctx context.Context, root wire.Key, reason error, ad
 		if err != nil {
 			return err
 		} else if answer.Holder.ID != "" {
+			if answer.Went != "" {
+				name = fmt.Sprintf("%s, to which it has moved from %s", answer.Went, name)
+			} else if answer.Reused {
+				name, advice = name+", where its id is now another record's", "to erase that id would take both, so only reserve spares the other"
+			}
 			return fmt.Errorf("%w, %s in %s: %s", reason, e.describe(answer.Holder), name, advice)
 		}
 		for _, source := range answer.Sources {
-			var records []wire.Key
-			for _, record := range answer.Records {
-				if v := (visit{source, name, record}); !asked[v] {
-					records, asked[v] = append(records, record), true
+			var items []space.HeldItem
+			for _, item := range answer.Items {
+				if v := (visit{source, name, item}); !asked[v] {
+					items, asked[v] = append(items, item), true
 				}
 			}
-			for some := range slices.Chunk(records, holdersAsked) {
-				due = append(due, space.HolderQuestion{Space: source, Next: name, Records: some})
+			for some := range slices.Chunk(items, holdersAsked) {
+				due = append(due, space.HolderQuestion{Space: source, Next: name, Items: some})
 			}
 		}
 	}
@@ -148,6 +153,9 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 			return ErrTrailLost
 		case plan.Child.ID != "":
 			return fmt.Errorf("%w, %s in %s: give that another parent, or erase it first", ErrHasChild, e.describe(plan.Child), q.Space)
+		case plan.Unsure:
+			return fmt.Errorf("%w, if the item %.80q in %s, or another whose id is derived, is one that it gave away after a change: "+
+				"give that one another parent, or erase the record with all its items", ErrHasChild, plan.Item, q.Space)
 		case plan.Item != "":
 			return fmt.Errorf("%w, the item %.80q in %s: give that another parent, or delete it first", ErrHasChild, plan.Item, q.Space)
 		case plan.Moved.To != "":

@@ -378,7 +378,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(kept)
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.admitGuests(kept)
-			d.space.noteItemMoves(moves)
+			d.noteItemMoves(moves)
 			d.noteSettled(kept)
 			d.noteReplaced(kept, d.edit.Seen, d.positionOf(seq), markReplaced)
 			if d.ruling.accept(); altered {

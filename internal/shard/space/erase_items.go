@@ -80,6 +80,11 @@ func (v *View) searchWithItems(x *redaction, records []ErasedRecord, known []str
 			}
 		}
 	}
+	for row := range v.holdersRows() { // one that was given to a record which has left is no longer shown here
+		if items[row.Hash] && !slices.Contains(known, row.Hash) && v.hasLeft(row.Record) && !v.IsErased(row.Record) && !x.covers(row.Record, forEver) {
+			delete(items, row.Hash)
+		}
+	}
 	x.items, x.isErasedItem = nil, func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found

@@ -20,7 +20,7 @@ type ErasureQuestion struct {
 	Resume bool
 	// Childless asks for a Child in place of a plan, if the erasure has yet to begin and there is one.
 	Childless bool
-	// Spared has the hashes of some items, which count as children.
+	// Spared has the names of some items, which count as children.
 	Spared []string
 	// After, unless it is 0, is a position at which the root was in this space. Its next departure is then the one to
 	// follow, whatever has its id here now.
@@ -48,6 +48,7 @@ type ErasurePlan struct {
 	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
 	Child   wire.Key     // see [ErasureQuestion]
 	Item    string       // likewise, the id of a spared item
+	Unsure  bool         // that item only may be one
 	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
 	Absent  bool         // the space does not have the root
 	Known   bool         // it has it, has erased it, or has some trace of it
@@ -101,10 +102,8 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 			if children := without(v.childrenOf(q.Root), []wire.Key{q.Root}); len(children) > 0 {
 				return ErasurePlan{Known: true, Child: children[0]}, nil
 			}
-			for _, item := range r.translator.ItemIDs(q.Root.Table, q.Root.ID, v.Record(q.Root.Table, q.Root.ID)) {
-				if slices.Contains(q.Spared, hashOfItem(item)) {
-					return ErasurePlan{Known: true, Item: item}, nil
-				}
+			if item, isSure := v.sparedItem(q.Root, q.Spared); item != "" {
+				return ErasurePlan{Known: true, Item: item, Unsure: !isSure}, nil
 			}
 		}
 		all.Records = append(all.Records, ErasedRecord{Key: q.Root, Through: forEver})
@@ -436,7 +435,7 @@ type ListedErasure struct {
 	OpenErasure
 	Subject string
 	Time    uint64
-	Spared  []string // the hashes of the items that it had given to records which stay
+	Spared  []string // the items that it had given to records which may stay: see [nameOfItem]
 }
 
 // ErasureList is some of a shard's erasures.

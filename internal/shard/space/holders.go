@@ -2,7 +2,9 @@ package space
 
 import (
 	"cmp"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -18,16 +20,38 @@ import (
 type holder struct {
 	id       string
 	position uint64
+	item     string // see [nameOfItem]: a move can change the item's id
+}
+
+// derivedItem begins the name of an item whose id is derived from its values.
+const derivedItem = "~"
+
+// nameOfItem returns the hash of the id that an item has in a record, after derivedItem if that applies.
+func nameOfItem(record, id string) string {
+	if lens.IsDerivedIn(record, id) {
+		return derivedItem + hashOfItem(id)
+	}
+	return hashOfItem(id)
 }
 
 type holders []holder
 
 func (all holders) append(b []byte) []byte {
-	return wire.AppendList(b, all, func(h *holder, b []byte) []byte { return wire.AppendUint(wire.AppendString(b, h.id), h.position) })
+	return wire.AppendList(b, all, func(h *holder, b []byte) []byte {
+		return wire.AppendString(wire.AppendUint(wire.AppendString(b, h.id), h.position), h.item)
+	})
 }
 
 func (all *holders) read(r *wire.Reader) {
-	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { h.id, h.position = r.Text(), r.Uint() })
+	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { h.id, h.position, h.item = r.Text(), r.Uint(), r.Text() })
+}
+
+// size returns the bytes of a row with its key. One with no holders is not stored.
+func (all holders) size(k key) int {
+	if len(all) == 0 {
+		return 0
+	}
+	return len(k) + len(all.append(nil))
 }
 
 // maxHolders bounds a row. One that is full stays with its record, which is itself the first holder in the item's next row.
@@ -39,7 +63,8 @@ func (s spaceKeys) holdersKey(record wire.Key) key {
 }
 
 // noteHolders is for the moves of an edit that has a verdict. One that is rejected is kept, with the array that it would have given the item.
-func (s *state) noteHolders(moves []lens.ItemMove) {
+// It returns by how many bytes the rows have grown.
+func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 	keyOf := func(m *lens.ItemMove, record, item string) key {
 		return s.holdersKey(wire.Key{Table: m.Table, ID: record}).rest(hashOfItem(item))
 	}
@@ -53,15 +78,18 @@ func (s *state) noteHolders(moves []lens.ItemMove) {
 			s.err = cmp.Or(s.err, s.machine.recall(from, earlier.read))
 		}
 		s.err = cmp.Or(s.err, s.machine.recall(to, all.read))
-		for _, h := range append(earlier, holder{m.From, m.Position}) {
+		grown -= all.size(to) + earlier.size(from)
+		for _, h := range append(earlier, holder{m.From, m.Position, nameOfItem(m.From, m.Item)}) {
 			times := s.tenuresOf(wire.Key{Table: m.Table, ID: h.id})
-			isSame := func(old holder) bool { return old.id == h.id && times.at(old.position) == times.at(h.position) }
+			isSame := func(old holder) bool {
+				return old.id == h.id && old.item == h.item && times.at(old.position) == times.at(h.position)
+			}
 			if !slices.ContainsFunc(all, isSame) {
 				all = append(all, h)
 			}
 		}
 		row := all.append(nil)
-		if len(earlier) > 0 {
+		if grown += all.size(to); len(earlier) > 0 {
 			s.machine.forget(from)
 		}
 		if len(all) < maxHolders {
@@ -71,56 +99,92 @@ func (s *state) noteHolders(moves []lens.ItemMove) {
 			s.machine.set(to.clone().number(m.Position).number(uint64(i)), row)
 		}
 	}
+	return max(grown, 0)
+}
+
+// A HeldItem is the hash of an item's id in some record. If Hash is empty, it stands for all the record's items.
+type HeldItem struct {
+	Record wire.Key
+	Hash   string
 }
 
 // A HolderQuestion asks whether the erasure of some records leaves one of their items in a record that stays.
 type HolderQuestion struct {
 	Space string
-	// Next is empty in the space that has the root, or has erased it. The records are then the root and all below it.
-	// Otherwise they are those of Records that went from this space to that one.
-	Root    wire.Key
-	Next    string
-	Records []wire.Key
+	// Next is empty in the space that has the root, or has erased it. The items are then those of the root and all below it.
+	// Otherwise they are those of Items whose records went from this space to that one.
+	Root  wire.Key
+	Next  string
+	Items []HeldItem
 }
 
 // A HolderAnswer has such a record, or else what to ask of the spaces from which any record has come.
 type HolderAnswer struct {
-	Holder  wire.Key
-	Records []wire.Key
+	Holder wire.Key
+	// Went is the space to which the holder has moved since. Reused says that another record has had its id here.
+	Went    string
+	Reused  bool
+	Items   []HeldItem
 	Sources []string
 }
 
 // FindHolder is that read.
 var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: func(r *Reader, q HolderQuestion) (a HolderAnswer, _ error) {
-	v := r.Space(q.Space)
-	if q.Next == "" {
-		a.Records = v.holdingItems(q.Root)
-	}
-	goes := map[wire.Key]bool{}
-	for _, record := range q.Records {
-		if _, wentThere := r.get(v.goneKey(q.Next, record)); wentThere {
-			a.Records = append(a.Records, record)
+	v, known := r.Space(q.Space), map[HeldItem]bool{}
+	add := func(item HeldItem) {
+		if !known[item] {
+			a.Items, known[item] = append(a.Items, item), true
 		}
 	}
-	for _, record := range a.Records {
-		goes[record] = true
+	if q.Next == "" {
+		for _, record := range v.holdingItems(q.Root) {
+			add(HeldItem{Record: record})
+		}
 	}
-	for _, record := range a.Records {
-		for _, stored := range r.scan(v.holdersKey(record), nil) {
+	for _, item := range q.Items {
+		if _, wentThere := r.get(v.goneKey(q.Next, item.Record)); wentThere {
+			add(item)
+		}
+	}
+	for i := 0; i < len(a.Items); i++ {
+		record := a.Items[i].Record
+		for _, stored := range r.scan(v.holdersKey(record).rest(a.Items[i].Hash), nil) {
 			var all holders
 			r.fail(decode(string(stored), all.read))
 			for _, h := range all {
-				if former := (wire.Key{Table: record.Table, ID: h.id}); !goes[former] && !v.wasErasedAt(former, h.position) {
-					return HolderAnswer{Holder: former}, nil
+				if former := (wire.Key{Table: record.Table, ID: h.id}); known[HeldItem{Record: former}] {
+					continue
+				} else if !v.wasErasedAt(former, h.position) {
+					return v.describeHolder(former, h.position), nil
+				} else { // it may have had the item from one that stays
+					add(HeldItem{former, strings.TrimPrefix(h.item, derivedItem)})
 				}
 			}
 		}
 	}
-	if len(a.Records) > 0 {
+	if len(a.Items) > 0 {
 		a.Sources = v.sources()
 	}
 	return a, nil
 }}
+
+// describeHolder says where to find the record that had an id at a position. To erase that id here might take another.
+func (v *View) describeHolder(record wire.Key, position uint64) HolderAnswer {
+	a := HolderAnswer{Holder: record}
+	if t := v.tenuresOf(record).at(position); t == nil || t.until == forEver {
+		now := v.Record(record.Table, record.ID)
+		a.Reused = t == nil && now != nil && now.Born/lens.MaxOps > position
+		return a
+	} else if !t.died {
+		var address numbers
+		v.reader.decode(v.addressKey(record), address.read)
+		if next, _ := slices.BinarySearch(address, position+1); next < len(address) {
+			a.Went = v.departureAt(address[next]).To
+		}
+	}
+	a.Reused = a.Went == "" && v.Record(record.Table, record.ID) != nil
+	return a
+}
 
 // holdingItems returns the records that go or have gone with a root, of those whose tables have an extracted array.
 func (v *View) holdingItems(root wire.Key) (records []wire.Key) {
@@ -151,21 +215,81 @@ func (v *View) wasErasedAt(record wire.Key, position uint64) bool {
 	return v.IsErased(record)
 }
 
-// givenAway returns, for each erased record, the hashes of the items that it has had and that have not been erased with another.
-func (v *View) givenAway() map[wire.Key][]string {
-	given, prefix := map[wire.Key][]string{}, v.erasureKey(erasureHolders)
-	for k, stored := range v.reader.scan(prefix, nil) {
-		var all holders
-		v.reader.fail(decode(string(stored), all.read))
-		record := k.recordKey(len(prefix))
-		rest := wire.NewReader(record.ID)
-		record.ID = rest.Text()
-		hash := rest.Rest()[:2*itemHashBytes]
-		for _, h := range all {
-			if former := (wire.Key{Table: record.Table, ID: h.id}); v.IsErased(former) && !v.IsErased(record) && !slices.Contains(given[former], hash) {
-				given[former] = append(given[former], hash)
+// A holdersRow is such a row as it is read.
+type holdersRow struct {
+	HeldItem
+	holders holders
+}
+
+func (v *View) holdersRows() iter.Seq[holdersRow] {
+	return func(yield func(holdersRow) bool) {
+		prefix := v.erasureKey(erasureHolders)
+		for k, stored := range v.reader.scan(prefix, nil) {
+			row := holdersRow{HeldItem: HeldItem{Record: k.recordKey(len(prefix))}}
+			rest := wire.NewReader(row.Record.ID)
+			row.Record.ID = rest.Text()
+			row.Hash = rest.Rest()[:2*itemHashBytes]
+			if v.reader.fail(decode(string(stored), row.holders.read)); !yield(row) {
+				return
 			}
 		}
 	}
+}
+
+// hasLeft reports whether a record has ever moved to another space, where it may have given its items on.
+func (v *View) hasLeft(record wire.Key) bool {
+	return slices.ContainsFunc(v.tenuresOf(record), func(t tenure) bool { return t.until != forEver && !t.died })
+}
+
+// givenAway returns, for each erased record, the items that it has had, but for those that have surely been erased with another.
+func (v *View) givenAway() map[wire.Key][]string {
+	given := map[wire.Key][]string{}
+	for row := range v.holdersRows() {
+		if v.IsErased(row.Record) && len(row.holders) < maxHolders && !v.hasLeft(row.Record) {
+			continue
+		}
+		for _, h := range row.holders {
+			if former := (wire.Key{Table: row.Record.Table, ID: h.id}); v.IsErased(former) {
+				given[former] = append(given[former], h.item)
+			}
+		}
+	}
+	for record, items := range given {
+		given[record] = slices.Compact(slices.Sorted(slices.Values(items)))
+	}
 	return given
+}
+
+// sparedItem returns the id of an item of a record that is, or else may be, one of those that it gave away in a cluster from whose
+// backup this one was restored. A derived id changes with the item, so any such item may be meant until as many have left here too.
+func (v *View) sparedItem(record wire.Key, spared []string) (id string, isSure bool) {
+	listed, derived := map[string]bool{}, 0
+	for _, item := range spared {
+		if !listed[item] && strings.HasPrefix(item, derivedItem) {
+			derived++
+		}
+		listed[item] = true
+	}
+	for _, item := range v.reader.translator.ItemIDs(record.Table, record.ID, v.Record(record.Table, record.ID)) {
+		if name := nameOfItem(record.ID, item); listed[name] {
+			return item, true
+		} else if strings.HasPrefix(name, derivedItem) {
+			id = cmp.Or(id, item)
+		}
+	}
+	if id == "" || derived == 0 {
+		return "", false
+	}
+	left := map[string]bool{}
+	for row := range v.holdersRows() {
+		for _, h := range row.holders {
+			if row.Record.Table == record.Table && h.id == record.ID && strings.HasPrefix(h.item, derivedItem) {
+				left[h.item] = true
+			}
+		}
+	}
+	if len(left) >= derived {
+		return "", false
+	}
+	return id, false
 }

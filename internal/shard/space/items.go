@@ -47,8 +47,9 @@ func (s *state) forgetItems(record wire.Key) {
 }
 
 // noteItemMoves remembers where the items of an edit that has a verdict are.
-func (s *state) noteItemMoves(moves []lens.ItemMove) {
-	s.noteHolders(moves)
+func (d *decision) noteItemMoves(moves []lens.ItemMove) {
+	s := d.space
+	d.standing.written += uint64(s.noteHolders(moves)) // those rows stay for good
 	var records []wire.Key
 	rows := map[wire.Key][]lens.Departure{}
 	for _, m := range moves {
@@ -77,7 +78,7 @@ func (s *state) noteItemMoves(moves []lens.ItemMove) {
 func (d *decision) noteRejectedMoves(body string, seq uint64) {
 	if edit, t := new(wire.Edit), d.translator.Load(); t.ExtractsItems() && len(d.edit.Ops) > 0 && edit.Decode(body) == nil {
 		items := t.ItemEdit(edit.Ops, d.origin(seq), d.space)
-		d.space.noteItemMoves(items.MovesIfRejected())
+		d.noteItemMoves(items.MovesIfRejected())
 		d.itemSteps += items.Steps()
 	}
 }

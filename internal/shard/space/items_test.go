@@ -317,3 +317,48 @@ func TestAnOldAppsLateEditSparesTheNamesakeOfARenamedItem(t *testing.T) {
 	d.holds(crew, "a", "parts", "[]")
 	d.holds(crew, "b", "parts", "[map[id:p note:other] map[id:p@a note:late]]")
 }
+
+// The rows stay for good, and can be many times the size of the edit that makes them.
+func TestTheRowsOfMovedItemsCountAgainstTheirMoversQuota(t *testing.T) {
+	var parts []any
+	for i := range 200 {
+		parts = append(parts, part(fmt.Sprint(i), ""))
+	}
+	d, far := startDepot(t, parts...), strings.Repeat("x", 100)
+	d.send(office, crew, d.edit(crew, op("create", "inspections", far, nil)))
+	write := func(id string, was, is []any) lens.NamedOp {
+		return lens.NamedOp{Op: "update", Collection: "parts.source", ID: id, Set: map[string]any{"items": is}, Base: map[string]any{"items": was}}
+	}
+	if code := d.sendNew(ana, d.lowered(write("a", parts, []any{}), write(far, []any{}, parts))); code != "" {
+		t.Fatal(code)
+	}
+	stored := 0
+	d.view(crew, func(v *View) {
+		for k, row := range v.reader.scan(v.erasureKey(erasureHolders), nil) {
+			stored += len(k) + len(row)
+		}
+	})
+	if counted := must.Get(d.standingOf(ana.Subject, 0)).written; stored == 0 || counted < uint64(stored) {
+		t.Errorf("the rows take %d bytes, and she has been charged %d", stored, counted)
+	}
+}
+
+func TestAFormerHolderThatHasExpiredIsToldFromItsNamesake(t *testing.T) {
+	d := startDepot(t, part("p", ""))
+	d.machine.store.config.keptDeletes = 1
+	d.sendNew(ana, d.lowered(moving("p", "b")))
+	expect := func(reused bool) {
+		t.Helper()
+		d.view(crew, func(v *View) {
+			if a := must.Get(FindHolder.Run(v.reader, HolderQuestion{Space: crew, Root: d.inspection("b")})); a.Holder.ID != "a" || a.Reused != reused {
+				t.Errorf("got %+v", a)
+			}
+		})
+	}
+	expect(false)
+	d.gets("", office, crew, d.edit(crew, op("delete", "inspections", "a", nil)))
+	d.gets("", office, crew, d.edit(crew, op("delete", "inspections", "c", nil)))
+	d.runPastRetention()
+	d.gets("", bo, crew, d.edit(crew, op("create", "inspections", "a", nil)))
+	expect(true)
+}

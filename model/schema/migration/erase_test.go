@@ -23,6 +23,13 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 	anew := `{rename: c.home, to: site}, {add: c.home, type: object, fields: {other: string}}`
 	succeeded := append(home[:2:2], anew, `{add: c.site.new, type: string}`)
 	respelled := append(home[:2:2], `{rename: c.home, to: site}, {rename: c.site.city, to: site.town}`, `{add: c.site.new, type: string}`)
+	two := []string{
+		`{create: c, fields: {home: {type: object, fields: {city: string, old: string}}, work: {type: object, fields: {street: string}}}}`, `{remove: c.home.old}`,
+	}
+	swapped := append(two[:2:2], `{rename: c.home, to: spare}, {rename: c.work, to: home}, {rename: c.spare, to: work}`,
+		`{add: c.work.new, type: string}, {add: c.home.other, type: string}`)
+	shifted := append(two[:2:2], `{rename: c.home, to: site}, {rename: c.work, to: home}`, `{add: c.home.new, type: string}`)
+	emptied := append(two[:2:2], `{rename: c.home.city, to: work.city}`, `{add: c.work.other, type: string}`)
 	union := []string{`{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`}
 	entity := []string{
 		`{create: orders, fields: {customer: string}}`,
@@ -37,6 +44,9 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 		{succeeded, "c.home", "city new old"},
 		{[]string{home[0], `{remove: c.home.old}, ` + anew}, "c.home", "other"},
 		{respelled, "c.home", "city new old"},
+		{swapped, "c.home", "city new old"},
+		{shifted, "c.work", "new street"},
+		{emptied, "c.home", "city old"},
 		{collections, "c", "kind name new old"},
 		{union, "contacts.who", "who who"},
 		{union, "contacts.calls.who", "who"},
