@@ -374,11 +374,14 @@ Nobody else has checked these yet.
   A second reader agrees: the erasure is carried out, the assertion is the same, and a trial that cut the item out of the log made it pass.
 - That reader also checked the options for tokens, spaces and settings in `lab/bugs/world.js`. Each default is what the file did before, and `knownBug` is unchanged. A writer's numbers are counted across spaces and subjects, so a story with two of either needs two writers, or it reports that it could not be set up.
 
-Nobody but their author has checked these yet:
+Another reader has checked these, and accepts them:
 
 - That lab test has a second case, with an old app's write, since the trial passed the first while it left values.
 - `TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory` expected 200 with `reserve`. It now expects the record to go, and 422 until the former holder has gone too.
 - `TestAnExpiryChangesNothingThatACompositeShows` also has a union of children, and `TestWhatAnErasureOfFieldsNames` three more cases.
+
+The old 200 was the bug, and the new expectation asks more: the record must be gone, and the answer must become 200 in the end. The test fails with the check taken out. The lab test's first case has the same steps and assertion.
+The other two keep every old case and assertion, and each fails without its fix. That reader has added three cases to the last, and changed none.
 
 ## The promise check, on backups and restores
 

@@ -9,3 +9,5 @@
 **Test.** `TestErasingAgainTakesNoItemThatWasGivenAway` in `internal/node`.
 
 **Cost.** Each page of the list reads the rows of its spaces' moved items.
+
+**Review.** The test fails if the command does not pass `spared` on. The item was still destroyed if a move had renamed it, if an old app had changed its key, or if its next record had moved, given it on and been erased. [All three are fixed](spared-item-goes-unrecognised.md).

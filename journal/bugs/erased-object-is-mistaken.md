@@ -9,3 +9,5 @@
 **Test.** `TestWhatAnErasureOfFieldsNames` in `model/schema/migration`.
 
 **Cost.** None. If one version removes an object and adds another of the same name, the catalog cannot tell that from a change of all its fields. They count as one, so the erasure is refused while a version in use shows the second.
+
+**Review.** The test fails if the name comes first again. An object that was moved inside another was followed. One that swapped names with another, or took a name that another had given up, was not: [that is fixed](erased-object-takes-anothers-name.md).

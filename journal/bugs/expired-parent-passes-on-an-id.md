@@ -9,3 +9,5 @@
 **Test.** `TestAnExpiryChangesNothingThatACompositeShows` in `internal/shard/space`.
 
 **Cost.** That record and all its children keep their values until they are erased. So does one with more than 4,096 children in unions, since the shard waits while it looks.
+
+**Review.** The test fails without the fix. A namesake two levels down kept its id. A job with 3,000 grandchildren in a union and no namesake expired, and one with 5,000 stayed, as the cost says. Nothing that the union showed changed.

@@ -9,3 +9,5 @@
 **Test.** `TestAnItemIsErasedFromASpaceThatNoLongerKnowsWhoseItWas` in `internal/edge/api`.
 
 **Cost.** The question to an earlier space has 35 bytes for each item.
+
+**Review.** The test fails without the fix. We looked for live work that the marks would take. A new photo under an erased one's id was applied, and so was a late edit to a photo that the erased job had given away. But a kept edit to such a photo was emptied if its job had left, which [is fixed](erasure-takes-edit-to-given-item.md).

@@ -9,3 +9,5 @@
 **Test.** `TestARejectedLateEditToAnItemLeavesNothingOfTheNewSpaceInTheOld` in `internal/edge/api`.
 
 **Cost.** Every writer, an admin too, now pays what that fix costs. If the old space rejects such an edit, the reason for `invalid` has no details, and the edit is kept only as it was sent. One that its rules would hold is rejected.
+
+**Review.** The test fails without the fix. We sent late edits through three spaces: the photo's job was in the third, and the same edit changed a live job or a deleted one in the second, in either order. The new caption reached no log, rejection, conflict or feed of the first two.
