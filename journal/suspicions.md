@@ -162,3 +162,11 @@ The review listed twelve things that a checker let pass, C1 to C12.
   Meanwhile a reader needs its hash, and the edit that held it is neither logged nor kept. To refuse the upload at once would not close the gap, since a file may arrive before its edit.
 - A second reader checked those three against the code and the documents, and agrees. A held edit is judged by the claims that it came with, so holding gives it no right that it lacked, and a rule can read `auth.sub`. An erasure of a *field* that is an entity's key leaves the ids too, as the page says of ids and links. The late photo goes within the hour even if an admin uploaded it, which adds half of that.
 - **A move does not copy a default's file.** [That was a bug](bugs/move-leaves-a-defaults-file.md).
+
+## Entities, and records with two parents
+
+- **A record that arrived deleted stays so when its other parent is restored.** It does, and that is no bug. The reading was hidden before its clinic moved, so the move changed nothing that anybody saw. The patient is now in another space, and a reference works only within one.
+  To let that restore reach the reading would write to a space in which its author has no right. Nothing is lost: the reading has its values and the delete's conflict, and can be restored where it is, as `TestARecordThatADeleteHidesArrivesDeleted` shows.
+- **An order that is given to a customer who has moved stays behind, with a customer of its own.** The order and its edit show in every version, and an entity is implied wherever a record refers to it. An HTTP write to that customer with no `seen` goes to the one that moved, as it does for any id that has left a space.
+- **An entity that nobody has written cannot be moved.** The call gets 404 and changes nothing. There is no stored record to move until something is written to it.
+- **To save a record by `create`, with 3 boxes where it had 2, makes 36 of 29 items.** A create gives a changed field no base, so it states a value and adds nothing, as a write over HTTP with no base does. An `update` makes 41.

@@ -338,15 +338,29 @@ A second reader accepts all four, as follows.
 - The test of an erased record expects less of the answer, which is right, since the API promises only the spaces in which the request found something. With the earlier space left out of the answer on purpose, the journeys fail. With that space not erased at all, this test times out.
 - With the wait for the edit taken out, the test of a skipped space failed five times in five. It passed 20 times with it.
 - The test of large records still counts connections, so it would see a node that drops one. It no longer shows that a node is never silent for three seconds while it prepares such a download, but nothing promises that.
-## The changes for parts that hold a separator
-Nobody but their author has checked these yet. They go with [this fix](bugs/whole-write-recuts-parts.md).
-| The vector "an overwritten part lives on in its neighbour" has other values | It relied on the wrong cut. It keeps the same four cells, and its old start is now a story of its own |
-| The vector "a write does not continue a cell that a later one has read" writes `Ann/x` | It relied on the wrong cut too. It still fails if that condition is taken out |
-| Law 9 lets a write on top of a pending edit differ from a plain one beyond a split whose parts were odd, or beyond any split if the lens's functions are hashes | The write on top keeps such parts, and a plain one does so only if a part's own cell holds the separator |
-| The reference and the oracle of the first audit recut and track a whole | They follow section 8.4 of the specification |
-Nobody else has checked these changes yet. The model of the fold in `model/lens/model_test.go`, and the reference, now remember the inputs of an untranslated value, as the specification does. The reference, the first audit's model and the SDK's random scripts
-drop a second delete of a list's item. The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) waited for that edit to stop showing. The edit now goes on showing, so the test that replaces it waits for the download, and demands the same sum. Meanwhile it expects the device to read only its own addition, as [a later fix](bugs/restore-counts-twice.md) has it.
-| The SDK's core may take 121,000 bytes, where it had 118,000 | This is weaker. The fixes took it to 118,039, and the limit only keeps growth from going unnoticed |
+
+## The changes for parts that hold a separator, and for entities
+
+A second reader has checked these against the specification, and has taken out the code that each guards where that is said. The first five go with [this fix](bugs/whole-write-recuts-parts.md).
+
+| Change | Verdict | Why |
+|---|---|---|
+| The vector "an overwritten part lives on in its neighbour" has other values | As strict, by reading | It relied on the wrong cut. It keeps four cells as before, and still reads an overwritten part's text in its neighbour. Its old start is a story of its own, which fails without the fix |
+| The vector "a write does not continue a cell that a later one has read" writes `Ann/x` | As strict | It relied on the wrong cut too. With that condition taken out, it is the one vector that fails |
+| Law 9 lets a write on top of a pending edit differ from a plain one beyond a split whose parts were odd, or beyond any split if the lens's functions are hashes | Weaker, and it stands | The write on top keeps such parts, and a plain one does not always. Without the exception, 400 histories fail with both kinds of lens. It excuses only those parts and what comes from them, and the stories of `recut.yaml` check their values |
+| The reference and the oracle of the first audit recut and track a whole | Sound | They follow section 8.4, each in its own code. The reference's test fails if it does not recut. The oracle was only read |
+| The SDK's core may take 121,000 bytes, where it had 118,000 | Weaker, and it stands | The fixes took it to 118,039, and the limit only keeps growth from going unnoticed |
+| The model of the fold in `model/lens/model_test.go`, and the reference, remember the inputs of an untranslated value | Sound | They follow section 4.2. With that taken out of either, its test fails |
+| The reference and the first audit's model drop a second delete of a list's item | Sound, but it was untested | They follow section 3.2. The reference's test asked for its verdict only on rejected edits, and so passed without this. See below |
+| The reference shows a deleted entity that a later write refers to | Sound, but it was untested | The cookbook's story is compared only at its end, when the entity has been restored. See below. The reference does not count a record's arrival as such a write, so it would object to a right answer after a move |
+| The SDK's player of scripts, `lens-scripts.ts`, gives a composite its records | As strict | It only follows a change of interface |
+| The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) became a test that waits for the download | As strict | The old one waited for the edit to stop showing, which was the bug. The new one demands the same 30. Meanwhile it expects the device's own 5, as [a later fix](bugs/restore-counts-twice.md) has it. It fails without its fix |
+
+That reader made these changes, which nobody else has checked yet.
+
+- The reference's test now also demands that it would apply each edit that Go applies. The story "a deleted entity" ends while the entity is only implied. Each fails without the change to the reference that it covers.
+- The case "the write clears it" of `TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst` expected [a bug](bugs/late-clearing-deletes-unseen-row.md). It now expects the unseen row to stay, with no value.
+- The reference and the first audit's oracle track [a whole that fails its pattern](bugs/unmatched-parts-are-cut-afresh.md), and the reference judges [a field that an amendment asks for](bugs/amend-to-another-field-moves-record.md). They follow sections 8.4 and 4.5.
 
 ## Held edits to a text, and long chains of additions
 

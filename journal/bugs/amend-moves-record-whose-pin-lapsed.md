@@ -8,4 +8,6 @@
 
 **Test.** The story "nor does it once the record has a part, which did not decide its side" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
-**Cost.** The record still shows the misspelt kind. If an amendment asks for a value in another field altogether, only the pin keeps the record on its side. Nodes and devices must upgrade together.
+**Cost.** The record still shows the misspelt kind. Nodes and devices must upgrade together.
+
+**Review.** The story fails without the fix. An amendment that asks for another field [still moved the record](amend-to-another-field-moves-record.md), and no longer does.

@@ -7,6 +7,6 @@ A device's pending change to 25 then no longer showed, and the sum read 0. Its u
 
 **Fix.** An implied entity shows the device's pending writes, in the SDK and in the Go client. Any other record that is created again under its id did so already.
 
-**Test.** "a pending write to an entity that a restore has lost still shows, and the next adds to it" in `js/client/test/operations.test.ts`. The Go client's part has no test of its own.
+**Test.** "a pending write to an entity that a restore has lost still shows, and the next adds to it" in `js/client/test/operations.test.ts`. For the code by which the Go client reads an entity, there is `TestAnImpliedEntityShowsPendingWrites` in `model/lens/formula_test.go`.
 
 **Cost.** None.

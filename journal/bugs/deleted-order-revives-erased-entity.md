@@ -9,3 +9,5 @@
 **Test.** `TestADeletedRecordKeepsItsEntityFromBeingErased` in `internal/edge/api/named_test.go`.
 
 **Cost.** The admin must erase the deleted records too, or pass `reserve`.
+
+**Review.** The test fails without the fix. An order that the admin's version filters out or has dropped [still let the erasure through](hidden-order-revives-erased-entity.md), and no longer does.

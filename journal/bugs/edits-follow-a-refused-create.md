@@ -9,3 +9,5 @@
 **Test.** `TestNoEditOfARequestReachesTheRecordThatItsCreateDidNotTake` in `internal/edge/api/named_test.go`, and `TestACreateTakesNoRecordThatItsCollectionHides` in `internal/shard/space/hidden_test.go`.
 
 **Cost.** In a collection with a partition or a filter, a create of a deleted id takes a proposal of its own.
+
+**Review.** Each test fails without its part of the fix. A second reader followed the create with a delete, a restore, a write to a part and a new child, and sent the request twice. The part and the child [reached the other record](part-follows-a-refused-create.md), and no longer do.

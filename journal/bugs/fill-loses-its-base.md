@@ -11,3 +11,5 @@
 **Cost.** A fill takes a few more bytes to send, or its size again if it is a map. So to save an unchanged map of over half a megabyte by `create` is refused as too large.
 
 **Review.** We came upon the same fault in a create that is made again after `writer_forgotten`, which put a colleague's number back to its default. `TestACreateThatIsMadeAgainWithNoTicketKeepsItsFills` in `model/lens/ontop_test.go`, and its twin in `js/client/test/lens.test.ts`, fail without the fix.
+
+A second reader saved a record by `create` twice, across a relaunch, with the first save rejected and retried, while a colleague changed a text, a number, an array and a map. All four changes stayed. The tests fail without the fix, in Go and in the SDK. The SDK's part for an edit that is too large now has one too: "keeps the fills of a create that is too large for all its bases" in `js/client/test/lens.test.ts`.

@@ -9,3 +9,5 @@
 **Test.** `TestAFirstAdditionInBoxesKeepsTheLooseItemsThatAFormulaGave` in `internal/shard/space/aim_test.go`.
 
 **Cost.** The server reads the record for each addition to such a field, so that edit starts a proposal of its own, unless an earlier edit of the same push has written the field. A late write that clears the sum conflicts with the added op as well as with the addition.
+
+**Review.** The test fails without the fix. A second reader raced three offline devices of two versions and an HTTP writer in six ways, and tried a retry, a move, a pending create and an unseen change to `stock`. Every sum was right. A `create` that gives the boxes [states a value](../suspicions.md#entities-and-records-with-two-parents), and keeps no remainder.

@@ -8,4 +8,6 @@
 
 **Test.** `TestAWriteToTheFirstRowShowsThoughAnotherHasTheLowestPosition` in `internal/shard/space/aim_test.go`.
 
-**Cost.** None. If an HTTP writer has chosen a position such as `0`, the write still stays in the row that its author saw, behind that one.
+**Cost.** None.
+
+**Review.** The test fails without the fix. A second reader tried the positions `0`, `!` and some that start with a space. They [hid the write](write-behind-hand-picked-position.md), and no longer do.

@@ -9,3 +9,5 @@
 **Test.** `TestALateEditMayChangeTheParentThatStayed` in `internal/shard/space/parents_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. A second reader tried a save that repeats both parents, where the new space has a namesake of the one that stayed. That [was forbidden](late-save-repeats-a-parent.md), and no longer is. To name another record of the new space still is.

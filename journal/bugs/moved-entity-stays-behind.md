@@ -9,3 +9,5 @@
 **Test.** `TestAnEntityMovesOnlyIfItTakesAllThatReferToIt` in `internal/edge/api/named_test.go`.
 
 **Cost.** Such an entity cannot move. Move the records that refer to it, and write its fields in the new space.
+
+**Review.** The test fails without the fix. A second reader moved a customer while an old app had a new order for it, which followed, and had given it another order, which stayed: see [the suspicions](../suspicions.md#entities-and-records-with-two-parents). A version that has dropped the orders [let the move through](hidden-order-revives-erased-entity.md), and no longer does.

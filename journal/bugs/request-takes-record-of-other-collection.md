@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureSparesTheOtherSideOfAPartition` and `TestAPartDoesNotMove` in `internal/edge/api/named_test.go`.
 
 **Cost.** To erase a moved record of a collection with a partition or a filter takes one more read for each space on its way.
+
+**Review.** The test of erasure fails without the fix. A second reader named the wrong side of a record that had moved twice, which got 404 and erased nothing. To repeat a finished move under the wrong side's name gets the first answer, and moves nothing.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Review.** A second reader ran 60 random histories of records with two parents, in which two offline devices created, changed, deleted and restored while the parents moved among three spaces. No applied edit was missing, no move revived or doubled a record, and the devices agreed with the server. Nine of 438 edits were still rejected as `forbidden`, and kept, since they named a parent that had not come to the new space with their record. The guide to moves now says that such a parent counts as the new space's own.
+
+That is [an open bug](parents-by-different-ways.md).

@@ -9,3 +9,5 @@
 **Test.** `TestARequestForAGoneRecordOfAUnionSparesItsNamesake` in `internal/edge/api/named_test.go`.
 
 **Cost.** To repeat such a request is refused, where any other gets its first answer. An erasure does not keep which namesake was older, so an HTTP edit that races it is rejected even if it was for the one that is left.
+
+**Review.** The test fails without either part of the fix. A second reader tried three namesakes, repeated erasures by the marked ids, and a delete and an update with a cursor from before an erasure. None reached a record that it did not mean.

@@ -11,3 +11,5 @@
 **Cost.** The server reads the rows for such an edit, unless its author had seen the whole space or an earlier edit of the same push has written the row. The edit then starts a proposal of its own.
 
 **Review.** A second reader tried these on real devices, with and without an earlier row: a backlog that sets, clears and sets again, a retry after the rows had changed, keeping the lost side, and two late writers. Each ended with the last write showing. A late clearing deletes a first row that its author had not seen, with any hidden fields, and that is a conflict. If the edit that made the first row is rejected, the next write to the field is rejected too, and kept. One position [defeated the fix](first-row-has-lowest-position.md), and no longer does.
+
+Since then, a late clearing [spares the new row](late-clearing-deletes-unseen-row.md), and a write after a rejected one [makes the row itself](write-after-rejected-first-row.md).

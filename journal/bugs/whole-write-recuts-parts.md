@@ -8,4 +8,6 @@
 
 **Test.** More stories in `spec/vectors/lenses/recut.yaml`, which Go, TypeScript and the reference all play.
 
-**Cost.** While a part holds the separator, the record keeps the cells of its parts, and two more each time that an old and a new app write it in turn. Whether a write is tracked goes by the separator at its place in the log, so an amendment of the separator does not change that. Parts that merely fail to match a pattern are still cut as the lens says. Nodes and devices must upgrade together.
+**Cost.** While a part holds the separator, the record keeps the cells of its parts, and two more each time that an old and a new app write it in turn. Whether a write is tracked goes by the separator at its place in the log, so an amendment of the separator does not change that. Nodes and devices must upgrade together.
+
+**Review.** The stories fail without the fix. A second reader wrote the whole over HTTP with and without a base, by `create`, with one more separator, and late to a record that had moved. The parts stayed right, and the device agreed with the server. A whole that is cleared and typed again is cut as the lens says, since no parts are left. Parts that fail a pattern [are now kept too](unmatched-parts-are-cut-afresh.md).

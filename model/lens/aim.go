@@ -16,12 +16,15 @@ import (
 //     rejected. Her second must add 1 to the formula's value, so an op that writes 44 is put before it.
 //   - A field may show the first item of a list. If another item has become the first unseen, a write must go to that one, or
 //     else make its own item the first again.
+//
+// It aims the delete of an entity too. A later reference brings a deleted entity back, and so must one that reached the server first, unseen.
 
-// Aims reports whether a version has a field of either kind.
+// Aims reports whether a version has a field of either kind, or an entity.
 func (t *Translator) Aims(version uint32) bool {
 	v := t.catalog.Version(version)
 	return v != nil && slices.ContainsFunc(v.Tables, func(table schema.Table) bool {
-		return table.List != nil && table.List.Form == schema.AsFirst || len(t.shape(version, table.Identity()).formulas) > 0
+		return table.List != nil && table.List.Form == schema.AsFirst || len(t.shape(version, table.Identity()).formulas) > 0 ||
+			table.Source != nil && table.Source.Kind == schema.Entity
 	})
 }
 
@@ -75,7 +78,18 @@ func (t *Translator) firstOf(op *Op, from *Origin) *shape {
 	return nil
 }
 
-// A Target is a slot of a record, or with no slot the record itself.
+// deletedEntity returns the composite of which an op deletes a record, if that is an entity. An author who gives no cursor means the
+// entity as it is.
+func (t *Translator) deletedEntity(op *Op, from *Origin) *composite {
+	if op.Kind != Delete || from.Seen == 0 && (from.Launch == 0 || from.Launch == RetryLaunch) {
+		return nil
+	} else if sh := t.shape(from.Version, op.Table); sh != nil && sh.composite != nil && sh.composite.kind == schema.Entity {
+		return sh.composite
+	}
+	return nil
+}
+
+// A Target is a slot of a record, or with no slot the record itself. With its table as the slot, it is the references to the record.
 type Target struct {
 	Table, Slot schema.Slot
 	ID          string
@@ -83,11 +97,13 @@ type Target struct {
 
 // Targets returns what [Translator.Aim] would have to look at. It reads no record. missed says that the space has
 // edits of others which the author had not seen.
-func (t *Translator) Targets(ops []Op, from *Origin, missed bool) (targets []Target) {
+func (t *Translator) Targets(ops []Op, from *Origin, missed bool, index Index) (targets []Target) {
 	for i := range ops {
 		op := &ops[i]
-		if t.firstOf(op, from) != nil && (missed || op.Repeats() != 0) {
+		if t.firstOf(op, from) != nil && (missed || op.Repeats() != 0 || op.Kind == Update && index.Status(op.Table, op.ID) == Missing) {
 			targets = append(targets, Target{Table: op.Table, ID: op.ID})
+		} else if missed && t.deletedEntity(op, from) != nil {
+			targets = append(targets, Target{op.Table, op.Table, op.ID})
 		}
 		for j := range op.Sets {
 			if t.needsGround(op, &op.Sets[j], from) || t.finerStart(&op.Sets[j], from) != nil {
@@ -101,23 +117,81 @@ func (t *Translator) Targets(ops []Op, from *Origin, missed bool) (targets []Tar
 // Aim returns an edit's ops as they should be logged, or nil if that is as they are.
 func (t *Translator) Aim(ops []Op, from *Origin, space Space) []Op {
 	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
+	var deletes []Op // of entities
 	for _, op := range ops {
 		aimed := []Op{op}
 		_ = d.look() // it has a space
 		if list := t.firstOf(&op, from); list != nil {
-			if instead := d.aimAtFirst(list, op, from); instead != nil {
+			if create, ok := d.makesFirst(list, op); ok {
+				aimed[0], changed = create, true
+			}
+			if instead := d.aimAtFirst(list, aimed[0], from); instead != nil {
 				aimed, changed = instead, true
 			}
+		} else if t.deletedEntity(&op, from) != nil && d.Record(op.Table, op.ID).Status() == Live {
+			deletes = append(deletes, op)
 		}
 		if ground := d.ground(&aimed[0], from); len(ground.Sets) > 0 {
 			d.ops, changed = append(d.ops, ground), true
 		}
 		d.ops = append(d.ops, aimed...)
 	}
-	if !changed {
+	restores := d.restores(deletes, from)
+	if !changed && restores == nil {
 		return nil
 	}
-	return d.ops
+	return append(d.ops, restores...)
+}
+
+// restores returns the ops that bring back those of some deleted entities to which a record has come to refer unseen.
+func (d *draft) restores(deletes []Op, from *Origin) (ops []Op) {
+	_ = d.look() // it has a space
+	named := map[*composite]map[string]bool{}
+	for _, op := range deletes {
+		c := d.deletedEntity(&op, from)
+		if named[c] == nil {
+			named[c] = d.namedUnseen(c, from)
+		}
+		if named[c][op.ID] && d.Record(op.Table, op.ID).Status() == Deleted {
+			ops, named[c][op.ID] = append(ops, Op{Kind: Restore, Table: op.Table, ID: op.ID}), false
+		}
+	}
+	return ops
+}
+
+// namedUnseen returns the entities to which a visible record refers, by a write or an arrival that an author had not seen.
+func (d *draft) namedUnseen(c *composite, from *Origin) map[string]bool {
+	named := map[string]bool{}
+	for sh, fields := range c.referrers {
+		for id, r := range sweep(d, sh.Slot) {
+			for _, f := range fields {
+				isUnseen := func(c Cell) bool { return c.Position > from.Seen && c.Author != from.Author && d.sets(c.Set, f) }
+				if of := (subject{id, r, d}); (r.Arrived > from.Seen || slices.ContainsFunc(r.Cells, isUnseen)) && d.visible(sh, of) {
+					doc, _ := d.view(sh, of)
+					entity, _ := lookUp(doc, f.path)
+					named[text(entity)] = true
+				}
+			}
+		}
+	}
+	return named
+}
+
+// makesFirst returns a create in place of an update of a first item which does not exist, since the edit that made it was rejected.
+// Its author only wrote a field of the parent.
+func (d *draft) makesFirst(list *shape, op Op) (_ Op, ok bool) {
+	parent, isNamedAsFirst := firstIDsParent(list, op.ID)
+	_, isMoved := op.find(list.Link.Slot)
+	if op.Kind != Update || !isNamedAsFirst || isMoved || OnlyPlaces(list.Table, &op) ||
+		d.Record(op.Table, op.ID).Status() != Missing || d.Record(list.Link.Table, parent).Status() == Missing {
+		return op, false
+	}
+	link, _ := value.Encode(parent)
+	op.Kind, op.Sets = Create, slices.Clone(op.Sets)
+	list.fill(&op)
+	op.Sets = append(op.Sets, Set{Slot: list.Link.Slot, Value: link})
+	slices.SortFunc(op.Sets, func(a, b Set) int { return int(a.Slot) - int(b.Slot) })
+	return op, d.Validate(d.version, []Op{op}) == nil
 }
 
 // Ground returns the update that [Translator.Aim] would put before an op, which has no sets if there is none. A device
@@ -183,7 +257,11 @@ func (d *draft) aimAtFirst(list *shape, op Op, from *Origin) []Op {
 	if isNew && len(list.lists) == 0 && (op.Kind != Create || isNamedAsFirst) {
 		aimed := Op{Kind: Update, Table: op.Table, ID: items[0].id, Follows: op.Follows}
 		if op.Kind == Delete {
-			if aimed.Kind = Delete; isListed {
+			// The new item may hold more than the version shows, so it only loses its value. One that is an object is simply the next item.
+			if !list.List.Scalar {
+				return nil
+			}
+			if aimed.Sets = []Set{list.fields[0].cleared()}; isListed {
 				return []Op{aimed, op}
 			}
 			return []Op{aimed}
@@ -208,11 +286,20 @@ func (d *draft) aimAtFirst(list *shape, op Op, from *Origin) []Op {
 			add(set)
 		}
 	}
-	if len(items) > 0 && positionBefore(items[0].position) != "" {
-		position, _ := value.Encode(positionBefore(items[0].position))
-		add(Set{Slot: list.List.Order, Value: position})
+	placed := func(position string) Set {
+		raw, _ := value.Encode(position)
+		return Set{Slot: list.List.Order, Value: raw}
 	}
-	return []Op{op}
+	if len(items) > 0 {
+		add(placed(positionBefore(items[0].position)))
+	}
+	ops := []Op{op}
+	for _, other := range items {
+		if other.position == lowestPosition && other.id != op.ID { // nothing comes before it, so it makes way
+			ops = append(ops, Op{Kind: Update, Table: op.Table, ID: other.id, Sets: []Set{placed(lowestPosition + lowestPosition)}})
+		}
+	}
+	return ops
 }
 
 // places reports whether a write to a slot may change whether a list has the record, or where.
@@ -232,10 +319,12 @@ func firstIDsParent(list *shape, id string) (parent string, ok bool) {
 	return id[:at], true
 }
 
-// lowPosition is a fractional index that comes before all those which start with a lower-case letter.
-const lowPosition = "Zz"
+const (
+	lowPosition    = "Zz" // a fractional index that comes before all those which start with a lower-case letter
+	lowestPosition = " "
+)
 
-// positionBefore returns a position that comes before another, and has its length if it can, or "" if there is none.
+// positionBefore returns a position that comes before another, and has its length if it can. If there is none, it returns the lowest.
 func positionBefore(position string) string {
 	for i := len(position) - 1; i > 0; i-- {
 		if digit := strings.LastIndexFunc(bornDigits, func(r rune) bool { return byte(r) < position[i] }); digit >= 0 {
@@ -244,6 +333,8 @@ func positionBefore(position string) string {
 	}
 	if lowPosition < position {
 		return lowPosition
+	} else if position[0] > lowestPosition[0] {
+		return string(position[0]-1) + "z"
 	}
-	return ""
+	return lowestPosition
 }

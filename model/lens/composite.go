@@ -234,16 +234,45 @@ func (t *Translator) lastSet(r *Record, f *field) uint64 {
 	return position
 }
 
+// referrersInUse ranges over the collections that refer to an entity, with the fields that do. Those of the asker's version come first,
+// and then those of each other that is neither withdrawn nor retired, since the entity would go on showing there.
+func (t *Translator) referrersInUse(version uint32, collection string) iter.Seq2[*shape, []*field] {
+	own := t.composite(version, collection)
+	all := []*composite{own}
+	for _, v := range t.catalog.Versions() {
+		if sh := t.shape(v.Number, own.sources[0].Slot); sh != nil && sh.composite != nil && !t.catalog.Withdrawn(v.Number) && !t.catalog.Retired(v.Number) {
+			all = append(all, sh.composite)
+		}
+	}
+	return func(yield func(*shape, []*field) bool) {
+		for _, c := range all {
+			for sh, fields := range c.referrers {
+				if !yield(sh, fields) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Referrer returns a record that refers to an entity, if there is one. Such an entity shows even if nothing is stored for it.
-// A record that is deleted or hidden counts, since to bring it back would bring back the entity.
+// A record that is deleted, hidden or filtered out counts, since to bring it back would bring back the entity.
 func (t *Translator) Referrer(version uint32, collection, id string, src Space) (_ Name, found bool) {
-	for sh, fields := range t.composite(version, collection).referrers {
+	searched := map[schema.Slot]bool{}
+	for sh, fields := range t.referrersInUse(version, collection) {
+		if !slices.ContainsFunc(fields, func(f *field) bool { return !searched[f.id] }) {
+			continue
+		}
 		for referrer, r := range sweep(src, sh.Slot) {
 			of := subject{referrer, r, src}
 			doc, _ := t.view(sh, of)
-			if slices.ContainsFunc(fields, func(f *field) bool { v, _ := lookUp(doc, f.path); return text(v) == id }) && t.meets(sh, of) {
-				return Name{sh.Collection(), referrer}, true
+			if slices.ContainsFunc(fields, func(f *field) bool { v, _ := lookUp(doc, f.path); return text(v) == id }) {
+				at := slices.IndexFunc(sh.siblings, func(side *shape) bool { return side.Part == nil && t.meets(side, of) })
+				return Name{sh.siblings[max(at, 0)].Collection(), referrer}, true
 			}
+		}
+		for _, f := range fields {
+			searched[f.id] = true
 		}
 	}
 	return Name{}, false
@@ -251,10 +280,13 @@ func (t *Translator) Referrer(version uint32, collection, id string, src Space) 
 
 // LeftBehind returns a collection whose records may refer to an entity, and would not move with it, or else "".
 func (t *Translator) LeftBehind(version uint32, collection string) string {
-	c := t.composite(version, collection)
-	for sh := range c.referrers {
-		if slices.ContainsFunc(sh.Refs, func(ref schema.Ref) bool { return ref.Table == c.sources[0].Slot && !ref.Cascade }) {
-			return sh.Collection()
+	c, binding := t.composite(version, collection), t.catalog.BindingLinks()
+	for sh := range t.referrersInUse(version, collection) {
+		for _, ref := range sh.Refs {
+			goesAlong := ref.Cascade || c.referrers[sh] == nil && slices.Contains(binding[sh.Slot], schema.Link{Table: ref.Table, Slot: ref.Slot})
+			if ref.Table == c.sources[0].Slot && !goesAlong {
+				return sh.Collection()
+			}
 		}
 	}
 	return ""

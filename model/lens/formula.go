@@ -140,7 +140,7 @@ func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	}
 	var informed []*formula
 	for _, f := range formulas {
-		inputs := t.inputs(f, of, f.withAmendedConstants(cells))
+		inputs := t.inputs(f, of, t.withAmendedConstants(f, cells, of.Cells))
 		if f.isInformed(inputs) {
 			informed = append(informed, f)
 		}

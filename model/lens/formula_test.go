@@ -36,3 +36,19 @@ func TestAChainOfFormulasReadsEachRecordAFewTimes(t *testing.T) {
 		t.Errorf("the site is %v, and its readings were listed %d times", site, src.lists)
 	}
 }
+
+// A device holds the cells of its pending edits in a record that a restore has left missing. Its next write is based on them.
+func TestAnImpliedEntityShowsPendingWrites(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: orders, fields: {customer: string}}",
+		"{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.points, type: int}")
+	state := lens.NewState(translator)
+	show := func(position uint64, named string) {
+		ops := must.Get(translator.ResolveIn(2, []lens.NamedOp{parse[lens.NamedOp](named)}, state, false))
+		state.ApplyOp(&ops[len(ops)-1], 0, &lens.Origin{Revision: 2, Stamp: lens.Stamp{Position: position, Version: 2, Launch: 1}}, nil)
+	}
+	show(1, `{"op": "create", "collection": "orders", "id": "a", "set": {"customer_id": "Wile"}}`)
+	show(2, `{"op": "update", "collection": "customers", "id": "Wile", "set": {"points": 25}}`) // without the create before it
+	if customer, _ := translator.Get(2, "customers", "Wile", state); customer["points"] != 25.0 {
+		t.Errorf("the customer is %v", customer)
+	}
+}

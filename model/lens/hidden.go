@@ -58,6 +58,36 @@ func (t *Translator) Taken(version uint32, named []NamedOp, src Source) (taken [
 	return taken
 }
 
+// ReachesTaken returns a record that an edit changes, or puts another below, if that is taken in one of its table's collections. It has the
+// edit's ops as they were named and as they were resolved. An edit that names the record in another collection knows what it is.
+func (t *Translator) ReachesTaken(version uint32, named []NamedOp, ops []Op, isTaken func(Name) bool) (_ Name, found bool) {
+	known := map[key]bool{}
+	for _, n := range named {
+		sh, id := t.shapeNamed(version, n.Collection), n.ID
+		if sh != nil && sh.List != nil {
+			sh, id = sh.parent, n.Parent
+		}
+		if sh != nil && sh.Part == nil && !isTaken(Name{sh.Name, id}) {
+			known[key{sh.Slot, id}] = true
+		}
+	}
+	for _, op := range ops {
+		reached := []key{{op.Table, op.ID}}
+		for _, link := range t.shape(version, op.Table).Parents() {
+			parent, _ := op.find(link.Slot)
+			reached = append(reached, key{link.Table, parent.Text()})
+		}
+		for _, record := range reached {
+			for _, sh := range t.shapesOf(version, record.table) {
+				if name := (Name{sh.Name, record.id}); !known[record] && isTaken(name) {
+					return name, true
+				}
+			}
+		}
+	}
+	return Name{}, false
+}
+
 // Sibling returns another collection of a version that has a record, if the table that is named does not. The record may be deleted.
 func (t *Translator) Sibling(version uint32, table *schema.Table, id string, src Source) string {
 	own, of := t.shape(version, table.Identity()), subject{id, src.Record(table.Slot, id), src}

@@ -96,7 +96,8 @@ func (t *Translator) withoutLapsedPin(f *formula, cells []Cell, informed []*form
 
 // withAmendedConstants returns the cells by which a condition is judged. A create that pinned it also wrote what it asked for. If an
 // amendment has since asked for something else, that counts instead, so the record stays on its side even once the pin has lapsed.
-func (f *formula) withAmendedConstants(cells []Cell) []Cell {
+// own are those of the cells that no formula gave.
+func (t *Translator) withAmendedConstants(f *formula, cells, own []Cell) []Cell {
 	pin := len(cells) - 1
 	for pin >= 0 && (f.slot.condition == nil || cells[pin].Slot != f.Slot) {
 		pin--
@@ -116,6 +117,13 @@ func (f *formula) withAmendedConstants(cells []Cell) []Cell {
 		if at := slices.IndexFunc(constants, isFor); at >= 0 && !cells[i].contested() && !slices.ContainsFunc(f.slot.graph.formulas, isAsked) {
 			cells = slices.Clone(cells)
 			cells[i].Value, _ = value.Encode(constants[at].Value) // the catalog has checked it
+		}
+	}
+	for _, k := range constants { // it may ask for another field altogether
+		if !slices.ContainsFunc(own, func(c Cell) bool { s := t.slot(c.Slot); return s != nil && s.sets(t.slot(k.Slot)) }) {
+			v, _ := value.Encode(k.Value)
+			cells = slices.Insert(slices.Clip(cells), pin, Cell{Set: Set{Slot: k.Slot, Value: v}})
+			pin++
 		}
 	}
 	return cells

@@ -127,7 +127,7 @@ func withTexts(earlier map[schema.Slot]*schema.TextLens, v *schema.Version) map[
 }
 
 // trackWhole makes a plain write of a text a tracked one, if its route cuts it into parts, and the last cell of one of those
-// holds the separator. It goes by the lens as that stood at the edit's place in the log.
+// holds the separator. If the text does not match a pattern, any part that has been written may be why. It goes by the lens as that stood at the edit's place in the log.
 func (w *write) trackWhole(cells []Cell) {
 	s, era := w.slot, w.era(&w.from)
 	if s.def.Type.Kind != schema.String || w.cell.Value == value.Null {
@@ -138,12 +138,16 @@ func (w *write) trackWhole(cells []Cell) {
 			continue
 		}
 		l := era.texts[h.lens]
+		mayBeUnmatched := l != nil && l.Pattern != nil && h.from[0].origin == s.origin
 		for i := 0; l != nil && i < len(h.to); i++ {
 			at := len(cells) - 1
 			for at >= 0 && !(w.overwrites(&cells[at]) && w.Translator.slot(cells[at].Slot).origin == h.to[i].origin) {
 				at--
 			}
-			if at < 0 || l.Pattern == nil && i == l.Rest || separators(l, text(cells[at].Value.Decode())) == 0 {
+			if at < 0 || l.Pattern == nil && i == l.Rest {
+				continue
+			} else if separators(l, text(cells[at].Value.Decode())) == 0 && !(mayBeUnmatched && l.Pattern.Match(w.cell.Value.Text()) == nil) {
+				mayBeUnmatched = false
 				continue
 			}
 			// With the earlier value as its base, it takes that cell's place.

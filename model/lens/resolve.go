@@ -157,16 +157,21 @@ func (d *draft) resolve(n *NamedOp) error {
 	return nil
 }
 
+// cleared returns a set that gives a field its default, or else its zero if it is required, or else null.
+func (f *field) cleared() Set {
+	blank := f.fallback
+	if blank == value.Null && f.def.Required {
+		blank, _ = value.Encode(f.def.Type.Zero())
+	}
+	return Set{Slot: f.id, Value: blank}
+}
+
 // asPart turns a create or a delete into an update, since the record belongs to another collection.
 // To delete a part is to clear its fields.
 func (r *resolver) asPart() {
 	if r.op.Kind == Delete && r.op.Sets == nil {
 		for _, f := range r.shape.fields {
-			blank := f.fallback
-			if blank == value.Null && f.def.Required {
-				blank, _ = value.Encode(f.def.Type.Zero())
-			}
-			r.op.Sets = append(r.op.Sets, Set{Slot: f.id, Value: blank})
+			r.op.Sets = append(r.op.Sets, f.cleared())
 		}
 		r.op.Kind = Update
 	} else if r.op.Kind == Create {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // These tests are about which record a request means, where collections share their ids.
@@ -94,4 +95,32 @@ func TestARequestForAGoneRecordOfAUnionSparesItsNamesake(t *testing.T) {
 		ask("a@calls").says(done)
 		s.get(crew + "/records/calls/a?version=1").says("no_record")
 	}
+}
+
+func TestAnEntityIsNotErasedOrMovedFromUnderRecordsThatTheAskersVersionHides(t *testing.T) {
+	t.Parallel()
+	for _, hiding := range []string{`{filter: orders, where: 'customer_id != "c7"'}`, `{drop: orders}`} {
+		s := startTwoVersions(t, orders, theirCustomer)
+		operator := s.client()
+		operator.AllowLoss = true
+		must.Get(operator.Publish(t.Context(), model.File{Name: "m.yaml", Source: "version: 3\nsteps: [" + hiding + "]"}))
+		s.write(2, "ana", 1, op("create", "customers", "c7", `{}`), op("create", "orders", "a", `{"customer_id": "c7"}`)).verdicts("applied", "applied")
+		s.do("POST", crew+"/records/customers/c7/erase?version=3", "").says("made from the orders")
+		s.do("POST", crew+"/records/customers/c7/move?version=3", toElsewhere).says("would go on showing")
+	}
+}
+
+func TestNoEditOfARequestReachesAPartOrAChildOfTheRecordThatItsCreateDidNotTake(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: jobs, fields: {kind: string, cost: int}}, {create: notes, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}`,
+		repairsApart+`, {extract: repairs, fields: [cost], into: bills}`)
+	s.write(2, "ana", 1, op("create", "jobs", "7", `{"cost": 1}`), op("create", "repairs", "8", `{}`)).verdicts("applied", "applied")
+	s.write(2, "bo", 1,
+		op("create", "repairs", "7", `{}`),
+		op("update", "bills", "7", `{"cost": 9}`),
+		op("create", "bills", "7", `{"cost": 9}`),
+		op("create", "notes", "n", `{"job": "7"}`),
+		op("update", "bills", "8", `{"cost": 9}`)+","+op("create", "notes", "m", `{"job": "8"}`),
+	).verdicts("id_taken", "record_missing", "record_missing", "record_missing", "applied")
+	s.get(crew + "/records/jobs/7?version=2").has(`{"cost": 1}`)
 }

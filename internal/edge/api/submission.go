@@ -52,8 +52,8 @@ type earlierEdits struct {
 }
 
 // checkTaken notes the records that an edit could not create. It refuses one that goes on to change such a record, or its
-// lists, since that would reach the other record.
-func (all *earlierEdits) checkTaken(e *unreadEdit, named []lens.NamedOp) error {
+// lists or its parts, or to give it a child, since that would reach the other record.
+func (all *earlierEdits) checkTaken(t *lens.Translator, e *unreadEdit, named []lens.NamedOp, ops []lens.Op) error {
 	for i := 0; e.lowered != nil && i < len(e.lowered.Taken); i++ {
 		if all.taken == nil {
 			all.taken = map[lens.Name]uint64{}
@@ -61,15 +61,18 @@ func (all *earlierEdits) checkTaken(e *unreadEdit, named []lens.NamedOp) error {
 		name := e.lowered.Taken[i]
 		all.taken[name] = cmp.Or(all.taken[name], e.Seq)
 	}
-	for _, op := range named {
-		name := lens.Name{Collection: op.Collection, ID: op.ID}
-		if owner, _, isItem := strings.Cut(op.Collection, "."); isItem && op.Parent != "" {
-			name = lens.Name{Collection: owner, ID: op.Parent}
-		} else if op.Op == lens.Create.String() {
-			continue
+	isTaken := func(name lens.Name) bool { return all.taken[name] != 0 && all.taken[name] < e.Seq }
+	neverCreated := func(name lens.Name) error {
+		return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%.80q was never created, since another record has its id", name.ID)}
+	}
+	for _, op := range named { // which may not have been resolved
+		if name := (lens.Name{Collection: op.Collection, ID: op.ID}); op.Op != lens.Create.String() && isTaken(name) {
+			return neverCreated(name)
 		}
-		if seq := all.taken[name]; seq != 0 && seq < e.Seq {
-			return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%.80q was never created, since another record has its id", name.ID)}
+	}
+	if len(all.taken) > 0 {
+		if name, found := t.ReachesTaken(e.Version, named, ops, isTaken); found {
+			return neverCreated(name)
 		}
 	}
 	return nil
@@ -191,7 +194,7 @@ func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
 		return out
 	}
 	edit, err := e.resolve(t, named)
-	err = cmp.Or(earlier.checkTaken(e, named), err)
+	err = cmp.Or(earlier.checkTaken(t, e, named, edit.Ops), err)
 	if earlier.follow(edit.Ops, e.Seq, e.adrift); err != nil {
 		for _, op := range named {
 			earlier.note(op.ID, e.Seq)

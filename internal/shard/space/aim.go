@@ -16,7 +16,7 @@ func (d *decision) aim(seq uint64) (written []lens.Op, _ Refusal) {
 		return nil, NotRefused
 	}
 	t, from := d.translator.Load(), d.origin(seq)
-	targets := t.Targets(d.edit.Ops, from, d.edit.Seen+1 < d.firstPosition)
+	targets := t.Targets(d.edit.Ops, from, d.edit.Seen+1 < d.firstPosition, d.space)
 	if !slices.ContainsFunc(targets, func(target lens.Target) bool { return !d.settled[target] }) {
 		return nil, NotRefused
 	} else if !d.mayRead || seq != d.firstSeq {

@@ -80,7 +80,7 @@ func TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst(t *testing.T) {
 	}{
 		"a row is added":            {nil, []lens.NamedOp{bath}, "Hull", 1, "[Hull]"},
 		"a row takes its place":     {[]lens.NamedOp{york}, []lens.NamedOp{ends, bath}, "Hull", 1, "[York Hull]"},
-		"the write clears it":       {[]lens.NamedOp{york}, []lens.NamedOp{ends, bath}, nil, 1, "[York]"},
+		"the write clears it":       {[]lens.NamedOp{york}, []lens.NamedOp{ends, bath}, nil, 1, "[York <nil>]"},
 		"its row is ended":          {[]lens.NamedOp{york}, []lens.NamedOp{ends}, "Hull", 1, "[Hull]"},
 		"an older row is resumed":   {[]lens.NamedOp{past}, []lens.NamedOp{resumes}, "Hull", 0, "[Ely Hull]"},
 		"a row is added behind its": {[]lens.NamedOp{york}, []lens.NamedOp{bath}, "Hull", 0, "[Hull Bath]"},
@@ -162,4 +162,109 @@ func TestAWriteToTheFirstRowShowsThoughAnotherHasTheLowestPosition(t *testing.T)
 	d.sendAt(1, office, d.madeAt(1, lens.NamedOp{Op: "update", Collection: "inspections.visits", ID: "b", Position: "d0000"}))
 	d.sendAt(2, ana, edit)
 	d.shows("who", "Cy", 0)
+}
+
+func startWithVisits(t *testing.T, who string) depot {
+	d := depot{startYardOf(t, "{create: inspections}, {create: visits, fields: {job: string, note: string, who: "+who+"}}",
+		"{embed: visits, into: inspections, parent: job}, {unwrap: inspections.visits, field: who, into: who}")}
+	d.sendAt(1, office, d.madeAt(1, op("create", "inspections", "j", nil)))
+	return d
+}
+
+func (d depot) addVisit(who string) {
+	d.sendAt(1, office, d.madeAt(1, op("create", "visits", who, map[string]any{"job": "j", "who": who, "note": "By " + who})))
+}
+
+// lists checks one field of all the records of a collection, in order of id.
+func (d depot) lists(version uint32, collection, field, want string) {
+	d.t.Helper()
+	d.view(crew, func(v *View) {
+		got := []any{}
+		for _, record := range d.translator.Load().List(version, collection, v) {
+			got = append(got, record[field])
+		}
+		if fmt.Sprint(got) != want {
+			d.t.Fatalf("the %s have the %s %v, want %s", collection, field, got, want)
+		}
+	})
+}
+
+func TestALateClearingDeletesNoRowThatItsAuthorNeverSaw(t *testing.T) {
+	for who, want := range map[string]string{"string": "<nil>", "{type: string, required: true}": "", "{type: string, default: Nobody}": "Nobody"} {
+		d := startWithVisits(t, who)
+		d.addVisit("Al")
+		clearing := d.madeAt(2, change("j", map[string]any{"who": nil}))
+		d.addVisit("Bo")
+		d.sendAt(2, office, d.madeAt(2, lens.NamedOp{Op: "update", Collection: "inspections.who", ID: "Bo", Position: "d0000"}))
+		d.sendAt(2, ana, clearing)
+		d.lists(1, "visits", "note", "[By Bo]")
+		d.shows("who", want, 1)
+	}
+}
+
+func TestAWriteToTheFirstRowShowsThoughAnotherHasAHandPickedPosition(t *testing.T) {
+	for _, position := range []string{"0", "!", " ", " 0", "  "} {
+		d := startWithVisits(t, "string")
+		d.addVisit("Al")
+		d.addVisit("Bo")
+		d.sendAt(2, office, d.madeAt(2, lens.NamedOp{Op: "update", Collection: "inspections.who", ID: "Bo", Position: "d0000"}))
+		edit := d.madeAt(2, change("j", map[string]any{"who": "Cy"}))
+		d.sendAt(2, office, d.madeAt(2, lens.NamedOp{Op: "update", Collection: "inspections.who", ID: "Al", Position: position}))
+		d.sendAt(2, ana, edit)
+		d.lists(2, "inspections", "who", "[Cy]")
+		d.lists(1, "visits", "who", "[Al Cy]")
+	}
+}
+
+func TestAWriteMakesTheFirstRowIfTheEditThatMadeItWasRejected(t *testing.T) {
+	for _, isRaced := range []bool{false, true} {
+		d := startWithVisits(t, "{type: string, required: true}")
+		first := d.madeAt(2, change("j", map[string]any{"who": "Al"}))
+		second := onTopOf(1, d.madeAt(2, op("update", "inspections.who", first.Ops[len(first.Ops)-1].ID, map[string]any{"value": "Cy"})))
+		if isRaced {
+			d.addVisit("Bo")
+		}
+		first.Ops = append(first.Ops, d.lowered(change("none", nil)).Ops...)
+		if a, b := d.sendNew(ana, first), d.sendNew(ana, second); a != lens.RecordMissing || b != "" {
+			t.Fatalf("the verdicts are %q and %q", a, b)
+		}
+		d.lists(2, "inspections", "who", "[Cy]")
+		d.lists(1, "visits", "who", "[Cy]")
+	}
+}
+
+func TestADeletedEntityStaysForAReferenceThatItsDeleterHadNotSeen(t *testing.T) {
+	order := func(kind, id, customer string) lens.NamedOp {
+		return op(kind, "orders", id, map[string]any{"customer": customer})
+	}
+	api := Writer{"api", "script", 0}
+	for name, c := range map[string]struct {
+		meanwhile   []lens.NamedOp
+		by, deleter Writer
+		hasNoCursor bool
+		want        string
+	}{
+		"a new order":                      {[]lens.NamedOp{order("create", "c", "Wile")}, bo, ana, false, "[<nil> Pays late]"},
+		"an order that is given to it":     {[]lens.NamedOp{order("update", "b", "Wile")}, bo, ana, false, "[Pays late]"},
+		"another customer's order":         {[]lens.NamedOp{order("create", "c", "Daffy")}, bo, ana, false, "[<nil>]"},
+		"an order that was cancelled":      {[]lens.NamedOp{order("create", "c", "Wile"), op("delete", "orders", "c", nil)}, bo, ana, false, "[<nil>]"},
+		"a change to an order's item":      {[]lens.NamedOp{op("update", "orders", "a", map[string]any{"item": "net"})}, bo, ana, false, "[<nil>]"},
+		"the deleter's own order":          {[]lens.NamedOp{order("create", "c", "Wile")}, ana, ana, false, "[<nil>]"},
+		"an HTTP writer with no cursor":    {[]lens.NamedOp{order("create", "c", "Wile")}, bo, api, true, "[<nil>]"},
+		"an HTTP writer with an older one": {[]lens.NamedOp{order("create", "c", "Wile")}, bo, api, false, "[<nil> Pays late]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := depot{startYardOf(t, "{create: orders, fields: {customer: string, item: string}}",
+				"{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}")}
+			d.send(office, crew, d.edit(crew, order("create", "a", "Wile"), order("create", "b", "Daffy")))
+			d.sendAt(2, office, d.madeAt(2, op("update", "customers", "Wile", map[string]any{"note": "Pays late"})))
+			deletion := d.madeAt(2, op("delete", "customers", "Wile", nil))
+			if c.hasNoCursor {
+				deletion.Seen = 0
+			}
+			d.gets("", c.by, crew, d.edit(crew, c.meanwhile...))
+			d.sendAt(2, c.deleter, deletion)
+			d.lists(2, "customers", "note", c.want)
+		})
+	}
 }

@@ -51,7 +51,7 @@ func (d *decision) trespass() (reason string) {
 		isGuest, mayTouch := move != 0, move != 0 || d.isFree(record)
 		for _, parent := range parents {
 			parentsMove := d.moveOf(parent)
-			if parentsMove == 0 && !d.isFree(parent) && !d.isAtHome(parent) {
+			if parentsMove == 0 && !d.isFree(parent) && !d.isAtHome(parent) && !(isGuest && d.isBelow(record, parent)) {
 				return trespassOn(parent)
 			} else if parentsMove != 0 && !isGuest {
 				// Somebody here may have made the same child, which has since left with its parent.
@@ -113,6 +113,11 @@ func (d *decision) moveOf(record wire.Key) (move uint64) {
 // and a record stays there.
 func (d *decision) isAtHome(record wire.Key) bool {
 	return d.of.Via == d.run.Space && d.onwardRoute(record) == 0
+}
+
+// isBelow reports whether a record is here and has a parent already, so that to name that parent again attaches nothing.
+func (d *decision) isBelow(record, parent wire.Key) bool {
+	return d.space.has(record) && d.onwardRoute(record) == 0 && slices.Contains(d.space.parentsOf(record, d.links.Load().binding), parent)
 }
 
 // isFree reports whether an id names no record: neither one that is here, nor one that the edit would follow.

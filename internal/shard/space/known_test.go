@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -46,5 +47,32 @@ func TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince(t *
 	y.tour("j", otherCrew, thirdCrew, crew)
 	if verdict := y.send(van, crew, changed); verdict.Code != "" {
 		must.KnownBug(t, "the update is rejected: %s", verdict.Reason)
+	}
+}
+
+// A job and a site both end in one space, the job by way of a third. A late edit gives the site's reading to that job (P16).
+func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
+	y := startWithAReading(t)
+	y.gets("", office, crew, y.edit(crew, op("create", "sites", "s2", nil), op("create", "readings", "r2", map[string]any{"site": "s2"})))
+	late := y.edit(crew, op("update", "readings", "r2", map[string]any{"job": "right"}))
+	y.tour("right", crew, thirdCrew, otherCrew)
+	y.carry(y.begin(&Move{From: crew, To: otherCrew, Record: wire.Key{Table: y.catalog().Version(1).Table("sites").Slot, ID: "s2"}}))
+	if verdict := y.send(van, crew, late); verdict.Code != "" {
+		must.KnownBug(t, "the edit is rejected as %s", verdict.Code)
+	}
+}
+
+// Version 3 hides a customer's orders with the customer. Version 1 has no customers, and takes an order from one that was deleted (P12).
+func TestAnOldAppsOrderIsNotHiddenInSilenceByADeletedEntity(t *testing.T) {
+	d := depot{startYardOf(t, "{create: orders, fields: {customer: string}}",
+		"{extract: orders, key: customer, into: customers, reference: customer_id}", "{alter: orders.customer_id, on_delete: cascade}")}
+	d.sendAt(3, office, d.madeAt(3, op("create", "customers", "Wile", nil)))
+	order := d.edit(crew, op("create", "orders", "a", map[string]any{"customer": "Wile"}))
+	d.sendAt(3, office, d.madeAt(3, op("delete", "customers", "Wile", nil)))
+	d.gets("", van, crew, order)
+	shown := 0
+	d.view(crew, func(v *View) { shown = len(d.translator.Load().List(3, "orders", v)) })
+	if shown == 0 && len(d.conflictsIn(crew)) == 0 {
+		must.KnownBug(t, "version 3 does not show the order, and nobody is told")
 	}
 }

@@ -113,3 +113,17 @@ func TestALateEditMayChangeTheParentThatStayed(t *testing.T) {
 	}
 	y.gets(lens.RecordMissing, van, crew, leavesJob)
 }
+
+// To save a whole record writes both of its references. The new space has a site of its own with that id, and the reading is already below it.
+func TestALateEditMayRepeatAParentThatDidNotComeWithItsRecord(t *testing.T) {
+	y := startWithAReading(t)
+	late := y.edit(crew, reading("update", map[string]any{"job": "wrong", "site": "s", "note": "Leak"}))
+	y.tour("wrong", crew, otherCrew)
+	y.gets("", office, otherCrew, y.edit(otherCrew, op("create", "sites", "s", nil), op("create", "sites", "theirs", nil)))
+	if y.gets("", van, crew, late); y.readingIn(otherCrew)["note"] != "Leak" {
+		t.Errorf("the reading is %v", y.readingIn(otherCrew))
+	}
+	late = y.edit(crew, reading("update", map[string]any{"site": "theirs"}))
+	late.Seen = 1
+	y.gets(lens.Forbidden, van, crew, late)
+}

@@ -127,6 +127,13 @@ describe("translator", () => {
     expect(again(UPDATE)[0].sets).toEqual([{ slot: COUNT, value: 5 }]);
   });
 
+  test("keeps the fills of a create that is too large for all its bases", () => {
+    const sets = [{ slot: COUNT, value: 5, base: makeDiff(5, 5) }];
+    const lightened = (kind: 1 | 2) => translator.lighten([{ kind, table: TABLE, id: "r", sets }]);
+    expect(lightened(CREATE)[0].sets).toEqual(sets);
+    expect(lightened(UPDATE)[0].sets).toEqual([{ slot: COUNT, value: 5 }]);
+  });
+
   test("appends last the pin of an update that is left of a create", () => {
     const [PIN, KIND] = [8192, 8193];
     const pinned = new Translator([

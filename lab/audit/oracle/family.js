@@ -200,7 +200,7 @@ const held = (value, untranslated = false) => ({ value, untranslated });
 const isMerged = (cell) => cell.contested && !cell.tracked;
 const count = (text, between) => (text ?? "").split(between).length - 1;
 
-/** The separator of a whole that is written, if the last cell of a part other than the rest holds it. */
+/** The separator of a whole that is written, if the last cell of a part other than the rest holds it, or a part has a cell and the whole fails its pattern. */
 function separatorInParts({ fact, value, by }, met) {
   const holdsIt = ({ lens, to }) =>
     lens.between &&
@@ -208,6 +208,7 @@ function separatorInParts({ fact, value, by }, met) {
     to.length > 1 &&
     to.some((part) => {
       const last = met.findLast((cell) => cell.fact === part);
+      if (last && fact === "accession" && lens.up(value)[0] === null) return true;
       return !["town", "given"].includes(part) && count(last?.value, lens.between) > 0;
     });
   return value !== null && routeOf(fact).hops.find(holdsIt)?.lens.between;

@@ -161,6 +161,8 @@ func (w *world) edit(step story.Step) {
 			w.Errorf("the verdict at %d is %v, and the reference's is %q", step.Position, verdict, code)
 		}
 		return
+	} else if code := w.space.Decide(w.translator, step.Version, ops); code != "" {
+		w.Errorf("the edit at %d is applied, and the reference's verdict is %q", step.Position, code)
 	}
 	possible := w.space.Apply(w.last, ops, &reference.Origin{
 		Stamp: reference.Stamp{Position: step.Position, Version: step.Version, Author: step.Author, Launch: step.Launch},

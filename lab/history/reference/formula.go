@@ -92,7 +92,13 @@ func (t *Translator) asAmended(r *record, f formula) *record {
 			}
 		}
 	}
-	return &record{cells: cells}
+	var added []*cell
+	for _, k := range map[any][]schema.Constant{true: f.Then, false: f.Else}[cells[pin].value] {
+		if !slices.ContainsFunc(cells, func(c *cell) bool { return slices.Contains(t.carry(c.slot, func(lens, bool) {}), k.Slot) }) {
+			added = append(added, &cell{Stamp: cells[pin].Stamp, slot: k.Slot, value: k.Value})
+		}
+	}
+	return &record{cells: slices.Insert(cells, pin, added...)}
 }
 
 // foldAfter returns the record's slots as they would be had these cells come before its own.

@@ -171,22 +171,25 @@ func separators(l *schema.TextLens, v any) (count int) {
 	return count
 }
 
-// trackWhole makes a plain write of a text a tracked one if a part holds the separator. It returns the earlier cell whose place it then takes, or nil.
+// trackWhole makes a plain write of a text a tracked one if a part holds the separator, or has been written and the text does not match.
+// It returns the earlier cell whose place it then takes, or nil.
 func (t *Translator) trackWhole(c *cell, met []*cell, horizon uint32) (earlier *cell) {
 	if t.slot(c.slot).Type.Kind != schema.String || c.value == nil || c.with != nil {
 		return nil
 	}
 	origin := func(slot schema.Slot) schema.Slot { return slices.Min(t.lineage(slot)) }
 	t.carry(c.slot, func(l lens, up bool) {
-		_, parts := l.sides(up)
+		whole, parts := l.sides(up)
 		for i := 0; isCut(l, up) && l.version <= horizon && i < len(parts) && c.contested == nil; i++ {
 			var written any
+			isUnmatched := false
 			for _, other := range met {
 				if origin(other.slot) == origin(parts[i]) {
 					written = other.value
+					isUnmatched = l.Text.Pattern != nil && origin(whole[0]) == origin(c.slot) && l.Text.Pattern.Match(c.value.(string)) == nil
 				}
 			}
-			if separators(l.Text, written) == 0 || l.Text.Pattern == nil && i == l.Text.Rest {
+			if separators(l.Text, written) == 0 && !isUnmatched || l.Text.Pattern == nil && i == l.Text.Rest {
 				continue
 			}
 			c.contested, c.horizon = map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon

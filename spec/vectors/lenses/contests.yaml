@@ -705,6 +705,17 @@ vectors:
     - v2 lists repairs: [r]
     - v2 updates repairs/r: {kind: job}
     - v2 lists repairs: []
+  nor does one that asks for another field:
+    - v1 creates jobs.parts/p in r: {price: 3}
+    - amend:
+        version: 2
+        steps:
+          - {add: jobs.kind, type: string, from: code.lowerAscii()}
+          - {partition: jobs, into: repairs, where: 'code == "R" || size(parts.price) > 5', set: {code: R}}
+          - {partition: visits, into: remote, where: 'site.name == "far"'}
+    - v2 lists repairs: [r]
+    - v1 updates jobs/r: {code: X}
+    - v2 lists repairs: []
   a write to what the formula reads moves it:
     - v1 updates jobs/j: {code: REPIAR}
     - v2 lists repairs: [j, r]

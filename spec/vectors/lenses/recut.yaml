@@ -156,3 +156,49 @@ vectors:
     - v1 updates: {last: Dyke}
     - ana v2 updates: {name: Eva Lee}
     - conflicts: [v2 name over v1 first, v2 name over v1 last]
+---
+about: Parts that the pattern would not match outlast a write of the whole.
+record: c/r
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {tag: string}}]}
+  - {version: 2, steps: [{split: c.tag, into: [plant, serial], pattern: '(?P<plant>[A-Z]+)-(?P<serial>[0-9]+)'}]}
+given:
+  - v2 creates: {plant: K2, serial: "17"}
+vectors:
+  an old app corrects the other part:
+    - v1 updates: {tag: K2-18}
+    - v2 reads: {plant: K2, serial: "18"}
+    - v1 updates: {tag: K2-19}
+    - v2 reads: {plant: K2, serial: "19"}
+    - v1 keeps: [v2 plant, v2 serial, v1 tag]
+  a late write to that part keeps the correction:
+    - ana goes offline
+    - v1 updates: {tag: K2-18}
+    - ana v2 updates: {plant: K3}
+    - conflicts: []
+    - v1 reads: {tag: K3-18}
+  a whole that matches is cut by the pattern:
+    - v1 updates: {tag: K-18}
+    - v2 reads: {plant: K, serial: "18"}
+    - v1 keeps: [v1 tag]
+  one that does not goes to the rest, if the parts had matched:
+    - v2 updates: {plant: K}
+    - v1 updates: {tag: K-none}
+    - v2 reads: {plant: null, serial: K-none}
+---
+about: A whole that is untranslated stays so when it is cut again.
+record: c/r
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {count: string, unit: string}}]}
+  - {version: 2, steps: [{merge: c, from: [count, unit], into: rate, separator: " "}]}
+  - {version: 3, steps: [{convert: c.rate, to: {interval: int}, up: 60 / int(rate), down: string(60 / interval)}]}
+vectors:
+  in a race with a write to a part:
+    - v1 creates: {count: "3"}
+    - ana goes offline
+    - v1 updates: {count: "4"}
+    - ana v3 updates: {interval: 0}
+    - v3 reads: {interval: 0}
+    - v1 flags: {count: [v1 count: "4", v3 interval: 0], unit: [v1 count: "4", v3 interval: 0]}

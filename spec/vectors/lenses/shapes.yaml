@@ -167,3 +167,16 @@ vectors:
     - v1 writes: {j: {a: 1}}
     - v1 writes: {j: {b: 2}}
     - v1 reads: {j: {b: 2}}
+---
+about: a deleted entity
+migrations:
+  - {version: 1, steps: [{create: orders, fields: {customer: string}}]}
+  - {version: 2, steps: [{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}]}
+given:
+  - v1 creates orders/a: {customer: Daffy}
+  - v2 creates customers/Wile: {note: Pays late}
+  - v2 deletes customers/Wile
+vectors:
+  shows again, with its values, once an order is given to it:
+    - v1 updates orders/a: {customer: Wile}
+    - v2 reads customers/Wile: {note: Pays late}

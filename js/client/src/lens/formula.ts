@@ -112,9 +112,10 @@ export class Reading {
   /** Returns the cells of a record, after one for each formula that has a value. */
   started(id: string, cells: readonly Cell[], source: Source, recall?: Recall): readonly Cell[] {
     let count = 0;
+    const own = cells;
     const informed: Compiled[] = [];
     for (const formula of this.formulas) {
-      const judged = this.pins.has(formula.slot) ? this.asAmended(formula, cells) : cells;
+      const judged = this.pins.has(formula.slot) ? this.asAmended(formula, cells, own) : cells;
       const inputs = this.inputs(formula, id, judged, source, (recall ??= new Map()));
       const informs = ({ from }: Formula["inputs"][number], i: number) =>
         from === "children"
@@ -158,11 +159,11 @@ export class Reading {
    * A create that pinned a condition also wrote what that asked for. If an amendment has since asked for
    * something else, that counts instead, so the record stays on its side even once the pin has lapsed.
    */
-  private asAmended(condition: Compiled, cells: readonly Cell[]): readonly Cell[] {
+  private asAmended(condition: Compiled, cells: readonly Cell[], own: readonly Cell[]) {
     const pin = cells.findLastIndex(({ slot }) => slot === condition.slot);
     if (pin < 0) return cells;
     const constants = (cells[pin].value ? condition.then : condition.else) ?? [];
-    return cells.map((cell, i) => {
+    const amended = cells.map((cell, i) => {
       const wanted = constants.find(({ slot }) => slot === cell.slot);
       if (!wanted || i > pin || cell.position !== cells[pin].position || cell.contested)
         return cell;
@@ -170,6 +171,12 @@ export class Reading {
       const isAsked = asked.some((k) => k.slot === cell.slot && equal(k.value, cell.value));
       return isAsked ? cell : { ...cell, value: wanted.value };
     });
+    // It may ask for another field altogether.
+    const added = constants
+      .filter(({ slot }) => !own.some((cell) => this.nodes.get(cell.slot)?.marks.has(slot)))
+      .map(({ slot, value }) => makeCell(NOBODY, slot, value));
+    amended.splice(pin, 0, ...added);
+    return amended;
   }
 
   private get table(): Slot {

@@ -7,7 +7,7 @@
 // the fold makes just that change to the array as it stands. To pruning it is a contested cell with no rival.
 
 import { equal, isPlain } from "../data.js";
-import { align } from "../expr/index.js";
+import { align, Pattern } from "../expr/index.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import { applyDiff, makeDiff, type Diff } from "./diff.js";
 import { at } from "./itemwise.js";
@@ -49,7 +49,8 @@ export function track(cells: Cell[], cell: Cell, node: SlotNode, horizon: number
 
 /**
  * Returns a plain write of a text as a tracked one, if its route cuts it into parts, and the last cell of one of those holds
- * the separator. The fold can then cut it like the record's parts. It goes by the lens at the edit's place in the log.
+ * the separator. If the text does not match a pattern, any part that has been written may be why. The fold can then cut it like
+ * the record's parts. It goes by the lens at the edit's place in the log.
  */
 export function trackWhole(
   nodes: ReadonlyMap<Slot, SlotNode>,
@@ -67,7 +68,13 @@ export function trackWhole(
     const text = from.length === 1 && to.length > 1 && texts?.[lens];
     if (!text) continue;
     const isRest = (i: number) => !text.pattern && i === (text.rest ?? 0);
-    if (!to.some((part, i) => !isRest(i) && separators(text, lastOf(part)?.value) > 0)) continue;
+    const mayBeOdd =
+      to.some((part, i) => !isRest(i) && separators(text, lastOf(part)?.value) > 0) ||
+      (text.pattern &&
+        from[0].origin === node.origin &&
+        to.some((part) => lastOf(part)) &&
+        !new Pattern(text.pattern).match(cell.value as string));
+    if (!mayBeOdd) continue;
     // With the earlier value as its base, it takes that cell's place.
     const last = lastOf()!;
     const isAlike = separators(text, last.value) === separators(text, cell.value);
