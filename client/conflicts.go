@@ -186,9 +186,13 @@ func conflictKey(space string, found lens.Conflict) string {
 	if found.Kind == lens.Chained {
 		found.Before, found.Kept = nil, len(found.Before)
 	}
-	// An edit that writes one field twice can collide twice with one write, and only one of those may show.
+	// An edit that writes one field twice can collide twice with one write, and only one of those may show. If both are sure to, the later says all.
+	var sum uint32
+	if found.Kind != lens.Overwrite || len(found.Before) > 0 {
+		sum = crc32.ChecksumIEEE(wire.AppendConflict(&found, nil))
+	}
 	return fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%x.%s.%x", kindConflict, space, found.Position(), found.Lost.Position,
-		found.Won.Slot, found.Lost.Slot, found.Table, found.ID, crc32.ChecksumIEEE(wire.AppendConflict(&found, nil)))
+		found.Won.Slot, found.Lost.Slot, found.Table, found.ID, sum)
 }
 
 func (c *Client) putConflict(key string, found conflict) {

@@ -57,7 +57,8 @@ func (p *pendingWrites) addAs(edit lens.Followed, e *Edit) {
 // follows returns what an op of this launch should name.
 func (p *pendingWrites) follows(t *lens.Translator, op *lens.Op, launch uint64) lens.Follows {
 	var followed []lens.Followed
-	if op.Kind == lens.Delete { // it hides the records below its own as well
+	// A delete hides the records below its own as well. And the server may turn an edit of any array of rows into a write of this one.
+	if op.Kind == lens.Delete || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return t.HoldsRows(set.Slot) }) {
 		followed = slices.Clone(p.launches)
 	}
 	writes := p.byRecord[replica.Key{Table: op.Table, ID: op.ID}]

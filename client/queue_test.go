@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -256,5 +258,21 @@ func TestAWriteThatReplacesACoveredOneFollowsItsOwnLaunchesButNoCopy(t *testing.
 	want := []lens.Followed{{Launch: earlier.entry.Launch, Seq: 2}, {Seq: 1, Shown: true}, lens.AtCursor(4)}
 	if got := slices.Collect(e.Follows()[0].All); e.Seen() != 1 || !slices.Equal(got, want) {
 		t.Errorf("it has seen %d and follows %v, want 1 and %v", e.Seen(), got, want)
+	}
+}
+
+// The server may turn a change to a part of one job into a write of another job's array.
+func TestAWriteToItemsThatCanMoveFollowsTheLastEditOfAnEarlierLaunch(t *testing.T) {
+	dir, storage := t.TempDir(), NewMemory()
+	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte("{version: 1, steps: [{create: jobs, fields: {parts: {type: array, of: {sku: string}}}}]}"), 0o600))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "2.yaml"), []byte("{version: 2, steps: [{extract: jobs.parts, into: parts, parent: job}]}"), 0o600))
+	app := must.Get(migration.Catalog(dir)).Bundle(2)
+	s := offline(t, storage, app).Space("a:b")
+	must.Get(s.Create("jobs", "a", map[string]any{}))
+	must.Get(s.Create("jobs", "b", map[string]any{}))
+	earlier := must.Get(s.Create("parts", "p", map[string]any{"job": "b"}))
+	e := must.Get(offline(t, storage, app).Space("a:b").Create("parts", "q", map[string]any{"job": "a"}))
+	if got, want := slices.Collect(e.Follows()[0].All), (lens.Followed{Launch: earlier.entry.Launch, Seq: 3}); !slices.Contains(got, want) {
+		t.Errorf("it follows %v, want %v", got, want)
 	}
 }

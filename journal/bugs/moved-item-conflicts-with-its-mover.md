@@ -3,10 +3,11 @@
 **How it showed.** In the promise check's run of clashes, with seed 8135 on five nodes, episode 297 had a conflict whose two sides were one device. Offline, it had moved an item of an extracted array to another record,
 changed that item, been launched again, and changed another item of the first array. A colleague had changed both items unseen. The losing side has the colleague's values under the device's name. No value is lost.
 
-**Cause.** Not known, since this was found from outside. The edit that changes the moved item also writes the first array, as in [a clash that is listed twice](one-clash-listed-twice.md), and the later launch does not seem to count as having seen that write.
+**Cause.** The server makes the edit that changes the moved item write the first array too, as in [a clash that is listed twice](one-clash-listed-twice.md). The device does not know that. Its next launch named only the pending edits that
+it knew to write that array, so the other counted as unseen. Any relocated write had the same fault.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** A write to an array that some version has extracted follows the last pending edit of every other launch, as a delete does. Both clients do that.
 
-**Test.** `lab/bugs/moved-item-conflicts-with-its-mover.test.js`, which is expected to fail.
+**Test.** "whoever made such an edit has no conflict with it after a relaunch" in `js/client/test/arrays.test.ts`, and `TestAWriteToItemsThatCanMoveFollowsTheLastEditOfAnEarlierLaunch` in `client/queue_test.go`.
 
-**Cost.** None.
+**Cost.** Such an op is a few bytes longer for each earlier launch that still has a pending edit.

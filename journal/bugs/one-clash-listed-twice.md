@@ -4,10 +4,11 @@
 another record, and had then changed it, while a colleague changed it unseen. An old app's later write to the first array is listed twice against that one edit. Devices have only the first entry,
 whose losing side is an array that no read has ever shown: it still has the item that has moved. No value is lost.
 
-**Cause.** Not known, since this was found from outside. The two entries suggest that the edit writes the first array twice, and that devices take two conflicts between the same edits for one.
+**Cause.** To make her change clash with the colleague's, the server puts the item back into the first array, changes it there and takes it out again. That leaves two cells of one edit, and each was a loser.
+The SDK took the two conflicts for one, since they had the same winner and context, and kept the first.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** Of an edit's writes to one slot, only the last is listed as a loser, wherever they cannot fare differently: against a write that merges by rules, in a chained conflict, and against a plain write. The server, the SDK and the Go client agree on that.
 
-**Test.** `lab/bugs/one-clash-listed-twice.test.js`, which is expected to fail.
+**Test.** "the server and a device list once a clash of such an edit" in `js/client/test/arrays.test.ts`, with a device and with a request that has no base. No test has the chained case, or the Go client's.
 
 **Cost.** None.

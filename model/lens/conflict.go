@@ -51,6 +51,18 @@ type Conflict struct {
 // Position returns the position of the edit that caused the conflict, which is the later of the two.
 func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Position) }
 
+// A Clash is what two overwrites share if they differ only because an edit has written one slot of a record twice.
+type Clash struct {
+	Table, LostSlot, WonSlot schema.Slot
+	ID                       string
+	Lost, Won                uint64 // positions
+}
+
+// Clash returns that of an overwrite.
+func (c *Conflict) Clash() Clash {
+	return Clash{c.Table, c.Lost.Slot, c.Won.Slot, c.ID, c.Lost.Position, c.Won.Position}
+}
+
 // Concerns reports whether the device with this id may have made one of the two edits. A chained conflict must be whole.
 func (c *Conflict) Concerns(author string) bool {
 	return c.Kind == Deletion || c.Kind == Chained && c.mayHaveLost(author) || slices.Contains(c.Authors(), author)
@@ -80,7 +92,25 @@ func (c Conflict) Losses() (all []Conflict) {
 	for _, c.Lost = range losers {
 		all = append(all, c)
 	}
+	if c.Won.hasRules() { // it then spares all of an edit's cells in one slot, or none
+		return lastOfEachEdit(all)
+	}
 	return all
+}
+
+// lastOfEachEdit leaves out each of one write's overwrites whose loser went on to write the same slot in the same edit. Its value
+// was then never shown, as when a relocation writes an array twice.
+func lastOfEachEdit(losses []Conflict) []Conflict {
+	last, kept := map[Clash]int{}, losses[:0]
+	for i := range losses {
+		last[losses[i].Clash()] = i
+	}
+	for i, c := range losses {
+		if last[c.Clash()] == i {
+			kept = append(kept, c)
+		}
+	}
+	return kept
 }
 
 // losers returns Lost, and then the writes that are marked in Before: each With, and each cell that is Reported.

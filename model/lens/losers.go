@@ -192,7 +192,7 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 			}
 		}
 	}
-	return shown
+	return lastOfEachEdit(shown)
 }
 
 // follow makes p.folded the chain's cells with a write pushed, and drops the points that no longer hold. It returns the

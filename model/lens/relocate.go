@@ -95,6 +95,12 @@ func (t *Translator) ItemIDs(table schema.Slot, id string, r *Record) (ids []str
 	return ids
 }
 
+// HoldsRows reports whether some version shows the items of a slot as records, which can move between arrays.
+func (t *Translator) HoldsRows(id schema.Slot) bool {
+	s := t.slot(id)
+	return s != nil && slices.ContainsFunc(t.extracted, s.sets)
+}
+
 // An ItemEdit is an edit that may concern items which have moved. It counts the work of finding out: see steps.go.
 type ItemEdit struct {
 	*Translator

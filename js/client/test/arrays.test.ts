@@ -4,7 +4,8 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
-import type { Database } from "../src/index.js";
+import type { Conflict, Database } from "../src/index.js";
+import { memory } from "../src/storage/memory.js";
 import { startCluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
@@ -31,7 +32,7 @@ async function pair(first: string, second: string) {
     await cluster.migrate("amend", file);
     await sync();
   };
-  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync, another, amend, cluster };
+  return { v1, v2, old: v1.space(SPACE), now: v2.space(SPACE), sync, another, amend, cluster, dir };
 }
 
 test("a pending write to a field that starts from another reads as it was written", async () => {
@@ -385,6 +386,71 @@ test.each([true, false])(
     expect([ana.conflicts.length, bo.conflicts.length]).toEqual([1, 1]);
   },
 );
+
+/** Ana, offline, moves a hose and changes it. Bo has changed it unseen, and the seal too. */
+async function movedAndChanged() {
+  const { v1, old, sync, cluster, dir } = await pair(
+    "{create: jobs, fields: {parts: {type: array, of: {name: string, state: string}}}}",
+    "{extract: jobs.parts, into: parts, parent: job, key: name}",
+  );
+  const parts = (seal: string, hose: string) =>
+    Object.entries({ seal, hose }).map(([name, state]) => ({ name, state }));
+  await old.jobs.create({ id: "a", parts: parts("new", "new") });
+  await old.jobs.create({ id: "b", parts: [] });
+  await sync();
+  const options = { schema: generate(2, dir), storage: memory() };
+  const { db: ana } = await launch(2, { ...options, url: cluster.url });
+  await ana.synced();
+  ana.disconnect();
+  const rows = ana.space(SPACE).parts;
+  const [seal, hose] = ["seal", "hose"].map((name) => rows.list().find((p) => p.name === name)!.id);
+  await rows.update(hose, { job: "b" });
+  await rows.update(hose, { state: "ana" });
+  const { db: bo } = await launch(1, { schema: generate(1, dir), url: cluster.url });
+  await bo.synced();
+  v1.disconnect();
+  await bo.space(SPACE).jobs.update("a", { parts: parts("bo", "bo") });
+  await bo.synced();
+  return { ana, cy: v1, seal, parts, cluster, options };
+}
+
+test.each(["a device", "a request with no base"])(
+  "the server and a device list once a clash of such an edit with %s",
+  async (writer) => {
+    const { ana, cy, parts, cluster } = await movedAndChanged();
+    const [api, set] = [`${cluster.url}/v1/spaces/${SPACE}`, { parts: parts("cy", "new") }];
+    ana.connect();
+    await ana.synced();
+    if (writer === "a device") {
+      await cy.space(SPACE).jobs.update("a", set);
+      cy.connect();
+      await cy.synced();
+    } else {
+      const edits = [{ seq: 1, ops: [{ op: "update", collection: "jobs", id: "a", set }] }];
+      const body = JSON.stringify({ version: 1, writer: "office", edits });
+      await fetch(`${api}/edits`, { method: "POST", body });
+    }
+    await ana.synced();
+    const listed: Conflict[] = (await (await fetch(`${api}/conflicts?version=1`)).json()).conflicts;
+    const [{ won: last }, { won: own }] = [listed.at(-1)!, listed[0]];
+    const lostByAna = (all: readonly Conflict[]) =>
+      all
+        .filter(({ lost, won }) => won.position === last.position && lost.position === own.position)
+        .map(({ lost }) => (lost.value as { name: string }[]).map(({ name }) => name));
+    expect([lostByAna(listed), lostByAna(ana.conflicts)]).toEqual([[["seal"]], [["seal"]]]);
+  },
+);
+
+test("whoever made such an edit has no conflict with it after a relaunch", async () => {
+  const { ana, seal, cluster, options } = await movedAndChanged();
+  await ana.close();
+  const { db: offline } = await launch(2, options);
+  await offline.space(SPACE).parts.update(seal, { state: "ana" });
+  await offline.close();
+  const { db } = await launch(2, { ...options, url: cluster.url });
+  await db.synced();
+  expect(db.conflicts.map(({ lost, won }) => lost.author === won.author)).toEqual([false, false]);
+});
 
 const inCentimetres = (divisor: string) =>
   `{convert: jobs.parts, from: [mm], to: {cm: number}, up: double(mm) / ${divisor}, down: int(cm * ${divisor})}, {extract: jobs.parts, into: parts, parent: job}`;

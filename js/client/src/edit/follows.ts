@@ -65,8 +65,10 @@ export class PendingWrites {
       for (const [space, launches] of this.launches) {
         // An edit to another space counts only if it is shown here.
         const isHome = space === edit.space;
-        // A delete hides the records below its own as well, so it follows all that is pending.
-        if (op.kind === DELETE && isHome) for (const e of latest(rows, launches)) follow(e, false);
+        // A delete hides the records below its own as well, so it follows all that is pending. So does a
+        // write to items that can move, since the server may turn an edit of any array into one of this.
+        const followsAll = op.kind === DELETE || op.sets.some(({ slot }) => reader.holdsRows(slot));
+        if (followsAll && isHome) for (const e of latest(rows, launches)) follow(e, false);
         for (const [slot, writers] of this.writers.get(`${space} ${op.table} ${op.id}`) ?? []) {
           const replacing = op.sets.filter((set) => reader.marks(set.slot, slot));
           const edits = replacing.length > 0 ? latest(rows, writers) : [];

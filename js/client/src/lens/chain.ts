@@ -12,6 +12,7 @@ import { equal } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
 import {
   Chain,
+  lastOfEachEdit,
   makeCell,
   OVERWRITE,
   sameCell,
@@ -146,7 +147,7 @@ export class Pass {
       return [{ kind: OVERWRITE, table, id, lost: makeCell(last, last.slot, last.value), won }];
     }
     const hasRules = won.contested?.some(([, rule]) => rule);
-    return [...suspects]
+    const shown = [...suspects]
       .sort((a, b) => a - b)
       .flatMap((i) => {
         const { slot, value } = cells[i];
@@ -159,6 +160,7 @@ export class Pass {
           })
           .filter((overwrite) => !won.contested || !merged(nodes, { ...overwrite, before }));
       });
+    return lastOfEachEdit(shown);
   }
 
   /**

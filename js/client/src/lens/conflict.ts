@@ -70,7 +70,16 @@ export function losses(conflict: Conflict): Conflict[] {
   const marked = conflict.before.flatMap((c) =>
     [c.with, c.reported && c].flatMap((stamp) => (stamp ? makeCell(stamp, c.slot, c.value) : [])),
   );
-  return [conflict.lost, ...marked].map((lost) => ({ ...conflict, lost, before }));
+  const all = [conflict.lost, ...marked].map((lost) => ({ ...conflict, lost, before }));
+  // A write that merges by rules spares all of an edit's cells in one slot, or none.
+  return conflict.won.contested?.some(([, rule]) => rule) ? lastOfEachEdit(all) : all;
+}
+
+/** Leaves out each of one write's overwrites whose loser went on to write the same slot in the same edit. */
+export function lastOfEachEdit(losses: Conflict[]): Conflict[] {
+  const writeOf = ({ lost }: Conflict) => `${lost.position} ${lost.slot}`;
+  const last = new Map(losses.map((loss) => [writeOf(loss), loss]));
+  return losses.filter((loss) => last.get(writeOf(loss)) === loss);
 }
 
 /** The cells of the last chained conflict of one record, in some sequence of conflicts. */

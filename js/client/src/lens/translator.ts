@@ -41,6 +41,7 @@ export class Translator {
 
   private readonly versions = new Map<number, Map<Slot | string, Shape>>();
   private readonly ordered = new Map<number, Shape[]>();
+  private readonly itemSources: Slot[] = [];
   /** By version: its parent, and every field that it shows, by the field's origin. */
   private readonly rules = new Map<number, [parent: number, Map<Slot, Field[]>]>();
   /** The origins of the fields to which some version gives a rule. */
@@ -83,6 +84,8 @@ export class Translator {
       inherited.set(v.number, own);
       this.versions.set(v.number, index);
       this.ordered.set(v.number, shapes);
+      for (const { source, fields } of v.tables)
+        if (source?.kind === "items") this.itemSources.push(fields[0].slot);
       const fields = new Map<Slot, Field[]>();
       for (const field of v.tables.flatMap((table) => table.fields)) {
         const { origin } = this.nodes.get(field.slot)!;
@@ -222,6 +225,11 @@ export class Translator {
       const sees = shape.fields.some(({ slot }) => this.marks(written, slot));
       return (sees ? 2 : 0) + (!shape.part && meets(shape, id, cells, NO_RECORDS) ? 1 : 0);
     });
+  }
+
+  /** Reports whether some version shows the items of a slot as records, which can move between arrays. */
+  holdsRows(slot: Slot): boolean {
+    return this.itemSources.some((source) => this.marks(slot, source));
   }
 
   /** Reports whether a write to slot sets other, directly or along its route. */

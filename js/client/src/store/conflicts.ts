@@ -51,8 +51,8 @@ export function addConflicts(
 
 const recordOf = ({ space, table, id }: StoredConflict) => `${space} ${table} ${id}`;
 const mayHaveMerged = ({ before, shown }: StoredConflict) => !!before && !shown;
-const writesIn = ({ kind, won, before = [] }: Conflict) =>
-  [won, ...(kind === CHAINED ? [] : before)].map((c) => [c.position, c.value, c.base]);
+const writesIn = ({ kind, lost, won, before = [] }: Conflict) =>
+  [won, ...(kind === CHAINED ? [] : [lost, ...before])].map((c) => [c.position, c.value, c.base]);
 
 export const byArrival = ([, a]: Row, [, b]: Row) => (a.arrival ?? 0) - (b.arrival ?? 0);
 
