@@ -423,6 +423,7 @@ A lost edit is caught whatever its record. The checker was too strict in one pla
 ## The change for restatements
 
 The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before. Nobody else has checked this yet.
+The reference gives converted items their former ids before it merges them, by the same function as the server. See [the doubled item](bugs/amend-doubles-item-without-a-key.md). Nobody else has checked that either.
 
 ## The stand-in for a browser's quota
 

@@ -4,8 +4,10 @@
 
 **Cause.** The item's id is a hash of its converted content, so the amendment changes it. A contested cell names the item by the id that its author saw, and so seems to change one that has been removed.
 
-**Fix.** None yet.
+**Fix.** None yet for an item that has changed much, and a fix for any other. When converted items are merged, one whose guessed id the author never saw takes the id of one that seems to have gone, if it keeps more than half of that one's values.
+Of 300 random histories of items with five fields, 56 had read wrongly after the amendment, and none now does. But the amended field counts as changed. If unseen writes have changed more, so that only half is left, the item is still doubled.
+To give every item the id of its likeliest pair was tried too, and passed those histories. It was given up because it would send a change to any item that shared one value with a removed one, even with no amendment.
 
-**Test.** `TestAnAmendmentKeepsTheIdentityOfAnItemThatHasNoKey` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** "writes to converted items have raced" in `spec/vectors/lenses/items.yaml`, and the random histories in `model/lens/restate_test.go`. `TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey` in `model/lens/known_test.go` is expected to fail.
 
-**Cost.** None.
+**Cost.** In such an array, if an old app removes an item and later adds one much like it, an unseen change to the first goes to the second. That was already so until a new app had written the array.

@@ -34,15 +34,52 @@ func TestAChainThatNobodyEndsStaysWithinItsQuota(t *testing.T) {
 	}
 }
 
-// The ids of parts that have no key come from what a wrong lens made of them. Two tablets measure one part, and the lens is then amended.
-func TestAnAmendmentKeepsTheIdentityOfAnItemThatHasNoKey(t *testing.T) {
+// A part has no key, so its id comes from what a wrong lens made of it. Old apps race to change it, and so does a new one. The
+// amendment and the change that the new app missed then leave only half of its fields as that saw them.
+func TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey(t *testing.T) {
 	versions := func(divisor string) *lens.Translator {
-		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, lot: string, colour: string, mm: int}}}}",
-			toCentimetres("jobs.parts", divisor), "{extract: jobs.parts, into: parts, parent: job}")
+		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, colour: string, mm: int}}}}",
+			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
 	}
-	d, _ := playMeasures(versions("1.0"), false, 4)
-	if d.SetTranslator(versions("10.0")); len(measures(d.State)) != 3 {
-		must.KnownBug(t, "three parts read %q", measures(d.State))
+	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
+	write := func(by *tablet, op, maker, colour string) {
+		job, _ := by.Get(1, "jobs", "a")
+		part := map[string]any{"sku": "x", "maker": maker, "colour": colour, "mm": 200}
+		d.log(by, lens.NamedOp{Op: op, Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part}}, Base: job}, false)
+	}
+	write(d.copy("cy", 1), "create", "Acme", "grey")
+	bo := d.copy("bo", 1)
+	write(d.copy("cy", 1), "update", "Acme", "red")
+	write(bo, "update", "Bolt", "grey")
+	ana := d.copy("ana", 2)
+	write(d.copy("cy", 1), "update", "Bolt", "blue")
+	row := ana.List(2, "parts")[0]
+	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"cm": 30}, Base: row}, false)
+	if d.SetTranslator(versions("10.0")); len(measures(d.State)) != 1 {
+		must.KnownBug(t, "one part reads %q", measures(d.State))
+	}
+}
+
+// Each part that a new app moves into a job leaves two cells there, until it takes too long to restate another.
+func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T) {
+	const count = 45
+	versions := func(divisor string) *lens.Translator {
+		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, mm: int}}}}",
+			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
+	}
+	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
+	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b"}, false)
+	for n := range count {
+		id := fmt.Sprint(n)
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: id, Set: map[string]any{"parts": []any{map[string]any{"id": id, "sku": id, "mm": 200}}}}, false)
+		d.log(d.copy("ana", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: id, Set: map[string]any{"job": "b"}}, false)
+	}
+	job, _ := versions("10.0").Get(1, "jobs", "b", d.State)
+	for n, part := range asArray(job["parts"]) {
+		if mm := fmt.Sprint(part.(map[string]any)["mm"]); mm != "200" {
+			must.KnownBug(t, "part %d of 200 mm reads %s", n+1, mm)
+			return
+		}
 	}
 }
 

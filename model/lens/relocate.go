@@ -502,7 +502,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				r.relocate(w, &op)
 			}
 			if moves = append(moves, w.moves(base, &e.from.Stamp)...); len(w.arrived) > 0 {
-				r.copyings = append(r.copyings, copying{w.record, w})
+				r.copyings = append(r.copyings, copying{w.record, w, false})
 			}
 			holds := func(raw value.Raw, items []any) bool {
 				return raw == encodeArray(items) || raw == value.Null && len(items) == 0
@@ -926,7 +926,7 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to string)
 	}
 	set := arraySet(w.slot, slices.Replace(slices.Clone(present), i, i+1, was), slices.Delete(slices.Clone(present), i, i+1))
 	if !at.undone {
-		set.Base, r.copyings = "", append(r.copyings, copying{at.record, w})
+		set.Base, r.copyings = "", append(r.copyings, copying{at.record, w, true})
 	}
 	if r.emitWrite(op, at.record, set); to != "" {
 		r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: to, Position: r.from.Position, Author: r.from.Author}})

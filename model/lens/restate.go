@@ -26,6 +26,7 @@ type itemAt struct {
 type copying struct {
 	record key
 	write  *arrayWrite
+	whole  bool // it has no base, so that goes for every item
 }
 
 // restate adds the restatements for the edit's moves, and for the writes that it has made with no base, until the steps are spent.
@@ -44,13 +45,17 @@ func (r *relocation) restate(moves []ItemMove) {
 	}
 	before, done := map[array]map[string]any{}, map[array]bool{}
 	for _, c := range r.copyings {
-		if r.isSpent() || done[array{c.record, c.write.slot}] {
+		if r.isSpent() || done[array{c.record, c.write.slot}] && !c.whole {
 			continue
 		}
 		done[array{c.record, c.write.slot}] = true
 		for _, far := range r.beyondConversions(c.write.slot) {
 			r.restateIn(c, far, func(item itemAt) any {
-				for _, at := range append(slices.Clip(sources[item]), item) {
+				candidates := sources[item]
+				if c.whole {
+					candidates = append(slices.Clip(candidates), item)
+				}
+				for _, at := range candidates {
 					if before[array{at.record, far}] == nil && r.spend(recordSteps) {
 						before[array{at.record, far}] = r.writtenItems(at.record, c.write.rows, far)
 					}
@@ -100,7 +105,12 @@ func (r *relocation) writtenItems(at key, rows, far *slot) map[string]any {
 // restateIn adds the restatement for one slot of a record, if it needs one. written gives an item as it was before the edit.
 func (r *relocation) restateIn(c copying, far *slot, written func(itemAt) any) {
 	w, record := c.write, r.record(c.record)
-	shown, blank := r.arraysIn(record.Cells, false, w.rows, far, w.slot), r.arraysIn(record.Cells, true, w.rows, far)
+	start := r.steps
+	shown := r.arraysIn(record.Cells, false, w.rows, far, w.slot)
+	if r.steps+3*(r.steps-start) > maxRelocationSteps {
+		return // the three other folds would not fit
+	}
+	blank := r.arraysIn(record.Cells, true, w.rows, far)
 	if record.Status() != Live || shown == nil || blank == nil || len(shown[0]) != len(blank[0]) {
 		return
 	}

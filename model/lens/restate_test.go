@@ -42,9 +42,6 @@ func TestAfterAnAmendmentMovedItemsReadAsIfTheLensHadBeenRight(t *testing.T) {
 			"converted first": func(d string) []string { return []string{create, toCentimetres("jobs.parts", d), extract} },
 			"extracted first": func(d string) []string { return []string{create, extract, toCentimetres("parts", d)} },
 		} {
-			if name == "with no key" && order == "converted first" {
-				continue // see TestAnAmendmentKeepsTheIdentityOfAnItemThatHasNoKey
-			}
 			t.Run(name+", "+order, func(t *testing.T) {
 				t.Parallel()
 				wrong, right := extend(schema.NewCatalog(), steps("1.0")...), extend(schema.NewCatalog(), steps("10.0")...)

@@ -197,7 +197,12 @@ func (t *trial) mergeItems() (after world, clashed, ok bool) {
 	if keyed == nil {
 		return nil, false, false
 	}
-	theirs := t.before
+	theirs := slices.Clone(t.before)
+	for _, s := range t.items {
+		if s.def.Type.Keyed && t.own.converts(t.horizon) {
+			theirs[slices.Index(t.from, s)].value = threeway.WithFormerIDs(t.at(t.before, s).value, t.at(t.base, s).value)
+		}
+	}
 	for _, h := range t.own.route {
 		// Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
 		if h.items != nil && h.items.DropsIDs() && t.within(h) && slices.Contains(t.items, h.from[0]) && t.at(t.before, h.to[1]).value == nil {

@@ -80,6 +80,39 @@ func withDerivedIDs(present, base []any) []any {
 	return items
 }
 
+// WithFormerIDs returns an array in which an item has the id that it had in a base, if it surely is the same one. That is only
+// for ids which were guessed from an item's content, and which the other array lacks: an amendment changes those.
+func WithFormerIDs(present, base any) any {
+	strays := func(array, other any) (places []int, items []any) {
+		others, _ := other.([]any)
+		taken := map[any]bool{}
+		for _, item := range others {
+			taken[item.(map[string]any)["id"]] = true
+		}
+		all, _ := array.([]any)
+		for i, item := range all {
+			if id, _ := item.(map[string]any)["id"].(string); expr.IsGuessed(id) && !taken[id] {
+				places, items = append(places, i), append(items, either(item.(map[string]any), map[string]any{"id": nil}))
+			}
+		}
+		return places, items
+	}
+	is, come := strays(present, base)
+	was, gone := strays(base, present)
+	if len(come) == 0 || len(gone) == 0 {
+		return present
+	}
+	items := slices.Clone(present.([]any))
+	for i, at := range expr.Align(come, gone, "") {
+		if at < 0 {
+			continue
+		} else if _, doubt := Sure(gone[at:at+1], come[i:i+1]); !doubt {
+			items[is[i]] = either(come[i].(map[string]any), map[string]any{"id": base.([]any)[was[at]].(map[string]any)["id"]})
+		}
+	}
+	return items
+}
+
 // inStep reports whether two arrays may hold the same items in the same places.
 func inStep(a, b []any) bool {
 	if len(a) != len(b) {

@@ -415,6 +415,31 @@ vectors:
   an item that nobody touched is repaired:
     - v1 reads: {probes: [{name: north, cm: 120}, {name: east, cm: 200}]}
 ---
+about: writes to converted items have raced, and their ids come from their content
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, lot: string, make: string, note: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+given:
+  - v1 creates: {probes: [{name: north, lot: "7", make: Acme, note: new, cm: 120}]}
+  - ana goes offline
+  - v1 updates: {probes: [{name: north, lot: "7", make: Acme, note: worn, cm: 120}]}
+  - ana v1 updates: {probes: [{name: north, lot: "7", make: Bolt, note: new, cm: 120}]}
+  - bo goes offline
+  - v1 updates: {probes: [{name: north, lot: "7", make: Bolt, note: bent, cm: 120}]}
+  - bo v2 updates probes/r~_hikp9b: {m: 2}
+  - amend:
+      version: 2
+      steps:
+        - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+        - {extract: c.probes, into: probes, parent: job}
+vectors:
+  an amendment doubles none:
+    - v1 reads: {probes: [{name: north, lot: "7", make: Bolt, note: bent, cm: 200}]}
+---
 about: an item comes back under another id
 bases: true
 migrations:

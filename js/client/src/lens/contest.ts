@@ -15,7 +15,7 @@ import type { Cell, Fields } from "./record.js";
 import { cross, sourceOf, stateOf, type Hop, type SlotNode, type State } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
 import { isFiner, scaleOf } from "./sums.js";
-import { sure } from "./sure.js";
+import { sure, withFormerIds } from "./sure.js";
 import { recut, type Parts } from "./text.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
 import { holds } from "./values.js";
@@ -244,7 +244,12 @@ export class Contest {
     const starts = cell.contested!.map(([slot]) => family.find((node) => node.slot === slot));
     const keyed = starts.find((node, i) => node?.def.type.keyed && cell.contested![i][1] === SET);
     if (!keyed || hops.length === 0 || starts.includes(undefined)) return undefined;
-    let theirs = before;
+    let theirs: World = new Map(before);
+    for (const node of converts(own, cell.horizon!) ? family : []) {
+      if (!node.def.type.keyed) continue;
+      const state = before.get(node)!;
+      theirs.set(node, { ...state, value: withFormerIds(state.value, base.get(node)!.value) });
+    }
     for (const { items, to } of hops) {
       // Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
       const [older, memory] = to.map((node) => before.get(node)!);

@@ -110,3 +110,27 @@ function resembles(was: Value, is: Value, inPlace: boolean, holders: Map<string,
   const keepsMost = 2 * kept.length > values.length || (kept.length === 1 && values.length === 2);
   return keepsMost && (inPlace || isUnique);
 }
+
+/**
+ * Returns an array in which an item has the id that it had in a base, if it surely is the same one. That is
+ * only for ids which were guessed from an item's content, and which the other array lacks: an amendment changes those.
+ */
+export function withFormerIds(present: Value, base: Value): Value {
+  const [is, was] = [present, base].map(objects);
+  const strays = (items: Value[], others: Value[]) => {
+    const taken = new Set(others.map((item) => at(item, "id")));
+    return items.filter(
+      (item) => `${at(item, "id")}`.startsWith("~_") && !taken.has(at(item, "id")),
+    );
+  };
+  const [come, gone] = [strays(is, was), strays(was, is)];
+  if (come.length === 0 || gone.length === 0) return present;
+  const withId = (item: Value, id: Value = null) => ({ ...(item as Fields), id });
+  const pairs = align([come.map((item) => withId(item)), gone.map((item) => withId(item))]);
+  const ids = new Map<Value, Value>();
+  for (const [i, j] of pairs.entries()) {
+    const former = j < 0 ? undefined : [withId(gone[j])];
+    if (former && sure(former, [withId(come[i])]) === former) ids.set(come[i], at(gone[j], "id"));
+  }
+  return is.map((item) => (ids.has(item) ? withId(item, ids.get(item)) : item));
+}
