@@ -309,7 +309,11 @@ A second version of that change was written independently. On a recorded run bot
 
 ## The changes for corrected keys and moved items
 
-Nobody else has checked these yet. They come with [a corrected key](bugs/corrected-key-drops-hidden-fields.md) and [the bound on a relocation](bugs/relocation-holds-a-shard.md).
+A second reader has checked all five against their diffs, and accepts them. The old write of the first is indeed in a vector that expects a conflict, and the vector's new write still has a key that changes. The calls through `ItemEdit` expect what they did.
+The two allowances of the reference are weaker, since it no longer objects if either conflict is shown needlessly, or names the wrong one of two losers. It requires no less than it did, and the vectors and `TestOnlyItsAuthorIsToldOfAnItemThatComesAlong` check those cases exactly.
+The test that now uses a list is as strict for a list. For an array it relies on the clients' lowering the cursor, and this race is played only with the SDK, not with the Go client.
+
+They come with [a corrected key](bugs/corrected-key-drops-hidden-fields.md) and [the bound on a relocation](bugs/relocation-holds-a-shard.md).
 
 | Change | Why |
 |---|---|
@@ -422,7 +426,7 @@ A lost edit is caught whatever its record. The checker was too strict in one pla
 
 ## The change for restatements
 
-The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before. Nobody else has checked this yet.
+The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before, and rejects [a move that would replace a namesake](bugs/move-replaces-a-namesake.md), as a shard does. Nobody else has checked this yet.
 The reference gives converted items their former ids before it merges them, by the same function as the server. See [the doubled item](bugs/amend-doubles-item-without-a-key.md). Nobody else has checked that either.
 
 ## The stand-in for a browser's quota

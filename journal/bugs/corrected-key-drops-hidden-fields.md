@@ -12,3 +12,6 @@ Apply goes by the key that the lens had at the edit's place in the log, so an am
 **Test.** "an old app changes the key of an item", with a base and without, in `spec/vectors/lenses/items.yaml`, in Go and TypeScript. The vector "a key leaves no doubt" had expected silence when only a photo's URL changed, and now replaces the whole photo.
 
 **Cost.** One write that replaces an item by a similar one is reported too. A write behind a key pairs its items up to three more times.
+
+**Review.** Six vectors fail in TypeScript without its `rekeyed`, and the one with no base fails without the change to `doubt`. On a node with real devices we corrected two keys at once, corrected one and put it back after a relaunch, raced a correction with a change to the hidden field,
+and kept the lost side. Each was a conflict, and to keep the lost side brought the hidden value back. The race [is listed twice](doubt-and-race-listed-twice.md) by the server. To swap two items' keys is no conflict, and each hidden value goes with its key.

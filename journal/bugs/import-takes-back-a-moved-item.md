@@ -10,3 +10,5 @@ An import asks first which ids are taken, so it would do this only if the move c
 **Test.** `TestAnImportLeavesAloneAnItemThatHasMovedToAnotherRecord` in `internal/edge/api/edits_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. On a node, a create was still rejected after its item had moved twice, through a record that was then deleted. One with an unused id was applied. So was one whose item had moved to a record that is now deleted, where it is hidden.

@@ -11,3 +11,5 @@ changes nothing if it meets a value. But in an array that has never been written
 **Test.** `TestARejectedMoveToARecordWithNoArrayLeavesTheItemWhereItWas` in `model/lens/relocate_test.go`.
 
 **Cost.** The array then reads as empty, where it had no value.
+
+**Review.** The test fails without the fix. We played 4,000 random histories of four devices and two arrays that had never been set, with a quarter of the moves rejected. An item was [still doubled](unchanged-save-repeats-a-rejected-move.md) in 23. With that fixed, all are right.

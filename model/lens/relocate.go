@@ -111,7 +111,7 @@ type ItemEdit struct {
 	left   map[key][]Departure
 	writes []*arrayWrite // those that have bases
 	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
-	mustFollow, takesBack bool
+	mustFollow, takesBack, displaces bool
 }
 
 // ItemEdit reads no record.
@@ -423,6 +423,10 @@ func (e *ItemEdit) MustFollow() bool { return e.mustFollow }
 // TakesBack reports, after [ItemEdit.Relocate], whether the edit adds an item to a record that it has left, and so takes it from another.
 func (e *ItemEdit) TakesBack() bool { return e.takesBack }
 
+// Displaces reports, after [ItemEdit.Relocate], whether the edit would move an item onto another with the same id, and tell nobody.
+// Its author takes that one to be gone, by an edit which has been rejected.
+func (e *ItemEdit) Displaces() bool { return e.displaces }
+
 // MayRelocate reports whether [ItemEdit.Relocate] could change the edit. It says yes if that would take long to tell.
 func (e *ItemEdit) MayRelocate() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
@@ -434,7 +438,8 @@ func (e *ItemEdit) MayRelocate() bool {
 // meetsMoved reports whether a write may change, remove or put back an item that has left its record.
 func (e *ItemEdit) meetsMoved(w *arrayWrite) bool {
 	left := e.unseen(w)
-	return len(left) > 0 && slices.ContainsFunc(left, w.mayBeOneOf(w.changed())) || len(w.putBack(e.left[w.record])) > 0
+	isIdle := slices.ContainsFunc(left, func(d Departure) bool { return d.Undone }) && expr.Equal(w.base, w.ours) // see [relocation.relocate]
+	return isIdle || len(left) > 0 && slices.ContainsFunc(left, w.mayBeOneOf(w.changed())) || len(w.putBack(e.left[w.record])) > 0
 }
 
 // unseenDepartures returns those that the author of an op may have missed. The base of an op that is made again is older than its cursor.
@@ -502,7 +507,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				r.relocate(w, &op)
 			}
 			if moves = append(moves, w.moves(base, &e.from.Stamp)...); len(w.arrived) > 0 {
-				r.copyings = append(r.copyings, copying{w.record, w, false})
+				r.copyings, e.displaces = append(r.copyings, copying{w.record, w, false}), e.displaces || r.displaces(w, &op)
 			}
 			holds := func(raw value.Raw, items []any) bool {
 				return raw == encodeArray(items) || raw == value.Null && len(items) == 0
@@ -521,6 +526,26 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 	}
 	r.restate(moves)
 	return r.ops, moves, true
+}
+
+// displaces reports whether an item arrives under an id that its new record has and the write's base lacks, though no write was missed.
+func (r *relocation) displaces(w *arrayWrite, op *Op) bool {
+	if !op.followsPending() || r.isSpent() {
+		return false
+	}
+	unseen := write{Translator: r.Translator, slot: w.slot, op: op, from: *r.from}
+	if slices.ContainsFunc(r.record(w.record).Cells, func(c Cell) bool { return unseen.misses(&c) }) {
+		return false // it is a conflict with that one
+	}
+	hidden := map[string]bool{}
+	for _, item := range r.array(w.record, w.slot) {
+		hidden[rowID(w.record.id, item)] = true
+	}
+	for _, item := range w.base {
+		delete(hidden, rowID(w.record.id, item))
+	}
+	r.steps += glanceSteps * (len(hidden) + len(w.base))
+	return slices.ContainsFunc(slices.Collect(maps.Keys(w.arrived)), func(n int) bool { return n < len(w.ours) && hidden[rowID(w.record.id, w.ours[n])] })
 }
 
 // outdated returns the writes that change or move an item, by its id, which is no longer as their author saw it. It reads each
@@ -789,7 +814,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			r.takesBack = true
 		}
 	}
-	if len(w.changed()) == 0 {
+	if len(w.changed()) == 0 && !expr.Equal(w.base, w.ours) {
 		return
 	}
 	places, base, ours := r.places(w, op), []any{}, slices.Clone(w.ours)

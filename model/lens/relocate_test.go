@@ -52,7 +52,10 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 	if rejected {
 		moves = items.MovesIfRejected()
 	} else if items.MayRelocate() {
-		ops, moves, _ = items.Relocate(d)
+		sent := ops
+		if ops, moves, _ = items.Relocate(d); items.Displaces() {
+			moves, rejected = t.ItemEdit(sent, from, d).MovesIfRejected(), true
+		}
 	}
 	for _, m := range moves {
 		d.left[m.From] = append(slices.DeleteFunc(d.left[m.From], m.Supersedes), m.Departure)
@@ -339,6 +342,37 @@ func TestARejectedMoveToARecordWithNoArrayLeavesTheItemWhereItWas(t *testing.T) 
 		d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: move[0], Set: map[string]any{"job": move[1]}}, move[1] == "b")
 	}
 	if got := partsAt(d.State, 1); !slices.Equal(got, []string{"x in a: <nil> <nil>", "y in a: <nil> <nil>"}) {
+		t.Errorf("the parts are %q", got)
+	}
+}
+
+// Ana's move of a part to a job that has never had any is rejected. Before she hears so, she saves the part again as it is.
+func TestToSaveAnItemUnchangedDoesNotRepeatItsRejectedMove(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "x", "sku": "x"}]}`, `"b"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	ana := d.copy("ana", 2)
+	for _, rejected := range []bool{true, false} {
+		d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: "x", Set: map[string]any{"job": "b"}}, rejected)
+	}
+	if got := partsAt(d.State, 1); len(got) != 1 {
+		t.Errorf("the parts are %q", got)
+	}
+}
+
+// Jobs a and b each have a part p. Ana moves the second away, which is rejected, and then the first into its place.
+func TestAMoveDoesNotReplaceANamesakeWhoseOwnMoveWasRejected(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	ana := d.copy("ana", 2)
+	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: "p@b", Set: map[string]any{"job": "c"}}, true)
+	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"job": "b"}}, false)
+	if got := partsAt(d.State, 1); len(got) != 2 {
 		t.Errorf("the parts are %q", got)
 	}
 }

@@ -85,6 +85,7 @@ func (d *decision) noteRejectedMoves(body string, seq uint64) {
 
 var (
 	unfollowed = wire.Rejection{Code: lens.TooLarge, Reason: "items that it moves or removes may have moved already, and it would take too much to follow them: make it again in smaller edits"}
+	displacing = wire.Rejection{Code: lens.IDTaken, Reason: "it moves an item to a record that still has another with the same id"}
 	movedAway  = wire.Rejection{Code: lens.IDTaken, Reason: "an item that it creates exists already, and has been moved to another record"}
 )
 
@@ -114,6 +115,8 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 		return nil, nil, verdict, Costly
 	} else if d.of.OnlyNew && edit.TakesBack() {
 		return nil, nil, movedAway, NotRefused
+	} else if fits && edit.Displaces() {
+		return nil, nil, displacing, NotRefused
 	}
 	isTooLarge := func() bool {
 		return len(ops) > lens.MaxOps || len((&wire.Edit{Ops: ops}).Append(nil)) > max(wire.MaxEditBytes, len(d.edit.Append(nil)))
