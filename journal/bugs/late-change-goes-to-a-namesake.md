@@ -1,12 +1,12 @@
-# A late change goes to an item that has taken the place of its namesake
+# A late change went to an item that had taken the place of its namesake
 
-**How it showed.** Jobs a and b each had a part `p`. A new app moved the first to job c, and then the second to job a. An old app's late change to the first was made to the second, and nobody was told.
-A review of [the third move](third-move-doubles-item.md) found it, in one of 4,000 random histories. In one other, with two rejected moves of namesakes, an item ended in two records with no conflict. That one has no test.
+**How it showed.** Jobs a and b each had a part `p`. A new app moved the first to job c, and then the second to job a. An offline colleague made that second move too. An old app's late change to the first was made to the second, and nobody was told.
+A review of [the third move](third-move-doubles-item.md) found it, in one of 4,000 random histories.
 
-**Cause.** A relocation looks for an item by its id, and first in the record that the edit names. It does not ask whether the item there has arrived since.
+**Cause.** The repeated move notes that its item has stayed. That note superseded the departure of the first item, which had the same id.
 
-**Fix.** None yet. Nothing has been tried.
+**Fix.** No such note is made if an item with that id has left the record, and is still elsewhere.
 
-**Test.** `TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace` in `model/lens/relocate_test.go`.
 
 **Cost.** None.

@@ -13,5 +13,5 @@ The same fault was worse where old apps number their items. Line `p` of job a wa
 
 **Cost.** A departure has one more field.
 
-**Review.** Both tests fail without the fix. In 4,000 random histories of two items with one id, and some rejected moves, 40 ended wrongly with no conflict. One cause [lost an item](move-replaces-a-namesake.md), and is fixed, as is [another](unchanged-save-repeats-a-rejected-move.md).
-[Two histories are still wrong](late-change-goes-to-a-namesake.md). Thirty others differ from the plain outcome but list a conflict, and we did not look into those.
+**Review.** Both tests fail without the fix. In 4,000 random histories of two items with one id, and some rejected moves, 40 ended wrongly with no conflict. One cause [lost an item](move-replaces-a-namesake.md), and is fixed, as are [a second](unchanged-save-repeats-a-rejected-move.md) and [a third](late-change-goes-to-a-namesake.md).
+[One history is still wrong](move-after-two-rejected-moves.md). Thirty others differ from the plain outcome but list a conflict, and we did not look into those.

@@ -60,23 +60,6 @@ func TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey(t *testing.T)
 	}
 }
 
-// Jobs a and b each have a part p. A new app moves the first away, and the second into its place. An old app has changed the first.
-func TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace(t *testing.T) {
-	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
-	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
-	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`} {
-		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
-	}
-	cy := d.copy("cy", 1)
-	for _, move := range [][2]string{{"p@a", "c"}, {"p", "a"}} {
-		d.log(d.copy("ana", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: move[0], Set: map[string]any{"job": move[1]}}, false)
-	}
-	d.log(cy, parse[lens.NamedOp](`{"op": "update", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "sku": "x", "size": 4}]}, "base": {"parts": [{"id": "p", "sku": "x"}]}}`), false)
-	if got := partsAt(d.State, 1); fmt.Sprint(got) != "[x in c: 4 <nil> y in a: <nil> <nil>]" && len(d.shown) == 0 {
-		must.KnownBug(t, "the parts are %q, with no conflict", got)
-	}
-}
-
 // Each part that a new app moves into a job leaves two cells there, until it takes too long to restate another.
 func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T) {
 	const count = 45
@@ -151,5 +134,25 @@ func TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn(t *testing.T) {
 		if must.Get(player.Do(step)); step.Position == 20 && len(player.Conflicts) == 0 {
 			must.KnownBug(t, "the authors of the writes at 16 and 17 are not told")
 		}
+	}
+}
+
+// Jobs a and b each have a part p. Ana's moves of both are rejected, while Cy changes the first. She then moves the second once more.
+func TestAMoveOnTopOfTheRejectedMovesOfTwoNamesakesDoublesNeither(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`, `"e"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	ana := d.copy("ana", 2)
+	move := func(id, job string, rejected bool) {
+		d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: id, Set: map[string]any{"job": job}}, rejected)
+	}
+	move("p@b", "e", true)
+	d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "update", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "sku": "x", "size": 2}]}, "base": {"parts": [{"id": "p", "sku": "x"}]}}`), false)
+	move("p", "c", true)
+	move("p@b", "c", false)
+	if got := partsAt(d.State, 1); len(got) != 2 && len(d.shown) == 0 {
+		must.KnownBug(t, "the parts are %q, with no conflict", got)
 	}
 }

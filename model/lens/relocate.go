@@ -861,7 +861,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			r.clashIn(origin, w, op, at.id, was, is, changed)
 		}
 		if moves && at.record == to.record {
-			if to.base, to.ours[to.index] = append(to.base, was), changed; !at.undone {
+			if to.base, to.ours[to.index] = append(to.base, was), changed; !at.undone && !r.namesakeHasLeft(w, at) {
 				r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: at.record.id, Position: r.from.Position}})
 			}
 			continue
@@ -903,6 +903,17 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		base, ours = nil, nil // a write that changes nothing is taken whole if it meets no value, and its items may be rejected ones
 	}
 	w.base, w.ours, w.rewritten = base, ours, true
+}
+
+// namesakeHasLeft reports whether another item with the same id has left the record in which one is. Its departure must not be superseded.
+func (r *relocation) namesakeHasLeft(w *arrayWrite, at place) bool {
+	return slices.ContainsFunc(r.departures(at.record), func(d Departure) bool {
+		if d.Item != at.id || d.isPrivate() || d.Changed {
+			return false
+		}
+		other, found := r.find(w, d)
+		return found && other.record != at.record
+	})
 }
 
 // cameBack reports whether an item is where the author of an op saw it only through somebody's unseen move. They may have

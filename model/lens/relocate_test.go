@@ -376,3 +376,21 @@ func TestAMoveDoesNotReplaceANamesakeWhoseOwnMoveWasRejected(t *testing.T) {
 		t.Errorf("the parts are %q", got)
 	}
 }
+
+// Jobs a and b each have a part p. A new app moves the first away, and the second into its place, as a colleague does too. An old app has changed the first.
+func TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	bo, cy := d.copy("bo", 2), d.copy("cy", 1)
+	for _, move := range [][2]string{{"p@a", "c"}, {"p", "a"}} {
+		d.log(d.copy("ana", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: move[0], Set: map[string]any{"job": move[1]}}, false)
+	}
+	d.log(bo, lens.NamedOp{Op: "update", Collection: "parts", ID: "p@b", Set: map[string]any{"job": "a"}}, false)
+	d.log(cy, parse[lens.NamedOp](`{"op": "update", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "sku": "x", "size": 4}]}, "base": {"parts": [{"id": "p", "sku": "x"}]}}`), false)
+	if got := partsAt(d.State, 1); fmt.Sprint(got) != "[x in c: 4 <nil> y in a: <nil> <nil>]" {
+		t.Errorf("the parts are %q", got)
+	}
+}
