@@ -23,6 +23,9 @@ func (p *pendingWrites) noteFirst(e *Edit) {
 	if p.first == nil {
 		p.first = map[replica.Key][]firstWrite{}
 	}
+	if e.Space != "" { // one that is shown from another space has that one's numbers
+		p.behind = lens.Follows(e.entry.Behind)
+	}
 	for i := range e.ops {
 		key := keyOf(&e.ops[i])
 		for _, set := range e.ops[i].Sets {
@@ -36,16 +39,20 @@ func (p *pendingWrites) noteFirst(e *Edit) {
 // maxBehind is how many launches an edit remembers. A write of an earlier one may be listed as a conflict.
 const maxBehind = 64
 
-// otherLaunches returns the last pending edit of each launch but one, encoded as a [lens.Follows].
+// otherLaunches returns the last pending edit of each launch but one, encoded as a [lens.Follows]. It adds those that were
+// ahead of the pending edits, since a new edit may claim no more of the log than they do.
 func (p *pendingWrites) otherLaunches(launch uint64) []byte {
-	latest := slices.Clone(p.launches[max(0, len(p.launches)-maxBehind):])
+	latest := append(slices.DeleteFunc(slices.Collect(p.behind.All), func(f lens.Followed) bool {
+		return slices.ContainsFunc(p.launches, func(later lens.Followed) bool { return isWith(f, later) })
+	}), p.launches...)
+	latest = latest[max(0, len(latest)-maxBehind):]
 	return []byte(lens.MakeFollows(slices.DeleteFunc(latest, func(f lens.Followed) bool { return f.Launch == launch })...))
 }
 
 // wasBehind reports whether a write was ahead of the edit in the device's queue. One by a copy of the device was not.
 // Numbers in different spaces cannot be compared, and there the launch decides.
-func (e *Edit) wasBehind(cell *lens.Cell) bool {
-	write := lens.Followed{Launch: cell.Launch, Seq: cell.Seq}
+func (e *Edit) wasBehind(stamp *lens.Stamp) bool {
+	write := lens.Followed{Launch: stamp.Launch, Seq: stamp.Seq}
 	reaches := func(f lens.Followed) bool {
 		return f.Launch == write.Launch && (f.Seq >= write.Seq || !isWith(f, write))
 	}
@@ -67,11 +74,17 @@ func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
 		op := &ops[i]
 		var followed []lens.Followed
 		for _, cell := range s.storedCells(op) {
-			if cover != nil && cell.Position > seen && cover.wasBehind(&cell) && s.replaces(op, cell.Slot) {
-				followed = append(followed, lens.Followed{Launch: cell.Launch, Seq: cell.Seq})
+			if cover == nil || cell.Position <= seen || !s.replaces(op, cell.Slot) {
+				continue
+			}
+			for _, write := range cell.Writes() {
+				own := lens.Followed{Launch: write.Launch, Seq: write.Seq}
+				if write.Position > seen && cover.wasBehind(&write) && !slices.Contains(followed, own) {
+					followed = append(followed, own)
+				}
 			}
 		}
-		followed = append(slices.AppendSeq(slices.Compact(followed), op.Follows.All), lens.AtCursor(s.replica.Cursor))
+		followed = append(slices.AppendSeq(followed, op.Follows.All), lens.AtCursor(s.replica.Cursor))
 		op.Follows = lens.MakeFollows(followed[max(0, len(followed)-lens.MaxFollows):]...)
 	}
 	return seen
@@ -102,7 +115,7 @@ func (s *Space) firstCovered(op *lens.Op) (position uint64, by *Edit) {
 			for i := 0; i < len(stored.Cells) && t.Moves(set.Slot, first.Slot); i++ {
 				cell := &stored.Cells[i]
 				// After a move the cursor says nothing, but the base tells whether there has been a write.
-				if cell.Position > first.edit.seen && !first.edit.wasBehind(cell) && t.Moves(cell.Slot, set.Slot) && (covered == 0 || stored.Arrived > first.edit.seen) {
+				if cell.Position > first.edit.seen && !first.edit.wasBehind(&cell.Stamp) && t.Moves(cell.Slot, set.Slot) && (covered == 0 || stored.Arrived > first.edit.seen) {
 					covered = cell.Position
 				}
 			}

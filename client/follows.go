@@ -16,6 +16,8 @@ type pendingWrites struct {
 	byRecord map[replica.Key][]pendingWrite
 	// launches has the last edit of each launch.
 	launches []lens.Followed
+	// behind has what was ahead of the last edit: see [entry.Behind].
+	behind lens.Follows
 	// first has the first write to each slot.
 	first map[replica.Key][]firstWrite
 }

@@ -85,7 +85,7 @@ type entry struct {
 	Read *place `json:"read,omitempty"`
 	// Saw names some of the writes that its author had seen: see sight.go.
 	Saw []string `json:"saw,omitempty"`
-	// Behind has the last edit of each other launch that was pending when it was made: see covered.go.
+	// Behind has the last edit of each other launch that was pending when it was made, or when a pending one was: see covered.go.
 	Behind []byte `json:"behind,omitempty"`
 	journey
 }

@@ -249,6 +249,15 @@ func (c *Cell) stamps() []Stamp {
 	return []Stamp{c.Stamp}
 }
 
+// Writes returns the stamps of all the writes that c names, its shares among them. One may come twice.
+func (c *Cell) Writes() []Stamp {
+	writes := c.writers()
+	for _, share := range c.Shares.All() {
+		writes = append(writes, share.Stamp)
+	}
+	return writes
+}
+
 // writers is stamps, with the earlier ones too.
 func (c *Cell) writers() []Stamp {
 	if c.Merge == nil {

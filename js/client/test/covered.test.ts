@@ -14,7 +14,7 @@ const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
 let cluster: Cluster;
 beforeAll(async () => {
   const steps = [
-    "{create: jobs, fields: {note: string, other: string, address: string, extra: json, hours: {type: int, merge: sum}}}",
+    "{create: jobs, fields: {note: string, log: {type: string, merge: text}, other: string, address: string, extra: json, hours: {type: int, merge: sum}}}",
     '{split: jobs.address, into: [street, city], separator: ", ", rest: street}',
   ];
   for (const [i, step] of steps.entries())
@@ -163,6 +163,32 @@ test("such a write does not conflict with its author's earlier launch", async ()
   again.db.connect();
   expect(await release(again)).toEqual(["Bo's"]);
   expect(again.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
+});
+
+test("nor with a write of an earlier launch that a colleague has merged with", async () => {
+  const { ana, bo, options, release } = await oneWay();
+  await release();
+  await ana.db.close();
+  const first = await launch(1, options);
+  await first.jobs.update("j", { log: "old" });
+  for (const { db } of [first, bo]) await db.synced();
+  const shown = first.jobs.get("j");
+  await (
+    await bo.jobs.update("j", { note: "Bo's" })
+  ).verdict;
+  bo.db.disconnect();
+  await bo.jobs.update("j", { log: "his old" });
+  await first.jobs.update("j", { log: "old mine" });
+  await first.db.synced();
+  await first.db.close();
+  bo.db.connect();
+  await bo.db.synced();
+  const again = await launch(1, options);
+  await again.db.synced();
+  const form = { ...shown, log: "his old mine" };
+  await again.jobs.update(form, { ...form, note: "Hers", log: "his old" });
+  await again.db.synced();
+  expect(again.db.conflicts.map(({ lost }) => lost.value)).toEqual(["Bo's"]);
 });
 
 // The record "k" moves away after Bo's write, and another takes its id. Ana sees that one.

@@ -7,6 +7,7 @@
 // that may yet be rejected.
 
 import { entry } from "../data.js";
+import { writersOf } from "../lens/conflict.js";
 import {
   DELETE,
   MAX_FOLLOWS,
@@ -134,13 +135,16 @@ export function shownSince(
     const { cells } = lenses.decode(rows.copy(space).table(table).get(id));
     const replaces = (slot: Slot) =>
       kind === DELETE || sets.some((set) => lenses.reader.marks(set.slot, slot));
-    const own = cells.filter(
-      (c) =>
-        c.author === author &&
-        (c.position > seen || covered.has(c.position)) &&
-        !missed.has(c.position) &&
-        replaces(c.slot),
-    );
+    const own = cells
+      .filter((c) => !missed.has(c.position) && replaces(c.slot))
+      .flatMap((c) => [...writersOf(c), ...(c.shares ?? [])])
+      .filter(
+        ({ author: by, position }, i, all) =>
+          by === author &&
+          (position > seen || covered.has(position)) &&
+          !missed.has(position) &&
+          all.findIndex((other) => other.position === position) === i,
+      );
     return new Map(
       own.map(({ launch, seq, position }) => [{ space, launch, seq }, covered.has(position)]),
     );
