@@ -10,3 +10,5 @@ Until the verdict came, the device showed its write to the second job over those
 **Test.** `TestThePartOfAnEditThatStaysAtHomeDoesNotCoverLaterWrites` in `client/moving_view_test.go`, and "the part of an edit that stays at home …" in `js/client/test/moves.test.ts`.
 
 **Cost.** None.
+
+**Review.** The Go test fails without the fix. We then let the forwarded part arrive, and moved the job away and back after a further write. The later write stayed on show. We tried only the Go client.

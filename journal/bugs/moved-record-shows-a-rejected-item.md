@@ -11,3 +11,5 @@ And the Go client did not renumber the edits that it follows, as the server does
 **Test.** `TestARejectedItemLeavesThePendingEditsThatAreShownInAnotherSpace` in `client/moving_view_test.go`, which needs both changes, and "a rejected item leaves a pending edit that is shown in another space" in `js/client/test/moves.test.ts`.
 
 **Cost.** A queued edit that is on top of another takes some 35 bytes more on the device for each such write. Nothing more is sent.
+
+**Review.** The Go test fails without the renumbering. We also made the edits on top in the other order of spaces, and only in the new space, and the tags were right. We tried only the Go client.

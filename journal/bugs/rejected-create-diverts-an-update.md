@@ -2,6 +2,7 @@
 
 **How it showed.** In `fleet faults --moves` with seed 8402. A late create of a step followed its job to another space, and was rejected. Somebody there then made a step with that id. The job moved on, and came back to the first space with it.
 An update of that id, as old as the create, was rejected as `forbidden` and kept. Had the job never moved, it would have been applied to the other person's step.
+Seed 8406 had it too, in a space that the rejected create had only passed through.
 
 **Cause.** A space notes an address for each create that it passes on, before it knows the verdict. The update goes there, and that space cannot tell that the step had been below the job, since both have left.
 

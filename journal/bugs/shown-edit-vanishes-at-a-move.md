@@ -10,3 +10,5 @@ To take the note back was tried first, but one feed may lag another, and the ran
 **Test.** `TestAnEditThatHasBeenShownStaysOnARecordThatMovesOn` in `client/moving_view_test.go`, and "an edit that has been shown stays on a job that moves on" in `js/client/test/moves.test.ts`.
 
 **Cost.** Such a record shows a round trip later, and not at all while its spaces cannot answer.
+
+**Review.** The Go test fails without the fix. We then moved the job six more times, in pairs, also through a space that the device does not follow. The edit showed after each pair. We tried only the Go client.
