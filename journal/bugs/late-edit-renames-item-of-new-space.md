@@ -4,8 +4,8 @@
 
 **Cause.** The new space checks the ids of the stored records that a late edit touches, and an item is none of those.
 
-**Fix.** None yet. Two designs were worked through, and neither was built. Items have no index, so a check as the edit is decided would hold up the whole shard for a pass over the table, once for each late edit that adds an item. The carrier could ask beforehand, as [it does for a move](move-renames-items-of-new-space.md), but it cannot tell a new item from one that the new crew has moved, except by the edit's base, which a dishonest writer can forge. A fix needs an index of the items' ids.
+**Fix.** The carrier asks the new space before it offers the edit, so the shard waits for nothing. The space tries the edit on a copy of the record, and sees which ids that gains, so a forged base makes no difference. If one of the space's own items has such an id, the edit is rejected as `forbidden`, and kept. An item that the new crew has taken from the record is no obstacle, since the edit follows it. Nor are [ids that each record numbers for itself](numbered-items-stop-a-move.md), which are shared as a matter of course.
 
-**Test.** `lab/bugs/late-edit-renames-item-of-new-space.test.js`, which is expected to fail.
+**Test.** `TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs` in `internal/edge/api/move_test.go`, and `TestALateEditIsJudgedByTheIDsThatItsRecordGains` in `internal/shard/space/collisions_test.go`.
 
-**Cost.** None.
+**Cost.** A late edit to such an array takes one more read. If it adds an item, it waits for a pass over that table in the new space, as [a move does](move-renames-items-of-new-space.md), at its author's expense. Consecutive edits to one record share the pass. It [stops after 256 MiB](search-for-item-ids-stops.md). An edit that the rules hold is not tried again when it is released, as if the other item had been made after it.

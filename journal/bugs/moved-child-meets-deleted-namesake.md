@@ -9,3 +9,5 @@
 **Test.** `TestAMovedChildNeverBelongsToANamesakeOfItsOtherParent` in `internal/edge/api/move_test.go`.
 
 **Cost.** Two more reads, while the records are frozen, for a move in which a record has a parent that is not carried. Some moves that succeeded are now refused. Nodes have a new kind of read.
+
+**Review.** On a real node, a job whose reading has a meter went to an empty space and back, and the reading had its meter again. The refusal is wide: spaces that each have a copy of one catalogue, to which a child's reference cascades, cannot exchange such jobs directly, even if that child is deleted. Nothing tells a copy from a namesake, the refusal loses nothing, and the old bug could destroy a record, so the fix stands.

@@ -569,3 +569,49 @@ func TestAMoveLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
 	bo.send(1, create("older", `{"photos": [{"url": "b.jpg"}]}`))
 	s.move("old", a, b).has(`{}`)
 }
+
+// Each job numbers its lines from 1, so two jobs of one space share ids as a matter of course.
+func TestItemsThatEachRecordNumbersNeverStopAMove(t *testing.T) {
+	t.Parallel()
+	for name, steps := range map[string][2]string{
+		"in an array": {`{create: inspections, fields: {lines: {type: array, of: {id: string, sku: string}}}}`},
+		"by key":      {`{create: inspections, fields: {lines: {type: array, of: {id: string, sku: string}}}}`, `, key: sku`},
+		"in a list":   {`{create: inspections, fields: {lines: {type: array, of: {sku: string}}}}, {alter: inspections.lines, type: list}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startTwoVersions(t, steps[0], `{extract: inspections.lines, into: lines, parent: job`+steps[1]+`}`)
+			spaces := crews(t)
+			a, b := spaces[0], spaces[1]
+			ana, one := s.desk("ana", a), `{"id": "1", "sku": "seal"}`
+			two := one + `, {"id": "2", "sku": "bolt"}`
+			ana.send(1, create("x", `{"lines": [`+one+`]}`), create("y", `{"lines": [`+one+`]}`)).verdicts("applied", "applied")
+			s.desk("bo", b).send(1, create("theirs", `{"lines": [`+two+`]}`))
+			ana.look()
+			s.tour("x", a, b, a, b)
+			ana.send(1, update("x", `{"lines": [`+two+`]}`)).verdicts("applied")
+			s.get("/v1/spaces/" + b + "/records/lines/2@x?version=2").has(`{"sku": "bolt"}`)
+		})
+	}
+}
+
+func TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: inspections, fields: {photos: {type: array, of: {url: string}}}}`,
+		`{extract: inspections.photos, into: photos, parent: job, key: url}`)
+	spaces := crews(t)
+	a, b, c := spaces[0], spaces[1], spaces[2]
+	ana, bo := s.desk("ana", a), s.desk("bo", b)
+	add := func(id, job string) string {
+		return op("create", "photos", id, fmt.Sprintf(`{"job": %q, "url": "%s.jpg"}`, job, id))
+	}
+	ana.send(2, create("x", `{}`), create("y", `{}`), add("own", "x"))
+	bo.send(2, create("theirs", `{}`), add("1", "theirs"))
+	ana.look()
+	s.tour("x", a, b)
+	s.tour("y", a, c, b)
+	ana.send(2, add("1", "x")).verdicts("forbidden")
+	ana.send(2, add("1", "y")).verdicts("forbidden")
+	ana.send(2, add("2", "x"), add("1", "x"), op("update", "photos", "own", `{"url": "new.jpg"}`)).verdicts("applied", "forbidden", "applied")
+	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
+	s.get("/v1/spaces/" + b + "/records/photos/2?version=2").has(`{"job": "x"}`)
+}

@@ -334,6 +334,9 @@ func (c *Client) carryEdits(ctx context.Context, d *space.Delivery, account *bud
 		if err := account.Pace(ctx, budget.Edits(2, run.Edits.Count, run.Edits.Size())); err != nil {
 			return err
 		}
+		if err := c.refuseClaims(ctx, &batch, account); err != nil {
+			return err
+		}
 		err := c.atHome(ctx, run.Space, func(shard uint32) error {
 			outcomes, err := c.decide(ctx, shard, new(batch), &Submission{Account: account})
 			if err == nil {
@@ -345,6 +348,26 @@ func (c *Client) carryEdits(ctx context.Context, d *space.Delivery, account *bud
 			return err
 		}
 	}
+	return nil
+}
+
+// refuseClaims gives their verdicts to the forwarded edits that would take the id of an item of the new space.
+func (c *Client) refuseClaims(ctx context.Context, batch *space.Batch, account *budget.Account) (err error) {
+	run := &batch.Runs[0]
+	if !batch.MayClaimItems(c.Translator()) {
+		return nil
+	}
+	question := space.ClaimQuestion{PaidFor: space.PaidFor{Payer: account.Subject()}, Batch: batch.Command()}
+	if run.Refused, err = AskAbout(ctx, c, run.Space, space.ReadClaims, question); err != nil || len(run.Refused) == 0 {
+		return err
+	}
+	refused := wire.Rejections(run.Refused)
+	for i, body := range run.Edits.All {
+		if refused.Seek(run.Seq+uint64(i)) != nil {
+			run.Drafts = append(run.Drafts, space.Draft{Body: body})
+		}
+	}
+	run.Edits = withoutRefused(run)
 	return nil
 }
 

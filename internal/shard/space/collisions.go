@@ -1,6 +1,7 @@
 package space
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -41,6 +42,7 @@ type Collisions struct {
 
 // ReadCollisions reads it.
 var ReadCollisions = Read[CollisionQuestion, Collisions]{Name: "collisions", Run: func(r *Reader, q CollisionQuestion) (found Collisions, _ error) {
+	r.essential = true // edits wait for it
 	v, collides := r.Space(q.Space), false
 	if v.Quarantined() { // a pass over its records might never succeed
 		return Collisions{Obstacle: SetAside}, nil
@@ -66,9 +68,10 @@ var ReadCollisions = Read[CollisionQuestion, Collisions]{Name: "collisions", Run
 	for _, k := range q.Holders {
 		holders[k] = true // if it is here already, the arrival says what that means
 	}
-	isCarried := func(table schema.Slot, id string) bool { return holders[wire.Key{Table: table, ID: id}] }
-	for _, items := range q.Items {
-		collides = collides || r.translator.RenamesItem(items, v, maxSearchedBytes/len(q.Items), isCarried)
+	for i := 0; i < len(q.Items) && !collides; i++ {
+		for _, id := range r.translator.SoleHolders(q.Items[i], v, maxSearchedBytes/len(q.Items)) {
+			collides = collides || !holders[wire.Key{Table: q.Items[i].Table, ID: id}]
+		}
 	}
 	if _, began := v.Leaving(); collides && began != 0 {
 		found.Obstacle = StillLeaving
@@ -90,7 +93,8 @@ func (d *Delivery) FindCollisions(t *lens.Translator, ask func(CollisionQuestion
 	for i := range cargo.Ops {
 		carried[recordOf(&cargo.Ops[i])] = true
 	}
-	q := CollisionQuestion{Space: d.Move.To, Items: t.ItemIDsIn(cargo.Ops)}
+	q := CollisionQuestion{Space: d.Move.To}
+	census := t.ItemCensus()
 	for i := range cargo.Ops {
 		op := &cargo.Ops[i]
 		for _, link := range links[op.Table] {
@@ -98,7 +102,7 @@ func (d *Delivery) FindCollisions(t *lens.Translator, ask func(CollisionQuestion
 				q.Ties = append(q.Ties, Tie{Child: recordOf(op), Parent: parent})
 			}
 		}
-		if q.Items != nil {
+		if q.Items = census.Gained(q.Items, op.Table, op.ID, nil, &op.Carried.Record); q.Items != nil {
 			q.Holders = append(q.Holders, recordOf(op))
 		}
 	}
@@ -115,4 +119,126 @@ func (d *Delivery) FindCollisions(t *lens.Translator, ask func(CollisionQuestion
 	}
 	found, err := ask(q)
 	return found.Obstacle, err
+}
+
+// A late edit may not bring such an id either, since its author may have no right to the new space: see guests.go. It can say
+// anything of what the array held before, so the space tries it on a copy of the record, and sees which ids that gains.
+
+// A ClaimQuestion asks which edits of a forwarded batch would take the id of one of the new space's own items.
+type ClaimQuestion struct {
+	PaidFor
+	Batch []byte // its command
+}
+
+// MayClaimItems reports whether a forwarded batch calls for a [ClaimQuestion].
+func (b *Batch) MayClaimItems(t *lens.Translator) bool {
+	run, census := &b.Runs[0], t.ItemCensus()
+	if !t.ExtractsItems() || b.Via == run.Space { // its author may write there
+		return false
+	}
+	var edit wire.Edit
+	for _, body := range run.Edits.All {
+		if edit.Decode(body) == nil && slices.ContainsFunc(edit.Ops, census.Concerns) {
+			return true
+		}
+	}
+	return false
+}
+
+// A claim is the ids that one edit would bring to one array.
+type claim struct {
+	lens.ItemIDs
+	seq    uint64
+	record wire.Key
+}
+
+// ReadClaims answers a [ClaimQuestion] with the verdicts on those edits, in order.
+var ReadClaims = Read[ClaimQuestion, []wire.Rejection]{Name: "claims", Run: func(r *Reader, q ClaimQuestion) (refused []wire.Rejection, _ error) {
+	r.essential = true // edits wait for it
+	b, ok := BatchIn(q.Batch)
+	if !ok || len(b.Runs) != 1 {
+		return nil, wire.ErrMalformed
+	}
+	v := r.Space(b.Runs[0].Space)
+	if v.Quarantined() {
+		return nil, ErrQuarantined
+	}
+	type collection struct {
+		version uint32
+		name    string
+	}
+	claims, wanted := v.claimsOf(&b), map[collection][]string{}
+	for _, c := range claims {
+		wanted[collection{c.Version, c.Collection}] = append(wanted[collection{c.Version, c.Collection}], c.IDs...)
+	}
+	holders := map[collection]map[string]string{}
+	for in, ids := range wanted {
+		holders[in] = r.translator.SoleHolders(lens.ItemIDs{Version: in.version, Collection: in.name, IDs: ids}, v, maxSearchedBytes/len(wanted))
+	}
+	for _, c := range claims {
+		for _, id := range c.IDs {
+			holder, taken := holders[collection{c.Version, c.Collection}][id]
+			if !taken || len(refused) > 0 && refused[len(refused)-1].Seq == c.seq {
+				continue
+			} else if record := (wire.Key{Table: c.Table, ID: holder}); !v.isGuest(record, &b.Came) && !v.hasGiven(c.record, id, record) {
+				refused = append(refused, wire.Rejection{Seq: c.seq, Count: 1, Code: lens.Forbidden, Reason: trespassOn(wire.Key{ID: id})})
+			}
+		}
+	}
+	return refused, nil
+}}
+
+// claimsOf tries each undecided edit of a batch by itself, since any of those before it may be rejected.
+func (v *View) claimsOf(b *Batch) (claims []claim) {
+	t, run := v.reader.translator, &b.Runs[0]
+	census, next := t.ItemCensus(), v.Next(b.WriterOf(run))
+	for i, body := range run.Edits.All {
+		var edit wire.Edit
+		seq := run.Seq + uint64(i)
+		if seq < next || edit.Decode(body) != nil {
+			continue
+		}
+		from := &lens.Origin{Seen: edit.Seen, Revision: t.Catalog().Revision(), Stamp: lens.Stamp{
+			Position: v.head + 1, Version: run.Version, Subject: b.Subject, Author: b.Author, Launch: run.Launch, Seq: lens.Retag(run.Launch, seq, b.Via, run.Space),
+		}}
+		tried := map[wire.Key]*lens.Record{}
+		for index, op := range edit.Ops {
+			record := recordOf(&op)
+			if !census.Concerns(op) || v.reader.err != nil {
+				continue
+			} else if tried[record] == nil {
+				tried[record] = cmp.Or(v.Record(op.Table, op.ID), &lens.Record{Born: 1})
+			}
+			t.Update(tried[record], &op, index, from)
+			v.reader.fail(v.reader.Use(0))
+		}
+		for record, is := range tried {
+			if was := v.Record(record.Table, record.ID); was != nil || v.Departure(record).To == "" { // or else the edit goes on
+				for _, items := range census.Gained(nil, record.Table, record.ID, was, is) {
+					claims = append(claims, claim{items, seq, record})
+				}
+			}
+		}
+	}
+	return claims
+}
+
+// isGuest reports whether a record has come by a passage on which some edits have a claim.
+func (v *View) isGuest(record wire.Key, came *passage) bool {
+	return v.trace(record).guest[came.from] > came.known
+}
+
+// hasGiven reports whether an item has gone from one record to another, by any way. An edit to it follows it there.
+func (v *View) hasGiven(from wire.Key, item string, to wire.Key) bool {
+	way := []wire.Key{from}
+	for i := 0; i < min(len(way), maxAncestors) && !slices.Contains(way, to); i++ {
+		var all itemDepartures
+		v.reader.decode(v.itemsKey(way[i]), all.read)
+		for _, d := range all {
+			if next := (wire.Key{Table: from.Table, ID: d.To}); d.Item == item && !d.Undone && !d.Changed && !slices.Contains(way, next) {
+				way = append(way, next)
+			}
+		}
+	}
+	return slices.Contains(way, to)
 }

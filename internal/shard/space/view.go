@@ -94,6 +94,9 @@ func (v *View) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
 	return v.Scan(table, "")
 }
 
+// Keeping makes the view a [lens.Sweeper]. Whoever keeps much must be metered, as package reads is.
+func (v *View) Keeping(int) {}
+
 // recordsUnder ranges over the records whose ids follow a prefix in the index, after one of them.
 func (v *View) recordsUnder(table schema.Slot, prefix, after string) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
