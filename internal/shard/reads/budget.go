@@ -25,10 +25,11 @@ const (
 )
 
 // timer returns a function that reports whether a page has used one part in so many of the asker's wait. It allows at
-// least the time that the page took to prepare, since the next may have to do that again, but never more than the whole wait.
+// least the time that the page took to prepare, since the next may have to do that again, but never more than half of what
+// that has left of the wait.
 func (s *scene) timer(share time.Duration, prepared time.Duration) (late func() bool) {
 	began := time.Now()
-	return func() bool { return s.Wait > 0 && time.Since(began) > max(s.Wait/share, min(prepared, s.Wait)) }
+	return func() bool { return s.Wait > 0 && time.Since(began) > min(max(s.Wait/share, prepared), (s.Wait-prepared)/2) }
 }
 
 // A pageRoom is the room left in a page.
