@@ -139,7 +139,7 @@ A reader who wrote none of them checked these.
 | `b11c5b9`: the scripted siblings in `fault_test.go` say how far they have applied | As strict | The scripts and the results that they expect are the same |
 | `b11c5b9`: seeds from 4,000,000 on have three to five replicas and new faults | As strict | No test or target used a seed from there on |
 
-These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-voter-that-knows-nothing.md), which changes the messages and so every seed's random numbers. **Nobody else has checked them yet.**
+These came with [the limit on what a follower is told](bugs/refusal-waits-for-a-voter-that-knows-nothing.md), which changes the messages and so every seed's random numbers. The verdict on them follows the table.
 
 | Change | Why |
 |---|---|
@@ -174,8 +174,9 @@ A reader who wrote none of these compared each with what it replaced.
 | `8620690`: `bareSocket` holds early frames, and the probe of tickets fails on a silent close | Stricter | No frame is dropped, and what had hung now fails |
 | `6bc7a0a`: the test of a move with too many marks | **Weaker**, and mended | It passed with a mark's id left uncounted. It now asks that the marks go ahead |
 
-The reader made two changes that nobody else has checked. A large composite that is read with no time to spare must now [be answered](bugs/slow-composite-is-too-large.md), where 413 was expected.
+The reader made two changes. A large composite that is read with no time to spare must now [be answered](bugs/slow-composite-is-too-large.md), where 413 was expected.
 And the test of an earlier layout runs the sink once, so that without its fix it fails, where it hung.
+Another reader accepts both. The 413 was the bug, and the new test counts the records that it gets. The second asserts what it did. Each fails with its fix taken out.
 
 ## The changes to the tests of text, sets and the reference since `343d60c`
 
@@ -212,7 +213,7 @@ A reader who wrote none of these checked them, by reading except where a row giv
 | `351ddbb`, `572c696`: three expected failures became ordinary tests | Stricter | Each has the same story, asserts more, and fails without its fix |
 | `4685eeb`: a test of chains follows a new signature | As strict | It passes an empty set, and asserts the same |
 
-That reader also changed these, which **nobody else has checked yet**.
+That reader also changed these. Another has checked them, as follows the table.
 
 | Change | Why |
 |---|---|
@@ -220,6 +221,9 @@ That reader also changed these, which **nobody else has checked yet**.
 | The cluster's toy can have its snapshot go on from a later one | It does so only in the test that asks for it |
 | The script `drafts_erased` waits for the erasure to be logged | It raced with the leader, and passed only if it won |
 | The tests of a skipped space and of an HTTP request's refusals assert more | The first passed without its fix |
+
+They are as strict. Giving a copy up was only a way to be rid of erased values, and three of the new tests fail if a copy never goes on from a later state. The open case keeps an expected failure. The toy behaves as before unless its hook is set.
+The script only gains a wait, without which it could miss its bug. The test of a skipped space only gains an assertion. We did not find the change to the test of an HTTP request's refusals, and so have not checked it.
 
 ## The changes to the laws and the tests of sums since `8805572`
 
@@ -254,7 +258,9 @@ A reader who wrote none of them checked these, by reading except where a run is 
 | `6679659`: the rig proposes a costly batch again as prepaid | As strict | A node does so. No test of a shard followed a moved item, and `items_test.go` now does |
 | `ce3fe3c`: the SDK may take 115,000 bytes, where it had 110,000 | **Weaker** | It is a cost of the fixes, and no fault test |
 
-That reader made two changes, which nobody else has checked. The SDK may now take 116,000 bytes, since further fixes took it to 115,189. When a write empties a converted array, the laws' own log forgets the pruned cells of that array too, as it does an absorbed cell. A new check says that with real lenses this changes no view.
+That reader made two changes. The SDK may now take 116,000 bytes, since further fixes took it to 115,189. When a write empties a converted array, the laws' own log forgets the pruned cells of that array too, as it does an absorbed cell. A new check says that with real lenses this changes no view.
+Another reader has read both. The limit is weaker, and it stands, as the later ones do. The change to the laws is a little weaker, and it stands: it follows the code in forgetting those cells, so with hashed lenses, or after a later amendment, no law would notice if one had still been needed.
+That loss is the fix's purpose. It applies only to a write that clears a field and has in fact absorbed a cell.
 
 ## The changes since `343d60c`
 
@@ -284,9 +290,9 @@ A reader who wrote none of them checked these.
 
 The reader raised the numbers in the two tests of a store's format, which now open both older ones. The expected failure in Firefox is now an ordinary test. The core may take 118,000 bytes.
 And the first audit, which demanded that an edit's `seen` be its device's cursor, now allows [one exception](bugs/covered-write-is-overwritten.md): the next write in the log is another's, the edit replaces it,
-and a pending edit of the device to that field had missed it. All 116 lower cursors of a short run met that. Nobody else has checked these changes.
+and a pending edit of the device to that field had missed it. All 116 lower cursors of a short run met that. A second reader has read the tests of the formats, which keep each old case and add one. The exception is checked below.
 
-That reader changed one expectation of the checker of moves, and nobody else has checked it yet. An edit may now say that it has seen the log only up to
+That reader changed one expectation of the checker of moves. An edit may now say that it has seen the log only up to
 [a write that a pending edit had covered](bugs/covered-write-is-overwritten.md), and that write may have come along with a moved record. The checker took such an edit to have seen none of the record,
 and in one run demanded a delete's conflict with a write that its author had seen. It now finds the covered write's place in the record's own log. A conflict with any earlier write is then a failure.
 
@@ -431,12 +437,13 @@ The reference gives converted items their former ids before it merges them, by t
 
 ## The stand-in for a browser's quota
 
-Nobody else has checked this yet. In `js/client/test/support/quota.ts`, a row that has been discarded is now missing at the next launch, as it is in a browser. Before, only its room was freed.
+In `js/client/test/support/quota.ts`, a row that has been discarded is now missing at the next launch, as it is in a browser. Before, only its room was freed.
 No test's expectation has changed. See [the bug](bugs/download-rewrites-a-full-queue.md) that needed it.
+A second reader finds it stricter, by reading: a test can no longer pass on a row that a browser would have lost. A row that is written again comes back, as it should.
 
 ## The size of the SDK's core, again
 
-The core may take 124,000 bytes, where it had 121,000. This is weaker. Further fixes, the last of which [withholds a moved record's new children](bugs/withheld-record-shows-children.md), took it to 121,081. Nobody else has checked this yet.
+The core may take 124,000 bytes, where it had 121,000. This is weaker. Further fixes, the last of which [withholds a moved record's new children](bugs/withheld-record-shows-children.md), took it to 121,081. A second reader lets it stand: it is no fault test, and only keeps growth from going unnoticed.
 
 ## The second reading of the checkers of moves and parts
 
@@ -466,10 +473,11 @@ Two more changes came from fault runs with `--moves`. Each relaxes a demand, and
 
 "A pending write to an entity that a restore has lost still shows", in `js/client/test/operations.test.ts`, failed twice on a busy machine. It needs version 3 to stay unpublished, but saved that file in a folder
 which its node watches. With a pause of three seconds it fails every time in the same way. The node now does not watch, and the test passes with that pause too. No expectation has changed.
+A second reader agrees, by reading. The one flag is all that has changed.
 
 ## A bug in a change, and the player of scripts
 
-Nobody else has checked these changes yet.
+A second reader finds both as strict. The first passed 30 times, and brought the node down with the guard taken out. It still asserts the same of the follower's connection. In the second, the only steps that change the state also drop what was worked out.
 
 - `TestABugEndsOnlyTheConnectionThatMeetsIt/in_a_change` failed once under load. It plants its bug in the pacer, and took for granted that one edit's change goes there. It does not if the connection is still pulling, or is being written to.
   With a pause of 30 ms before each write, the test failed three times of three. Now another device makes edits until the follower's connection has ended. That passes with the pause, and fails if `follow.Changed` has no guard.
@@ -479,4 +487,12 @@ Nobody else has checked these changes yet.
 
 One short run of the first audit, with seed 1, failed P15: an edit claimed to have seen the log to 66, when its device had reached 287. The device was right. A pending edit had covered write 67, and the next edit to that field, made while the first
 was pending, had itself claimed only 66. That one was rejected, so the log did not show its claim, and the checker took its cursor for it. The checker now allows a rejected edit the claim that it would have allowed a logged one.
-The same record then passes, and fails if the claim is changed to 65 or 67. It passes with 207, which stops at another write that the rejected edit had covered. Nobody else has checked this yet.
+The same record then passes, and fails if the claim is changed to 65 or 67. It passes with 207, which stops at another write that the rejected edit had covered.
+
+A second reader accepts it, and saw that record fail with the old checker and pass with the new. It is a little weaker than it could be only because the log lacks a rejected edit's claim. The way back must still end at a pending edit to the same field that had really missed the write,
+each edit on the way must replace that write, and the upper bound on `seen` is as it was.
+
+## A page's time limit
+
+`TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait` demanded that a page which had taken a minute to prepare go on for half its asker's wait. [That was the bug](bugs/page-forgets-its-preparation.md). It now demands that a page gets as long as it took to prepare
+where there is time for that, and that it otherwise ends before the wait does. Nobody else has checked this yet.

@@ -9,3 +9,5 @@
 **Test.** `internal/ops/cli/testdata/drafts_erased.txtar`, which now waits until the erasure is in the log.
 
 **Cost.** None.
+
+**Review.** Without the fix the script had not finished after 70 s, where it takes three. We added two edits after the erasure, the second over the first. The rebuild kept the last value, and made no conflict.

@@ -9,3 +9,5 @@
 **Test.** `TestADownloadBringsTheConflictsOfAChainThatIsTooLargeToSend` in `internal/shard/space/chains_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if the step stops at 24 MB again. We had two writers in a row each replace the whole chain, with 31 turns of 900 KB and with 45 of 450 KB. The first passes 48 MB, so some values were omitted. Every frame could be decoded, and in both the device got all the overwrites but one. We looked at that one in the first case: it was between the two other writers, and did not concern the device.

@@ -9,3 +9,5 @@
 **Test.** `TestNoRunMakesAChainMuchLongerThanItsQuota` and `TestManyWritesThatMakeNoChainAreApplied` in `internal/shard/space/chains_test.go`.
 
 **Cost.** The usual quota holds a chain of about 3,500 writes, where it held 15,000. A backlog of writes to one field that can merge takes a read and one more commit for each 128. A chain just within the quota still takes a device some seconds in all. The ledger and a measurement have new fields.
+
+**Review.** The test fails if the shard never stops to measure. With the usual quotas, we sent an old app's backlog of 900 edits over a colleague's unseen change, and then three edits of 1,800 ops each, to a record that stayed and to one that had moved. All were applied, each request within 250 ms, and both changes stood. Edits of 4,000 writes that had seen nothing were rejected, in the moved record's new space too. With no record quota they are all applied, and a read then took up to 6 s. We did not time a device.

@@ -12,3 +12,5 @@ many merging writes.
 **Test.** `TestASpaceIsMeasuredAfterAFileHasBeenErased` in `internal/shard/space/quota_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. To look for other ops that a measurement cannot read, we had every space measured after each KiB, over its whole log, and ran the tests of the HTTP API, of routing, of the sink and of the commands. Those have moves, forwarded edits, and erasures of records and fields. All passed.

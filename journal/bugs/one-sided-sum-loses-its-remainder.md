@@ -11,3 +11,5 @@
 **Cost.** Such a field keeps two cells. Nodes and devices must upgrade together.
 
 **Review.** In 200 random histories of 40 additions, three tablets counted in boxes and in crates on that side of the partition. They raced, and half of their writes were on top of a pending edit. The old app read the exact total after each, with no conflict. We did not move a record between the sides meanwhile.
+
+**Review.** The story fails without the fix. We put the sum on the other side of the partition, and in half the runs converted the boxes to crates in a third version. In 4,000 random stories of three tablets that add offline, the old app read the exact total, and there was no conflict. That was in Go alone.

@@ -9,3 +9,5 @@
 **Test.** `TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait` in `internal/shard/reads/budget_test.go`.
 
 **Cost.** None.
+
+**Review.** The fix was incomplete, and its test demanded the mistake: [the time of preparing was not counted](page-forgets-its-preparation.md). That is fixed.

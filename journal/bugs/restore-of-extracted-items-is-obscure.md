@@ -9,3 +9,5 @@
 **Test.** `model/schema/migration/testdata/scripts/restore-items`.
 
 **Cost.** None.
+
+**Review.** The script fails without the fix. The restore is refused as clearly if the same version has renamed the collection, or has just extracted the array. It is still allowed after `embed` or `drop`, and for another array of the table.

@@ -9,3 +9,5 @@
 **Test.** `TestACollectionMayHaveTheNameThatAnIndexWouldGet` in `internal/ops/sink/limits_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails if each table is made with its indexes. We added collections that take PostgreSQL's second choice of a name too (`orders_pkey1`), names of 58 to 63 bytes whose indexes' names must be cut, and `pg_class` and `text`. The sink started, and copied again after a restart.

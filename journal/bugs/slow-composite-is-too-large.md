@@ -15,3 +15,5 @@ its ops, gets 413 on any machine, and is told to send fewer.
 
 **Cost.** Each such page reads its first 64 MiB twice. While the feed of all spaces waits for one, the other spaces of that shard wait too. A pass goes on to its
 end even if its caller has left. Questions and answers between nodes have an optional field each.
+
+**Review.** The test fails if the node does not ask again. To look for a caller that does not, we had every pass answer that it is long, and ran the tests of the HTTP API, of routing, of the sink and of the commands. All passed. We did not try a read that really takes minutes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Review.** In 3,000 random histories, four tablets in two versions added and took back one member, and a quarter of their edits were rejected. Half were behind a lens that respells it. No addition went unseen and in silence.
+
+**Review.** The test fails without the fix. We played 6,000 random stories in two versions, in which Ana adds the tag while three others each add it and take it back once or twice, and half of their additions are rejected. In every one the tag stayed or Ana was told. That was in Go alone.

@@ -13,3 +13,5 @@ and demands are as they were.
 **Test.** `lab/audit/second/probes/tickets.test.js`.
 
 **Cost.** None.
+
+**Review.** The probe itself does not show the race, so we tried the bare socket against a stand-in server that sends its refusal in one packet with the upgrade. It heard 100 of 100, and none with the fix taken out. `lab/audit/probes/frames.test.js` now does that once.

@@ -9,3 +9,5 @@
 **Test.** "the packaged Chromium is complete from the moment that another suite can find it" in `js/client/test/engines/unpack.test.ts`.
 
 **Cost.** None to the product. The test takes a few seconds.
+
+**Review.** The test fails without the fix. We killed one process while it was writing the browser, and then started five more in the same directory, 0.2 s apart. Each launched Chromium and showed a page. The killed one leaves its own directory behind, which nothing reads.
