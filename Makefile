@@ -123,7 +123,7 @@ test-s3: build
 	SHAPESHIFT_BIN=$(abspath $(BIN)) go test -tags s3 -count 1 -v ./internal/edge/files
 
 # The promises, checked from outside by a driver that shares no code with the system.
-PROBES = probes/checker.test.js probes/stories.test.js probes/recovery.test.js
+PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js probes/recovery.test.js
 test-audit: build $(SDK) $(SQLITE)
 	cd lab/audit && node --test --test-reporter=spec $(PROBES) && node main.js --short
 

@@ -29,7 +29,9 @@ const (
 // that has left of the wait.
 func (s *scene) timer(share time.Duration, prepared time.Duration) (late func() bool) {
 	began := time.Now()
-	return func() bool { return s.Wait > 0 && time.Since(began) > min(max(s.Wait/share, prepared), (s.Wait-prepared)/2) }
+	return func() bool {
+		return s.Wait > 0 && time.Since(began) > min(max(s.Wait/share, prepared), (s.Wait-prepared)/2)
+	}
 }
 
 // A pageRoom is the room left in a page.
