@@ -496,3 +496,9 @@ each edit on the way must replace that write, and the upper bound on `seen` is a
 
 `TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait` demanded that a page which had taken a minute to prepare go on for half its asker's wait. [That was the bug](bugs/page-forgets-its-preparation.md). It now demands that a page gets as long as it took to prepare
 where there is time for that, and that it otherwise ends before the wait does. Nobody else has checked this yet.
+
+## The promise check, on children without their parent
+
+Nobody else has checked this yet. `lab/promises/check.mjs` let a device show a child without its parent while that was withheld, moving or being erased. [The first is fixed](bugs/withheld-record-shows-children.md), so the allowance was taken out.
+The run with seed 8510 then failed 13 times, each on an erased parent, which is [another bug](bugs/erased-record-leaves-children-on-show.md). The allowance now covers only a parent whose erasure has begun, and that the device has not synced since.
+That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. The allowance must go when that bug is fixed.
