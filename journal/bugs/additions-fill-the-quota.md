@@ -10,7 +10,7 @@ In 40 random histories of 70 additions that cross zero, every version read the s
 
 **Test.** `TestYearsOfAdditionsLeaveAFewCells` in `model/lens/sums_test.go`, whose flag `-additions` makes it longer. It has passed with 20,000 turns for each of its eight catalogs. Go, TypeScript and the reference play `TurnsHistory` of `model/lens/lenstest/sums.go`.
 
-**Cost.** In such a long chain, a remainder that a removed cell had lost to a clamp or an overflow comes back, and law 9 says so. Nodes and devices must upgrade together.
+**Cost.** In such a long chain, a remainder that a removed cell had lost to a clamp or an overflow came back, until [a later fix](clamped-remainder-comes-back.md). Nodes and devices must upgrade together.
 
 **Review.** We took the shortening out of TypeScript, and the comparison with Go failed. Without the new test for overflow it did not, so there is now a story for that, "additions to a large figure become one cell". We then added to a sum behind a lens that clamps.
-The exception to law 9 hides a wrong answer, which is now [an open bug](clamped-remainder-comes-back.md). The fix should stay, since the old bug rejected ordinary edits.
+The exception to law 9 hides a wrong answer, which became [a bug of its own](clamped-remainder-comes-back.md). The fix should stay, since the old bug rejected ordinary edits.

@@ -2,10 +2,11 @@
 
 **How it showed.** In one of 100 random histories with held edits, a device's held edits and its later ones took turns on a text. The last had missed two colleagues' writes, and its merge had to guess at a word that seemed to have moved. The reference demands a conflict, and there was none.
 
-**Cause.** From reading the code: a merge that is made at once looks only at a cell's own stamp and its `with`. Here the author had seen both, and the colleagues were among the earlier stamps.
+**Cause.** A write looked only at a merged cell's own stamp and its `with`. Here the author had seen both, since they came from two launches of its device, and the colleagues were among the earlier stamps.
+So the write seemed to have missed nothing. Its cell also forgot those colleagues, whose work a later write or delete could then have removed in silence. Two tabs can do the same, and to any field that merges.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** For an author who has seen both, the last earlier stamp that it missed takes the place of the `with`. That colleague is told of a clash, and the next merged cell goes on naming her and those before her.
 
-**Test.** `TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn` in `model/lens/known_test.go`, which is expected to fail. `TestTheReferenceAgreesOnWordsAndMembersOverHTTPAndInHeldEdits` meets it too, with `-histories 50`.
+**Test.** `TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn` in `model/lens/additions_test.go`, its twin in `js/client/test/lens-agreement.test.ts`, and `TestTheReferenceAgreesOnAClashAfterTwoLaunchesOfOneDevice`, which plays the history that showed it.
 
-**Cost.** None.
+**Cost.** Nodes and devices must upgrade together.

@@ -314,3 +314,35 @@ func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T
 		}
 	}
 }
+
+// Ana's two tabs change the parts in turn, and miss Bo's edit. Her last write has seen both of her own, and removes one of two equal parts, as he did.
+func TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn(t *testing.T) {
+	parts := func(counts ...int) map[string]any {
+		var items []any
+		for i, count := range counts {
+			items = append(items, slices.Repeat([]any{fmt.Sprint("part ", i)}, count)...)
+		}
+		return map[string]any{"f": items}
+	}
+	for merges := range 2 { // how many of her writes come between, and merge
+		c := newCrew(parts(2, 1, 1), "{create: c, fields: {f: {type: array, of: string, merge: list}}}")
+		seen := c.position
+		c.write(c.tablet("bo", 1), "update", parts(1, 1, 1))
+		write := func(launch uint64, base, set map[string]any, follows ...lens.Followed) {
+			ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: set, Base: base}}))
+			ops[0].Follows = lens.MakeFollows(follows...)
+			c.position++
+			stamp := lens.Stamp{Position: c.position, Version: 1, Author: "ana", Launch: launch, Seq: c.position}
+			c.shown = c.Translator().Unmerged(must.Get(c.Edit(ops, &lens.Origin{Seen: seen, Revision: 1, Stamp: stamp}))...)
+		}
+		write(1, parts(2, 1, 1), parts(2, 2, 1))
+		first := lens.Followed{Launch: 1, Seq: c.position, Shown: true}
+		write(2, parts(2, 1, 1), parts(2, 1, 2))
+		for n := range merges {
+			write(2, parts(2, 2, 2+n), parts(2, 2, 3+n), first)
+		}
+		if write(2, parts(2, 2, 2+merges), parts(1, 2, 2+merges), first); !c.isTold("bo") {
+			t.Errorf("after %d merges the parts are %v, and Bo is not told", merges, c.tablet("", 1).read()["f"])
+		}
+	}
+}

@@ -196,8 +196,7 @@ func (w *write) listOverwrites(cells []Cell, losers []int, allowance int, confli
 	first := len(conflicts)
 	for _, i := range losers {
 		lost, at := &cells[i], slices.Index(before, cells[i])
-		stamps := slices.DeleteFunc(lost.stampsLostTo(&w.cell), func(s Stamp) bool { return w.saw(&s) })
-		for n, stamp := range stamps {
+		for n, stamp := range lost.stampsLostTo(&w.cell, w.saw) {
 			if len(conflicts) > first && at >= 0 {
 				conflicts[first].Before[at].mark(lost, stamp)
 				continue
@@ -266,18 +265,43 @@ func (c *Cell) writers() []Stamp {
 	return slices.Concat(c.Merge.Earlier, c.stamps())
 }
 
-// stampsLostTo returns the stamps of the writes in c that another cell may overwrite. A plain one leaves nothing of any of them.
-func (c *Cell) stampsLostTo(won *Cell) []Stamp {
-	if won.contested() {
-		return c.stamps()
+// lastUnseen returns the stamp of the last write in c that somebody had not seen, or nil. It is an earlier one if the last two were its
+// own, from two tabs or launches.
+func (c *Cell) lastUnseen(saw func(*Stamp) bool) *Stamp {
+	if !saw(&c.Stamp) {
+		return &c.Stamp
+	} else if c.Merge == nil {
+		return nil
+	} else if !saw(&c.Merge.With) {
+		return &c.Merge.With
 	}
-	return c.writers()
+	for i := range slices.Backward(c.Merge.Earlier) {
+		if !saw(&c.Merge.Earlier[i]) {
+			return &c.Merge.Earlier[i]
+		}
+	}
+	return nil
 }
 
-// unseen returns those of a cell's stamps that the write's author had not seen.
-func (w *write) unseen(c *Cell) []Stamp {
-	return slices.DeleteFunc(c.stamps(), func(s Stamp) bool { return w.saw(&s) })
+// unseenBy returns those of a cell's stamps that somebody had not seen, or else the last such earlier one.
+func (c *Cell) unseenBy(saw func(*Stamp) bool) []Stamp {
+	if last := c.lastUnseen(saw); last == nil {
+		return nil
+	} else if last != &c.Stamp {
+		return []Stamp{*last}
+	}
+	return slices.DeleteFunc(c.stamps(), func(s Stamp) bool { return saw(&s) })
 }
+
+// stampsLostTo returns the stamps of the unseen writes in c that another cell may overwrite. A plain one leaves nothing of any of them.
+func (c *Cell) stampsLostTo(won *Cell, saw func(*Stamp) bool) []Stamp {
+	if won.contested() {
+		return c.unseenBy(saw)
+	}
+	return slices.DeleteFunc(c.writers(), func(s Stamp) bool { return saw(&s) })
+}
+
+func (w *write) unseen(c *Cell) []Stamp { return c.unseenBy(w.saw) }
 
 // bytes returns about how much c takes in a conflict.
 func (c *Cell) bytes() int {

@@ -186,20 +186,27 @@ func (t *trial) choose() outcome {
 	if t.current && !same(t.at(t.before, t.own), t.at(t.base, t.own)) {
 		return outcome{t.ours, t.base}
 	}
-	if was := t.at(t.before, t.own); t.ownRule == Sum && was.untranslated && same(was.value, t.at(t.base, t.own).value) {
-		return outcome{t.ours, t.base} // its author saw only a stand-in, which any write replaces
+	if was := t.at(t.before, t.own); was.untranslated && same(was.value, t.at(t.base, t.own).value) && (t.ownRule == Sum || len(t.others) == 0) {
+		// Its author saw only a stand-in, which any write replaces. To write that stand-in first could cut a text in another way.
+		return outcome{t.write(t.before, t.own, t.at(t.ours, t.own).value), t.base}
 	}
 	if base := t.at(t.base, t.own); t.ownRule == Sum && len(t.others) > 0 && base.value != nil && t.at(t.before, t.own).value == nil && same(base, t.at(t.ours, t.own)) {
 		return outcome{t.ours, t.base} // any addition beats a clearing, so several that cancel out must too
 	}
 	best, ok := t.mergeOwn()
-	if ok && t.keepsAll(best) {
+	hidesRemainder := func(r rival) bool { was := t.at(t.before, r.slot); return was.value == nil && was.loose != nil }
+	if ok && t.keepsAll(best) && !slices.ContainsFunc(t.others, hidesRemainder) {
 		return best
 	}
 	other := t.mergeByParts()
 	if ok && t.ownRule == Sum {
-		if carried, isWhole := t.withRemainders(t.at(best.after, t.own).value); isWhole && !t.agrees(other, carried) {
+		carried, isWhole := t.withRemainders(t.at(best.after, t.own).value)
+		if isWhole && !t.agrees(other, carried) {
 			return carried
+		}
+		// To lose something in one slot is no reason to lose the remainders of the others. But a sum that was cleared has none.
+		if !slices.ContainsFunc(t.others, func(r rival) bool { return t.at(t.before, r.slot).isCleared() }) {
+			best.after = carried.after
 		}
 	}
 	if !ok || t.keepsAll(other) && !t.hidesAddition(other) {

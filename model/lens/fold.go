@@ -17,6 +17,14 @@ type state struct {
 	untranslated bool
 	// crossing is, if it is untranslated, the run of a hop that left it so. It plays no part in comparing states.
 	crossing *crossing
+	// loose is the remainder that a sum has left in the slot, if one has. That plays no part in comparing states either.
+	loose *remainder
+}
+
+// A remainder is what a slot holds besides the result of a hop, or would hold if that result were a figure.
+type remainder struct {
+	hop  *hop
+	rest float64
 }
 
 // A crossing is a hop and the states of its inputs. The way back can then return what a lens could not carry across.
@@ -29,6 +37,9 @@ type crossing struct {
 func (s state) equal(other state) bool {
 	return s.untranslated == other.untranslated && same(s.value, other.value)
 }
+
+// isCleared reports whether s is a null that hides nothing.
+func (s state) isCleared() bool { return s.value == nil && !s.untranslated && s.loose == nil }
 
 // returnsBy reports whether s was left untranslated by the hop that h undoes.
 func (s state) returnsBy(h *hop) bool { return s.crossing != nil && s.crossing.hop == h.back }

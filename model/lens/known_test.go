@@ -2,15 +2,11 @@ package lens_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
-	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -90,19 +86,6 @@ func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAList(t *testing.T) {
 	}
 }
 
-// An old app reads a negative count of boxes as none, so its loose items are lost there. Sixty additions later, they come back.
-func TestARemainderThatAClampHasLostStaysLost(t *testing.T) {
-	c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
-		`{convert: c.n, to: {n: int}, up: n / 12, down: "n < 0 ? 0 : n * 12"}`, "{alter: c.n, default: 0}")
-	for n, count := range slices.Concat([]float64{-5, 1, 4}, slices.Repeat([]float64{1}, 80)) {
-		was, tablet := c.tablet("", 1).read()["n"].(float64), c.tablet("ana", uint32(2+n%2))
-		c.write(tablet, "update", map[string]any{"n": tablet.read()["n"].(float64) + count})
-		if got := c.tablet("", 1).read()["n"]; n > 2 && got != was+12 {
-			must.KnownBug(t, "%v items and a box of 12 make %v", was, got)
-		}
-	}
-}
-
 // Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
 func TestARespelledWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
 	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
@@ -124,16 +107,6 @@ func TestToCutARespelledWordThatWasWrittenAnewInALongTextIsAConflict(t *testing.
 	c.typeOn(c.tablet("ana", 2), "LEAKS", strings.Repeat("W ", 1000))
 	if c.write(bo, "update", map[string]any{"f": "pump"}); !c.isTold("ana") {
 		must.KnownBug(t, "the word goes, with no conflict")
-	}
-}
-
-// Two launches of one device write a text in turn. The last write has seen both, but not the colleagues' that they merged with, and it clashes.
-func TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn(t *testing.T) {
-	var player story.Player
-	for _, step := range lenstest.MixedWordsHistory(rand.New(rand.NewPCG(49, 1)).IntN, 40) {
-		if must.Get(player.Do(step)); step.Position == 20 && len(player.Conflicts) == 0 {
-			must.KnownBug(t, "the authors of the writes at 16 and 17 are not told")
-		}
 	}
 }
 

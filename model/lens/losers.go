@@ -183,10 +183,10 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 		if context[0] = (Cell{}); i < first && !c.Won.hasRules() {
 			context[0] = *lost
 		}
-		for _, stamp := range lost.stampsLostTo(&c.Won) {
+		for _, stamp := range lost.stampsLostTo(&c.Won, func(s *Stamp) bool { return !c.missed(s) }) {
 			overwrite := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Before: context}
 			overwrite.Lost = Cell{Stamp: stamp, Set: Set{Slot: lost.Slot, Value: lost.Value}}
-			if won.sets(p.slot(lost.Slot)) && c.missed(&stamp) && (!c.Won.contested() || !p.Merged(&overwrite)) {
+			if won.sets(p.slot(lost.Slot)) && (!c.Won.contested() || !p.Merged(&overwrite)) {
 				overwrite.Before = nil
 				shown = append(shown, overwrite)
 			}

@@ -294,7 +294,7 @@ func (w *write) meetsUnseen(cells []Cell) bool {
 
 // misses reports whether the write overwrites, in c, a write that its author had not seen.
 func (w *write) misses(c *Cell) bool {
-	return c.Position > w.from.Seen && w.overwrites(c) && (!w.saw(&c.Stamp) || c.Merge != nil && !w.saw(&c.Merge.With))
+	return c.Position > w.from.Seen && w.overwrites(c) && c.lastUnseen(w.saw) != nil
 }
 
 // baseOf returns the value that the author saw, if it is one that the slot could have held.
@@ -347,10 +347,8 @@ func (w *write) mergeAtOnce(cells []Cell, diff value.Diff, index int) bool {
 		w.clashed = clashed
 	}
 	// Even if unseen writes have brought the value back to the base, the device's next edit may rest on one of them.
-	if !w.saw(&last.Stamp) {
-		w.cell.Merge = &Merge{With: last.Stamp}
-	} else if last.Merge != nil && !w.saw(&last.Merge.With) {
-		w.cell.Merge = last.Merge
+	if with := last.lastUnseen(w.saw); with != nil {
+		w.cell.Merge = &Merge{With: *with}
 	}
 	return true
 }

@@ -172,8 +172,6 @@ func (w *write) pushSum(cells []Cell) []Cell {
 
 // withoutSuperseded shortens a long chain by the earlier sums of the write's slot. The write's cell is current, so it gives its slot its value
 // and leaves the others their remainders, whatever those sums did. So does a current cell of another slot, and it can look past one.
-//
-// A remainder that one of those sums had lost to a clamp or an overflow then comes back, which is why a short chain is left as it is.
 func (w *write) withoutSuperseded(cells []Cell) []Cell {
 	s, era := w.slot, w.era(&w.from)
 	var met []int
@@ -268,8 +266,11 @@ func figure(v value.Raw) float64 {
 // withRemainders returns the outcome of a write of some total that leaves each finer slot its remainder, and whether that loses nothing.
 // Say that single items became boxes, and then single items again. Each side has loose items that the boxes hide from the other, so no plain
 // write can keep both. No lens is run back towards the author, since one that truncates would not give the same total.
+//
+// A remainder that has once been told apart stays, also where a lens clamps the sum or fails. So it does not depend on which cells
+// have been superseded.
 func (t *trial) withRemainders(total any) (_ outcome, isWhole bool) {
-	after := slices.Clone(t.before)
+	after, isWhole := slices.Clone(t.before), true
 	after[slices.Index(t.from, t.own)] = state{value: total}
 	for _, h := range t.own.route {
 		if !t.within(h) {
@@ -278,25 +279,34 @@ func (t *trial) withRemainders(total any) (_ outcome, isWhole bool) {
 		shown := t.across(t.before, h)
 		after = t.across(after, h)
 		for _, out := range h.to {
-			was, is := t.at(t.before, out), t.at(shown, out)
-			rest := number(was) - number(is)
-			switch sum := number(t.at(after, out)) + rest; {
+			was, is, next := t.at(t.before, out), t.at(shown, out), &after[slices.Index(t.from, out)]
+			switch rest := number(was) - number(is); {
+			case was.loose != nil && was.loose.hop == h:
+				next.loose = was.loose
 			case !was.untranslated && !is.untranslated && sameButForRounding(was.value, is.value):
-			case t.present.isFiner(out, h.from[0]) && math.Abs(rest) < t.step(h) && fits(&out.def.Type, sum):
-				after[slices.Index(t.from, out)].value = sum
-			case t.present.isFiner(h.from[0], out) && math.Abs(rest) == 1: // an earlier remainder has taken the finer slot across zero
-			default:
-				return outcome{}, false
+				continue
+			case t.present.isFiner(out, h.from[0]) && (math.Abs(rest) < t.step(h, 1) || math.Abs(rest) < t.step(h, -1)):
+				next.loose = &remainder{h, rest}
+			default: // an earlier remainder may have taken the finer slot across zero
+				isWhole = isWhole && t.present.isFiner(h.from[0], out) && math.Abs(rest) == 1
+				continue
+			}
+			if sum := number(*next) + next.loose.rest; fits(&out.def.Type, sum) {
+				next.value = sum
+			} else if total == nil {
+				next.loose, isWhole = nil, false
+			} else {
+				isWhole = isWhole && math.IsNaN(sum)
 			}
 		}
 	}
-	return outcome{after, t.before}, true
+	return outcome{after, t.before}, isWhole
 }
 
-// step returns how much one more of the input of a hop changes its output, as the record stood. A remainder is less than that.
-func (t *trial) step(h *hop) float64 {
+// step returns how much one more or less of the input of a hop changes its output, as the record stood. A remainder is less than that.
+func (t *trial) step(h *hop, by float64) float64 {
 	next := slices.Clone(t.before)
-	next[slices.Index(t.from, h.from[0])].value = number(t.at(t.before, h.from[0])) + 1
+	next[slices.Index(t.from, h.from[0])].value = number(t.at(t.before, h.from[0])) + by
 	return math.Abs(number(t.at(t.across(next, h), h.to[0])) - number(t.at(t.across(t.before, h), h.to[0])))
 }
 

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -201,5 +202,56 @@ func TestAWriteInFractionsOnTopOfAPendingEditReadsAsWritten(t *testing.T) {
 	var w world
 	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(1109, 0)).IntN, 30))[aloneIsPlain]; broken {
 		t.Error(evidence)
+	}
+}
+
+// A count of boxes leaves the range that an old app can show, and comes back. No later addition may then change its loose items.
+func TestLooseItemsOutlastAClampHoweverLongTheChain(t *testing.T) {
+	for name, s := range map[string]struct {
+		down  string
+		first float64
+		away  []float64
+	}{
+		"none below zero":        {"n < 0 ? 0 : n * 12", 29, []float64{-5, 1, 4}},
+		"a ceiling":              {"n > 10 ? 120 : n * 12", 29, []float64{12, 1, -13}},
+		"a start at the ceiling": {"n > 10 ? 120 : n * 12", 125, []float64{2, 1, -11}},
+		"a failure below zero":   {"n * 12 + 0 / (n < 0 ? 0 : 1)", 29, []float64{-5, 1, 4}},
+		"an overflow":            {"n > 10 ? n * 9007199254740991 : n * 12", 29, []float64{12, 1, -13}},
+		"null below zero":        {"n < 0 ? null : n * 12", 29, []float64{-5, 1, 4}},
+	} {
+		c := newCrew(map[string]any{"n": s.first}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+			`{convert: c.n, to: {n: int}, up: n / 12, down: "`+s.down+`"}`, "{alter: c.n, default: 0}")
+		for n, count := range slices.Concat(s.away, slices.Repeat([]float64{1, 1, -2}, 30)) {
+			tablet := c.tablet("ana", uint32(2+n%2))
+			boxes := tablet.read()["n"].(float64) + count
+			c.write(tablet, "update", map[string]any{"n": boxes})
+			if got := c.tablet("", 1).read()["n"]; n >= 2 && got != boxes*12+5 {
+				t.Errorf("%s: after %d additions, %v boxes and 5 loose items make %v", name, n+1, boxes, got)
+				break
+			}
+		}
+	}
+}
+
+// What lies beyond a clamp is no remainder, however many additions there have been.
+func TestItemsBeyondAClampAreNotLoose(t *testing.T) {
+	c := newCrew(map[string]any{"n": 500}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+		`{convert: c.n, to: {n: int}, up: n / 12, down: "n > 10 ? 120 : n * 12"}`, "{alter: c.n, default: 0}")
+	for n, boxes := range []int{42, 43, 3} {
+		c.write(c.tablet("ana", uint32(2+n%2)), "update", map[string]any{"n": boxes})
+	}
+	if got := c.tablet("", 1).read()["n"]; got != 36.0 {
+		t.Errorf("3 boxes are %v items", got)
+	}
+}
+
+// A later version goes below zero, which the boxes between it and the single items cannot follow. The loose items stay all the same.
+func TestLooseItemsStayThoughAnotherVersionLosesItsFigure(t *testing.T) {
+	c := newCrew(map[string]any{"n": 29}, "{create: c, fields: {n: {type: int, merge: sum}}}",
+		"{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}", `{convert: c.n, to: {n: int}, up: n, down: "n < 0 ? 0 : n"}`)
+	c.write(c.tablet("ana", 3), "update", map[string]any{"n": -8})
+	c.write(c.tablet("bo", 2), "update", map[string]any{"n": 3})
+	if got := c.tablet("", 1).read()["n"]; got != 41.0 {
+		t.Errorf("3 boxes and 5 loose items make %v", got)
 	}
 }

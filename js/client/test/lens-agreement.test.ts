@@ -26,6 +26,14 @@ describe("vectors", () => {
     const { name, steps } = all.find(({ name }) => name.includes("that two people have added"))!;
     play({ name, steps: steps.map((s) => (s.author === "office" ? { ...s, launch: 0 } : s)) });
   });
+
+  test("a clash is told though the last two writes were its author's own, from two tabs", () => {
+    const { name, steps } = structuredClone(all.find((s) => s.name.includes("the third clashes"))!);
+    const [first, , last] = steps.filter(({ author }) => author === "ana");
+    first.launch = 2;
+    last.ops[0].follows = [[2, first.position, true]];
+    play({ name, steps });
+  });
 });
 
 test("agrees with Go on random histories", { timeout: TIME_LIMIT_MS }, async ({ annotate }) => {

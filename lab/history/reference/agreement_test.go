@@ -41,6 +41,14 @@ func TestTheReferenceAgreesOnLongChainsOfAdditions(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnSumsThatLensesClamp(t *testing.T) {
+	for seed := range *histories {
+		if newWorld(t).play(lenstest.ClampedHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 50)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 // The reference never prunes, so agreeing with it also shows that pruning changes no view.
 func TestTheReferenceAgreesOnEveryRecipeAndRandomHistory(t *testing.T) {
 	for _, script := range must.Get(lenstest.Vectors("../../..")) {

@@ -50,6 +50,13 @@ func TestTheReferenceKeepsAShareThatARejectedEditWouldHaveEnded(t *testing.T) {
 	playConflicts(t, lenstest.WordsHistory(rand.New(rand.NewPCG(90, 1)).IntN, 40))
 }
 
+// The write at 20 has seen the last two in its text, which its device made under two launches, but not those that they merged with.
+func TestTheReferenceAgreesOnAClashAfterTwoLaunchesOfOneDevice(t *testing.T) {
+	w := newWorld(t)
+	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(49, step, possible) }
+	w.play(lenstest.MixedWordsHistory(rand.New(rand.NewPCG(49, 1)).IntN, 40))
+}
+
 func TestTheReferenceAgreesOnWordsAndMembersOverHTTPAndInHeldEdits(t *testing.T) {
 	for seed := range *histories {
 		w := newWorld(t)

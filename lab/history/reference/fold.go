@@ -117,6 +117,9 @@ type held struct {
 	by     *schema.Lens
 	up     bool
 	inputs []held
+	// rest is the remainder that a sum has left in it, besides what a lens made of the slot from.
+	rest float64
+	from schema.Slot
 }
 
 // same compares two values, or the values and flags of two slots.

@@ -372,8 +372,8 @@ func (t *Translator) mergeAtOnce(c *cell, base any, last *cell, from *Origin) bo
 	}
 	if c.value = merged; !from.Saw(last.Stamp) {
 		c.with = &last.Stamp
-	} else if last.with != nil && !from.Saw(*last.with) {
-		c.with = last.with
+	} else if with := last.withFor(from); with != nil && !from.Saw(*with) {
+		c.with = with
 	}
 	return true
 }
@@ -654,15 +654,25 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		total, isNumber := merged.(float64)
 		reachesZero := isNumber && before[own].value != nil && present*total <= 0
 		agrees := keepsAll(theirs) && t.scale(c) > 0 && !c.current && (same(after[own], held{value: merged}) || reachesZero && !hidden)
-		if carried := t.withRemainders(c, before, merged); carried != nil && !keepsAll(ownTheirs) && !agrees {
+		carried, isWhole := write(before, own, merged), false
+		suffices := keepsAll(ownTheirs) && !slices.ContainsFunc(c.starts()[1:], func(s schema.Slot) bool { return before[s].value == nil && before[s].from != 0 })
+		if c.sums() && !suffices {
+			carried, isWhole = t.withRemainders(c, before, merged)
+		}
+		if isWhole && !agrees {
 			after, theirs = carried, before
-		} else if keepsAll(ownTheirs) || !keepsAll(theirs) || hidden {
-			after, theirs = write(before, own, merged), ownTheirs
+		} else if suffices || !keepsAll(theirs) || hidden {
+			if slices.ContainsFunc(c.starts()[1:], func(s schema.Slot) bool { return same(before[s], held{}) && before[s].from == 0 }) {
+				carried = write(before, own, merged)
+			}
+			after, theirs = carried, ownTheirs
 		}
 	}
-	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) ||
-		c.sums() && before[own].untranslated && same(before[own].value, base[own].value) {
+	if c.sums() && len(c.contested) > 1 && c.base != nil && before[own].value == nil && same(base[own], ours[own]) || c.current && !same(before[own], base[own]) {
 		after, theirs = ours, base
+	}
+	if !c.current && (c.sums() || len(c.starts()) == 1) && before[own].untranslated && same(before[own].value, base[own].value) {
+		after, theirs = write(before, own, c.value), base
 	}
 	spared := func(slot schema.Slot) bool {
 		stays := before[slot].untranslated && same(before[slot], theirs[slot]) && same(before[slot], after[slot])

@@ -24,7 +24,7 @@ func (t *Translator) hasPieces(slot schema.Slot) bool {
 func (t *Translator) isAdrift(c *cell, base any, onTop bool, met []*cell, from *Origin) bool {
 	held := from.Launch == retryLaunch && t.hasPieces(c.slot)
 	missed := func(s *Stamp) bool { return s != nil && !from.Saw(*s) && !(held && s.Author == from.Author) }
-	if !onTop && !held || slices.ContainsFunc(met, func(c *cell) bool { return missed(&c.Stamp) || missed(c.with) }) {
+	if !onTop && !held || slices.ContainsFunc(met, func(c *cell) bool { return missed(&c.Stamp) || missed(c.withFor(from)) }) {
 		return false
 	} else if len(met) == 0 {
 		return true

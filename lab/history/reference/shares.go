@@ -192,6 +192,15 @@ func (t *Translator) unaltered(slot schema.Slot) schema.Slot {
 	return slot
 }
 
+// withFor returns the cell's with. For an author who saw both that and the cell, it is the last earlier stamp that it did not see, if there is one.
+func (c *cell) withFor(from *Origin) *Stamp {
+	with := c.with
+	for i := len(c.earlier) - 1; i >= 0 && from.Saw(c.Stamp) && from.Saw(*with); i-- {
+		with = c.earlier[i]
+	}
+	return with
+}
+
 // include names in c the other unseen writes that it includes, because it has taken the place of a cell.
 func (c *cell) include(replaced *cell, from *Origin) {
 	for _, s := range append(slices.Clip(replaced.earlier), replaced.with) {

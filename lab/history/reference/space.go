@@ -215,9 +215,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 					kept, stands = false, false
 				}
 				owed[lost.slot] = answers && stands && lost.contested != nil
-				stamps := []*Stamp{lost.with, &lost.Stamp}
+				stamps := []*Stamp{lost.withFor(from), &lost.Stamp}
 				if m.replaces {
-					stamps = slices.Concat(lost.earlier, stamps)
+					stamps = append(slices.Clip(lost.earlier), lost.with, &lost.Stamp)
 				}
 				for _, stamp := range stamps {
 					repeated := lost == m.repeats && stamp == lost.with

@@ -114,18 +114,18 @@ func (c *cell) extends(met []*cell) bool {
 	return len(met) > 0 && met[len(met)-1].current && met[len(met)-1].slot == c.slot && reflect.DeepEqual(met[len(met)-1].value, c.base)
 }
 
-// withRemainders returns the slots after a sum has written a total and left each finer slot its remainder, or nil if that would lose something.
-func (t *Translator) withRemainders(c *cell, before slots, total any) slots {
+// withRemainders returns the slots after a sum has written a total and left each finer slot its remainder, and whether that loses nothing.
+func (t *Translator) withRemainders(c *cell, before slots, total any) (_ slots, isWhole bool) {
 	number := func(h held) float64 {
 		if n, ok := h.value.(float64); ok && !h.untranslated {
 			return n
 		}
 		return math.NaN()
 	}
-	after, isWhole := maps.Clone(before), c.sums()
+	after, isWhole := maps.Clone(before), true
 	after[c.slot] = held{value: total}
 	t.carry(c.slot, func(l lens, up bool) {
-		if l.version > c.horizon || !isWhole {
+		if l.version > c.horizon {
 			return
 		}
 		from, to := l.sides(up)
@@ -135,24 +135,32 @@ func (t *Translator) withRemainders(c *cell, before slots, total any) slots {
 		for _, out := range to {
 			was, is := before[out], shown[out]
 			rest := number(was) - number(is)
-			if !was.untranslated && same(was, is) || math.Abs(rest) <= 1e-12*math.Abs(number(was)) {
+			isWithinStep := func(by float64) bool {
+				next := maps.Clone(before)
+				next[from[0]] = held{value: number(before[from[0]]) + by}
+				t.runAfresh(l, up, next)
+				return math.Abs(rest) < math.Abs(number(next[out])-number(is))
+			}
+			if was.from == from[0] {
+				rest = was.rest
+			} else if !was.untranslated && same(was, is) || math.Abs(rest) <= 1e-12*math.Abs(number(was)) {
+				continue
+			} else if !t.finer(out, from[0]) || math.IsNaN(number(before[from[0]])) || !isWithinStep(1) && !isWithinStep(-1) {
+				isWhole = isWhole && t.finer(from[0], out) && math.Abs(rest) == 1
 				continue
 			}
-			sum, next := number(after[out])+rest, maps.Clone(before)
-			if t.finer(out, from[0]) && !math.IsNaN(sum) && !math.IsInf(sum, 0) && holds(t.slot(out).Type, sum) && !math.IsNaN(number(before[from[0]])) {
-				next[from[0]] = held{value: number(before[from[0]]) + 1}
-				if t.runAfresh(l, up, next); math.Abs(rest) < math.Abs(number(next[out])-number(is)) {
-					after[out] = held{value: sum}
-					continue
-				}
+			next, sum := after[out], number(after[out])+rest
+			fits := !math.IsNaN(sum) && !math.IsInf(sum, 0) && holds(t.slot(out).Type, sum)
+			if fits {
+				next.value = sum
 			}
-			isWhole = isWhole && t.finer(from[0], out) && math.Abs(rest) == 1
+			if fits || total != nil {
+				next.rest, next.from = rest, from[0]
+			}
+			after[out], isWhole = next, isWhole && (fits || total != nil && math.IsNaN(sum))
 		}
 	})
-	if !isWhole {
-		return nil
-	}
-	return after
+	return after, isWhole
 }
 
 // superseded returns the earlier sums that a current one removes from a long chain.

@@ -51,7 +51,7 @@ func (r *record) mayBeColleagues(t *Translator, c *cell, met []*cell, from *Orig
 	size := func(v any) int { raw, _ := value.Encode(v); return len(raw) } // it came from a cell
 	return func(piece string, copies int) bool {
 		for _, m := range slices.Backward(met) {
-			if m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.with)) {
+			if m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.withFor(from))) {
 				return size(m.value) > 2048+8*size(c.value) || pieces(m.value)[piece] <= copies || r.addedUnseen(t, c, piece, from)
 			}
 		}

@@ -44,10 +44,21 @@ func (d Dice) changeOfUnits(from, to schema.Kind) draft {
 
 // TurnsHistory is a [History] of one sum with no scale, to which its versions add in turn for long enough to supersede cells. Most of them have missed nothing.
 func TurnsHistory(d Dice, edits int) []story.Step {
+	return turns(d, edits, [2]string{"n / 12", "n * 12"}, [2]string{"n * 10", "n / 10"}, [2]string{"(n + 3) / 4", "n * 4"})
+}
+
+// ClampedHistory is a [TurnsHistory] whose lenses clamp the sum, or fail on some figures.
+func ClampedHistory(d Dice, edits int) []story.Step {
+	return turns(d, edits, [2]string{"n / 4", "n < 0 ? 0 : n * 4"}, [2]string{"n / 3", "n > 5 ? 15 : n * 3"},
+		[2]string{"n / 5", "n * 5 + 0 / (n < 0 ? 0 : 1)"}, [2]string{"n", "n < 0 ? 0 : n"}, [2]string{"n < 0 ? 0 : n * 10", "n / 10"})
+}
+
+// turns chooses among some pairs of functions, up and down.
+func turns(d Dice, edits int, lenses ...[2]string) []story.Step {
 	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
 	g.publish(1, 0, []object{{"create": "c", "fields": object{"n": object{"type": "int", "merge": "sum"}}}})
 	for number := uint32(2); number <= 4; number++ {
-		functions := choose(d, [2]string{"n / 12", "n * 12"}, [2]string{"n * 10", "n / 10"}, [2]string{"(n + 3) / 4", "n * 4"})
+		functions := choose(d, lenses...)
 		g.publish(number, choose(d, number-1, number-1, 1), []object{{"convert": "c.n", "to": object{"n": "int"}, "up": functions[0], "down": functions[1]}})
 	}
 	versions := []uint32{uint32(1 + d(4)), uint32(2 + d(3)), uint32(2 + d(3))}

@@ -1154,3 +1154,47 @@ vectors:
     - bo v1 writes: {tags: [oil, wet]}
     - office v1 writes: {tags: [oil]}
     - conflicts: [v1 tags over v1 tags]
+---
+about: boxes that an old app cannot count below zero
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: int}, up: n / 12, down: "n < 0 ? 0 : n * 12"}]}
+  - {version: 3, steps: [{alter: c.n, default: 0}]}
+bases: true
+vectors:
+  the loose items outlast the clamp:
+    - v1 creates: {n: 29}
+    - v2 writes: {n: -3}
+    - v3 writes: {n: -2}
+    - v1 reads: {n: 5}
+    - v2 writes: {n: 2}
+    - v1 reads: {n: 29}
+---
+about: three writes that miss a colleague's
+migrations:
+  - {version: 1, steps: [{create: c, fields: {f: {type: array, of: string, merge: list}}}]}
+bases: true
+vectors:
+  the third clashes:
+    - v1 creates: {f: [seal, seal]}
+    - ana goes offline
+    - bo v1 writes: {f: [seal]}
+    - ana v1 writes: {f: [seal, seal, hose]}
+    - ana v1 writes: {f: [seal, seal, hose, valve]}
+    - ana v1 writes: {f: [seal, hose, valve]}
+    - conflicts: [v1 f over v1 f]
+---
+about: a text whose stand-in would be cut elsewhere
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: {type: string, default: "p, q, r", merge: text}}}]}
+  - {version: 2, steps: [{convert: c.s, to: {t: {type: string, merge: text}}, up: s, down: "t == 'u, r' ? t.substring(9) : t"}]}
+  - {version: 3, steps: [{split: c.t, into: [head, tail], separator: ", "}]}
+bases: true
+vectors:
+  a write on top of a pending edit is cut as any other is:
+    - v3 creates: {head: u, tail: r}
+    - v1 reads: {s: "p, q, r"}
+    - ana starts a backlog
+    - ana v1 creates c/other: {s: a}
+    - ana v1 writes: {s: "x, y, r"}
+    - v3 reads: {head: x, tail: "y, r"}

@@ -25,7 +25,7 @@ import { applyDiff } from "./diff.js";
 import { fold, slotsOf, summarize } from "./fold.js";
 import { lastOverwritten, merged, push } from "./merge.js";
 import { carries, isRebased } from "./rebase.js";
-import type { Cell } from "./record.js";
+import type { Cell, Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { without } from "./undo.js";
 
@@ -153,8 +153,8 @@ export class Pass {
         const { slot, value } = cells[i];
         // A loser that comes before the start is there to be found. The fold does not read it.
         const before = i < first && !hasRules ? [cells[i], ...context] : context;
-        return stampsLostTo(cells[i], won)
-          .filter((stamp) => own.marks.has(slot) && !saw({ ...won, seen }, stamp, follows))
+        const missed = (s: Stamp) => own.marks.has(slot) && !saw({ ...won, seen }, s, follows);
+        return stampsLostTo(cells[i], won, missed)
           .map((stamp): Conflict => {
             return { kind: OVERWRITE, table, id, lost: makeCell(stamp, slot, value), won };
           })

@@ -141,13 +141,22 @@ export function contestsLike({ slot, contested: a }: Cell, { slot: other, contes
 }
 
 /** Returns the stamps of the writes that a cell is known to include, in order. */
-export const stampsOf = (cell: Cell): Stamp[] => (cell.with ? [cell.with, cell] : [cell]);
+const stampsOf = (cell: Cell): Stamp[] => (cell.with ? [cell.with, cell] : [cell]);
 
 /** Returns those stamps, with the earlier ones too. */
 export const writersOf = (cell: Cell): Stamp[] => [...(cell.earlier ?? []), ...stampsOf(cell)];
 
-/** Returns the stamps of the writes in a cell that another may overwrite. A plain one leaves nothing of any of them. */
-export const stampsLostTo = (cell: Cell, won: Cell) => (won.contested ? stampsOf : writersOf)(cell);
+type Missed = (stamp: Stamp) => boolean;
+
+/** Returns those of a cell's stamps that somebody had missed. If both were its own, from two tabs or launches, an earlier one stands in. */
+export function unseenIn(cell: Cell, missed: Missed): Stamp[] {
+  const stamps = stampsOf(cell).filter(missed);
+  return stamps[0] || !cell.earlier ? stamps : cell.earlier.filter(missed).slice(-1);
+}
+
+/** Returns the stamps of the unseen writes in a cell that another may overwrite. A plain one leaves nothing of any of them. */
+export const stampsLostTo = (cell: Cell, won: Cell, missed: Missed) =>
+  won.contested ? unseenIn(cell, missed) : writersOf(cell).filter(missed);
 
 export const unmarked = (cells: Cell[]): Cell[] =>
   cells.map(

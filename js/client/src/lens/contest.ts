@@ -12,7 +12,7 @@ import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import { mergeChanges, REBASING } from "./rebase.js";
 import type { Cell, Fields } from "./record.js";
-import { cross, sourceOf, stateOf, type Hop, type SlotNode, type State } from "./route.js";
+import { cross, LOOSE, sourceOf, stateOf, type Hop, type SlotNode, type State } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
 import { isFiner, scaleOf } from "./sums.js";
 import { sure, withFormerIds } from "./sure.js";
@@ -138,56 +138,69 @@ export class Contest {
   private choose(): Outcome {
     const [base, before, ours] = this.sides(this.own);
     if (this.cell.current && !equal(before, base)) return { after: this.ours, theirs: this.base };
-    // Its author saw only a stand-in, which any write replaces.
-    if (this.ownRule === SUM && before.untranslated && equal(before.value, base.value))
-      return { after: this.ours, theirs: this.base };
+    // Its author saw only a stand-in, which any write replaces. To write that stand-in first could cut a text in another way.
+    const sawStandIn = before.untranslated && equal(before.value, base.value);
+    if (sawStandIn && (this.ownRule === SUM || this.others.size === 0))
+      return { after: this.write(this.before, this.own, ours.value), theirs: this.base };
     // Any addition beats a clearing, so several that cancel out must too.
     const cancels = this.ownRule === SUM && this.others.size > 0 && equal(base, ours);
     if (cancels && base.value !== null && before.value === null)
       return { after: this.ours, theirs: this.base };
     const best = this.mergeOwn();
-    if (best && this.keepsAll(best)) return best;
+    const nulls = [...this.others.keys()]
+      .map((node) => this.before.get(node)!)
+      .filter(({ value }) => value === null);
+    if (best && this.keepsAll(best) && !nulls.some((was) => was[LOOSE])) return best;
     const other = this.mergeByParts();
-    const carried =
-      best && this.ownRule === SUM && this.withRemainders(best.after.get(this.own)!.value);
-    if (carried && !this.agrees(other, carried)) return carried;
+    if (best && this.ownRule === SUM) {
+      const [carried, isWhole] = this.withRemainders(best.after.get(this.own)!.value);
+      if (isWhole && !this.agrees(other, carried)) return carried;
+      // To lose something in one slot is no reason to lose the remainders of the others. But a sum that was cleared has none.
+      if (nulls.every((was) => was.untranslated || was[LOOSE])) best.after = carried.after;
+    }
     return !best || (this.keepsAll(other) && !this.hidesAddition(other)) ? other : best;
   }
 
   /**
-   * Returns the outcome of a write of some total that leaves each finer slot its remainder, if that loses
-   * nothing. Say that single items became boxes, and then single items again. Each side has loose items
+   * Returns the outcome of a write of some total that leaves each finer slot its remainder, and whether that
+   * loses nothing. Say that single items became boxes, and then single items again. Each side has loose items
    * that the boxes hide from the other, so no plain write can keep both. No lens is run back towards the
    * author, since one that truncates would not give the same total.
    */
-  private withRemainders(total: Value): Outcome | undefined {
+  private withRemainders(total: Value): [Outcome, isWhole: boolean] {
     const { own, before } = this;
     const set = (world: World, node: SlotNode, value: Value): World =>
       new Map(world).set(node, stateOf({ value, untranslated: false }));
-    let after = set(before, own, total);
+    let [after, isWhole] = [set(before, own, total), true];
     for (const hop of own.route.filter((hop) => this.within(hop))) {
       const across = (world: World) => (this.load(world), this.cross(hop), this.save());
       const [input, shown] = [hop.from[0], across(before)];
       after = across(after);
       for (const node of hop.to) {
-        const [was, is] = [before.get(node)!, shown.get(node)!];
-        if (!was.untranslated && !is.untranslated && sameButForRounding(was.value, is.value))
+        const [was, is, next] = [before, shown, after].map((world) => world.get(node)!);
+        let rest = numberIn(was) - numberIn(is);
+        // A remainder is less than what one more or one less of the input is worth.
+        const isWithin = (by: number) => {
+          const nudged = across(set(before, input, numberIn(before.get(input)!) + by));
+          return Math.abs(rest) < Math.abs(numberIn(nudged.get(node)!) - numberIn(is));
+        };
+        // One that has once been told apart stays, also where a lens clamps the sum or fails.
+        if (was[LOOSE]?.[0] === hop) rest = was[LOOSE][1];
+        else if (!was.untranslated && !is.untranslated && sameButForRounding(was.value, is.value))
           continue;
-        const rest = numberIn(was) - numberIn(is);
-        const sum = numberIn(after.get(node)!) + rest;
-        // A remainder is less than what one more of the input is worth.
-        const next = () => across(set(before, input, numberIn(before.get(input)!) + 1)).get(node)!;
-        if (
-          isFiner(presentUnits, node, input) &&
-          Math.abs(rest) < Math.abs(numberIn(next()) - numberIn(is)) &&
-          holds(node.def.type, sum)
-        )
-          after = set(after, node, sum);
-        // Or an earlier remainder has taken the finer slot across zero.
-        else if (!isFiner(presentUnits, input, node) || Math.abs(rest) !== 1) return undefined;
+        else if (!isFiner(presentUnits, node, input) || ![1, -1].some(isWithin)) {
+          // An earlier remainder may have taken the finer slot across zero.
+          isWhole &&= isFiner(presentUnits, input, node) && Math.abs(rest) === 1;
+          continue;
+        }
+        const sum = numberIn(next) + rest;
+        const fits = holds(node.def.type, sum);
+        if (fits) next.value = sum;
+        if (fits || total !== null) next[LOOSE] = [hop, rest];
+        isWhole &&= fits || (total !== null && isNaN(sum));
       }
     }
-    return { after, theirs: before };
+    return [{ after, theirs: before }, isWhole];
   }
 
   /**
@@ -483,7 +496,7 @@ export class Contest {
   /** Returns a world after a write to a slot. */
   private write(world: World, node: SlotNode, value: Value): World {
     this.load(world);
-    [node.value, node.untranslated] = [value, false];
+    [node.value, node.untranslated, node[LOOSE]] = [value, false, undefined];
     for (const hop of node.route) if (this.within(hop)) this.cross(hop);
     return this.save();
   }

@@ -7,7 +7,7 @@ import { contestsLike, makeCell, sameCell } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { isFill } from "./diff.js";
 import { NOBODY, type Cell } from "./record.js";
-import { cross, stateOf, type Hop, type SlotNode } from "./route.js";
+import { cross, LOOSE, stateOf, type Hop, type SlotNode } from "./route.js";
 
 type Nodes = ReadonlyMap<Slot, SlotNode>;
 
@@ -66,6 +66,7 @@ const isPlainFill = (cell: Cell) => !cell.contested && !cell.with && isFill(cell
 function reset(node: SlotNode, value = node.initial): void {
   node.value = value;
   node.untranslated = false;
+  node[LOOSE] = undefined;
 }
 
 /**

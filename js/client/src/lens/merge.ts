@@ -28,7 +28,7 @@ import {
   saw,
   SEQ_SPAN,
   stampOf,
-  stampsOf,
+  unseenIn,
 } from "./conflict.js";
 import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
@@ -550,7 +550,6 @@ class Write {
   append(shares: Share[]): void {
     const { rules, cells, cell, node } = this;
     const [rule, last] = [ownRuleOf(cell), cells[lastOverwritten(cells, node)]];
-    const misses = (c: Cell) => node.marks.has(c.slot) && !(this.saw(c) && this.saw(c.with));
     // A share that a merge has given to both sides shows only that both had the piece.
     const isAdded = (key: string) =>
       shares.some(
@@ -563,7 +562,7 @@ class Write {
           ),
       );
     const mayBeColleagues = (key: string, copies: number) => {
-      const missed = cells.filter((c) => c.position > this.from.seen && misses(c)).at(-1);
+      const missed = cells.filter((c) => this.misses(c)).at(-1);
       const room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(cell.value);
       return (
         !!missed &&
@@ -763,8 +762,8 @@ class Write {
     if (!merged || (this.deferred = changed && sizeOf(merged[0]) > MAX_MERGED_BYTES)) return false;
     if ((this.deferred = !!merged[1] && this.isLargeClash(merged[0], index))) return false;
     [cell.value, this.clashed = false] = merged;
-    if (!this.saw(last)) cell.with = stampOf(last);
-    else if (!this.saw(last.with)) cell.with = last.with;
+    const missed = this.unseen(last).at(-1);
+    if (missed) cell.with = stampOf(missed);
     return true;
   }
 
@@ -913,9 +912,7 @@ class Write {
     const beforeBytes = before.reduce((sum, c) => sum + bytes(c), diffSize(cell.base));
     const listed: Conflict[] = [];
     for (const loser of losers.map((i) => cells[i])) {
-      for (const [n, stamp] of stampsLostTo(loser, cell)
-        .filter((s) => !this.saw(s))
-        .entries()) {
+      for (const [n, stamp] of stampsLostTo(loser, cell, (s) => !this.saw(s)).entries()) {
         // The first conflict stands for those with the other cells that it holds.
         const held = listed[0]?.before?.[before.indexOf(loser)];
         if (held) {
@@ -979,8 +976,14 @@ class Write {
     return { kind: OVERWRITE, table: op.table, id: op.id, lost, won };
   }
 
+  /** Reports whether the write overwrites, in a cell, a write that its author had not seen. */
+  private misses(cell: Cell): boolean {
+    if (cell.position <= this.from.seen || !this.node.marks.has(cell.slot)) return false;
+    return !this.saw(cell) || this.unseen(cell).length > 0;
+  }
+
   private unseen(cell: Cell): Stamp[] {
-    return stampsOf(cell).filter((stamp) => !this.saw(stamp));
+    return unseenIn(cell, (stamp) => !this.saw(stamp));
   }
 
   /**
@@ -989,18 +992,16 @@ class Write {
    * write has replaced theirs in the same slot.
    */
   private losers(): number[] {
-    const { cells, node } = this;
+    const { cells } = this;
     const survey = surveyOf(cells);
     const [found, replaced] = [[] as number[], new Set<Slot>()];
-    const isUnseen = (cell: Cell) =>
-      node.marks.has(cell.slot) && !(this.saw(cell) && this.saw(cell.with));
     for (let i = cells.length; i-- > survey.length && found.length <= LISTED_CELLS;) {
       const { slot, reported, contested } = cells[i];
-      if (!(reported && replaced.has(slot)) && isUnseen(cells[i])) found.push(i);
+      if (!(reported && replaced.has(slot)) && this.misses(cells[i])) found.push(i);
       if (!contested) replaced.add(slot);
     }
     const early = this.ask(survey, "unseen", () =>
-      cells.slice(0, survey.length).flatMap((cell, i) => (isUnseen(cell) ? i : [])),
+      cells.slice(0, survey.length).flatMap((cell, i) => (this.misses(cell) ? i : [])),
     );
     for (let n = early.length; n-- > 0 && found.length <= LISTED_CELLS;) {
       const { slot, reported } = cells[early[n]];

@@ -17,6 +17,8 @@ import { holds } from "./values.js";
 
 /** The key of a state's crossing. It is a symbol so that `equal` passes over it. */
 export const CROSSING = Symbol();
+/** Likewise of its remainder. */
+export const LOOSE = Symbol();
 
 /** What the fold holds for one slot. */
 export interface State {
@@ -25,6 +27,8 @@ export interface State {
   untranslated: boolean;
   /** If so, the hop that left it so, and the states of its inputs. */
   [CROSSING]?: [Hop, State[]];
+  /** What a sum has left in the slot besides the result of a hop, or would have if that were a figure. */
+  [LOOSE]?: [Hop, number];
 }
 
 /** Returns a copy of a slot's state. */
@@ -32,6 +36,7 @@ export const stateOf = (node: State): State => ({
   value: node.value,
   untranslated: node.untranslated,
   [CROSSING]: node[CROSSING],
+  [LOOSE]: node[LOOSE],
 });
 
 /** A slot, compiled. */
@@ -175,6 +180,7 @@ function newNode(slot: Slot, def: SlotDef): SlotNode {
     value: initial,
     untranslated: false,
     [CROSSING]: undefined,
+    [LOOSE]: undefined,
     walk: 0,
   };
 }
@@ -254,6 +260,7 @@ export function cross(hop: Hop): void {
     node.value = (output as Value) ?? node.def.default ?? null;
     node.untranslated = tainted || failed;
     node[CROSSING] = node.untranslated ? [hop, from.map(stateOf)] : undefined;
+    node[LOOSE] = undefined;
   }
 }
 

@@ -142,8 +142,6 @@ const marked = (node: SlotNode, slot: number) =>
 /**
  * Returns the earlier sums of its own slot that a current cell removes from a long chain. It gives its slot its value and
  * leaves the others their remainders, whatever those sums did. So does a current cell of another slot, and it can look past one.
- *
- * A remainder that one of those sums had lost to a clamp or an overflow then comes back, which is why a short chain is left as it is.
  */
 export function superseded(
   measured: Measured,

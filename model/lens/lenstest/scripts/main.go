@@ -54,6 +54,9 @@ func main() {
 			script, err = lenstest.Answered(fmt.Sprintf("seed %d, turns %d", *seed, i), lenstest.TurnsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 70))
 			check(err)
 			check(encoder.Encode(script))
+			script, err = lenstest.Answered(fmt.Sprintf("seed %d, clamps %d", *seed, i), lenstest.ClampedHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 50))
+			check(err)
+			check(encoder.Encode(script))
 		}
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, words %d", *seed, i), lenstest.WordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript))
 		check(err)
