@@ -314,7 +314,7 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
 		}
-		e.seen, e.entry.journey, e.entry.Parts, e.entry.Read = 0, journey{}, nil, nil
+		e.seen, e.entry.journey, e.entry.Parts, e.entry.Read = 0, journey{Left: e.entry.Left || e.entry.Away}, nil, nil
 		e.ops = lens.AfterRestore(e.ops)
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false

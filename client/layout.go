@@ -44,6 +44,7 @@ type identity struct {
 	Cluster  uint64            `json:"cluster"`
 	Epoch    uint64            `json:"epoch"`
 	Subjects map[string]string `json:"subjects"` // of each user's tokens
+	Taken    []takenCreate     `json:"taken,omitempty"`
 }
 
 // A place is how far the device has got in a space.

@@ -244,6 +244,7 @@ func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == n
 // commit removes whatever the failed one may have left.
 func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	s.view().ground(ops, c.launch)
+	s.followTaken(ops)
 	if s.former != nil { // it still shows what a restore may have lost
 		ops = lens.AfterRestore(ops)
 	}
@@ -337,6 +338,7 @@ func (c *Client) decide(e *Edit, rejection *wire.Rejection, through uint64) {
 	c.decided, c.decidedID = append(c.decided, e), max(c.decidedID, e.id)
 	if rejection != nil {
 		e.entry.Verdict, e.entry.Parts = &Verdict{rejection.Code, rejection.Reason}, rejection.Parts
+		c.noteTaken(e)
 		codes := e.rejectedParts()
 		c.redact(e, func(op *lens.Op, _ lens.Set) bool { // the server keeps its ops on other records
 			return rejection.Code == lens.RecordErased || codes[wire.Key(keyOf(op))] == lens.RecordErased

@@ -148,3 +148,33 @@ func TestARestoreIsSavedAlthoughTheQueueDoesNotFitASecondTime(t *testing.T) {
 		t.Errorf("the next launch has epoch %d, and %d edits, of which some may have seen the old one", c.identity.Epoch, len(c.queue))
 	}
 }
+
+func TestAPendingChildIsNotShownWhereARestoreHasTakenItsParentAway(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string}}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}")
+	s.log(lens.Create, "name", "Pump")
+	for _, job := range s.replica.All {
+		job.Arrived = 1
+	}
+	must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+	for epoch := range uint64(2) {
+		must.Do(t, (*device)(s.client).Restored(2+epoch))
+		if s.download(); len(s.List("photos")) > 0 {
+			t.Errorf("after restore %d, the photo is shown without its job", epoch+1)
+		}
+	}
+}
+
+func TestAnEditSaysAfterARestoreThatItHadHeardOfARejectedCreate(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
+	create := must.Get(s.Create("jobs", "j", nil))
+	launch, seq := create.entry.Launch, create.entry.Seq
+	must.Do(t, (*device)(s.client).Outcome(&wire.Run{Space: s.name, Launch: launch, Seq: seq, Edits: wire.MakeEdits("")},
+		&wire.Outcome{Status: wire.Decided, Rejections: []wire.Rejection{{Seq: seq, Count: 1, Code: lens.IDTaken}}}))
+	must.Do(t, s.client.Dismiss(create))
+	s.log(lens.Create, "name", "Pump")
+	update := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+	s.hearOfRestore()
+	if follows := slices.Collect(update.ops[0].Follows.All); !slices.Contains(follows, lens.Heard(s.name, launch, seq)) {
+		t.Errorf("it follows %v", follows)
+	}
+}

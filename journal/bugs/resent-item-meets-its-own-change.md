@@ -6,8 +6,10 @@ A later change to the item brought it along. When the addition was sent again, t
 **Cause.** Such an item's id is made from its first content. The merge takes two new items with one such id for two that are merely alike, since it cannot tell that one addition is being made again.
 
 **Fix.** The SDK can tell. When it sends a lost edit again, it puts into the edit's base each added item that the record already has, under that id and in a changed form. The Go client sends no lost edit again.
-That goes by what the device has received, so a colleague's change that reaches the server between the device's last sync and the addition is not covered. Nor is [the retry of a rejected addition](retried-item-is-doubled.md).
+That goes by what the device has received, so a colleague's change that reaches the server between the device's last sync and the addition is not covered. It [now needs proof](lost-addition-is-taken-for-a-colleagues.md) that the device's own change brought the item.
 
 **Test.** "an item that a later change has brought along is not added again by a lost edit" in `js/client/test/restores.test.ts`.
 
-**Cost.** If a colleague has added an item with just the same content, and has changed it, the lost addition is taken for that one.
+**Cost.** At first, a lost addition was taken for a colleague's item with just the same content, if they had changed that.
+
+**Review.** A second reader had a colleague add an equal item and change it, and the lost addition vanished in silence. That was worse than the bug, and [has been fixed](lost-addition-is-taken-for-a-colleagues.md).

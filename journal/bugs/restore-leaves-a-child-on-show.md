@@ -5,8 +5,9 @@ in the other space, until the log brought its edits, and so even after their ver
 
 **Cause.** A device hides such a child once it hears that the parent has left. After a restore it hears only that the download lacks the parent, which may as well have been lost.
 
-**Fix.** None yet, and nothing has been tried. To hide the child whenever a download lacks its parent would also hide pending work whose parent was lost, and is about to be sent again.
+**Fix.** If a download lacks a record that had moved into the space, the SDK and the Go client take it to have left, and hide the children that queued edits give it. They also remember through a restore that a parent has left.
+The child of a parent that was made in the space, and was lost, still shows.
 
-**Test.** `lab/bugs/restore-leaves-a-child-on-show.test.js`, which is expected to fail.
+**Test.** "a pending child is not shown where a restore has taken its parent away" in `js/client/test/restores.test.ts`, and `TestAPendingChildIsNotShownWhereARestoreHasTakenItsParentAway` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** If the SDK has queued edits at the end of a download, it goes through the old copy once. A parent that had moved in and was lost as well hides its pending children until they have their verdicts.

@@ -5,9 +5,10 @@ Sent again, it was rejected as `record_missing`, and so was each retry. The devi
 
 **Cause.** The server tells an edit to the other record from one to the failed create by whether its `seen` has passed the rejection. A restore sets `seen` to 0.
 
-**Fix.** None yet. Two ways were thought through, and neither was built. To keep `seen` would hide conflicts, since the restored log uses the same positions for other edits. To let every lost edit through would
-change a stranger's record, if the create succeeded before the restore and fails after it. An op would have to say which create it rests on, and the protocol has no place for that.
+**Fix.** An op says instead which rejection its author had heard of. It follows the rejected create, under the tag of its own space, which no other entry has there. The space marks each such rejection with its number,
+and lets the op through if it names the last one. An edit whose create succeeded before the restore and fails after it names none, and is still rejected. `retry()` and `resend()` keep the entry.
 
-**Test.** `lab/bugs/restore-revives-a-rejected-create.test.js`, which is expected to fail.
+**Test.** `TestAnEditThatNamesTheLastRejectedCreateIsForTheOtherRecord` in `internal/shard/space/hidden_test.go`, "an edit that is sent again says that it had heard of a rejected create" in `js/client/test/restores.test.ts`,
+and `TestAnEditSaysAfterARestoreThatItHadHeardOfARejectedCreate` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** About 16 bytes in each op on such a record, and one more mark. A device remembers 1,000 dismissed rejections. In a version with a partition or a filter, the SDK looks through its rejections at each edit.

@@ -25,6 +25,12 @@ func (t *Translator) HidesIn(version uint32, table schema.Slot) bool {
 
 func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
 
+// Heard returns the entry by which an op says that its author had heard of the rejection of an edit to the same space. It has
+// that space's tag, which no other entry has there.
+func Heard(space string, launch, seq uint64) Followed {
+	return Followed{Launch: launch, Seq: seq%seqSpan + tagOf(space)*seqSpan}
+}
+
 // checkShown refuses a create or a delete of a record that a collection does not show, if the draft has the records.
 func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
 	if kind != Create && kind != Delete || !sh.hides() || d.look() != nil {

@@ -49,6 +49,8 @@ const (
 	markBased    = 'b' // slot, value, base: a write that may have merged
 	markAnyBase  = 'a' // slot, value: the same, for a retry that has lost its base
 	markTaken    = 'i' // space, device: see hidden.go
+	markHeard    = 'k' // space, device, launch, number: likewise
+	markRemoved  = 'm' // slot, piece, and perhaps device: see reordered.go
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markLastHeld = 'n' // device

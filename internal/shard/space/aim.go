@@ -19,13 +19,19 @@ func (d *decision) aim(seq uint64) (written []lens.Op, _ Refusal) {
 	targets := t.Targets(d.edit.Ops, from, d.edit.Seen+1 < d.firstPosition, d.space)
 	if !slices.ContainsFunc(targets, func(target lens.Target) bool { return !d.settled[target] }) {
 		return nil, NotRefused
-	} else if !d.mayRead || seq != d.firstSeq {
+	}
+	return d.rewrite(seq, func(v *View) []lens.Op { return t.Aim(d.edit.Ops, from, v) })
+}
+
+// rewrite gives the edit just decoded the ops that f makes from the space's records, unless those are nil or too large.
+func (d *decision) rewrite(seq uint64, f func(*View) []lens.Op) (written []lens.Op, _ Refusal) {
+	if !d.mayRead || seq != d.firstSeq {
 		return nil, Costly
 	}
 	var aimed wire.Edit
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
 		r.essential = true
-		if ops := t.Aim(d.edit.Ops, from, r.Space(d.run.Space)); ops != nil && len(ops) <= lens.MaxOps {
+		if ops := f(r.Space(d.run.Space)); ops != nil && len(ops) <= lens.MaxOps {
 			if body := (&wire.Edit{Ops: ops}).Append(nil); len(body) <= wire.MaxEditBytes {
 				return aimed.Decode(string(body)) // so that it shares no memory with the read
 			}

@@ -155,7 +155,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	}
 	t := d.translator.Load()
 	d.aims = t.Aims(d.run.Version)
-	if d.mayRead = isFirst && d.of.Prepaid && (t.ExtractsItems() || t.Hides(d.run.Version) || d.aims); d.mayRead {
+	if d.mayRead = isFirst && d.of.Prepaid; d.mayRead {
 		if err := d.commit(); err != nil {
 			return 0, err
 		}
@@ -302,6 +302,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			if written, refusal = d.aim(seq); refusal != NotRefused {
 				break
 			}
+			whole = append(whole, written...)
+			if written, refusal = d.meetRemovals(seq); refusal != NotRefused {
+				break
+			}
 			if whole = append(whole, written...); verdict.Code != "" {
 				code, reason = verdict.Code, verdict.Reason
 			} else if reason = d.trespass(); reason != "" {
@@ -377,6 +381,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteContests(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
+			d.noteRemovals(kept, seq)
 			d.admitGuests(kept)
 			d.noteItemMoves(moves)
 			d.noteSettled(kept)

@@ -65,8 +65,12 @@ func (d *departure) renumber(t *lens.Translator, from string, op *lens.Op) {
 	for i := range op.Sets {
 		t.Reorder(&op.Sets[i], &d.Renumbering)
 	}
+	isReordered := op.KeptReordered()
 	if op.Follows = op.Follows.Retag(from, d.to); op.Repeats() != 0 {
 		op.SetRepeats(d.ticket(from, op.Repeats()))
+	}
+	if isReordered {
+		op.KeepReordered()
 	}
 }
 
@@ -509,6 +513,9 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 		went := d.departureAt(route)
 		if ticket := d.ticketOf(&op); ticket != 0 { // a held edit has no ticket of its own
 			op.SetRepeats(ticket)
+		}
+		if lens.MayBeReordered(&op, d.edit.Seen, d.run.Launch) {
+			op.KeepReordered()
 		}
 		if went.renumber(d.translator.Load(), d.run.Space, &op); op.Kind == lens.Create {
 			d.space.addAddress(record, route, went.to)

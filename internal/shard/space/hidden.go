@@ -40,6 +40,7 @@ func (d *decision) takesHidden(seq uint64) (reason string, _ Refusal) {
 	}
 	for i := 0; i < len(taken) && d.run.Launch != 0; i++ { // an HTTP writer need not say when it has heard the verdict
 		d.space.addMark(d.takenMark(taken[i], d.positionOf(seq)))
+		d.space.addMark(d.heardMark(taken[i], lens.Heard(d.run.Space, d.run.Launch, d.loggedSeq(seq)), d.positionOf(seq)))
 	}
 	return reason, NotRefused
 }
@@ -47,6 +48,27 @@ func (d *decision) takesHidden(seq uint64) (reason string, _ Refusal) {
 // takenMark names the space, since its position means nothing in another.
 func (d *decision) takenMark(record wire.Key, position uint64) mark {
 	return mark{record, digestOf(key{markTaken}.text(d.run.Space).text(d.writer.Subject).text(d.writer.Author)), 0, position}
+}
+
+// heardMark has the position at which one edit was so rejected.
+func (d *decision) heardMark(record wire.Key, edit lens.Followed, position uint64) mark {
+	what := key{markHeard}.text(d.run.Space).text(d.writer.Subject).text(d.writer.Author).number(edit.Launch).number(edit.Seq)
+	return mark{record, digestOf(what), 0, position}
+}
+
+// missesTaken reports whether the author of an op had yet to hear of the last rejection of its create of a record. A restore makes
+// seen 0, so an op may also say that it had heard by following the rejected edit: see [lens.Heard].
+func (d *decision) missesTaken(op *lens.Op, record wire.Key) bool {
+	position := d.space.countOf(d.takenMark(record, 0))
+	if d.edit.Seen >= position {
+		return false
+	}
+	for e := range op.Follows.All {
+		if e == lens.Heard(d.run.Space, e.Launch, e.Seq) && d.space.countOf(d.heardMark(record, e, 0)) == position {
+			return false
+		}
+	}
+	return true
 }
 
 // followsTaken says why the edit just decoded is rejected, if it changes a record that its device took itself to have
@@ -61,7 +83,7 @@ func (d *decision) followsTaken() (reason string) {
 		}
 		for _, record := range needed {
 			creates := func(op lens.Op) bool { return op.Kind == lens.Create && recordOf(&op) == record }
-			if t.HidesIn(d.run.Version, record.Table) && d.edit.Seen < d.space.countOf(d.takenMark(record, 0)) && !slices.ContainsFunc(d.edit.Ops, creates) {
+			if t.HidesIn(d.run.Version, record.Table) && d.missesTaken(op, record) && !slices.ContainsFunc(d.edit.Ops, creates) {
 				return fmt.Sprintf("%.80q was never created, since another record has its id", record.ID)
 			}
 		}

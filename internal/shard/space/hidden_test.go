@@ -42,3 +42,25 @@ func TestACreateTakesNoRecordThatItsCollectionHides(t *testing.T) {
 	send(lens.IDTaken, van, 2, 0, op("create", "tags", "t", value))
 	send("", van, 2, shown, op("create", "tags", "t", value)) // this one is a late update
 }
+
+// A restore has made seen 0 in each edit.
+func TestAnEditThatNamesTheLastRejectedCreateIsForTheOtherRecord(t *testing.T) {
+	d := depot{startYardOf(t, `{create: extras, fields: {kind: string, value: string}}`,
+		`{partition: extras, into: alarms, where: 'kind == "alarm"'}, {remove: alarms.kind}`)}
+	send := func(want lens.Code, w Writer, named lens.NamedOp, follows ...lens.Followed) {
+		t.Helper()
+		ops := must.Get(d.translator.Load().Resolve(2, []lens.NamedOp{named}))
+		ops[0].Follows = lens.MakeFollows(follows...)
+		if got := d.sendNew(w, wire.Edit{Ops: ops}); got != want {
+			t.Errorf("%+v after %+v got %q, want %q", named, follows, got, want)
+		}
+	}
+	create, update := op("create", "extras", "a", map[string]any{"kind": "tag"}), op("update", "alarms", "a", map[string]any{"value": "new"})
+	send("", office, op("create", "alarms", "a", nil))
+	send(lens.IDTaken, van, create)
+	send(lens.RecordMissing, van, update, lens.Followed{Launch: van.Launch, Seq: 1}) // it was pending then
+	send("", van, update, lens.Heard(crew, van.Launch, 1))
+	send(lens.IDTaken, van, create)
+	send(lens.RecordMissing, van, update, lens.Heard(crew, van.Launch, 1))
+	send("", van, update, lens.Heard(crew, van.Launch, 1), lens.Heard(crew, van.Launch, 4))
+}

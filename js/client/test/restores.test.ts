@@ -1,15 +1,16 @@
 // What a device shows and writes from the news of a restore until its edits have their verdicts.
 
 import { expect, test } from "vitest";
-import { CREATE, makeDiff, NOBODY, Translator, UPDATE } from "../src/lens/index.js";
-import type { Bundle, Fields, Op, OpKind } from "../src/lens/index.js";
+import { tagOf } from "../src/edit/follows.js";
+import { CREATE, makeDiff, NOBODY, SEQ_SPAN, Translator, UPDATE } from "../src/lens/index.js";
+import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
-import { decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
+import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import type { Snapshot } from "../src/wire/frames.js";
 import { compareKeys } from "../src/wire/pages.js";
 import { intercept, launch, SPACE } from "./support/device.js";
 import { inline } from "./support/schemas.js";
-import { change, close, page, pass, scripted } from "./support/script.js";
+import { change, close, page, pass, scripted, verdicts } from "./support/script.js";
 import { encodePage } from "./support/wire.js";
 
 const USED = "{create: jobs, fields: {used: {type: int, default: 0, merge: sum}}}";
@@ -19,12 +20,13 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
   const [server, reader] = [scripted(), new Translator(schema.versions)];
   const own = { ...schema, version, versions: schema.versions.slice(0, version) };
   const { db, jobs } = await launch(1, { schema: own, storage, ...server.options });
-  let [line, position] = [await server.accept(), 0];
+  let [line, position, epoch] = [await server.accept(), 0, 1];
   await line.welcome({ schema });
   const send = (creates: Op[], rest: Partial<Snapshot> = {}) => {
     const records = creates.map((op) => {
       const record = decodeRecord(undefined);
       reader.apply(record, op, 0, { ...NOBODY, position: 1, version, author: "office" });
+      if (op.id === "moved") record.arrived = 1;
       return { table: op.table, id: op.id, body: encodeRecord(record) };
     });
     records.sort(compareKeys);
@@ -50,11 +52,13 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       const edits = [encodeEdit({ seen: position, time: 0, ops })];
       return line.say({ ...change(++position, []), version, revision: schema.version, edits });
     },
-    hear: () => line.say(close("restored", { epoch: 2, wait: 1000 })),
+    /** Sends a first download. A record whose id is "moved" has come from another space. */
+    load: (...creates: Op[]) => send(creates, { cursor: ++position }),
+    hear: (next = 2) => line.say(close("restored", { epoch: (epoch = next), wait: 1000 })),
     /** Sends the restored space, which has only the records that some ops create. */
     async download(...creates: Op[]) {
       [line, position] = [await server.accept(), 1];
-      await line.welcome({ epoch: 2, schema });
+      await line.welcome({ epoch, schema });
       await send(creates);
     },
     /** Sends a download which holds the edits that the device has pushed, and gives no verdict. */
@@ -63,6 +67,12 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       position += edits.length;
       return send(creates, { marks: [{ launch, next: seq + edits.length }] });
     },
+    /** Rejects the first edit that the device has just pushed. */
+    reject(code: Code) {
+      const rejections = [{ seq: line.runs[0].seq, count: 1, code, reason: "no" }];
+      return line.say(verdicts([{ through: position, rejections }]));
+    },
+    pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
     /** Logs the edits that the device has pushed. */
     echo: () => line.say({ ...line.echo(line.runs[0], ++position), revision: schema.version }),
   };
@@ -206,3 +216,95 @@ test("an item that a later change has brought along is not added again by a lost
   expect(await db.resend()).toHaveLength(1);
   expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
 });
+
+const TOOLS = inline(
+  "{create: jobs, fields: {tools: {type: array, of: {name: string, state: string}}}}",
+  "{alter: jobs.tools, type: list, key: name}",
+);
+
+test("a lost addition is not taken for a colleague's like item, which they have changed", async () => {
+  const { db, jobs, op, log, echo, hear, download } = await world(TOOLS);
+  const create = op(CREATE, "jobs/j", { tools: [] });
+  await log(create);
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  await echo();
+  const [saw] = jobs.get("j").tools;
+  await hear();
+  await download(create);
+  await log(op(UPDATE, "jobs/j", { tools: [saw] }, { tools: [] }));
+  await log(op(UPDATE, "jobs/j", { tools: [{ ...saw, state: "worn" }] }, { tools: [saw] }));
+  await db.resend();
+  expect(jobs.get("j").tools).toMatchObject([{ state: "worn" }, { state: "new" }]);
+});
+
+test.each([
+  ["is pending", false, false, ["worn"]],
+  ["has been applied", true, false, ["worn"]],
+  ["will meet a colleague's like item", false, true, ["worn", "new"]],
+  ["has met a colleague's like item", true, true, ["worn", "new"]],
+])("an addition is retried when the change to its item %s", async (_, isApplied, isAlike, want) => {
+  const { db, jobs, op, log, echo, reject } = await world(TOOLS);
+  await log(op(CREATE, "jobs/j", { tools: [] }));
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  const { tools } = jobs.get("j");
+  const changed = jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await Promise.all([changed, reject("rule_refused"), pass()]);
+  if (isAlike) await log(op(UPDATE, "jobs/j", { tools }, { tools: [] }));
+  if (isApplied) await echo();
+  expect(jobs.get("j").tools).toMatchObject([{ state: "worn" }]);
+  await db.rejected[0].retry();
+  expect(jobs.get("j").tools).toMatchObject(want.map((state) => ({ state })));
+});
+
+test("a pending child is not shown where a restore has taken its parent away", async () => {
+  const { db, op, load, hear, download } = await world(
+    inline(
+      "{create: jobs, fields: {name: string}}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}",
+    ),
+  );
+  const { photos } = db.space(SPACE);
+  await load(op(CREATE, "jobs/moved", {}), op(CREATE, "jobs/lost", {}));
+  await photos.create({ id: "p", job: "moved" });
+  await photos.create({ id: "q", job: "lost" });
+  expect(photos.list()).toHaveLength(2);
+  for (const epoch of [2, 3]) {
+    await hear(epoch);
+    await download(op(CREATE, "jobs/other", {}));
+    expect(photos.list()).toMatchObject([{ id: "q" }]);
+  }
+});
+
+test.each([false, true])(
+  "an edit that is sent again says that it had heard of a rejected create (dismissed: %s)",
+  async (isDismissed) => {
+    const { db, op, log, echo, reject, hear, download, pushed } = await world(
+      inline(
+        "{create: jobs, fields: {kind: string, value: string}}",
+        `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+      ),
+    );
+    const { jobs, alarms } = db.space(SPACE);
+    await jobs.create({ id: "x", kind: "tag" });
+    await pass();
+    const { launch, seq } = pushed().run;
+    const heard = [launch, seq + tagOf(SPACE) * SEQ_SPAN, false];
+    const create = op(CREATE, "alarms/x", { kind: "alarm" });
+    await log(create);
+    await reject("id_taken");
+    if (isDismissed) await db.rejected[0].dismiss();
+    await alarms.update("x", { value: "checked" });
+    await pass();
+    await echo();
+    await hear();
+    await download(create);
+    await db.resend();
+    await pass();
+    expect(pushed().follows).toContainEqual(heard);
+    await reject("rule_refused");
+    await db.rejected.at(-1)!.retry();
+    await pass();
+    expect(pushed().follows).toContainEqual(heard);
+  },
+);

@@ -136,8 +136,15 @@ export function check(record) {
         rec = stored && plain(v, c, stored);
       const where = `${space} ${name}`;
       for (const { remove, key } of list.filter((e) => e.remove)) {
-        const added = list.find((e) => e.tag === remove || e.word === remove);
-        if (!repeated.has(added?.key) && [...rec.tags, ...rec.notes.split(" ")].includes(remove))
+        // A restore can put an addition after its removal. Unless one device made both, that must be a conflict.
+        const added = list.find((e) => e.tag === remove || e.word === remove),
+          has = (value) => [value ?? []].flat().join(" ").split(" ").includes(remove),
+          isOwn = repeated.has(added?.key) && author(added) === author({ key }),
+          isTold = (x) =>
+            x.id === id &&
+            Object.values(x.won.set ?? {}).some(has) &&
+            !Object.values(x.lost.set ?? {}).some(has);
+        if (has([...rec.tags, rec.notes]) && !isOwn && !conflicts.some(isTold))
           wrong("D43", "a removal is lost", `${where}: ${remove}, by ${key}`);
       }
       for (const e of list.filter((x) => x.item)) {

@@ -1,14 +1,19 @@
-// Ana adds a saw to an array, and then marks it as worn. A restore loses the first edit, and the second brings the saw
-// along. If the addition is then sent again, a merge would take its saw for another, which is merely alike.
+// Ana adds a saw to an array, and then marks it as worn. The first edit is rejected, or a restore loses it, and the second
+// brings the saw along. If the addition is then made again, a merge would take its saw for another, which is merely alike.
+//
+// But the saw that the record has may be Bo's, who has added one just like it. Ana's is then still to be added. So the device
+// must have proof that its own change found no such item. Without that it adds the item, since one too many is not lost work.
 
 import { equal } from "../data.js";
-import { applyDiff, makeDiff, type Op, type Value } from "../lens/index.js";
-import type { WrittenEdit } from "../store/layout.js";
+import { applyDiff, Chain, CHAINED, makeDiff } from "../lens/index.js";
+import type { Op, Slot, SlotValue, Value } from "../lens/index.js";
+import { sequenceTo } from "../store/conflicts.js";
+import { CONFLICTS, device, type WrittenEdit } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
 
-/** Returns an op of a lost edit that no longer adds the items which the record has in a changed form. */
+/** Returns an op that is made again, and no longer adds the items which a change of this device has brought along. */
 export function lessBrought(view: SpaceView, edit: WrittenEdit, op: Op): Op {
   if (!view.lenses.canRead(edit)) return op;
   const { reader } = view.lenses;
@@ -17,14 +22,44 @@ export function lessBrought(view: SpaceView, edit: WrittenEdit, op: Op): Op {
     if (!base || !Array.isArray(value) || !reader.nodes.get(slot)?.def.type.keyed) return set;
     view.refresh();
     const held = (reader.slotValue(slot, view.record(op.table, op.id).cells) ?? []) as Value[];
-    const present = new Map(held.map((item) => [idOf(item), item]));
+    const present = new Set(held.map(idOf));
     const before = [...((applyDiff(base, value) ?? []) as Value[])];
     const had = new Set(before.map(idOf));
     value.forEach((item, i) => {
-      const now = present.get(idOf(item));
-      if (now && !had.has(idOf(item)) && !equal(now, item)) before.splice(i, 0, item);
+      if (present.has(idOf(item)) && !had.has(idOf(item)) && isBrought(view, op, slot, item))
+        before.splice(i, 0, item);
     });
     return before.length > had.size ? { ...set, base: makeDiff(before, value) } : set;
   });
   return { ...op, sets };
+}
+
+/** Reports whether the device has changed an item that the record did not have. */
+function isBrought(view: SpaceView, { table, id }: Op, slot: Slot, item: Value): boolean {
+  const { rows, lenses, name } = view;
+  const find = (items: Value) =>
+    Array.isArray(items) ? items.find((each) => idOf(each) === idOf(item)) : undefined;
+  const lacks = (cells: Parameters<typeof lenses.reader.slotValue>[1]) =>
+    !find(lenses.reader.slotValue(slot, cells));
+  const changes = ({ slot: written, value, base }: SlotValue) => {
+    const [was, is] = [base ? find(applyDiff(base, value)) : item, find(value)];
+    return written === slot && !!was && !!is && !equal(was, is);
+  };
+
+  if (lacks(lenses.decode(rows.copy(name).table(table).get(id)).cells)) {
+    const first = [...(view.layersOf(table, id) ?? [])]
+      .flatMap(([{ ops }, indexes]) => indexes.flatMap((i) => ops[i].sets))
+      .find((set) => set.slot === slot && find(set.value));
+    return !!first?.base && changes(first);
+  }
+  // Once such a change has been applied, its conflict says what it met.
+  return [...rows.all(CONFLICTS)].some(([key, row]) => {
+    const { space, kind, lost, won, before } = row;
+    if (space !== name || row.table !== table || row.id !== id) return false;
+    if (won.author !== device(rows).author || !changes(won)) return false;
+    if (kind !== CHAINED)
+      return before?.length ? lacks(before) : lost.slot === slot && lacks([lost]);
+    const chain = new Chain();
+    return sequenceTo(rows, key).every((each) => chain.read(each)) && lacks(chain.cells);
+  });
 }

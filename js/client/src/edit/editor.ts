@@ -7,7 +7,14 @@
 import { ShapeshiftError } from "../errors.js";
 import { afterRestore, decide, MAX_OPS, repeated, withCursor, type Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
-import { device, FORMER, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
+import {
+  cursorOf,
+  device,
+  FORMER,
+  QUEUE,
+  type QueuedEdit,
+  type WrittenEdit,
+} from "../store/layout.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
@@ -22,6 +29,7 @@ import type { Key } from "../wire/pages.js";
 import { lessBrought } from "./brought.js";
 import { coveredWrites } from "./covered.js";
 import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
+import { stillHeard, withHeard } from "./heard.js";
 import type { Form } from "./form.js";
 
 /** Adds ops to the edit that is being made. `form` is given if they rest on an older view, or if their records have gone. */
@@ -97,7 +105,9 @@ export class Editor {
     const ops: readonly Op[] =
       seen < sight.cursor
         ? shown.layer.ops.map((op) => withCursor(op, sight.cursor))
-        : shown.layer.ops;
+        : seen === cursorOf(store.rows, space)
+          ? withHeard(shown.view, shown.layer.ops)
+          : shown.layer.ops;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
     const user = this.options.user();
@@ -158,8 +168,12 @@ export class Editor {
     const take = (tx: Transaction) => {
       const rejected = dismiss(tx, key);
       if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
-      const { reader } = this.options.views.lenses;
-      const ops = reader.again(rejected.ops, rejected.version, rejected.ticket);
+      const { views } = this.options;
+      const { space, version, ticket } = rejected;
+      const rest = rejected.ops.map((op) => lessBrought(views.space(space), rejected, op));
+      const ops = views.lenses.reader
+        .again(rest, version, ticket)
+        .map((op, i) => stillHeard(space, rest[i], op));
       // With a new time, the server can tell it from any edit that it has had and forgotten.
       return [{ edit: { ...asWritten(rejected), ops, time: Date.now() } }];
     };
@@ -183,7 +197,9 @@ export class Editor {
         // The edits that it followed are gone, or have new numbers.
         const view = this.options.views.space(edit.space);
         const ops = edit.ops.map((op) =>
-          afterRestore({ ...lessBrought(view, edit, op), follows: repeated(op) }),
+          afterRestore(
+            stillHeard(edit.space, op, { ...lessBrought(view, edit, op), follows: repeated(op) }),
+          ),
         );
         return { edit: { ...asWritten(edit), ops } };
       });

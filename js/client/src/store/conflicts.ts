@@ -90,7 +90,10 @@ export function noteSettled(tx: Transaction, name: string): void {
 }
 
 /** Returns the chained rows of which one is the last, in order. */
-function sequenceTo(rows: Pick<Readable, "get">, last: string | undefined): StoredConflict[] {
+export function sequenceTo(
+  rows: Pick<Readable, "get">,
+  last: string | undefined,
+): StoredConflict[] {
   const found: StoredConflict[] = [];
   for (let row; last && (row = rows.get(CONFLICTS, last)); last = row.after) found.push(row);
   return found.reverse();

@@ -93,6 +93,7 @@ export function unsee(tx: Transaction, key: string): void {
     seq,
     ...(aside && { aside }),
     ...(resent && { resent }),
+    ...((edit.left || edit.away) && { left: true }),
     ...(inFormer && { inFormer }),
     ...(unnamed && { unnamed }),
   });

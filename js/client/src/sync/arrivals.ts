@@ -175,6 +175,13 @@ export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]
     tx.put(ARRIVALS, `${space} ${position} left`, { space, position, keys, left: true });
 }
 
+/** Of those records, a restore may have put some back where they came from. The children that edits give them are not shown here. */
+export function noteReturned(tx: Transaction, space: string, had: [Key, number][]): void {
+  const ids = had.flatMap(([key]) => (tx.records.arrived(space, key) === undefined ? key.id : []));
+  for (const [key, edit] of ids.length > 0 ? mentioning(tx, ids) : [])
+    if (edit.space === space) tx.put(QUEUE, key, { ...edit, left: true });
+}
+
 /** Takes in a download that has been installed, in place of a copy that was as of `known`. */
 export function noteDownload(tx: Transaction, space: string, known: number, reader: Translator) {
   for (const [key, arrival] of tx.all(ARRIVALS))

@@ -23,6 +23,7 @@ import {
   noteDownload,
   noteMove,
   noteRemoved,
+  noteReturned,
   refused,
   showUnchanged,
 } from "./arrivals.js";
@@ -191,10 +192,11 @@ export function applyStep(
   if (step.resume) return updateDownload(tx, space, { resume: step.resume });
   // A view never goes back, even if another process has got further meanwhile.
   if (step.cursor < known) return discardPages(tx, space);
-  const arrived =
-    known > 0 && tx.before.all(SPACES).size > 1 ? [...tx.records.arrivals(space)] : [];
+  const hasOthers = known > 0 && tx.before.all(SPACES).size > 1;
+  const arrived = hasOthers || tx.before.all(QUEUE).size > 0 ? [...tx.records.arrivals(space)] : [];
   if (!install(tx, step)) return;
-  noteRemoved(tx, space, arrived);
+  if (hasOthers) noteRemoved(tx, space, arrived);
+  noteReturned(tx, space, arrived);
   // With one space and no edits, a device can know a record from nowhere else.
   if (tx.before.all(SPACES).size > 1 || tx.before.all(QUEUE).size > 0)
     noteDownload(tx, space, known, translator);

@@ -1,12 +1,12 @@
 // Promised (docs/sdk.md): a rejected edit can be retried.
 //
 // Ana adds a saw to an array that her version shows as a list, and then marks it as worn. The first edit is rejected, and the
-// second brings the saw along. Her retry of the first adds it once more.
+// second brings the saw along. She dismisses the conflict that says so. Her retry of the first then adds the saw once more.
 import assert from "node:assert";
 import { knownBug, show, SPACE, World } from "./world.js";
 
 knownBug(
-  "the retry of an addition does not double an item that a change has brought along",
+  "a retry does not double an item once the conflict of its change has been dismissed",
   async () => {
     const w = await World.start([
       `{create: jobs, fields: {name: string, tools: {type: array, of: {name: string, state: string}}}}`,
@@ -25,6 +25,7 @@ knownBug(
     await w.settle();
     await job("restore", "gone");
     await w.settle();
+    for (const conflict of ana.db.conflicts) await conflict.dismiss();
     await ana.db.rejected[0].retry();
     await w.settle();
     const { tools } = await w.get(2, "jobs", "j");

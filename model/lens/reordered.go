@@ -1,0 +1,102 @@
+package lens
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// After a restore, edits may come in another order than they were made in. Ana has seen Bo's tag and removed it, but the
+// restored record lacks it. If her edit comes first it removes nothing, and his then adds the tag again. Nobody can tell that
+// from an addition which she had never seen. So a server lets the addition stand, and logs it in a form that is a conflict.
+
+// MayBeReordered reports whether an op is a device's, and may have been made before a restore: see [AfterRestore].
+func MayBeReordered(op *Op, seen, launch uint64) bool {
+	return launch != 0 && op.Kind == Update && op.followsPending() && (seen == 0 || op.KeptReordered())
+}
+
+// KeptReordered reports whether [Op.KeepReordered] has marked the op.
+func (op *Op) KeptReordered() bool {
+	for e := range op.Follows.All {
+		if e == AtCursor(0) {
+			return true
+		}
+	}
+	return false
+}
+
+// KeepReordered is for such an op that is forwarded. Its seen is not 0 in the next space, so it follows the cursor 0.
+func (op *Op) KeepReordered() {
+	if len(slices.Collect(op.Follows.All)) < MaxFollows {
+		op.Follows = MakeFollows(AtCursor(0)) + op.Follows
+	}
+}
+
+// PiecedField returns the oldest slot of the field that a set writes, if the set adds and removes words or members. Otherwise it returns 0.
+func (t *Translator) PiecedField(set *Set, from *Origin) schema.Slot {
+	s := t.slot(set.Slot)
+	if s == nil || set.Base == "" || s.def.Type.Keyed {
+		return 0
+	} else if rule := t.rule(s, from); rule != Text && rule != Members {
+		return 0
+	}
+	return s.origin.id
+}
+
+// ChangedPieces returns, in order, the words or members that a set has more often than its base, and those that it has less often.
+func ChangedPieces(set *Set) (added, removed []string) {
+	gains := map[string]int{}
+	for sign, raw := range map[int]value.Raw{1: set.Value, -1: set.Base.Apply(set.Value)} {
+		for _, piece := range piecesOf(raw.Decode()) {
+			name, _ := value.Encode(piece) // it came from a set
+			gains[string(name)] += sign
+		}
+	}
+	maps.DeleteFunc(gains, func(_ string, gain int) bool { return gain == 0 })
+	for _, name := range slices.Sorted(maps.Keys(gains)) {
+		if gains[name] > 0 {
+			added = append(added, name)
+		} else {
+			removed = append(removed, name)
+		}
+	}
+	return added, removed
+}
+
+// Outright returns an edit's ops with some writes replaced by what they would merge to, with no base. Each then overwrites
+// the writes that its author had not seen, which is a conflict. It returns nil if none of those writes changes its field.
+func (t *Translator) Outright(ops []Op, writes map[*Set]bool, from *Origin, space Space) []Op {
+	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
+	_ = d.look() // it has a space
+	records := map[key]bool{}
+	for _, op := range ops {
+		for j := range op.Sets {
+			records[key{op.Table, op.ID}] = records[key{op.Table, op.ID}] || writes[&op.Sets[j]]
+		}
+	}
+	outright := slices.Clone(ops)
+	for i, op := range ops {
+		if !records[key{op.Table, op.ID}] {
+			continue
+		}
+		before := subject{op.ID, d.Record(op.Table, op.ID), d}
+		d.Top.Put(op.Table, op.ID, before.Clone())
+		d.Top.ApplyOp(&op, i, from, nil)
+		after := subject{op.ID, d.Record(op.Table, op.ID), d}
+		outright[i].Sets = slices.Clone(op.Sets)
+		for j := range op.Sets {
+			if s := t.slot(op.Sets[j].Slot); writes[&op.Sets[j]] {
+				if merged := d.values(s.graph.newReading(s), after)[0]; !same(merged, d.values(s.graph.newReading(s), before)[0]) {
+					raw, _ := value.Encode(merged) // it came from a fold
+					outright[i].Sets[j], changed = Set{Slot: s.id, Value: raw}, true
+				}
+			}
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return outright
+}
