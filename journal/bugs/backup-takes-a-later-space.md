@@ -10,3 +10,5 @@ The backup had the new space and lacked the earlier edit, although the guide say
 **Test.** `TestASlowBackupTakesNoLaterSpaceOfAGroupThatItHasSent` in `internal/shard/space/transfer_test.go`.
 
 **Cost.** None.
+
+**Review.** A second reader saw its test fail without the fix, and otherwise only read it.

@@ -12,3 +12,5 @@ for which no write accounts, on a device that has been through a restore. The ne
 **Test.** The first four tests in `js/client/test/restores.test.ts`, and `TestAnAdditionBetweenTheNewsOfARestoreAndTheDownloadCountsAlone` in `client/restore_test.go`.
 
 **Cost.** Two bytes for each such op, and the bases of its arrays and maps are sent. A record that is held steady may change on the screen at a restore.
+
+**Review.** A second reader saw the tests fail without the marking of updates, of forms and of unsaved edits. With a real node, they then made a pending edit, a form and a resent edit on top of lost writes to a sum, a started sum, a text and a set, with one restore or two, and with or without a launch of an older version in between. All twelve gave the right values. An array with no rule is written whole, with a conflict.

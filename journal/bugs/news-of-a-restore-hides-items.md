@@ -11,3 +11,5 @@ They do not remember which had been rolled back, so in that interval a rule that
 **Test.** "a colleague's item stays on show between the news of a restore and the download" in `js/client/test/restores.test.ts`, and `TestAColleaguesItemStaysOnShowBetweenTheNewsOfARestoreAndTheDownload` in `client/restore_test.go`.
 
 **Cost.** The SDK compiles the lenses once more in that interval.
+
+**Review.** A second reader saw the tests of both clients fail without the fix, and otherwise attacked it only by the run of restores.

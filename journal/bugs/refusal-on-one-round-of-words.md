@@ -10,3 +10,5 @@ B is put back to a disk from before its bar. Its fence need not hear from A, and
 **Test.** `TestACommandIsNotRefusedOnAWordFromBeforeAllHadBarredIt` in `internal/shard/space/fault_test.go`. The simulator cannot show it, since it asks all the deciders at one instant.
 
 **Cost.** One more round of questions before each refusal. That adds a few milliseconds to the time in which a restart makes the shard [wait for an operator](refusal-on-an-old-word.md).
+
+**Review.** A second reader saw its test fail without the fix. They also took out, one at a time, the checks that every replica has answered, has reached the stage, and has failed at the same point. A script caught each. They did not try real nodes.

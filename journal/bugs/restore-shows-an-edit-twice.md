@@ -9,3 +9,5 @@
 **Test.** "an edit that the old records hold is not shown twice after a restore" in `js/client/test/restores.test.ts`, and `TestAnEditThatTheOldRecordsHoldIsNotShownTwiceAfterARestore` in `client/restore_test.go`.
 
 **Cost.** A queued edit has one more flag in both stores. If it was on its way to a record that had moved, that record lacks it until the download.
+
+**Review.** A second reader saw the tests of both clients fail without the fix, followed the flag through a second restore by reading, and otherwise attacked it only by the run of restores.

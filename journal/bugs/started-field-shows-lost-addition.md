@@ -11,3 +11,5 @@ in its view, so each showed the whole value that was written.
 **Test.** "a pending addition to a sum that starts from another field shows as it will be stored" and the test after it, in `js/client/test/restores.test.ts`, and `TestAPendingAdditionToAStartedSumShowsAsItWillBeStored` in `client/restore_test.go`.
 
 **Cost.** While such an edit is pending, the SDK works out its record again after each change to the space.
+
+**Review.** A second reader saw the tests of both clients fail without the fix. The stored value of such a sum was right in the twelve cases of [this review](edit-during-download-after-restore.md). What devices show meanwhile was attacked only by the run of restores.

@@ -1,4 +1,4 @@
-// Promised (docs/migrations.md): a create whose id is taken on the other side of a partition changes nothing, nor do the edits on top of it.
+// Promised (docs/sdk.md): a create whose id is taken on the other side of a partition is rejected, and leaves that record alone.
 //
 // Ana's create is rejected, and so is her change to it. A restore loses both rejections. Her retry of the change then reaches Bo's record.
 import assert from "node:assert";

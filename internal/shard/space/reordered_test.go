@@ -47,6 +47,7 @@ func TestAnAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
 				for _, w := range []Writer{van, cy, di} { // so that their edits follow the record
 					y.gets("", w, crew, y.edit(crew, op("create", "inspections", w.Author, nil)))
 				}
+				y.gets("", office, otherCrew, y.edit(otherCrew, op("create", "inspections", "first", nil))) // so that no seen is 0 there
 				home := crew
 				for i, w := range c.writes {
 					if way == "after a move" && i == 0 || way == "across a move" && i == len(c.writes)-1 {
