@@ -55,6 +55,13 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     /** Sends a first download. A record whose id is "moved" has come from another space. */
     load: (...creates: Op[]) => send(creates, { cursor: ++position }),
     hear: (next = 2) => line.say(close("restored", { epoch: (epoch = next), wait: 1000 })),
+    /** Says of the device's first pending edit that the restored cluster lacks those before it. */
+    async gap() {
+      line = await server.accept();
+      await line.welcome({ epoch, schema });
+      await line.say(verdicts([{ status: 1, next: 1 }]));
+      await line.emit("close");
+    },
     /** Sends the restored space, which has only the records that some ops create. */
     async download(...creates: Op[]) {
       [line, position] = [await server.accept(), 1];
@@ -308,3 +315,25 @@ test.each([false, true])(
     expect(pushed().follows).toContainEqual(heard);
   },
 );
+
+test("a lost edit that is sent again before the download is not shown twice, and adds no item twice", async () => {
+  const { db, jobs, op, log, echo, hear, gap, download } = await world(
+    inline(
+      "{create: jobs, fields: {used: {type: int, default: 0, merge: sum}, tools: {type: array, of: {name: string, state: string}}}}",
+      "{alter: jobs.tools, type: list, key: name}",
+    ),
+  );
+  const create = op(CREATE, "jobs/j", { used: 1, tools: [] });
+  await log(create);
+  await jobs.update("j", { used: 6, tools: [{ name: "saw", state: "new" }] });
+  await pass();
+  await echo();
+  await jobs.update("j", (job) => void (job.used++, (job.tools[0].state = "worn")));
+  await hear();
+  await gap();
+  expect(await db.resend()).toHaveLength(1);
+  const want = { used: 7, tools: [{ state: "worn" }] };
+  expect(jobs.get("j")).toMatchObject(want);
+  await download(create);
+  expect(jobs.get("j")).toMatchObject(want);
+});

@@ -8,7 +8,7 @@ import { equal } from "../data.js";
 import { applyDiff, Chain, CHAINED, makeDiff } from "../lens/index.js";
 import type { Op, Slot, SlotValue, Value } from "../lens/index.js";
 import { sequenceTo } from "../store/conflicts.js";
-import { CONFLICTS, device, type WrittenEdit } from "../store/layout.js";
+import { CONFLICTS, device, FORMER, QUEUE, type WrittenEdit } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
@@ -46,9 +46,13 @@ function isBrought(view: SpaceView, { table, id }: Op, slot: Slot, item: Value):
     return written === slot && !!was && !!is && !equal(was, is);
   };
 
-  if (lacks(lenses.decode(rows.copy(name).table(table).get(id)).cells)) {
-    const first = [...(view.layersOf(table, id) ?? [])]
-      .flatMap(([{ ops }, indexes]) => indexes.flatMap((i) => ops[i].sets))
+  // Records from before a restore have the item, and say nothing of the server's.
+  if (rows.get(FORMER, name) || lacks(lenses.decode(rows.copy(name).table(table).get(id)).cells)) {
+    const first = [...rows.all(QUEUE).values()]
+      .flatMap(({ space, aside, absorbed, ops }) =>
+        space !== name || aside || absorbed ? [] : ops,
+      )
+      .flatMap((op) => (op.table === table && op.id === id ? op.sets : []))
       .find((set) => set.slot === slot && find(set.value));
     return !!first?.base && changes(first);
   }

@@ -9,7 +9,7 @@
 import { entry, extended } from "../data.js";
 import { decodeUtf8, encodeUtf8 } from "../platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
-import { applied, cursorOf, device, QUEUE, REJECTED, SPACES, UNCHECKED } from "./layout.js";
+import { applied, cursorOf, device, FORMER, QUEUE, REJECTED, SPACES, UNCHECKED } from "./layout.js";
 import type { QueuedEdit } from "./layout.js";
 import { asWritten, isOwn, without } from "./queue.js";
 import type { Transaction } from "./rows.js";
@@ -105,7 +105,8 @@ function check(tx: Transaction, space: string, next: (edit: Applied) => number |
       if (firstLost === undefined) return [[key, bytes]];
       if (edit.seq < firstLost) return [encode(tx, key, edit, edit.after)];
       // It has no number. It gets a new one if it is sent again.
-      tx.put(QUEUE, key, { ...asWritten(edit), seen: 0, launch: 0, seq: 0, aside: "restored" });
+      const lost = asWritten({ ...edit, inFormer: !!tx.get(FORMER, space) });
+      tx.put(QUEUE, key, { ...lost, seen: 0, launch: 0, seq: 0, aside: "restored" });
       return [];
     });
     tx.put(applied(space), rowKey, encodeChunk(0, held));

@@ -80,12 +80,14 @@ export const editKeys = (rows: Readable) =>
 /** Takes from an edit what a restore has made untrue. Unless it was absorbed, to do so again changes nothing. */
 export function unsee(tx: Transaction, key: string): void {
   const [edit, rejected] = [tx.get(QUEUE, key), tx.get(REJECTED, key)];
-  if (rejected) tx.put(REJECTED, key, { ...rejected, seen: 0 });
+  const isStale = rejected?.inFormer && !tx.before.get(FORMER, rejected.space);
+  if (rejected)
+    tx.put(REJECTED, key, { ...rejected, seen: 0, ...(isStale && { inFormer: false }) });
   if (!edit) return;
   const { author, launch, seq, aside, resent, unnamed } = edit;
   const inFormer = tx.before.get(FORMER, edit.space) ? edit.inFormer : edit.absorbed;
   tx.put(QUEUE, key, {
-    ...asWritten(edit),
+    ...asWritten({ ...edit, inFormer }),
     ops: edit.ops.map(afterRestore),
     seen: 0,
     author,
@@ -94,7 +96,6 @@ export function unsee(tx: Transaction, key: string): void {
     ...(aside && { aside }),
     ...(resent && { resent }),
     ...((edit.left || edit.away) && { left: true }),
-    ...(inFormer && { inFormer }),
     ...(unnamed && { unnamed }),
   });
 }

@@ -49,6 +49,8 @@ export interface WrittenEdit {
   saw?: string[];
   /** Names those of its records that have left its space. Its ops do not show on others that take their ids. */
   gone?: readonly string[];
+  /** The records from before a restore hold it, so it is not shown on them again. */
+  inFormer?: boolean;
 }
 
 /** An edit stays in the queue until it has its verdict and the server's cells hold it. */
@@ -61,8 +63,6 @@ export interface QueuedEdit extends WrittenEdit {
   through?: number;
   /** The server's cells show whatever effect it had, but its verdict has not come. */
   absorbed?: boolean;
-  /** It was absorbed when a restore came, so it is not shown again on the records from before that. */
-  inFormer?: boolean;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
   /** Its records may have left its space, so it stays until a barrier that began after its verdict. */
