@@ -423,12 +423,21 @@ The second has more allowances than are listed. After the first restore it accep
 In the final state, a removal or a change need not outlast an earlier edit that was sent again after it, since `resend()` makes a new edit. All of those are sound but the two for records that move, which only leave something unchecked.
 A lost edit is caught whatever its record. The checker was too strict in one place, which the first change below mends.
 
-**Nobody else has checked these three.**
+A second reader has checked these three, and accepts them for the reasons that follow.
 
 - With seed 8300, a device was read while an edit that was later rejected was still being saved. The checker of restores now counts such an edit as pending, as the view does.
 - With seed 8301, the checker of restores took an item's state for one that nobody had written. Its author had passed the whole list back while a write to that state was pending, and the SDK then writes the state again, on purpose.
   A mark now lists the states of its author's own items that were passed, and the checker accepts those too. The workload's choices are the same.
 - A replica now [asks once more before it refuses a command](bugs/refusal-on-one-round-of-words.md), so nine scripts in `fault_test.go` have one more round, which repeats another. Five of them expect no refusal, and would otherwise have passed with the check that they guard taken out. All expect the same.
+
+The first excuses only what the same edit would be excused a moment later, and nothing on the server. The second accepts only a state that an applied edit had passed for that very item. The reader tampered with a record of seed 8301:
+an invented state, another item's state, an item's older state and a wrong sum on a device were each still caught. The nine scripts are as strict. With the check of the stage, of the point of failure, or of every replica's answer taken out, a script failed each time.
+
+**Nobody else has checked these two.**
+
+- A restore can put [an addition after its removal](bugs/removal-overtakes-its-addition.md), and that is now a conflict. The checker of restores accepts such a member or word if a conflict of its record has it on the winning side and not on the losing one.
+  It used to accept any that had been sent again, and now does so only if one device made both edits. A resent tag that was put back into a record, with no conflict, is caught.
+- The expected failure for a doubled item now dismisses a conflict before its retry, and has another name, since the case without that [is fixed](bugs/retried-item-is-doubled.md).
 
 ## The change for restatements
 

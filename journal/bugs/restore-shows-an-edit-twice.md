@@ -10,4 +10,4 @@
 
 **Cost.** A queued edit has one more flag in both stores. If it was on its way to a record that had moved, that record lacks it until the download.
 
-**Review.** A second reader saw the tests of both clients fail without the fix, followed the flag through a second restore by reading, and otherwise attacked it only by the run of restores.
+**Review.** A second reader saw the tests of both clients fail without the fix, followed the flag through a second restore by reading, and repeated the run of restores. That found [a lost edit that was still shown twice](resent-edit-is-shown-twice.md).
