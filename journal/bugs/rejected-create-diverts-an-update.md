@@ -6,9 +6,10 @@ Seed 8406 had it too, in a space that the rejected create had only passed throug
 
 **Cause.** A space notes an address for each create that it passes on, before it knows the verdict. The update goes there, and that space cannot tell that the step had been below the job, since both have left.
 
-**Fix.** None yet. We considered two, and wrote neither. To take the address back needs the verdict to say which records an edit had created. To let an update pass wherever its record left along with a guest would give its writer a claim
-on records that were never below one. The checker is unchanged, and still reports this.
+**Fix.** A departure now names the record that was moved, and all that went with it were below it. So a late edit that has a claim on that record may follow them, as it could have changed them before they left.
+The claim is judged by identity, so that [a namesake gives none](late-edit-reaches-a-namesakes-child.md). The address stays, and the checker is unchanged.
+If the other step has never been in the space that rejected the create, the update is still rejected there as missing, along with its create, and is kept.
 
-**Test.** `TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince` in `internal/shard/space/known_test.go`, which is expected to fail.
+**Test.** `TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince` in `internal/shard/space/guests_test.go`. Four of its five ways fail without the fix.
 
-**Cost.** None.
+**Cost.** Format: one more key in the row of each departure.

@@ -49,15 +49,16 @@ const maxAddresses = 64
 // A departure is where the records of one move went.
 type departure struct {
 	to    string
-	began uint64 // the position at which the move began
+	began uint64   // the position at which the move began
+	root  wire.Key // the record that was moved; the others were below it
 	lens.Renumbering
 }
 
 func (d *departure) append(b []byte) []byte {
-	return appendRenumbering(wire.AppendUint(wire.AppendString(b, d.to), d.began), &d.Renumbering)
+	return appendRenumbering(d.root.Append(wire.AppendUint(wire.AppendString(b, d.to), d.began)), &d.Renumbering)
 }
 func (d *departure) read(r *wire.Reader) {
-	d.to, d.began, d.Renumbering = r.Text(), r.Uint(), readRenumbering(r)
+	d.to, d.began, d.root, d.Renumbering = r.Text(), r.Uint(), wire.ReadKey(r), readRenumbering(r)
 }
 
 // renumber makes an op of the space that the records left into one of the space that they went to.

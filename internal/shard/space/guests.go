@@ -55,7 +55,7 @@ func (d *decision) trespass() (reason string) {
 				return trespassOn(parent)
 			} else if parentsMove != 0 && !isGuest {
 				// Somebody here may have made the same child, which has since left with its parent.
-				move, mayTouch = parentsMove, mayTouch || slices.Contains(d.space.address(parent), d.onwardRoute(record))
+				move, mayTouch = parentsMove, mayTouch || d.leftBy(parent, d.onwardRoute(record))
 			}
 		}
 		if !mayTouch {
@@ -91,13 +91,14 @@ func trespassOn(record wire.Key) string {
 
 // moveOf returns the position of the move that brought a record, or one above it, from the space by which the
 // run's records came. It returns 0 if there was none that the run has a claim on: see [departure.passage].
-func (d *decision) moveOf(record wire.Key) (move uint64) {
+// A record that has left was below the one with which it went.
+func (d *decision) moveOf(record wire.Key) uint64 {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
-		s.err = cmp.Or(s.err, d.recall(s.guestKey(found[i]).rest(d.came.from), func(r *wire.Reader) { move = r.Uint() }))
-		if move = max(move, d.guests[found[i]]); move > d.came.known && !d.meetsNamesake(found[i]) {
+		isNamesake := i > 0 && s.hasMadeNamesake(found[i]) // what is above a record is here, whichever the edit would follow
+		if move := d.guestsMove(found[i]); move != 0 && !isNamesake && !d.meetsNamesake(found[i]) {
 			return move
-		} else if move = 0; s.Status(found[i].Table, found[i].ID) == lens.Missing {
+		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue
 		}
 		for _, parent := range s.parentsOf(found[i], d.links.Load().binding) {
@@ -106,7 +107,32 @@ func (d *decision) moveOf(record wire.Key) (move uint64) {
 			}
 		}
 	}
+	if route := d.onwardRoute(record); route != 0 {
+		if root := d.departureAt(route).root; d.leftBy(root, route) {
+			return d.guestsMove(root)
+		}
+	}
 	return 0
+}
+
+// guestsMove is [decision.moveOf] for a record by itself.
+func (d *decision) guestsMove(record wire.Key) (move uint64) {
+	s := d.space
+	s.err = cmp.Or(s.err, d.recall(s.guestKey(record).rest(d.came.from), func(r *wire.Reader) { move = r.Uint() }))
+	if move = max(move, d.guests[record]); move <= d.came.known {
+		return 0
+	}
+	return move
+}
+
+// leftBy reports whether the record that the edit just decoded would follow, and not a namesake, went with a departure.
+func (d *decision) leftBy(record wire.Key, route uint64) bool {
+	if !slices.Contains(d.space.address(record), route) {
+		return false
+	}
+	all := d.space.tenuresOf(record)
+	meant, left := all.at(d.onwardRoute(record)-1), all.at(route-1)
+	return meant == left || meant != nil && left != nil && meant.identity == left.identity
 }
 
 // isAtHome reports whether the run's edits have come back to the space that their author sent them to, and so may write,

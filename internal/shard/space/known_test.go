@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -31,22 +30,6 @@ func TestAWordThatAHeldEditAddedIsThereTwiceThoughItsRecordHasMoved(t *testing.T
 	y.tour("j", crew, otherCrew)
 	if y.mend(); y.field(otherCrew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(otherCrew)) == 0 {
 		must.KnownBug(t, "the text is %q", y.field(otherCrew, "j", "f"))
-	}
-}
-
-// The van's create of a photo follows its job, and is rejected. The office makes a photo with that id, and the job moves on and
-// comes back. The van's update of the photo, which is as old as its create, goes the same way and is rejected too.
-func TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince(t *testing.T) {
-	y := startYard(t, "j")
-	made := y.edit(crew, photoOf("p", "j"))
-	changed := y.edit(crew, op("update", "inspections.photos", "p", map[string]any{"url": "late"}))
-	y.tour("j", crew, otherCrew)
-	y.gets("", office, otherCrew, y.edit(otherCrew, remove("j")))
-	y.gets(lens.RecordDeleted, van, crew, made)
-	y.gets("", office, otherCrew, y.edit(otherCrew, restore("j"), photoOf("p", "j")))
-	y.tour("j", otherCrew, thirdCrew, crew)
-	if verdict := y.send(van, crew, changed); verdict.Code != "" {
-		must.KnownBug(t, "the update is rejected: %s", verdict.Reason)
 	}
 }
 

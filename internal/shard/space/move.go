@@ -485,7 +485,7 @@ func (m *machine) finishMove(s *state, mv *Move, reply *Reply, now uint64) {
 			s.endTenure(record, reply.number)
 			purges = append(purges, lens.Op{Kind: lens.Purge, Table: record.Table, ID: record.ID})
 		}
-		m.remember(s.departureKey(s.moves.departed), (&departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering}).append(nil))
+		m.remember(s.departureKey(s.moves.departed), (&departure{mv.To, reply.number, mv.Record, reply.Renumbering}).append(nil))
 		m.logMove(s, mv, mv.To, now, nil, purges)
 		s.hear(mv.To, arrivedAt(&reply.Renumbering))
 		s.weigh()

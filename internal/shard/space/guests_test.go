@@ -1,0 +1,71 @@
+package space
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+func latePhoto(id string) lens.NamedOp {
+	return op("update", "inspections.photos", id, map[string]any{"url": "late"})
+}
+
+func (y *yard) urlOf(space, id string) (url any) {
+	y.view(space, func(v *View) {
+		fields, _ := y.translator.Load().Get(1, "inspections.photos", id, v)
+		url = fields["url"]
+	})
+	return url
+}
+
+// The van's create of a photo follows its job, and is rejected. The office makes a photo with that id, and the job moves on.
+// The van's update of the photo is as old as its create, and goes the same way.
+func TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince(t *testing.T) {
+	for name, way := range map[string]struct{ before, after []string }{
+		"it has moved on":               {[]string{crew, otherCrew}, []string{otherCrew, thirdCrew}},
+		"it has come back":              {[]string{crew, otherCrew}, []string{otherCrew, thirdCrew, crew}},
+		"it has come back twice":        {[]string{crew, otherCrew}, []string{otherCrew, crew, otherCrew, thirdCrew, otherCrew}},
+		"the create skipped a space":    {[]string{crew, otherCrew, thirdCrew}, []string{thirdCrew, otherCrew}},
+		"the create ended in its space": {[]string{crew, otherCrew, crew}, []string{crew, thirdCrew}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYard(t, "j")
+			made, changed := y.edit(crew, photoOf("p", "j")), y.edit(crew, latePhoto("p"))
+			there, end := way.after[0], way.after[len(way.after)-1]
+			y.tour("j", way.before...)
+			y.gets("", office, there, y.edit(there, remove("j")))
+			y.gets(lens.RecordDeleted, van, crew, made)
+			y.gets("", office, there, y.edit(there, restore("j"), photoOf("p", "j")))
+			y.tour("j", way.after...)
+			if y.gets("", van, crew, changed); y.urlOf(end, "p") != "late" {
+				t.Errorf("the photo has %v", y.urlOf(end, "p"))
+			}
+		})
+	}
+}
+
+// The van's create is for a job that has left the other crew too. It names the photo of another job, on which it has no claim.
+// Nor has the update that follows its address.
+func TestARejectedCreateGivesNoClaimOnTheChildOfAnotherJob(t *testing.T) {
+	for _, job := range []string{"theirs", "j"} { // the second is a namesake
+		for _, end := range []string{otherCrew, "crew/fourth"} {
+			t.Run(job+" in "+end, func(t *testing.T) {
+				y := startYard(t, "j")
+				photo := photoOf("p", "j")
+				photo.Set = latePhoto("p").Set
+				made, changed := y.edit(crew, photo), y.edit(crew, latePhoto("p"))
+				y.tour("j", crew, otherCrew, thirdCrew)
+				y.gets("", office, otherCrew, y.edit(otherCrew, op("create", "inspections", job, nil), photoOf("p", job)))
+				if end != otherCrew {
+					y.tour(job, otherCrew, end)
+				}
+				for _, edit := range []wire.Edit{made, changed} {
+					if verdict := y.send(van, crew, edit); verdict.Code == "" || y.urlOf(end, "p") == "late" {
+						t.Errorf("the verdict is %q, and the photo has %v", verdict.Code, y.urlOf(end, "p"))
+					}
+				}
+			})
+		}
+	}
+}
