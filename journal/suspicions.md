@@ -96,7 +96,7 @@ These were not:
   [shown-edit-vanishes-at-a-move](bugs/shown-edit-vanishes-at-a-move.md) and [edit-that-partly-left-is-shown-twice](bugs/edit-that-partly-left-is-shown-twice.md).
 - **An edit to a withheld record may reach a namesake of another record that it writes.** A bug: [edit-to-withheld-record-reaches-a-namesake](bugs/edit-to-withheld-record-reaches-a-namesake.md).
 - **Such an edit may still miss its record if `seen` is 0.** Not tried. That needs the withheld record to be the first thing in its space's log, and the server then ignores the cursor, as it must after a restore.
-- **A pending edit may still show on a namesake** until its verdict, if that one has moved in, if a download told of the departure, or if the edit is a retry. Not tried: [the fix](bugs/pending-edit-shows-on-a-namesake.md) goes by departures in the log.
+- **A pending edit may still show on a namesake** until its verdict. It does [if that one has moved in](bugs/pending-edit-shows-on-a-namesake-that-moved-in.md), and may if a download told of the departure, or if the edit is a retry. Not tried: [the fix](bugs/pending-edit-shows-on-a-namesake.md) goes by departures in the log.
 - **A record shows without the device's edit after two moves and a download.** A bug: [download-forgets-moved-record](bugs/download-forgets-moved-record.md).
 
 ## HTTP, feeds, backups and hostile input

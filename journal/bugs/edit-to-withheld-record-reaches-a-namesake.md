@@ -11,3 +11,5 @@ to a record that has come since, no position is right for both, and the SDK refu
 **Test.** `TestAnEditToAWithheldRecordSparesOneThatHasLeft` in `client/namesake_test.go`. In `js/client/test/moves.test.ts`, "an edit to a job that is … reaches the namesake of another on the screen" and "a job that is held steady gets its edits after it has left …".
 
 **Cost.** Some six bytes in each op of such an edit, and that one refusal.
+
+**Review.** Incomplete. Under `steady()`, an edit to a job that the device had just created [still reached the record that had left](edit-to-new-steady-record-reaches-a-namesake.md). The Go test fails if the cursor is left out.

@@ -11,3 +11,5 @@ Such an op is shown in its own space only on a record that has arrived there, wh
 **Test.** `TestAPendingEditToARecordThatHasLeftDoesNotShowOnItsNamesake` in `client/namesake_test.go`. In `js/client/test/moves.test.ts`, "a pending edit to a job that has left …" and "keeping a side does not show on a namesake …".
 
 **Cost.** A queued edit may have one more member, `gone`.
+
+**Review.** In the SDK the edit is right on a job that comes back, and stays off one that the device itself creates with the id. It [still shows on a namesake that moves in](pending-edit-shows-on-a-namesake-that-moved-in.md). The Go test fails without the fix.

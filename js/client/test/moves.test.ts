@@ -656,10 +656,66 @@ test("a pending edit to a job that has left does not show on its namesake", asyn
   expect(office.space(SOUTH).jobs.list()).toMatchObject([{ mark: 1, tags: ["a"] }]);
 }, 60_000);
 
-test("a form that is saved on a namesake tells its author what has been replaced", async () => {
+test("an edit to a new job that is held steady reaches the namesake of another on the screen", async () => {
+  const { office, ana } = await relay(NORTH);
+  const [{ jobs }, end] = [ana.space(NORTH), ana.steady()];
+  await Promise.all([jobs.create({ id: "new" }), jobs.update("new", { title: "A" })]);
+  await ana.synced();
+  await replace(office, ana, "y");
+  await ana.transact(NORTH, ({ jobs }) => {
+    for (const id of ["new", "y"]) jobs.update(id, { mark: 1 });
+  });
+  end();
+  for (const db of [ana, office]) await db.synced();
+  const all = [jobs.get("new"), jobs.get("y"), office.space(SOUTH).jobs.get("y")];
+  expect(all.map(({ mark }) => mark)).toEqual([1, 1, null]);
+});
+
+test("a form is not saved on a namesake, but is on a job that has come back", async () => {
   const { office, ana } = await relay(NORTH);
   const { jobs } = ana.space(NORTH);
-  const shown = jobs.get("x");
+  const [x, y] = jobs.list();
+  await office.space(NORTH).jobs.move("y", WEST);
+  await office.space(WEST).jobs.move("y", NORTH);
+  await replace(office, ana, "x");
+  await ana.synced();
+  await expect(jobs.update(x, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
+  await jobs.update(y, { mark: 1 });
+  await jobs.update(jobs.get("x"), { mark: 2 });
+  await ana.synced();
+  expect([jobs.get("y").mark, jobs.get("x").mark, ana.conflicts]).toEqual([1, 2, []]);
+});
+
+// This is a known issue.
+test.fails("a form that showed a copy of a job changes no namesake in silence", async () => {
+  const { office, ana } = await relay(NORTH);
+  const { jobs } = ana.space(NORTH);
+  const shown = { ...jobs.get("x") };
+  await replace(office, ana, "x");
+  await jobs.update(shown, { mark: 1 }).catch(() => {});
+  await ana.synced();
+  expect(jobs.get("x").mark === null || ana.conflicts.length > 0).toBe(true);
+});
+
+// This is a known issue.
+test.fails(
+  "a pending edit does not show on a namesake that has moved in",
+  async () => {
+    const { office, ana, block, until } = await relay(NORTH);
+    await office.space(WEST).jobs.create({ id: "x", title: "Second" });
+    await block("north:blocked");
+    await ana.space(NORTH).jobs.update("x", { mark: 1 });
+    await office.space(NORTH).jobs.move("x", SOUTH);
+    await office.space(WEST).jobs.move("x", NORTH);
+    expect((await until(ana, NORTH, (job) => job?.title === "Second")).mark).toBeNull();
+  },
+  60_000,
+);
+
+test("a form that showed a copy, and is saved on a namesake, tells its author what has been replaced", async () => {
+  const { office, ana } = await relay(NORTH);
+  const { jobs } = ana.space(NORTH);
+  const shown = { ...jobs.get("x") };
   await replace(office, ana, "x");
   await jobs.update(shown, { ...shown, title: "Typed" });
   for (const db of [ana, office]) await db.synced();

@@ -9,8 +9,9 @@
 // would say that its author had not seen their write, and what it saw instead. The server would then
 // merge the two, or record a conflict.
 //
-// The shown record carries no hidden mark. Everything is worked out from its values, so a copy that
-// has been through JSON, a router's state or a relaunch does as well as the original.
+// The shown record carries no hidden mark. Everything here is worked out from its values, so a copy that
+// has been through JSON, a router's state or a relaunch does as well as the original. Only which record
+// it was cannot be: see `SpaceView.isOfAnother`.
 
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";

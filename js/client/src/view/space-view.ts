@@ -36,6 +36,9 @@ const MAX_TRACKED_CHANGES = 512;
 
 const NO_RECORDS = new Table();
 
+/** By the fields of a document, when its record was born. */
+const births = new WeakMap<object, number>();
+
 /** One edit that the server's cells do not hold yet. */
 export interface Layer {
   readonly version: number;
@@ -208,9 +211,20 @@ export class SpaceView implements Source {
     if (view) {
       const before = cached?.view?.fields;
       view.fields = before && equal(before, view.fields) ? before : freeze(view.fields);
+      births.set(view.fields, record.born);
     }
     documents.set(id, { view, stale: false });
     return view;
+  }
+
+  /**
+   * Reports whether a document is known to be of another record than the one that has since been created with its id. A
+   * record that arrives may be the same one come back, and after a restore it may have been created again.
+   */
+  isOfAnother(shown: object, table: Slot, id: string): boolean {
+    const [was, { born, arrived }] = [births.get(shown), this.record(table, id)];
+    const isLater = !!was && was < born && born < FIRST_PENDING_POSITION * MAX_OPS;
+    return isLater && !arrived && device(this.rows).restores === 0;
   }
 
   /** Reports whether the server has made a record below one that the device withholds, since that arrived. */

@@ -9,6 +9,7 @@ import {
   BUNDLES,
   CATALOG,
   cursorOf,
+  device,
   FORMER,
   QUEUE,
   READERS,
@@ -95,19 +96,21 @@ export class Views {
    * of them is pinned and may have left. No position will do if another has come since then.
    */
   reachedBy(space: string, ops: readonly Op[]): number {
-    let [reached, left, newest] = [Infinity, Infinity, 0];
+    let [left, newest] = [Infinity, 0];
     for (const op of this.pins.size > 0 ? ops : []) {
-      const [pin, born] = [this.pins.get(pinKey(space, op)), this.bornIn(space, op)];
-      if (!pin || pin.born === born) newest = Math.max(newest, Math.floor(born / MAX_OPS));
-      else if (pin.born) left = Math.min(left, pin.layer.seen);
-      else reached = Math.min(reached, pin.layer.seen);
+      const pin = this.pins.get(pinKey(space, op));
+      const { born, arrived, cells } = this.storedIn(space, op);
+      // One that was pinned before its create was logged is known by the device's own writes.
+      const isMine = !arrived && cells.some(({ author }) => author === device(this.rows).author);
+      if (pin && pin.born !== born && (pin.born || !isMine)) left = Math.min(left, pin.layer.seen);
+      else newest = Math.max(newest, Math.floor(born / MAX_OPS));
     }
     if (newest > left) throw invalid("one record has left the space, and another has come since");
-    return Math.min(reached, left);
+    return left;
   }
 
-  private bornIn(space: string, { table, id }: Key): number {
-    return this.lenses.decode(this.rows.copy(space).table(table).get(id)).born;
+  private storedIn(space: string, { table, id }: Key) {
+    return this.lenses.decode(this.rows.copy(space).table(table).get(id));
   }
 
   /** Goes on showing the records that an edit has updated just as they are now, whatever else changes them. */
@@ -127,7 +130,7 @@ export class Views {
       if (earlier) this.discard(earlier);
       const seen = earlier?.layer.seen ?? cursorOf(this.rows, view.name);
       const shown = this.show({ space: view.name, version: layer.version, ops: [whole], seen });
-      const pin = { ...shown, born: earlier?.born ?? this.bornIn(view.name, op) };
+      const pin = { ...shown, born: earlier?.born ?? this.storedIn(view.name, op).born };
       this.pins.set(key, pin);
       this.unsaved.add(pin);
       view.refresh();
