@@ -156,7 +156,7 @@ func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
 		if found.Kind != lens.Chained {
 			for _, loss := range found.Losses() {
 				if loss.Concerns(c.identity.Author) {
-					c.putConflict(conflictKey(space, loss), conflict{space: space, Conflict: loss})
+					c.putConflict(c.conflictKey(space, loss), conflict{space: space, Conflict: loss})
 				}
 			}
 			continue
@@ -164,7 +164,7 @@ func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
 			continue
 		}
 		whole := read.Of(&found).Whole(found)
-		key := conflictKey(space, whole)
+		key := c.conflictKey(space, whole)
 		if _, known := c.conflicts[key]; known || !whole.Concerns(c.identity.Author) {
 			continue
 		} else if last == nil {
@@ -182,17 +182,18 @@ func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
 	}
 }
 
-func conflictKey(space string, found lens.Conflict) string {
+func (c *Client) conflictKey(space string, found lens.Conflict) string {
 	if found.Kind == lens.Chained {
 		found.Before, found.Kept = nil, len(found.Before)
 	}
-	// An edit that writes one field twice can collide twice with one write, and only one of those may show. If both are sure to, the later says all.
-	var sum uint32
-	if found.Kind != lens.Overwrite || len(found.Before) > 0 {
-		sum = crc32.ChecksumIEEE(wire.AppendConflict(&found, nil))
+	stem := fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%x.%s", kindConflict, space, found.Position(), found.Lost.Position,
+		found.Won.Slot, found.Lost.Slot, found.Table, found.ID)
+	// An edit that writes one field twice can collide twice with one write, and only one of those may show. If both are sure to, the later may say all.
+	earlier, known := c.conflicts[stem+".0"]
+	if found.Kind == lens.Overwrite && len(found.Before) == 0 && (!known || found.SaysAllOf(&earlier.Conflict)) {
+		return stem + ".0"
 	}
-	return fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%x.%s.%x", kindConflict, space, found.Position(), found.Lost.Position,
-		found.Won.Slot, found.Lost.Slot, found.Table, found.ID, sum)
+	return fmt.Sprintf("%s.%x", stem, crc32.ChecksumIEEE(wire.AppendConflict(&found, nil)))
 }
 
 func (c *Client) putConflict(key string, found conflict) {

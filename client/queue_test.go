@@ -276,3 +276,23 @@ func TestAWriteToItemsThatCanMoveFollowsTheLastEditOfAnEarlierLaunch(t *testing.
 		t.Errorf("it follows %v, want %v", got, want)
 	}
 }
+
+// Bo's edit removes a word of Ana's, and then replaces the text that is left. Only the first conflict has her word.
+func TestAnEditThatWritesAFieldTwiceKeepsEachValueThatWasLost(t *testing.T) {
+	dir := t.TempDir()
+	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte("{version: 1, steps: [{create: jobs, fields: {notes: string}}]}"), 0o600))
+	for want, second := range map[int][2]string{1: {"Worn leak", "Fine"}, 2: {"Worn", "Fine"}} {
+		c := offline(t, NewMemory(), must.Get(migration.Catalog(dir)).Bundle(1))
+		clash := func(lost, won string) (found lens.Conflict) {
+			found.Lost.Position, found.Lost.Author, found.Lost.Value = 2, c.identity.Author, must.Get(value.Encode(lost))
+			found.Won.Position, found.Won.Author, found.Won.Value = 3, "bo", must.Get(value.Encode(won))
+			return found
+		}
+		for range 2 { // they may come again
+			c.keepConflicts("a:b", []lens.Conflict{clash("Worn leak", "Worn"), clash(second[0], second[1])})
+		}
+		if len(c.conflicts) != want {
+			t.Errorf("if the second is %q, the device keeps %d conflicts, want %d", second, len(c.conflicts), want)
+		}
+	}
+}

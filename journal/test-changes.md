@@ -511,3 +511,17 @@ where there is time for that, and that it otherwise ends before the wait does. N
 Nobody else has checked this yet. `lab/promises/check.mjs` let a device show a child without its parent while that was withheld, moving or being erased. [The first is fixed](bugs/withheld-record-shows-children.md), so the allowance was taken out.
 The run with seed 8510 then failed 13 times, each on an erased parent, which is [another bug](bugs/erased-record-leaves-children-on-show.md). The allowance now covers only a parent whose erasure has begun, and that the device has not synced since.
 That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. The allowance must go when that bug is fixed.
+## The second reading of `supplants`, `wasHiddenFrom` and three tightenings
+
+Somebody who wrote none of these has read them, and changed each to see whether its test notices.
+
+| Change | Verdict |
+|---|---|
+| `supplants` | Sound. It applies only if the author had seen the part's last write, the part still read so, and the write changed it. The new write then becomes the part's last writer. Its test fails without it, and also if it covers a part that was left alone |
+| `wasHiddenFrom` | Sound, and a little wider than its reason: it also takes an edit that missed a covered write from before the arrival for one to a withheld record. It excuses only the showing of that edit on an older copy in another space. Its test fails without the condition on `seen`. No test guards the condition that the copy is older |
+| The bound on a carried cursor | Sound, and only adds a demand. Its planted failure passes the checker without it |
+| The removal of `wasAbsentFor` | Sound, and only adds a demand. Its planted failure passes the checker if the excuse is put back |
+| `toldEarlier` | Sound. It excuses nobody whom `wasToldEarlier` did not. Its planted failure passes the checker without the new demand |
+
+That reader changed two tests, which nobody else has checked. The expected failure of [a diverted update](bugs/rejected-create-diverts-an-update.md) now must pass, and has four more cases.
+The test of a form that is saved on a namesake now passes a copy of the record, with the same expectations, since a save with the SDK's own object [is now refused](bugs/form-fills-in-a-namesake.md), which another test demands.

@@ -11,3 +11,5 @@ One is a write that a colleague's has since merged with, so that no cell bears i
 They were written from the run's history, which does not record all that an op follows, so that these were its causes is inferred.
 
 **Cost.** A few more entries in the `follows` of such an edit.
+
+**Review.** Each half of the Go fix was taken out, and the test failed for each. Seed 8454 was run again, with 1,161,139 edits, and no device told of a conflict with itself. That run failed for [another bug](second-write-hides-a-lost-word.md). The SDK's half was only read.

@@ -10,3 +10,5 @@ which is a position in the old space. If the deleter made that work again, the n
 **Test.** `TestAMoveTakesTheCursorFromRefusedWork` in `model/lens/move_test.go`. It checks the moved conflict, and not a later edit.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix. We read the rest, and tried no later edit either.

@@ -10,3 +10,5 @@ This replaces the count that was kept for one batch. If the last time is over a 
 **Test.** `TestRefusalsOfTheSameWorkInTwoRequestsHaveDifferentTimes` in `internal/shard/space/twins_test.go`, with and without a move between the requests.
 
 **Cost.** Format: one new row in a space that has had such a refusal. After a burst of a thousand, a conflict shows a time that is up to a second late.
+
+**Review.** It held. We sent twelve requests of three repeats each, with times that went back and forth, while the job moved through three spaces. The 36 conflicts had 36 times.

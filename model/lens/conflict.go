@@ -63,6 +63,12 @@ func (c *Conflict) Clash() Clash {
 	return Clash{c.Table, c.Lost.Slot, c.Won.Slot, c.ID, c.Lost.Position, c.Won.Position}
 }
 
+// SaysAllOf reports whether an overwrite makes an earlier one of the same [Clash] needless. It does not if both its values
+// differ, as when an edit removes a colleague's word and then replaces the text that is left.
+func (c *Conflict) SaysAllOf(earlier *Conflict) bool {
+	return c.Kind == Overwrite && len(c.Before) == 0 && (c.Lost.Value == earlier.Lost.Value || c.Won.Value == earlier.Won.Value)
+}
+
 // Concerns reports whether the device with this id may have made one of the two edits. A chained conflict must be whole.
 func (c *Conflict) Concerns(author string) bool {
 	return c.Kind == Deletion || c.Kind == Chained && c.mayHaveLost(author) || slices.Contains(c.Authors(), author)

@@ -135,7 +135,11 @@ func (s *scene) conflicts(after, end uint64, wanted func(recordKey) bool) (page 
 	about := func(table schema.Slot, id string) bool { return wanted(recordKey{table, id}) }
 	records := map[recordKey]*lens.Record{} // to load one replays its part of the tail, which may be long
 	returns := map[recordKey]uint64{}
-	reader, chained, listed := s.t.NewConflictReader(), 0, map[lens.Clash]int{}
+	type listing struct {
+		index int
+		lens.Conflict
+	}
+	reader, chained, listed := s.t.NewConflictReader(), 0, map[lens.Clash]*listing{}
 	for c := range s.ConflictsAbout(after, about) {
 		switch {
 		case c.Position() > end:
@@ -158,10 +162,10 @@ func (s *scene) conflicts(after, end uint64, wanted func(recordKey) bool) (page 
 			for c := range s.t.Expand(loss, s) {
 				if named, shown := s.translateConflict(c, records); shown {
 					room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + len(c.Lost.Value) + len(c.Won.Value) + 2*weighOps(named.Work))
-					if i, again := listed[c.Clash()]; again && c.Kind == lens.Overwrite && len(c.Before) == 0 {
-						page[i] = named // an edit has written one field twice, and the later write says all
+					if earlier := listed[c.Clash()]; earlier != nil && c.SaysAllOf(&earlier.Conflict) {
+						page[earlier.index], earlier.Conflict = named, c // an edit has written one field twice
 					} else {
-						listed[c.Clash()], page = len(page), append(page, named)
+						listed[c.Clash()], page = &listing{len(page), c}, append(page, named)
 					}
 				}
 			}
