@@ -366,11 +366,22 @@ A second reader has checked these against the specification, and has taken out t
 | The SDK's player of scripts, `lens-scripts.ts`, gives a composite its records | As strict | It only follows a change of interface |
 | The expected failure for [a write that took its base from an unshown edit](bugs/base-from-unshown-edit.md) became a test that waits for the download | As strict | The old one waited for the edit to stop showing, which was the bug. The new one demands the same 30. Meanwhile it expects the device's own 5, as [a later fix](bugs/restore-counts-twice.md) has it. It fails without its fix |
 
-That reader made these changes, which nobody else has checked yet.
+That reader made these changes. A third reader's verdict follows them.
 
 - The reference's test now also demands that it would apply each edit that Go applies. The story "a deleted entity" ends while the entity is only implied. Each fails without the change to the reference that it covers.
 - The case "the write clears it" of `TestAWriteToTheFirstRowShowsThoughAnotherHasBecomeTheFirst` expected [a bug](bugs/late-clearing-deletes-unseen-row.md). It now expects the unseen row to stay, with no value.
 - The reference and the first audit's oracle track [a whole that fails its pattern](bugs/unmatched-parts-are-cut-afresh.md), and the reference judges [a field that an amendment asks for](bugs/amend-to-another-field-moves-record.md). They follow sections 8.4 and 4.5.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The reference's test of applied edits, and the story "a deleted entity" | Stricter, by reading | They only add demands |
+| The case "the write clears it" | As strict, and right | It still demands the exact rows and one conflict. The old expectation was the loss of a row, against P4. It fails if the delete is put back |
+| The reference tracks a whole that fails its pattern | Sound | It has the three conditions of section 8.4. With the change taken out, four stories fail |
+| The reference judges a field that an amendment asks for | Sound | It follows section 4.5. With the change taken out, that story fails |
+| The first audit's oracle | Sound, by reading | Its only pattern is the one for `accession`, whose first group is null exactly when the text does not match. It excuses no value, but only says which cut to expect |
+
+The third reader made these changes, which nobody else has checked yet. The expected failure for [an order that a deleted entity hid](bugs/deleted-entity-hides-later-orders.md) took either the order or a conflict, and the test that replaces it demands the order.
+Three stories were added to `recut.yaml`, and four steps to one in `contests.yaml`.
 
 ## Held edits to a text, and long chains of additions
 

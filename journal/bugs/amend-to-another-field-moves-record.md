@@ -9,3 +9,5 @@
 **Test.** The story "nor does one that asks for another field" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** The record does not show that value. Nodes and devices must upgrade together.
+
+**Review.** Its story fails without it, in Go and in the reference. We then wrote null to the field that the amendment asks for, and then the value that it asks for. The record follows both, in Go, TypeScript and the reference. We found no bug.

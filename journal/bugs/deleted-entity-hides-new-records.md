@@ -12,4 +12,4 @@
 
 **Review.** A second reader tried a fresh download, a restart, a pending delete with a pending order, a second delete, a racing write, and each op over HTTP. Devices and the server agreed. Two limits remain, both as for any other reference. An order that reaches the server before the delete keeps the id of a deleted customer, even if the deleter had not seen it. And in a version whose reference cascades, the entity stays deleted and hides later orders too, until it is restored.
 
-The first of those [is now fixed](unseen-order-loses-its-entity.md), and the second is [an open bug](deleted-entity-hides-later-orders.md).
+The first of those [is now fixed](unseen-order-loses-its-entity.md), and [so is the second](deleted-entity-hides-later-orders.md).

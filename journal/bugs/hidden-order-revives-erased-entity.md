@@ -9,3 +9,5 @@
 **Test.** `TestAnEntityIsNotErasedOrMovedFromUnderRecordsThatTheAskersVersionHides` in `internal/edge/api/named_test.go`.
 
 **Cost.** The admin may have to erase the orders at an older version first, or pass `reserve`.
+
+**Review.** Its test fails without it. We erased and moved customers, with and without orders, through versions that rename the orders, partition them, remove the reference or have it cascade. Only the cascade lets one with orders go, and one without orders can always be erased. We found no bug.

@@ -9,3 +9,5 @@
 **Test.** `TestALateClearingDeletesNoRowThatItsAuthorNeverSaw` in `internal/shard/space/aim_test.go`.
 
 **Cost.** Old apps see a row with no value, where they saw none.
+
+**Review.** Its test fails without it. We cleared a sum, a text, a set, and a required enum, timestamp and reference. Each time the unseen row stayed, with its note and one conflict. A required reference is left as the empty text. We found no bug, and used no real device.

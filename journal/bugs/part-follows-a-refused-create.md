@@ -9,3 +9,5 @@
 **Test.** `TestNoEditOfARequestReachesAPartOrAChildOfTheRecordThatItsCreateDidNotTake` in `internal/edge/api/named_test.go`.
 
 **Cost.** A later edit of that request which does mean to give the job a note is rejected too, and kept.
+
+**Review.** Its test fails without it. After the rejected create, one request gave that id an existing note, deleted its bill and gave it an item of an extracted array. All were rejected. Its edits to the job under the job's own name, and to another repair, were applied. We found no bug.

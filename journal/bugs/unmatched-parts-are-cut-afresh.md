@@ -9,3 +9,5 @@
 **Test.** The stories "Parts that the pattern would not match outlast a write of the whole" in `spec/vectors/lenses/recut.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** To apply such a write runs the pattern once, and the record keeps the cells of its parts until a whole matches. As with a separator, that goes by the pattern at the write's place in the log, which an amendment does not change. Nodes and devices must upgrade together.
+
+**Review.** Its stories fail without it, in Go and in the reference. We added three, on which Go, TypeScript and the reference agree: an empty whole, one with an emoji and a line break, and a race between two old apps. By reading, Go and TypeScript both run the pattern at most once for each lens, only on the written text, and within the budget of any pattern. We did not time that.

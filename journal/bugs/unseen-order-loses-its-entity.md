@@ -4,8 +4,10 @@
 
 **Cause.** A reader brings back an entity only for a reference that is later in the log than the delete. A record does not keep what its deleter had seen.
 
-**Fix.** The server looks for a visible record that has come to refer to the entity by another author's write, or by an arrival, which the deleter had not seen. If there is one, it logs a restore after the delete. So the customer is there in either order, with its values. An HTTP delete with no `seen` is for the entity as it is.
+**Fix.** The server looks for a visible record that has come to refer to the entity by another author's write, or by an arrival, which the deleter had not seen. If there is one, it leaves out the delete. (It first logged a restore after it: see the review.) So the customer is there in either order, with its values. An HTTP delete with no `seen` is for the entity as it is.
 
 **Test.** `TestADeletedEntityStaysForAReferenceThatItsDeleterHadNotSeen` in `internal/shard/space/aim_test.go`.
 
-**Cost.** A delete of an entity that has missed any edit starts a proposal of its own, in which the server reads every record that could refer to it. The rules judge the restore as the deleter's. Neither order of arrival is a conflict. The entity stays if the new order is later cancelled, whereas in the other order it goes again.
+**Cost.** A delete of an entity that has missed any edit starts a proposal of its own, in which the server reads the records that could refer to it, [up to a bound](unseen-order-in-a-large-table.md). Neither order of arrival is a conflict. The entity stays if the new order is later cancelled, whereas in the other order it goes again.
+
+**Review.** Its test fails without it. We tried large tables, a rule on creates, a move of the entity with its orders, a namesake in the old space, and real devices at three versions. The fix had caused [an unbounded search](entity-delete-holds-a-shard.md) and [three wrong outcomes](entity-delete-is-refused-or-undone.md), which are fixed. We did not run a sink.

@@ -9,3 +9,5 @@
 **Test.** `TestAWriteToTheFirstRowShowsThoughAnotherHasAHandPickedPosition` in `internal/shard/space/aim_test.go`.
 
 **Cost.** In that last case the edit also writes the other row's position.
+
+**Review.** Its test fails without it. We looked for a position that would make the search for a lower one fail. An empty one cannot be written, and a row that has none goes by its birth. Beyond the test's five positions, that was by reading.

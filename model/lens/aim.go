@@ -1,6 +1,8 @@
 package lens
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +19,7 @@ import (
 //   - A field may show the first item of a list. If another item has become the first unseen, a write must go to that one, or
 //     else make its own item the first again.
 //
-// It aims the delete of an entity too. A later reference brings a deleted entity back, and so must one that reached the server first, unseen.
+// It aims the delete of an entity too. A later reference brings a deleted entity back, so the delete is left out if one reached the server first, unseen.
 
 // Aims reports whether a version has a field of either kind, or an entity.
 func (t *Translator) Aims(version uint32) bool {
@@ -114,16 +116,22 @@ func (t *Translator) Targets(ops []Op, from *Origin, missed bool, index Index) (
 	return targets
 }
 
-// Aim returns an edit's ops as they should be logged, or nil if that is as they are.
-func (t *Translator) Aim(ops []Op, from *Origin, space Space) []Op {
+// Aim returns an edit's ops as they should be logged, which may be none, or nil if that is as they are. It leaves alone an op that
+// will be decided later: in the space to which its record has moved, or after a held edit has made that record.
+func (t *Translator) Aim(ops []Op, from *Origin, space Space, isDeferred func(*Op) bool) []Op {
 	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
 	var deletes []Op // of entities
 	for _, op := range ops {
 		aimed := []Op{op}
 		_ = d.look() // it has a space
-		if list := t.firstOf(&op, from); list != nil {
+		if isDeferred(&op) {
+			d.ops = append(d.ops, op)
+			continue
+		} else if list := t.firstOf(&op, from); list != nil {
 			if create, ok := d.makesFirst(list, op); ok {
 				aimed[0], changed = create, true
+			} else if based, ok := d.fillsFirstAgain(list, op, from); ok {
+				aimed[0], changed = based, true
 			}
 			if instead := d.aimAtFirst(list, aimed[0], from); instead != nil {
 				aimed, changed = instead, true
@@ -136,54 +144,57 @@ func (t *Translator) Aim(ops []Op, from *Origin, space Space) []Op {
 		}
 		d.ops = append(d.ops, aimed...)
 	}
-	restores := d.restores(deletes, from)
-	if !changed && restores == nil {
+	spared := d.spared(deletes, from)
+	if !changed && len(spared) == 0 {
 		return nil
 	}
-	return append(d.ops, restores...)
+	return slices.DeleteFunc(d.ops, func(op Op) bool { return op.Kind == Delete && spared[key{op.Table, op.ID}] })
 }
 
-// restores returns the ops that bring back those of some deleted entities to which a record has come to refer unseen.
-func (d *draft) restores(deletes []Op, from *Origin) (ops []Op) {
+// spared returns those of some deleted entities to which a visible record has come to refer unseen. References have no
+// index, so it searches their tables, but only for as long as a shard may spend on one edit.
+func (d *draft) spared(deletes []Op, from *Origin) map[key]bool {
 	_ = d.look() // it has a space
-	named := map[*composite]map[string]bool{}
+	var entities []*composite
+	deleted, spared := map[key]*Record{}, map[key]bool{}
 	for _, op := range deletes {
-		c := d.deletedEntity(&op, from)
-		if named[c] == nil {
-			named[c] = d.namedUnseen(c, from)
-		}
-		if named[c][op.ID] && d.Record(op.Table, op.ID).Status() == Deleted {
-			ops, named[c][op.ID] = append(ops, Op{Kind: Restore, Table: op.Table, ID: op.ID}), false
+		if r := d.Record(op.Table, op.ID); r.Status() == Deleted {
+			deleted[key{op.Table, op.ID}] = r
+			if c := d.deletedEntity(&op, from); !slices.Contains(entities, c) {
+				entities = append(entities, c)
+			}
 		}
 	}
-	return ops
-}
-
-// namedUnseen returns the entities to which a visible record refers, by a write or an arrival that an author had not seen.
-func (d *draft) namedUnseen(c *composite, from *Origin) map[string]bool {
-	named := map[string]bool{}
-	for sh, fields := range c.referrers {
-		for id, r := range sweep(d, sh.Slot) {
-			for _, f := range fields {
+	space := &meteredSpace{Space: d, erased: d.catalog.Erased()}
+	for _, c := range entities {
+		for _, sh := range slices.SortedFunc(maps.Keys(c.referrers), func(a, b *shape) int { return cmp.Compare(a.Identity(), b.Identity()) }) {
+			for _, f := range c.referrers[sh] {
+				reference := f.graph.newReading(f.slot)
 				isUnseen := func(c Cell) bool { return c.Position > from.Seen && c.Author != from.Author && d.sets(c.Set, f) }
-				if of := (subject{id, r, d}); (r.Arrived > from.Seen || slices.ContainsFunc(r.Cells, isUnseen)) && d.visible(sh, of) {
-					doc, _ := d.view(sh, of)
-					entity, _ := lookUp(doc, f.path)
-					named[text(entity)] = true
+				for id, r := range space.Sweep(sh.Slot) {
+					of, isWritten := subject{id, r, space}, slices.ContainsFunc(r.Cells, isUnseen)
+					if !isWritten && r.Arrived <= from.Seen || !space.spend(foldSteps+mergeSteps*space.weigh(r)) {
+						continue
+					}
+					named := key{c.sources[0].Slot, text(d.values(reference, of)[0])}
+					// A record that arrived together with the entity had referred to it before.
+					if entity := deleted[named]; entity != nil && !spared[named] && (isWritten || r.Arrived != entity.Arrived) &&
+						d.visible(sh, of) && !space.isSpent() {
+						spared[named] = true
+					}
 				}
 			}
 		}
 	}
-	return named
+	return spared
 }
 
 // makesFirst returns a create in place of an update of a first item which does not exist, since the edit that made it was rejected.
-// Its author only wrote a field of the parent.
+// Its author only wrote a field of the parent. If that has moved, the create follows it.
 func (d *draft) makesFirst(list *shape, op Op) (_ Op, ok bool) {
 	parent, isNamedAsFirst := firstIDsParent(list, op.ID)
 	_, isMoved := op.find(list.Link.Slot)
-	if op.Kind != Update || !isNamedAsFirst || isMoved || OnlyPlaces(list.Table, &op) ||
-		d.Record(op.Table, op.ID).Status() != Missing || d.Record(list.Link.Table, parent).Status() == Missing {
+	if op.Kind != Update || !isNamedAsFirst || isMoved || OnlyPlaces(list.Table, &op) || d.Record(op.Table, op.ID).Status() != Missing {
 		return op, false
 	}
 	link, _ := value.Encode(parent)
@@ -192,6 +203,24 @@ func (d *draft) makesFirst(list *shape, op Op) (_ Op, ok bool) {
 	op.Sets = append(op.Sets, Set{Slot: list.Link.Slot, Value: link})
 	slices.SortFunc(op.Sets, func(a, b Set) int { return int(a.Slot) - int(b.Slot) })
 	return op, d.Validate(d.version, []Op{op}) == nil
+}
+
+// fillsFirstAgain returns a create of a first item with bases, if it is made again and the item is there by now. Its author saw an
+// empty field. What has been written since must merge with her write, as it would in any other field.
+func (d *draft) fillsFirstAgain(list *shape, op Op, from *Origin) (_ Op, ok bool) {
+	_, isNamedAsFirst := firstIDsParent(list, op.ID)
+	if op.Kind != Create || !isNamedAsFirst || op.Repeats() == 0 && from.Launch != RetryLaunch || d.Record(op.Table, op.ID).Status() != Live {
+		return op, false
+	}
+	op.Sets = slices.Clone(op.Sets)
+	for i, set := range op.Sets {
+		if set.Base != "" || set.Value == value.Null || !slices.Contains(list.fields, list.bySlot[set.Slot]) || slices.Contains(list.fills, set) {
+			continue
+		} else if set.Base = value.MakeDiff(value.Null, set.Value); d.MayMerge(&Op{Sets: []Set{set}}) {
+			op.Sets[i], ok = set, true
+		}
+	}
+	return op, ok
 }
 
 // Ground returns the update that [Translator.Aim] would put before an op, which has no sets if there is none. A device

@@ -1,8 +1,10 @@
 package lens
 
 import (
+	"iter"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -16,6 +18,9 @@ const (
 	glanceSteps    = 16       // to look at an item's id, or a departure
 	departureSteps = 96       // to decode a departure, and write it back
 	recordSteps    = 16 << 10 // to fetch a record
+	sweepSteps     = 512      // to come to the next record of a table
+	cellSteps      = 64       // to decode a cell, besides its value
+	foldSteps      = 1 << 10  // to read one field of a record
 
 	// These are for each unit of weight.
 	encodeSteps = 1
@@ -36,6 +41,56 @@ func (m *meter) isSpent() bool { return m.steps > maxRelocationSteps }
 func (m *meter) spend(steps int) bool {
 	m.steps += steps
 	return !m.isSpent()
+}
+
+// A meteredSpace counts the steps that it takes to read a space. Once those have run out, it has no more records.
+type meteredSpace struct {
+	Space
+	meter
+	erased []schema.Slot
+}
+
+// weigh leaves out the fields that have been erased, since replicas may not yet agree on those.
+func (s *meteredSpace) weigh(r *Record) (weight int) {
+	for i := 0; r != nil && i < len(r.Cells); i++ {
+		if c := &r.Cells[i]; !slices.Contains(s.erased, c.Slot) {
+			weight += cellSteps + c.Value.Weight() + len(c.Base)
+		}
+	}
+	return weight
+}
+
+// Record implements [Source].
+func (s *meteredSpace) Record(table schema.Slot, id string) *Record {
+	if !s.spend(recordSteps) {
+		return nil
+	}
+	r := s.Space.Record(table, id)
+	s.spend(s.weigh(r))
+	return r
+}
+
+// Children implements [Source].
+func (s *meteredSpace) Children(table, link schema.Slot, parent string) iter.Seq2[string, *Record] {
+	return s.each(recordSteps, func() iter.Seq2[string, *Record] { return s.Space.Children(table, link, parent) })
+}
+
+// Sweep is that of a [Sweeper].
+func (s *meteredSpace) Sweep(table schema.Slot) iter.Seq2[string, *Record] {
+	return s.each(sweepSteps, func() iter.Seq2[string, *Record] { return sweep(s.Space, table) })
+}
+
+func (s *meteredSpace) each(steps int, records func() iter.Seq2[string, *Record]) iter.Seq2[string, *Record] {
+	return func(yield func(string, *Record) bool) {
+		if !s.spend(recordSteps) {
+			return
+		}
+		for id, r := range records() {
+			if !s.spend(steps+s.weigh(r)) || !yield(id, r) {
+				return
+			}
+		}
+	}
 }
 
 // weigh is [value.Raw.Weight], of a value that has been decoded.

@@ -45,6 +45,9 @@ type ConflictSide struct {
 // Describe returns an op as its writer, at this version, would spell it. It leaves out whatever that
 // version cannot name, so it is safe on an op that was rejected as invalid.
 func (t *Translator) Describe(version uint32, op *Op) NamedOp {
+	if op.Kind == Restore && t.shape(version, op.Table) == nil { // a shard has restored an entity to which the edit refers
+		version = op.Table.Version()
+	}
 	return describe(t.writerOf(version, op), op)
 }
 

@@ -2,11 +2,15 @@ package space
 
 import (
 	"fmt"
+	"iter"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -266,5 +270,208 @@ func TestADeletedEntityStaysForAReferenceThatItsDeleterHadNotSeen(t *testing.T) 
 			d.sendAt(2, c.deleter, deletion)
 			d.lists(2, "customers", "note", c.want)
 		})
+	}
+}
+
+const ordersCascade = "{alter: orders.customer_id, on_delete: cascade}"
+
+// startWithCustomers makes customers from orders. Wile has a note, and the order a.
+func startWithCustomers(t *testing.T, later ...string) depot {
+	d := depot{startYardOf(t, append([]string{"{create: orders, fields: {customer: string, item: string}}",
+		"{extract: orders, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}"}, later...)...)}
+	d.takeOrder("a", "Wile")
+	d.sendAt(2, office, d.madeAt(2, op("update", "customers", "Wile", map[string]any{"note": "Pays late"})))
+	return d
+}
+
+func (d depot) takeOrder(id, customer string) {
+	d.gets("", office, crew, d.edit(crew, op("create", "orders", id, map[string]any{"customer": customer})))
+}
+
+func (d depot) ruleOnCustomers(rest string) {
+	file := "{version: 2, rules: [{name: only, collection: customers.source, " + rest + "}]}"
+	entry, _, err := migration.Rules(d.catalog(), "rules", []byte(file))
+	d.check(err)
+	d.execute(must.Get(CatalogCommand(entry)))
+}
+
+func TestToSpareAnEntityTakesNoRightToCreateOne(t *testing.T) {
+	d := startWithCustomers(t)
+	deletion := d.madeAt(2, op("delete", "customers", "Wile", nil))
+	d.takeOrder("b", "Wile")
+	d.ruleOnCustomers(`on: create, allow: "false"`)
+	d.sendAt(2, ana, deletion)
+	d.lists(2, "customers", "note", "[Pays late]")
+}
+
+func TestALateDeleteOfAnEntityFollowsItAndTheOrdersThatItsAuthorSaw(t *testing.T) {
+	for _, hasNewOrder := range []bool{false, true} {
+		d := startWithCustomers(t, ordersCascade)
+		deletion := d.madeAt(2, op("delete", "customers", "Wile", nil))
+		if hasNewOrder {
+			d.takeOrder("b", "Wile")
+		}
+		d.carry(d.begin(&Move{From: crew, To: otherCrew, Record: recordOf(&deletion.Ops[0])}))
+		d.sendAt(2, van, deletion)
+		d.view(otherCrew, func(v *View) {
+			if shown := d.translator.Load().List(2, "customers", v); len(shown) > 0 != hasNewOrder {
+				t.Errorf("with a new order %t, the customers are %v", hasNewOrder, shown)
+			}
+		})
+	}
+}
+
+func TestANamesakesOrderDoesNotSpareAnEntityThatHasMoved(t *testing.T) {
+	d := startWithCustomers(t, ordersCascade)
+	deletion := d.madeAt(2, op("delete", "customers", "Wile", nil))
+	d.carry(d.begin(&Move{From: crew, To: otherCrew, Record: recordOf(&deletion.Ops[0])}))
+	d.sendAt(2, office, d.madeAt(2, op("create", "customers", "Wile", map[string]any{"note": "New"})))
+	d.takeOrder("b", "Wile")
+	d.sendAt(2, van, deletion)
+	d.lists(2, "customers", "note", "[New]")
+	d.view(otherCrew, func(v *View) {
+		if shown := d.translator.Load().List(2, "customers", v); len(shown) > 0 {
+			t.Errorf("the customers are %v", shown)
+		}
+	})
+}
+
+// A countedSpace counts the bytes of the records that a scan yields.
+type countedSpace struct {
+	*View
+	bytes *int
+}
+
+func (s countedSpace) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
+	return func(yield func(string, *lens.Record) bool) {
+		for id, r := range s.View.Scan(table, after) {
+			if *s.bytes += r.Weight(); !yield(id, r) {
+				return
+			}
+		}
+	}
+}
+
+// startWithManyOrders has 50 MB of them, and then one for Wile. It returns a delete of Wile that has not seen that one.
+func startWithManyOrders(t *testing.T) (depot, wire.Edit) {
+	d := startWithCustomers(t)
+	for i := range 100 {
+		d.gets("", office, crew, d.edit(crew, op("create", "orders", fmt.Sprint("m", i), map[string]any{"item": strings.Repeat("x", 500_000)})))
+		d.fold(crew)
+	}
+	deletion := d.madeAt(2, op("delete", "customers", "Wile", nil))
+	d.takeOrder("z", "Wile")
+	return d, deletion
+}
+
+func TestTheSearchForAnEntitysOrdersIsBounded(t *testing.T) {
+	d, deletion := startWithManyOrders(t)
+	d.view(crew, func(v *View) {
+		from, bytes := &lens.Origin{Stamp: lens.Stamp{Version: 2, Launch: 1}, Seen: deletion.Seen}, 0
+		d.translator.Load().Aim(deletion.Ops, from, countedSpace{v, &bytes}, func(*lens.Op) bool { return false })
+		if bytes == 0 || bytes > 45e6 {
+			t.Errorf("it read %d bytes", bytes)
+		}
+	})
+}
+
+// Version 3 hides a customer's orders with the customer. Version 1 has no customers, and version 2 has no cascade.
+func TestAnOrderFromADeletedEntityShowsInAVersionThatCascades(t *testing.T) {
+	order := func(kind, id, field string) lens.NamedOp {
+		return op(kind, "orders", id, map[string]any{field: "Wile"})
+	}
+	for name, c := range map[string]struct {
+		version uint32
+		ops     []lens.NamedOp
+		want    string
+	}{
+		"a new order":             {1, []lens.NamedOp{order("create", "c", "customer")}, "[a b c]"},
+		"one at version 2":        {2, []lens.NamedOp{order("create", "c", "customer_id")}, "[a b c]"},
+		"two in one edit":         {1, []lens.NamedOp{order("create", "c", "customer"), order("create", "d", "customer")}, "[a b c d]"},
+		"one that is given to it": {1, []lens.NamedOp{order("update", "b", "customer")}, "[a b]"},
+		"one that is cancelled":   {1, []lens.NamedOp{order("create", "c", "customer"), op("delete", "orders", "c", nil)}, "[b]"},
+		"a change to an old one":  {1, []lens.NamedOp{order("update", "a", "item")}, "[b]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startWithCustomers(t, ordersCascade)
+			d.takeOrder("b", "Daffy")
+			edit := d.edit(crew, op("delete", "orders", "a", nil))
+			edit.Ops = must.Get(d.translator.Load().Resolve(c.version, c.ops))
+			d.sendAt(3, office, d.madeAt(3, op("delete", "customers", "Wile", nil)))
+			d.ruleOnCustomers(`on: [create, update], allow: 'after.note == "Paid"'`)
+			d.sendAt(c.version, van, edit)
+			if d.lists(3, "orders", "id", c.want); c.want != "[b]" {
+				d.crash()
+				d.sendAt(3, ana, d.madeAt(3, op("update", "orders", "a", map[string]any{"item": "net"})))
+				d.sendAt(3, ana, d.madeAt(3, op("update", "customers", "Wile", map[string]any{"note": "Paid"})))
+			}
+		})
+	}
+}
+
+func TestAnEditThatRefersToAnEntityAndDeletesItLeavesItDeleted(t *testing.T) {
+	d := startWithCustomers(t, ordersCascade)
+	edit := d.madeAt(2, op("create", "orders", "b", map[string]any{"customer_id": "Wile"}))
+	edit.Ops = append(edit.Ops, d.madeAt(2, op("delete", "customers", "Wile", nil)).Ops...)
+	d.sendAt(2, ana, edit)
+	d.lists(3, "customers", "id", "[]")
+}
+
+func TestAWriteAfterARejectedFirstRowFollowsItsParent(t *testing.T) {
+	for _, isRejected := range []bool{true, false} {
+		d := startWithVisits(t, "string")
+		first := d.madeAt(2, change("j", map[string]any{"who": "Al"}))
+		second := onTopOf(1, d.madeAt(2, op("update", "inspections.who", first.Ops[len(first.Ops)-1].ID, map[string]any{"value": "Cy"})))
+		if isRejected {
+			first.Ops = append(first.Ops, d.lowered(change("none", nil)).Ops...)
+		}
+		d.sendNew(van, first)
+		d.carry(d.begin(d.moveOf("j", crew, otherCrew)))
+		d.sendAt(2, van, second)
+		d.view(otherCrew, func(v *View) {
+			if shown := d.translator.Load().List(1, "visits", v); len(shown) != 1 || shown[0]["who"] != "Cy" {
+				t.Errorf("the visits are %v", shown)
+			}
+		})
+	}
+}
+
+// Ana fills in an empty field, in an edit that is held or rejected, and then changes it. It must end as an ordinary field does.
+func TestAFirstRowThatComesLateMergesWithWhatWasWrittenSince(t *testing.T) {
+	for field, c := range map[string]struct {
+		first, second any
+		want          string
+	}{
+		"{type: int, merge: sum}":               {5, 7, "7"},
+		"{type: array, of: string, merge: set}": {[]any{"a"}, []any{"a", "b"}, "[a b]"},
+		"{type: string, merge: text}":           {"Main valve", "Main valve north", "Main valve north"},
+	} {
+		for _, rule := range []string{riskyNotes, closedNotes} {
+			d := depot{startYardOf(t, "{create: inspections, fields: {risk: int, notes: string, plain: "+field+"}}, {create: visits, fields: {job: string, who: "+field+"}}",
+				"{embed: visits, into: inspections, parent: job}, {unwrap: inspections.visits, field: who, into: who}")}
+			d.sendAt(1, office, d.madeAt(1, op("create", "inspections", "j", map[string]any{"risk": 0})))
+			write := func(collection, id, name string, from, to any) wire.Edit {
+				named := op("update", collection, id, map[string]any{name: to})
+				named.Base = map[string]any{name: from}
+				return d.madeAt(2, named)
+			}
+			first := write("inspections", "j", "who", nil, c.first)
+			second := write("inspections.who", first.Ops[len(first.Ops)-1].ID, "value", c.first, c.second)
+			first.Ops = slices.Concat(first.Ops, write("inspections", "j", "plain", nil, c.first).Ops, d.madeAt(2, note("j", "x")).Ops)
+			second.Ops = append(second.Ops, write("inspections", "j", "plain", c.first, c.second).Ops...)
+			d.publishRules(rule)
+			verdict := d.sendNew(van, first)
+			d.sendNew(van, onTopOf(1, second))
+			if d.mend(); verdict == lens.RuleRefused {
+				first.Ops = d.translator.Load().Again(first.Ops, 2, lens.Ticket(crew, van.Launch, 1, 0))
+				d.sendAt(2, van, first)
+			}
+			d.view(crew, func(v *View) {
+				if job, _ := d.translator.Load().Get(2, "inspections", "j", v); fmt.Sprint(job["who"]) != fmt.Sprint(job["plain"]) ||
+					verdict == lens.RuleUndecided && fmt.Sprint(job["who"]) != c.want {
+					t.Errorf("after %s, the job is %v", verdict, job)
+				}
+			})
+		}
 	}
 }

@@ -386,8 +386,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteItemMoves(moves)
 			d.noteSettled(kept)
 			d.noteReplaced(kept, d.edit.Seen, d.positionOf(seq), markReplaced)
-			if d.ruling.accept(); altered {
-				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: d.forward(seq, kept)}).Append(nil))
+			d.ruling.accept()
+			if restores := d.revive(kept, d.positionOf(seq)); altered || restores != nil {
+				ops := slices.Concat(d.forward(seq, kept), restores)
+				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: ops}).Append(nil))
 			}
 		}
 		if d.summarize(logged, code == "" && logged == body); logged != body {

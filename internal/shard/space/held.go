@@ -38,7 +38,7 @@ func (d *decision) awaits(version *schema.Version) (found bool) {
 			named = append(named, wire.Key{Table: link.Table, ID: parentIn(op, link.Slot)})
 		}
 		for _, record := range named {
-			if by := d.space.awaitedBy(record); by == 0 || d.again != nil && by >= d.again.Position {
+			if !d.isAwaited(record) {
 				continue
 			} else if found = true; d.space.Status(record.Table, record.ID) != lens.Live {
 				d.awaited = record
@@ -47,6 +47,12 @@ func (d *decision) awaits(version *schema.Version) (found bool) {
 		}
 	}
 	return found
+}
+
+// isAwaited reports whether a held edit, from before the one that is being decided, would create or restore a record.
+func (d *decision) isAwaited(record wire.Key) bool {
+	by := d.space.awaitedBy(record)
+	return by != 0 && (d.again == nil || by < d.again.Position)
 }
 
 // noteAwaited tells the leader if some ops that have just been applied have brought a record for which held edits may wait.

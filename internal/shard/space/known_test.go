@@ -45,17 +45,13 @@ func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 	}
 }
 
-// Version 3 hides a customer's orders with the customer. Version 1 has no customers, and takes an order from one that was deleted (P12).
-func TestAnOldAppsOrderIsNotHiddenInSilenceByADeletedEntity(t *testing.T) {
-	d := depot{startYardOf(t, "{create: orders, fields: {customer: string}}",
-		"{extract: orders, key: customer, into: customers, reference: customer_id}", "{alter: orders.customer_id, on_delete: cascade}")}
-	d.sendAt(3, office, d.madeAt(3, op("create", "customers", "Wile", nil)))
-	order := d.edit(crew, op("create", "orders", "a", map[string]any{"customer": "Wile"}))
-	d.sendAt(3, office, d.madeAt(3, op("delete", "customers", "Wile", nil)))
-	d.gets("", van, crew, order)
-	shown := 0
-	d.view(crew, func(v *View) { shown = len(d.translator.Load().List(3, "orders", v)) })
-	if shown == 0 && len(d.conflictsIn(crew)) == 0 {
-		must.KnownBug(t, "version 3 does not show the order, and nobody is told")
-	}
+// The search for an order that the deleter had not seen gives up before it comes to that one.
+func TestADeletedEntityStaysForAnUnseenOrderInALargeTable(t *testing.T) {
+	d, deletion := startWithManyOrders(t)
+	d.sendAt(2, ana, deletion)
+	d.view(crew, func(v *View) {
+		if v.Record(deletion.Ops[0].Table, "Wile").Deleted {
+			must.KnownBug(t, "the new order has no customer, and nobody is told")
+		}
+	})
 }

@@ -298,6 +298,14 @@ func (g *ruling) accept() {
 	}
 }
 
+// changeUnjudged is [state.forgetExcerpt] for a record of which the run may have an excerpt in memory.
+func (d *decision) changeUnjudged(record rules.Key, position uint64) {
+	if d.space.forgetExcerpt(record, position); d.ruling != nil {
+		delete(d.ruling.excerpts, record)
+		delete(d.ruling.written, record)
+	}
+}
+
 // save writes the excerpts that the run has changed, once it is in the log.
 func (g *ruling) save() {
 	if g == nil {

@@ -716,6 +716,10 @@ vectors:
     - v2 lists repairs: [r]
     - v1 updates jobs/r: {code: X}
     - v2 lists repairs: []
+    - v1 updates jobs/r: {code: null}
+    - v2 lists repairs: []
+    - v1 updates jobs/r: {code: R}
+    - v2 lists repairs: [r]
   a write to what the formula reads moves it:
     - v1 updates jobs/j: {code: REPIAR}
     - v2 lists repairs: [j, r]

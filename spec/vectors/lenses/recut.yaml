@@ -186,6 +186,19 @@ vectors:
     - v2 updates: {plant: K}
     - v1 updates: {tag: K-none}
     - v2 reads: {plant: null, serial: K-none}
+  an empty whole has no parts to keep:
+    - v1 updates: {tag: ""}
+    - v1 reads: {tag: ""}
+    - v2 reads: {plant: null, serial: ""}
+  a whole may hold any character:
+    - v1 updates: {tag: "K2-1😀\n"}
+    - v2 reads: {plant: K2, serial: "1😀\n"}
+    - v1 keeps: [v2 plant, v2 serial, v1 tag]
+  two old apps race:
+    - ana goes offline
+    - v1 updates: {tag: K2-18}
+    - ana v1 updates: {tag: K3-17}
+    - v2 reads: {plant: K3, serial: "18"}
 ---
 about: A whole that is untranslated stays so when it is cut again.
 record: c/r
