@@ -536,3 +536,9 @@ Somebody who wrote none of these has read them, and changed each to see whether 
 
 That reader changed two tests, which nobody else has checked. The expected failure of [a diverted update](bugs/rejected-create-diverts-an-update.md) now must pass, and has four more cases.
 The test of a form that is saved on a namesake now passes a copy of the record, with the same expectations, since a save with the SDK's own object [is now refused](bugs/form-fills-in-a-namesake.md), which another test demands.
+
+## The reference, for items that two writers have added
+
+`followBrought`, in `lab/history/reference/keyed.go`, came with [the fix for an item that is sent again](bugs/resent-item-is-doubled.md). Somebody who did not write it has compared it, clause by clause, with section 8 of the specification and with Go and TypeScript.
+It agreed with all three, and shares no code with the merge but `expr.KeyID`. It also shared their mistake: it let [one writer's item go with another's](bugs/twin-item-goes-with-its-double.md) and demanded no conflict. It now demands one, and so does the new `twins` in `shares.go`.
+Both changes only add demands, and nobody else has checked them yet.

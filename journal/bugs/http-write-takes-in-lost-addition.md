@@ -9,3 +9,5 @@
 **Test.** `TestAnHTTPWriteOnTopOfALostOneMakesOnlyItsOwnChange` in `internal/ops/backup/backup_test.go`.
 
 **Cost.** Two bytes for each such op.
+
+**Review.** After a restore every HTTP write with a base and no cursor is marked, for good, so I looked for harm to ordinary ones. I played 42 random histories of three writers on two versions, before a restore and after it, with a sum, a text, a set, an array, a map, a list and a renamed field. Every value and verdict was the same. One history had a second conflict, for a write that had one already.

@@ -9,3 +9,5 @@
 **Test.** "an item that leaves its list for none is judged with the parent that it leaves" in `spec/vectors/rules.yaml`, for Go and for the SDK.
 
 **Cost.** None.
+
+**Review.** I gave the item to a parent that does not exist. Its owner was allowed, and another writer refused. That is now part of a story.

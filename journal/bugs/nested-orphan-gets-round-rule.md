@@ -9,3 +9,5 @@
 **Test.** "an item of an item whose parent does not exist yet is a change to that parent" in `spec/vectors/rules.yaml`, for Go and for the SDK.
 
 **Cost.** None.
+
+**Review.** I tried three levels of lists, with an item made before its parent, deleted, or brought under the orphan with an item of its own. Each was judged by the rule, and that is now a story.

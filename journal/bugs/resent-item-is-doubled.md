@@ -10,3 +10,5 @@ An old app's pending change to the item then brought it along. When the addition
 **Test.** "an addition comes after an older app has brought its item along" in `spec/vectors/lenses/items.yaml`, for Go, the SDK and the reference.
 
 **Cost.** If a new app adds an item without having seen that an old app has added one with the same key, there is now one item, as there is for two old apps.
+
+**Review.** With real devices, an old app and a new one each added an item with one key, in both orders, and the new one then changed it, removed it, gave it another key, added a second, or moved one in. [A removal took the old app's item with it, and nobody was told](twin-item-goes-with-its-double.md), which is fixed. The rest kept each value or listed a conflict. If the new app's addition arrives first, there are still two items.

@@ -10,3 +10,5 @@ It heard of the restore on every connection, could never record that, and so nev
 **Test.** "a backlog is sent after a restore, although the storage has no room for it twice" in `js/client/test/sync.test.ts`.
 
 **Cost.** None. A device that can write nothing at all still keeps its edits, and says that it is full, until it has room to record the restore.
+
+**Review.** With 20 KB of room, two devices sent 400 additions to a restored node, and showed the exact sum throughout. Those that were over their quota [sent nothing](restore-stops-a-device-with-no-room.md), which is now a known issue.

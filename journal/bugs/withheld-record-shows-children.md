@@ -10,3 +10,5 @@ The children had been made in the new space after the move, in edits that also c
 **Test.** "the records that are made below a withheld one show when it does" in `js/client/test/consistency.test.ts`, and `TestTheRecordsMadeBelowAWithheldOneShowWhenItDoes` in `client/queue_test.go`.
 
 **Cost.** While it withholds a record, the Go client goes through that space's records for each edit, and for the first read after each change.
+
+**Review.** On a real node, with the SDK, I made children below a withheld job, gave one to another job and another to it, and launched the app again offline. Lists, counts, filters and a watcher agreed at each step, and all showed once the job did. I only read the Go client's half.

@@ -221,7 +221,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 // finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
 func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
 	fresh, old, change := w.newShares(cells, set, index), w.takeShares(cells), w.reword(cells, set)
-	w.shares = old
+	fresh, w.shares = append(fresh, w.twinShares(cells, set, index)...), old
 	var replaced *Merge
 	for i := len(cells) - 1; w.cell.merges() && i >= 0; i-- {
 		if cells[i].Slot == w.slot.id {
@@ -248,7 +248,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	taken, words := w.takenAdditions(cells, set, index, old)
 	additions := slices.DeleteFunc(slices.Clone(old), func(s Share) bool { return !s.isAddition() })
 	old = slices.DeleteFunc(old, func(s Share) bool { return s.isAddition() })
-	conflicts = w.listTaken(c, set, append(w.takenShares(c, set, old), taken...), conflicts, first)
+	conflicts = w.listTaken(c, set, slices.Concat(w.takenShares(c, set, old), w.takenTwins(c, set, old), taken), conflicts, first)
 	conflicts = w.listRespelled(cells, set, slices.Concat(old, additions), conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
 	c.Shares = sharesOf(append(shares, w.additionsLeft(c, change, fresh, additions, words)...))

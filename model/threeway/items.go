@@ -110,7 +110,8 @@ func findReturned(ids *[3][]any, sides [3]map[any]map[string]any) (doubt bool) {
 
 // findBrought looks for the items that we add, and that they have under an id made from a key. That happens when an addition
 // is made again, after an older app's change to the item has brought it along. The item takes their id, and findBrought reports
-// whether it so loses one that somebody chose.
+// whether it so loses one that somebody chose, or leaves no trace of theirs. They may then have cleared a field, or have added
+// an item of their own, which would go unnoticed if we took ours back.
 func findBrought(ours []any, sides [3]map[any]map[string]any) (doubt bool) {
 	b, t, o := sides[0], sides[1], sides[2]
 	for i, id := range ours {
@@ -122,13 +123,23 @@ func findBrought(ours []any, sides [3]map[any]map[string]any) (doubt bool) {
 			if name == "id" || item[name] == nil {
 				continue
 			} else if other := expr.KeyID(item[name]); b[other] == nil && o[other] == nil && reflect.DeepEqual(t[other][name], item[name]) {
-				ours[i], o[other], doubt = other, either(item, map[string]any{"id": other}), doubt || !expr.IsGuessed(id.(string))
+				ours[i], o[other], doubt = other, either(item, map[string]any{"id": other}), doubt || !expr.IsGuessed(id.(string)) || covers(item, t[other])
 				delete(o, id)
 				break
 			}
 		}
 	}
 	return doubt
+}
+
+// covers reports whether an item has a value in each field in which another has one.
+func covers(item, other map[string]any) bool {
+	for name, v := range other {
+		if v != nil && item[name] == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // byID fails unless each item has an id of its own.

@@ -227,3 +227,23 @@
     - [bob, 6, [{op: update, collection: marks, id: m, set: {of: null}}], refused list]
     - [tom, 6, [{op: create, collection: readings, id: q, set: {of: later}}], allowed]
     - [bob, 6, [{op: create, collection: marks, id: n, set: {of: q}}], refused list]
+
+- about: a rule on the outermost of three lists, or on an item's parent, holds in whatever order an old app makes and moves the items
+  further:
+    - "{version: 6, steps: [{create: readings, fields: {of: string}}, {create: marks, fields: {of: string}}, {create: dots, fields: {of: string}}]}"
+    - "{version: 7, steps: [{embed: dots, into: marks, parent: of}, {embed: marks, into: readings, parent: of}, {embed: readings, into: inspections, parent: of}]}"
+  rules: |
+    version: 7
+    rules:
+      - {name: list, collection: inspections, fields: readings, allow: has(auth.role)}
+      - {name: own, collection: inspections.readings, on: delete, allow: parent.title == auth.sub}
+  edits:
+    - [tom, 6, [{op: create, set: {title: tom}}, {op: create, collection: readings, id: r, set: {of: i}}, {op: create, collection: readings, id: q, set: {of: later}}], allowed]
+    - [bob, 6, [{op: create, collection: dots, id: d, set: {of: m}}, {op: create, collection: marks, id: m, set: {of: q}}], refused list]
+    - [tom, 6, [{op: create, collection: marks, id: m, set: {of: q}}], allowed]
+    - [bob, 6, [{op: create, collection: dots, id: d, set: {of: m}}], refused list]
+    - [bob, 6, [{op: delete, collection: marks, id: m}], refused list]
+    - [bob, 6, [{op: create, collection: marks, id: loose}, {op: create, collection: dots, id: e, set: {of: loose}}], allowed]
+    - [bob, 6, [{op: update, collection: marks, id: loose, set: {of: q}}], refused list]
+    - [sue, 6, [{op: update, collection: readings, id: r, set: {of: nowhere}}], refused own]
+    - [tom, 6, [{op: update, collection: readings, id: r, set: {of: nowhere}}], allowed]

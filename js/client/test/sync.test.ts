@@ -366,6 +366,23 @@ test("a backlog is sent after a restore, although the storage has no room for it
   expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
 });
 
+test.fails(
+  "a backlog is sent after a restore, although the storage can record nothing",
+  async () => {
+    const [server, storage] = [scripted(), quota(Infinity)];
+    const { db, inspections } = await launch(1, { storage, ...server.options });
+    const first = await server.accept();
+    await first.welcome();
+    await first.say(page({ a: "Valve" }, { cursor: 1 }));
+    db.disconnect();
+    await inspections.update("a", { notes: "Leaks" });
+    storage.limit = 0;
+    db.connect();
+    await (await server.accept()).say(close("restored", { epoch: 2 }));
+    expect((await server.accept()).hello.epoch).toBe(2);
+  },
+);
+
 test("an edit does not follow one that a restore has lost", async () => {
   const { db, line, server, inspections } = await editing();
   await line.say(

@@ -147,7 +147,7 @@ func followReturns(b, t, o keyed) (doubt bool) {
 }
 
 // followBrought renames the items that only we have, and that they have under an id made from a key. It reports whether
-// one of them had an id that is no guess.
+// one of them had an id that is no guess, or every field that theirs has.
 func followBrought(b, t, o keyed) (doubt bool) {
 	for _, our := range o {
 		id, names := our["id"].(string), namesIn(our)
@@ -156,7 +156,9 @@ func followBrought(b, t, o keyed) (doubt bool) {
 			return name != "id" && our[name] != nil && slices.Concat(b, o).find(other) == nil && reflect.DeepEqual(t.find(other)[name], our[name])
 		})
 		if key >= 0 && slices.Concat(b, t).find(id) == nil {
-			our["id"], doubt = expr.KeyID(our[names[key]]), doubt || !strings.HasPrefix(id, "~_")
+			their := t.find(expr.KeyID(our[names[key]]))
+			addsField := slices.ContainsFunc(namesIn(their), func(name string) bool { return their[name] != nil && our[name] == nil })
+			our["id"], doubt = their["id"], doubt || !strings.HasPrefix(id, "~_") || !addsField
 		}
 	}
 	return doubt

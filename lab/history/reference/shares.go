@@ -62,12 +62,66 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 			taken = append(taken, s.Stamp)
 		}
 	}
-	r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool {
+	twins, takenTwins := r.twins(t, c, set, met, from)
+	for _, stamp := range takenTwins {
+		if !slices.Contains(taken, stamp) {
+			taken = append(taken, stamp)
+		}
+	}
+	r.shares = append(append(fresh, twins...), slices.DeleteFunc(r.shares, func(s share) bool {
 		again := def.Type.Kind == schema.String && slices.ContainsFunc(fresh, func(f share) bool { return f.piece == s.piece })
 		ends := slices.Contains(undone, s) || s.Position > from.Seen && from.Saw(s.Stamp) && o[s.piece] < b[s.piece]
 		return slices.Contains(marks, s.slot) && (ends || again)
 	})...)
 	return taken
+}
+
+// twins is "Twins" in the spec, for a cell that merges. It returns its new shares, and the writes whose shares it takes.
+func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origin) (shares []share, taken []Stamp) {
+	contested := slices.Sorted(maps.Keys(c.contested))
+	at := slices.IndexFunc(contested, func(s schema.Slot) bool { return t.slot(s).Type.Keyed })
+	if at < 0 || t.slot(c.slot).Type.Keyed {
+		return nil, nil
+	}
+	fields := []string{"id"}
+	for _, l := range t.lenses {
+		if l.Items != nil && l.Introduces[0] == contested[at] && l.Items.Key != "" {
+			fields = append(fields, l.Items.Key)
+		}
+	}
+	names := func(v any) map[string]int {
+		var all []any
+		items, _ := v.([]any)
+		for _, item := range items {
+			object, _ := item.(object)
+			if i := slices.IndexFunc(fields, func(f string) bool { return object[f] != nil }); i >= 0 {
+				all = append(all, object[fields[i]])
+			}
+		}
+		return pieces(all)
+	}
+	b, began, o := names(*set.Base), names(c.base), names(set.Value)
+	for _, s := range r.shares {
+		if s.slot == c.slot && from.Launch != 0 && !from.Saw(s.Stamp) && b[s.piece] > 0 && began[s.piece] > 0 && o[s.piece] == 0 {
+			taken = append(taken, s.Stamp)
+		}
+	}
+	compared := 0
+	for _, other := range slices.Backward(met) {
+		unseen := slices.DeleteFunc([]*Stamp{other.with, &other.Stamp}, func(s *Stamp) bool { return s == nil || from.Saw(*s) })
+		if compared += min(len(unseen), 1); len(unseen) > 0 && compared <= 32 && other.slot == c.slot {
+			for _, name := range slices.Sorted(maps.Keys(names(other.value))) {
+				if o[name] > 0 && b[name] == 0 {
+					shares = append(shares, share{c.Stamp, c.slot, name}, share{*unseen[len(unseen)-1], c.slot, name})
+					delete(o, name)
+				}
+			}
+		}
+		if other.contested == nil || other.Position <= from.Seen {
+			break
+		}
+	}
+	return shares, taken
 }
 
 // respelled finds what [meeting] says, for a write whose cell is c.

@@ -754,3 +754,47 @@ vectors:
     - bo v2 updates: {tools: [{name: bit, fits: drill}]}
     - v1 reads: {tools: [{name: drill, state: worn}, {name: bit, fits: drill}]}
     - conflicts: []
+  one that leaves no trace of the other is a conflict, since its author may take it back:
+    - bo v2 updates: {tools: [{name: drill, state: worn, fits: M6}]}
+    - v1 reads: {tools: [{name: drill, state: worn, fits: M6}]}
+    - conflicts: [v2 tools over v1 tools]
+---
+about: two old apps add one item, and one of them takes it back
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - create: c
+        fields:
+          tools: {type: array, of: {name: string, state: string}}
+          lines: {type: array, of: {id: string, sku: string}}
+  - version: 2
+    steps:
+      - {alter: c.tools, type: list, key: name}
+      - {extract: c.lines, into: lines, parent: job}
+given:
+  - v1 creates: {tools: [{name: saw}], lines: []}
+  - ana goes offline
+  - bo goes offline
+  - ana v1 updates: {tools: [{name: saw}, {name: drill}], lines: [{id: "1", sku: seal}]}
+  - bo v1 updates: {tools: [{name: saw}, {name: drill}], lines: [{id: "1", sku: seal}]}
+vectors:
+  the other is told:
+    - conflicts: []
+    - bo v1 updates: {tools: [{name: saw}]}
+    - v1 reads: {tools: [{name: saw}]}
+    - conflicts: [v1 tools over v1 tools]
+  whichever came first:
+    - ana v1 updates: {tools: [{name: saw}]}
+    - conflicts: [v1 tools over v1 tools]
+  and if the items have ids:
+    - bo v1 updates: {lines: []}
+    - conflicts: [v1 lines over v1 lines]
+  to change it, or to remove another, is no conflict:
+    - bo v1 updates: {tools: [{name: saw}, {name: drill, state: new}]}
+    - bo v1 updates: {tools: [{name: drill, state: new}]}
+    - v1 reads: {tools: [{name: drill, state: new}]}
+    - conflicts: []
+  nor is to remove it knowingly:
+    - v1 updates: {tools: [{name: saw}]}
+    - conflicts: []

@@ -34,12 +34,13 @@ import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
+import { at } from "./itemwise.js";
 import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
 import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
 import { CREATE, NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
-import { MAX_MERGED_BYTES, tooBulky } from "./rules.js";
+import { MAX_MERGED_BYTES, roomFor, tooBulky } from "./rules.js";
 import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import {
@@ -148,6 +149,8 @@ export function join(
   // The cell takes over what those before it knew of other people's work. A caller that wants no conflicts
   // does not keep its cells, and needs only what colleagues have added, so it passes the shares on as they are.
   const fresh = write && conflicts ? write.newShares(set, index, merges(kept)) : [];
+  const names = write && conflicts && write.namer(kept);
+  if (write && names) fresh.push(...write.twinShares(set, index, names));
   const old = takeShares(cells, node);
   const change = conflicts && rewording(rules, cells, node, set, from);
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
@@ -164,6 +167,7 @@ export function join(
   const [others, words] = [old.filter((share) => !isAddition(share)), new Set<string>()];
   if (write && merges(pushed)) {
     const taken = others[0] ? write.takenShares(others, takenBack(pushed, set)) : [];
+    if (names && others[0]) taken.push(...write.takenTwins(others, pushed, set, names));
     taken.push(...write.takenAdditions(old, set, index, words));
     write.listTaken(taken, set, conflicts, earlier!);
     if (old[0] && from.launch && takenBack(pushed, set).size > 0)
@@ -175,6 +179,9 @@ export function join(
   shares.push(...additionsLeft(pushed, change, fresh, old.filter(isAddition), ends));
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
 }
+
+/** Returns the names of an array's items, by their keys as pieces. */
+type Namer = (array: Value) => Map<string, Value>;
 
 /** Returns the value that a write changes: its base, or else what its slot holds, if that takes no lens to tell. */
 function knownBase(cells: Cell[], node: SlotNode, { base, value }: SlotValue): Value | undefined {
@@ -333,6 +340,50 @@ class Write {
       rule,
       index,
       isMerged ? this.unseenValues() : [],
+    );
+  }
+
+  /**
+   * Two old apps that each add an item with one name have one item between them, and so shares in it. This returns what
+   * names each item, which is its id or else its key, if the write's cell is to be merged in another slot whose items have ids.
+   */
+  namer(cell: Cell): Namer | undefined {
+    const { rules, node, from } = this;
+    const keyed = cell.contested?.find(([slot]) => rules.nodes.get(slot)?.def.type.keyed);
+    if (!keyed || !merges(cell) || node.def.type.keyed) return undefined;
+    const key = rules.era(from).keys?.[keyed[0]];
+    return (array) =>
+      new Map(
+        piecesOf(array)
+          .map((item) => at(item, "id") ?? (key ? at(item, key) : null))
+          .flatMap((name) => (name === null ? [] : [[keyOf(name), name] as const])),
+      );
+  }
+
+  /** Returns the shares of the items that the write adds, and that an unseen cell of its slot has too. */
+  twinShares({ slot, base: diff, value }: SlotValue, index: number, names: Namer): Share[] {
+    const [base, added, shares] = [applyDiff(diff!, value), names(value), [] as Share[]];
+    for (const key of names(base).keys()) added.delete(key);
+    let [room, compared] = [roomFor(base, value, index), 0];
+    for (const [stamp, other, theirs] of added.size > 0 ? this.unseenValues() : []) {
+      if (++compared > LISTED_CELLS || (room -= sizeOf(theirs, room)) < 0) break;
+      const has = names(other.slot === slot ? theirs : null);
+      const pieces = [...added].flatMap(([key, name]) => (has.has(key) ? [name] : []));
+      for (const who of pieces.length > 0 ? [this.from, stamp] : [])
+        shares.push({ ...stampOf(who), slot, pieces });
+      for (const key of has.keys()) added.delete(key);
+    }
+    return shares;
+  }
+
+  /** Returns the shares of the items that the write's author has removed unseen. `cell` is the write's, after absorbing. */
+  takenTwins(shares: Share[], cell: Cell, set: SlotValue, names: Namer): Share[] {
+    if (this.from.launch === 0 || !cell.contested) return [];
+    const [had, began] = [set, cell].map(({ base, value }) => names(applyDiff(base!, value)));
+    const has = names(set.value);
+    const isRemoved = (key: string) => had.has(key) && began.has(key) && !has.has(key);
+    return shares.filter(
+      (s) => s.slot === set.slot && !this.saw(s) && piecesOf(s.pieces).map(keyOf).some(isRemoved),
     );
   }
 

@@ -137,12 +137,16 @@ export function mergeItems(...sides: Value[]): Merged | undefined {
     if (t.has(id) || (o.has(id) && changes(item, o.get(id)).length === 0)) continue;
     if (!follow(item) && !o.has(id)) removed.push({ ...item, id: null });
   }
-  // Likewise one that we add again, after such an app has brought it along. To lose an id that somebody chose is a clash.
+  // Likewise one that we add again, after such an app has brought it along. To lose an id that somebody chose is a clash,
+  // and so is to leave no trace of theirs.
   let clashed = false;
   for (const [id, item] of o) {
     if (b.has(id) || t.has(id)) continue;
-    if (follow(item, (their, key) => equal(at(their, key), item[key])))
-      clashed ||= !(id as string).startsWith(GUESSED);
+    if (!follow(item, (their, key) => equal(at(their, key), item[key]))) continue;
+    const theirs = Object.entries(t.get(renamed.get(id)!)!);
+    clashed ||=
+      !(id as string).startsWith(GUESSED) ||
+      theirs.every(([name, value]) => value === null || at(item, name) !== null);
   }
   for (const side of renamed.size > 0 ? [b, o] : []) {
     const items = [...side];

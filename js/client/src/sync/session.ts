@@ -282,8 +282,8 @@ export class Session {
     }
     if (!this.starved) this.carried.shortage.record(tx);
     dropApplied(tx);
-    if (this.frugal) shedApplied(tx);
-    else keepApplied(tx);
+    if (!this.frugal) keepApplied(tx);
+    else if (!this.starved) shedApplied(tx); // or a frame that it skips would need room too
     erase(tx, () => this.lenses().server.deletions.orders);
     return taken;
   }

@@ -345,6 +345,20 @@ test("edits reach the server even if the storage can record nothing at all", asy
   await arrived();
 });
 
+test("they also do if it holds an applied edit, which it can then never record that it has shed", async () => {
+  const [space, storage] = [`north:${randomBytes(4).toString("hex")}`, quota(Infinity)];
+  const { db, inspections } = await launch(1, { url: cluster.url, spaces: [space], storage });
+  await inspections.create({ title: "Valve" });
+  await db.synced();
+  db.disconnect();
+  const create = () => inspections.create({ title: randomUUID() });
+  await Promise.all(Array.from({ length: 10_000 }, create));
+  storage.limit = 0;
+  db.connect();
+  const arrived = async () => expect((await cluster.records(space, 1)).length).toBe(10_001);
+  await vi.waitFor(arrived, { timeout: 100_000, interval: 100 });
+});
+
 describe("edits that the server has applied, and whose verdicts have found no room,", () => {
   /** The record ends far smaller than its log, so the next connection gets a download. */
   async function sent(length: number) {

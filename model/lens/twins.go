@@ -1,0 +1,80 @@
+package lens
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Two old apps each add a tool "bolt" to an array whose items merge by name, so there is one bolt. If Bo then takes his back, unaware of
+// Ana's, hers goes too. That is the story of agreed.go, so such twins have shares as well. Their pieces are the items' names.
+
+// namer returns what names each item of the write's array: its id, or else its key. It returns nil unless the write's cell is
+// to be merged in another slot, whose items have ids.
+func (w *write) namer() func(array any) []any {
+	if !w.cell.merges() || w.slot.def.Type.Keyed {
+		return nil
+	}
+	i := slices.IndexFunc(w.cell.Merge.Contested, func(k Contest) bool { s := w.Translator.slot(k.Slot); return s != nil && s.def.Type.Keyed })
+	if i < 0 {
+		return nil
+	}
+	key := w.era(&w.from).keys[w.cell.Merge.Contested[i].Slot]
+	return func(array any) (names []any) {
+		items, _ := array.([]any)
+		for _, item := range items {
+			if object, _ := item.(map[string]any); object["id"] != nil {
+				names = append(names, object["id"])
+			} else if key != "" && object[key] != nil {
+				names = append(names, object[key])
+			}
+		}
+		return names
+	}
+}
+
+// twinShares returns the shares of the items that the write adds, and that an unseen cell of its slot has too.
+func (w *write) twinShares(cells []Cell, set *Set, index int) (shares []Share) {
+	names := w.namer()
+	if names == nil {
+		return nil
+	}
+	base, ours := set.Base.Apply(set.Value).Decode(), set.Value.Decode()
+	had := count(names(base))
+	added := slices.DeleteFunc(names(ours), func(name any) bool { had[keyOf(name)]++; return had[keyOf(name)] > 1 })
+	room := slackOf(index) + bulk(base) + 2*bulk(ours)
+	for i, met := len(cells)-1, 0; i >= 0 && len(added) > 0; i-- {
+		c := &cells[i]
+		if !w.overwrites(c) {
+			continue
+		} else if unseen := w.unseen(c); len(unseen) > 0 {
+			if met, room = met+1, room-len(c.Value); met > listedCells || room < 0 {
+				break
+			}
+			has := count(names(c.Value.Decode()))
+			isTwin := func(name any) bool { return c.Slot == w.slot.id && has[keyOf(name)] > 0 }
+			if both := slices.DeleteFunc(slices.Clone(added), func(name any) bool { return !isTwin(name) }); len(both) > 0 {
+				raw, _ := value.Encode(both) // they are parts of a value
+				shares = append(shares, Share{w.cell.Stamp, w.slot.id, raw}, Share{unseen[len(unseen)-1], w.slot.id, raw})
+				added = slices.DeleteFunc(added, isTwin)
+			}
+		}
+		if !c.contested() || c.Position <= w.from.Seen {
+			break
+		}
+	}
+	return shares
+}
+
+// takenTwins returns the shares of the items that the write's author has removed unseen. c is its cell, after absorbing.
+func (w *write) takenTwins(c *Cell, set *Set, shares []Share) []Share {
+	names := w.namer()
+	if names == nil || len(shares) == 0 || w.from.Launch == 0 || !c.contested() {
+		return nil
+	}
+	had, began, has := count(names(set.Base.Apply(set.Value).Decode())), count(names(c.Base.Apply(c.Value).Decode())), count(names(set.Value.Decode()))
+	isRemoved := func(name any) bool { return had[keyOf(name)] > 0 && began[keyOf(name)] > 0 && has[keyOf(name)] == 0 }
+	return slices.DeleteFunc(slices.Clone(shares), func(s Share) bool {
+		return s.Slot != w.slot.id || w.saw(&s.Stamp) || !slices.ContainsFunc(piecesOf(s.Pieces.Decode()), isRemoved)
+	})
+}
