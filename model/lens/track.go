@@ -203,11 +203,12 @@ func (t *trial) mergeItems() (after world, clashed, ok bool) {
 			theirs[slices.Index(t.from, s)].value = threeway.WithFormerIDs(t.at(t.before, s).value, t.at(t.base, s).value)
 		}
 	}
+	isGuess := t.own.converts(t.horizon) && !same(t.at(theirs, keyed).value, t.at(t.before, keyed).value)
 	for _, h := range t.own.route {
 		// Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
 		if h.items != nil && h.items.DropsIDs() && t.within(h) && slices.Contains(t.items, h.from[0]) && t.at(t.before, h.to[1]).value == nil {
 			if older := t.at(t.before, h.to[0]); !older.untranslated {
-				theirs = t.withIDsOf(t.write(t.base, h.to[0], older.value))
+				theirs, isGuess = t.withIDsOf(t.write(t.base, h.to[0], older.value)), false
 			}
 		}
 	}
@@ -220,6 +221,9 @@ func (t *trial) mergeItems() (after world, clashed, ok bool) {
 		return values, true
 	}
 	ids, _ := sides(keyed)
+	if isGuess { // an item that has taken a former id may be a new one that is merely alike, so a change to it is told
+		_, clashed, _ = threeway.Items(ids[0], t.at(t.before, keyed).value, ids[2])
+	}
 	anchor := t.own
 	if anchor.def.Type.Of.Kind != schema.Object {
 		anchor = t.items[slices.IndexFunc(t.items, func(s *slot) bool { return s.def.Type.Of.Kind == schema.Object })]

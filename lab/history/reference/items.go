@@ -184,6 +184,9 @@ func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots,
 	family = slices.DeleteFunc(family, func(slot schema.Slot) bool { return t.slot(slot).Type.Of.Kind != schema.Object })
 	sides := func(slot schema.Slot) [3]any { return [3]any{base[slot].value, theirs[slot].value, ours[slot].value} }
 	after = maps.Clone(ours)
+	if ids := starts[i]; !renamed {
+		_, clashed, _ = mergeKeyed(base[ids].value, before[ids].value, ours[ids].value)
+	}
 	for _, slot := range family {
 		merged, clashes, ok := mergeKeyed(base[slot].value, theirs[slot].value, ours[slot].value)
 		if !t.slot(slot).Type.Keyed {

@@ -440,6 +440,25 @@ vectors:
   an amendment doubles none:
     - v1 reads: {probes: [{name: north, lot: "7", make: Bolt, note: bent, cm: 200}]}
 ---
+about: an old app has removed a converted item that has no key, and then added one much like it
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, lot: string, make: string, note: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+given:
+  - v1 creates: {probes: [{name: north, lot: "7", make: Acme, note: new, cm: 120}]}
+  - v2 creates probes/p: {job: r, name: east}
+  - ana goes offline
+  - v1 updates: {probes: [{name: east}]}
+  - v1 updates: {probes: [{name: east}, {name: south, lot: "7", make: Acme, note: new, cm: 120}]}
+vectors:
+  a late change to the first is a conflict:
+    - ana v2 updates probes/r~_3knfnr: {note: worn}
+    - conflicts: [v2 items over v1 probes, v2 items over v1 probes]
+---
 about: an item comes back under another id
 bases: true
 migrations:

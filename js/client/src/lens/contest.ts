@@ -263,16 +263,22 @@ export class Contest {
       const state = before.get(node)!;
       theirs.set(node, { ...state, value: withFormerIds(state.value, base.get(node)!.value) });
     }
+    let isGuess = !equal(theirs.get(keyed)!.value, before.get(keyed)!.value);
     for (const { items, to } of hops) {
       // Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
       const [older, memory] = to.map((node) => before.get(node)!);
-      if (items?.dropsIds && memory.value === null && !older.untranslated)
+      if (items?.dropsIds && memory.value === null && !older.untranslated) {
         theirs = this.withIdsOf(this.write(base, to[0], older.value), family);
+        isGuess = false;
+      }
     }
     const sides = (node: SlotNode) => [base, theirs, ours].map((world) => world.get(node)!);
     const values = (node: SlotNode) => sides(node).map(({ value }) => value);
     const objects = family.filter(({ def }) => def.type.of!.kind === "object");
-    let [after, clashed] = [new Map(ours), false];
+    let after = new Map(ours);
+    // An item that has taken a former id may be a new one that is merely alike, so a change to it is told.
+    let clashed =
+      isGuess && !!mergeItems(...[base, before, ours].map((world) => world.get(keyed)!.value))?.[1];
     for (const node of objects) {
       const merged = node.def.type.keyed
         ? mergeItems(...values(node))

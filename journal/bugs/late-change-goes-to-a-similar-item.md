@@ -1,0 +1,12 @@
+# A late change to a removed item went to a similar one, and nobody was told
+
+**How it showed.** A version converted the items of an array and extracted it with no key. An old app removed a part, and later added one that differed in one field of five. A new app's unseen change to the first was made to the second, with no conflict.
+It had been a conflict until [the fix for a doubled item](amend-doubles-item-without-a-key.md), whose review found it. No amendment was needed.
+
+**Cause.** That fix gives an item the id of one that seems to have gone, if they are much alike. The cells cannot tell an amended item from a similar new one.
+
+**Fix.** A write clashes if it would have clashed with the ids as they were. The change still goes to the similar item, but it is a conflict with both sides. Go, TypeScript and the reference agree.
+
+**Test.** "an old app has removed a converted item that has no key, and then added one much like it" in `spec/vectors/lenses/items.yaml`.
+
+**Cost.** After an amendment, a race over such an item may show a conflict although it has merged. The guess is still silent if no new app has written the array, or if one write both removed and added, since that looks just like a correction.
