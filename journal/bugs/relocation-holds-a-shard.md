@@ -26,4 +26,4 @@ No test counts the comparisons of departures.
 A second move or removal of it is rejected and kept, and so is a move out of such an array if somebody has written that unseen. To fetch a record counts as a fixed number of steps, however much of its log must be replayed.
 
 **Review.** With the bound raised a thousandfold, the first test fails. We then made one ordinary move out of arrays of small items, and counted its steps. With 2,000 items and no race it took a fortieth of the bound.
-It passed the bound with 1,000 items and 20 racing changes to other items, and with 200 items and 100 such changes. The move is then rejected and kept, although nobody had touched its item. So an ordinary edit does meet the bound, if only in a large array that many have written offline. That is the cost given above, and we did not lessen it.
+It passed the bound with 1,000 items and 20 racing changes to other items, and with 200 items and 100 such changes. The move is then rejected and kept, although nobody had touched its item. So an ordinary edit does meet the bound, if only in a large array that many have written offline. [That has since been lessened](ordinary-move-meets-the-bound.md).

@@ -110,23 +110,29 @@ func TestToCutARespelledWordThatWasWrittenAnewInALongTextIsAConflict(t *testing.
 	}
 }
 
-// Jobs a and b each have a part p. Ana's moves of both are rejected, while Cy changes the first. She then moves the second once more.
-func TestAMoveOnTopOfTheRejectedMovesOfTwoNamesakesDoublesNeither(t *testing.T) {
-	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
-	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
-	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`, `"e"`} {
-		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+// Each story is of two parts with one id, in jobs a and b: see [playNamesakes].
+func TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved(t *testing.T) {
+	for name, story := range map[string]string{
+		"its author knows it by another id than a colleague's equal move gave it": "ana y a, bo x b, ana x b, ana x 3",
+		"a namesake has left its record since, under the same id":                 "ana x c, ana y a, ana y e, ana x b, bo x 4",
+		"three moves were rejected, and the last was back to its own record":      "ana y a rejected, ana x b rejected, ana y b rejected, ana y 3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got, want, told := playNamesakes(story); got != want && !told {
+				must.KnownBug(t, "the parts are %s, want %s", got, want)
+			}
+		})
 	}
-	ana := d.copy("ana", 2)
-	move := func(id, job string, rejected bool) {
-		d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: id, Set: map[string]any{"job": job}}, rejected)
-	}
-	move("p@b", "e", true)
-	d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "update", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "sku": "x", "size": 2}]}, "base": {"parts": [{"id": "p", "sku": "x"}]}}`), false)
-	move("p", "c", true)
-	move("p@b", "c", false)
-	if got := partsAt(d.State, 1); len(got) != 2 && len(d.shown) == 0 {
-		must.KnownBug(t, "the parts are %q, with no conflict", got)
+}
+
+// An id that comes from an item's content may have changed, so the server cannot tell without a fold which item has left.
+func TestAnItemWithNoKeyMovesOutOfABusyArrayThatAnotherHasLeft(t *testing.T) {
+	b := newBusyJob("with no key", 400)
+	bo := b.copy("bo", 2)
+	other := slices.DeleteFunc(bo.List(2, "parts"), func(row map[string]any) bool { return row["sku"] != "399" })[0]
+	b.log(bo, lens.NamedOp{Op: "update", Collection: "parts", ID: other["id"].(string), Set: map[string]any{"job": "b"}}, false)
+	if b.race(40); b.move(t) {
+		must.KnownBug(t, "the move is rejected")
 	}
 }
 

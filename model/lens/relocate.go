@@ -161,6 +161,12 @@ type arrival struct {
 	index int
 }
 
+// hasOther reports whether another item of the write's value has a row id.
+func (a arrival) hasOther(id string) bool {
+	a.steps += glanceSteps * len(a.ours)
+	return rowID(a.record.id, a.ours[a.index]) != id && slices.ContainsFunc(a.ours, func(item any) bool { return rowID(a.record.id, item) == id })
+}
+
 // rowID returns the id of the row for a keyed item of a record.
 func rowID(record string, item any) string {
 	object, _ := item.(map[string]any)
@@ -216,18 +222,24 @@ func (e *ItemEdit) arrayWrites(ops []Op) (writes []*arrayWrite) {
 	return writes
 }
 
-// follow returns, for each of some former items, the index of the item that it surely is now, or -1. It guesses at
-// none once the steps are spent.
-func (w *arrayWrite) follow(former, items []any) []int {
+// itemKey returns the field that tells the items of s apart, or "" if there is none.
+func (s *slot) itemKey() string {
 	key := ""
-	for _, h := range w.slot.route {
-		if h.items != nil && w.slot.def.Type.Of.Fields[h.items.Key].Kind != "" {
+	for _, h := range s.route {
+		if h.items != nil && s.def.Type.Of.Fields[h.items.Key].Kind != "" {
 			key = h.items.Key
 		}
 	}
-	if w.slot.def.Type.Of.Fields["id"].Kind != "" {
+	if s.def.Type.Of.Fields["id"].Kind != "" {
 		key = "id"
 	}
+	return key
+}
+
+// follow returns, for each of some former items, the index of the item that it surely is now, or -1. It guesses at
+// none once the steps are spent.
+func (w *arrayWrite) follow(former, items []any) []int {
+	key := w.slot.itemKey()
 	if found, ok := followKeys(former, items, key); ok {
 		return found
 	}
@@ -556,6 +568,7 @@ func (r *relocation) outdated() map[*arrayWrite]bool {
 		*slot
 	}
 	outdated, present := map[*arrayWrite]bool{}, map[array]map[string]any{}
+	skim := skimming{relocation: r, changes: map[*Cell]*itemChange{}}
 	for _, w := range r.writes {
 		if !w.slot.def.Type.Keyed || r.isSpent() && len(w.goesTo) == 0 || len(w.changed()) == 0 {
 			continue
@@ -577,7 +590,7 @@ func (r *relocation) outdated() map[*arrayWrite]bool {
 		}
 		if len(w.goesTo) > 0 && !r.mustFollow && r.isSpent() { // the array is not known, but only an unseen write can have removed an item
 			unseen := write{Translator: r.Translator, slot: w.slot, op: &r.ItemEdit.ops[w.op], from: *r.from}
-			r.mustFollow = unseen.meetsUnseen(r.record(w.record).Cells)
+			r.mustFollow = unseen.meetsUnseen(r.record(w.record).Cells) && !skim.allowsMoves(w)
 		}
 	}
 	return outdated
@@ -659,27 +672,54 @@ type place struct {
 	id     string // of its row
 	was    string // the id that its row had in the record of the write
 	undone bool   // no edit has really moved it
+	// imagined says that only a rejected edit had put it in the record of the write.
+	imagined bool
 	// lingers says that the writer has seen it move, and still shows it in the old record too.
 	lingers bool
 	// content is the item without its id, once it has been found. Alike items have their ids from their order, which a removal changes.
 	content string
 }
 
-// find follows an item from record to record.
+// find follows an item from record to record. A namesake may have taken its place in one, so it goes on from there if it surely has left.
 func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
-	queue, visited := []place{{record: key{w.record.table, d.To}, id: d.arrivesAs(), was: d.Item, undone: d.Undone, lingers: d.Lingers}}, map[string]bool{d.To: true}
-	for ; len(queue) > 0 && !r.isSpent(); queue = queue[1:] {
-		at := queue[0]
-		if r.indexAt(w, at) >= 0 {
-			return at, true
-		}
-		for _, next := range r.departures(at.record) {
-			if next.Item == at.id && !visited[next.To] {
-				queue, visited[next.To] = append(queue, place{record: key{at.record.table, next.To}, id: next.arrivesAs(), was: d.Item, undone: at.undone && next.Undone, lingers: d.Lingers}), true
+	type step struct {
+		from string
+		Departure
+	}
+	taken := map[step]bool{}
+	var follow func(via Departure, undone bool) (place, bool)
+	follow = func(via Departure, undone bool) (place, bool) {
+		at := place{record: key{w.record.table, via.To}, id: via.arrivesAs(), was: d.Item, undone: undone, imagined: d.Undone, lingers: d.Lingers}
+		for _, surely := range [...]bool{true, false} {
+			if r.isSpent() {
+				break
+			} else if !surely && r.indexAt(w, at) >= 0 {
+				return at, true
+			}
+			for _, next := range r.departures(at.record) {
+				if next.Item == at.id && (!surely || r.succeeds(next, via)) && !taken[step{via.To, next}] {
+					taken[step{via.To, next}] = true
+					if at, found := follow(next, undone && next.Undone); found {
+						return at, true
+					}
+				}
 			}
 		}
+		return place{}, false
 	}
-	return place{}, false
+	return follow(d, d.Undone)
+}
+
+// succeeds reports whether a departure is surely of the item that another has led to its record, given that the ids agree.
+// Real moves lead forwards in time, and rejected ones lead back to where their author had really found the item.
+func (r *relocation) succeeds(next, via Departure) bool {
+	switch {
+	case next.Changed || next.Lingers || via.Changed:
+		return false
+	case next.Undone:
+		return via.Undone && next.Author == via.Author && next.Position < via.Position && next.Position > r.from.Seen
+	}
+	return next.Position > via.Position || via.Undone && next.Author != via.Author && next.Position > r.from.Seen
 }
 
 // indexAt returns the index of an item in its record's array, as the writer's version shows that, or -1.
@@ -810,7 +850,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		}
 		d := left[slices.IndexFunc(left, func(d Departure) bool { return d.Item == rowID("", w.ours[n]) })]
 		if at, ok := r.find(w, d); ok && at.record != w.record {
-			r.remove(w, op, at, r.array(at.record, w.slot)[r.indexAt(w, at)], w.record.id)
+			r.remove(w, op, at, r.array(at.record, w.slot)[r.indexAt(w, at)], itemAt{w.record, at.id})
 			r.takesBack = true
 		}
 	}
@@ -860,6 +900,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		if trouble.Clashed && origin != at.record && w.slot.def.Type.Keyed {
 			r.clashIn(origin, w, op, at.id, was, is, changed)
 		}
+		if at.imagined && at.record != w.record {
+			delete(w.goesTo, n) // it leaves no departure here, where that would be taken for a namesake's
+		}
 		if moves && at.record == to.record {
 			if to.base, to.ours[to.index] = append(to.base, was), changed; !at.undone && !r.namesakeHasLeft(w, at) {
 				r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: at.record.id, Position: r.from.Position}})
@@ -867,7 +910,8 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			continue
 		} else if moves {
 			// It takes along what others have changed meanwhile. If that clashes, its removal is a conflict.
-			if merged = withID(merged, at.id); at.record == w.record {
+			// If only a rejected move had renamed it, it takes the id by which its author's later edits know it.
+			if merged = withID(merged, at.id); at.record == w.record || at.undone || to.hasOther(at.id) {
 				merged = w.like(merged, to.ours[to.index])
 			}
 			arrival := itemAt{to.record, rowID(to.record.id, merged)}
@@ -885,9 +929,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 				ours[fate] = changed
 			}
 		case moves:
-			r.remove(w, op, at, was, to.record.id)
+			r.remove(w, op, at, was, itemAt{to.record, rowID(to.record.id, to.ours[to.index])})
 		case fate < 0:
-			r.remove(w, op, at, was, "")
+			r.remove(w, op, at, was, itemAt{})
 		default:
 			replaced := func(item any) []any { return slices.Replace(slices.Clone(present), i, i+1, item) }
 			r.emitWrite(op, at.record, arraySet(w.slot, replaced(was), replaced(changed)))
@@ -955,7 +999,7 @@ func (r *relocation) clashIn(record key, w *arrayWrite, op *Op, id string, was, 
 
 // remove takes an item from where it is, perhaps for another record. If a move has put it there, the write has no base,
 // and so is a conflict with that.
-func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to string) {
+func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to itemAt) {
 	present, i := r.array(at.record, w.slot), r.indexAt(w, at)
 	if i < 0 {
 		return // the steps have run out, or a clash has removed it
@@ -964,7 +1008,11 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to string)
 	if !at.undone {
 		set.Base, r.copyings = "", append(r.copyings, copying{at.record, w, true})
 	}
-	if r.emitWrite(op, at.record, set); to != "" {
-		r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: to, Position: r.from.Position, Author: r.from.Author}})
+	if r.emitWrite(op, at.record, set); to.id != "" {
+		d := Departure{Item: at.id, To: to.record.id, Position: r.from.Position, Author: r.from.Author}
+		if to.id != at.id {
+			d.As = to.id
+		}
+		r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, d})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -392,5 +393,46 @@ func TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace(t *testing.T) {
 	d.log(cy, parse[lens.NamedOp](`{"op": "update", "collection": "jobs", "id": "a", "set": {"parts": [{"id": "p", "sku": "x", "size": 4}]}, "base": {"parts": [{"id": "p", "sku": "x"}]}}`), false)
 	if got := partsAt(d.State, 1); fmt.Sprint(got) != "[x in c: 4 <nil> y in a: <nil> <nil>]" {
 		t.Errorf("the parts are %q", got)
+	}
+}
+
+// playNamesakes starts with parts x and y, which both have the id p, in jobs a and b. In each step of a story, an offline
+// tablet gives a part a job or a size.
+func playNamesakes(story string) (got, want string, told bool) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`, `"e"`} {
+		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
+	}
+	tablets := map[string]*tablet{"ana": d.copy("ana", 2), "bo": d.copy("bo", 2)}
+	parts := map[string]map[string]any{"x": {"job": "a"}, "y": {"job": "b"}}
+	for step := range strings.SplitSeq(story, ", ") {
+		words := strings.Fields(step)
+		by, sku, set, rejected := tablets[words[0]], words[1], map[string]any{"job": words[2]}, len(words) > 3
+		if size, err := strconv.Atoi(words[2]); err == nil {
+			set = map[string]any{"size": size}
+		}
+		rows := by.List(2, "parts")
+		row := rows[slices.IndexFunc(rows, func(row map[string]any) bool { return row["sku"] == sku })]
+		if d.log(by, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: set, Base: row}, rejected); !rejected {
+			maps.Copy(parts[sku], set)
+		}
+	}
+	x, y := parts["x"], parts["y"]
+	return fmt.Sprint(partsAt(d.State, 1)), fmt.Sprintf("[x in %v: %v <nil> y in %v: %v <nil>]", x["job"], x["size"], y["job"], y["size"]), len(d.shown) > 0
+}
+
+func TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake(t *testing.T) {
+	for _, story := range []string{
+		"ana y e rejected, ana x c rejected, ana y c",
+		"ana y e rejected, ana x c, ana y c, ana y 3",
+		"ana y e rejected, ana x b rejected, bo y a, ana y 3",
+		"ana y a rejected, ana x b rejected, ana x c rejected, ana x e",
+		"bo x c rejected, ana x e, ana y a, bo x 4",
+		"ana y c rejected, ana x b rejected, ana x e, ana y a",
+	} {
+		if got, want, told := playNamesakes(story); got != want || told {
+			t.Errorf("after %q the parts are %s, want %s; told: %v", story, got, want, told)
+		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 // replicas agree. A step is about 4 ns. It is what it takes to decode one unit of a value's weight: see [value.Raw.Weight].
 const (
 	maxRelocationSteps = 40 << 20
+	// maxSkimmingSteps is what an edit may take once those are spent: see skim.go.
+	maxSkimmingSteps = 10 << 20
 	// MaxUnpaidSteps is what a proposal may take without paying for a relocation.
 	MaxUnpaidSteps = 4 << 20
 

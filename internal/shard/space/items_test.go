@@ -362,3 +362,74 @@ func TestAFormerHolderThatHasExpiredIsToldFromItsNamesake(t *testing.T) {
 	d.gets("", bo, crew, d.edit(crew, op("create", "inspections", "a", nil)))
 	expect(true)
 }
+
+// Twenty colleagues have changed other parts of a large array, which is then too costly to fold.
+func TestAnOrdinaryMoveOutOfABusyArrayIsApplied(t *testing.T) {
+	d := startDepot(t, numbered(1000, "")...)
+	move := d.lowered(moving("0", "b"))
+	var changes []wire.Edit
+	for n := range 24 {
+		changes = append(changes, d.lowered(op("update", "parts", fmt.Sprint(n+1), map[string]any{"note": "worn"})))
+	}
+	d.send(office, crew, d.edit(crew, replacing(numbered(1000, ""), numbered(999, "")...)))
+	for n, change := range changes {
+		d.sendNew(Writer{"bo", fmt.Sprint("tablet ", n), 1 << 43}, change)
+	}
+	if code := d.sendNew(ana, move); code != "" {
+		t.Fatalf("the verdict is %q", code)
+	}
+	d.holds(crew, "b", "parts", "[map[id:0 note:]]")
+	if parts := d.field(crew, "a", "parts"); strings.Contains(parts, "id:0 ") || strings.Count(parts, "worn") != len(changes) {
+		t.Errorf("it leaves %.200s", parts)
+	}
+}
+
+// Jobs a and b each have a part p. Ana moves the second away, which is rejected, and then the first into its place.
+func TestAMoveOntoANamesakeIsRejected(t *testing.T) {
+	d := startDepot(t, part("p", "mine"))
+	move := onTopOf(1, d.lowered(moving("p", "b")))
+	d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": []any{part("p", "other")}})))
+	away := d.lowered(moving("p@b", "c"))
+	away.Ops, move.Seen = append(away.Ops, d.edit(crew, change("none", nil)).Ops...), d.head()
+	if first, second := d.sendNew(ana, away), d.sendNew(ana, move); first == "" || second != lens.IDTaken {
+		t.Errorf("the verdicts are %q and %q", first, second)
+	}
+	d.holds(crew, "a", "parts", "[map[id:p note:mine]]")
+	d.holds(crew, "b", "parts", "[map[id:p note:other]]")
+}
+
+// startMeasuredDepot has a version 2 that also shows the parts in centimetres, so that a move is restated.
+func startMeasuredDepot(t *testing.T, parts ...any) depot {
+	d := depot{startYardOf(t, "{create: inspections, fields: {parts: {type: array, of: {id: string, note: string, mm: int}}}}",
+		"{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / 10.0, down: int(cm * 10.0)}, {extract: inspections.parts, into: parts, parent: job}")}
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "a", map[string]any{"parts": parts}), op("create", "inspections", "b", nil)))
+	return d
+}
+
+// The work that a refusal keeps must be such that its version could write it again.
+func TestTheWorkOfARefusedMoveHasNoRestatement(t *testing.T) {
+	d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200})
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "c", nil)))
+	move := d.lowered(moving("p", "b"), op("create", "parts", "q", map[string]any{"job": "c"}))
+	d.send(office, crew, d.edit(crew, op("delete", "inspections", "c", nil)))
+	if code := d.sendNew(ana, move); code != lens.RecordDeleted {
+		t.Fatalf("the verdict is %q", code)
+	}
+	if work := d.refusalsIn(crew)[0].Work; len(work) != len(move.Ops) {
+		t.Errorf("it keeps %d ops of %d", len(work), len(move.Ops))
+	}
+}
+
+// With its restatement, the edit would be too large. It must still take the part from where a colleague has moved it.
+func TestAMoveWithNoRoomForItsRestatementIsStillRelocated(t *testing.T) {
+	d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200})
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "c", nil), op("create", "inspections", "e", nil)))
+	late := d.lowered(moving("p", "c"))
+	late.Ops = append(late.Ops, slices.Repeat(d.edit(crew, change("e", nil)).Ops, lens.MaxOps-3)...)
+	d.sendNew(ana, d.lowered(moving("p", "b")))
+	if code := d.sendNew(bo, late); code != "" {
+		t.Fatalf("the verdict is %q", code)
+	}
+	d.holds(crew, "b", "parts", "[]")
+	d.holds(crew, "c", "parts", "[map[id:p mm:200]]")
+}
