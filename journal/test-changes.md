@@ -452,8 +452,12 @@ an invented state, another item's state, an item's older state and a wrong sum o
 
 ## The change for restatements
 
-The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before, and rejects [a move that would replace a namesake](bugs/move-replaces-a-namesake.md), as a shard does. Nobody else has checked this yet.
-The reference gives converted items their former ids before it merges them, by the same function as the server. See [the doubled item](bugs/amend-doubles-item-without-a-key.md). Nobody else has checked that either.
+The stockroom in `model/lens/relocate_test.go` applies [the ops that a server adds in another version's slot](bugs/amend-misses-a-moved-item.md) without validating them, as a shard does. It validates all other ops as before, and rejects [a move that would replace a namesake](bugs/move-replaces-a-namesake.md), as a shard does.
+The reference gives converted items their former ids before it merges them, by the same function as the server. See [the doubled item](bugs/amend-doubles-item-without-a-key.md).
+
+Somebody who wrote neither has read both. The stockroom is as strict as before for the ops that a version can write, and a needless rejection would fail the comparison with the expected parts.
+The change to the reference is needed, but is weaker: it shares the server's guess, and so agreed with [a silent wrong one](bugs/late-change-goes-to-a-similar-item.md). A vector now states that case.
+For that fix, the reference also counts a clash of the merge with the ids as they were. Nobody else has checked this last change yet.
 
 ## The stand-in for a browser's quota
 

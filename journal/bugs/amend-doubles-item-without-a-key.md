@@ -11,3 +11,6 @@ To give every item the id of its likeliest pair was tried too, and passed those 
 **Test.** "writes to converted items have raced" in `spec/vectors/lenses/items.yaml`, and the random histories in `model/lens/restate_test.go`. `TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey` in `model/lens/known_test.go` is expected to fail.
 
 **Cost.** In such an array, if an old app removes an item and later adds one much like it, an unseen change to the first goes to the second. That was already so until a new app had written the array.
+
+**Review.** We had an old app replace a part with a similar one, in one write and in two, before and after a new app had written the array, and then sent a late change or removal of the first.
+The cost above was silent in one case that had been a conflict. [It is a conflict again](late-change-goes-to-a-similar-item.md).

@@ -10,3 +10,5 @@ A review of [the third move](third-move-doubles-item.md) found it, in one of 4,0
 **Test.** `TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace` in `model/lens/relocate_test.go`.
 
 **Cost.** None.
+
+**Review.** In 20,000 random histories of two such parts, a late change still went to the namesake in other ways. [Some are fixed](move-after-two-rejected-moves.md), and [some are not](namesakes-are-confused.md).

@@ -6,6 +6,8 @@
 
 **Fix.** Such a move is rejected as `id_taken`, and kept. To give the item another id instead would send the device's later edits to its namesake.
 
-**Test.** `TestAMoveDoesNotReplaceANamesakeWhoseOwnMoveWasRejected` in `model/lens/relocate_test.go`. No test has the shard's verdict.
+**Test.** `TestAMoveDoesNotReplaceANamesakeWhoseOwnMoveWasRejected` in `model/lens/relocate_test.go`. `TestAMoveOntoANamesakeIsRejected` in `internal/shard/space/items_test.go` has the shard's verdict.
 
 **Cost.** A move on top of a pending edit also reads the array to which it goes.
+
+**Review.** We added the second test, which fails without the verdict. In 20,000 random histories of two such parts, some edits after this rejection [reached the wrong part](move-after-two-rejected-moves.md), which is fixed.

@@ -2,6 +2,7 @@ package lens_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 

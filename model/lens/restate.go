@@ -185,9 +185,12 @@ func (t *Translator) restates(version uint32, id schema.Slot) bool {
 
 // WithoutRestatements returns the ops of a relocated edit that its version could have written. The edit is sound with only those.
 func (t *Translator) WithoutRestatements(version uint32, ops []Op) []Op {
-	return slices.DeleteFunc(slices.Clone(ops), func(op Op) bool {
-		return op.Kind == Update && len(op.Sets) == 1 && t.restates(version, op.Sets[0].Slot)
-	})
+	return slices.DeleteFunc(slices.Clone(ops), func(op Op) bool { return t.IsRestatement(version, &op) })
+}
+
+// IsRestatement reports whether a server has added an op to an edit of some version. No edit that passes [Translator.Validate] has one.
+func (t *Translator) IsRestatement(version uint32, op *Op) bool {
+	return op.Kind == Update && len(op.Sets) == 1 && t.restates(version, op.Sets[0].Slot)
 }
 
 // isWithRestatement reports whether an overwrite says nothing but what one with the restatement's own edit does. The loser of a doubt

@@ -139,7 +139,9 @@ func (j *Judge) op(tb *table, op *lens.Op, index int, from *lens.Origin) {
 	c.after = j.apply(tb, c.before, op, index, from)
 	j.touched[Key{tb.slot, op.ID}] = c.after
 	// To make room for an item, a device gives new positions to others that its user never touched.
-	if onlyPlaces := tb.list != nil && op.Kind == lens.Update && len(op.Sets) == 1 && op.Sets[0].Slot == tb.list.Order; !onlyPlaces {
+	onlyPlaces := tb.list != nil && op.Kind == lens.Update && len(op.Sets) == 1 && op.Sets[0].Slot == tb.list.Order
+	// A restatement changes nothing, and comes with a write to the same record that has been judged.
+	if !onlyPlaces && !j.Book.t.IsRestatement(from.Version, op) {
 		j.judge(&c)
 		j.judgeRelink(c)
 	}

@@ -433,3 +433,16 @@ func TestAMoveWithNoRoomForItsRestatementIsStillRelocated(t *testing.T) {
 	d.holds(crew, "b", "parts", "[]")
 	d.holds(crew, "c", "parts", "[map[id:p mm:200]]")
 }
+
+// Each update must change the number of parts. Both halves of a move do, but its restatement does not.
+func TestARuleDoesNotJudgeARestatement(t *testing.T) {
+	d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200})
+	d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": []any{}})))
+	d.publishRules(`{name: count, collection: inspections, on: update, allow: "size(after.parts) != size(before.parts)"}`)
+	if code := d.sendNew(ana, d.lowered(moving("p", "b"))); code != "" {
+		t.Errorf("the verdict on the move is %q", code)
+	}
+	if code := d.sendNew(ana, d.lowered(op("update", "parts", "p", map[string]any{"cm": 3}))); code != lens.RuleRefused {
+		t.Errorf("the verdict on a change is %q", code)
+	}
+}
