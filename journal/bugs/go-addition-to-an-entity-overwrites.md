@@ -1,0 +1,12 @@
+# The Go client's first addition to an entity's sum overwrites a colleague's
+
+**How it showed.** In the promise check's run of restores, with seed 8610, once that had devices with the Go client. A customer's points were 35 where their additions came to 40. It needs no restore and no fault.
+A customer exists only because an order names her. One device adds 5 to her points, and a Go client that has not seen this adds 6. The sum is 6, with a conflict, and not 11. The SDK's write merges.
+
+**Cause.** The write is a create of the entity's record and then an update. `overlay.ground` gives an update a base only if the record existed before the edit, so this one has none.
+
+**Fix.** None yet, and nothing has been tried.
+
+**Test.** `lab/bugs/go-addition-to-an-entity-overwrites.test.js`, which is expected to fail.
+
+**Cost.** None.
