@@ -469,6 +469,8 @@ A second reader finds it stricter, by reading: a test can no longer pass on a ro
 
 The core may take 124,000 bytes, where it had 121,000. This is weaker. Further fixes, the last of which [withholds a moved record's new children](bugs/withheld-record-shows-children.md), took it to 121,081. A second reader lets it stand: it is no fault test, and only keeps growth from going unnoticed.
 
+The core may now take 130,000 bytes. This is weaker too. The fixes for restores, namesakes and twin items took it to 124,637. Nobody else has checked this yet.
+
 ## The second reading of the checkers of moves and parts
 
 Somebody who did not write [the changes for covered writes and lost parts](bugs/covered-edit-reaches-a-namesake.md) has checked them, and planted failures. Three of them could hide one.

@@ -336,15 +336,15 @@ func TestANamesakesOrderDoesNotSpareAnEntityThatHasMoved(t *testing.T) {
 	})
 }
 
-// A countedSpace counts the bytes of the records that a scan yields.
+// A countedSpace counts the bytes of the records that a sweep yields.
 type countedSpace struct {
 	*View
 	bytes *int
 }
 
-func (s countedSpace) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
+func (s countedSpace) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
-		for id, r := range s.View.Scan(table, after) {
+		for id, r := range s.View.Sweep(table) {
 			if *s.bytes += r.Weight(); !yield(id, r) {
 				return
 			}
