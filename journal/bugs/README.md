@@ -193,15 +193,35 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 ## Found while fixing those
 
-Some of these were there already, and some were caused by a fix.
-
 - [Any bug that a writer could reach cost a whole shard, or stopped its nodes](a-bug-costs-a-whole-shard.md)
+- [A bug that one device's connection met would have stopped the node](a-bug-in-the-gateway-stops-the-node.md)
+- [After two additions had raced, somebody wrote 1 and read a huge number](addition-after-a-raced-sum.md)
+- [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
+- [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
+- [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
+- [An amendment changed the default unit of a record that a new app had created](amend-changes-default-of-part.md)
+- [An amendment did not repair the untouched items of an array that has no key](amend-misses-items-without-a-key.md)
+- [An amendment moved a new repair to the other side of a partition](amend-moves-created-record.md)
+- [An amendment moved a new repair to the jobs, because it had since been given a part](amend-moves-record-whose-pin-lapsed.md)
+- [An amendment moved a new repair, if the condition read a formula or other records](amend-moves-record-with-wider-condition.md)
+- [An amendment that asked for another field moved a new repair which had been given a part](amend-to-another-field-moves-record.md)
 - [An amendment could change which cells a write to an array leaves](amendment-changes-array-cells.md)
 - [An upgrade stranded the pending edits of an app whose migrations had not changed](array-steps-change-fingerprints.md)
+- [A device with a backlog took minutes to catch up with many moves](backlog-and-moves-stall-a-device.md)
 - [A write to one field changed another](backlog-changes-another-field.md)
 - [Once a backlog had one conflict in an array, its further overwrites were silent](backlog-hides-second-loss.md)
+- [A slow backup kept erased values on a node past the hour](backup-keeps-erased-values.md)
 - [A backup could miss a file that was on its way to another space](backup-misses-a-file-between-spaces.md)
+- [After an unsafe recovery, a backup could lack a record that moved while it was taken](backup-misses-a-move-below-a-lost-position.md)
+- [A slow backup could take the spaces of one group from different moments](backup-splits-a-group.md)
+- [A slow backup took a new space from a later moment than the rest of its group](backup-takes-a-later-space.md)
 - [An update or a delete by id reached another record's item](bare-id-reaches-another-item.md)
+- [A write takes its base from a pending edit that the device does not show](base-from-unshown-edit.md)
+- [If two people remove the same item, the rest of the second one's edit is rejected](both-remove-one-item.md)
+- [Bringing back a record dismissed another user's rejected edits](bringing-back-takes-anothers-edits.md)
+- [A move could leave behind a child's last edit](cargo-read-before-its-catalog.md)
+- [Edits deep in a chain of folders, and samples of a migration check, were charged too little](chains-and-samples-cost-too-little.md)
+- [The stream of changes said that an HTTP edit was made in the year 1](change-made-in-year-one.md)
 - [A follower of `changes` kept an erased record that shared its id in a union](changes-miss-a-namesake-in-a-union.md)
 - [A follower that lagged kept the children of a deleted record for good](changes-miss-an-expired-child.md)
 - [A follower of `changes` had an empty list for a record whose items came first](changes-miss-items-older-than-their-record.md)
@@ -209,73 +229,364 @@ Some of these were there already, and some were caused by a fix.
 - [`changes` showed a merged field as it was written, if its edit had a second op on the record](changes-show-an-unmerged-value.md)
 - [A follower of `changes` got no further on a record with a long chain of merges](changes-stall-on-a-long-chain.md)
 - [Two different changes that a newer version cannot tell apart lost one in silence](changes-that-look-the-same.md)
+- [Loose items that a lens had clamped away come back, sixty additions later](clamped-remainder-comes-back.md)
+- [A clash in a text is told to nobody, if the last two writes were its author's own](clash-after-two-own-launches.md)
 - [A caption was replaced, and its conflict did not have it](clash-omits-replaced-item.md)
+- [A write to one field of a convert clears another that could not be translated](convert-clears-untranslated-neighbour.md)
+- [A record that a converted array has filled cannot be emptied](converted-array-cannot-shrink.md)
+- [A create made an empty depth unreadable for the oldest app](converted-part-fills-an-empty-field.md)
+- [A long copy of a quiet shard kept an erased field past the hour](copy-keeps-an-erased-field.md)
+- [A slow copy or backup kept values that had left its node, and were then erased elsewhere](copy-keeps-values-that-have-left.md)
+- [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
+- [An edit that missed a covered write conflicted with its own author](covered-edit-conflicts-with-its-author.md)
+- [An edit went to a record that had left, and not to the one on the screen](covered-edit-reaches-a-namesake.md)
+- [A colleague's value that was never on the screen was overwritten with no conflict](covered-write-is-overwritten.md)
+- [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
+- [To create a record destroys one of another collection that has the same id](create-takes-hidden-record.md)
+- [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
 - [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
+- [A delete told only the last two of the people whose merged work it hid](delete-tells-only-last-writer.md)
+- [An old app's new order was hidden in a version whose reference cascades, and nobody was told](deleted-entity-hides-later-orders.md)
+- [An old app's new order has no customer, because the customer was once deleted](deleted-entity-hides-new-records.md)
+- [A deleted entity comes back when it expires](deleted-entity-returns-on-expiry.md)
+- [An entity could be erased while a deleted record held its values](deleted-order-revives-erased-entity.md)
+- [A demoted voter could be told of commits that the others took it never to have heard of](demoted-voter-told-after-a-trim.md)
+- [`shapeshift dev` could not rebuild its cluster a second after a field was erased](dev-cannot-rebuild-after-an-erased-field.md)
+- [A rebuild by `dev` brought back the values of an erased field](dev-rebuild-brings-back-erased-field.md)
+- [Devices kept an erased record's values if another record had its id](device-keeps-erased-record-behind-namesake.md)
+- [An older client took a newer store for a damaged one](device-store-keeps-its-number.md)
+- [The SDK could not move a record whose id is `.` or `..`](dot-id-cannot-move.md)
+- [After a long history, to replace an item was a conflict although it hid nothing](doubt-after-long-history.md)
 - [After two moves and a download, a device showed an older copy of a record](download-forgets-moved-record.md)
+- [A full browser sent all its edits, and then never finished syncing](download-rewrites-a-full-queue.md)
+- [A quota that had filled with edits refused new ones for good](drained-quota-refuses-edits.md)
+- [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
 - [After a field became a sum, an edit brought back a value that had lost a conflict](edit-on-top-adds-up-a-replaced-value.md)
 - [To remove a member from a set had no effect if the device had another edit on its way](edit-on-top-joins-old-cell.md)
 - [An addition gave another result if its device had an edit on its way](edit-on-top-merges-another-field.md)
+- [A write to a list conflicted with its author's own last write](edit-on-top-of-a-long-chain.md)
 - [A job that moved at the moment of an edit was shown in its new space without the edit](edit-saved-as-its-record-moves.md)
 - [An edit made while a new token was being fetched was sent in the last user's name](edit-sent-as-other-tabs-user.md)
+- [A device showed its own write on top of later ones](edit-that-partly-left-is-shown-twice.md)
+- [An HTTP edit to an array's item is said to have no record, once its owner is deleted or erased](edit-to-item-of-gone-record.md)
+- [An edit to a new record that was held steady changed another that had left](edit-to-new-steady-record-reaches-a-namesake.md)
+- [An edit to a withheld record changed another that had left](edit-to-withheld-record-reaches-a-namesake.md)
+- [The edits that followed a rejected create overwrote a record of another collection](edits-follow-a-refused-create.md)
+- [Pings and empty frames could keep a node's cores busy at nobody's expense](empty-frames-are-free.md)
 - [An encrypted SQLite file lost its pending edits to 16 damaged bytes](encrypted-store-loses-edits-to-damage.md)
+- [A late delete of an entity read a whole table while its shard waited](entity-delete-holds-a-shard.md)
+- [A late delete of an entity was refused for a restore that its author never made, or undone for no reason](entity-delete-is-refused-or-undone.md)
+- [Erasing again after a restore destroys a child that the erasure had spared](erase-again-takes-a-spared-child.md)
+- [Erasing again after a restore destroys an array's item that the erasure had spared](erase-again-takes-a-spared-item.md)
+- [An erased file's bytes stayed for up to 12 hours if a node died](erased-bytes-outlive-a-dead-node.md)
+- [An erased collection keeps the fields that the named version lacks](erased-collection-keeps-other-fields.md)
+- [An entity still reads after it has been erased](erased-entity-still-reads.md)
+- [An erasure answers 200 if an item's last holder but one has been erased](erased-holder-hides-an-earlier-one.md)
+- [An edit to a list was rejected if its device heard first that an item had been erased](erased-item-empties-a-placing-edit.md)
+- [An erasure of an object follows the wrong one, or loses it](erased-object-is-mistaken.md)
+- [An erasure of an object follows the wrong one, if two have swapped names](erased-object-takes-anothers-name.md)
 - [An erased record stayed on a tablet that had stopped following its space](erased-record-stays-in-kept-space.md)
 - [To erase a job took the edits of another that had had its id](erasing-a-namesake-that-moved-in.md)
+- [A repeated erasure of a record that had been in one space twice returned early](erasure-ends-early-in-a-circle.md)
+- [An erasure answers 200, though an item's former holder keeps its values](erasure-hides-a-former-holder.md)
+- [An erasure left a file that arrived after its hash had left the log](erasure-misses-a-file-offered-late.md)
 - [An erasure left a photo that its record had once named by a bare hash](erasure-misses-a-file-once-named-by-its-hash.md)
 - [The erasure of a record with very many children took ever longer, and held up its shard](erasure-of-many-children-crawls.md)
+- [An erasure of very many folders was one round, and a round with long ids held up its shard](erasure-of-many-folders-crawls.md)
+- [To erase a record with very many rejected children held up its shard for seconds](erasure-of-rejected-children-stalls-a-shard.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
+- [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
+- [The expiry of a parent gives its child's id to a namesake](expired-parent-passes-on-an-id.md)
+- [The Expo example could not open a damaged database](expo-example-cannot-repair.md)
+- [An upload or a download went on after its token had expired](file-outlives-its-token.md)
+- [To save a whole record undid a colleague's change to a field that has no lens](fill-loses-its-base.md)
+- [A rolled-back filter hid templates from a version that had derived their sort](filter-hides-records-from-a-formula.md)
+- [In Firefox, a full quota was not recognised](firefox-full-quota-is-not-recognised.md)
+- [The first addition in boxes lost the loose items of a field that starts from another](first-box-loses-started-items.md)
+- [A late write to an unwrapped field did not show, after somebody had reordered the list over HTTP](first-row-has-lowest-position.md)
+- [A form that was open across an amendment conflicted with the write that it showed](form-across-an-amendment.md)
+- [A form that showed a rejected edit still conflicted with its author](form-conflicts-after-a-dismissed-rejection.md)
+- [A form filled in another record that had taken the id, and nobody was told](form-fills-in-a-namesake.md)
 - [A form conflicted with its author's edit that had been merged](form-on-a-merged-write-conflicts.md)
 - [A form that showed a rejected write conflicted with its author's earlier one](form-on-a-rejected-write-conflicts.md)
+- [A form overwrote another record that had taken the id, and nobody was told](form-overwrites-a-namesake.md)
+- [After a clock was put back, a form missed a conflict or reported a false one](form-trusts-the-clock.md)
+- [One formula in a table made each conflict of a long chain take some twenty reads](formula-stops-summaries.md)
+- [A write to a sum in fractions reads an eighth less than was written, if another edit is pending](fraction-on-top-reads-short.md)
+- [A gap was skipped for a run that had not met it](gap-skipped-for-another-run.md)
+- [A Go client whose backlog was larger than its free room could stop syncing for good](go-download-rewrites-a-full-queue.md)
+- [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
+- [An amendment moved a repair whose create had been held](held-create-drops-its-pin.md)
+- [A held edit conflicted with its own device's delete, and not with somebody else's](held-edit-blames-the-wrong-delete.md)
+- [A deleter was not told of a held edit that the delete turned away](held-edit-meets-delete-in-silence.md)
+- [A held edit removed what its author had put back, and lost words that she had kept](held-edit-undoes-what-was-put-back.md)
+- [Held edits went on waiting after their record had been created](held-edit-waits-after-its-create.md)
+- [An item that its author had removed appeared when its held addition was applied](held-item-returns-after-removal.md)
+- [A word that a held edit added is there once, although its author wrote it twice](held-word-repeated.md)
 - [A held edit undid part of what its own device had written since](held-write-overwrites-later-part.md)
+- [A held edit undid what its own device had since written in an older version](held-write-undoes-an-older-version.md)
+- [An entity could be erased or moved through a version that does not show its orders](hidden-order-revives-erased-entity.md)
 - [A paged history repeated the writes that a record had brought from another space](history-repeats-what-a-record-brought.md)
+- [A rejected edit took effect through the next one in its HTTP request](http-batch-carries-rejected-change.md)
+- [To copy a record over HTTP empties the original's lists](http-copy-takes-items.md)
+- [A removal over HTTP takes a colleague's unseen addition in silence](http-removal-of-unseen-addition.md)
+- [Sending a record back over HTTP wrote 0 over a value that its version could not show](http-save-writes-stand-in.md)
+- [An HTTP write on top of one that a restore has lost counts that twice](http-write-takes-in-lost-addition.md)
+- [An import changed the line endings within a cell, and cut a long fraction of a second](import-changes-line-endings.md)
+- [An import that was run again overwrote a technician's change to an item](import-overwrites-an-item-of-an-array.md)
+- [A create that may only add took an item back from the record to which it had been moved](import-takes-back-a-moved-item.md)
+- [An item that was put in the middle of a list went to its end](inserted-item-goes-last.md)
+- [A rule that reads `parent` refuses an item's rightful removal by an old app](item-leaves-list-under-no-parent.md)
 - [Moving an item to another record dropped the fields that the mover could not see](item-move-drops-hidden-fields.md)
 - [Moving an item dropped a field that only older apps have](item-move-drops-older-fields.md)
+- [An item that two people moved ended in both records, and a move undid a colleague's change](item-moved-twice.md)
+- [An item that an old app showed in two records ended in both](item-shown-twice-doubles.md)
+- [Two old apps changed one item, and the list then had it twice](item-with-own-id-doubles.md)
+- [Keeping a side of a conflict after a move undid a change that had merged](keep-after-move-undoes-merged-part.md)
+- [Keeping a side of a conflict changed or deleted another record](keep-changes-a-namesake.md)
+- [To bring back a replaced item undid every other edit by old apps](keeping-a-doubt-undoes-other-edits.md)
+- [A device that could write nothing stopped sending, if it had ever had an edit applied](kept-edit-stops-a-full-device.md)
 - [A download left out some conflicts of a very large record](large-chain-download-drops-conflicts.md)
+- [A collection that is made from over 64 MiB of other records could not be read](large-composite-cannot-be-read.md)
+- [A very large rejected edit kept the values of an erased child](large-edit-keeps-an-erased-child.md)
 - [Edits of 1 MB without pause took another group's ack p99 past 250 ms](large-edits-slow-other-groups.md)
 - [A small edit replaced a colleague's large one, although the two could merge](large-merges-overwrite.md)
 - [An addition overwrote a sum, because the same edit had rewritten a long text](large-queued-edit-loses-all-bases.md)
 - [A large rejected edit was not kept once anything had been erased](large-rejected-edit-is-not-kept.md)
+- [A late change went to an item that had taken the place of its namesake](late-change-goes-to-a-namesake.md)
+- [A late change to a removed item went to a similar one, and nobody was told](late-change-goes-to-a-similar-item.md)
+- [To clear an unwrapped field deleted a row that its author had never seen](late-clearing-deletes-unseen-row.md)
+- [A writer could erase a colleague's photo whose edit had yet to arrive](late-edit-erases-an-unnamed-file.md)
+- [A late edit overwrote the child of another job that had taken the id](late-edit-reaches-a-namesakes-child.md)
 - [An edit that came after 90 days changed a different job](late-edit-reaches-namesake-after-retention.md)
+- [A late edit reads a space that its author may not](late-edit-reads-the-new-space.md)
+- [A late edit changes the id of an item that the new space already had](late-edit-renames-item-of-new-space.md)
+- [A late edit was rejected for changing the parent that its record had left behind](late-edit-to-other-parent.md)
+- [An unwrapped sum read 5 where it should have read 7](late-first-row-replaces-a-sum.md)
+- [A late save of a whole record was forbidden, for naming the parent that it already had](late-save-repeats-a-parent.md)
+- [Taking back a tag removed a colleague's equal one, after a third person's edit](late-undo-removes-addition.md)
 - [After a migration, an old app's edit of one field of an item put back an earlier value of another](later-convert-undoes-part-of-a-write.md)
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
+- [Edits to a space that a device had left went unchecked to a node on an older disk](left-space-has-no-cursor.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
+- [A count that went below zero lost its loose items, beyond a version in boxes](loose-items-lost-below-zero.md)
+- [A new app added one item, and the oldest app lost five](loose-items-on-both-sides-of-boxes.md)
+- [A loser was told again of the same loss while its version could not read the field](loser-told-twice.md)
+- [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
 - [One key of a map made its record unreadable over HTTP](map-key-spoils-a-header.md)
+- [An item was missing from its collection, or an edit went to another record, if an id looked like a marked one](marked-id-hides-a-row.md)
+- [A writer could again keep a crew's records frozen, by moving one with many marks](marks-ahead-freeze-a-move.md)
 - [After a file had been erased, a busy space took no more edits](measuring-after-an-erased-file.md)
 - [A member that was put back into a set was missing, in silence](member-put-back-is-lost.md)
+- [A move on top of two rejected ones doubled an item](move-after-two-rejected-moves.md)
+- [A move leaves behind a file that only a default names](move-leaves-a-defaults-file.md)
+- [A move changes the id of an item that the new space already had](move-renames-items-of-new-space.md)
+- [A move replaced an item with the same id, whose own move had been rejected](move-replaces-a-namesake.md)
+- [A deleted patient's readings come back when their facility moves](move-revives-hidden-child.md)
+- [`move` waited for ever on a node that never answered](move-waits-for-a-frozen-node.md)
+- [A moved child is hidden by an unrelated record of the new space](moved-child-meets-deleted-namesake.md)
+- [A conflict was listed again after its record had moved](moved-conflict-listed-again.md)
+- [An entity that is moved stays behind without its values](moved-entity-stays-behind.md)
+- [A device that has moved an item has a conflict with itself after a relaunch](moved-item-conflicts-with-its-mover.md)
+- [The rows of moved items counted against no quota](moved-items-escape-the-quota.md)
 - [A device showed a wrong sum while its edit followed a record to another space](moved-pending-edit-reads-wrongly.md)
+- [A record that had moved showed a rejected item](moved-record-shows-a-rejected-item.md)
+- [A moved record with an unsent edit showed in neither space](moved-record-with-queued-edit.md)
+- [A merge of notes dropped a newly written "not", and nobody was told](moved-word-drops-not.md)
 - [In a map or a nested array, a new item took a removed one's hidden field](nested-item-field-strays.md)
+- [An old app gets round a rule on a list by way of an inner list](nested-orphan-gets-round-rule.md)
 - [An item that an old app had added changed its id at its next edit](new-item-changes-its-id.md)
 - [On a busy machine, an edit made after `setToken` in a second tab still went with the old token](new-token-loses-race-to-old-tab.md)
+- [Between the news of a restore and the download, a device hid its colleagues' items](news-of-a-restore-hides-items.md)
+- [A job could not move if its items were numbered from 1](numbered-items-stop-a-move.md)
+- [An old app gets round a rule on an embedded list](old-app-gets-round-rule-on-list.md)
+- [Founders on early disks began a second history, although their seeds spanned the zones](old-copies-that-know-their-seeds.md)
+- [A node on an old disk applied a command that the other replicas had refused](old-disk-applies-refused-command.md)
+- [After an amendment, a form could overwrite a colleague with no conflict](old-lens-hides-a-forms-conflict.md)
+- [An old space keeps a late edit to an erased record's item, once it has dropped its log](old-space-keeps-edit-to-erased-item.md)
+- [A replica whose state was replaced by an older copy could refuse a command that it had applied](older-copy-hides-what-was-applied.md)
 - [Going back to an older SDK deleted the pending edits of an encrypted store](older-sdk-wipes-newer-store.md)
 - [An addition included a rejected one, in a field that a lens had introduced](on-top-of-rejected-through-a-lens.md)
+- [The server lists one clash twice, and devices keep the wrong one](one-clash-listed-twice.md)
+- [An addition of one item added twelve](one-item-counts-as-a-box.md)
+- [A box of stock replaced the loose items, if only one side of a partition was a sum](one-sided-sum-loses-its-remainder.md)
+- [One subject could hold up everybody's unfinished moves and forwarded edits](one-subject-holds-up-left-moves.md)
 - [One long value made the rest of a collection unreadable over HTTP](page-ends-at-a-key-too-long-to-ask-for.md)
+- [A page that took over half its asker's wait to prepare still outlasted it](page-forgets-its-preparation.md)
+- [A page that was slow to prepare could go on after its asker had given up](page-outlasts-its-asker.md)
+- [A history in pages said less than a whole one about a record that had left and come back](paged-history-forgets-an-earlier-stay.md)
+- [A panic while serving a stream to another node stopped the whole node](panic-in-a-peer-stream.md)
+- [The edits that followed a rejected create overwrote a part of another collection's record](part-follows-a-refused-create.md)
+- [The history checker let a pending edit excuse a missing conflict](pending-edit-excuses-a-conflict.md)
+- [A pending edit showed on another record that had taken the id](pending-edit-shows-on-a-namesake.md)
 - [A device that never stopped editing uploaded no photos](photos-wait-behind-endless-edits.md)
+- [Pieces of a page stayed in the store after the download](pieces-outlive-a-download.md)
 - [To reorder a list next to an erased item rejected the whole edit](placing-an-erased-item-rejects-the-edit.md)
+- [The readers of an old space see the new one's values, if the writer may read both](readers-see-a-fetched-array.md)
+- [A rebuilt SQLite file lacked edits that the app still had](rebuilt-file-lacks-edits-in-memory.md)
+- [`reconnect()` did nothing in a tab that did not hold the connection](reconnect-in-second-tab.md)
 - [A record whose id is `/` could not be read, moved or erased over HTTP](record-named-slash-is-out-of-reach.md)
+- [A disk from between two unsafe recoveries overruled the later one](recoveries-ordered-by-the-clock.md)
+- [A refused erasure tells the admin to erase the wrong record](refusal-names-a-holders-namesake.md)
+- [An acknowledged command could be refused on a word that a replica had given before it applied it](refusal-on-an-old-word.md)
+- [A replica that had lost its vote could refuse a command on a word that no longer held](refusal-on-one-round-of-words.md)
+- [After a bug in Apply, a shard waited for a voter that had never had the command](refusal-waits-for-a-voter-that-knows-nothing.md)
+- [After a bug in Apply, a shard waited for a node that had long been down](refusal-waits-for-every-replica.md)
+- [Refused work took its cursor along to another space](refused-work-keeps-an-old-cursor.md)
 - [A rejected addition still counted, after its record had moved](rejected-addition-counts-after-move.md)
+- [A rejected change took effect through the next write to its field](rejected-change-comes-along.md)
+- [An update is rejected because an earlier create of its record was](rejected-create-diverts-an-update.md)
+- [A rejected move takes effect through a later edit, if the other record's array was never set](rejected-move-doubles-item.md)
+- [Taking back the words of a rejected edit removed a colleague's equal ones](rejected-words-taken-back.md)
+- [A record that is given to a parent which has moved is left with neither](relinked-to-moved-record.md)
+- [One small edit could stall a shard, and a large second move doubled its item](relocation-has-no-bound.md)
+- [An edit of items that had moved could still hold its shard for seconds](relocation-holds-a-shard.md)
+- [Replicas could note different ids for a moved item](relocation-keeps-wiped-memory.md)
+- [An edit of two alike items that had moved could never be applied](relocation-panics-on-twin-items.md)
+- [A tag that its author had removed stayed in the set](removal-cancelled-by-applied-addition.md)
+- [Removing a tag dropped a colleague's unseen addition of it](removal-drops-unseen-addition.md)
+- [After a restore, a removal is lost if its addition is sent again later](removal-overtakes-its-addition.md)
+- [A machine that had been replaced was heard again once the other nodes had restarted](replaced-node-heard-after-restarts.md)
 - [People were told that they had lost a part which nobody had fought over](replaced-write-shown-as-lost.md)
+- [A new photo did not show in old apps, after the one before it was rejected](replacement-hides-behind-an-old-item.md)
+- [With a small cache, a slow page of history was never answered](replay-never-ends-in-a-small-cache.md)
+- [The work before a page of history or changes had no limit in time](replay-outlasts-its-request.md)
+- [A slow page of changes was never answered if its own reads emptied the cache](replay-progress-is-pushed-out.md)
+- [A command that had been acknowledged was refused when the log was replayed](replay-refuses-an-acknowledged-command.md)
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
+- [An erasure or a move takes a record of another collection than the one named](request-takes-record-of-other-collection.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
+- [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
+- [An item is there twice after a restore, if one version added it and another changed it](resent-item-is-doubled.md)
+- [An item was there twice after a restore, if one version both added it and changed it](resent-item-meets-its-own-change.md)
 - [After a full quota had drained, edits were still refused](reserve-blocks-edits-after-a-full-quota.md)
+- [A member that was put back under another spelling is removed by somebody who had not seen that](respelled-member-put-back.md)
+- [A word that was written anew under another spelling is cut by somebody who had not seen that](respelled-word-written-anew.md)
 - ["Apply again" could not restore a parent that had moved](restore-after-move-misses-parent.md)
+- [An addition counts twice after a restore, if its field had no value in the backup](restore-counts-twice.md)
 - [A restored cluster did not know of the devices that were away](restore-forgets-absent-devices.md)
+- ["Apply again" did not restore a record whose delete had cascaded](restore-ignores-cascading-references.md)
+- [After a restore, a device shows its new child of a moved record without that record](restore-leaves-a-child-on-show.md)
+- [A refused `restore` spoke of a table that nobody had made](restore-of-extracted-items-is-obscure.md)
+- [After a restore, an edit is rejected because its author once failed to create its record's id](restore-revives-a-rejected-create.md)
+- [After a restore, a device with a nearly full storage never sent its backlog](restore-rewrites-a-full-queue.md)
+- [Between the news of a restore and the download, a device showed an edit twice](restore-shows-an-edit-twice.md)
+- [The retry of a rejected addition doubles an item that a later change has brought along](retried-item-is-doubled.md)
+- [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
+- [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
+- [A late edit is forbidden although its record has come back](returned-record-forbids-child.md)
 - [A record could move without the rules having judged it](returning-record-moves-unjudged.md)
+- [A word that a held edit removed is there twice if its author has typed it again](retyped-word-stays-twice.md)
 - [A late removal of an item did nothing, after an old app had brought the item back](revived-item-loses-its-id.md)
+- [An addition lost its remainder behind a lens that rounds to fives](rounding-lens-is-not-noticed.md)
+- [A rule on deleting a part guards nothing](rule-on-part-guards-nothing.md)
+- [A rule refused the move of an item because of an op that the server had added](rule-refuses-a-restatement.md)
 - [On a busy record, a part was replaced unseen and nobody was told](same-change-hides-loss-in-chain.md)
+- [A move held a whole table of the new space in memory](search-for-item-ids-holds-its-table.md)
+- [An amendment moved a repair that had been created twice](second-create-ends-a-pin.md)
+- [A second process on a data directory deleted files of the first](second-process-disturbs-the-store.md)
+- [A tab that was opened with a newer token sent its edits under the older one](second-tab-opened-with-newer-token.md)
+- [An edit that wrote a text twice hid the word that a colleague had lost](second-write-hides-a-lost-word.md)
 - [A merge of text dropped or moved words where two sentences end alike, in silence](sentences-that-end-alike.md)
+- [`cluster status` said "settled" a moment before a replica had its vote back](settled-while-votes-change.md)
+- [A shared tablet uploads the photo of an erased record, and the server keeps it](shared-tablet-uploads-erased-photo.md)
+- [A pending edit vanished from a record when that moved on](shown-edit-vanishes-at-a-move.md)
+- [An edit in a signed-out tab was sent as the user of another tab](signed-out-edit-sent-by-another-tab.md)
+- [A record with a long id, or with many fields, had no row in PostgreSQL](sink-has-no-row-for-a-long-id-or-a-wide-record.md)
+- [The sink sometimes could not start if a collection was named like an index](sink-index-takes-a-tables-name.md)
 - [Erased values stayed in PostgreSQL while something near them was too large to read](sink-keeps-erased-values-in-a-gap.md)
+- [A large collection could be read on an idle node, and was "too large" on a busy one](slow-composite-is-too-large.md)
+- [Thousands of slow downloads left no memory for a large edit](slow-downloads-starve-large-edits.md)
+- [A follower that applied more slowly than its leader kept its log for ever](slow-follower-keeps-its-log.md)
+- [Erasing again still destroys some items that the erasure had spared](spared-item-goes-unrecognised.md)
+- [One rejected HTTP edit could make every replica write 600 times its size](spellings-of-parent-fill-memory.md)
+- [Two corrections to an address merge, and the street is gone](split-merge-drops-part.md)
+- [A write over a stand-in cut a text in another way, if another edit was pending](stand-in-is-written-first.md)
 - [A technician was told of a conflict with an edit that had left her change alone](standing-change-shown-as-lost.md)
+- [A device shows only the difference that it wrote to a field which starts from another](started-field-shows-difference.md)
+- [After a restore, a device shows a lost addition in a sum that starts from another field](started-field-shows-lost-addition.md)
+- [In Firefox, a tab that stops in the middle of a commit holds up the others](stopped-tab-blocks-firefox.md)
+- [A new app added a box of 12 to 29 items, and the old app read 36](sum-in-coarser-newer-units.md)
 - [A sum in three units lost its remainder if an addition happened to fill the largest](sum-in-three-units.md)
 - [On a link that kept dropping, `synced()` resolved while the device still held erased values](synced-before-erasures-on-short-connections.md)
+- [A device said `synced` while it was being sent a download](synced-during-a-download.md)
+- [After one person took back a tag, another could remove a colleague's in silence](take-back-ends-colleagues-share.md)
+- [A conflict in a large text had neither side's text](text-clash-omits-values.md)
+- [An item that three people move can end in two records](third-move-doubles-item.md)
+- [The audit's probe of tickets could wait for ever](ticket-probe-misses-a-refusal.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
+- [After a race, an addition read one off, behind a lens that truncates fractions](truncated-sum-is-one-off.md)
+- [Two people added the same item, one took it back, and the other's went too](twin-item-goes-with-its-double.md)
+- [Two items had one row, and devices disagreed on which it was](twin-items-share-a-row.md)
+- [A deleter was told once of an edit that an HTTP request made several times](twin-refusals-listed-as-one.md)
+- [A deleter was told of too few edits if several HTTP requests repeated one](twin-refusals-of-two-requests.md)
 - [Two backups to one directory both succeeded, and left a damaged one](two-backups-spoil-each-other.md)
+- [A deleter was told of only one of an HTTP request's edits that its delete turned away](two-refusals-listed-as-one.md)
+- [The tests could fail on a machine that had never run them](two-suites-unpack-one-browser.md)
+- [After `cluster destroyed`, two survivors could each take their own log for committed](two-survivors-decree.md)
+- [A part that was saved unchanged put an old value back, and nobody was told](unchanged-part-puts-old-value-back.md)
+- [To save an item unchanged repeated half of its rejected move](unchanged-save-repeats-a-rejected-move.md)
 - [A part that the newest version could not convert was put back by a write to another part](unconverted-part-overwritten.md)
 - [An undo had no effect if it put back only a part of one word, number or choice](undo-inside-a-word.md)
 - [Additions that cancelled out left a sum empty, although they had beaten the write that cleared it](undo-over-a-cleared-sum.md)
 - [An old app's undo removed a colleague's addition, where only the new version merges the field](undo-through-a-lens-removes-addition.md)
+- [In a union, the id of an erased or moved record passes to its namesake](union-id-passes-to-namesake.md)
+- [An old app corrects a serial number, and the plant moves into it](unmatched-parts-are-cut-afresh.md)
+- [An edit showed one value until it was saved, and then another](unsaved-edit-on-top-shows-otherwise.md)
+- [An order had no customer, because it reached the server just before the customer was deleted](unseen-order-loses-its-entity.md)
+- [A write to a field that is made from child rows is acknowledged and never shows](unwrapped-row-write-unseen.md)
+- [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
+- [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
+- [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
+- [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)
+- [A word that is cut for the second time stays, if the first cut was rejected and a colleague has written meanwhile](word-cut-again-in-a-race.md)
+- [A word that is cut for the second time stays, if the first cut was rejected](word-cut-again-stays.md)
+- [A word that was written again never arrived, if its first edit had been rejected](word-written-again-is-lost.md)
+- [After an addition had overflowed, its author wrote 0 and read a huge number](write-after-an-overflow-on-top.md)
+- [A write to an unwrapped field was rejected, because an earlier edit had been](write-after-rejected-first-row.md)
+- [A late write to an unwrapped field stayed hidden behind a row with the position `0`](write-behind-hand-picked-position.md)
+- [A text that followed its record back replaced a colleague's words](write-loses-its-base-on-the-way-back.md)
+- [A write to a sum that did not translate is added to the hidden figure, if another edit is pending](write-on-top-of-an-untranslated-sum.md)
 - [A writer could have a photo that had moved away counted as erased, which emptied others' edits to it](writer-erases-a-moved-child.md)
+- [Each edit of many writes to a long chain blocked a colleague for seconds](writes-to-a-long-chain.md)
+
+## Still open
+
+Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
+
+- [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
+- [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
+- [Somebody who lost nothing is told of an item that came along](carried-item-tells-a-bystander.md)
+- [A form that showed a copy of a record is saved on its namesake](copied-form-reaches-a-namesake.md)
+- [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
+- [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
+- [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
+- [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
+- [The server lists a write twice if it is both in doubt and in a race](doubt-and-race-listed-twice.md)
+- [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
+- [A device shows the children of an erased record without it](erased-record-leaves-children-on-show.md)
+- [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
+- [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
+- [The Go client's first addition to an entity's sum overwrites a colleague's](go-addition-to-an-entity-overwrites.md)
+- [A word that a held edit added or cut is miscounted, if its record has moved since](held-word-repeated-after-a-move.md)
+- [An addition that is made again doubles an item, if the device cannot prove that a change brought it along](item-is-doubled-for-want-of-proof.md)
+- [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
+- [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
+- [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
+- [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
+- [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
+- [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
+- [A pending edit shows on another record with its id that has moved in](pending-edit-shows-on-a-namesake-that-moved-in.md)
+- [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [A word that is cut for the second time stays, in a race behind a lens that spells it otherwise](respelled-word-cut-again.md)
+- [A respelled word that was written anew is cut in silence, if the colleagues' texts are far larger than the cutter's](respelled-word-in-a-long-text.md)
+- [After a restore, a change to a rejected create reaches the record that has its id](restore-forgets-a-rejected-create.md)
+- [After a restore, a device that can write nothing sends nothing](restore-stops-a-device-with-no-room.md)
+- [In a very large collection, a move can still change an item's id](search-for-item-ids-stops.md)
+- [In a large table, an unseen order may still lose its customer](unseen-order-in-a-large-table.md)
