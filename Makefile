@@ -170,7 +170,7 @@ promises-hardware: build faultnode $(SDK) $(SQLITE)
 promises-clashes-3 promises-clashes-5: promises-clashes-%: build faultnode godevice $(SDK) $(SQLITE)
 	node lab/promises/clashes/run.mjs --seed $(SEED) --seconds 100 --nodes $* --tamper $(FLAGS)
 
-promises-restores-3 promises-restores-5: promises-restores-%: build $(SDK) $(SQLITE)
+promises-restores-3 promises-restores-5: promises-restores-%: build godevice $(SDK) $(SQLITE)
 	node lab/promises/restores/run.mjs --seed $(SEED) --nodes $* $(FLAGS)
 
 promises-drills promises-events: promises-%: build faultnode $(SDK)

@@ -70,6 +70,8 @@ func (d *device) obey(c command) (answer any, err error) {
 		_, err = d.Space(c.Space).Edit(c.Ops...)
 	case "list":
 		answer = d.list(c)
+	case "view":
+		answer = d.view(c)
 	case "rejected":
 		answer = d.rejected()
 	case "conflicts":
@@ -117,6 +119,36 @@ func (d *device) list(c command) map[string][]map[string]any {
 		})
 	}
 	return all
+}
+
+// A view is all that the device shows at one moment.
+type view struct {
+	Views    map[string]map[string][]map[string]any `json:"views"`
+	Pending  [][]lens.NamedOp                       `json:"pending"`
+	Rejected []map[string]any                       `json:"rejected"`
+}
+
+// view reads the spaces and the queues. It returns nil if they keep changing meanwhile.
+func (d *device) view(c command) *view {
+	for range 5 {
+		changed := d.Changed()
+		v := &view{Views: map[string]map[string][]map[string]any{}, Rejected: d.rejected()}
+		for _, e := range d.Pending() {
+			v.Pending = append(v.Pending, e.Ops())
+		}
+		for _, space := range c.Spaces {
+			v.Views[space] = map[string][]map[string]any{}
+			for _, name := range c.Collections {
+				v.Views[space][name] = append([]map[string]any{}, d.Space(space).List(name)...)
+			}
+		}
+		select {
+		case <-changed:
+		default:
+			return v
+		}
+	}
+	return nil
 }
 
 func (d *device) rejected() (all []map[string]any) {

@@ -3,7 +3,7 @@
 //     node lab/promises/restores/check.mjs KEPT/record [--all]
 import fs from "node:fs";
 import { isDeepStrictEqual } from "node:util";
-import { editsOf, judge, plain, recordOf, SPACES, VERSIONS } from "./model.mjs";
+import { DEVICES, editsOf, judge, plain, recordOf, SPACES, VERSIONS } from "./model.mjs";
 
 export function load(dir) {
   const lines = fs
@@ -44,6 +44,34 @@ export function check(record) {
       return x.a === e.a && x.space === e.space && x.id === e.id && x.t < e.t && e.t < t;
     });
   };
+  // The Go client and an HTTP writer keep no acknowledged edit, so a restore may lose one of theirs for good. It must have been
+  // made before the cluster was lost, not be known as applied when the backup began, and not be pending after the restore.
+  const sendsAgain = (key) => DEVICES.includes(edits.get(key).a),
+    appliedAt = new Map(),
+    pendingAt = new Map();
+  for (const x of record) {
+    for (const key of x.pending ?? []) pendingAt.set(key, x.since ?? x.t);
+    for (const key of x.e === "saved" && x.applied ? [x.key] : (x.marks ?? []))
+      if (!appliedAt.has(key) && !x.pending?.includes(key)) appliedAt.set(key, x.t);
+  }
+  const losses = of("wipe").map((x, i) => ({
+    backup: of("backup").find((y) => y.name === x.name).t,
+    wipe: x.t,
+    emptied: of("emptied")[i].t,
+    restored: of("restored")[i].t,
+  }));
+  const mayBeLost = (key, t = Infinity) =>
+    !sendsAgain(key) &&
+    losses.some(
+      (x) =>
+        x.wipe < t &&
+        edits.get(key).t < x.emptied &&
+        !(appliedAt.get(key) < x.backup) &&
+        !(pendingAt.get(key) > x.restored),
+    );
+
+  for (const x of of("gap"))
+    if (x.next > x.sent || x.t < firstLoss) wrong("D3", "a gap has no ground", JSON.stringify(x));
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
   for (const x of of("wrong")) wrong(...x.wrong);
   for (const x of of("failed"))
@@ -85,7 +113,7 @@ export function check(record) {
         wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
-      if (!mobile(key))
+      if (!mobile(key) && !mayBeLost(key, x.t))
         wrong("P6", "a device neither shows nor holds its edit", `${where}: ${key}`);
   }
 
@@ -98,10 +126,27 @@ export function check(record) {
     rejected = new Map(of("final").flatMap((x) => x.rejected));
   if (applied.size < marks.length) wrong("D76", "an edit is in two spaces", "");
   for (const { key } of saved)
-    if (!applied.has(key) && !rejected.has(key)) wrong("D78", "a saved edit is lost", key);
+    if (!applied.has(key) && !rejected.has(key) && !mayBeLost(key))
+      wrong("D78", "a saved edit is lost", key);
+  // No retry can succeed if its record's create is lost for good.
+  const lost = [...edits.values()].filter((e) => !applied.has(e.key) && mayBeLost(e.key)),
+    bereft = (key) => {
+      const { space, c, id } = edits.get(key),
+        name = recordOf(c, id);
+      return (
+        lost.some((e) => e.op === "create" && e.space === space && recordOf(e.c, e.id) === name) &&
+        !views[1][space][name.split("/")[0]].some((rec) => rec.id === id)
+      );
+    };
   for (const [key, code] of rejected)
     if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
-    else if (code !== "id_taken" && !mobile(key) && !orphaned(key))
+    else if (
+      code !== "id_taken" &&
+      sendsAgain(key) &&
+      !mobile(key) &&
+      !orphaned(key) &&
+      !bereft(key)
+    )
       wrong("D24", "a retry is still rejected", `${key} ${code}`);
   for (const { key } of of("failed"))
     if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);
@@ -109,7 +154,7 @@ export function check(record) {
   const byId = (list) => new Map(list.map((rec) => [rec.id, rec]));
   for (const x of of("final")) {
     if (x.pending.length + x.setAside.length) wrong("P13", "edits still wait", x.a);
-    for (const space of SPACES)
+    for (const space of x.views ? SPACES : [])
       for (const [c, list] of Object.entries(x.views[space])) {
         const [mine, theirs] = [byId(list), byId(views[x.v][space][c])];
         for (const id of new Set([...mine.keys(), ...theirs.keys()]))
@@ -175,6 +220,8 @@ export function check(record) {
     restores: of("wipe").length,
     launches: of("read").filter((x) => x.launch).length,
     "kills in a transaction": of("dies").filter((x) => x.inTransaction).length,
+    "edits in Go or over HTTP": saved.filter((x) => !sendsAgain(x.key)).length,
+    "of those lost by a restore": lost.length,
     repeated: repeated.size,
     rejected: rejected.size,
     conflicts: conflicts.length,

@@ -3,9 +3,12 @@
 // Every edit also creates a mark, a record that says what the edit did. An edit is atomic, so the marks in a view are the edits
 // that the view holds, whatever a restore has taken away, and the rest of the view can be worked out from them.
 export const DEVICES = ["ana", "bo", "cy", "di", "ed", "flo"];
+export const GO_DEVICES = ["gus", "hal"];
+export const HTTP_WRITERS = ["ivy", "jo"];
+const AUTHORS = [...DEVICES, ...GO_DEVICES, ...HTTP_WRITERS];
 export const SPACES = ["north:a", "south:b", "west:c"];
 export const VERSIONS = [1, 2, 3];
-const own = DEVICES.map((a) => `by_${a}: string`).join(", ");
+const own = AUTHORS.map((a) => `by_${a}: string`).join(", ");
 
 export const MIGRATIONS = [
   undefined,
@@ -263,7 +266,7 @@ export function judge(v, view) {
         unwritten("address", followed?.address ?? null);
         if (!orders.length && !edits.length) wrong("P2", "an entity comes from nothing", "");
       } else if (c !== "orders") {
-        for (const a of DEVICES) unwritten(`by_${a}`, null);
+        for (const a of AUTHORS) unwritten(`by_${a}`, null);
         const sides = edits.flatMap((e) => e.side ?? []);
         if (c !== "drugs" && !sides.includes(rec.kind))
           wrong("P2", "a record is on a side that nobody chose", rec.kind);

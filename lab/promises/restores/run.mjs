@@ -3,14 +3,24 @@ import fs from "node:fs";
 import { parseArgs } from "node:util";
 import { Cluster, internalErrors, now, rng, sleep, start, within, workspace } from "../lib.mjs";
 import { check, load, report } from "./check.mjs";
-import { collections, DEVICES, MIGRATIONS, newJob, SPACES, VERSIONS } from "./model.mjs";
+import {
+  collections,
+  DEVICES,
+  GO_DEVICES,
+  HTTP_WRITERS,
+  MIGRATIONS,
+  newJob,
+  SPACES,
+  VERSIONS,
+} from "./model.mjs";
+import { goDevice, httpWriter } from "./writers.mjs";
 
 const { values: opt } = parseArgs({
   options: {
     seed: { type: "string", default: "1" },
     nodes: { type: "string", default: "3" },
     rounds: { type: "string", default: "3" },
-    skip: { type: "string", default: "" }, // Any of restores, faults, kills and moves.
+    skip: { type: "string", default: "" }, // Any of restores, faults, kills, moves, go and http.
     keep: { type: "boolean" },
   },
 });
@@ -81,6 +91,11 @@ const lives = devices.map(async (d) => {
     if (has("kills") && d.r() < 0.2) await d.p.end();
   }
 });
+const setting = { w, c, began, seed: opt.seed, kills: has("kills"), running: () => running },
+  others = [
+    ...(has("go") ? GO_DEVICES : []).map((a) => goDevice(a, setting)),
+    ...(has("http") ? HTTP_WRITERS : []).map((a) => httpWriter(a, setting)),
+  ];
 const moves = (async () => {
   for (const m = rng(`${opt.seed}/moves`); has("moves"); await sleep(400)) {
     if (!running) return;
@@ -160,7 +175,7 @@ const backups = [];
 for (let round = 0; round < Number(opt.rounds); round++) {
   await fault();
   await hold();
-  say("backup");
+  say("backup", `backup-${round}`);
   backups.push(`${w.dir}/backup-${round}`);
   await beside(undefined, "backup", backups.at(-1));
   await hold();
@@ -171,6 +186,7 @@ for (let round = 0; round < Number(opt.rounds); round++) {
   await sleep(r.int(200, 1200));
   say("wipe", backups.at(-1).split("/").at(-1));
   await empty(c.nodes);
+  log("emptied");
   c.heal();
   await settle();
   await beside(["kill-one", "kill-all", "pause-one", "cut-off"], "restore", backups.at(-1));
@@ -178,13 +194,13 @@ for (let round = 0; round < Number(opt.rounds); round++) {
   await sleep(r.int(500, 6000));
 }
 running = false;
-await Promise.all([...lives, moves]);
+await Promise.all([...lives, moves, ...others.map((x) => x.done)]);
 for (const d of devices) d.tell({ writing: false, mortal: false, online: true });
 await sleep(2000);
 for (const d of devices) await d.up.then(() => d.tell({}));
 for (let pass = 0; pass < 4; pass++) await Promise.all(devices.map((d) => d.ask("repeat")));
 devices.push(...["new1", "new2"].map((a) => device(a, { online: true })));
-await Promise.all(devices.map((d) => d.ask("final")));
+await Promise.all([...devices.map((d) => d.ask("final")), ...others.map((x) => x.final?.())]);
 
 const views = {},
   conflicts = [];
