@@ -179,6 +179,25 @@ export class World {
     return device;
   }
 
+  /** Starts a device with the Go client, offline. The result gives it a command of lab/promises/godevice, and returns the answer. */
+  async goDevice(version, spaces = [SPACE]) {
+    const binary = join(this.dir, "godevice");
+    execFileSync("go", ["build", "-o", binary, "../promises/godevice"], {
+      cwd: import.meta.dirname,
+    });
+    const device = (this.go = spawn(binary, { stdio: ["pipe", "pipe", "inherit"] }));
+    const answers = createInterface(device.stdout)[Symbol.asyncIterator]();
+    const options = { migrations: this.files, file: join(this.dir, "go.db"), spaces, space: SPACE };
+    const ask = async (command, more) => {
+      device.stdin.write(`${show({ do: command, urls: [this.url], ...options, ...more })}\n`);
+      const { answer, error } = JSON.parse((await answers.next()).value);
+      if (error) throw new Error(error);
+      return answer;
+    };
+    await ask("open", { version });
+    return ask;
+  }
+
   /** Brings every device online, and waits until each has everybody's edits. */
   async settle() {
     for (const device of [...this.devices, ...this.devices]) await device.sync();
@@ -187,6 +206,7 @@ export class World {
   async stop() {
     if (!worlds.delete(this)) return;
     await Promise.all(this.devices.map((device) => device.db.close()));
+    this.go?.kill();
     this.node.kill();
     await this.ended;
     fs.rmSync(this.dir, { recursive: true, force: true });

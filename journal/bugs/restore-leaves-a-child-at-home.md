@@ -1,0 +1,12 @@
+# After a restore, a device shows its new child of a moved record in the space where that record was made
+
+**How it showed.** In the promise check's run of restores, with seed 8613. A device was offline while a job moved away and the cluster was backed up and restored. It then showed its new children of that job in the old space,
+without the job, even after their verdicts. Nothing stored is wrong.
+
+**Cause.** It is what [an earlier fix](restore-leaves-a-child-on-show.md) leaves. A device takes a record that the download lacks to have left only if that record had moved into the space.
+
+**Fix.** None yet, and nothing has been tried.
+
+**Test.** `lab/bugs/restore-leaves-a-child-at-home.test.js`, which is expected to fail.
+
+**Cost.** None.
