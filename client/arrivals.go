@@ -60,6 +60,8 @@ type journey struct {
 	Left bool `json:"left,omitempty"`
 	// Gone has those of its records that have left its space. Its ops do not show on others that take their ids.
 	Gone []replica.Key `json:"gone,omitempty"`
+	// Identities has the identity of each of those, by which it is known if it arrives anywhere.
+	Identities []uint64 `json:"identities,omitempty"`
 	// Passed says that some log has had it as an edit that was forwarded there.
 	Passed bool `json:"passed,omitempty"`
 	// Over has, by space, the indexes of the ops that are shown on records which have arrived there.
@@ -71,6 +73,41 @@ type journey struct {
 func (j *journey) end(key replica.Key) {
 	if !slices.Contains(j.Ended, key) {
 		j.Ended = append(j.Ended, key)
+	}
+}
+
+// leave notes that a record has left the edit's space. The edit is for the first with its id to do so.
+func (j *journey) leave(key replica.Key, identity uint64) {
+	if !slices.Contains(j.Gone, key) {
+		j.Gone, j.Identities = append(j.Gone, key), append(j.Identities, identity)
+	}
+}
+
+// isNamesake reports whether a record has taken the id of one that the edit is for.
+func (j *journey) isNamesake(key replica.Key, record *lens.Record) bool {
+	return slices.Contains(j.Gone, key) && !slices.Contains(j.Identities, record.Origin)
+}
+
+// watchDownload comes before a download is installed. The result notes which of the queued edits' records that has taken away.
+func (c *Client) watchDownload(s *Space) (installed func()) {
+	had := map[replica.Key]uint64{}
+	edits := slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return e.Space != s.name || e.seen == 0 })
+	for _, e := range edits {
+		for i := range e.ops {
+			had[keyOf(&e.ops[i])] = s.stored(keyOf(&e.ops[i])).Identity(s.name)
+		}
+	}
+	return func() {
+		for _, e := range edits {
+			for i := range e.ops {
+				if key := keyOf(&e.ops[i]); had[key] != 0 && had[key] != s.stored(key).Identity(s.name) {
+					e.entry.leave(key, had[key])
+					c.expireOver(e)
+					c.saveEdit(e)
+				}
+			}
+		}
+		s.overlay = nil
 	}
 }
 
@@ -234,8 +271,8 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 			if left.Exact && !isShown {
 				on.entry.end(keyOf(&on.ops[i]))
 			}
-			if key := keyOf(&on.ops[i]); on.Space == s.name && slices.Contains(all, key) && !slices.Contains(on.entry.Gone, key) {
-				on.entry.Gone = append(on.entry.Gone, key)
+			if key := keyOf(&on.ops[i]); on.Space == s.name && slices.Contains(all, key) && on.seen != 0 {
+				on.entry.leave(key, s.stored(key).Identity(s.name))
 			}
 			// Another copy did not show it. That one may have been later and held it, or earlier and not known of it.
 			isDoubtful = isDoubtful || isShown && !on.entry.Passed && slices.Contains(on.entry.Ended, keyOf(&on.ops[i]))
@@ -427,6 +464,7 @@ func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
 	part.entry.Erased, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Saw, e.entry.Behind
+	part.entry.Gone, part.entry.Identities = e.entry.Gone, e.entry.Identities
 	for _, i := range e.entry.Over[space] {
 		op := e.ops[i]
 		op.Follows = op.Follows.Retag(e.Space, space)

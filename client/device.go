@@ -212,10 +212,11 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 			}
 			return nil
 		}
-		known, had := s.replica.Cursor, s.arrived()
+		known, had, installed := s.replica.Cursor, s.arrived(), c.watchDownload(s)
 		if err := c.installSnapshot(s, step); err != nil {
 			return err
 		}
+		installed()
 		c.noteRemoved(s, had)
 		c.noteArrivals(s, s.arrived(), known, false)
 		for _, mark := range step.Marks {

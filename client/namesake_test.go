@@ -118,3 +118,19 @@ func TestAPendingEditToARecordThatHasLeftDoesNotShowOnItsNamesake(t *testing.T) 
 	r.sync(r.ana)
 	r.expect(northCrew, "title", "Second")
 }
+
+func TestAPendingEditDoesNotShowOnANamesakeThatHasMovedIn(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew)
+	r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.move("x", northCrew, southCrew)
+	must.Get(r.office.Space(westCrew).Create(inspections, "x", fields{"title": "Second"}))
+	r.move("x", westCrew, northCrew)
+	r.hear(northCrew)
+	r.expect(northCrew, "title", "Second")
+	r.move("x", northCrew, westCrew)
+	r.move("x", southCrew, northCrew)
+	r.hear(northCrew)
+	r.expect(northCrew, "title", "Ana's")
+}

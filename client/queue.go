@@ -339,6 +339,7 @@ func (c *Client) decide(e *Edit, rejection *wire.Rejection, through uint64) {
 	if rejection != nil {
 		e.entry.Verdict, e.entry.Parts = &Verdict{rejection.Code, rejection.Reason}, rejection.Parts
 		c.noteTaken(e)
+		c.noteUncreated(e, rejection.Taken)
 		codes := e.rejectedParts()
 		c.redact(e, func(op *lens.Op, _ lens.Set) bool { // the server keeps its ops on other records
 			return rejection.Code == lens.RecordErased || codes[wire.Key(keyOf(op))] == lens.RecordErased

@@ -178,3 +178,37 @@ func TestAnEditSaysAfterARestoreThatItHadHeardOfARejectedCreate(t *testing.T) {
 		t.Errorf("it follows %v", follows)
 	}
 }
+
+func TestAnEditSaysAfterARestoreThatItRestsOnARejectedCreate(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
+	create := must.Get(s.Edit(lens.NamedOp{Op: "create", Collection: "jobs", ID: "j"}, lens.NamedOp{Op: "create", Collection: "jobs", ID: "k"}))
+	taken, other := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"})), must.Get(s.Update("jobs", "k", map[string]any{"name": "Pump"}))
+	seq, record := create.entry.Seq, wire.Key(keyOf(&create.ops[0]))
+	must.Do(t, (*device)(s.client).Outcome(&wire.Run{Space: s.name, Launch: create.entry.Launch, Seq: seq, Edits: wire.MakeEdits("")},
+		&wire.Outcome{Status: wire.Decided, Rejections: []wire.Rejection{{Seq: seq, Count: 1, Code: lens.IDTaken, Taken: []wire.Key{record}}}}))
+	s.hearOfRestore()
+	for _, e := range []*Edit{taken, other} {
+		op := must.Get(s.client.newEdit(e.id, e.entry)).ops[0]
+		if follows := slices.Collect(op.Follows.All); slices.Contains(follows, lens.Uncreated(s.name, op.Table, op.ID)) != (e == taken) {
+			t.Errorf("the edit to %s follows %v", op.ID, follows)
+		}
+	}
+}
+
+func TestAPendingEditDoesNotShowOnANamesakeThatADownloadBrings(t *testing.T) {
+	for want, record := range map[any]*lens.Record{
+		nil:     {Born: 5 * lens.MaxOps},
+		"Valve": {Born: 5 * lens.MaxOps, Origin: (&lens.Record{Born: lens.MaxOps}).Identity("a:b")}, // it has come back
+	} {
+		s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
+		s.log(lens.Create, "name", "Pump")
+		s.write("name", "Valve")
+		key := wire.Key{Table: s.client.version.Table("jobs").Slot, ID: "j"}
+		packed := wire.PackPage(wire.Key{}, key, 9, []wire.KeyedRecord{{Key: key, Body: string(wire.AppendRecord(nil, record))}})
+		page := string(packed.Append(nil))
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page))}))
+		if job, _ := s.Get("jobs", "j"); job == nil || job["name"] != want {
+			t.Errorf("the job is %v, want the name %v", job, want)
+		}
+	}
+}

@@ -168,7 +168,7 @@ func (o *overlay) apply(e *Edit) {
 	}}
 	for i := range e.ops {
 		op := &e.ops[i]
-		if e.seen != 0 && slices.Contains(e.entry.Gone, keyOf(op)) && o.Record(op.Table, op.ID).Arrived == 0 {
+		if e.entry.isNamesake(keyOf(op), o.Record(op.Table, op.ID)) {
 			continue
 		}
 		if from.Seen = e.seen; e.entry.Saw != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A create is rejected if a record on the other side of a partition has its id, and so are the edits that were made on top of it.
@@ -35,6 +36,32 @@ func (c *Client) noteTaken(e *Edit) {
 	}
 	c.identity.Taken = all[max(len(all)-maxTaken, 0):]
 	c.saveIdentity()
+}
+
+// noteUncreated has the edits behind a rejected one say which of their records it has failed to create. The server knows that
+// too, but a restore can make it forget.
+func (c *Client) noteUncreated(rejected *Edit, taken []wire.Key) {
+	for _, record := range taken {
+		uncreated := lens.Uncreated(rejected.Space, record.Table, record.ID)
+		needs := func(op lens.Op) bool {
+			follows := slices.Collect(op.Follows.All)
+			return (op.ID == record.ID || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Value.Text() == record.ID })) &&
+				len(follows) < lens.MaxFollows && !slices.Contains(follows, uncreated)
+		}
+		for _, e := range c.queue {
+			if e.id <= rejected.id || e.Space != rejected.Space || e.entry.User != rejected.entry.User || !slices.ContainsFunc(e.ops, needs) {
+				continue
+			}
+			e.ops = slices.Clone(e.ops)
+			for i, op := range e.ops {
+				if needs(op) {
+					e.ops[i].Follows = lens.MakeFollows(uncreated) + op.Follows
+				}
+			}
+			e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Fitted(c.translator)
+			c.saveEdit(e)
+		}
+	}
 }
 
 // followTaken has each op follow the last rejected create of its record, and of any that it refers to.

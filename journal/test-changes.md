@@ -548,3 +548,9 @@ The test of a form that is saved on a namesake now passes a copy of the record, 
 `followBrought`, in `lab/history/reference/keyed.go`, came with [the fix for an item that is sent again](bugs/resent-item-is-doubled.md). Somebody who did not write it has compared it, clause by clause, with section 8 of the specification and with Go and TypeScript.
 It agreed with all three, and shares no code with the merge but `expr.KeyID`. It also shared their mistake: it let [one writer's item go with another's](bugs/twin-item-goes-with-its-double.md) and demanded no conflict. It now demands one, and so does the new `twins` in `shares.go`.
 Both changes only add demands, and nobody else has checked them yet.
+
+## Three tests of namesakes
+
+Nobody else has checked these yet. `lab/bugs/restore-forgets-a-rejected-create.test.js` stopped failing with [its fix](bugs/restore-forgets-a-rejected-create.md), and three tests beside the code replace it.
+In `js/client/test/moves.test.ts`, the two expected failures for [a copied form](bugs/copied-form-reaches-a-namesake.md) and [a pending edit](bugs/pending-edit-shows-on-a-namesake-that-moved-in.md) now must pass, with more cases.
+The test that a form which is saved on a namesake gives a conflict has the same expectations, but takes its copy from another device, since a copy that the device had handed out is now refused.

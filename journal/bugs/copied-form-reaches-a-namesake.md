@@ -4,9 +4,13 @@
 
 **Cause.** A copy has only the record's values, and those can be the same as its namesake's. And a device is not told whether a record that arrives is the one that left.
 
-**Fix.** None yet. We wrote the check for the SDK's own objects, and it cannot know a copy. It also passes over a namesake that has moved in, a composite, an object whose values the namesake has too, and a device that has been through a restore,
-after which the same record may have been created again. A whole fix needs a record's identity on devices, and among the values that an app sees.
+**Fix.** In part. Devices now know [a record's identity](pending-edit-shows-on-a-namesake-that-moved-in.md), so the SDK's own object is refused on any namesake: one that has moved in, one that has the same values, and one on a device that has been through an earlier restore.
+The SDK also notes when the record of a document that it has handed out goes. A copy with that id, which is how a composite's form is saved too, is then accepted only if each of its fields has a value that the present record has shown.
 
-**Test.** "a form that showed a copy of a job changes no namesake in silence" in `js/client/test/moves.test.ts`, which is expected to fail.
+Three cases remain. A copy whose values the namesake has too cannot be told from a copy of the namesake, by any means, short of putting the identity among the values that an app sees. A form that is open across a restore may be of a record that has been created again.
+And the note is kept in memory, so it is gone after a relaunch. Neither other way that we considered would do. A stored note needs the old record, which a download replaces without reading it.
+To refuse every copy with a value that its record has never had would refuse an ordinary form that trims or formats what it shows.
 
-**Cost.** None.
+**Test.** The tests that begin "a form that showed", and "a form is not saved on a namesake with the same values", in `js/client/test/moves.test.ts`. "A form from an earlier launch changes no namesake in silence" is expected to fail.
+
+**Cost.** Memory for an identity of each record that was read and has gone, and for up to 64 documents of its namesake. A form that passes an altered copy of such a namesake is refused until the app is launched again.

@@ -5,7 +5,7 @@
 **Cause.** A form was compared with whichever record had the id, and only by its values.
 
 **Fix.** The SDK remembers when the record of each object that it hands out was created. If the record with that id has been created since, the save fails with `record_missing`, as it does if there is none, and the app still has the form.
-[Some cases remain](copied-form-reaches-a-namesake.md).
+[A later fix covers more cases](copied-form-reaches-a-namesake.md).
 
 **Test.** "a form is not saved on a namesake, but is on a job that has come back" in `js/client/test/moves.test.ts`.
 

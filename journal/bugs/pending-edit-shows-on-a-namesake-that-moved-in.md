@@ -4,8 +4,10 @@
 
 **Cause.** A device is not told whether a record that arrives is the one that left, and on that one the edit must show.
 
-**Fix.** None yet, and we wrote none. An arrival would have to bring the record's identity to devices. We saw this in the SDK, and the Go client has the same rule.
+**Fix.** A record has an identity on devices: where and when it was created. A device works that out for a record that has never moved, and the body of any other holds it. When a record leaves, each pending edit to it notes its identity, and shows on no other record with the id.
+That also holds in another space, and if the device learns of the departure from a download, where the earlier fix did nothing.
 
-**Test.** "a pending edit does not show on a namesake that has moved in" in `js/client/test/moves.test.ts`, which is expected to fail.
+**Test.** "a pending edit does not show on a namesake that has moved into" in `js/client/test/moves.test.ts`, and "a pending edit does not show on a namesake that a download brings" in `js/client/test/restores.test.ts`.
+In Go, `TestAPendingEditDoesNotShowOnANamesakeThatHasMovedIn` and `TestAPendingEditDoesNotShowOnANamesakeThatADownloadBrings`.
 
-**Cost.** None.
+**Cost.** Format: 9 bytes in each record that has moved. A download reads the records of pending edits twice more. If a side of a conflict is kept while its record is not on the device, that edit shows only once it is applied, since its identity is not known.

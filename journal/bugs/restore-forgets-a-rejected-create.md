@@ -5,9 +5,10 @@ A restore loses both rejections. Her retry of the change is then applied to Bo's
 
 **Cause.** Only the server's mark of the rejection keeps such an edit from the other record, and the backup is older than the mark.
 
-**Fix.** None yet. One way was thought through, and not built. The device could flag its edits to the records of a rejected create, for the server to reject. But a verdict does not say which of an edit's creates was refused,
-so edits to its other records would be rejected for good.
+**Fix.** The device remembers too. The verdict names the records that were in the way, and the device adds an entry for each to the ops that are queued behind the create. A retry keeps it. The server rejects such an op as `record_missing`.
+The edit's other creates are not named, so edits to their records are left alone. If the restore has lost the other record too, a retry of the create succeeds. The space marks that, and then lets the ops through.
 
-**Test.** `lab/bugs/restore-forgets-a-rejected-create.test.js`, which is expected to fail.
+**Test.** `TestAnEditThatRestsOnARejectedCreateSparesTheOtherRecord` in `internal/shard/space/hidden_test.go`, `TestAnEditSaysAfterARestoreThatItRestsOnARejectedCreate` in `client/restore_test.go`,
+and "an edit says after a restore that it rests on a rejected create, and so does its retry" in `js/client/test/restores.test.ts`. The case that first showed it, with a real node and a real restore, no longer does.
 
-**Cost.** None.
+**Cost.** Format: the records at the end of a Verdicts frame and in a receipt, about 13 bytes in each such op, and one more mark. A device of an earlier protocol is not told. Nor is one whose edit was only partly applied, because a move had divided it.

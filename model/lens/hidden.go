@@ -2,6 +2,7 @@ package lens
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
@@ -29,6 +30,12 @@ func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil 
 // that space's tag, which no other entry has there.
 func Heard(space string, launch, seq uint64) Followed {
 	return Followed{Launch: launch, Seq: seq%seqSpan + tagOf(space)*seqSpan}
+}
+
+// Uncreated returns the entry by which an op says that it was made on top of a create of a record, which has since been rejected
+// as [IDTaken]. It has the space's own tag too, and names no edit.
+func Uncreated(space string, table schema.Slot, id string) Followed {
+	return Heard(space, 1+uint64(crc32.ChecksumIEEE([]byte(id))), uint64(table))
 }
 
 // checkShown refuses a create or a delete of a record that a collection does not show, if the draft has the records.

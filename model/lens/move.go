@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ func (t *Translator) Renumber(arrivals []Op, from, to string, base uint64) Renum
 	fromTag, toTag := tagOf(from), tagOf(to)
 	for i := range arrivals {
 		c := arrivals[i].Carried
+		c.Origin = c.Identity(from)
 		c.Born = n.Position(c.Born/MaxOps)*MaxOps + c.Born%MaxOps
 		restamp := func(s *Stamp) { s.Position, s.Seq = n.Position(s.Position), retag(s.Launch, s.Seq, fromTag, toTag) }
 		c.visit(restamp, func(set *Set) { t.Reorder(set, &n) })
@@ -46,6 +48,15 @@ func (t *Translator) Renumber(arrivals []Op, from, to string, base uint64) Renum
 		}
 	}
 	return n
+}
+
+// Identity tells a record of a space from any other that has had its id, there or elsewhere. It says where and when the record
+// was created, and no move changes it. It is 0 for a missing record.
+func (r *Record) Identity(space string) uint64 {
+	if r.Status() == Missing {
+		return 0
+	}
+	return cmp.Or(r.Origin, tagOf(space)*seqSpan+r.Born%seqSpan)
 }
 
 // A device's numbers stay below seqSpan, and what is above that is a tag. There is room for so many tags.

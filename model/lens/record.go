@@ -106,6 +106,8 @@ type Record struct {
 	Born uint64
 	// Arrived is the position at which the record moved into its space, or 0 if it was created there.
 	Arrived uint64
+	// Origin is its [Record.Identity], once it has moved.
+	Origin  uint64
 	Deleted bool
 	// Deletion is the stamp of the delete, for as long as the record is deleted.
 	Deletion Stamp

@@ -10,6 +10,9 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 	if record.Deleted {
 		state++
 	}
+	if record.Origin != 0 { // no record that exists has a Born of 0, and no other has a state above 1
+		b = AppendUint(AppendUint(b, uint64(0)), record.Origin)
+	}
 	if b = AppendUint(AppendUint(b, record.Born), state); record.Deleted {
 		b = appendStamp(b, &record.Deletion)
 	}
@@ -20,7 +23,11 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 func DecodeRecord(body string, record *lens.Record) error {
 	r := NewReader(body)
 	born, state := r.Uint(), r.Uint()
-	*record = lens.Record{Born: born, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
+	var origin uint64
+	if born == 0 && state > 1 {
+		origin, born, state = state, r.Uint(), r.Uint()
+	}
+	*record = lens.Record{Born: born, Origin: origin, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
 	if record.Deleted {
 		record.Deletion = readStamp(&r)
 	}

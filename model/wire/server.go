@@ -360,8 +360,14 @@ func (*Verdicts) kind() byte { return kindVerdicts }
 func (f *Verdicts) append(b []byte) []byte {
 	outcomes := AppendList(nil, f.Outcomes, func(o *Outcome, b []byte) []byte { return o.append(b, (*Rejection).appendGrounds) })
 	b = AppendUint(appendPacked(b, Freeze(outcomes)), f.Wait)
+	anyTaken := false
 	for j := range f.rejections {
-		b = j.appendParts(b)
+		b, anyTaken = j.appendParts(b), anyTaken || len(j.Taken) > 0
+	}
+	for j := range f.rejections {
+		if anyTaken {
+			b = j.appendTaken(b)
+		}
 	}
 	return b
 }
@@ -375,6 +381,21 @@ func (f *Verdicts) read(r *Reader) {
 	for j := range f.rejections {
 		j.readParts(r)
 	}
+	for j := range f.rejections {
+		if r.More() {
+			j.readTaken(r)
+		}
+	}
+}
+
+// For leaves out what a device that speaks an earlier protocol could not read.
+func (f *Verdicts) For(protocol uint32) *Verdicts {
+	for j := range f.rejections {
+		if protocol < Protocol {
+			j.Taken = nil
+		}
+	}
+	return f
 }
 
 func (f *Verdicts) rejections(yield func(*Rejection) bool) {
@@ -434,6 +455,7 @@ type Rejection struct {
 	Code       lens.Code
 	Reason     string
 	Parts      []RejectedPart // only if the code is [lens.PartlyApplied]
+	Taken      []Key          // only if it is [lens.IDTaken]: the records that were in the way of a device's creates
 }
 
 // A RejectedPart is the ops on one record, of an edit that was partly applied.
@@ -443,12 +465,13 @@ type RejectedPart struct {
 }
 
 // Append appends j.
-func (j *Rejection) Append(b []byte) []byte { return j.appendParts(j.appendGrounds(b)) }
+func (j *Rejection) Append(b []byte) []byte { return j.appendTaken(j.appendParts(j.appendGrounds(b))) }
 
 // Read reads what Append wrote.
 func (j *Rejection) Read(r *Reader) {
 	j.readGrounds(r)
 	j.readParts(r)
+	j.readTaken(r)
 }
 
 func (j *Rejection) appendGrounds(b []byte) []byte {
@@ -464,6 +487,19 @@ func (j *Rejection) appendParts(b []byte) []byte {
 		return b
 	}
 	return AppendList(b, j.Parts, func(p *RejectedPart, b []byte) []byte { return AppendString(p.Key.Append(b), p.Code) })
+}
+
+func (j *Rejection) appendTaken(b []byte) []byte {
+	if j.Code != lens.IDTaken {
+		return b
+	}
+	return AppendList(b, j.Taken, (*Key).Append)
+}
+
+func (j *Rejection) readTaken(r *Reader) {
+	if j.Code == lens.IDTaken {
+		j.Taken = ReadList(r, func(k *Key, r *Reader) { *k = ReadKey(r) })
+	}
 }
 
 func (j *Rejection) readParts(r *Reader) {

@@ -280,3 +280,17 @@ func TestSeekFindsTheRejectionOfEachEdit(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestOnlyADeviceOfThisProtocolIsToldWhichIDsWereTaken(t *testing.T) {
+	for protocol, want := range map[uint32]int{wire.Protocol: 1, wire.PushOnlyProtocol: 0} {
+		sent := &wire.Verdicts{Outcomes: []wire.Outcome{{Rejections: []wire.Rejection{
+			{Code: lens.IDTaken},
+			{Code: lens.PartlyApplied, Parts: []wire.RejectedPart{{Key: wire.Key{Table: 1, ID: "a"}, Code: lens.Forbidden}}},
+			{Code: lens.IDTaken, Taken: []wire.Key{{Table: 1, ID: "b"}}},
+		}}}}
+		got, _, err := wire.NextFrame(string(wire.AppendFrame(nil, sent.For(protocol))))
+		if err != nil || len(got.(*wire.Verdicts).Outcomes[0].Rejections[2].Taken) != want {
+			t.Errorf("protocol %d got %+v, %v", protocol, got, err)
+		}
+	}
+}

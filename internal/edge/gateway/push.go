@@ -184,7 +184,7 @@ func (c *conn) answerGuarded(p *push) (decided bool) {
 
 // answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided.
 func (c *conn) answer(p *push) bool {
-	verdicts := c.decide(p)
+	verdicts := c.decide(p).For(c.hello.Protocol)
 	answer := encode(verdicts)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -50,6 +50,7 @@ const (
 	markAnyBase  = 'a' // slot, value: the same, for a retry that has lost its base
 	markTaken    = 'i' // space, device: see hidden.go
 	markHeard    = 'k' // space, device, launch, number: likewise
+	markCreated  = 'c' // device: likewise
 	markRemoved  = 'm' // slot, piece, and perhaps device: see reordered.go
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device

@@ -263,6 +263,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		var moves []lens.ItemMove
 		var code lens.Code
 		var reason string
+		var taken []wire.Key
 		var repeated bool
 		draft := Draft{Body: body}
 		known := refused.Seek(seq)
@@ -320,7 +321,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code, reason = lens.Invalid, ownEditReason+"this one also writes the array of a record that has been in another space"
 			} else if reason = cmp.Or(d.astray(), d.orphans(version)); reason != "" {
 				code = lens.RecordMissing
-			} else if reason, refusal = d.takesHidden(seq); refusal != NotRefused {
+			} else if reason, taken, refusal = d.takesHidden(seq); refusal != NotRefused {
 				break
 			} else if reason != "" {
 				code = lens.IDTaken
@@ -371,11 +372,12 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			}
 		}
 		if end++; code != "" && !d.rejectedAgain {
-			d.reject(seq, code, reason, draft)
+			d.reject(seq, code, reason, draft, taken...)
 			d.noteRejectedMoves(body, seq)
 			logged = d.refusal(version, code)
 		} else if code == "" {
 			d.noteNamesakes(kept)
+			d.noteCreated(kept)
 			d.noteAwaited(kept)
 			d.space.note(kept, d.positionOf(seq))
 			d.noteContests(kept, d.positionOf(seq))

@@ -584,7 +584,7 @@ func (e *forwardedEdit) reject(j *wire.Rejection, ops []lens.Op) {
 	if e.verdict.Code != lens.RecordErased { // that is what makes a device drop the values
 		e.verdict.Code, e.verdict.Reason = j.Code, strings.TrimPrefix(j.Reason, partlyApplied)
 	}
-	e.verdict.Parts = append(e.verdict.Parts, slices.Compact(parts)...)
+	e.verdict.Parts, e.verdict.Taken = append(e.verdict.Parts, slices.Compact(parts)...), append(e.verdict.Taken, j.Taken...)
 }
 
 const partlyApplied = "only part of the edit was applied, and the rest was rejected: "

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -12,19 +13,20 @@ import (
 // Ana, offline, creates the tag "task-7", renames it and deletes it. The space has an alarm with that id, on the other side of
 // a partition. Her create is rejected (see [lens.Translator.Takes]), and her later edits must not reach the alarm either.
 // So the space marks the record with her device and the position of that rejection.
+//
+// A restore may lose the mark. So the verdict names the record, and her device notes that in those edits: see [lens.Uncreated].
 
 // takesHidden says why the edit just diverted is rejected, if it creates a record over one that its collection does not show.
 // Like [decision.followItems], it reads records only for the first edit of a batch that is prepaid.
-func (d *decision) takesHidden(seq uint64) (reason string, _ Refusal) {
+func (d *decision) takesHidden(seq uint64) (reason string, taken []wire.Key, _ Refusal) {
 	t := d.translator.Load()
 	mayTake := func(op lens.Op) bool { return t.MayTake(d.run.Version, &op, d.space) }
 	if !t.Hides(d.run.Version) || !slices.ContainsFunc(d.edit.Ops, mayTake) {
-		return "", NotRefused
+		return "", nil, NotRefused
 	} else if !d.mayRead || seq != d.firstSeq {
-		return "", Costly
+		return "", nil, Costly
 	}
 	creates := slices.DeleteFunc(slices.Clone(d.edit.Ops), func(op lens.Op) bool { return !mayTake(op) })
-	var taken []wire.Key
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
 		r.essential = true
 		v, from := r.Space(d.run.Space), d.origin(seq)
@@ -36,13 +38,17 @@ func (d *decision) takesHidden(seq uint64) (reason string, _ Refusal) {
 		return nil
 	}), d.space.err)
 	if d.space.err != nil {
-		return "", Costly
+		return "", nil, Costly
 	}
-	for i := 0; i < len(taken) && d.run.Launch != 0; i++ { // an HTTP writer need not say when it has heard the verdict
+	if d.run.Launch == 0 { // an HTTP writer need not say when it has heard the verdict
+		return reason, nil, NotRefused
+	}
+	for i := range taken {
+		taken[i].ID = strings.Clone(taken[i].ID)
 		d.space.addMark(d.takenMark(taken[i], d.positionOf(seq)))
 		d.space.addMark(d.heardMark(taken[i], lens.Heard(d.run.Space, d.run.Launch, d.loggedSeq(seq)), d.positionOf(seq)))
 	}
-	return reason, NotRefused
+	return reason, taken, NotRefused
 }
 
 // takenMark names the space, since its position means nothing in another.
@@ -54,6 +60,26 @@ func (d *decision) takenMark(record wire.Key, position uint64) mark {
 func (d *decision) heardMark(record wire.Key, edit lens.Followed, position uint64) mark {
 	what := key{markHeard}.text(d.run.Space).text(d.writer.Subject).text(d.writer.Author).number(edit.Launch).number(edit.Seq)
 	return mark{record, digestOf(what), 0, position}
+}
+
+// createdMark says that a device's rejected create of a record has been made again, and applied.
+func (d *decision) createdMark(record wire.Key) mark {
+	return mark{record, digestOf(key{markCreated}.text(d.writer.Subject).text(d.writer.Author)), 0, 1}
+}
+
+// noteCreated is for the ops of an applied edit.
+func (d *decision) noteCreated(ops []lens.Op) {
+	for i := range ops {
+		if op := &ops[i]; op.Kind == lens.Create && op.Repeats() != 0 && d.translator.Load().HidesIn(d.run.Version, op.Table) {
+			d.space.addMark(d.createdMark(recordOf(op)))
+		}
+	}
+}
+
+// isUncreated reports whether an op says that it rests on a rejected create of a record, and no retry of that has been applied.
+func (d *decision) isUncreated(op *lens.Op, record wire.Key) bool {
+	return op.Follows != "" && slices.Contains(slices.Collect(op.Follows.All), lens.Uncreated(d.run.Space, record.Table, record.ID)) &&
+		d.space.countOf(d.createdMark(record)) == 0
 }
 
 // missesTaken reports whether the author of an op had yet to hear of the last rejection of its create of a record. A restore makes
@@ -83,7 +109,8 @@ func (d *decision) followsTaken() (reason string) {
 		}
 		for _, record := range needed {
 			creates := func(op lens.Op) bool { return op.Kind == lens.Create && recordOf(&op) == record }
-			if t.HidesIn(d.run.Version, record.Table) && d.missesTaken(op, record) && !slices.ContainsFunc(d.edit.Ops, creates) {
+			if t.HidesIn(d.run.Version, record.Table) && (d.missesTaken(op, record) || d.isUncreated(op, record)) &&
+				!slices.ContainsFunc(d.edit.Ops, creates) {
 				return fmt.Sprintf("%.80q was never created, since another record has its id", record.ID)
 			}
 		}

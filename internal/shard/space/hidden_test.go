@@ -20,6 +20,8 @@ func TestACreateTakesNoRecordThatItsCollectionHides(t *testing.T) {
 		run.Edits = wire.MakeEdits(bodyOf(seen, must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named}))...))
 		if got := append(y.follow(batchOf(w, run)).Rejections, wire.Rejection{})[0]; got.Code != want {
 			t.Errorf("%+v got %+v, want the code %q", named, got, want)
+		} else if want == lens.IDTaken && (len(got.Taken) != 1 || got.Taken[0].ID != named.ID) {
+			t.Errorf("%+v got a verdict that names %v", named, got.Taken)
 		}
 	}
 	value := map[string]any{"value": "new"}
@@ -63,4 +65,28 @@ func TestAnEditThatNamesTheLastRejectedCreateIsForTheOtherRecord(t *testing.T) {
 	send(lens.IDTaken, van, create)
 	send(lens.RecordMissing, van, update, lens.Heard(crew, van.Launch, 1))
 	send("", van, update, lens.Heard(crew, van.Launch, 1), lens.Heard(crew, van.Launch, 4))
+}
+
+// A restore has lost the rejection, and the space's mark of it.
+func TestAnEditThatRestsOnARejectedCreateSparesTheOtherRecord(t *testing.T) {
+	d := depot{startYardOf(t, `{create: extras, fields: {kind: string, value: string}}`,
+		`{partition: extras, into: alarms, where: 'kind == "alarm"'}, {remove: alarms.kind}`)}
+	send := func(want lens.Code, w Writer, named lens.NamedOp, uncreated string, ticket uint64) {
+		t.Helper()
+		ops := must.Get(d.translator.Load().Resolve(2, []lens.NamedOp{named}))
+		if ops[0].Follows = lens.MakeFollows(lens.Uncreated(crew, ops[0].Table, uncreated)); ticket != 0 {
+			ops[0].SetRepeats(ticket)
+		}
+		if got := d.sendNew(w, wire.Edit{Ops: ops}); got != want {
+			t.Errorf("%+v got %q, want %q", named, got, want)
+		}
+	}
+	value := map[string]any{"value": "new"}
+	send("", office, op("create", "alarms", "a", nil), "", 0)
+	send(lens.RecordMissing, van, op("update", "extras", "a", value), "a", 0)
+	send(lens.RecordMissing, van, op("delete", "extras", "a", nil), "a", 0)
+	send("", van, op("update", "alarms", "a", value), "b", 0) // it only mentions that one
+
+	send("", van, op("create", "extras", "b", nil), "", 7) // the restore has lost the other record too, so a retry succeeds
+	send("", van, op("update", "extras", "b", value), "b", 8)
 }

@@ -91,9 +91,10 @@ func (k *Kept) read(r *wire.Reader) {
 func (k *Kept) size() uint64 { return uint64(keptOverhead + len(k.Body) + len(k.JSON) + len(k.Claims)) }
 
 // reject gives an edit that takes a place in the log its verdict, and keeps the edit if there is room.
-func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft) {
+func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft, taken ...wire.Key) {
 	j := wire.Rejection{Seq: seq, Count: 1, Code: code, Reason: reason}
 	d.outcome.Rejections = append(d.outcome.Rejections, j)
+	d.outcome.Rejections[len(d.outcome.Rejections)-1].Taken = taken // a kept edit has no need of them
 	kept := Kept{Rejected: Rejected{j, Writer{d.writer.Subject, d.writer.Author, d.run.Launch}, d.run.Version, d.time, d.positionOf(seq)}, Draft: draft}
 	if kept.via, kept.came = d.of.Via, d.of.Came; code == lens.RuleUndecided {
 		kept.Caller = d.caller
@@ -221,6 +222,11 @@ func (v *View) rejectionsOf(w Writer, seq, end uint64, room *int) (found []wire.
 			if from, to := max(j.Seq, seq), min(j.Seq+j.Count, end); from < to {
 				for _, part := range j.Parts {
 					if *room -= len(part.ID) + leastOpBytes; *room < 0 {
+						return nil, false
+					}
+				}
+				for _, record := range j.Taken {
+					if *room -= len(record.ID) + leastOpBytes; *room < 0 {
 						return nil, false
 					}
 				}

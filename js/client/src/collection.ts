@@ -71,7 +71,7 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
       }
       if (typeof target !== "string") {
         if (typeof change === "function") throw invalid("with a record, pass the form's values");
-        if (view.isOfAnother(target, table, id)) {
+        if (view.isOfAnother(target, shape, id)) {
           const why = "has gone, and another now has its id";
           throw new ShapeshiftError("record_missing", `${shape.name} "${id}" ${why}`);
         }

@@ -686,42 +686,95 @@ test("a form is not saved on a namesake, but is on a job that has come back", as
   expect([jobs.get("y").mark, jobs.get("x").mark, ana.conflicts]).toEqual([1, 2, []]);
 });
 
-// This is a known issue.
-test.fails("a form that showed a copy of a job changes no namesake in silence", async () => {
+test.each([
+  ["a copy", "was created"],
+  ["a copy", "has moved in"],
+  ["the object", "has moved in"],
+])("a form that showed %s of a job is not saved on a namesake that %s", async (what, how) => {
   const { office, ana } = await relay(NORTH);
   const { jobs } = ana.space(NORTH);
-  const shown = { ...jobs.get("x") };
-  await replace(office, ana, "x");
+  const open = (id: string) => (what === "a copy" ? structuredClone(jobs.get(id)) : jobs.get(id));
+  const [x, y] = [open("x"), open("y")];
+  await office.space(NORTH).jobs.move("y", WEST);
+  await ana.synced();
+  expect(jobs.get("y")).toBeUndefined();
+  await office.space(WEST).jobs.update("y", { title: "Back" });
+  await office.space(WEST).jobs.move("y", NORTH);
+  await (how === "was created" ? replace(office, ana, "x") : exchange(office));
+  await ana.synced();
+  await expect(jobs.update(x, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
+  await jobs.update(y, { mark: 1 });
+
+  const second = open("x");
+  await office.space(NORTH).jobs.update("x", { title: "Changed" });
+  for (const db of [office, ana]) await db.synced();
+  await jobs.update(second, { ...second, mark: 2 });
+  await jobs.update({ ...second, mark: 2 }, { ...second, mark: 3 });
+  await ana.synced();
+  expect([jobs.list(), ana.conflicts]).toMatchObject([
+    [{ title: "Changed", mark: 3 }, { mark: 1 }],
+    [],
+  ]);
+});
+
+test("a form is not saved on a namesake with the same values", async () => {
+  const { office, ana } = await relay(NORTH);
+  const { jobs } = ana.space(NORTH);
+  const shown = jobs.get("x");
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await office.space(NORTH).jobs.create({ id: "x", tags: ["a"] });
+  for (const db of [office, ana]) await db.synced();
+  await expect(jobs.update(shown, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
+  await jobs.update(jobs.get("x"), { mark: 1 });
+});
+
+/** Returns a copy of x that Ana's app has not been seen to read, as after a relaunch. The id has since changed hands. */
+async function formFromBefore() {
+  const { office, ana } = await relay(NORTH);
+  const shown = { ...office.space(NORTH).jobs.get("x") };
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await office.space(NORTH).jobs.create({ id: "x", title: "Second" });
+  for (const db of [office, ana]) await db.synced();
+  return { office, ana, jobs: ana.space(NORTH).jobs, shown };
+}
+
+// This is a known issue.
+test.fails("a form from an earlier launch changes no namesake in silence", async () => {
+  const { ana, jobs, shown } = await formFromBefore();
   await jobs.update(shown, { mark: 1 }).catch(() => {});
   await ana.synced();
   expect(jobs.get("x").mark === null || ana.conflicts.length > 0).toBe(true);
 });
 
-// This is a known issue.
-test.fails(
-  "a pending edit does not show on a namesake that has moved in",
-  async () => {
-    const { office, ana, block, until } = await relay(NORTH);
-    await office.space(WEST).jobs.create({ id: "x", title: "Second" });
-    await block("north:blocked");
-    await ana.space(NORTH).jobs.update("x", { mark: 1 });
-    await office.space(NORTH).jobs.move("x", SOUTH);
-    await office.space(WEST).jobs.move("x", NORTH);
-    expect((await until(ana, NORTH, (job) => job?.title === "Second")).mark).toBeNull();
-  },
-  60_000,
-);
-
-test("a form that showed a copy, and is saved on a namesake, tells its author what has been replaced", async () => {
-  const { office, ana } = await relay(NORTH);
-  const { jobs } = ana.space(NORTH);
-  const shown = { ...jobs.get("x") };
-  await replace(office, ana, "x");
+test("a form from an earlier launch that is saved on a namesake tells its author what has been replaced", async () => {
+  const { office, ana, jobs, shown } = await formFromBefore();
   await jobs.update(shown, { ...shown, title: "Typed" });
   for (const db of [ana, office]) await db.synced();
   for (const db of [ana, office])
     expect(db.conflicts).toMatchObject([{ lost: { value: "Second" }, won: { value: "Typed" } }]);
 });
+
+test.each([NORTH, WEST])(
+  "a pending edit does not show on a namesake that has moved into %s",
+  async (space) => {
+    const { office, ana, block, until } = await relay(NORTH, WEST);
+    await block("north:blocked");
+    await ana.space(NORTH).jobs.update("x", { mark: 1 });
+    await exchange(office, space);
+    expect((await until(ana, space, (job) => job?.title === "Second")).mark).toBeNull();
+    await office.space(space).jobs.move("x", "east:crew");
+    await office.space(SOUTH).jobs.move("x", space);
+    expect((await until(ana, space, (job) => job?.title === null)).mark).toBe(1);
+  },
+  60_000,
+);
+
+/** Moves x to the south, and another x into a space. */
+async function exchange(office: any, space = NORTH) {
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await office.space("east:crew").jobs.create({ id: "x", title: "Second" });
+  await office.space("east:crew").jobs.move("x", space);
+}
 
 test.each(["stands", "is deleted"])(
   "keeping a side does not show on a namesake that %s",

@@ -1,5 +1,6 @@
 // What a device shows and writes from the news of a restore until its edits have their verdicts.
 
+import { crc32 } from "node:zlib";
 import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
 import { CREATE, makeDiff, NOBODY, SEQ_SPAN, Translator, UPDATE } from "../src/lens/index.js";
@@ -75,8 +76,8 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       return send(creates, { marks: [{ launch, next: seq + edits.length }] });
     },
     /** Rejects the first edit that the device has just pushed. */
-    reject(code: Code) {
-      const rejections = [{ seq: line.runs[0].seq, count: 1, code, reason: "no" }];
+    reject(code: Code, taken?: Op[]) {
+      const rejections = [{ seq: line.runs[0].seq, count: 1, code, reason: "no", taken }];
       return line.say(verdicts([{ through: position, rejections }]));
     },
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
@@ -315,6 +316,41 @@ test.each([false, true])(
     expect(pushed().follows).toContainEqual(heard);
   },
 );
+
+test("an edit says after a restore that it rests on a rejected create, and so does its retry", async () => {
+  const { db, op, reject, hear, download, pushed } = await world(
+    inline(
+      "{create: jobs, fields: {kind: string, value: string}}",
+      `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+    ),
+  );
+  const [ids, create] = [["x", "y"], op(CREATE, "alarms/x", { kind: "alarm" })];
+  await db.transact(SPACE, ({ jobs }) => ids.forEach((id) => jobs.create({ id, kind: "tag" })));
+  await pass();
+  await db.transact(SPACE, ({ jobs }) => ids.forEach((id) => jobs.update(id, { value: "red" })));
+  await reject("id_taken", [create]);
+  const uncreated = [1 + crc32("x"), create.table + tagOf(SPACE) * SEQ_SPAN, false];
+  const noted = () =>
+    decodeEdit(pushed().run.edits[0]).ops.map(({ follows = [] }) =>
+      follows.filter(([, seq]) => seq >= SEQ_SPAN),
+    );
+  await hear();
+  await download(create);
+  expect(noted()).toEqual([[uncreated], []]);
+  await reject("record_missing");
+  await db.rejected[1].retry();
+  await pass();
+  expect(noted()).toEqual([[uncreated], []]);
+});
+
+test("a pending edit does not show on a namesake that a download brings", async () => {
+  const { jobs, op, log, load } = await world(inline("{create: jobs, fields: {name: string}}"));
+  const [j, k] = ["j", "k"].map((id) => op(CREATE, `jobs/${id}`, { name: "Pump" }));
+  await log(k, j); // in a download, each record is made by the first op of the log
+  for (const id of ["j", "k"]) await jobs.update(id, { name: "Valve" });
+  await load(j, k);
+  expect(jobs.list()).toMatchObject([{ name: "Pump" }, { name: "Valve" }]);
+});
 
 test("a lost edit that is sent again before the download is not shown twice, and adds no item twice", async () => {
   const { db, jobs, op, log, echo, hear, gap, download } = await world(

@@ -11,7 +11,7 @@
 //
 // The shown record carries no hidden mark. Everything here is worked out from its values, so a copy that
 // has been through JSON, a router's state or a relaunch does as well as the original. Only which record
-// it was cannot be: see `SpaceView.isOfAnother`.
+// it was may not be: see `SpaceView.isOfAnother`.
 
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";

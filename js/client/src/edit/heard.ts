@@ -1,12 +1,18 @@
 // Ana's create is rejected, since Bo's record on the other side of a partition has its id. The server then rejects the edits that
 // she had made on top of it, and tells them by `seen` from her later edits to Bo's record. A restore makes `seen` 0. So each of
 // those later ops also follows the rejected create, under its own space's tag, which nothing else in that space has.
+//
+// A restore can also make the server forget the rejection. So the earlier edits get an entry of their own, which names the record.
 
 import { CREATE, MAX_FOLLOWS, SEQ_SPAN, type Follows, type Op } from "../lens/index.js";
+import { encodeUtf8 } from "../platform.js";
 import { hashText } from "../store/chunk.js";
-import { DISMISSED, REJECTED } from "../store/layout.js";
+import { DISMISSED, QUEUE, REJECTED } from "../store/layout.js";
+import { mentioning } from "../store/mentions.js";
 import { traceOf } from "../store/queue.js";
+import type { Transaction } from "../store/rows.js";
 import type { SpaceView } from "../view/space-view.js";
+import { checksum, type Key } from "../wire/pages.js";
 import { tagOf } from "./follows.js";
 
 /** How many rejections one op names. They are the latest. */
@@ -36,6 +42,20 @@ export function withHeard({ rows, name, lenses }: SpaceView, ops: readonly Op[])
       ]);
     return following(op, heard);
   });
+}
+
+/** Has the edits behind a rejected one say that it has failed to create a record. */
+export function noteUncreated(tx: Transaction, rejected: string, { table, id }: Key): void {
+  const { space, user } = tx.get(QUEUE, rejected)!;
+  const uncreated: Follows = [
+    [1 + checksum(encodeUtf8(id)), table + tagOf(space) * SEQ_SPAN, false],
+  ];
+  const noted = (op: Op) =>
+    op.id === id || op.sets.some(({ value }) => value === id) ? following(op, uncreated) : op;
+  for (const [key, edit] of mentioning(tx, [id])) {
+    if (key > rejected && edit.space === space && edit.user === user)
+      tx.put(QUEUE, key, { ...edit, ops: edit.ops.map(noted) });
+  }
 }
 
 /** Returns an op that is made again, and still says which rejections the author of the first had heard of. */

@@ -165,6 +165,8 @@ export interface StoredRecord {
   born: number;
   /** The position at which it moved into its space. It is unset if it was created there. */
   arrived?: number;
+  /** Its identity, once it has moved (sync/arrivals.ts). */
+  origin?: number;
   deleted: boolean;
   /** The stamp of the delete, for as long as the record is deleted. */
   deletion?: Stamp;

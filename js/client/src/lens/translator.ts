@@ -257,7 +257,10 @@ export class Translator {
    */
   apply(record: StoredRecord, op: Op, index: number, from: Origin, conflicts?: Conflict[]): void {
     if (op.deletions) conflicts?.push(...op.deletions);
-    if (op.carried) return void Object.assign(record, op.carried, { arrived: from.position });
+    if (op.carried)
+      return void Object.assign(record, { origin: undefined }, op.carried, {
+        arrived: from.position,
+      });
     const { cells } = record;
     const isPin = ({ slot }: SlotValue) => !!this.nodes.get(slot)?.condition;
     // An update that has a pin is what is left of a create.
@@ -269,6 +272,7 @@ export class Translator {
       Object.assign(record, {
         born: 0,
         arrived: undefined,
+        origin: undefined,
         deleted: false,
         deletion: undefined,
         cells: [],

@@ -49,6 +49,8 @@ export interface WrittenEdit {
   saw?: string[];
   /** Names those of its records that have left its space. Its ops do not show on others that take their ids. */
   gone?: readonly string[];
+  /** The identities of those, by which each is known if it arrives anywhere. */
+  identities?: readonly number[];
   /** The records from before a restore hold it, so it is not shown on them again. */
   inFormer?: boolean;
 }

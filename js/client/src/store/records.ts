@@ -44,10 +44,16 @@ export class RecordWrites {
   }
 
   /** Returns where a record moved into its space, 0 if it was created there, and nothing if it is missing. */
-  arrived(space: string, { table, id }: Key): number | undefined {
+  arrived(space: string, key: Key): number | undefined {
+    const body = this.peek(space, key);
+    return body && decodeArrived(body);
+  }
+
+  /** Unlike `get`, it takes a damaged record to be missing. */
+  peek(space: string, { table, id }: Key): Uint8Array | undefined {
     const body =
       this.changed.get(space)?.get(table)?.get(id) ?? this.copy(space).table(table).get(id);
-    return body?.length ? decodeArrived(body) : undefined;
+    return body?.length ? body : undefined;
   }
 
   /** Lists the records that have moved into a space, each with where. Those of a staged download are among them. */

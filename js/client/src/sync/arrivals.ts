@@ -20,7 +20,8 @@
 // The Go client has the same rules, in arrivals.go. journal/one-copy.md has the alternatives.
 
 import { entry } from "../data.js";
-import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, text, reached } from "../lens/index.js";
+import { tagOf } from "../edit/follows.js";
+import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, SEQ_SPAN, text, reached } from "../lens/index.js";
 import type { StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
@@ -33,6 +34,39 @@ import type { Change } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 
 const nameOf = ({ table, id }: Key) => `${table} ${id}`;
+
+/**
+ * Tells a record of a space from any other that has had its id, there or elsewhere. It says where and when the record was
+ * created, and no move changes it. It is 0 for a missing record.
+ */
+export const identityOf = (space: string, { born, origin }: StoredRecord) =>
+  born && (origin ?? tagOf(space) * SEQ_SPAN + (born % SEQ_SPAN));
+
+const identityIn = (tx: Transaction, space: string, key: Key) =>
+  identityOf(space, decodeRecord(tx.records.peek(space, key)));
+
+/** Notes that a record has left an edit's space. The edit is for the first with its id to do so. */
+function leave(tx: Transaction, key: string, record: Key, identity: number): void {
+  const edit = tx.get(QUEUE, key)!;
+  const { seen, gone = [], identities = [] } = edit;
+  if (seen && !gone.includes(nameOf(record)))
+    tx.put(QUEUE, key, {
+      ...edit,
+      gone: [...gone, nameOf(record)],
+      identities: [...identities, identity],
+    });
+}
+
+/** Comes before a download is installed. The result notes which of the queued edits' records that has taken away. */
+export function watchDownload(tx: Transaction, space: string): () => void {
+  const had = [...tx.all(QUEUE)].flatMap(([key, edit]) =>
+    edit.space === space ? edit.ops.map((op) => [key, op, identityIn(tx, space, op)] as const) : [],
+  );
+  return () => {
+    for (const [key, op, identity] of had)
+      if (identity && identity !== identityIn(tx, space, op)) leave(tx, key, op, identity);
+  };
+}
 
 /** Takes in a step of a move, before it is applied. Returns the records that it brings or takes away, if any. */
 export function noteMove(tx: Transaction, change: Change, reader: Translator): Arrival | undefined {
@@ -64,12 +98,9 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): A
     const isShown = (i: number) =>
       (edit.space === space && !edit.absorbed) || edit.over?.[space]?.includes(i);
     const held = indexes.filter((i) => exact && !isShown(i)).map((i) => nameOf(edit.ops[i]));
-    const named = edit.space === space ? indexes.map((i) => nameOf(edit.ops[i])) : [];
-    const gone = union(
-      edit.gone,
-      named.filter((name) => names.has(name)),
-    );
-    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held), gone });
+    tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held) });
+    for (const op of edit.space === space ? edit.ops : [])
+      if (names.has(nameOf(op))) leave(tx, key, op, identityIn(tx, space, op));
     // If another copy did not show it, that one may have been later and held it, or earlier and not known of it.
     const isDoubtful = (i: number) => isShown(i) && edit.ended?.includes(nameOf(edit.ops[i]));
     if (!edit.passed && indexes.some(isDoubtful)) departure.exact = false;

@@ -26,6 +26,7 @@ import {
   noteReturned,
   refused,
   showUnchanged,
+  watchDownload,
 } from "./arrivals.js";
 
 /** Who a connection speaks for. */
@@ -194,7 +195,9 @@ export function applyStep(
   if (step.cursor < known) return discardPages(tx, space);
   const hasOthers = known > 0 && tx.before.all(SPACES).size > 1;
   const arrived = hasOthers || tx.before.all(QUEUE).size > 0 ? [...tx.records.arrivals(space)] : [];
+  const installed = watchDownload(tx, space);
   if (!install(tx, step)) return;
+  installed();
   if (hasOthers) noteRemoved(tx, space, arrived);
   noteReturned(tx, space, arrived);
   // With one space and no edits, a device can know a record from nowhere else.

@@ -1,5 +1,6 @@
 // The queue on its way to the server as pushes, and what their Verdicts do to it.
 
+import { noteUncreated } from "../edit/heard.js";
 import type { Translator } from "../lens/index.js";
 import { checkGap } from "../store/applied.js";
 import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
@@ -337,6 +338,7 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     // The feed, or another process, may have dealt with it since it was sent.
     if (!edit || edit.through !== undefined) continue;
     const rejection = rejectionOf(outcome.rejections, run.seq + i);
+    for (const record of rejection?.taken ?? []) noteUncreated(tx, key, record);
     if (edit.resent && rejection?.code === "overtaken") renumber(tx, key);
     else if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
     else if (rejection) reject(tx, key, rejection);

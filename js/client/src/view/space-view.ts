@@ -8,15 +8,16 @@
 // Most records are never shown: a query finds its few in the index (columns.ts). Of those that are,
 // the cells are decoded to make the document and then dropped.
 
-import { entry, equal, freeze } from "../data.js";
+import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
-import type { Child, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
+import type { Child, Fields, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
-import { device } from "../store/layout.js";
+import { device, FORMER } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
+import { identityOf } from "../sync/arrivals.js";
 import { Columns, SHOWN } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
@@ -36,8 +37,20 @@ const MAX_TRACKED_CHANGES = 512;
 
 const NO_RECORDS = new Table();
 
-/** By the fields of a document, when its record was born. */
-const births = new WeakMap<object, number>();
+/**
+ * Which record a document is of. Its identity is 0 until its create is logged. It holds only within a scope, which is a
+ * table and one history of the log: after a restore, the same record may be created again.
+ */
+type Provenance = readonly [scope: string, identity: number];
+
+/** By the fields of a document. */
+const provenances = new WeakMap<object, Provenance>();
+
+const areNamesakes = (was: Provenance | undefined, [scope, identity]: Provenance) =>
+  was?.[0] === scope && was[1] > 0 && was[1] !== identity;
+
+/** How many records and documents are remembered for an id that has changed hands. */
+const MAX_KEPT = 64;
 
 /** One edit that the server's cells do not hold yet. */
 export interface Layer {
@@ -50,6 +63,8 @@ export interface Layer {
   readonly ops: Op[];
   /** Names those of its records that have left the space. */
   gone?: readonly string[];
+  /** The identities of those, if they are known. */
+  identities?: readonly number[];
   /** Some of its records may have moved to another space. */
   moving?: boolean;
 }
@@ -81,6 +96,8 @@ class TableCache {
 /** What is known of one collection or list. */
 class ShapeCache {
   readonly documents = new Map<string, { view?: View; deleted?: View; stale: boolean }>();
+  /** For each id whose record has gone after it was read, the records that have gone, and the documents since. */
+  readonly reused = new Map<string, { former: Provenance[]; shown: Fields[] }>();
   readonly observers = new Set<Observer>();
   /** For each item of a list that has been read, the parent for which it was. */
   readonly readFor = new Map<string, string>();
@@ -197,7 +214,7 @@ export class SpaceView implements Source {
 
   document(shape: Shape, id: string): View | undefined {
     if (shape.sources) return this.composed(shape).get(id)?.view;
-    const { documents } = this.cache(shape);
+    const { documents, reused } = this.cache(shape);
     const cached = documents.get(id);
     if (cached && !cached.stale) return cached.view;
     // A shape of earlier lenses would not fail by itself, but read every field as null.
@@ -208,23 +225,47 @@ export class SpaceView implements Source {
       this.hasGoneWithParent(shape, id, source) || this.isBelowWithheld(shape, record, source)
         ? undefined
         : this.lenses.reader.document(shape, id, record, source);
+    const [before, now] = [cached?.view?.fields, this.provenanceOf(shape.slot, id, record)];
+    const was = before && provenances.get(before);
+    const isAnother = areNamesakes(was, now);
+    if (isAnother)
+      reused.set(id, {
+        former: [was!, ...(reused.get(id)?.former ?? [])].slice(0, MAX_KEPT),
+        shown: [],
+      });
     if (view) {
-      const before = cached?.view?.fields;
-      view.fields = before && equal(before, view.fields) ? before : freeze(view.fields);
-      births.set(view.fields, record.born);
+      view.fields = !isAnother && equal(before, view.fields) ? before! : freeze(view.fields);
+      provenances.set(view.fields, now);
+      const shown = reused.get(id)?.shown;
+      if (shown && shown[0] !== view.fields)
+        shown.length = Math.min(shown.unshift(view.fields), MAX_KEPT);
     }
     documents.set(id, { view, stale: false });
     return view;
   }
 
   /**
-   * Reports whether a document is known to be of another record than the one that has since been created with its id. A
-   * record that arrives may be the same one come back, and after a restore it may have been created again.
+   * Reports whether what a form showed may be of another record than the one that has its id now, and has just been read.
+   * A copy of a document has only its values. If the id has changed hands, those must be ones that this record has shown.
    */
-  isOfAnother(shown: object, table: Slot, id: string): boolean {
-    const [was, { born, arrived }] = [births.get(shown), this.record(table, id)];
-    const isLater = !!was && was < born && born < FIRST_PENDING_POSITION * MAX_OPS;
-    return isLater && !arrived && device(this.rows).restores === 0;
+  isOfAnother(document: object, shape: Shape, id: string): boolean {
+    const [was, now] = [provenances.get(document), this.provenanceOf(shape.slot, id)];
+    if (was?.[0] === now[0] && was[1]) return areNamesakes(was, now);
+    const { former = [], shown = [] } = this.cache(shape).reused.get(id) ?? {};
+    return (
+      former.some((each) => areNamesakes(each, now)) &&
+      shape.fields.some(({ keys }) => {
+        const value = valueAt(document, keys);
+        return value !== undefined && !shown.some((each) => equal(value, valueAt(each, keys)));
+      })
+    );
+  }
+
+  private provenanceOf(table: Slot, id: string, record = this.peek(table, id)): Provenance {
+    const isLogged = record.born && record.born < FIRST_PENDING_POSITION * MAX_OPS;
+    const logged = isLogged ? record : this.lenses.decode(this.table(table).stored.get(id));
+    const history = device(this.rows).restores - Number(!!this.rows.get(FORMER, this.name));
+    return [`${table} ${history}`, identityOf(this.name, logged)];
   }
 
   /** Reports whether the server has made a record below one that the device withholds, since that arrived. */
@@ -311,9 +352,9 @@ export class SpaceView implements Source {
     version: number,
     ops: readonly Op[],
     seen: number,
-    { saw, gone }: Pick<Layer, "saw" | "gone"> = {},
+    { saw, gone, identities }: Pick<Layer, "saw" | "gone" | "identities"> = {},
   ): Layer {
-    const layer = { version, position: this.nextPosition++, seen, saw, gone, ops: [] };
+    const layer = { version, position: this.nextPosition++, seen, saw, gone, identities, ops: [] };
     this.extend(layer, ops);
     if (ops[0]?.kind === PURGE) this.withholding.add(layer);
     return layer;
@@ -541,8 +582,9 @@ export class SpaceView implements Source {
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
     // An op names the edits that it follows only once it is saved, and must show the same before.
     const [op, last] = [ops[index], record.cells.at(-1)];
-    // Unless the record has come back, whatever has its id is another. A restore makes `seen` 0.
-    if (layer.seen && !record.arrived && layer.gone?.includes(`${op.table} ${op.id}`)) return;
+    // Unless the record has come back, whatever has its id is another.
+    if (layer.gone?.includes(`${op.table} ${op.id}`) && !layer.identities?.includes(record.origin!))
+      return;
     const sets = this.lenses.reader.ground(op, record, () => {
       this.table(op.table).grounded.add(op.id);
       return this.before(layer, index);

@@ -253,7 +253,16 @@ export class Views {
   private show(
     edit: Pick<
       QueuedEdit,
-      "space" | "version" | "ops" | "seen" | "saw" | "gone" | "away" | "left" | "erased"
+      | "space"
+      | "version"
+      | "ops"
+      | "seen"
+      | "saw"
+      | "gone"
+      | "identities"
+      | "away"
+      | "left"
+      | "erased"
     >,
     indexes?: readonly number[],
   ): Shown {

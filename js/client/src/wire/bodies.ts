@@ -82,22 +82,28 @@ export function firstKind(body: Uint8Array): number {
 const recordWriter = new Writer();
 
 export function encodeRecord(record: StoredRecord): Uint8Array {
-  const { born, arrived = 0, deleted, deletion, cells } = record;
-  const w = recordWriter
-    .clear()
-    .number(born)
-    .number(2 * arrived + Number(deleted));
+  const { born, arrived = 0, origin, deleted, deletion, cells } = record;
+  const w = recordWriter.clear();
+  if (origin) w.number(0).number(origin);
+  w.number(born).number(2 * arrived + Number(deleted));
   if (deleted) writeStamp(w, deletion ?? NOBODY);
   return writeCells(w, cells).finish();
+}
+
+/** Reads the start of a record's body. Only one that has moved begins with 0 and its origin. */
+function readStart(r: Reader): [born: number, state: number, origin?: number] {
+  const [born, state] = [r.number(), r.number()];
+  return !born && state > 1 ? [r.number(), r.number(), state] : [born, state];
 }
 
 /** Without a body, returns a record that has not been created. */
 export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
   if (!body) return { born: 0, deleted: false, cells: [] };
   const r = new Reader(body);
-  const [born, state] = [r.number(), r.number()];
+  const [born, state, origin] = readStart(r);
   const record: StoredRecord = { born, deleted: state % 2 === 1, cells: [] };
   if (state > 1) record.arrived = Math.floor(state / 2);
+  if (origin) record.origin = origin;
   if (record.deleted) record.deletion = readStamp(r);
   readCells(r, record.cells);
   return record;
@@ -105,18 +111,14 @@ export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
 
 /** Returns the `arrived` of the decoded record, or 0. */
 export function decodeArrived(body: Uint8Array | undefined): number {
-  if (!body?.length) return 0;
-  const r = new Reader(body);
-  r.number(); // born
-  return Math.floor(r.number() / 2);
+  return body?.length ? Math.floor(readStart(new Reader(body))[1] / 2) : 0;
 }
 
 /** Returns what `text` would of the decoded record, and makes no cell and no other string. */
 export function decodeText(body: Uint8Array, slot: Slot): string {
   const r = new Reader(body);
   let text = "";
-  r.number(); // born
-  if (r.number() % 2) skipStamp(r); // of its deletion
+  if (readStart(r)[1] % 2) skipStamp(r); // of its deletion
   while (r.more) {
     skipStamp(r);
     for (let n = r.number(); n > 0; n--) {

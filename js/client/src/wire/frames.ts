@@ -172,6 +172,8 @@ export interface Rejection {
   reason: string;
   /** The records whose ops were rejected, if the edit's other ops were applied. */
   parts?: { table: number; id: string; code: Code }[];
+  /** The records that were in the way of its creates, if the code is `id_taken`. */
+  taken?: Key[];
 }
 
 export interface Close {
@@ -405,10 +407,13 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
   69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number(), ...readMoving(r) }),
   70: (r) => {
     const [outcomes, wait] = [new Reader(readUnpacked(r)).list(readOutcome), r.number()];
-    for (const each of outcomes.flatMap(({ rejections }) => rejections)) {
+    const all = outcomes.flatMap(({ rejections }) => rejections);
+    for (const each of all) {
       if (each.code === "partly_applied")
         each.parts = r.list(() => ({ table: r.number(), id: r.text(), code: r.text() as Code }));
     }
+    for (const each of all)
+      if (each.code === "id_taken" && r.more) each.taken = r.list(() => readKey(r));
     return { kind: "verdicts", outcomes, wait };
   },
   71: (r) => ({ kind: "denied", space: r.text(), reason: r.text() }),

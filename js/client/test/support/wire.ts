@@ -82,6 +82,8 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       return 37;
     case "verdicts":
       writePacked(w, pack(new Writer().list(f.outcomes, writeOutcome).finish())).number(f.wait);
+      for (const { taken } of f.outcomes.flatMap(({ rejections }) => rejections))
+        if (taken) w.list(taken, (w, { table, id }) => w.number(table).text(id));
       return 70;
     case "denied":
       w.text(f.space).text(f.reason);
