@@ -9,3 +9,5 @@
 **Test.** `TestWhatAnErasureOfFieldsNames` in `model/schema/migration`.
 
 **Cost.** None.
+
+**Review.** Its test fails with the old condition. We tried three objects in a ring, a swap that is undone, one before the named version, one in the version that adds the fields, objects with the same fields, nested ones, and one that moves into another. All were right. [An object with only lists in it](erased-object-has-only-lists.md) was not, which is fixed.

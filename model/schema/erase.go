@@ -89,8 +89,9 @@ func (c *Catalog) fieldsEver(v, from *Version, t *Table, prefix string) []Slot {
 			continue
 		}
 		// If the object has been renamed, another may have its name.
-		renamed, formerly := c.renamed(t, same, prefix), c.renamed(same, t, prefix)
-		switch stays := c.stays(t, same, prefix); {
+		here, there := c.members(v, t), c.members(next, same)
+		renamed, formerly := here.renamed(there, prefix), there.renamed(here, prefix)
+		switch stays := here.stays(there, prefix); {
 		case !stays && renamed != "":
 			slots = append(slots, c.fieldsEver(next, v, same, renamed)...)
 		case next.hasBelow(same, prefix) && (stays || formerly == ""):
@@ -100,29 +101,47 @@ func (c *Catalog) fieldsEver(v, from *Version, t *Table, prefix string) []Slot {
 	return slots
 }
 
-// stays reports whether another version's table shows some field of an object of t under the same prefix.
-func (c *Catalog) stays(t, other *Table, prefix string) bool {
-	return c.shownUnder(t, other, prefix, func(outer string) bool { return outer == prefix }) != ""
+// A member is a field or a list of a table. In another version it has one of the slots that are tied to it.
+type member struct {
+	path string
+	slot Slot
+	tied []Slot
 }
 
-// renamed returns the prefix under which another version's table shows a field that t has under a prefix, or "".
-// An object of t that stays does not count, since the field has then only moved into that.
-func (c *Catalog) renamed(t, other *Table, prefix string) string {
-	return c.shownUnder(t, other, prefix, func(outer string) bool { return !c.stays(t, other, outer) })
+type members []member
+
+func (c *Catalog) members(v *Version, t *Table) (all members) {
+	for _, field := range t.Fields {
+		all = append(all, member{field.Path, field.Slot, c.tiedTo(field.Slot)})
+	}
+	for _, list := range v.ListsOf(t) {
+		all = append(all, member{list.List.Path, list.Identity(), []Slot{list.Identity()}})
+	}
+	return all
+}
+
+// stays reports whether another version's table shows some member of an object under the same prefix.
+func (all members) stays(other members, prefix string) bool {
+	return all.shownUnder(other, prefix, func(outer string) bool { return outer == prefix }) != ""
+}
+
+// renamed returns the prefix under which another version's table shows a member that this has under a prefix, or "".
+// An object that stays does not count, since the member has then only moved into that.
+func (all members) renamed(other members, prefix string) string {
+	return all.shownUnder(other, prefix, func(outer string) bool { return !all.stays(other, outer) })
 }
 
 // shownUnder returns the first acceptable prefix under which another version's table shows, at the same depth and by any name, a
-// field that t has under a prefix, or "".
-func (c *Catalog) shownUnder(t, other *Table, prefix string, accepts func(outer string) bool) string {
-	for _, field := range t.Fields {
-		rest, inside := strings.CutPrefix(field.Path, prefix)
+// member that this has under a prefix, or "".
+func (all members) shownUnder(other members, prefix string, accepts func(outer string) bool) string {
+	for _, m := range all {
+		rest, inside := strings.CutPrefix(m.path, prefix)
 		if !inside || prefix == "" {
 			continue
 		}
-		tied := c.tiedTo(field.Slot)
-		for _, there := range other.Fields {
-			names := strings.Split(there.Path, ".")
-			if n := len(names) - 1 - strings.Count(rest, "."); n > 0 && slices.Contains(tied, there.Slot) && accepts(strings.Join(names[:n], ".")+".") {
+		for _, there := range other {
+			names := strings.Split(there.path, ".")
+			if n := len(names) - 1 - strings.Count(rest, "."); n > 0 && slices.Contains(m.tied, there.slot) && accepts(strings.Join(names[:n], ".")+".") {
 				return strings.Join(names[:n], ".") + "."
 			}
 		}

@@ -30,6 +30,10 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 		`{add: c.work.new, type: string}, {add: c.home.other, type: string}`)
 	shifted := append(two[:2:2], `{rename: c.home, to: site}, {rename: c.work, to: home}`, `{add: c.home.new, type: string}`)
 	emptied := append(two[:2:2], `{rename: c.home.city, to: work.city}`, `{add: c.work.other, type: string}`)
+	listed := append([]string{
+		`{create: c, fields: {home: {type: object, fields: {rooms: {type: list, of: {city: string, old: string}}}}, ` +
+			`work: {type: object, fields: {desks: {type: list, of: {street: string}}}}}}`, `{remove: c.home.rooms.old}`,
+	}, swapped[2:]...)
 	union := []string{`{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`}
 	entity := []string{
 		`{create: orders, fields: {customer: string}}`,
@@ -45,6 +49,7 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 		{[]string{home[0], `{remove: c.home.old}, ` + anew}, "c.home", "other"},
 		{respelled, "c.home", "city new old"},
 		{swapped, "c.home", "city new old"},
+		{listed, "c.home", "city new old"},
 		{shifted, "c.work", "new street"},
 		{emptied, "c.home", "city old"},
 		{collections, "c", "kind name new old"},
