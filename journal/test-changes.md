@@ -554,3 +554,8 @@ Both changes only add demands, and nobody else has checked them yet.
 Nobody else has checked these yet. `lab/bugs/restore-forgets-a-rejected-create.test.js` stopped failing with [its fix](bugs/restore-forgets-a-rejected-create.md), and three tests beside the code replace it.
 In `js/client/test/moves.test.ts`, the two expected failures for [a copied form](bugs/copied-form-reaches-a-namesake.md) and [a pending edit](bugs/pending-edit-shows-on-a-namesake-that-moved-in.md) now must pass, with more cases.
 The test that a form which is saved on a namesake gives a conflict has the same expectations, but takes its copy from another device, since a copy that the device had handed out is now refused.
+## Two searches that end at a bound
+
+Nobody else has checked this yet. Two expected failures demanded that a search find something beyond its bound. They are replaced by tests which demand that the work is refused and kept there, and that nothing is changed:
+`TestADeletedEntityStaysForAnUnseenOrderInALargeTable` by [`TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch`](bugs/unseen-order-in-a-large-table.md), and `TestTheSearchForAnItemsIDReachesEveryRecord` by
+[`TestNoItemArrivesUnlessTheSearchForItsIDHasEnded`](bugs/search-for-item-ids-stops.md). The first still demands that the customer stays. The second no longer demands that the item is found.

@@ -12,3 +12,5 @@ A first attempt had a deleted entity hide only the records that were created bef
 
 **Cost.** The customer's older orders come back in version 3 too, and the deleter is not told. An old app does that even by saving an old order together with its customer. No rule judges the restore. The log may have an op on a collection that the edit's version lacks, which the checker of histories would take for an invalid edit. Its workloads have no entities.
 An order that was taken before the cascade was published is still hidden by it. So is any record below a deleted parent that is not an entity, if only another version has that cascade: it shows in its writer's version, and in the others once the parent is restored.
+
+**Review.** The Go test fails without the restore. One edit of 4,096 orders restored as many customers, and the space read the same after a crash and a fold. A rejected order restored nothing. A late order followed its customer to another space, and restored it there. A late delete at version 3 hid an unseen order, with a conflict. We found nothing wrong. We did not try devices or a sink.

@@ -8,4 +8,6 @@
 
 **Test.** `TestTheSearchForAnEntitysOrdersIsBounded` in `internal/shard/space/aim_test.go`.
 
-**Cost.** Beyond the bound [the old bug remains](unseen-order-in-a-large-table.md). If a filter on the orders reads their children, those of one order are counted only once they have been read, and a link with no index takes one pass over its table.
+**Cost.** Beyond the bound [the delete is rejected](unseen-order-in-a-large-table.md). If a filter on the orders reads their children, those of one order are counted only once they have been read, and a link with no index takes one pass over its table.
+
+**Review.** Its test fails if the sweep is not counted. The search found an unseen order after a fold and a restart, and served two deletes of one edit. At its bound it applied the delete in silence, [which is fixed](unseen-order-in-a-large-table.md). We did not time it, or try a filter that reads children.

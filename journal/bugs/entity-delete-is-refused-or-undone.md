@@ -9,3 +9,5 @@
 **Test.** `TestToSpareAnEntityTakesNoRightToCreateOne`, `TestALateDeleteOfAnEntityFollowsItAndTheOrdersThatItsAuthorSaw` and `TestANamesakesOrderDoesNotSpareAnEntityThatHasMoved` in `internal/shard/space/aim_test.go`.
 
 **Cost.** The log does not show a delete that was left out. Its verdict is `applied`, even if a rule would have refused it.
+
+**Review.** The tests of the move and of the namesake each fail without their part of the fix. We tried a customer that only its orders imply, an edit that deletes two of which one must stay, a cascade in a later version, and a customer that had moved away and back. Each ended as it should.

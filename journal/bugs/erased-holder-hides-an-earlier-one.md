@@ -9,3 +9,5 @@
 **Test.** `TestAnErasureLooksPastTheHoldersThatHaveBeenErased` in `internal/edge/api`.
 
 **Cost.** 33 more bytes for each holder in a row, and the question between nodes names items as well as records.
+
+**Review.** Its test fails if the check stops at an erased holder. We ran 150 random stories in which five jobs pass two photos round, move among three spaces and are erased with `reserve`. None of over 500 erasures answered 200 while a former holder was left, and none that did left its photo in a log. The stories had no derived ids or namesakes.

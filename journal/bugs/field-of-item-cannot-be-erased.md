@@ -4,7 +4,16 @@
 
 **Cause.** A field of a union or of an entity was looked for only under the name of its source. A field of an array's items has no slot: the array is one value, and an erasure removes whole values.
 
-**Fix.** None yet. That is for a field of an array's items; one of a union or of an entity can now be named as an app knows it. For items, the command now says that the array can be erased only as a whole, and so does the page on erasure. To do more, the server and both clients would have to rewrite every stored value of the array and every base, which is a difference from a value. A removal's lens also remembers the field in a slot of its own, and an item's id may be derived from the very content that would go. The one way to do that which we built was for [an item that has moved](moved-item-outlives-erasure.md), and it made devices differ from the server. We did not try it on a field, where it has one more fault: with no key, the same photo has another id once its caption is gone, so a pending edit would no longer find it.
+**Fix.** None yet. That is for a field of an array's items; one of a union or of an entity can now be named as an app knows it. For items, the command now says that the array can be erased only as a whole, and so does the page on erasure. To do more, the server and both clients would have to rewrite every stored value of the array and every base, which is a difference from a value. A removal's lens also remembers the field in a slot of its own, and an item's id may be derived from the very content that would go. The one way to do that which we built was for [an item that has moved](moved-item-outlives-erasure.md), and it made devices differ from the server.
+
+We then tried it on a field, in the lenses alone. The trial took the caption out of every value and base of a history of eight edits by three versions, and compared what the newest version shows, which has no captions. It ran 1,000 random histories of each kind:
+
+| The array | With no races | With races |
+|---|---|---|
+| Has a key | No difference | Ids changed in 4, and a photo was lost in 1 |
+| Has none | Ids changed in 121 | Ids changed in 114, and a photo was lost in 1 |
+
+So the captions decide which photos there are, and under which ids, and a pending edit would no longer find a photo whose id had changed. We did not keep the trial.
 
 **Test.** `lab/bugs/field-of-item-cannot-be-erased.test.js`, which is expected to fail. `TestWhatAnErasureOfFieldsNames` and `TestAnErasureSaysThatAFieldIsInsideAnArray` in `model/schema/migration` show the parts that are fixed.
 

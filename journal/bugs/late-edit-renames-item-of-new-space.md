@@ -8,4 +8,6 @@
 
 **Test.** `TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs` in `internal/edge/api/move_test.go`, and `TestALateEditIsJudgedByTheIDsThatItsRecordGains` in `internal/shard/space/collisions_test.go`.
 
-**Cost.** A late edit to such an array takes one more read. If it adds an item, it waits for a pass over that table in the new space, as [a move does](move-renames-items-of-new-space.md), at its author's expense. Consecutive edits to one record share the pass. It [stops after 256 MiB](search-for-item-ids-stops.md). An edit that the rules hold is not tried again when it is released, as if the other item had been made after it.
+**Cost.** A late edit to such an array takes one more read. If it adds an item, it waits for a pass over that table in the new space, as [a move does](move-renames-items-of-new-space.md), at its author's expense. Consecutive edits to one record share the pass. Beyond 256 MiB [the edit is rejected](search-for-item-ids-stops.md). An edit that the rules hold is not tried again when it is released, as if the other item had been made after it.
+
+**Review.** The HTTP test fails without the question. A late edit that took another record's derived id only gave its own item a suffix. But it [could take the id of an item that had a namesake](namesake-item-hides-a-taken-id.md), or [one beyond the search's bound](search-for-item-ids-stops.md). Both are fixed.

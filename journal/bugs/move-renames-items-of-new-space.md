@@ -8,6 +8,6 @@
 
 **Test.** `TestAMoveLeavesTheItemsOfTheNewSpaceTheirIDs` in `internal/edge/api/move_test.go`.
 
-**Cost.** Items have no index. So a move of a record that has an item whose id was chosen, and not derived, waits for a pass over that table in the new space, which the mover pays for. For 100,000 records with 300,000 items, the move took 2.8 s on a busy machine. So that it always ends, the pass stops after 256 MiB, and the bug remains for the items beyond that.
+**Cost.** Items have no index. So a move of a record that has an item whose id was chosen, and not derived, waits for a pass over that table in the new space, which the mover pays for. For 100,000 records with 300,000 items, the move took 2.8 s on a busy machine. So that it always ends, the pass stops after 256 MiB, and [the move is then refused](search-for-item-ids-stops.md).
 
 **Review.** I tried arrays whose items each record numbers for itself, with and without a key and as a list, and a record that goes there and back. The fix [refused those ordinary moves](numbered-items-stop-a-move.md), and its pass [held the whole table in memory](search-for-item-ids-holds-its-table.md). Both are fixed. The pass is a read, which is charged to its carrier and yields its core, so the shard does not wait for it. The moving records do, and so does whoever reads a page of the old space.

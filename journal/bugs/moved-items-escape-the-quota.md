@@ -9,3 +9,5 @@
 **Test.** `TestTheRowsOfMovedItemsCountAgainstTheirMoversQuota` in `internal/shard/space`.
 
 **Cost.** The first move of an item uses about 200 more bytes of that quota. The rows do not count against the space's quota, since nothing could free them.
+
+**Review.** Its test fails without it. We moved one item through 60 records with long ids, which fills several rows, with restarts in between, and did the same with moves that were rejected. The writer was charged more than the rows took in both cases.

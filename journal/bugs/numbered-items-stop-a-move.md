@@ -9,3 +9,5 @@
 **Test.** `TestItemsThatEachRecordNumbersNeverStopAMove` in `internal/edge/api/move_test.go`.
 
 **Cost.** In such an array a move can give an item's id a suffix, as any edit can.
+
+**Review.** Its test fails without it. We renamed the array or added a field to its items before it was extracted, and renamed the collection, or renamed or removed a field, afterwards. Each time the job went there and back, and an old app's late line was applied.

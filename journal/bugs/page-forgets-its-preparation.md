@@ -9,3 +9,5 @@
 **Test.** `TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait` in `internal/shard/reads/budget_test.go`.
 
 **Cost.** A page that took over a third of the wait to prepare is shorter, so a reader needs more of them.
+
+**Review.** Its test fails without it. On a simulated clock we tried two waits, both shares, and preparations from nothing to twice the wait. No page outlasted a wait that its preparation had not, and each got as long as its preparation where that was at most a third of the wait. We did not try a real node.

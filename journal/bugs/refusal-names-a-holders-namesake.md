@@ -8,4 +8,6 @@
 
 **Test.** `TestARefusalSendsNobodyToTheNamesakeOfAFormerHolder` in `internal/edge/api`, and `TestAFormerHolderThatHasExpiredIsToldFromItsNamesake` in `internal/shard/space`.
 
-**Cost.** None. The refusal follows the holder for one move only, so it does not know if that has gone on and left a namesake in the second space too.
+**Cost.** None.
+
+**Review.** The test of a move fails without it. In 150 random stories, 17 refusals named a space that the holder had since left, because [it was followed for only one move](refusal-follows-one-move.md). That is fixed, and none then did. We did not try an address that has expired.

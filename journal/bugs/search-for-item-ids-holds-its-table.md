@@ -9,3 +9,5 @@
 **Test.** `TestTheSearchForItemIDsKeepsNoPage` in `internal/shard/space/collisions_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the second method. At the end of a search through 100 MB of records, each of 500 KB, the live heap had grown by 36 MiB. We did not try a node that is short of memory.

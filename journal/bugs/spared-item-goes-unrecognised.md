@@ -9,3 +9,5 @@
 **Test.** `TestTheListOfErasuresSparesAnItemWhateverHasBecomeOfIt` in `internal/edge/api`.
 
 **Cost.** `erase again` refuses more records than it must. It does so if the backup is from before a spared item with a derived id was added, or from after it was given away in another space, or if an item was erased with a record that had moved. `erase record` then takes the record.
+
+**Review.** Its test fails without the count of derived ids, and without the exception for a record that has moved. In 150 random stories, each erased record that had given a surviving photo away was listed with `spared`. The count [could be met by an item that had been erased](erased-item-passes-for-a-spared-one.md), and a spared one was then destroyed. That is fixed.

@@ -1,11 +1,11 @@
-# In a large table, an unseen order may still lose its customer
+# In a large table, an unseen order could still lose its customer
 
-**How it showed.** [The search for an order that a deleter had not seen](unseen-order-loses-its-entity.md) gives up at [a bound](entity-delete-holds-a-shard.md). That allows about 60,000 small orders, or fewer if they are large or unseen. The delete is then applied, and an order that the search did not reach keeps an id that names nothing, as those that the deleter saw do. No value is lost, and the customer can be restored.
+**How it showed.** [The search for an order that a deleter had not seen](unseen-order-loses-its-entity.md) gives up at [a bound](entity-delete-holds-a-shard.md). That allows about 60,000 small orders, or fewer if they are large or unseen. The delete was then applied, and an order that the search had not reached kept an id that named nothing. Nobody was told.
 
-**Cause.** References have no index, and the shard waits for the search.
+**Cause.** References have no index, and the shard waits for the search. A search that had given up was taken for one that had found nothing.
 
-**Fix.** None yet. We tried a search with no bound, which broke P17. The others we only thought through. To reject the delete would refuse nearly every one in a large and busy space. To search the log since the deleter's cursor would let replicas differ, since they trim it at different times. The proposer could search at the writer's expense, but the shard would still have to cover the edits that came in between. An index of references would do.
+**Fix.** Such an edit is rejected as `too_large`, and kept, unless the search has already found a reason to leave out each of its deletes. A search with no bound broke P17. To search the log since the deleter's cursor would let replicas differ, since they trim it at different times.
 
-**Test.** `TestADeletedEntityStaysForAnUnseenOrderInALargeTable` in `internal/shard/space/known_test.go`, which is expected to fail.
+**Test.** `TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch` in `internal/shard/space/aim_test.go`.
 
-**Cost.** None yet.
+**Cost.** Availability. In a space with that many orders, a device can delete a customer only if it has missed no edit. A retry keeps the edit's cursor, so the delete must be made again after a sync. An HTTP delete with no `seen` needs no search. An index of references would avoid the rejection.

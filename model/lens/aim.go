@@ -118,7 +118,8 @@ func (t *Translator) Targets(ops []Op, from *Origin, missed bool, index Index) (
 
 // Aim returns an edit's ops as they should be logged, which may be none, or nil if that is as they are. It leaves alone an op that
 // will be decided later: in the space to which its record has moved, or after a held edit has made that record.
-func (t *Translator) Aim(ops []Op, from *Origin, space Space, isDeferred func(*Op) bool) []Op {
+// If it cannot tell whether to leave out a delete, ok is false, and the edit must be rejected.
+func (t *Translator) Aim(ops []Op, from *Origin, space Space, isDeferred func(*Op) bool) (_ []Op, ok bool) {
 	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
 	var deletes []Op // of entities
 	for _, op := range ops {
@@ -144,16 +145,16 @@ func (t *Translator) Aim(ops []Op, from *Origin, space Space, isDeferred func(*O
 		}
 		d.ops = append(d.ops, aimed...)
 	}
-	spared := d.spared(deletes, from)
-	if !changed && len(spared) == 0 {
-		return nil
+	spared, ok := d.spared(deletes, from)
+	if !ok || !changed && len(spared) == 0 {
+		return nil, ok
 	}
-	return slices.DeleteFunc(d.ops, func(op Op) bool { return op.Kind == Delete && spared[key{op.Table, op.ID}] })
+	return slices.DeleteFunc(d.ops, func(op Op) bool { return op.Kind == Delete && spared[key{op.Table, op.ID}] }), true
 }
 
 // spared returns those of some deleted entities to which a visible record has come to refer unseen. References have no
-// index, so it searches their tables, but only for as long as a shard may spend on one edit.
-func (d *draft) spared(deletes []Op, from *Origin) map[key]bool {
+// index, so it searches their tables, but only for as long as a shard may spend on one edit. ok says that this was enough.
+func (d *draft) spared(deletes []Op, from *Origin) (_ map[key]bool, ok bool) {
 	_ = d.look() // it has a space
 	var entities []*composite
 	deleted, spared := map[key]*Record{}, map[key]bool{}
@@ -186,7 +187,7 @@ func (d *draft) spared(deletes []Op, from *Origin) map[key]bool {
 			}
 		}
 	}
-	return spared
+	return spared, !space.isSpent() || len(spared) == len(deleted)
 }
 
 // makesFirst returns a create in place of an update of a first item which does not exist, since the edit that made it was rejected.

@@ -106,28 +106,30 @@ func (t *Translator) chosenIDs(sh *shape, of subject) (ids []string) {
 	return ids
 }
 
-// SoleHolders returns, for each of some ids that just one item of a space has, the record of that item. An item that shares its id has
-// lost it already. Those of a deleted record count, since it may be restored. It looks at no more records than take some bytes.
-func (t *Translator) SoleHolders(of ItemIDs, src Space, bytes int) map[string]string {
-	c, holders := t.composite(of.Version, of.Collection), map[string]string{}
+// FindItems calls found with each of some ids that an item of a space has, and with the record of that item, until it returns false.
+// Every item counts, since a deleted record may be restored, and an item that shares its id may come to have it alone. An item also
+// has the ids that it takes when it shares its own. The records that are looked at are paid for from bytes, and ended is
+// false if those ran out first.
+func (t *Translator) FindItems(of ItemIDs, src Space, bytes *int, found func(id, record string) bool) (ended bool) {
+	c, wanted, longest := t.composite(of.Version, of.Collection), map[string]bool{}, 0
 	if c == nil {
-		return holders
+		return true
 	}
-	sh, uses := c.sources[0], map[string]int{}
 	for _, id := range of.IDs {
-		uses[id] = 0
+		wanted[id], longest = true, max(longest, len(id))
 	}
+	sh := c.sources[0]
 	for record, r := range sweep(src, sh.Slot) {
-		if bytes -= r.Weight(); bytes < 0 {
-			break
+		if *bytes -= r.Weight(); *bytes < 0 {
+			return false
 		}
 		for _, id := range t.chosenIDs(sh, subject{record, r, src}) {
-			if count, wanted := uses[id]; wanted && count == 0 {
-				uses[strings.Clone(id)], holders[strings.Clone(id)] = 1, strings.Clone(record)
-			} else {
-				delete(holders, id)
+			for ; len(id) <= longest; id += "@" + record {
+				if wanted[id] && !found(strings.Clone(id), strings.Clone(record)) {
+					return true
+				}
 			}
 		}
 	}
-	return holders
+	return true
 }

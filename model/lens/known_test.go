@@ -136,23 +136,3 @@ func TestAnItemWithNoKeyMovesOutOfABusyArrayThatAnotherHasLeft(t *testing.T) {
 		must.KnownBug(t, "the move is rejected")
 	}
 }
-
-// A server allows 256 MiB. Here there is room for one job, and the second has the part.
-func TestTheSearchForAnItemsIDReachesEveryRecord(t *testing.T) {
-	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
-	state, table := lens.NewState(translator), translator.Catalog().Version(1).Table("jobs").Slot
-	for i, job := range []string{"a", "b"} {
-		named := []lens.NamedOp{{Op: "create", Collection: "jobs", ID: job}, {Op: "create", Collection: "parts", ID: job + "1", Set: map[string]any{"job": job}}}
-		record := new(lens.Record)
-		for index, op := range must.Get(translator.ResolveIn(2, named, state, false)) {
-			translator.Update(record, &op, index, &lens.Origin{Seen: uint64(i), Revision: 2, Stamp: lens.Stamp{Position: uint64(i + 1), Version: 2}})
-		}
-		state.Put(table, job, record)
-	}
-	wanted, bytes := lens.ItemIDs{Version: 2, Collection: "parts", IDs: []string{"b1"}}, state.Record(table, "a").Weight()
-	if translator.SoleHolders(wanted, state, 2*bytes)["b1"] != "b" {
-		t.Fatal("the part is not found even with room for both jobs")
-	} else if translator.SoleHolders(wanted, state, bytes)["b1"] != "b" {
-		must.KnownBug(t, "the search stops before the job that has the part")
-	}
-}

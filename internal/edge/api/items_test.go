@@ -393,3 +393,117 @@ func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenAway(t *testing.T) {
 	s.eraseJob(spaces[1], "last", "").has(`{}`)
 	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work")
 }
+
+// syncedDesk returns a writer who has seen all of a space.
+func (s *server) syncedDesk(name, space string) *desk {
+	d := s.desk(name, space)
+	d.seen = d.get("/v1/spaces/" + space + "/records/jobs?version=2").header.Get(model.CursorHeader)
+	return d
+}
+
+// givenOnInALaterSpace has the job "between" take a photo from "first", go to the second space, and give it to "last".
+func givenOnInALaterSpace(t *testing.T, s *server, spaces [3]string) {
+	office, _ := photographed(t, s, spaces[0], "first", "between")
+	office.send(2, give("of-first", "between")).verdicts("applied")
+	s.moveJob("between", spaces[0], spaces[1])
+	s.desk("bo", spaces[1]).send(2, op("create", "jobs", "last", `{}`), give("of-first", "last")).verdicts("applied", "applied")
+}
+
+func TestAnErasureIsNotRefusedForAnItemThatWasGivenOnInALaterSpace(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	givenOnInALaterSpace(t, s, spaces)
+	s.eraseJob(spaces[1], "between", "").has(`{}`)
+	s.eraseJob(spaces[1], "last", "").says(`jobs \"first\"`).fails(model.Refused)
+}
+
+// In each story the photo goes with "between" after all, so the history of "first" stands in the way.
+func TestAnErasureIsRefusedForAnItemThatWasGivenOnAndHasComeBack(t *testing.T) {
+	t.Parallel()
+	for _, where := range []int{0, 1, 2} {
+		t.Run(fmt.Sprint("in space ", where), func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithPhotos(t), crews(t)
+			givenOnInALaterSpace(t, s, spaces)
+			if where != 1 {
+				s.moveJob("between", spaces[1], spaces[where])
+				s.moveJob("last", spaces[1], spaces[where])
+			}
+			s.syncedDesk("cleo", spaces[where]).send(2, give("of-first", "between")).verdicts("applied")
+			s.eraseJob(spaces[where], "last", "").has(`{}`)
+			if where != 1 {
+				s.moveJob("between", spaces[where], spaces[1])
+			}
+			s.eraseJob(spaces[1], "between", "").says(`jobs \"first\"`).fails(model.Refused)
+		})
+	}
+}
+
+// The former holder has left a namesake in each space on its way.
+func TestARefusalFollowsAFormerHolderThroughEveryMove(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office, _ := photographed(t, s, spaces[0], "first", "last")
+	office.send(2, give("of-first", "last")).verdicts("applied")
+	for i := range 2 {
+		s.moveJob("first", spaces[i], spaces[i+1])
+		s.syncedDesk("bo", spaces[i]).send(2, op("create", "jobs", "first", `{}`)).verdicts("applied")
+	}
+	s.eraseJob(spaces[0], "last", "").says(`jobs \"first\" in ` + spaces[2]).fails(model.Refused)
+	s.eraseJob(spaces[2], "first", "").has(`{}`)
+	s.eraseJob(spaces[0], "last", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[1] + "/records/jobs/first?version=2").has(`{}`)
+}
+
+// Two jobs of the new space have a photo 1. They show as 1@old and 1@theirs, or as 1 once the old job is deleted.
+func TestAnItemThatHasANamesakeKeepsItsIDAgainstAnotherSpace(t *testing.T) {
+	t.Parallel()
+	for _, id := range []string{"1@theirs", "1"} {
+		t.Run(id, func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithPhotos(t), crews(t)
+			ana, bo := s.desk("ana", spaces[0]), s.desk("bo", spaces[1])
+			add := func(id, job string) string {
+				return op("create", "photos", id, fmt.Sprintf(`{"job": %q, "url": %[1]q}`, job))
+			}
+			ana.send(2, op("create", "jobs", "x", `{}`), op("create", "jobs", "y", `{}`), add(id, "y"))
+			s.moveJob("x", spaces[0], spaces[1])
+			bo.send(2, op("create", "jobs", "old", `{}`), add("1", "old"), op("create", "jobs", "theirs", `{}`), add("1", "theirs"))
+			if id == "1" {
+				bo.send(2, op("delete", "jobs", "old", "")).verdicts("applied")
+			}
+			s.do("POST", "/v1/spaces/"+spaces[0]+"/records/jobs/y/move?version=2", fmt.Sprintf(`{"to": %q}`, spaces[1])).fails(model.IDTaken)
+			ana.send(2, op("delete", "photos", id, ""), add(id, "x")).verdicts("applied", "forbidden")
+			s.get("/v1/spaces/" + spaces[1] + "/records/photos/" + id + "?version=2").has(`{"job": "theirs"}`)
+		})
+	}
+}
+
+// An old app adds two photos to the job "wrong". One is given away before the backup, and later erased with its new job.
+// The other is given away after the backup, under an id that its corrected key has changed.
+func TestAnErasedItemDoesNotPassForOneThatWasSpared(t *testing.T) {
+	t.Parallel()
+	s, restored, space := startWithPhotos(t), startWithPhotos(t), crews(t)[0]
+	giveFirst := func(s *server, job string) {
+		var page model.Records
+		must.Do(t, json.Unmarshal(s.get("/v1/spaces/"+space+"/records/photos?version=2").body, &page))
+		at := slices.IndexFunc(page.Records, func(photo map[string]any) bool { return photo["job"] == "wrong" })
+		s.syncedDesk("to-"+job, space).send(2, op("create", "jobs", job, `{}`), give(page.Records[at]["id"].(string), job)).verdicts("applied", "applied")
+	}
+	for _, s := range []*server{s, restored} {
+		s.desk("ana", space).send(1, op("create", "jobs", "wrong", `{"photos": [{"url": "early"}]}`))
+		giveFirst(s, "other")
+		s.syncedDesk("bo", space).send(1, op("update", "jobs", "wrong", `{"photos": [{"url": "late"}]}`)).verdicts("applied")
+	}
+	s.syncedDesk("cleo", space).send(1, op("update", "jobs", "wrong", `{"photos": [{"url": "corrected"}]}`)).verdicts("applied")
+	giveFirst(s, "right")
+	s.eraseJob(space, "wrong", "").has(`{}`)
+	s.eraseJob(space, "other", "").has(`{}`)
+	var list model.Erasures
+	must.Do(t, json.Unmarshal(s.get("/v1/admin/erasures").body, &list))
+	at := slices.IndexFunc(list.Erasures, func(e model.Erasure) bool { return e.ID == "wrong" })
+	again := string(must.Get(json.Marshal(model.Erase{Reserve: true, Childless: true, Spared: list.Erasures[at].Spared})))
+	restored.eraseJob(space, "wrong", again).says("has a child").fails(model.Refused)
+	giveFirst(restored, "right")
+	restored.eraseJob(space, "wrong", again).has(`{}`)
+}

@@ -59,7 +59,7 @@ func (s *Server) move(c *call) error {
 
 var moveProblems = map[error]model.Kind{
 	routing.ErrNoRecord: model.NoRecord, routing.ErrHasParent: model.Refused, routing.ErrIDTaken: model.IDTaken,
-	routing.ErrTooLarge: model.TooLarge, routing.ErrOverQuota: model.Refused,
+	routing.ErrTooLarge: model.TooLarge, routing.ErrTooManyItems: model.TooLarge, routing.ErrOverQuota: model.Refused,
 }
 
 // holdMoves holds moves back for a few seconds, so that a backup can catch up with them.

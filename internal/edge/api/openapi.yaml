@@ -506,7 +506,7 @@ paths:
                         id: { type: string }
                         subject: { type: string }
                         time: { type: string, format: date-time }
-                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. That of a derived id begins with a tilde. }
+                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. That of a derived id begins with a tilde. A minus sign before that says that the item has been erased. }
         default: *problem
 
   /v1/admin/rules:

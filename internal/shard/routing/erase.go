@@ -79,12 +79,7 @@ func (e *eraser) findHolder(ctx context.Context, root wire.Key, reason error, ad
 		if err != nil {
 			return err
 		} else if answer.Holder.ID != "" {
-			if answer.Went != "" {
-				name = fmt.Sprintf("%s, to which it has moved from %s", answer.Went, name)
-			} else if answer.Reused {
-				name, advice = name+", where its id is now another record's", "to erase that id would take both, so only reserve spares the other"
-			}
-			return fmt.Errorf("%w, %s in %s: %s", reason, e.describe(answer.Holder), name, advice)
+			return e.refuseFor(ctx, name, answer, reason, advice)
 		}
 		for _, source := range answer.Sources {
 			var items []space.HeldItem
@@ -94,11 +89,28 @@ func (e *eraser) findHolder(ctx context.Context, root wire.Key, reason error, ad
 				}
 			}
 			for some := range slices.Chunk(items, holdersAsked) {
-				due = append(due, space.HolderQuestion{Space: source, Next: name, Items: some})
+				due = append(due, space.HolderQuestion{Space: source, Next: name, Items: some, GivenOn: answer.GivenOn})
 			}
 		}
 	}
 	return nil
+}
+
+// refuseFor names a holder that a space has found, in the last space to which it can be followed.
+func (e *eraser) refuseFor(ctx context.Context, found string, answer space.HolderAnswer, reason error, advice string) (err error) {
+	name := found
+	for answer.Went.To != "" {
+		name = answer.Went.To
+		if answer, err = AskAbout(ctx, e.Client, name, space.FindHolder, space.HolderQuestion{Space: name, Root: answer.Holder, Arrived: answer.Went.Arrived}); err != nil {
+			return err
+		}
+	}
+	if answer.Reused {
+		name, advice = name+", where its id is now another record's", "to erase that id would take both, so only reserve spares the other"
+	} else if name != found {
+		name += ", to which it has moved from " + found
+	}
+	return fmt.Errorf("%w, %s in %s: %s", reason, e.describe(answer.Holder), name, advice)
 }
 
 type eraser struct {

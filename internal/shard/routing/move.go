@@ -49,15 +49,17 @@ type Files interface {
 
 // Reasons for a record not to move.
 var (
-	ErrNoRecord  = errors.New("the record does not exist, is deleted, or has moved elsewhere")
-	ErrHasParent = errors.New("the record belongs to another: move that one")
-	ErrIDTaken   = errors.New("the other space has a record with the same id, or with that of one of its children, its items or its children's other parents")
-	ErrTooLarge  = errors.New("a move carries at most 4,096 records, 4 MiB with their conflicts, and 64 MiB of notes on retried writes")
-	ErrOverQuota = errors.New("the other space is full, or the subject has written its quota for today")
+	ErrNoRecord     = errors.New("the record does not exist, is deleted, or has moved elsewhere")
+	ErrHasParent    = errors.New("the record belongs to another: move that one")
+	ErrIDTaken      = errors.New("the other space has a record with the same id, or with that of one of its children, its items or its children's other parents")
+	ErrTooLarge     = errors.New("a move carries at most 4,096 records, 4 MiB with their conflicts, and 64 MiB of notes on retried writes")
+	ErrTooManyItems = errors.New("the other space has too many records to search them for the ids of this one's items")
+	ErrOverQuota    = errors.New("the other space is full, or the subject has written its quota for today")
 )
 
 var obstacles = map[space.Obstacle]error{
 	space.IDTaken: ErrIDTaken, space.TooLarge: ErrTooLarge, space.OverQuota: ErrOverQuota, space.SetAside: space.ErrQuarantined,
+	space.TooManyItems: ErrTooManyItems,
 }
 
 // Move moves a record to another space, with all below it, and returns once both spaces show that. After any error

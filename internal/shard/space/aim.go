@@ -10,8 +10,8 @@ import (
 
 // aim rewrites the edit just decoded, if it writes a field whose value may be elsewhere than its author saw: see
 // [lens.Translator.Aim]. It returns the ops as they were if it has rewritten them. Like [decision.followItems], it reads records
-// only for the first edit of a batch that is prepaid.
-func (d *decision) aim(seq uint64) (written []lens.Op, _ Refusal) {
+// only for the first edit of a batch that is prepaid. It sets a verdict if the edit must be rejected, and has none yet.
+func (d *decision) aim(seq uint64, verdict *wire.Rejection) (written []lens.Op, _ Refusal) {
 	if !d.aims {
 		return nil, NotRefused
 	}
@@ -24,7 +24,17 @@ func (d *decision) aim(seq uint64) (written []lens.Op, _ Refusal) {
 	}
 	deferred := d.deferred()
 	isDeferred := func(op *lens.Op) bool { return op.Kind != lens.Create && deferred[recordOf(op)] }
-	return d.rewrite(seq, func(v *View) []lens.Op { return t.Aim(d.edit.Ops, from, v, isDeferred) })
+	return d.rewrite(seq, func(v *View) []lens.Op {
+		ops, ok := t.Aim(d.edit.Ops, from, v, isDeferred)
+		if !ok && verdict.Code == "" {
+			*verdict = unsearchedReferences
+		}
+		return ops
+	})
+}
+
+var unsearchedReferences = wire.Rejection{
+	Code: lens.TooLarge, Reason: "a record that it deletes may have gained a reference that its author had not seen, and there are too many records to search: sync, and delete it again",
 }
 
 // rewrite gives the edit just decoded the ops that f makes from the space's records, unless those are nil or too large.

@@ -375,6 +375,20 @@ func TestTheSearchForAnEntitysOrdersIsBounded(t *testing.T) {
 	})
 }
 
+// The search gives up before it comes to the order that Ana had not seen.
+func TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch(t *testing.T) {
+	d, deletion := startWithManyOrders(t)
+	if code := d.sendNew(ana, deletion); code != lens.TooLarge {
+		t.Fatalf("the verdict is %q", code)
+	}
+	d.lists(2, "customers", "note", "[Pays late]")
+	d.takeOrder("b", "Wile") // which the search does reach
+	d.sendAt(2, ana, deletion)
+	d.lists(2, "customers", "note", "[Pays late]")
+	d.sendAt(2, ana, d.madeAt(2, op("delete", "customers", "Wile", nil)))
+	d.lists(2, "customers", "note", "[]")
+}
+
 // Version 3 hides a customer's orders with the customer. Version 1 has no customers, and version 2 has no cascade.
 func TestAnOrderFromADeletedEntityShowsInAVersionThatCascades(t *testing.T) {
 	order := func(kind, id, field string) lens.NamedOp {

@@ -2,6 +2,7 @@ package space
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -16,8 +17,9 @@ import (
 // To find that out can take a pass over a table, so the carrier asks before the records arrive. Whatever the new space
 // makes after it has answered might as well have been made after the arrival.
 
-// maxSearchedBytes bounds that pass to some seconds. One that outlasted every carrier would leave the records frozen for good.
-const maxSearchedBytes = 256 << 20
+// searchedBytes bounds that pass to some seconds. One that outlasted every carrier would leave the records frozen for good.
+// If it does not reach the end of the table, the move or the edit is refused.
+const searchedBytes = 256 << 20
 
 // A CollisionQuestion asks a space about the ids that the records of a move use.
 type CollisionQuestion struct {
@@ -68,9 +70,14 @@ var ReadCollisions = Read[CollisionQuestion, Collisions]{Name: "collisions", Run
 	for _, k := range q.Holders {
 		holders[k] = true // if it is here already, the arrival says what that means
 	}
+	bytes := r.machine.store.config.searchedBytes
 	for i := 0; i < len(q.Items) && !collides; i++ {
-		for _, id := range r.translator.SoleHolders(q.Items[i], v, maxSearchedBytes/len(q.Items)) {
-			collides = collides || !holders[wire.Key{Table: q.Items[i].Table, ID: id}]
+		ended := r.translator.FindItems(q.Items[i], v, &bytes, func(_, record string) bool {
+			collides = !holders[wire.Key{Table: q.Items[i].Table, ID: record}]
+			return !collides
+		})
+		if !ended {
+			return Collisions{Obstacle: TooManyItems}, nil
 		}
 	}
 	if _, began := v.Leaving(); collides && began != 0 {
@@ -163,30 +170,48 @@ var ReadClaims = Read[ClaimQuestion, []wire.Rejection]{Name: "claims", Run: func
 	if v.Quarantined() {
 		return nil, ErrQuarantined
 	}
-	type collection struct {
-		version uint32
-		name    string
+	claims, bytes, verdicts := v.claimsOf(&b), r.machine.store.config.searchedBytes, map[uint64]wire.Rejection{}
+	for len(claims) > 0 {
+		first := claims[0]
+		isAlike := func(c claim) bool { return c.Version == first.Version && c.Collection == first.Collection }
+		v.judgeClaims(slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return !isAlike(c) }), &b.Came, &bytes, verdicts)
+		claims = slices.DeleteFunc(claims, isAlike)
 	}
-	claims, wanted := v.claimsOf(&b), map[collection][]string{}
-	for _, c := range claims {
-		wanted[collection{c.Version, c.Collection}] = append(wanted[collection{c.Version, c.Collection}], c.IDs...)
-	}
-	holders := map[collection]map[string]string{}
-	for in, ids := range wanted {
-		holders[in] = r.translator.SoleHolders(lens.ItemIDs{Version: in.version, Collection: in.name, IDs: ids}, v, maxSearchedBytes/len(wanted))
-	}
-	for _, c := range claims {
-		for _, id := range c.IDs {
-			holder, taken := holders[collection{c.Version, c.Collection}][id]
-			if !taken || len(refused) > 0 && refused[len(refused)-1].Seq == c.seq {
-				continue
-			} else if record := (wire.Key{Table: c.Table, ID: holder}); !v.isGuest(record, &b.Came) && !v.hasGiven(c.record, id, record) {
-				refused = append(refused, wire.Rejection{Seq: c.seq, Count: 1, Code: lens.Forbidden, Reason: trespassOn(wire.Key{ID: id})})
-			}
-		}
+	for _, seq := range slices.Sorted(maps.Keys(verdicts)) {
+		refused = append(refused, verdicts[seq])
 	}
 	return refused, nil
 }}
+
+const unsearchedReason = "its record has moved to a space that has too many records to search them for the id of an item that it adds"
+
+// judgeClaims adds to some verdicts those on the claims to one collection, by one pass over its table.
+func (v *View) judgeClaims(claims []claim, came *passage, bytes *int, verdicts map[uint64]wire.Rejection) {
+	wanted, claimants := claims[0].ItemIDs, map[string][]claim{}
+	for _, c := range claims {
+		for _, id := range c.IDs {
+			claimants[id] = append(claimants[id], c)
+		}
+	}
+	wanted.IDs = slices.Collect(maps.Keys(claimants))
+	ended := v.reader.translator.FindItems(wanted, v, bytes, func(id, holder string) bool {
+		if record := (wire.Key{Table: wanted.Table, ID: holder}); len(claimants[id]) > 0 && !v.isGuest(record, came) {
+			claimants[id] = slices.DeleteFunc(claimants[id], func(c claim) bool {
+				trespasses := !v.hasGiven(c.record, id, record)
+				if trespasses {
+					verdicts[c.seq] = wire.Rejection{Seq: c.seq, Count: 1, Code: lens.Forbidden, Reason: trespassOn(wire.Key{ID: id})}
+				}
+				return trespasses
+			})
+		}
+		return true
+	})
+	for _, c := range claims {
+		if _, isRefused := verdicts[c.seq]; !ended && !isRefused {
+			verdicts[c.seq] = wire.Rejection{Seq: c.seq, Count: 1, Code: lens.TooLarge, Reason: unsearchedReason}
+		}
+	}
+}
 
 // claimsOf tries each undecided edit of a batch by itself, since any of those before it may be rejected.
 func (v *View) claimsOf(b *Batch) (claims []claim) {

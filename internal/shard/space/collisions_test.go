@@ -72,3 +72,30 @@ func TestTheSearchForItemIDsKeepsNoPage(t *testing.T) {
 		return nil
 	}))
 }
+
+// The search has room for one job, and the second has the part 1.
+func TestNoItemArrivesUnlessTheSearchForItsIDHasEnded(t *testing.T) {
+	d := startPartsYard(t)
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "a", nil), op("create", "inspections", "b", nil)))
+	d.sendNew(office, d.lowered(partOf("0", "a"), partOf("1", "b")))
+	d.send(office, otherCrew, d.edit(otherCrew, op("create", "inspections", "x", nil)))
+	d.tour("x", otherCrew, crew)
+	edits := []wire.Edit{d.lowered(op("delete", "inspections", "x", nil)), d.lowered(partOf("1", "x"))}
+	b := batchOf(ana, Run{Space: crew, Seq: 1, Version: 2, Edits: wire.MakeEdits(string(edits[0].Append(nil)), string(edits[1].Append(nil)))})
+	b.Forwarded = Forwarded{Via: otherCrew, From: otherCrew, Path: 1, Came: passage{from: otherCrew, began: 2}}
+	move := CollisionQuestion{Space: crew, Items: []lens.ItemIDs{{Version: 2, Collection: "parts", IDs: []string{"1"}}}}
+	expect := func(obstacle Obstacle, code lens.Code) {
+		t.Helper()
+		d.view(crew, func(v *View) {
+			if found := must.Get(ReadCollisions.Run(v.reader, move)); found.Obstacle != obstacle {
+				t.Errorf("a move meets the obstacle %d, want %d", found.Obstacle, obstacle)
+			}
+			if refused := must.Get(ReadClaims.Run(v.reader, ClaimQuestion{Batch: b.Command()})); len(refused) != 1 || refused[0].Seq != 2 || refused[0].Code != code {
+				t.Errorf("the late edits get %v, want %s for the second", refused, code)
+			}
+		})
+	}
+	expect(IDTaken, lens.Forbidden)
+	d.view(crew, func(v *View) { d.machine.store.config.searchedBytes = v.Record(d.inspection("a").Table, "a").Weight() })
+	expect(TooManyItems, lens.TooLarge)
+}

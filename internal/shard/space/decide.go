@@ -300,7 +300,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				break
 			}
 			whole = append(whole, written...)
-			if written, refusal = d.aim(seq); refusal != NotRefused {
+			if written, refusal = d.aim(seq, &verdict); refusal != NotRefused {
 				break
 			}
 			whole = append(whole, written...)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -21,6 +22,7 @@ type holder struct {
 	id       string
 	position uint64
 	item     string // see [nameOfItem]: a move can change the item's id
+	gave     uint64 // the position of the last such move that was applied, or 0
 }
 
 // derivedItem begins the name of an item whose id is derived from its values.
@@ -34,16 +36,20 @@ func nameOfItem(record, id string) string {
 	return hashOfItem(id)
 }
 
+func (h *holder) held(table schema.Slot) HeldItem {
+	return HeldItem{wire.Key{Table: table, ID: h.id}, strings.TrimPrefix(h.item, derivedItem)}
+}
+
 type holders []holder
 
 func (all holders) append(b []byte) []byte {
 	return wire.AppendList(b, all, func(h *holder, b []byte) []byte {
-		return wire.AppendString(wire.AppendUint(wire.AppendString(b, h.id), h.position), h.item)
+		return wire.AppendUint(wire.AppendString(wire.AppendUint(wire.AppendString(b, h.id), h.position), h.item), h.gave)
 	})
 }
 
 func (all *holders) read(r *wire.Reader) {
-	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { h.id, h.position, h.item = r.Text(), r.Uint(), r.Text() })
+	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { *h = holder{r.Text(), r.Uint(), r.Text(), r.Uint()} })
 }
 
 // size returns the bytes of a row with its key. One with no holders is not stored.
@@ -74,18 +80,22 @@ func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 		}
 		var all, earlier holders
 		from, to := keyOf(&m, m.From, m.Item), keyOf(&m, m.To, cmp.Or(m.As, m.Item))
+		last := holder{id: m.From, position: m.Position, item: nameOfItem(m.From, m.Item)}
 		if !m.Undone {
+			last.gave = m.Position
 			s.err = cmp.Or(s.err, s.machine.recall(from, earlier.read))
 		}
 		s.err = cmp.Or(s.err, s.machine.recall(to, all.read))
 		grown -= all.size(to) + earlier.size(from)
-		for _, h := range append(earlier, holder{m.From, m.Position, nameOfItem(m.From, m.Item)}) {
+		for _, h := range append(earlier, last) {
 			times := s.tenuresOf(wire.Key{Table: m.Table, ID: h.id})
 			isSame := func(old holder) bool {
 				return old.id == h.id && old.item == h.item && times.at(old.position) == times.at(h.position)
 			}
-			if !slices.ContainsFunc(all, isSame) {
+			if at := slices.IndexFunc(all, isSame); at < 0 {
 				all = append(all, h)
+			} else {
+				all[at].gave = max(all[at].gave, h.gave)
 			}
 		}
 		row := all.append(nil)
@@ -116,15 +126,20 @@ type HolderQuestion struct {
 	Root  wire.Key
 	Next  string
 	Items []HeldItem
+	// GivenOn has items that those records have since given away in their last space. An empty Hash does not stand for them.
+	GivenOn []HeldItem
+	// Arrived, unless it is 0, asks only what has become of Root, which is a holder that arrived at that position.
+	Arrived uint64
 }
 
 // A HolderAnswer has such a record, or else what to ask of the spaces from which any record has come.
 type HolderAnswer struct {
 	Holder wire.Key
-	// Went is the space to which the holder has moved since. Reused says that another record has had its id here.
-	Went    string
+	// Went is the holder's next departure, if any. Reused says that another record has had its id here.
+	Went    Departure
 	Reused  bool
 	Items   []HeldItem
+	GivenOn []HeldItem
 	Sources []string
 }
 
@@ -136,10 +151,18 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 			a.Items, known[item] = append(a.Items, item), true
 		}
 	}
-	if q.Next == "" {
-		for _, record := range v.holdingItems(q.Root) {
+	if q.Arrived != 0 {
+		return v.describeHolder(q.Root, q.Arrived), nil
+	} else if a.GivenOn = q.GivenOn; q.Next == "" {
+		records := v.holdingItems(q.Root)
+		for _, record := range records {
 			add(HeldItem{Record: record})
 		}
+		a.GivenOn = v.givenSinceArrival(records)
+	}
+	givenOn := map[HeldItem]bool{}
+	for _, item := range a.GivenOn {
+		givenOn[item] = true
 	}
 	for _, item := range q.Items {
 		if _, wentThere := r.get(v.goneKey(q.Next, item.Record)); wentThere {
@@ -148,16 +171,19 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 	}
 	for i := 0; i < len(a.Items); i++ {
 		record := a.Items[i].Record
-		for _, stored := range r.scan(v.holdersKey(record).rest(a.Items[i].Hash), nil) {
+		prefix := v.holdersKey(record)
+		for k, stored := range r.scan(prefix.clone().rest(a.Items[i].Hash), nil) {
+			if q.Next != "" && a.Items[i].Hash == "" && givenOn[HeldItem{record, string(k[len(prefix):][:2*itemHashBytes])}] {
+				continue
+			}
 			var all holders
 			r.fail(decode(string(stored), all.read))
 			for _, h := range all {
-				if former := (wire.Key{Table: record.Table, ID: h.id}); known[HeldItem{Record: former}] {
-					continue
-				} else if !v.wasErasedAt(former, h.position) {
-					return v.describeHolder(former, h.position), nil
-				} else { // it may have had the item from one that stays
-					add(HeldItem{former, strings.TrimPrefix(h.item, derivedItem)})
+				former := h.held(record.Table)
+				if goes := known[HeldItem{Record: former.Record}]; !goes && !v.wasErasedAt(former.Record, h.position) {
+					return v.describeHolder(former.Record, h.position), nil
+				} else if !goes || givenOn[former] { // it may have had the item from one that stays
+					add(former)
 				}
 			}
 		}
@@ -167,6 +193,32 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 	}
 	return a, nil
 }}
+
+// maxGivenOn bounds a question. An item beyond it counts as if its record still had it.
+const maxGivenOn = 1 << 14
+
+// givenSinceArrival returns the items that some records have given away since they last arrived. That is later than all that
+// they did in any other space. If such an item has come back, its present row leads to the record as to any other holder.
+func (v *View) givenSinceArrival(records []wire.Key) (given []HeldItem) {
+	arrived := map[wire.Key]uint64{}
+	for _, record := range records {
+		if t := v.tenuresOf(record).present(); t != nil {
+			arrived[record] = t.arrived
+		}
+	}
+	if len(arrived) == 0 {
+		return nil
+	}
+	for row := range v.holdersRows() {
+		for _, h := range row.holders {
+			item := h.held(row.Record.Table)
+			if position, hasArrived := arrived[item.Record]; hasArrived && h.gave > position && len(given) < maxGivenOn {
+				given = append(given, item)
+			}
+		}
+	}
+	return given
+}
 
 // describeHolder says where to find the record that had an id at a position. To erase that id here might take another.
 func (v *View) describeHolder(record wire.Key, position uint64) HolderAnswer {
@@ -179,10 +231,10 @@ func (v *View) describeHolder(record wire.Key, position uint64) HolderAnswer {
 		var address numbers
 		v.reader.decode(v.addressKey(record), address.read)
 		if next, _ := slices.BinarySearch(address, position+1); next < len(address) {
-			a.Went = v.departureAt(address[next]).To
+			a.Went = v.departureAt(address[next])
 		}
 	}
-	a.Reused = a.Went == "" && v.Record(record.Table, record.ID) != nil
+	a.Reused = a.Went.To == "" && v.Record(record.Table, record.ID) != nil
 	return a
 }
 
@@ -241,16 +293,22 @@ func (v *View) hasLeft(record wire.Key) bool {
 	return slices.ContainsFunc(v.tenuresOf(record), func(t tenure) bool { return t.until != forEver && !t.died })
 }
 
-// givenAway returns, for each erased record, the items that it has had, but for those that have surely been erased with another.
+// erasedItem comes before the name of an item that a record gave away, and that has surely been erased with another.
+const erasedItem = "-"
+
+// givenAway returns, for each erased record, the items that it has had. Of those that have surely been erased with another, it
+// has only the ones whose ids are derived, so that [View.sparedItem] can leave them out of its count.
 func (v *View) givenAway() map[wire.Key][]string {
 	given := map[wire.Key][]string{}
 	for row := range v.holdersRows() {
-		if v.IsErased(row.Record) && len(row.holders) < maxHolders && !v.hasLeft(row.Record) {
-			continue
-		}
+		isErased := v.IsErased(row.Record) && len(row.holders) < maxHolders && !v.hasLeft(row.Record)
 		for _, h := range row.holders {
-			if former := (wire.Key{Table: row.Record.Table, ID: h.id}); v.IsErased(former) {
+			if former := (wire.Key{Table: row.Record.Table, ID: h.id}); !v.IsErased(former) {
+				continue
+			} else if !isErased {
 				given[former] = append(given[former], h.item)
+			} else if strings.HasPrefix(h.item, derivedItem) {
+				given[former] = append(given[former], erasedItem+h.item)
 			}
 		}
 	}
@@ -283,7 +341,7 @@ func (v *View) sparedItem(record wire.Key, spared []string) (id string, isSure b
 	left := map[string]bool{}
 	for row := range v.holdersRows() {
 		for _, h := range row.holders {
-			if row.Record.Table == record.Table && h.id == record.ID && strings.HasPrefix(h.item, derivedItem) {
+			if row.Record.Table == record.Table && h.id == record.ID && strings.HasPrefix(h.item, derivedItem) && (listed[h.item] || !listed[erasedItem+h.item]) {
 				left[h.item] = true
 			}
 		}

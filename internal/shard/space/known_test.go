@@ -44,14 +44,3 @@ func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 		must.KnownBug(t, "the edit is rejected as %s", verdict.Code)
 	}
 }
-
-// The search for an order that the deleter had not seen gives up before it comes to that one.
-func TestADeletedEntityStaysForAnUnseenOrderInALargeTable(t *testing.T) {
-	d, deletion := startWithManyOrders(t)
-	d.sendAt(2, ana, deletion)
-	d.view(crew, func(v *View) {
-		if v.Record(deletion.Ops[0].Table, "Wile").Deleted {
-			must.KnownBug(t, "the new order has no customer, and nobody is told")
-		}
-	})
-}

@@ -299,6 +299,7 @@ const (
 	OverQuota             // the space is full, or the subject has written its quota for the day
 	SetAside              // the space is quarantined
 	AlreadyOver           // the space has replied to a later move, so this one has finished
+	TooManyItems          // the space has too many records to search them for the ids of the items that would arrive
 )
 
 // A Reply is what a space has decided about a move to it.

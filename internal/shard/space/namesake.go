@@ -21,6 +21,7 @@ import (
 // A tenure is the time for which one record had an id in a space. It begins where the one before it ends.
 type tenure struct {
 	until    uint64 // a position, or forEver if the record is still here
+	arrived  uint64 // the position before the record last arrived, or 0
 	identity uint64 // or 0, if it is not known
 	erased   bool
 	died     bool // the record did not leave, but was erased or expired here
@@ -32,13 +33,15 @@ type tenures []tenure
 
 func (all tenures) append(b []byte) []byte {
 	return wire.AppendList(b, all, func(t *tenure, b []byte) []byte {
-		b = wire.AppendUint(wire.AppendUint(b, t.until), t.identity)
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, t.until), t.arrived), t.identity)
 		return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, t.erased), t.died), t.shared)
 	})
 }
 
 func (all *tenures) read(r *wire.Reader) {
-	*all = wire.ReadList(r, func(t *tenure, r *wire.Reader) { *t = tenure{r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()} })
+	*all = wire.ReadList(r, func(t *tenure, r *wire.Reader) {
+		*t = tenure{r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool()}
+	})
 }
 
 // at returns the tenure that a position is in, or nil.
@@ -152,7 +155,7 @@ func (s *state) beginTenure(record wire.Key, identity uint64) {
 	for i := range all { // an erasure that had lost its trail may have been wrong
 		all[i].erased = all[i].erased && all[i].identity != identity
 	}
-	s.setTenures(record, append(all, tenure{until: forEver, identity: identity}))
+	s.setTenures(record, append(all, tenure{until: forEver, arrived: s.head, identity: identity}))
 }
 
 // endTenure notes that a record has just left, by the move that began at a position.

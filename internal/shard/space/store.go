@@ -104,8 +104,8 @@ type Config struct {
 	Stepped bool
 
 	// These are the constants of the same names, unless a test sets them.
-	rewriteBytes, pageBytes, pieceBytes, indexBlockBytes, keptDeletes, transferFileBytes int
-	lookupIDs, conflictRetentionEdits                                                    uint64
+	rewriteBytes, pageBytes, pieceBytes, indexBlockBytes, keptDeletes, transferFileBytes, searchedBytes int
+	lookupIDs, conflictRetentionEdits                                                                   uint64
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -207,6 +207,7 @@ func (c *Config) setDefaults() {
 	c.rewriteBytes = cmp.Or(c.rewriteBytes, rewriteBytes)
 	c.keptDeletes = cmp.Or(c.keptDeletes, keptDeletes)
 	c.transferFileBytes = cmp.Or(c.transferFileBytes, transferFileBytes)
+	c.searchedBytes = cmp.Or(c.searchedBytes, searchedBytes)
 	c.pageBytes = cmp.Or(c.pageBytes, pageBytes)
 	c.indexBlockBytes = cmp.Or(c.indexBlockBytes, indexBlockBytes)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
