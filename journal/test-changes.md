@@ -559,3 +559,15 @@ The test that a form which is saved on a namesake gives a conflict has the same 
 Nobody else has checked this yet. Two expected failures demanded that a search find something beyond its bound. They are replaced by tests which demand that the work is refused and kept there, and that nothing is changed:
 `TestADeletedEntityStaysForAnUnseenOrderInALargeTable` by [`TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch`](bugs/unseen-order-in-a-large-table.md), and `TestTheSearchForAnItemsIDReachesEveryRecord` by
 [`TestNoItemArrivesUnlessTheSearchForItsIDHasEnded`](bugs/search-for-item-ids-stops.md). The first still demands that the customer stays. The second no longer demands that the item is found.
+
+## The run of restores gains writers
+
+The run now has two devices with the Go client, two HTTP writers, deletes of entities, and jobs that take the id of one that has moved. The choices of a seed are therefore not what they were.
+The checker has these allowances, which nobody else has checked yet. The first four apply only to the new requests.
+
+- An edit of the Go client or over HTTP may be lost, since neither sends it again. It must have been made before a cluster was destroyed, not be known as applied when that restore's backup began, and not be pending after the restore.
+- Those writers retry nothing, so their rejected edits may stay rejected. So may a retry by the SDK, if one of their lost edits had made its record, and no read shows that record at the end.
+- An edit to a customer may be rejected as `record_deleted` if somebody had deleted that customer in that space. A deleted customer may be missing, unless it has an order that no deleter had seen.
+- An HTTP writer has no copy to compare at the end. Its reads are judged only if their cursors are equal.
+- With seed 8619, an older edit was sent again with `resend()` after a newer one, and put back an item's state that it had passed while that was pending. The checker already allowed that for the item which such an edit had changed.
+  It now allows it for an item whose very state the edit had passed.

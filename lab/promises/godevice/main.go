@@ -48,6 +48,9 @@ func main() {
 		reply := map[string]any{"answer": answer}
 		if err != nil {
 			reply = map[string]any{"error": err.Error()}
+			if refusal, ok := errors.AsType[*lens.Error](err); ok {
+				reply["code"] = refusal.Code
+			}
 		}
 		if err := out.Encode(reply); err != nil {
 			log.Fatal(err)

@@ -3,7 +3,17 @@
 //     node lab/promises/restores/check.mjs KEPT/record [--all]
 import fs from "node:fs";
 import { isDeepStrictEqual } from "node:util";
-import { DEVICES, editsOf, judge, plain, recordOf, SPACES, VERSIONS } from "./model.mjs";
+import {
+  DEVICES,
+  editsOf,
+  HTTP_WRITERS,
+  judge,
+  mortal,
+  plain,
+  recordOf,
+  SPACES,
+  VERSIONS,
+} from "./model.mjs";
 
 export function load(dir) {
   const lines = fs
@@ -70,6 +80,10 @@ export function check(record) {
         !(pendingAt.get(key) > x.restored),
     );
 
+  const deletes = (key) => {
+    const { space, id } = edits.get(key);
+    return of("edit").filter((e) => e.op === "delete" && e.space === space && e.id === id);
+  };
   for (const x of of("gap"))
     if (x.next > x.sent || x.t < firstLoss) wrong("D3", "a gap has no ground", JSON.stringify(x));
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
@@ -80,7 +94,9 @@ export function check(record) {
     const fair =
       x.code === "id_taken"
         ? edits.get(x.key).op === "create" && /^[pqd]\d/.test(edits.get(x.key).id)
-        : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
+        : x.code === "record_deleted"
+          ? deletes(x.key).some((e) => e.t < x.t)
+          : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
     if (!fair) wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
   }
 
@@ -133,6 +149,11 @@ export function check(record) {
     bereft = (key) => {
       const { space, c, id } = edits.get(key),
         name = recordOf(c, id);
+      if (c === "customers")
+        return (
+          lost.some((e) => e.space === space && (e.id === id || e.set?.customer === id)) &&
+          !views[2][space].customers.some((rec) => rec.id === id)
+        );
       return (
         lost.some((e) => e.op === "create" && e.space === space && recordOf(e.c, e.id) === name) &&
         !views[1][space][name.split("/")[0]].some((rec) => rec.id === id)
@@ -142,6 +163,7 @@ export function check(record) {
     if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
     else if (
       code !== "id_taken" &&
+      !(code === "record_deleted" && deletes(key).length) &&
       sendsAgain(key) &&
       !mobile(key) &&
       !orphaned(key) &&
@@ -150,6 +172,25 @@ export function check(record) {
       wrong("D24", "a retry is still rejected", `${key} ${code}`);
   for (const { key } of of("failed"))
     if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);
+
+  // A customer stays for an order that no deleter had seen. A delete that is made again, or over HTTP, is for the customer as it is.
+  for (const space of SPACES) {
+    const { orders, customers } = views[2][space],
+      byRecord = editsOf(views[2][space]),
+      spares = (id) => (e) =>
+        e.op !== "delete" ||
+        !(
+          e.orders.includes(id) ||
+          repeated.has(e.key) ||
+          HTTP_WRITERS.includes(edits.get(e.key).a)
+        );
+    for (const { id, customer_id } of orders.filter((x) => mortal(x.customer_id)))
+      if (
+        !customers.some((x) => x.id === customer_id) &&
+        byRecord.get(`customers/${customer_id}`)?.every(spares(id))
+      )
+        wrong("P12", "an unseen order has lost its customer", `${space} ${id}: ${customer_id}`);
+  }
 
   const byId = (list) => new Map(list.map((rec) => [rec.id, rec]));
   for (const x of of("final")) {
@@ -194,7 +235,11 @@ export function check(record) {
       }
       for (const e of list.filter((x) => x.item)) {
         const item = rec[e.list].find((x) => x.name === e.item);
-        if (item && number({ key: item.state }) < number(e) && !repeated.has(item.state))
+        // An older edit that is sent again writes its state anew, and also any that it had passed back.
+        const rewrote = (x) =>
+          repeated.has(x.key) &&
+          (x.key === item.state || x.passed?.includes(`${item.name} ${item.state}`));
+        if (item && number({ key: item.state }) < number(e) && !list.some(rewrote))
           wrong(
             "D44",
             `a change to an item of ${e.list} is lost`,

@@ -77,7 +77,7 @@ async function write() {
   try {
     const { verdict } = await db.transact(space, (tx) => {
       if (what.op === "create") tx[what.c].create({ id: what.id, ...values });
-      else tx[what.c].update(what.id, values);
+      else tx[what.c][what.op](what.id, values);
       const job = what.c === "jobs" ? what.id : null;
       tx.marks.create({ id: key, job, what: JSON.stringify({ ...what, v }) });
     });

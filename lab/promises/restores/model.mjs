@@ -62,14 +62,20 @@ const parts = (v, job) => {
   const [street, city] = v > 1 ? [job.street, job.city] : (job.address ?? "").split(", ");
   return { street, city };
 };
+export const mortal = (id) => /^c\d*[13]$/.test(id);
 const count = (v, job) => (v > 2 ? job.halves / 2 : job.count);
 
 // Chooses an edit for a device that sees `s`. It returns the call to make, and what the mark is to say.
 // `tick` changes every second or so, and gives devices the same new id at about the same time.
 export function choose({ a, key, v, s, r, tick }) {
-  const job = r.pick(s.jobs.list()),
+  const jobs = s.jobs.list(),
+    namesakes = jobs
+      .filter((x) => x.id.startsWith("mobile-"))
+      .toSorted((x, y) => y.initial - x.initial),
+    job = (r() < 0.3 && r.pick(namesakes.slice(0, 2))) || r.pick(jobs),
     add = r.int(1, 9),
-    update = (c, rec, values, what) => rec && { op: "update", c, id: rec.id, values, ...what },
+    update = (c, rec, values, what) =>
+      rec && { op: "update", c, id: rec.id, initial: rec.initial, values, ...what },
     overwrite = (c, rec, field, to = key) =>
       update(c, rec, { [field]: to }, { set: { [field]: to }, saw: { [field]: rec?.[field] } });
   const contested = (c, id, values, side) => ({
@@ -174,6 +180,19 @@ export function choose({ a, key, v, s, r, tick }) {
             { add: { points: add } },
           );
     },
+    // Only a few customers are ever deleted. The mark says which of their orders the deleter saw.
+    () => {
+      const customer = v > 1 && r() < 0.4 && r.pick(s.customers.list().filter((x) => mortal(x.id))),
+        orders = s.orders.list().filter((x) => customer && x.customer_id === customer.id);
+      return (
+        customer && {
+          op: "delete",
+          c: "customers",
+          id: customer.id,
+          orders: orders.map((x) => x.id),
+        }
+      );
+    },
   ])();
 }
 
@@ -234,6 +253,14 @@ export function judge(v, view) {
           wrong("P1", `${c}.${field} has none of its writes`, `${rec[field]}: ${written(field)}`);
       const unwritten = (field, want) => written(field).length || expect("P2", field, want);
       if (c === "jobs") {
+        // Two jobs that have had one id differ in `initial`.
+        const strays = edits.filter((e) => e.initial && e.initial !== rec.initial);
+        if (strays.length)
+          wrong(
+            "D49",
+            "an edit is on a namesake",
+            strays.map((e) => e.key),
+          );
         expect("D43", "count", sum("count"));
         members(
           "tags",
@@ -280,7 +307,11 @@ export function judge(v, view) {
     }
   const needed = [...byRecord.keys(), ...view.orders.map((o) => `customers/${o.customer_id}`)];
   for (const name of new Set(needed))
-    if (!shown.has(name) && !name.startsWith(v > 1 ? "drugs/" : "customers/"))
+    if (
+      !shown.has(name) &&
+      !byRecord.get(name)?.some((e) => e.op === "delete") &&
+      !name.startsWith(v > 1 ? "drugs/" : "customers/")
+    )
       wrongs.push([
         "D1",
         "a record is missing beside the marks of its edits",

@@ -20,7 +20,7 @@ const { values: opt } = parseArgs({
     seed: { type: "string", default: "1" },
     nodes: { type: "string", default: "3" },
     rounds: { type: "string", default: "3" },
-    skip: { type: "string", default: "" }, // Any of restores, faults, kills, moves, go and http.
+    skip: { type: "string", default: "" }, // Any of restores, faults, kills, moves, namesakes, go and http.
     keep: { type: "boolean" },
   },
 });
@@ -103,6 +103,38 @@ const moves = (async () => {
       path = `/v1/spaces/${from}/records/jobs/mobile${m.int(0, 2)}/move?version=1`,
       { status } = await c.call(path, { to }, { patience: 0 });
     if (status === 200) log("moved", { path, to });
+  }
+})();
+// A job moves, and another takes its id. Sometimes that moves too, and the first comes back.
+// No request is repeated, since after a restore the second create could overwrite the first job.
+const namesakes = (async () => {
+  const m = rng(`${opt.seed}/namesakes`),
+    nap = () => sleep(m.int(300, 1500));
+  for (let n = 1; has("moves") && has("namesakes") && running; n++) {
+    const [home, second, third] = m.shuffle(SPACES),
+      id = `mobile-${n}`,
+      call = (path, body) =>
+        c
+          .call(path, body, { patience: 0 })
+          .then((x) => (log("office", { path, body, answer: x.body }), x.body)),
+      move = (from, to) => call(`/v1/spaces/${from}/records/jobs/${id}/move?version=1`, { to }),
+      create = (initial, seen) =>
+        call(`/v1/spaces/${home}/edits`, {
+          version: 1,
+          writer: `office-${initial}`,
+          edits: [
+            {
+              seq: 1,
+              seen,
+              ops: [{ op: "create", collection: "jobs", id, set: newJob(1, initial) }],
+            },
+          ],
+        });
+    await create(100 + 2 * n).then(nap);
+    const { left } = await move(home, second);
+    if (!left) continue;
+    await create(101 + 2 * n, left).then(nap);
+    if (m() < 0.3) await move(home, third).then(() => move(second, home));
   }
 })();
 
@@ -194,7 +226,7 @@ for (let round = 0; round < Number(opt.rounds); round++) {
   await sleep(r.int(500, 6000));
 }
 running = false;
-await Promise.all([...lives, moves, ...others.map((x) => x.done)]);
+await Promise.all([...lives, moves, namesakes, ...others.map((x) => x.done)]);
 for (const d of devices) d.tell({ writing: false, mortal: false, online: true });
 await sleep(2000);
 for (const d of devices) await d.up.then(() => d.tell({}));

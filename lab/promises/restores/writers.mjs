@@ -119,9 +119,8 @@ export function goDevice(a, setting) {
       if (!key) continue;
       const asked = ask("edit", { space, ops });
       if (kills && r() < 0.02) await sleep(r.int(0, 3)).then(() => p.end());
-      const { error, killed } = await asked;
-      if (error)
-        log("failed", { key, code: /id_taken|is taken/.test(error) ? "id_taken" : "error", error });
+      const { error, code, killed } = await asked;
+      if (error) log("failed", { key, code, error });
       else if (!killed) log("saved", { key });
       if (p.gone) return launch();
     }
