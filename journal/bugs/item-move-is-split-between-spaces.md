@@ -4,9 +4,18 @@
 With no race, the part moved, but [an amendment](amend-misses-a-moved-item.md) then read its 200 mm as 2,000. A review of that fix found both.
 
 **Cause.** Each record forwards its own part of a late edit. The new space logs one edit that removes an item and another that adds one, so it sees no move to [relocate](item-moved-twice.md) or to restate.
+The notes of where a record's items had gone were also dropped when it left. So a late removal of an item that a colleague had moved did nothing, and nobody was told.
 
-**Fix.** None yet, and none has been tried. The two writes would have to arrive as one edit, and the new space would have to know where the records' items had gone.
+**Fix.** None yet for an amendment if the two records end in different spaces, and a fix for the rest (`internal/shard/space/items_away.go`).
 
-**Test.** `lab/bugs/item-move-is-split-between-spaces.test.js`, which is expected to fail.
+- If both records have gone to one space, the two writes go there as one edit, by the earlier departure. Its author counts as having seen nothing of the later record, which does no harm to a write that has a base.
+- A record takes its notes along. One that names a record which stays behind only says that the item has gone. A late move or removal of such an item is rejected, and kept.
+- If the writes must part, the removal gets a claim before it: a write of the item over a base that has only its id. The new space leaves that out if the item is still there. Otherwise it is a conflict or a rejection.
 
-**Cost.** None.
+To reject every move whose writes must part would have been simpler, and would have covered amendments. But nobody has raced with most such moves, and the author's next change to the item would then have doubled it.
+To restate the item takes both records, and no space has both.
+
+**Test.** `internal/shard/space/items_away_test.go` plays each race with the jobs leaving in eleven ways, and an amendment. `lab/bugs/item-move-is-split-between-spaces.test.js` has what is left, and is expected to fail.
+
+**Cost.** A move's command has the notes, as far as they fit in its 4 MiB. A joined move is rejected, and kept, if either record has since gone on alone. The writes are not joined if the edit also changes something else in the later record.
+Where the writes part, a race can leave the item in two spaces, with a conflict or with the verdict `partly_applied`. An item that has nothing but an id gets no claim.

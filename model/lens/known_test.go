@@ -111,15 +111,14 @@ func TestToCutARespelledWordThatWasWrittenAnewInALongTextIsAConflict(t *testing.
 	}
 }
 
-// Each story is of two parts with one id, in jobs a and b: see [playNamesakes].
+// Each story is of two parts with one id, in jobs a and b: see [playNamesakes]. Each ends with a conflict, which does not say what has gone wrong.
 func TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved(t *testing.T) {
 	for name, story := range map[string]string{
-		"its author knows it by another id than a colleague's equal move gave it": "ana y a, bo x b, ana x b, ana x 3",
-		"a namesake has left its record since, under the same id":                 "ana x c, ana y a, ana y e, ana x b, bo x 4",
-		"three moves were rejected, and the last was back to its own record":      "ana y a rejected, ana x b rejected, ana y b rejected, ana y 3",
+		"a change that has lost a clash shows in the namesake that takes its item's place": "bo x 1, ana x 2, ana x c, ana y a",
+		"an item is doubled": "bo x c, bo y e, bo y c, ana y e, ana y b",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got, want, told := playNamesakes(story); got != want && !told {
+			if got, want, _ := playNamesakes(story); got != want {
 				must.KnownBug(t, "the parts are %s, want %s", got, want)
 			}
 		})

@@ -20,11 +20,12 @@ import (
 
 // A Departure says that an item has left a record for another of the same table.
 type Departure struct {
-	Item, To string // the id of the item's row, and of the record
+	Item, To string // the id of the item's row, and of the record, or "" if the two records have since been in different spaces
 	As       string // the row's id there, if that is another: one that two items share gains a suffix, which a move keeps
 	Position uint64 // of the edit
 	Author   string // likewise
-	// Undone says that the item never left To: the edit that would have brought it here was rejected.
+	// Undone says that the item never left To: the edit that would have brought it here was rejected. Or it
+	// is here, under another id than that edit gave it.
 	Undone bool
 	// Changed says that the item has come from To, with changes made there that its mover had not seen.
 	Changed bool
@@ -36,9 +37,9 @@ type Departure struct {
 // Supersedes reports whether a record that has d needs an older departure no longer.
 func (d Departure) Supersedes(old Departure) bool { return d.Topic() == old.Topic() }
 
-// Topic returns what d shares with each departure that it supersedes.
+// Topic returns what d shares with each departure that it supersedes. Two items that leave under one id arrive under different ones.
 func (d Departure) Topic() Departure {
-	if d.To, d.As, d.Position = "", "", 0; !d.isPrivate() {
+	if d.To, d.Position = "", 0; !d.isPrivate() {
 		d.Author = ""
 	}
 	return d
@@ -111,7 +112,7 @@ type ItemEdit struct {
 	left   map[key][]Departure
 	writes []*arrayWrite // those that have bases
 	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
-	mustFollow, takesBack, displaces bool
+	mustFollow, takesBack, displaces, missesItem, mistakes bool
 }
 
 // ItemEdit reads no record.
@@ -151,6 +152,8 @@ type arrayWrite struct {
 	arrived map[int]bool
 	// paired has the result of [arrayWrite.fates], once that is known.
 	paired []int
+	// claims has the ids of the items for which the write is a claim: see [ItemEdit.Claimed].
+	claims []string
 	// rewritten says that base or ours may no longer be what the set has.
 	rewritten bool
 }
@@ -439,11 +442,18 @@ func (e *ItemEdit) TakesBack() bool { return e.takesBack }
 // Its author takes that one to be gone, by an edit which has been rejected.
 func (e *ItemEdit) Displaces() bool { return e.displaces }
 
+// MissesItem reports, after [ItemEdit.Relocate], whether the edit moves or removes an item that has gone, unseen, to a record
+// which the space does not have. It would leave the item there, and tell nobody.
+func (e *ItemEdit) MissesItem() bool { return e.missesItem }
+
+// MayMistake reports, after [ItemEdit.Relocate], whether an item that the edit concerns cannot be told from another with its id.
+func (e *ItemEdit) MayMistake() bool { return e.mistakes }
+
 // MayRelocate reports whether [ItemEdit.Relocate] could change the edit. It says yes if that would take long to tell.
 func (e *ItemEdit) MayRelocate() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
-			e.meetsMoved(w) || e.steps > MaxUnpaidSteps
+			w.claims != nil || e.meetsMoved(w) || e.steps > MaxUnpaidSteps
 	})
 }
 
@@ -511,6 +521,10 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 		op.Sets = slices.Clone(op.Sets)
 		for ; len(writes) > 0 && writes[0].op == i && !r.isSpent(); writes = writes[1:] {
 			w, set := writes[0], &op.Sets[writes[0].set]
+			if r.isNeedlessClaim(w) {
+				set.Slot = 0
+				continue
+			}
 			base := w.base
 			if w.rewritten {
 				w.paired = nil
@@ -528,7 +542,9 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				*set = arraySet(w.slot, w.base, w.ours)
 			}
 		}
-		if r.emit(op); r.isSpent() {
+		if op.Sets = slices.DeleteFunc(op.Sets, func(set Set) bool { return set.Slot == 0 }); len(op.Sets) == 0 && len(e.ops[i].Sets) > 0 {
+			continue
+		} else if r.emit(op); r.isSpent() {
 			return nil, nil, false
 		}
 	}
@@ -540,14 +556,23 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 	return r.ops, moves, true
 }
 
-// displaces reports whether an item arrives under an id that its new record has and the write's base lacks, though no write was missed.
+// isNeedlessClaim reports whether a write does nothing but claim items that its record has.
+func (r *relocation) isNeedlessClaim(w *arrayWrite) bool {
+	if w.claims == nil || len(w.changed()) != len(w.claims) || len(w.base) != len(w.ours) {
+		return false
+	}
+	held := map[string]bool{}
+	for _, item := range r.array(w.record, w.slot) {
+		held[rowID(w.record.id, item)] = true
+	}
+	r.steps += glanceSteps * len(held)
+	return !slices.ContainsFunc(w.claims, func(id string) bool { return !held[id] })
+}
+
+// displaces reports whether an item arrives under an id that its new record has and the write's base lacks, on top of a pending edit.
 func (r *relocation) displaces(w *arrayWrite, op *Op) bool {
 	if !op.followsPending() || r.isSpent() {
 		return false
-	}
-	unseen := write{Translator: r.Translator, slot: w.slot, op: op, from: *r.from}
-	if slices.ContainsFunc(r.record(w.record).Cells, func(c Cell) bool { return unseen.misses(&c) }) {
-		return false // it is a conflict with that one
 	}
 	hidden := map[string]bool{}
 	for _, item := range r.array(w.record, w.slot) {
@@ -672,10 +697,10 @@ type place struct {
 	id     string // of its row
 	was    string // the id that its row had in the record of the write
 	undone bool   // no edit has really moved it
-	// imagined says that only a rejected edit had put it in the record of the write.
-	imagined bool
 	// lingers says that the writer has seen it move, and still shows it in the old record too.
 	lingers bool
+	// doubtful says that a namesake has been in the record of the write too, and that their values do not tell which is meant.
+	doubtful bool
 	// content is the item without its id, once it has been found. Alike items have their ids from their order, which a removal changes.
 	content string
 }
@@ -689,7 +714,7 @@ func (r *relocation) find(w *arrayWrite, d Departure) (_ place, found bool) {
 	taken := map[step]bool{}
 	var follow func(via Departure, undone bool) (place, bool)
 	follow = func(via Departure, undone bool) (place, bool) {
-		at := place{record: key{w.record.table, via.To}, id: via.arrivesAs(), was: d.Item, undone: undone, imagined: d.Undone, lingers: d.Lingers}
+		at := place{record: key{w.record.table, via.To}, id: via.arrivesAs(), was: d.Item, undone: undone, lingers: d.Lingers}
 		for _, surely := range [...]bool{true, false} {
 			if r.isSpent() {
 				break
@@ -766,7 +791,9 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	renamed := map[string]bool{} // those that never left a record in which their ids have since changed
 	for _, d := range unseenDepartures(r.departures(w.record), r.from, op) {
 		if at, ok := r.find(w, d); ok {
-			consider(at)
+			if consider(at); d.Undone && !strings.Contains(d.Item, derivedMark) { // what has left that record since may be a namesake
+				consider(place{record: key{w.record.table, d.To}, id: d.arrivesAs(), was: d.Item, undone: true})
+			}
 		} else if home := (key{w.record.table, d.To}); d.Undone && expr.IsGuessed(strings.TrimPrefix(d.Item, d.To)) {
 			renamed[d.Item] = true
 			for _, item := range r.array(home, w.rows) {
@@ -821,7 +848,79 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 			return item
 		}, every)
 	}
+	namesakes := map[string][]int{}
+	for i, at := range all {
+		if id := cmp.Or(at.was, at.id); !strings.Contains(id, derivedMark) {
+			namesakes[id] = append(namesakes[id], i)
+		}
+	}
+	for n, at := range found {
+		if rivals := namesakes[cmp.Or(at.was, at.id)]; len(rivals) > 1 {
+			own := items[rivals[slices.IndexFunc(rivals, func(i int) bool { return all[i] == at })]]
+			at.doubtful = slices.ContainsFunc(rivals, func(i int) bool { return all[i] != at && r.spend(weigh(own)) && !isCloser(w.base[n], own, items[i]) })
+			found[n] = at
+		}
+	}
 	return found
+}
+
+// isCloser reports whether an item has all the values of a former one that another has, and more. Their ids do not count.
+func isCloser(former, item, other any) (closer bool) {
+	was, is, others := withID(former, nil).(map[string]any), withID(item, nil).(map[string]any), withID(other, nil).(map[string]any)
+	for _, fields := range [...]map[string]any{was, is, others} {
+		for name := range fields {
+			has, otherHas := expr.Equal(was[name], is[name]), expr.Equal(was[name], others[name])
+			if closer = closer || has && !otherHas; otherHas && !has {
+				return false
+			}
+		}
+	}
+	return closer
+}
+
+// Claim returns an op to put before one that takes some items from their record. It writes each of those as its author saw it,
+// over a base that has only its id. So it changes no value if the item is still there, and is a conflict if that has gone, as
+// a removal alone is not. The op has no sets if none of the items is taken.
+func (t *Translator) Claim(op *Op, items map[string]bool) Op {
+	claim := Op{Kind: Update, Table: op.Table, ID: op.ID, Follows: op.Follows}
+	for _, set := range op.Sets {
+		if t.itemSource(op, &set) == nil || !t.slot(set.Slot).def.Type.Keyed {
+			continue
+		}
+		seen, _ := set.Base.Apply(set.Value).Decode().([]any)
+		ours, _ := set.Value.Decode().([]any)
+		base, stays := slices.Clone(seen), map[string]bool{}
+		for _, item := range ours {
+			stays[rowID(op.ID, item)] = true
+		}
+		for n, item := range seen {
+			if id := rowID(op.ID, item); items[id] && !stays[id] {
+				base[n] = map[string]any{"id": rowID("", item)}
+			}
+		}
+		if !expr.Equal(base, seen) {
+			claim.Sets = append(claim.Sets, arraySet(t.slot(set.Slot), base, seen))
+		}
+	}
+	return claim
+}
+
+// Claimed returns the moves out of the space that a forwarded edit makes, as it was sent: see [Translator.Claim].
+// A relocation then leaves out each claim whose items are still there, since behind a lens it could be a needless conflict.
+func (e *ItemEdit) Claimed() (moves []ItemMove) {
+	for i := 1; i < len(e.writes); i++ {
+		claim, w := e.writes[i-1], e.writes[i]
+		if claim.record != w.record || !w.slot.def.Type.Keyed || len(claim.base) != len(w.base) {
+			continue
+		}
+		for n, fate := range w.fates() {
+			if bare, _ := claim.base[n].(map[string]any); fate < 0 && len(bare) == 1 && !expr.Equal(bare, w.base[n]) {
+				claim.claims = append(claim.claims, rowID(w.record.id, bare))
+				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: rowID(w.record.id, bare), Position: e.from.Position, Author: e.from.Author}})
+			}
+		}
+	}
+	return moves
 }
 
 // withID returns a copy of an object with another id.
@@ -859,6 +958,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 	}
 	places, base, ours := r.places(w, op), []any{}, slices.Clone(w.ours)
 	var gone []int
+	yielding := r.yielding(w, places)
 	for n, fate := range w.fates() {
 		was := w.base[n]
 		to, moves := w.goesTo[n]
@@ -868,10 +968,16 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		if found && !isUnchanged {
 			i = r.indexAt(w, at)
 		}
-		found = i >= 0
+		if found = i >= 0; !found && fate < 0 && r.hasStrayed(w, op, n) {
+			r.missesItem = true
+		}
+		r.mistakes = r.mistakes || found && at.doubtful
 		switch {
 		case r.isSpent():
 			return
+		case isUnchanged && yielding[n]:
+			gone = append(gone, fate)
+			continue
 		// Whoever sees an item twice, and removes it from its old record, means only that copy.
 		case places == nil || isUnchanged || !moves && (!found || at.lingers && fate < 0):
 			base = append(base, was)
@@ -900,10 +1006,11 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		if trouble.Clashed && origin != at.record && w.slot.def.Type.Keyed {
 			r.clashIn(origin, w, op, at.id, was, is, changed)
 		}
-		if at.imagined && at.record != w.record {
+		if at.record != w.record {
 			delete(w.goesTo, n) // it leaves no departure here, where that would be taken for a namesake's
 		}
 		if moves && at.record == to.record {
+			r.rename(to, at.id)
 			if to.base, to.ours[to.index] = append(to.base, was), changed; !at.undone && !r.namesakeHasLeft(w, at) {
 				r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, Departure{Item: at.id, To: at.record.id, Position: r.from.Position}})
 			}
@@ -915,6 +1022,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 				merged = w.like(merged, to.ours[to.index])
 			}
 			arrival := itemAt{to.record, rowID(to.record.id, merged)}
+			r.rename(to, arrival.id)
 			if r.sources[arrival] = append(r.sources[arrival], itemAt{at.record, at.id}); !same(was, is) {
 				came := Departure{Item: arrival.id, To: origin.id, Position: r.from.Position, Author: r.from.Author, Changed: true}
 				r.moves = append(r.moves, ItemMove{to.record.table, to.record.id, came})
@@ -927,6 +1035,8 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		case at.record == w.record && (fate >= 0 || !r.cameBack(op, at)):
 			if base = append(base, was); fate >= 0 {
 				ours[fate] = changed
+			} else if moves && at.id != rowID(w.record.id, w.base[n]) { // others know it by its real id
+				r.depart(at, itemAt{to.record, rowID(to.record.id, to.ours[to.index])})
 			}
 		case moves:
 			r.remove(w, op, at, was, itemAt{to.record, rowID(to.record.id, to.ours[to.index])})
@@ -947,6 +1057,44 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		base, ours = nil, nil // a write that changes nothing is taken whole if it meets no value, and its items may be rejected ones
 	}
 	w.base, w.ours, w.rewritten = base, ours, true
+}
+
+// yielding returns the indexes of the items in a write's base whose ids are really those of other items there, which a rejected move
+// had renamed. They must leave the write, since an array that has one id twice cannot merge.
+func (r *relocation) yielding(w *arrayWrite, places map[int]place) map[int]bool {
+	owners, yielding := map[string]int{}, map[int]bool{}
+	for n, at := range places {
+		if at.record == w.record {
+			owners[at.id] = n
+		}
+	}
+	for n, item := range w.base {
+		if owner, owned := owners[rowID(w.record.id, item)]; owned && owner != n && w.slot.def.Type.Keyed {
+			yielding[n] = true
+		}
+	}
+	return yielding
+}
+
+// hasStrayed reports whether an item of a write's base may have gone, by moves that its author had not seen, to a record that is not in the space.
+func (r *relocation) hasStrayed(w *arrayWrite, op *Op, n int) bool {
+	next := slices.DeleteFunc(unseenDepartures(r.departures(w.record), r.from, op), func(d Departure) bool { return !w.mayBe(n, d.Item) })
+	for taken := map[Departure]bool{}; len(next) > 0 && !r.isSpent(); next = next[1:] {
+		d := next[0]
+		if d.Changed || d.Lingers || taken[d] {
+			continue
+		}
+		to := key{w.record.table, d.To}
+		if taken[d] = true; d.To == "" || r.record(to).Status() == Missing {
+			return true
+		}
+		for _, onward := range r.departures(to) {
+			if onward.Item == d.arrivesAs() && r.succeeds(onward, d) {
+				next = append(next, onward)
+			}
+		}
+	}
+	return false
 }
 
 // namesakeHasLeft reports whether another item with the same id has left the record in which one is. Its departure must not be superseded.
@@ -1009,10 +1157,23 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to itemAt)
 		set.Base, r.copyings = "", append(r.copyings, copying{at.record, w, true})
 	}
 	if r.emitWrite(op, at.record, set); to.id != "" {
-		d := Departure{Item: at.id, To: to.record.id, Position: r.from.Position, Author: r.from.Author}
-		if to.id != at.id {
-			d.As = to.id
-		}
-		r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, d})
+		r.depart(at, to)
 	}
+}
+
+// rename notes that an item arrives under another id than its mover gave it, and than that mover's later edits know it by.
+func (r *relocation) rename(to arrival, id string) {
+	if known := rowID(to.record.id, to.ours[to.index]); known != id {
+		d := Departure{Item: known, To: to.record.id, As: id, Position: r.from.Position, Author: r.from.Author, Undone: true}
+		r.moves = append(r.moves, ItemMove{to.record.table, to.record.id, d})
+	}
+}
+
+// depart notes that the edit moves an item.
+func (r *relocation) depart(at place, to itemAt) {
+	d := Departure{Item: at.id, To: to.record.id, Position: r.from.Position, Author: r.from.Author}
+	if to.id != at.id {
+		d.As = to.id
+	}
+	r.moves = append(r.moves, ItemMove{at.record.table, at.record.id, d})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -23,6 +24,7 @@ type stockroom struct {
 	position uint64
 	left     map[string][]lens.Departure
 	shown    []lens.Conflict
+	refused  bool // it has rejected an edit that it could not relocate
 }
 
 func (d *stockroom) Departures(_ schema.Slot, id string) []lens.Departure { return d.left[id] }
@@ -54,8 +56,8 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 		moves = items.MovesIfRejected()
 	} else if items.MayRelocate() {
 		sent := ops
-		if ops, moves, _ = items.Relocate(d); items.Displaces() {
-			moves, rejected = t.ItemEdit(sent, from, d).MovesIfRejected(), true
+		if ops, moves, _ = items.Relocate(d); items.Displaces() || items.MayMistake() {
+			moves, rejected, d.refused = t.ItemEdit(sent, from, d).MovesIfRejected(), true, true
 		}
 	}
 	for _, m := range moves {
@@ -396,11 +398,14 @@ func TestALateChangeFollowsAnItemWhoseNamesakeHasTakenItsPlace(t *testing.T) {
 	}
 }
 
+var namesakes = sync.OnceValue(func() *lens.Translator {
+	return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+})
+
 // playNamesakes starts with parts x and y, which both have the id p, in jobs a and b. In each step of a story, an offline
 // tablet gives a part a job or a size.
 func playNamesakes(story string) (got, want string, told bool) {
-	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, size: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
-	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	d := &stockroom{State: lens.NewState(namesakes()), left: map[string][]lens.Departure{}}
 	for _, job := range []string{`"a", "set": {"parts": [{"id": "p", "sku": "x"}]}`, `"b", "set": {"parts": [{"id": "p", "sku": "y"}]}`, `"c"`, `"e"`} {
 		d.log(d.copy("cy", 1), parse[lens.NamedOp](`{"op": "create", "collection": "jobs", "id": `+job+`}`), false)
 	}
@@ -419,7 +424,7 @@ func playNamesakes(story string) (got, want string, told bool) {
 		}
 	}
 	x, y := parts["x"], parts["y"]
-	return fmt.Sprint(partsAt(d.State, 1)), fmt.Sprintf("[x in %v: %v <nil> y in %v: %v <nil>]", x["job"], x["size"], y["job"], y["size"]), len(d.shown) > 0
+	return fmt.Sprint(partsAt(d.State, 1)), fmt.Sprintf("[x in %v: %v <nil> y in %v: %v <nil>]", x["job"], x["size"], y["job"], y["size"]), len(d.shown) > 0 || d.refused
 }
 
 func TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake(t *testing.T) {
@@ -433,6 +438,51 @@ func TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake(t *testing.T) 
 	} {
 		if got, want, told := playNamesakes(story); got != want || told {
 			t.Errorf("after %q the parts are %s, want %s; told: %v", story, got, want, told)
+		}
+	}
+}
+
+func TestAnEditReachesItsOwnItemAfterANamesakeHasHadItsID(t *testing.T) {
+	for _, story := range []string{
+		"ana y a, bo x b, ana x b, ana x 3",                             // two equal moves give it different ids
+		"ana y a, ana x e, bo x c, bo x a",                              // so do two that differ
+		"ana x c, ana y a, ana y e, ana x b, bo x 4",                    // both leave one record under one id
+		"ana y a rejected, ana x b rejected, ana y b rejected, ana y 3", // one write would have the id twice
+		"bo y e, bo x b, ana y e, ana x e",                              // a move starts from a record that the item has left
+	} {
+		if got, want, _ := playNamesakes(story); got != want {
+			t.Errorf("after %q the parts are %s, want %s", story, got, want)
+		}
+	}
+}
+
+// Bo's move is rejected, so job a still has its own part p when he brings the other.
+func TestAMoveDoesNotReplaceANamesakeThatAColleagueHasChanged(t *testing.T) {
+	if got, _, told := playNamesakes("bo x b rejected, ana x 2, bo y a"); got != "[x in a: 2 <nil> y in b: <nil> <nil>]" || !told {
+		t.Errorf("the parts are %s; told: %v", got, told)
+	}
+}
+
+// Two tablets move and change the two parts at random, and a quarter of their edits are rejected.
+func TestNamesakesAreNeverConfusedInSilence(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 6))
+		var steps []string
+		jobs := map[string]any{"ana x ": "a", "bo x ": "a", "ana y ": "b", "bo y ": "b"}
+		for n := range 3 + random.IntN(4) {
+			who := []string{"ana ", "ana ", "bo "}[random.IntN(3)] + []string{"x ", "y "}[random.IntN(2)]
+			to := []any{"a", "b", "a", "b", "c", "e", n + 1, n + 1}[random.IntN(8)]
+			if to == jobs[who] {
+				to = n + 1
+			} else if _, moves := to.(string); moves {
+				jobs[who] = to
+			}
+			steps = append(steps, fmt.Sprint(who, to, []string{" rejected", "", "", ""}[random.IntN(4)]))
+		}
+		story := strings.Join(steps, ", ")
+		if got, want, told := playNamesakes(story); got != want && !told {
+			t.Errorf("after %q the parts are %s, want %s", story, got, want)
 		}
 	}
 }

@@ -33,7 +33,7 @@ type copying struct {
 func (r *relocation) restate(moves []ItemMove) {
 	sources := r.sources
 	for _, m := range moves {
-		if from, to := (itemAt{key{m.Table, m.From}, m.Item}), (itemAt{key{m.Table, m.To}, m.arrivesAs()}); !m.Changed && !m.Lingers {
+		if from, to := (itemAt{key{m.Table, m.From}, m.Item}), (itemAt{key{m.Table, m.To}, m.arrivesAs()}); !m.Changed && !m.isPrivate() {
 			if sources[to] = slices.Concat(sources[to], sources[from], []itemAt{from}); !r.spend(glanceSteps * len(sources[to])) {
 				return
 			}

@@ -321,6 +321,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code, reason = lens.Invalid, ownEditReason+"this one also writes the array of a record that has been in another space"
 			} else if reason = cmp.Or(d.astray(), d.orphans(version)); reason != "" {
 				code = lens.RecordMissing
+			} else if verdict = d.divertItemMoves(moves); verdict.Code != "" {
+				code, reason = verdict.Code, verdict.Reason
 			} else if reason, taken, refusal = d.takesHidden(seq); refusal != NotRefused {
 				break
 			} else if reason != "" {

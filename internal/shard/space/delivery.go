@@ -104,7 +104,7 @@ var ReadDelivery = Read[DeliveryQuestion, Verbatim]{Name: "delivery", Run: func(
 	answer := wire.AppendUint(d.append(nil), r.translator.Catalog().Revision())
 	if d.Move != nil {
 		l := v.loadOf(d.Move.Record)
-		answer = append(l.identities.append(wire.AppendList(wire.AppendBool(answer, l.marksAhead), l.marks, (*mark).append)), l.cargo...)
+		answer = l.append(wire.AppendBool(answer, l.marksAhead))
 	}
 	return Verbatim{Bytes: answer}, nil
 }}
@@ -120,7 +120,8 @@ func DecodeDelivery(name DeliveryName, answer Verbatim) (*Delivery, error) {
 		d.Trails[i].origin = name.Space
 	}
 	if d.Revision, d.rejections = r.Uint(), make([][]wire.Rejection, len(d.Batches)); d.Move != nil {
-		d.marksAhead, d.marks, d.identities, d.cargo = r.Bool(), wire.ReadList(&r, (*mark).read), readNumbers(&r), r.Rest()
+		d.marksAhead = r.Bool()
+		d.load.read(&r)
 	}
 	return d, r.Done()
 }

@@ -259,6 +259,8 @@ type forwarding struct {
 	// The ops of the edit just decoded that do not stay, and the departure that each follows.
 	away   []lens.Op
 	awayBy []uint64
+	// joined has, for a departure whose ops go in the parcel of another, that one: see items_away.go.
+	joined map[uint64]uint64
 }
 
 // A parcel is the parts of consecutive edits that follow one departure.
@@ -497,7 +499,7 @@ func (f *forwarding) diverted() bool { return f != nil && len(f.away) > 0 }
 // nextEdit forgets the ops of the last edit.
 func (f *forwarding) nextEdit() {
 	if f != nil {
-		f.away, f.awayBy = f.away[:0], f.awayBy[:0]
+		f.away, f.awayBy, f.joined = f.away[:0], f.awayBy[:0], nil
 	}
 }
 
@@ -524,6 +526,7 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 		if !d.space.aging.erased { // otherwise see [decision.finishErased]
 			finding(d.space.mayHaveFile).mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here
 		}
+		route = cmp.Or(f.joined[route], route)
 		parts[route] = append(parts[route], op)
 		logged = append(logged, lens.Op{Kind: lens.Forward, Table: op.Table, ID: op.ID})
 	}

@@ -86,6 +86,8 @@ func (d *decision) noteRejectedMoves(body string, seq uint64) {
 var (
 	unfollowed = wire.Rejection{Code: lens.TooLarge, Reason: "items that it moves or removes may have moved already, and it would take too much to follow them: make it again in smaller edits"}
 	displacing = wire.Rejection{Code: lens.IDTaken, Reason: "it moves an item to a record that still has another with the same id"}
+	strayed    = wire.Rejection{Code: lens.RecordMissing, Reason: "an item that it moves or removes had been given to another record, and the two records have since been in different spaces"}
+	ambiguous  = wire.Rejection{Code: lens.IDTaken, Reason: "two items with one id have been in its record, and nothing tells which of them it is for"}
 	movedAway  = wire.Rejection{Code: lens.IDTaken, Reason: "an item that it creates exists already, and has been moved to another record"}
 )
 
@@ -97,7 +99,11 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 		return nil, nil, verdict, NotRefused
 	}
 	edit := t.ItemEdit(d.edit.Ops, d.origin(seq), d.space)
-	asSent, relocates, isPaid := edit.Moves(), edit.MayRelocate(), d.mayRead && seq == d.firstSeq
+	var claimed []lens.ItemMove
+	if d.isLate() {
+		claimed = edit.Claimed()
+	}
+	asSent, relocates, isPaid := append(edit.Moves(), claimed...), edit.MayRelocate(), d.mayRead && seq == d.firstSeq
 	d.itemSteps += edit.Steps()
 	if !isPaid && (relocates || edit.Steps() > 0 && d.itemSteps > lens.MaxUnpaidSteps) {
 		return nil, nil, verdict, Costly
@@ -117,6 +123,10 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 		return nil, nil, movedAway, NotRefused
 	} else if fits && edit.Displaces() {
 		return nil, nil, displacing, NotRefused
+	} else if fits && edit.MayMistake() {
+		return nil, nil, ambiguous, NotRefused
+	} else if fits && edit.MissesItem() {
+		return nil, nil, strayed, NotRefused
 	}
 	isTooLarge := func() bool {
 		return len(ops) > lens.MaxOps || len((&wire.Edit{Ops: ops}).Append(nil)) > max(wire.MaxEditBytes, len(d.edit.Append(nil)))
@@ -132,5 +142,5 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 		return asSent, nil, verdict, NotRefused
 	}
 	written, d.edit.Ops = d.edit.Ops, ops
-	return moves, written, verdict, d.loadExcerpts(ops)
+	return append(moves, claimed...), written, verdict, d.loadExcerpts(ops)
 }

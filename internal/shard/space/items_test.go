@@ -446,3 +446,15 @@ func TestARuleDoesNotJudgeARestatement(t *testing.T) {
 		t.Errorf("the verdict on a change is %q", code)
 	}
 }
+
+// Two parts that differ in nothing have had the id p in job a, and a late change is for one of them.
+func TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected(t *testing.T) {
+	for other, want := range map[string]lens.Code{"mine": lens.IDTaken, "other": ""} {
+		d := startDepot(t, part("p", "mine"))
+		late := d.edit(crew, replacing([]any{part("p", "mine")}, part("p", "late")))
+		d.sendNew(ana, d.lowered(moving("p", "b")))
+		d.send(office, crew, d.edit(crew, replacing([]any{}, part("p", other))))
+		d.gets(want, van, crew, late)
+		d.holds(crew, "a", "parts", "[map[id:p note:"+other+"]]")
+	}
+}

@@ -195,7 +195,18 @@ type load struct {
 	cargo      string // the body of an edit with the records, or "" if they are too large to move
 	marks      []mark
 	identities numbers // of those records, with 0 for one that has none yet
-	marksAhead bool    // other marks have yet to be sent: see marks_ahead.go
+	items      []itemsRow
+	marksAhead bool // other marks have yet to be sent: see marks_ahead.go
+}
+
+// append leaves out marksAhead. Nothing may follow it.
+func (l *load) append(b []byte) []byte {
+	b = l.identities.append(wire.AppendList(b, l.marks, (*mark).append))
+	return append(wire.AppendList(b, l.items, (*itemsRow).append), l.cargo...)
+}
+
+func (l *load) read(r *wire.Reader) {
+	l.marks, l.identities, l.items, l.cargo = wire.ReadList(r, (*mark).read), readNumbers(r), wire.ReadList(r, (*itemsRow).read), r.Rest()
 }
 
 // loadOf returns the load of a move of a record and all below it.
@@ -268,11 +279,12 @@ func (v *View) loadOf(root wire.Key) load {
 			}
 		}
 	}
-	marks, ahead, fit := v.cargoMarks(ops, maxMoveBytes-size)
+	items, bytes := v.cargoItems(ops, maxMoveBytes-size)
+	marks, ahead, fit := v.cargoMarks(ops, maxMoveBytes-size-bytes)
 	if !fit {
 		return load{}
 	}
-	return load{wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks, identities, ahead}
+	return load{wire.Freeze((&wire.Edit{Ops: ops}).Append(nil)), marks, identities, items, ahead}
 }
 
 // byParent returns the ids of a table's records by the id that each holds in a link slot.
@@ -341,17 +353,18 @@ func arrivedAt(n *lens.Renumbering) uint64 { return n.Base + uint64(len(n.Old)) 
 func (d *Delivery) Arrive(found Obstacle, unixMilli uint64) []byte {
 	b := wire.AppendUint(wire.AppendUint(d.Move.append([]byte{commandArrive}), d.Position), d.Revision)
 	b = wire.AppendUint(wire.AppendUint(b, found), unixMilli)
-	if whole := append(d.identities.append(wire.AppendList(b, d.marks, (*mark).append)), d.cargo...); len(whole) <= cluster.MaxCommandBytes && !d.marksAhead {
+	if whole := d.load.append(b); len(whole) <= cluster.MaxCommandBytes && !d.marksAhead {
 		return whole
 	}
-	return numbers{}.append(wire.AppendList(b, nil, (*mark).append)) // with no cargo the move is refused, which thaws the records
+	return new(load).append(b) // with no cargo the move is refused, which thaws the records
 }
 
 func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	var mv Move
 	mv.read(r)
 	number, revision, found, now := r.Uint(), r.Uint(), Obstacle(r.Uint32()), r.Uint()
-	marks, identities, cargo := wire.ReadList(r, (*mark).read), readNumbers(r), r.Rest()
+	var carried load
+	carried.read(r)
 	if refusal := m.unavailable(mv.To); r.Done() != nil || refusal != NotRefused {
 		return Result{Refusal: refusal}, r.Done()
 	} else if m.catalog().Revision() < revision {
@@ -362,7 +375,7 @@ func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	err := m.recall(k, reply.read)
 	if err == nil && reply.number < number {
 		reply = Reply{Obstacle: found, number: number, root: mv.Record}
-		err = m.takeRecords(&mv, cargo, marks, identities, now, &reply)
+		err = m.takeRecords(&mv, &carried, now, &reply)
 		m.remember(k, reply.append(nil))
 	} else if reply.number > number || reply.root != mv.Record {
 		reply = Reply{Obstacle: AlreadyOver}
@@ -371,7 +384,8 @@ func (m *machine) arrive(r *wire.Reader) (Result, error) {
 }
 
 // takeRecords logs and indexes the records of a move, unless there is an obstacle. It fills in the reply.
-func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, identities numbers, now uint64, reply *Reply) error {
+func (m *machine) takeRecords(mv *Move, carried *load, now uint64, reply *Reply) error {
+	cargo, marks, identities := carried.cargo, carried.marks, carried.identities
 	var edit wire.Edit
 	var l ledger
 	s, err := m.state(mv.To, 1)
@@ -415,7 +429,7 @@ func (m *machine) takeRecords(mv *Move, cargo string, marks []mark, identities n
 		reply.records = append(reply.records, record)
 	}
 	s.takeMarks(marks, mv.From, &departure{to: mv.To, began: reply.number, Renumbering: reply.Renumbering})
-	bytes := uint64(runBytes + len(cargo) + len(edit.Ops)*opBytes + len(marks)*movedMarkBytes)
+	bytes := uint64(runBytes + len(cargo) + s.takeItems(carried.items, &reply.Renumbering) + len(edit.Ops)*opBytes + len(marks)*movedMarkBytes)
 	if s.head == 0 {
 		standing.written += spaceBytes
 	}

@@ -1,0 +1,161 @@
+package space
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// meeting makes the space know Ana and Bo, so that it forwards their edits.
+func (d depot) meeting() depot {
+	d.execute(MeetCommand(crew, ana.Subject, Quotas{}, 0), MeetCommand(crew, bo.Subject, Quotas{}, 0))
+	return d
+}
+
+func (d depot) giveAway(ids string) {
+	for _, id := range ids {
+		d.tour(string(id), crew, otherCrew)
+	}
+}
+
+// holding returns the jobs, of either space, that have any part.
+func (d depot) holding() (ids string) {
+	for _, id := range "abc" {
+		for _, space := range []string{crew, otherCrew, thirdCrew} {
+			if parts := d.field(space, string(id), "parts"); parts != "[]" && parts != "<nil>" {
+				ids += string(id)
+			}
+		}
+	}
+	return ids
+}
+
+func (d depot) isTold() bool {
+	t := d.translator.Load()
+	return len(t.Unmerged(d.conflictsIn(crew)...))+len(t.Unmerged(d.conflictsIn(otherCrew)...)) > 0
+}
+
+// The jobs go to the other crew one by one, in each order, and some may stay.
+var leavings = []string{"a", "b", "c", "ab", "ba", "ac", "ca", "bc", "abc", "bac", "cba"}
+
+func TestALateMoveOfAnItemFollowsItsRecords(t *testing.T) {
+	for _, gone := range leavings {
+		d := startDepot(t, part("p", "")).meeting()
+		d.sendNew(bo, d.lowered(op("create", "parts", "q", map[string]any{"job": "b"})))
+		move := d.lowered(moving("p", "b"))
+		d.giveAway(gone)
+		if code := d.sendNew(ana, move); code != "" || d.holding() != "b" || d.isTold() {
+			t.Errorf("after %s have gone, the verdict is %q, %q have parts, and told is %v", gone, code, d.holding(), d.isTold())
+		}
+	}
+}
+
+// Ana moves or removes a part offline, and so does Bo, whose edit comes before the jobs leave or after.
+func TestARaceOverAnItemIsToldWhereverItsRecordsHaveGone(t *testing.T) {
+	removal := op("delete", "parts", "p", nil)
+	for name, race := range map[string][2]lens.NamedOp{
+		"two moves":            {moving("p", "c"), moving("p", "b")},
+		"a move and a removal": {moving("p", "c"), removal},
+		"a removal and a move": {removal, moving("p", "b")},
+	} {
+		for _, gone := range leavings {
+			for _, isLate := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, ", ", gone, " gone, both late: ", isLate), func(t *testing.T) {
+					d := startDepot(t, part("p", "worn")).meeting()
+					first, second := d.lowered(race[0]), d.lowered(race[1])
+					if isLate {
+						d.giveAway(gone)
+					}
+					if code := d.sendNew(bo, first); code != "" {
+						t.Fatalf("the first verdict is %q", code)
+					} else if !isLate {
+						d.giveAway(gone)
+					}
+					code := d.sendNew(ana, second)
+					if code == "" && !d.isTold() {
+						t.Errorf("%q have the part, and nobody is told", d.holding())
+					} else if len(gone) == 3 && len(d.holding()) > 1 {
+						t.Errorf("%q have the part", d.holding())
+					}
+				})
+			}
+		}
+	}
+}
+
+// The other crew had a job b of its own, and gave it to a third, between the arrivals of Ana's jobs.
+func TestALateMoveOfAnItemDoesNotFollowANamesakeOfItsRecord(t *testing.T) {
+	d := startDepot(t, part("p", "")).meeting()
+	move := d.lowered(moving("p", "b"))
+	d.giveAway("a")
+	d.gets("", office, otherCrew, d.edit(otherCrew, op("create", "inspections", "b", nil)))
+	d.tour("b", otherCrew, thirdCrew)
+	d.giveAway("b")
+	if code := d.sendNew(ana, move); code != lens.RecordMissing || d.holding() != "a" {
+		t.Errorf("the verdict is %q, and %q have the part", code, d.holding())
+	}
+}
+
+// A part has moved between two jobs of one site, and the site then goes to the other crew.
+func TestALateChangeFollowsAnItemWhoseRecordsHaveMovedTogether(t *testing.T) {
+	d := depot{startYardOf(t, "{create: inspections, fields: {site: {type: ref, to: inspections, on_delete: cascade}, parts: {type: array, of: {id: string, note: string}}}}",
+		"{extract: inspections.parts, into: parts, parent: job}")}.meeting()
+	d.gets("", office, crew, d.edit(crew, op("create", "inspections", "s", nil), op("create", "inspections", "b", map[string]any{"site": "s"}),
+		op("create", "inspections", "a", map[string]any{"site": "s", "parts": []any{part("p", "")}})))
+	late := op("update", "parts", "p", map[string]any{"note": "late"})
+	late.Base = map[string]any{"note": ""}
+	edit := d.lowered(late)
+	d.sendNew(bo, d.lowered(moving("p", "b")))
+	d.giveAway("s")
+	d.sendNew(ana, edit)
+	d.holds(otherCrew, "a", "parts", "[]")
+	d.holds(otherCrew, "b", "parts", "[map[id:p note:late]]")
+}
+
+// Ana changes a part and then moves it, on top of that. A colleague has changed another part, and the job has left.
+func TestAClaimChangesNothingIfItsItemIsStillThere(t *testing.T) {
+	const convert = "{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / 10.0, down: int(cm * 10.0)}, "
+	for _, before := range []string{"", convert} {
+		for _, key := range []string{"", ", key: sku"} {
+			d := depot{startYardOf(t, "{create: inspections, fields: {parts: {type: array, of: {sku: string, maker: string, note: string, mm: int}}}}",
+				before+"{extract: inspections.parts, into: parts, parent: job"+key+"}")}.meeting()
+			parts := []any{map[string]any{"sku": "x", "maker": "Acme", "mm": 200}, map[string]any{"sku": "y", "maker": "Bolt", "mm": 300}}
+			d.gets("", office, crew, d.edit(crew, op("create", "inspections", "a", map[string]any{"parts": parts}), op("create", "inspections", "b", nil)))
+			ids := map[any]string{}
+			d.view(crew, func(v *View) {
+				for _, row := range d.translator.Load().List(2, "parts", v) {
+					ids[strings.Clone(row["sku"].(string))] = strings.Clone(row["id"].(string))
+				}
+			})
+			both := d.lowered(op("update", "parts", ids["x"], map[string]any{"note": "hers"}), moving(ids["x"], "b"))
+			change, move := both, both
+			change.Ops, move.Ops = both.Ops[:1], both.Ops[1:]
+			d.sendNew(bo, d.lowered(op("update", "parts", ids["y"], map[string]any{"note": "his"})))
+			d.giveAway("a")
+			if first, second := d.sendNew(ana, change), d.sendNew(ana, onTopOf(1, move)); first != "" || second != "" || d.isTold() {
+				t.Errorf("with %q and %q the verdicts are %q and %q, and told is %v", before, key, first, second, d.isTold())
+			}
+			d.holds(otherCrew, "a", "parts", "[map[maker:Bolt mm:300 note:his sku:y]]")
+			d.holds(crew, "b", "parts", "[map[maker:Acme mm:200 note:hers sku:x]]")
+		}
+	}
+}
+
+func TestAnAmendmentRepairsAnItemWhoseMoveHasFollowedItsRecords(t *testing.T) {
+	for _, gone := range []string{"ab", "ba"} {
+		d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200}).meeting()
+		move := d.lowered(moving("p", "b"))
+		d.giveAway(gone)
+		d.sendNew(ana, move)
+		amended := must.Get(lens.New(catalogOf("{create: inspections, fields: {parts: {type: array, of: {id: string, note: string, mm: int}}}}",
+			"{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / 100.0, down: int(cm * 100.0)}, {extract: inspections.parts, into: parts, parent: job}")))
+		d.view(otherCrew, func(v *View) {
+			if job, _ := amended.Get(1, "inspections", "b", v); fmt.Sprint(job["parts"]) != "[map[id:p mm:200]]" {
+				t.Errorf("after %s have gone, a part of 200 mm reads %v", gone, job["parts"])
+			}
+		})
+	}
+}
