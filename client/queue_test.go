@@ -281,7 +281,7 @@ func TestAWriteToItemsThatCanMoveFollowsTheLastEditOfAnEarlierLaunch(t *testing.
 func TestAnEditThatWritesAFieldTwiceKeepsEachValueThatWasLost(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte("{version: 1, steps: [{create: jobs, fields: {notes: string}}]}"), 0o600))
-	for want, second := range map[int][2]string{1: {"Worn leak", "Fine"}, 2: {"Worn", "Fine"}} {
+	for second, want := range map[[2]string]int{{"Worn leak", "Fine"}: 1, {"Worn", "Fine"}: 2, {"Worn", "Worn"}: 2} {
 		c := offline(t, NewMemory(), must.Get(migration.Catalog(dir)).Bundle(1))
 		clash := func(lost, won string) (found lens.Conflict) {
 			found.Lost.Position, found.Lost.Author, found.Lost.Value = 2, c.identity.Author, must.Get(value.Encode(lost))
@@ -294,31 +294,5 @@ func TestAnEditThatWritesAFieldTwiceKeepsEachValueThatWasLost(t *testing.T) {
 		if len(c.conflicts) != want {
 			t.Errorf("if the second is %q, the device keeps %d conflicts, want %d", second, len(c.conflicts), want)
 		}
-	}
-}
-
-// A relocation has made one edit write an array twice, and a later write has overwritten both.
-func TestTwoLossesOfOneEditInOneFieldAreKeptOnce(t *testing.T) {
-	dir := t.TempDir()
-	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte("{version: 1, steps: [{create: jobs, fields: {parts: {type: array, of: string}}}]}"), 0o600))
-	catalog := must.Get(migration.Catalog(dir))
-	c, table := offline(t, NewMemory(), catalog.Bundle(1)), catalog.Version(1).Tables[0]
-	cell := func(position uint64, author, part string) lens.Cell {
-		return lens.Cell{Stamp: lens.Stamp{Position: position, Version: 1, Author: author}, Set: lens.Set{Slot: table.Fields[0].Slot, Value: must.Get(value.Encode([]any{part}))}}
-	}
-	first := lens.Conflict{Kind: lens.Overwrite, Table: table.Slot, ID: "a", Lost: cell(2, c.identity.Author, "hose"), Won: cell(3, "cy", "valve")}
-	second := first
-	second.Lost = cell(2, c.identity.Author, "seal")
-	must.Do(t, c.update(func() error {
-		c.keepConflicts("a:b", []lens.Conflict{first, second})
-		return nil
-	}))
-	for _, kept := range c.conflicts {
-		if len(c.conflicts) != 1 || kept.Lost.Value != second.Lost.Value {
-			t.Errorf("of %d conflicts, one has lost %v", len(c.conflicts), kept.Lost.Value.Decode())
-		}
-	}
-	if len(c.conflicts) == 0 {
-		t.Error("it keeps none")
 	}
 }

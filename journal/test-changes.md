@@ -572,3 +572,7 @@ The checker has these allowances, which nobody else has checked yet. The first f
 - With seed 8619, an older edit was sent again with `resend()` after a newer one, and put back an item's state that it had passed while that was pending. The checker already allowed that for the item which such an edit had changed.
   It now allows it for an item whose very state the edit had passed.
 `playNamesakes` in `model/lens/relocate_test.go` counts an edit that the server itself has rejected as told. `TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake` requires that nobody is told, and so is stricter. The three histories of the expected failure beside it now pass, as ordinary tests, and so do the two cases of `lab/bugs/item-move-is-split-between-spaces.test.js`, which are now in `internal/shard/space/items_away_test.go`.
+## Two conflicts with one winning value
+
+Nobody else has checked this yet. `TestTwoLossesOfOneEditInOneFieldAreKeptOnce` gave the Go client two conflicts that had one winning value and two lost ones, and demanded that it drop the first. [That was the bug](bugs/same-winner-hides-a-lost-value.md), so the test is gone,
+and its neighbour now demands that both be kept. The pair that it stood for is no longer stored. "The server and a device list once a clash of such an edit" is unchanged, and shows that for the lenses of both languages.

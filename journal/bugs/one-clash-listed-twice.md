@@ -9,6 +9,6 @@ The SDK took the two conflicts for one, since they had the same winner and conte
 
 **Fix.** Of an edit's writes to one slot, only the last is listed as a loser, wherever they cannot fare differently: against a write that merges by rules, in a chained conflict, and against a plain write. The server, the SDK and the Go client agree on that.
 
-**Test.** "the server and a device list once a clash of such an edit" in `js/client/test/arrays.test.ts`, with a device and with a request that has no base. `TestTwoLossesOfOneEditInOneFieldAreKeptOnce` in `client/queue_test.go` has the Go client's part. No test has the chained case.
+**Test.** "the server and a device list once a clash of such an edit" in `js/client/test/arrays.test.ts`, with a device and with a request that has no base. The Go client [finds its conflicts with the same code as the server](same-winner-hides-a-lost-value.md). No test has the chained case.
 
 **Cost.** None.

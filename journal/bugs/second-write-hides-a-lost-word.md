@@ -5,7 +5,7 @@ Both devices told of one conflict, whose losing side was the text between the tw
 
 **Cause.** The server stored both conflicts. But its list and both clients took the later of two between the same edits to say all, which holds only if they share a side. The list and the Go client had just [taken that rule from the SDK](one-clash-listed-twice.md).
 
-**Fix.** The later takes the place of the earlier only if they have the same losing value, or the same winning one.
+**Fix.** The later takes the place of the earlier only if they have the same losing value. At first the same winning one was enough too, [which was a bug](same-winner-hides-a-lost-value.md).
 
 **Test.** "an edit that takes a colleague's word, and then replaces the text, is told with the word" in `js/client/test/races.test.ts`, for the SDK and the server. `TestAnEditThatWritesAFieldTwiceKeepsEachValueThatWasLost` in `client/queue_test.go`.
 

@@ -63,10 +63,10 @@ func (c *Conflict) Clash() Clash {
 	return Clash{c.Table, c.Lost.Slot, c.Won.Slot, c.ID, c.Lost.Position, c.Won.Position}
 }
 
-// SaysAllOf reports whether an overwrite makes an earlier one of the same [Clash] needless. It does not if both its values
-// differ, as when an edit removes a colleague's word and then replaces the text that is left.
+// SaysAllOf reports whether an overwrite makes an earlier one of the same [Clash] needless. It does not if another value was
+// lost there, as when an edit removes a colleague's word and then replaces the text that is left.
 func (c *Conflict) SaysAllOf(earlier *Conflict) bool {
-	return c.Kind == Overwrite && len(c.Before) == 0 && (c.Lost.Value == earlier.Lost.Value || c.Won.Value == earlier.Won.Value)
+	return c.Kind == Overwrite && len(c.Before) == 0 && len(earlier.Before) == 0 && c.Lost.Value == earlier.Lost.Value
 }
 
 // Concerns reports whether the device with this id may have made one of the two edits. A chained conflict must be whole.
@@ -189,6 +189,9 @@ func (w *write) findConflicts(cells []Cell, written int, list listing, conflicts
 	}
 	for _, i := range losers {
 		cells[i].Reported = true
+	}
+	if own := listed[len(conflicts):]; len(own) > 1 && len(own[0].Before) == 0 {
+		return listed[:len(conflicts)+len(lastOfEachEdit(own))]
 	}
 	return listed
 }

@@ -523,3 +523,41 @@ test("an edit on top of a pending one shows the same before it is saved as after
   await saved;
   expect(old.jobs.get("j")!.code).toBe(null);
 });
+
+test("a write that takes a colleague's word, and also overwrites her text, is listed with her text", async () => {
+  const { v1, v2, old, now, sync, another, cluster } = await pair(
+    "{create: jobs, fields: {address: string}}",
+    `{split: jobs.address, into: [street, city], separator: ", ", rest: street}, {alter: jobs.street, merge: text}`,
+  );
+  for (const id of ["j", "gone"]) await old.jobs.create({ id, address: "Elm Road, York" });
+  await sync();
+  const bo = await another(2);
+  await bo.synced();
+  for (const db of [v1, v2, bo]) db.disconnect();
+  const edits = [{ seq: 1, ops: [{ op: "delete", collection: "jobs", id: "gone" }] }];
+  const api = `${cluster.url}/v1/spaces/${SPACE}`;
+  await fetch(`${api}/edits`, {
+    method: "POST",
+    body: JSON.stringify({ version: 1, writer: "office", edits }),
+  });
+  await v1.transact(SPACE, ({ jobs }) => {
+    jobs.update("j", { address: "Gate" });
+    jobs.update("gone", { address: "So this edit is rejected" });
+  });
+  await old.jobs.update("j", { address: "Oak Road Gate, Hull" });
+  await now.jobs.update("j", { street: "Elm Lane Gate" });
+  await bo.transact(SPACE, ({ jobs }) => {
+    jobs.update("j", { street: "Elm Road Gate" });
+    jobs.update("gone", { street: "And so is this" });
+  });
+  await bo.space(SPACE).jobs.update("j", { street: "Ash Way" });
+  for (const db of [v1, v2, bo, v2]) {
+    db.connect();
+    await db.synced();
+  }
+  const reply = await fetch(`${api}/conflicts?version=2`);
+  for (const conflicts of [v2.conflicts, (await reply.json()).conflicts as Conflict[]]) {
+    const lostToBo = conflicts.filter(({ won }) => won.value === "Ash Way");
+    expect(lostToBo.map(({ lost }) => lost.value)).toContain("Elm Lane Gate");
+  }
+});

@@ -280,6 +280,22 @@ describe("merging", () => {
     }
   });
 
+  test("an edit that takes a colleague's word, and then writes the same text again, is told with the word", async () => {
+    const { device, http } = await scene();
+    const [ana, bo] = [await device(6, "ana"), await device(6, "bo")];
+    const { notes } = ana.inspections.get("i");
+    await ana.inspections.update("i", { notes: `${notes} Leak` });
+    await bo.inspections.update("i", { notes: `${notes} Leak` });
+    await bo.db.transact(bo.db.spaces[0], ({ inspections }) => {
+      inspections.update("i", { notes });
+      inspections.create({ id: "i", title: "Pump", notes });
+    });
+    await sync(ana, bo);
+    for (const conflicts of [ana.db.conflicts, (await http("conflicts?version=6")).conflicts]) {
+      expect(conflicts.map(({ lost }: any) => lost.value)).toContain(`${notes} Leak`);
+    }
+  });
+
   test("text, sums and sets merge for apps that have never heard of the rules", async () => {
     const { device, http } = await scene();
     const [old, current] = [await device(1, "ana"), await device(6, "bo")];

@@ -23,6 +23,7 @@ import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import {
   Chain,
   CHAINED,
+  lastOfEachEdit,
   makeCell,
   OVERWRITE,
   saw,
@@ -931,7 +932,7 @@ class Write {
       : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
     if (this.clashed) this.addBase(listed.slice(-2));
-    conflicts.push(...listed);
+    conflicts.push(...(listed[0]?.before ? listed : lastOfEachEdit(listed)));
     for (const i of losers) if (!cells[i].reported) cells[i] = { ...cells[i], reported: true };
   }
 

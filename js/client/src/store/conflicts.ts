@@ -159,14 +159,14 @@ class ConflictRows {
     const parts = [numbered(won.position), space, table, won.slot, lost.position, lost.slot, id];
     const stem = parts.join(" ");
     // An edit that writes one field twice can collide twice with one write, and only one of those may
-    // show. If both are sure to, the later says all, unless it has other values on both sides.
+    // show. If both are sure to, the later says all, unless it has lost another value.
     for (let n = this.repeats.get(stem) ?? 0; ; this.repeats.set(stem, ++n)) {
       const key = n ? `${n}+${stem}` : stem;
       const known = this.tx.get(bucket, key);
       if (known && equal(writesIn(known), writesIn(row))) return undefined;
       if (!known) return key;
-      const sharesASide = equal(known.lost.value, lost.value) || equal(known.won.value, won.value);
-      if (kind === OVERWRITE && !known.before && !row.before && sharesASide) return key;
+      const lostTheSame = equal(known.lost.value, lost.value);
+      if (kind === OVERWRITE && !known.before && !row.before && lostTheSame) return key;
     }
   }
 
