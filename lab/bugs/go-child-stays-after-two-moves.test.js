@@ -31,13 +31,13 @@ knownBug(
         create("photos", "p", { job: "j" }),
       ],
     });
-    for (const i of [0, 1])
-      await w.http("records/jobs/j/move?version=1", { to: spaces[i + 1] }, { space: spaces[i] });
-    for (const space of spaces)
-      await w.post(1, create("jobs", "last"), { space, writer: space.slice(2) });
     await gus("connect");
-    for (const space of spaces)
-      while (!(await gus("list", { space, collections: ["jobs"], prefix: "last" })).jobs?.length);
+    const shows = async (space) =>
+      (await gus("list", { space, collections: ["jobs"], prefix: "j" })).jobs?.length;
+    for (const [from, to] of [spaces, spaces.slice(1)]) {
+      await w.http("records/jobs/j/move?version=1", { to }, { space: from });
+      while ((await shows(from)) || !(await shows(to)));
+    }
     for (const space of spaces) {
       const { jobs, photos } = await gus("list", {
         space,

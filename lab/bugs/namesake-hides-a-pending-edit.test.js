@@ -21,8 +21,16 @@ knownBug(
     await ana.s.jobs.update("j", { note: "leaks" });
     const { left } = await w.http("records/jobs/j/move?version=1", { to: "g:other" });
     await w.post(1, create("second"), { seen: left });
+    // She hears from the first space before the second.
+    const { spaces } = ana.options;
     ana.online = true;
-    ana.db.reconnect();
+    ana.options.spaces = [SPACE];
+    await ana.launch();
+    await new Promise((come) =>
+      ana.s.jobs.watchOne("j", (job) => job?.name === "second" && come()),
+    );
+    ana.options.spaces = spaces;
+    await ana.launch();
     const { jobs } = ana.db.space("g:other");
     await new Promise((come) => jobs.watchOne("j", (job) => job && come()));
     assert.equal(jobs.get("j").note, "leaks", "the moved job is shown without her note");
