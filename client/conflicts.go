@@ -58,8 +58,14 @@ func (c *Client) withoutCopies(all []Conflict) []Conflict {
 	for _, name := range c.settled {
 		delete(kept, name)
 	}
+	shown := map[[2]string]bool{} // two may differ only in their reason, as a doubt and a race do
 	return slices.DeleteFunc(all, func(each Conflict) bool {
-		return each.name != "" && (kept[each.name].Space != each.Space || kept[each.name].at != each.at)
+		clash := [2]string{each.name, each.part}
+		if each.name != "" && (kept[each.name].Space != each.Space || kept[each.name].at != each.at || shown[clash]) {
+			return true
+		}
+		shown[clash] = true
+		return false
 	})
 }
 

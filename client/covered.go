@@ -17,6 +17,7 @@ import (
 type firstWrite struct {
 	lens.Set
 	edit *Edit
+	all  []lens.Set // it and the later ones
 }
 
 func (p *pendingWrites) noteFirst(e *Edit) {
@@ -29,8 +30,10 @@ func (p *pendingWrites) noteFirst(e *Edit) {
 	for i := range e.ops {
 		key := keyOf(&e.ops[i])
 		for _, set := range e.ops[i].Sets {
-			if !slices.ContainsFunc(p.first[key], func(w firstWrite) bool { return w.Slot == set.Slot }) {
-				p.first[key] = append(p.first[key], firstWrite{set, e})
+			if at := slices.IndexFunc(p.first[key], func(w firstWrite) bool { return w.Slot == set.Slot }); at >= 0 {
+				p.first[key][at].all = append(p.first[key][at].all, set)
+			} else {
+				p.first[key] = append(p.first[key], firstWrite{set, e, []lens.Set{set}})
 			}
 		}
 	}
@@ -123,7 +126,12 @@ func (s *Space) firstCovered(op *lens.Op) (position uint64, by *Edit) {
 				continue
 			}
 			held, _ := value.Encode(t.Values(op.ID, stored, view, []schema.Slot{first.Slot})[0]) // it came from a fold
-			if (first.Base == "" || first.Base.Apply(first.Value) != held) && t.Covers(stored.Cells, view.Record(op.Table, op.ID).Cells, set, &from) {
+			shown := view.Record(op.Table, op.ID).Cells
+			if set.Slot == first.Slot && t.IsList(set.Slot) {
+				if t.CoversItem(stored.Cells, shown, set, first.all) {
+					position, by = covered, first.edit
+				}
+			} else if (first.Base == "" || first.Base.Apply(first.Value) != held) && t.Covers(stored.Cells, shown, set, &from) {
 				position, by = covered, first.edit
 			}
 		}

@@ -2,12 +2,17 @@ package client_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 // Bo's write reaches Ana's tablet while her pending edit covers it, so she never sees it. She then writes again.
@@ -66,5 +71,68 @@ func TestAWriteOnTopTellsAColleagueOfWhatWasCovered(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// partsWorld starts a node with some versions, and returns a function that opens a device of one.
+func partsWorld(t *testing.T, versions ...string) (*world, func(uint32, client.Storage, string) (*client.Client, *client.Space)) {
+	dir := t.TempDir()
+	for i, step := range versions {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, step), 0o600))
+	}
+	w := &world{T: t, ctx: t.Context(), url: localtest.Start(t, local.Config{Shards: 1, Migrations: dir}).URLs()[0], space: "north:parts"}
+	return w, func(version uint32, storage client.Storage, user string) (*client.Client, *client.Space) {
+		config := w.config(1, storage)
+		config.Bundle, config.User = must.Get(migration.Catalog(dir)).Bundle(version), user
+		return w.open(config)
+	}
+}
+
+// Ana's pending change to a seal covers what Bo does to it. That change is rejected, and she makes another.
+func TestAWriteOnTopTellsAColleagueOfACoveredChangeToAnItem(t *testing.T) {
+	seal := func(qty int) fields { return fields{"parts": []any{fields{"id": "seal", "qty": qty}}} }
+	withHose := fields{"parts": append(seal(1)["parts"].([]any), fields{"id": "hose"})}
+	for name, theirs := range map[string]fields{"he removes it": {"parts": []any{}}, "he changes it": seal(9), "he adds another": withHose} {
+		t.Run(name, func(t *testing.T) {
+			w, open := partsWorld(t, "{create: jobs, fields: {parts: {type: array, of: {id: string, qty: int}}}}", "{alter: jobs.parts, type: list}")
+			tablet := client.NewMemory()
+			bo, bos := open(2, client.NewMemory(), "")
+			for _, id := range []string{"j", "gone"} {
+				must.Get(bos.Create("jobs", id, seal(1)))
+			}
+			ana, anas := open(2, tablet, "ana")
+			w.sync(bo, ana)
+			must.Get(anas.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: seal(2)}, lens.NamedOp{Op: "update", Collection: "jobs", ID: "gone", Set: seal(2)}))
+			ana.Close()
+			must.Get(bos.Update("jobs", "j", theirs))
+			must.Get(bos.Delete("jobs", "gone"))
+			cy, _ := open(2, tablet, "cy") // who sends none of Ana's edits
+			w.sync(bo, cy)
+			cy.Close()
+			ana, anas = open(2, tablet, "ana")
+			ours, isLost := seal(3), name != "he adds another"
+			if !isLost {
+				ours["parts"] = append(ours["parts"].([]any), fields{"id": "hose"})
+			}
+			must.Get(anas.Update("jobs", "j", ours))
+			if w.sync(ana, bo); isLost != slices.ContainsFunc(bo.Conflicts(), func(c client.Conflict) bool { return c.ID == "j" }) {
+				t.Errorf("Bo's conflicts are %+v", bo.Conflicts())
+			}
+		})
+	}
+}
+
+// An old app changes a part so much that a lens must guess which it is, and also overwrites a change that it had not seen.
+func TestAWriteThatIsInDoubtAndInARaceIsOneConflict(t *testing.T) {
+	w, open := partsWorld(t, "{create: jobs, fields: {parts: {type: array, of: {kind: string, note: string, size: int}}}}", "{add: jobs.parts.tested, type: bool}")
+	elbow, hose := fields{"kind": "elbow", "note": "worn", "size": 4, "tested": true}, fields{"kind": "hose", "note": "new", "size": 1}
+	cy, cys := open(1, client.NewMemory(), "")
+	ana, anas := open(2, client.NewMemory(), "")
+	must.Get(anas.Create("jobs", "j", fields{"parts": []any{elbow, hose}}))
+	w.sync(ana, cy)
+	must.Get(cys.Update("jobs", "j", fields{"parts": []any{fields{"kind": "elbow", "note": "spare", "size": 9}, hose}}))
+	must.Get(anas.Update("jobs", "j", fields{"parts": []any{elbow, fields{"kind": "hose", "note": "split", "size": 1}}}))
+	if w.sync(ana, cy); len(cy.Conflicts()) != 1 {
+		t.Errorf("the conflicts are %+v", cy.Conflicts())
 	}
 }

@@ -69,6 +69,12 @@ func (c *Conflict) SaysAllOf(earlier *Conflict) bool {
 	return c.Kind == Overwrite && len(c.Before) == 0 && len(earlier.Before) == 0 && c.Lost.Value == earlier.Lost.Value
 }
 
+// Repeats reports whether an overwrite has the two sides of an earlier one of the same [Clash], and only gives another reason.
+// A write may be in doubt about an item, or bring one along, and also be in a race. Each is stored, since either may be hidden.
+func (c *Conflict) Repeats(earlier *Conflict) bool {
+	return c.Kind == Overwrite && c.Lost.Value == earlier.Lost.Value && c.Won.Value == earlier.Won.Value
+}
+
 // Concerns reports whether the device with this id may have made one of the two edits. A chained conflict must be whole.
 func (c *Conflict) Concerns(author string) bool {
 	return c.Kind == Deletion || c.Kind == Chained && c.mayHaveLost(author) || slices.Contains(c.Authors(), author)

@@ -1,10 +1,24 @@
 package lens
 
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// IsList reports whether a slot holds an array whose items have ids.
+func (t *Translator) IsList(slot schema.Slot) bool {
+	s := t.slot(slot)
+	return s != nil && s.def.Type.Keyed
+}
+
 // Covers reports whether a device's write replaces something that the stored cells hold, and that its pending edits keep
-// off the screen. The shown cells are the stored ones with those edits applied. A write that merges replaces nothing.
+// off the screen. The shown cells are the stored ones with those edits applied. A write that merges replaces nothing, unless it
+// changes an item of a list.
 func (t *Translator) Covers(stored, shown []Cell, set Set, from *Origin) bool {
 	own := t.slot(set.Slot)
-	if own == nil || t.rule(own, from) != Last {
+	if own == nil || t.rule(own, from) != Last && !own.def.Type.Keyed {
 		return false
 	}
 	slots := []*slot{own}
@@ -29,4 +43,39 @@ func (t *Translator) Covers(stored, shown []Cell, set Set, from *Origin) bool {
 		}
 	}
 	return len(slots) == 1 && replaces(0)
+}
+
+// CoversItem is [Translator.Covers] for a list, given the device's pending writes to it in order. A colleague must have removed an
+// item, or changed a field of it, since the first of those that changed that item. What the device has added itself hides nothing.
+func (t *Translator) CoversItem(stored, shown []Cell, set Set, pending []Set) bool {
+	s := t.slot(set.Slot)
+	theirs, base, ours := itemsByID(t.stateOf(s, stored).value), itemsByID(t.stateOf(s, shown).value), itemsByID(set.Value.Decode())
+	maps.DeleteFunc(base, func(id string, item any) bool { return same(item, ours[id]) || same(item, theirs[id]) })
+	for i := 0; i < len(pending) && len(base) > 0; i++ {
+		if pending[i].Base == "" {
+			return true // it has hidden the whole list
+		}
+		before, after := itemsByID(pending[i].Base.Apply(pending[i].Value).Decode()), itemsByID(pending[i].Value.Decode())
+		for id := range base {
+			if same(before[id], after[id]) {
+				continue
+			} else if before[id] != nil && replacesChange(before[id], theirs[id], base[id], ours[id]) {
+				return true
+			}
+			delete(base, id)
+		}
+	}
+	return false
+}
+
+// replacesChange reports whether our change to an item that is shown undoes some of theirs to it as it first was. Nil is no item.
+func replacesChange(first, theirs, shown, ours any) bool {
+	if theirs == nil {
+		return ours != nil
+	}
+	was, t, b := first.(map[string]any), theirs.(map[string]any), shown.(map[string]any)
+	o, _ := ours.(map[string]any)
+	return slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(t)), func(name string) bool {
+		return !same(t[name], was[name]) && !same(t[name], b[name]) && !same(t[name], o[name]) && !same(b[name], o[name])
+	})
 }

@@ -142,10 +142,11 @@ func (w *write) findCarried(cells []Cell, diff value.Diff, list listing, conflic
 
 // sawAllRemovals reports whether only its author's own edit can have had an item that a write brings along, so that nobody else
 // loses anything. Had a pending edit hidden a colleague's removal, the write would not claim to have seen that: see [Translator.Covers].
-// Nothing says so for a field that merges or is cut up, or for an edit whose base is older than its cursor.
+// Nothing says so for a field that is cut up, or that merges and is no list, or for an edit whose base is older than its cursor.
 func (w *write) sawAllRemovals() bool {
 	isCut := func(part Contest) bool { return w.Translator.slot(part.Slot).origin != w.slot.origin }
-	return w.from.Launch != RetryLaunch && w.op.Repeats() == 0 && w.rule(w.slot, &w.from) == Last && !slices.ContainsFunc(w.parts(w.horizon()), isCut)
+	isWatched := w.rule(w.slot, &w.from) == Last || w.slot.def.Type.Keyed
+	return w.from.Launch != RetryLaunch && w.op.Repeats() == 0 && isWatched && !slices.ContainsFunc(w.parts(w.horizon()), isCut)
 }
 
 // carries reports whether a rebased write does more than make its own change to a value. A held edit that changes

@@ -366,15 +366,17 @@ const staysArray, becomesList = "{add: c.other, type: int}", "{alter: c.f, type:
 
 // Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
-	if told := carry(staysArray, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); !slices.Equal(told, []string{"ana"}) {
-		t.Errorf("%q are told", told)
+	for _, kind := range []string{staysArray, becomesList} {
+		if told := carry(kind, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); !slices.Equal(told, []string{"ana"}) {
+			t.Errorf("after %s, %q are told", kind, told)
+		}
 	}
 }
 
-// Ana's pending change hid Bo's removal of the seal from her. In an array her edit would say so, but in a list it does not.
+// Ana's pending change hid Bo's removal of the seal from her. In an array or a list her edit would say so, but in an array that merges it does not.
 func TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack(t *testing.T) {
 	hose := map[string]any{"id": "hose", "qty": 1}
-	if told := carry(becomesList, []any{hose, map[string]any{"id": "seal", "qty": 1}}, []any{hose}); !slices.Contains(told, "bo") {
+	if told := carry("{alter: c.f, merge: list}", []any{hose, map[string]any{"id": "seal", "qty": 1}}, []any{hose}); !slices.Contains(told, "bo") {
 		t.Errorf("only %q are told", told)
 	}
 }

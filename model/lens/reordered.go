@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -34,10 +35,10 @@ func (op *Op) KeepReordered() {
 	}
 }
 
-// PiecedField returns the oldest slot of the field that a set writes, if the set adds and removes words or members. Otherwise it returns 0.
+// PiecedField returns the oldest slot of the field that a set writes, if the set adds and removes words, members or items. Otherwise it returns 0.
 func (t *Translator) PiecedField(set *Set, from *Origin) schema.Slot {
 	s := t.slot(set.Slot)
-	if s == nil || set.Base == "" || s.def.Type.Keyed {
+	if s == nil || set.Base == "" {
 		return 0
 	} else if rule := t.rule(s, from); rule != Text && rule != Members {
 		return 0
@@ -46,7 +47,11 @@ func (t *Translator) PiecedField(set *Set, from *Origin) schema.Slot {
 }
 
 // ChangedPieces returns, in order, the words or members that a set has more often than its base, and those that it has less often.
-func ChangedPieces(set *Set) (added, removed []string) {
+// The pieces of a list are the ids of its items: see [changedIDs].
+func (t *Translator) ChangedPieces(set *Set) (added, removed []string) {
+	if t.IsList(set.Slot) {
+		return changedIDs(set)
+	}
 	gains := map[string]int{}
 	for sign, raw := range map[int]value.Raw{1: set.Value, -1: set.Base.Apply(set.Value)} {
 		for _, piece := range piecesOf(raw.Decode()) {
@@ -63,6 +68,49 @@ func ChangedPieces(set *Set) (added, removed []string) {
 		}
 	}
 	return added, removed
+}
+
+// changedIDs is [Translator.ChangedPieces] for a list. An item whose id was made from its content counts as removed if it was changed.
+// That change brings it along, and the merge would take a later addition of it for another item that is merely alike.
+func changedIDs(set *Set) (added, removed []string) {
+	base, ours := itemsByID(set.Base.Apply(set.Value).Decode()), itemsByID(set.Value.Decode())
+	for _, id := range slices.Sorted(maps.Keys(ours)) {
+		if base[id] == nil {
+			added = append(added, id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(base)) {
+		if ours[id] == nil || expr.IsGuessed(id) && !same(base[id], ours[id]) {
+			removed = append(removed, id)
+		}
+	}
+	return added, removed
+}
+
+func itemsByID(list any) map[string]any {
+	items := map[string]any{}
+	for _, item := range piecesOf(list) {
+		fields, _ := item.(map[string]any)
+		if id, ok := fields["id"].(string); ok {
+			items[id] = item
+		}
+	}
+	return items
+}
+
+// GuessedAdditions returns the ids that were made from their content, of the items that a set adds to a list.
+func (t *Translator) GuessedAdditions(set *Set) []string {
+	if set.Base == "" || !t.IsList(set.Slot) {
+		return nil
+	}
+	added, _ := changedIDs(set)
+	return slices.DeleteFunc(added, func(id string) bool { return !expr.IsGuessed(id) })
+}
+
+// AddsTwin reports whether the record has one of those ids already. The merge then keeps both items, although they may be one.
+func (t *Translator) AddsTwin(op *Op, set *Set, src Source) bool {
+	present := itemsByID(t.Values(op.ID, src.Record(op.Table, op.ID), src, []schema.Slot{set.Slot})[0])
+	return slices.ContainsFunc(t.GuessedAdditions(set), func(id string) bool { return present[id] != nil })
 }
 
 // Outright returns an edit's ops with some writes replaced by what they would merge to, with no base. Each then overwrites

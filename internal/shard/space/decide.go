@@ -307,6 +307,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			if written, refusal = d.meetRemovals(seq); refusal != NotRefused {
 				break
 			}
+			whole = append(whole, written...)
+			if written, refusal = d.meetTwins(seq); refusal != NotRefused {
+				break
+			}
 			if whole = append(whole, written...); verdict.Code != "" {
 				code, reason = verdict.Code, verdict.Reason
 			} else if reason = d.trespass(); reason != "" {

@@ -8,7 +8,7 @@ import (
 )
 
 // After a restore, a removal may come before the addition that it was meant to undo: see [lens.MayBeReordered]. So a space marks
-// the words and members that such edits remove. If such an edit of another device adds one, that is made a conflict.
+// the words, members and items that such edits remove. If such an edit of another device adds one, that is made a conflict.
 
 // These stand in a mark for a piece. No piece is encoded like either.
 const (
@@ -32,7 +32,7 @@ func (d *decision) removedByOthers(op *lens.Op, field schema.Slot, piece string)
 	return count > 0 && count > d.space.countOf(own)
 }
 
-// eachReordered calls f for each write of words or members that may have been made before a restore.
+// eachReordered calls f for each write of words, members or items that may have been made before a restore.
 func (d *decision) eachReordered(ops []lens.Op, seq uint64, f func(*lens.Op, *lens.Set, schema.Slot)) {
 	for i := range ops {
 		op := &ops[i]
@@ -48,7 +48,7 @@ func (d *decision) eachReordered(ops []lens.Op, seq uint64, f func(*lens.Op, *le
 func (d *decision) noteRemovals(ops []lens.Op, seq uint64) {
 	room := maxRemovedPieces
 	d.eachReordered(ops, seq, func(op *lens.Op, set *lens.Set, field schema.Slot) {
-		_, removed := lens.ChangedPieces(set)
+		_, removed := d.translator.Load().ChangedPieces(set)
 		if len(removed) == 0 {
 			return
 		} else if room -= len(removed); room < 0 {
@@ -57,7 +57,9 @@ func (d *decision) noteRemovals(ops []lens.Op, seq uint64) {
 		for _, piece := range append(removed, somePiece) {
 			anybody, own := d.removalMarks(op, field, piece)
 			for _, k := range []mark{anybody, own} {
-				k.count += d.space.countOf(k)
+				if k.count += d.space.countOf(k); k.count == 1 { // two new rows may take far more than the piece did
+					d.count(len(d.space.markKey(k)))
+				}
 				d.space.addMark(k)
 			}
 		}
@@ -73,7 +75,7 @@ func (d *decision) meetRemovals(seq uint64) (written []lens.Op, _ Refusal) {
 		if !isRemoved(somePiece) || d.space.Status(op.Table, op.ID) == lens.Missing {
 			return
 		}
-		added, _ := lens.ChangedPieces(set)
+		added, _ := d.translator.Load().ChangedPieces(set)
 		if room -= len(added); len(added) > 0 && (room < 0 || slices.ContainsFunc(append(added, everyPiece), isRemoved)) {
 			if writes == nil {
 				writes = map[*lens.Set]bool{}
@@ -85,4 +87,31 @@ func (d *decision) meetRemovals(seq uint64) (written []lens.Op, _ Refusal) {
 		return nil, NotRefused
 	}
 	return d.rewrite(seq, func(v *View) []lens.Op { return d.translator.Load().Outright(d.edit.Ops, writes, d.origin(seq), v) })
+}
+
+// meetTwins is [decision.meetRemovals] for a rejected edit that an admin applies. A later change may have brought along an item
+// that it adds, and only its device can prove that. So if the item would be there twice, the addition is made a conflict.
+func (d *decision) meetTwins(seq uint64) (written []lens.Op, _ Refusal) {
+	if d.run.Again == 0 || d.isRetry() {
+		return nil, NotRefused
+	}
+	t, additions := d.translator.Load(), map[*lens.Set]*lens.Op{}
+	for i := range d.edit.Ops {
+		op := &d.edit.Ops[i]
+		for j := range op.Sets {
+			if len(t.GuessedAdditions(&op.Sets[j])) > 0 && d.space.Status(op.Table, op.ID) != lens.Missing {
+				additions[&op.Sets[j]] = op
+			}
+		}
+	}
+	if len(additions) == 0 {
+		return nil, NotRefused
+	}
+	return d.rewrite(seq, func(v *View) []lens.Op {
+		writes := map[*lens.Set]bool{}
+		for set, op := range additions {
+			writes[set] = t.AddsTwin(op, set, v)
+		}
+		return t.Outright(d.edit.Ops, writes, d.origin(seq), v)
+	})
 }

@@ -3,6 +3,7 @@ package space
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -23,6 +24,9 @@ func TestAnAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
 		}
 		return members
 	}
+	const list = "type: array, of: {id: string, state: string}"
+	item := func(id, state string) any { return map[string]any{"id": id, "state": state} }
+	saw, worn := item("~_saw", "new"), item("~_saw", "worn")
 	cy, di := Writer{"cy", "tablet-c", 1 << 41}, Writer{"di", "tablet-d", 1 << 42}
 	for name, c := range map[string]struct {
 		field     string
@@ -37,12 +41,20 @@ func TestAnAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
 		"after its author's own write": {set, of(), []write{{van, of("gas"), of()}, {cy, of(), of("oil")}, {cy, of("oil"), of("oil", "gas")}}, of("oil", "gas"), true},
 		"too many to mark":             {set, of(), []write{{van, many("m"), of()}, {cy, of(), of("m7")}}, of("m7"), true},
 		"too many to look for":         {set, of(), []write{{van, of("m7"), of()}, {cy, of(), many("m")}}, many("m"), true},
+		"an item":                      {list, of(), []write{{van, of(item("a", "new")), of()}, {cy, of(), of(item("a", "new"))}}, of(item("a", "new")), true},
+		"another item":                 {list, of(), []write{{van, of(item("a", "new")), of()}, {cy, of(), of(item("b", "new"))}}, of(item("b", "new")), false},
+		"an item that came along":      {list, of(), []write{{van, of(saw), of(worn)}, {cy, of(), of(saw)}}, of(worn, item("~_saw-1", "new")), true},
+		"an item that is only alike":   {list, of(), []write{{van, of(), of(saw)}, {cy, of(), of(saw)}}, of(saw, item("~_saw-1", "new")), false},
 		"another member":               {set, of(), []write{{van, of("gas"), of()}, {cy, of(), of("oil")}}, of("oil"), false},
 		"by the same device":           {set, of("gas"), []write{{van, of("gas"), of()}, {di, of("gas"), of("gas", "oil")}, {van, of(), of("gas")}}, of("oil", "gas"), false},
 	} {
 		for _, way := range []string{"at home", "in two versions", "after a move", "across a move"} {
 			t.Run(name+" "+way, func(t *testing.T) {
-				y := startYardOf(t, "{create: inspections, fields: {f: {"+c.field+"}}}", "{rename: inspections.f, to: g}")
+				versions := []string{"{create: inspections, fields: {f: {" + c.field + "}}}", "{rename: inspections.f, to: g}"}
+				if c.field == list {
+					versions = slices.Insert(versions, 1, "{alter: inspections.f, type: list}")
+				}
+				y := startYardOf(t, versions...)
 				y.gets("", office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"f": c.start})))
 				for _, w := range []Writer{van, cy, di} { // so that their edits follow the record
 					y.gets("", w, crew, y.edit(crew, op("create", "inspections", w.Author, nil)))
@@ -54,9 +66,9 @@ func TestAnAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
 						home = otherCrew
 						y.tour("j", crew, home)
 					}
-					version, field := uint32(1), "f"
+					version, field := uint32(len(versions)-1), "f"
 					if way == "in two versions" && w.by == van {
-						version, field = 2, "g"
+						version, field = version+1, "g"
 					}
 					named := change("j", map[string]any{field: w.to})
 					named.Base = map[string]any{field: w.from}
@@ -68,8 +80,10 @@ func TestAnAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
 					}
 				}
 				y.view(home, func(v *View) {
-					doc, _ := y.translator.Load().Get(1, "inspections", "j", v)
+					doc, _ := y.translator.Load().Get(uint32(len(versions)-1), "inspections", "j", v)
 					told := y.translator.Load().Unmerged(slices.Collect(v.Conflicts(0))...)
+					last := c.writes[len(c.writes)-1].by.Author // an earlier write may have a conflict of its own
+					told = slices.DeleteFunc(told, func(found lens.Conflict) bool { return c.isClashed && found.Won.Author != last })
 					if fmt.Sprint(doc["f"]) != fmt.Sprint(c.want) || c.isClashed != (len(told) > 0) {
 						t.Errorf("the field is %v, with %d conflicts", doc["f"], len(told))
 					}
@@ -78,3 +92,19 @@ func TestAnAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarksOfRemovalsCountAgainstTheQuota(t *testing.T) {
+	y, id := startYardOf(t, "{create: inspections, fields: {f: {type: array, of: int, merge: set}}}"), strings.Repeat("j", 100)
+	y.gets("", office, crew, y.edit(crew, op("create", "inspections", id, nil)))
+	var members []any
+	for i := range maxRemovedPieces {
+		members = append(members, i)
+	}
+	named := change(id, map[string]any{"f": []any{}})
+	named.Base = map[string]any{"f": members}
+	y.gets("", van, crew, wire.Edit{Ops: lens.AfterRestore(y.edit(crew, named).Ops)})
+	if counted, least := must.Get(y.standingOf(van.Subject, 0)).written, 2*len(members)*len(id); counted < uint64(least) {
+		t.Errorf("marks of over %d bytes count for %d", least, counted)
+	}
+}
+

@@ -6,6 +6,7 @@
 // it moves, so a download of its new space brings them again. Only the last copy of each is shown.
 
 import { entry, equal, freeze } from "./data.js";
+import { mayProve } from "./edit/brought.js";
 import type { Editor, Write } from "./edit/editor.js";
 import { tagOf } from "./edit/follows.js";
 import { invalid } from "./errors.js";
@@ -66,7 +67,7 @@ export class Conflicts {
     if (!this.stale) return this.list;
     [this.stale, this.deletes] = [false, new Map()];
     const { rows } = this.store;
-    const [found, others] = [[] as Conflict[], [] as string[]];
+    const [found, others, spent] = [[] as Conflict[], [] as string[], [] as string[]];
     for (const [key, row] of [
       ...[...rows.all(CONFLICTS)].sort(byArrival),
       ...rows.all(DELETIONS),
@@ -75,6 +76,7 @@ export class Conflicts {
       const stands = row.kind !== DELETION || this.stands(row);
       const items = stands ? entry(this.items, row, () => this.present(key, row)) : [];
       for (const item of items) found.push(item);
+      if (!hasParts(row) && row.dismissed && !mayProve(rows, row)) spent.push(key);
       if (row.kind !== DELETION) continue;
       this.deletes.set(row, stands);
       // A pending restore may yet be rejected, and a download may yet bring the delete.
@@ -82,9 +84,12 @@ export class Conflicts {
       if (items.length === 0 && certain && (!stands || this.hidden(key, row).length === 0))
         others.push(key);
     }
-    if (others.length > 0) {
+    if (others.length + spent.length > 0) {
       this.store
-        .transact((tx) => others.forEach((key) => tx.delete(DELETIONS, key)))
+        .transact((tx) => {
+          for (const key of others) tx.delete(DELETIONS, key);
+          for (const key of spent) tx.delete(CONFLICTS, key);
+        })
         .catch(() => {});
     }
     const list = this.withoutCopies(found).sort((a, b) => positionOf(a) - positionOf(b));
@@ -100,9 +105,13 @@ export class Conflicts {
     const settled = new Set([...this.store.rows.all(SETTLED).values()].map(({ name }) => name));
     const placeOf = (item: Conflict) => `${item.space} ${positionOf(item)}`;
     const places = new Map(items.map((item) => [this.names.get(item), placeOf(item)]));
+    const shown = new Set<string>(); // two may differ only in their reason, as a doubt and a race do
     return items.filter((item) => {
       const name = this.names.get(item);
-      return !name || (!settled.has(name) && places.get(name) === placeOf(item));
+      const clash = `${name} ${item.lost.position}`;
+      if (!name) return true;
+      if (settled.has(name) || places.get(name) !== placeOf(item)) return false;
+      return !shown.has(clash) && shown.add(clash);
     });
   }
 
@@ -304,7 +313,7 @@ function dismissPart(
   name: string,
 ): void {
   if (row.kind !== DELETION) noteSettled(tx, name);
-  if (!hasParts(row)) return tx.delete(CONFLICTS, key);
+  if (!hasParts(row) && !mayProve(tx, row)) return tx.delete(CONFLICTS, key);
   const bucket = row.kind === DELETION ? DELETIONS : CONFLICTS;
   const now = tx.get(bucket, key);
   if (now) tx.put(bucket, key, { ...now, dismissed: [...(now.dismissed ?? []), partOf(part)] });

@@ -14,8 +14,9 @@ const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
 let cluster: Cluster;
 beforeAll(async () => {
   const steps = [
-    "{create: jobs, fields: {note: string, log: {type: string, merge: text}, other: string, address: string, extra: json, hours: {type: int, merge: sum}}}",
+    "{create: jobs, fields: {note: string, log: {type: string, merge: text}, other: string, address: string, extra: json, hours: {type: int, merge: sum}, parts: {type: array, of: {id: string, qty: int, note: string}}}}",
     '{split: jobs.address, into: [street, city], separator: ", ", rest: street}',
+    "{alter: jobs.parts, type: list}",
   ];
   for (const [i, step] of steps.entries())
     writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
@@ -26,7 +27,7 @@ afterAll(() => cluster.stop().then(() => rmSync(dir, { recursive: true })));
 let spaces = 0;
 
 /** Ana hears everything, but nothing that she sends arrives until `release` is called. */
-async function oneWay(version = 1) {
+async function oneWay(version = 1, bos = 1) {
   let held: (() => void)[] | undefined;
   class Held extends WebSocket {
     override send(message: Uint8Array) {
@@ -37,8 +38,9 @@ async function oneWay(version = 1) {
   const online = { url: cluster.url, spaces: [`north:${++spaces}`] };
   const options = { ...online, schema: generate(version, dir), storage: memory() };
   const ana = await launch(version, { ...options, WebSocket: Held as never });
-  const bo = await launch(1, { ...online, schema: generate(1, dir) });
-  const first = { note: "first", address: "Elm, York", extra: { a: 0, b: 0 }, hours: 0 };
+  const bo = await launch(bos, { ...online, schema: generate(bos, dir) });
+  const address = bos === 1 && { address: "Elm, York" };
+  const first = { note: "first", ...address, extra: { a: 0, b: 0 }, hours: 0 };
   for (const id of ["j", "gone"]) await bo.jobs.create({ id, ...first });
   for (const { db } of [bo, ana]) await db.synced();
   held = [];
@@ -142,6 +144,63 @@ test("an item that only a rejected edit had added tells nobody but its author", 
   await bo.jobs.delete("gone");
   await bo.db.synced();
   await ana.jobs.update("j", { extra: [{ id: "seal", qty: 3 }] });
+  expect([await release(), ana.db.conflicts.filter((c) => c.id === "j").length]).toEqual([[], 1]);
+});
+
+/** Each has the list that Bo writes over a seal of 1, while Ana's change to 2 is pending, and whether her next change to 3 replaces his. */
+const LISTS = {
+  "removed the item": [[], true],
+  "changed the same field": [[{ id: "seal", qty: 9 }], true],
+  "changed another field": [[{ id: "seal", qty: 1, note: "Worn" }], false],
+  "added another item": [[{ id: "seal", qty: 1 }, { id: "hose" }], false],
+} as const;
+
+test.each(Object.keys(LISTS).flatMap((name) => [[name, true] as const, [name, false] as const]))(
+  "a change to an item of a list, on top of a pending one, meets a colleague who has %s (rejected: %s)",
+  async (name, rejected) => {
+    const [parts, isLost] = LISTS[name as keyof typeof LISTS];
+    const { ana, bo, edit, hear, release } = await oneWay(3, 3);
+    await bo.jobs.update("j", { parts: [{ id: "seal", qty: 1 }] });
+    await new Promise<void>((resolve) =>
+      ana.jobs.watchOne("j", (job) => job.parts?.length && resolve()),
+    );
+    await edit({ parts: [{ id: "seal", qty: 2 }] }, rejected);
+    await hear({ parts });
+    await ana.jobs.update("j", (job) => void (job.parts.find(isSeal).qty = 3));
+    expect(await release()).toHaveLength(Number(isLost));
+    expect(bo.jobs.get("j").parts.find(isSeal).qty).toBe(3);
+  },
+);
+
+const isSeal = ({ id }: { id: string }) => id === "seal";
+
+test("so it does if the colleague has both added and removed the item since her first pending edit", async () => {
+  const { ana, bo, edit, hear, release } = await oneWay(3, 3);
+  const until = (length: number) =>
+    new Promise<void>((resolve) =>
+      ana.jobs.watchOne("j", (job) => job.parts?.length === length && resolve()),
+    );
+  await bo.jobs.update("j", { parts: [{ id: "hose", qty: 1 }] });
+  await until(1);
+  await edit({ parts: [{ id: "hose", qty: 2 }] }, true);
+  await bo.jobs.update("j", (job) => void job.parts.push({ id: "seal", qty: 1 }));
+  await until(2);
+  const withSeal = (qty: number) => ({ parts: [ana.jobs.get("j").parts[0], { id: "seal", qty }] });
+  await edit(withSeal(2), true);
+  await hear({ parts: [{ id: "hose", qty: 1 }] });
+  await ana.jobs.update("j", withSeal(3));
+  expect(await release()).toHaveLength(1);
+});
+
+test("an item that only a rejected edit had added to a list tells nobody but its author", async () => {
+  const { ana, bo, edit, hear, release } = await oneWay(3, 3);
+  await bo.jobs.update("j", { parts: [{ id: "hose" }] });
+  await new Promise<void>((resolve) =>
+    ana.jobs.watchOne("j", (job) => job.parts?.length && resolve()),
+  );
+  await edit({ parts: [{ id: "hose" }, { id: "seal", qty: 2 }] }, true);
+  await hear({ parts: [{ id: "hose", qty: 1 }] });
+  await ana.jobs.update("j", (job) => void (job.parts.find(isSeal).qty = 3));
   expect([await release(), ana.db.conflicts.filter((c) => c.id === "j").length]).toEqual([[], 1]);
 });
 

@@ -266,6 +266,20 @@ test.each([
   expect(jobs.get("j").tools).toMatchObject(want.map((state) => ({ state })));
 });
 
+test("a retry adds no item twice once the conflict of its change has been dismissed", async () => {
+  const { db, jobs, op, log, echo, reject } = await world(TOOLS);
+  await log(op(CREATE, "jobs/j", { tools: [] }));
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  const changed = jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await Promise.all([changed, reject("rule_refused"), pass()]);
+  await echo();
+  await db.conflicts[0].dismiss();
+  expect(db.conflicts).toEqual([]);
+  await db.rejected[0].retry();
+  expect([jobs.get("j").tools, db.conflicts]).toMatchObject([[{ state: "worn" }], []]);
+});
+
 test("a pending child is not shown where a restore has taken its parent away", async () => {
   const { db, op, load, hear, download } = await world(
     inline(

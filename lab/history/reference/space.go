@@ -245,7 +245,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			}
 			if m.carries != nil {
 				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false, false})
-				if t.rule(set.Slot, from) == "" { // it may have only its own author as the loser
+				if t.rule(set.Slot, from) == "" || t.slot(set.Slot).Type.Keyed { // it may have only its own author as the loser
 					own := from.Stamp
 					own.Version = m.carries.Version
 					conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false, false})

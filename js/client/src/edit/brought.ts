@@ -8,7 +8,9 @@ import { equal } from "../data.js";
 import { applyDiff, Chain, CHAINED, makeDiff } from "../lens/index.js";
 import type { Op, Slot, SlotValue, Value } from "../lens/index.js";
 import { sequenceTo } from "../store/conflicts.js";
-import { CONFLICTS, device, FORMER, QUEUE, type WrittenEdit } from "../store/layout.js";
+import { CONFLICTS, device, FORMER, QUEUE, REJECTED } from "../store/layout.js";
+import type { StoredConflict, WrittenEdit } from "../store/layout.js";
+import type { Readable } from "../store/rows.js";
 import type { SpaceView } from "../view/space-view.js";
 
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
@@ -33,6 +35,14 @@ export function lessBrought(view: SpaceView, edit: WrittenEdit, op: Op): Op {
   });
   return { ...op, sets };
 }
+
+/** Reports whether a conflict may be that proof for an edit which can still be made again. It is then kept, even if it is dismissed. */
+export const mayProve = (rows: Pick<Readable, "all">, { space, table, id, won }: StoredConflict) =>
+  !!won.base &&
+  Array.isArray(won.value) &&
+  [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)].some(
+    ([, edit]) => edit.space === space && edit.ops.some((op) => op.table === table && op.id === id),
+  );
 
 /** Reports whether the device has changed an item that the record did not have. */
 function isBrought(view: SpaceView, { table, id }: Op, slot: Slot, item: Value): boolean {

@@ -2,13 +2,16 @@
 // If she edits the notes again and the first edit is rejected, only the second can tell Bo that his write has
 // been replaced. So the second does not claim to have seen his.
 
-import { equal } from "../data.js";
+import { entry, equal } from "../data.js";
 import { applyDiff, DELETE, NOBODY, type Cell, type Op, type Slot } from "../lens/index.js";
-import type { SlotValue, Translator } from "../lens/index.js";
+import type { Fields, SlotValue, Translator, Value } from "../lens/index.js";
 import { mergeChanges } from "../lens/rebase.js";
 import { LAST } from "../lens/rules.js";
 import { device, LAUNCHES } from "../store/layout.js";
 import type { Layer, SpaceView } from "../view/space-view.js";
+
+/** The first pending write to a slot, the cursor of its edit, and all such writes. */
+type Writes = [SlotValue, number, SlotValue[]];
 
 /** Returns the positions of the writes which an op of a new layer replaces, and which pending edits have kept off the screen. */
 export function coveredWrites(view: SpaceView, layer: Layer, op: Op, user: string): number[] {
@@ -25,26 +28,34 @@ export function coveredWrites(view: SpaceView, layer: Layer, op: Op, user: strin
   const others = cells.filter((cell) => cell.position > earliest && !isOwn(cell));
   if (others.length === 0) return [];
 
-  const firsts = new Map<Slot, [SlotValue, number]>();
+  const firsts = new Map<Slot, Writes>();
   for (const [{ ops, seen }, indexes] of pending) {
     for (const set of indexes.flatMap((i) => ops[i].sets))
-      if (!firsts.has(set.slot)) firsts.set(set.slot, [set, seen]);
+      entry(firsts, set.slot, (): Writes => [set, seen, []])[2].push(set);
   }
-  return [...firsts.values()].flatMap(([{ slot, value, base }, seen]) =>
+  return [...firsts.values()].flatMap(([{ slot, value, base }, seen, all]) =>
     (op.kind === DELETE ? [{ slot, value: null }] : op.sets).flatMap((set) => {
       const unseen = others.filter((c) => c.position > seen && reader.marks(c.slot, set.slot));
+      const shown = () => view.record(table, id).cells;
       const isCovered =
         unseen.length > 0 &&
         reader.marks(set.slot, slot) &&
-        !(base && equal(applyDiff(base, value), reader.slotValue(slot, cells))) &&
-        covers(reader, layer.version, cells, view.record(table, id).cells, set);
+        (set.slot === slot && reader.nodes.get(slot)?.def.type.keyed
+          ? coversItem(
+              all,
+              reader.slotValue(slot, cells),
+              reader.slotValue(slot, shown()),
+              set.value,
+            )
+          : !(base && equal(applyDiff(base, value), reader.slotValue(slot, cells))) &&
+            covers(reader, layer.version, cells, shown(), set));
       // After a move the cursor says nothing, but the base has told that there was a write.
       return isCovered ? unseen.slice(arrived > seen ? -1 : 0).map((c) => c.position) : [];
     }),
   );
 }
 
-/** Reports whether a write replaces something that the stored cells hold and the shown ones do not. One that merges replaces nothing. */
+/** Reports whether a write replaces something that the stored cells hold and the shown ones do not. One that merges replaces nothing, unless it is to a list. */
 function covers(
   reader: Translator,
   version: number,
@@ -57,7 +68,8 @@ function covers(
   const replaces = (each: Slot) => {
     const [theirs, base, ours] = [stored, shown, written].map((c) => reader.slotValue(each, c));
     return (
-      reader.rule(each, { version, revision: Infinity }) === LAST &&
+      (reader.rule(each, { version, revision: Infinity }) === LAST ||
+        (each === slot && !!own.def.type.keyed)) &&
       !equal(theirs, base) &&
       !equal(theirs, ours) &&
       (each === slot || !equal(base, ours)) &&
@@ -69,4 +81,28 @@ function covers(
     (s) => s > slot && reader.nodes.get(s)!.origin !== own.origin,
   );
   return replaces(slot) && (parts.length === 0 || parts.some(replaces));
+}
+
+/**
+ * Is `covers` for a list, given the pending writes to it in order. A colleague must have removed an item, or changed a field
+ * of it, since the first of those that changed that item. What the device has added itself hides nothing.
+ */
+function coversItem(pending: SlotValue[], ...lists: Value[]): boolean {
+  const byId = (list: Value) => new Map(((list ?? []) as Fields[]).map((item) => [item.id, item]));
+  const [theirs, shown, ours] = lists.map(byId);
+  return [...shown].some(([id, item]) => {
+    const [their, our] = [theirs.get(id), ours.get(id)];
+    if (equal(item, our) || equal(item, their)) return false;
+    for (const { value, base } of pending) {
+      if (!base) return true; // it has hidden the whole list
+      const first = byId(applyDiff(base, value)).get(id);
+      if (equal(first, byId(value).get(id))) continue;
+      if (!first || !their) return !!first && !!our;
+      return Object.keys({ ...first, ...their }).some((name) => {
+        const [t, was, b, o] = [their, first, item, our].map((each) => each?.[name] ?? null);
+        return !equal(b, o) && ![was, b, o].some((each) => equal(t, each));
+      });
+    }
+    return false;
+  });
 }

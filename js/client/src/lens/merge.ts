@@ -774,7 +774,7 @@ class Write {
     return (
       from.launch !== RETRY_LAUNCH &&
       !this.op.follows?.some(([, seq]) => !seq) &&
-      rules.rule(node.slot, from) === LAST &&
+      (rules.rule(node.slot, from) === LAST || !!node.def.type.keyed) &&
       [...this.parts().keys()].every((slot) => rules.nodes.get(slot)!.origin === node.origin)
     );
   }

@@ -52,7 +52,12 @@ export function addConflicts(
 const recordOf = ({ space, table, id }: StoredConflict) => `${space} ${table} ${id}`;
 const mayHaveMerged = ({ before, shown }: StoredConflict) => !!before && !shown;
 const writesIn = ({ kind, lost, won, before = [] }: Conflict) =>
-  [won, ...(kind === CHAINED ? [] : [lost, ...before])].map((c) => [c.position, c.value, c.base]);
+  [won, ...(kind === CHAINED ? [] : [lost, ...before])].map((c) => [
+    c.position,
+    c.value,
+    c.base,
+    c === won && c.contested, // it tells a doubt from a race
+  ]);
 
 export const byArrival = ([, a]: Row, [, b]: Row) => (a.arrival ?? 0) - (b.arrival ?? 0);
 
