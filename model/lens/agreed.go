@@ -170,7 +170,7 @@ func (w *write) sharesLeft(c *Cell, set *Set, fresh, old []Share) []Share {
 	if c.merges() {
 		ended, undone = takenBack(c, set), removedBy(set)
 	} else {
-		has = count(c.Value.Decode())
+		has = countWithNames(c.Value.Decode())
 	}
 	for i := 0; i < len(fresh) && w.slot.def.Type.Kind == schema.String; i++ { // the last two who add a word answer for the others
 		for key := range count(fresh[i].Pieces.Decode()) {

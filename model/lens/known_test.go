@@ -80,6 +80,13 @@ func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T)
 	}
 }
 
+// Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
+func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAnArrayThatMerges(t *testing.T) {
+	if told := carry("{alter: c.f, merge: list}", []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
+		must.KnownBug(t, "%q are told", told)
+	}
+}
+
 // Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
 func TestARespelledWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
 	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)

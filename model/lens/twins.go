@@ -3,27 +3,33 @@ package lens
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// Two old apps each add a tool "bolt" to an array whose items merge by name, so there is one bolt. If Bo then takes his back, unaware of
+// Two apps each add a tool "bolt" to an array whose items merge by name, so there is one bolt. If Bo then takes his back, unaware of
 // Ana's, hers goes too. That is the story of agreed.go, so such twins have shares as well. Their pieces are the items' names.
 
-// namer returns what names each item of the write's array: its id, or else its key. It returns nil unless the write's cell is
-// to be merged in another slot, whose items have ids.
+// namer returns what names each item of the write's array: its id, or else its key. It returns nil unless the write's cell merges
+// in a slot whose items have ids. An id that was made from an item's content is no name, since the merge keeps both such items.
 func (w *write) namer() func(array any) []any {
-	if !w.cell.merges() || w.slot.def.Type.Keyed {
+	if !w.cell.merges() {
 		return nil
 	}
-	i := slices.IndexFunc(w.cell.Merge.Contested, func(k Contest) bool { s := w.Translator.slot(k.Slot); return s != nil && s.def.Type.Keyed })
-	if i < 0 {
-		return nil
+	var key string
+	if !w.slot.def.Type.Keyed {
+		i := slices.IndexFunc(w.cell.Merge.Contested, func(k Contest) bool { return w.IsList(k.Slot) })
+		if i < 0 {
+			return nil
+		}
+		key = w.era(&w.from).keys[w.cell.Merge.Contested[i].Slot]
 	}
-	key := w.era(&w.from).keys[w.cell.Merge.Contested[i].Slot]
 	return func(array any) (names []any) {
 		items, _ := array.([]any)
 		for _, item := range items {
-			if object, _ := item.(map[string]any); object["id"] != nil {
+			if object, _ := item.(map[string]any); expr.IsGuessed(text(object["id"])) {
+				continue
+			} else if object["id"] != nil {
 				names = append(names, object["id"])
 			} else if key != "" && object[key] != nil {
 				names = append(names, object[key])
@@ -33,7 +39,7 @@ func (w *write) namer() func(array any) []any {
 	}
 }
 
-// twinShares returns the shares of the items that the write adds, and that an unseen cell of its slot has too.
+// twinShares returns the shares of the items that the write adds, and that an unseen cell has too.
 func (w *write) twinShares(cells []Cell, set *Set, index int) (shares []Share) {
 	names := w.namer()
 	if names == nil {
@@ -52,7 +58,7 @@ func (w *write) twinShares(cells []Cell, set *Set, index int) (shares []Share) {
 				break
 			}
 			has := count(names(c.Value.Decode()))
-			isTwin := func(name any) bool { return c.Slot == w.slot.id && has[keyOf(name)] > 0 }
+			isTwin := func(name any) bool { return has[keyOf(name)] > 0 }
 			if both := slices.DeleteFunc(slices.Clone(added), func(name any) bool { return !isTwin(name) }); len(both) > 0 {
 				raw, _ := value.Encode(both) // they are parts of a value
 				shares = append(shares, Share{w.cell.Stamp, w.slot.id, raw}, Share{unseen[len(unseen)-1], w.slot.id, raw})
@@ -69,12 +75,29 @@ func (w *write) twinShares(cells []Cell, set *Set, index int) (shares []Share) {
 // takenTwins returns the shares of the items that the write's author has removed unseen. c is its cell, after absorbing.
 func (w *write) takenTwins(c *Cell, set *Set, shares []Share) []Share {
 	names := w.namer()
-	if names == nil || len(shares) == 0 || w.from.Launch == 0 || !c.contested() {
+	if names == nil || len(shares) == 0 || w.from.Launch == 0 {
 		return nil
 	}
-	had, began, has := count(names(set.Base.Apply(set.Value).Decode())), count(names(c.Base.Apply(c.Value).Decode())), count(names(set.Value.Decode()))
+	had, has := count(names(set.Base.Apply(set.Value).Decode())), count(names(set.Value.Decode()))
+	began := had
+	if c.contested() {
+		began = count(names(c.Base.Apply(c.Value).Decode()))
+	}
 	isRemoved := func(name any) bool { return had[keyOf(name)] > 0 && began[keyOf(name)] > 0 && has[keyOf(name)] == 0 }
 	return slices.DeleteFunc(slices.Clone(shares), func(s Share) bool {
-		return s.Slot != w.slot.id || w.saw(&s.Stamp) || !slices.ContainsFunc(piecesOf(s.Pieces.Decode()), isRemoved)
+		return w.saw(&s.Stamp) || !slices.ContainsFunc(piecesOf(s.Pieces.Decode()), isRemoved)
 	})
+}
+
+// countWithNames is [count], and also has the value of each field of an array's items. A cell that does not merge cannot tell which is the name.
+func countWithNames(v any) map[any]int {
+	has := count(v)
+	items, _ := v.([]any)
+	for _, item := range items {
+		fields, _ := item.(map[string]any)
+		for _, name := range fields {
+			has[keyOf(name)]++
+		}
+	}
+	return has
 }

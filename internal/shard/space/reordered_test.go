@@ -107,4 +107,3 @@ func TestTheMarksOfRemovalsCountAgainstTheQuota(t *testing.T) {
 		t.Errorf("marks of over %d bytes count for %d", least, counted)
 	}
 }
-

@@ -233,7 +233,12 @@ export class Conflicts {
     });
     if (sets.length === 0) return APPLIED;
     const writer = reader.restates(found[side]) ? Math.floor(sets[0].slot / MAX_SLOTS) : version;
-    return this.write(space, writer, [{ kind: UPDATE, table, id, sets }], { seen, gone });
+    // The lost side of a share is in the winner's slot, which the loser's version may lack.
+    const ops: Op[] = [{ kind: UPDATE, table, id, sets }];
+    return this.write(space, reader.validate(writer, ops) ? won.version : writer, ops, {
+      seen,
+      gone,
+    });
   }
 
   /**

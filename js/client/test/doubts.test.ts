@@ -16,8 +16,8 @@ beforeAll(async () => {
     `{add: jobs.${name}.tested, type: bool}`,
   ]);
   const versions = [
-    `{create: jobs, fields: {${steps.map(([field]) => field)}}}`,
-    `${steps.map(([, step]) => step)}, {alter: jobs.tools, type: list}`,
+    `{create: jobs, fields: {${steps.map(([field]) => field)}, lines: {type: array, of: {id: string, sku: string}}}}`,
+    `${steps.map(([, step]) => step)}, {alter: jobs.tools, type: list}, {alter: jobs.lines, type: list}`,
   ];
   for (const [i, step] of versions.entries())
     writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
@@ -80,3 +80,30 @@ test("an addition that an admin applies is a conflict if its item is there alrea
   await told[0].keep("lost");
   expect(ana.jobs.get("j").tools).toMatchObject([{ note: "worn" }]);
 });
+
+test.each([
+  [1, 2],
+  [2, 1],
+  [2, 2],
+])(
+  "an app of version %d gets back an item whose twin one of version %d has removed",
+  async (...versions) => {
+    const spaces = [`north:twins-${versions.join("-")}`];
+    const device = (version: number) =>
+      launch(version, { url: cluster.url, spaces, schema: generate(version, dir) });
+    const [ana, bo] = [await device(versions[0]), await device(versions[1])];
+    const lines = [{ id: "1", sku: "seal" }];
+    await ana.jobs.create({ id: "j", lines: [] });
+    for (const { db } of [ana, bo]) await db.synced();
+    bo.db.disconnect();
+    for (const { jobs } of [ana, bo]) await jobs.update("j", { lines });
+    await bo.jobs.update("j", { lines: [] });
+    await ana.db.synced();
+    bo.db.connect();
+    for (const { db } of [bo, ana]) await db.synced();
+    expect(ana.db.conflicts).toMatchObject([{ outcome: "lost" }]);
+    await ana.db.conflicts[0].keep("lost");
+    for (const { db } of [ana, bo]) await db.synced();
+    expect(bo.jobs.get("j").lines).toEqual(lines);
+  },
+);

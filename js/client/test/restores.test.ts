@@ -266,6 +266,27 @@ test.each([
   expect(jobs.get("j").tools).toMatchObject(want.map((state) => ({ state })));
 });
 
+test.each([
+  ["has kept a field", { state: "worn" }, { name: "saw", state: "new" }],
+  ["has kept none", { name: "awl", state: "worn" }, { name: "awl", state: "worn" }],
+])(
+  "a retry adds its item after all if a pending change that %s is rejected too",
+  async (_, to, want) => {
+    const { db, jobs, op, log, reject } = await world(TOOLS);
+    await log(op(CREATE, "jobs/j", { tools: [] }));
+    await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+    await pass();
+    const changed = jobs.update("j", (job) => void Object.assign(job.tools[0], to));
+    await Promise.all([changed, reject("rule_refused"), pass()]);
+    await pass();
+    await db.rejected[0].retry();
+    expect(jobs.get("j").tools).toMatchObject([to]);
+    await reject("rule_refused");
+    await pass();
+    expect([jobs.get("j").tools, db.rejected.length]).toMatchObject([[want], 1]);
+  },
+);
+
 test("a retry adds no item twice once the conflict of its change has been dismissed", async () => {
   const { db, jobs, op, log, echo, reject } = await world(TOOLS);
   await log(op(CREATE, "jobs/j", { tools: [] }));
@@ -296,6 +317,24 @@ test("a pending child is not shown where a restore has taken its parent away", a
     await download(op(CREATE, "jobs/other", {}));
     expect(photos.list()).toMatchObject([{ id: "q" }]);
   }
+});
+
+// This is a known issue.
+test.fails("nor is a lost child that is sent again", async () => {
+  const { db, op, load, echo, hear, download } = await world(
+    inline(
+      "{create: jobs, fields: {name: string}}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}",
+    ),
+  );
+  const { photos } = db.space(SPACE);
+  await load(op(CREATE, "jobs/moved", {}));
+  await photos.create({ id: "p", job: "moved" });
+  await pass();
+  await echo();
+  await hear();
+  await download(op(CREATE, "jobs/other", {}));
+  await db.resend();
+  expect(photos.list()).toEqual([]);
 });
 
 test.each([false, true])(

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -47,6 +48,11 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 	r.add(t, c, set, met, fresh, from, told)
 	if !merges {
 		has := pieces(c.value) // a write on top of a rejected one has been merged all the same
+		items, _ := c.value.([]any)
+		for _, item := range items {
+			fields, _ := item.(object)
+			maps.Copy(has, pieces(slices.Collect(maps.Values(fields))))
+		}
 		r.shares = append(fresh, slices.DeleteFunc(r.shares, func(s share) bool { return s.slot == c.slot && has[s.piece] == 0 })...)
 		return nil
 	}
@@ -80,12 +86,13 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origin) (shares []share, taken []Stamp) {
 	contested := slices.Sorted(maps.Keys(c.contested))
 	at := slices.IndexFunc(contested, func(s schema.Slot) bool { return t.slot(s).Type.Keyed })
-	if at < 0 || t.slot(c.slot).Type.Keyed {
+	isKeyed := t.slot(c.slot).Type.Keyed
+	if at < 0 && !isKeyed {
 		return nil, nil
 	}
 	fields := []string{"id"}
 	for _, l := range t.lenses {
-		if l.Items != nil && l.Introduces[0] == contested[at] && l.Items.Key != "" {
+		if !isKeyed && l.Items != nil && l.Introduces[0] == contested[at] && l.Items.Key != "" {
 			fields = append(fields, l.Items.Key)
 		}
 	}
@@ -94,22 +101,26 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 		items, _ := v.([]any)
 		for _, item := range items {
 			object, _ := item.(object)
-			if i := slices.IndexFunc(fields, func(f string) bool { return object[f] != nil }); i >= 0 {
+			id, _ := object["id"].(string)
+			if i := slices.IndexFunc(fields, func(f string) bool { return object[f] != nil }); i >= 0 && !strings.HasPrefix(id, "~_") {
 				all = append(all, object[fields[i]])
 			}
 		}
 		return pieces(all)
 	}
 	b, began, o := names(*set.Base), names(c.base), names(set.Value)
+	if c.contested == nil {
+		began = b
+	}
 	for _, s := range r.shares {
-		if s.slot == c.slot && from.Launch != 0 && !from.Saw(s.Stamp) && b[s.piece] > 0 && began[s.piece] > 0 && o[s.piece] == 0 {
+		if slices.Contains(t.marks(c.slot), s.slot) && from.Launch != 0 && !from.Saw(s.Stamp) && b[s.piece] > 0 && began[s.piece] > 0 && o[s.piece] == 0 {
 			taken = append(taken, s.Stamp)
 		}
 	}
 	compared := 0
 	for _, other := range slices.Backward(met) {
 		unseen := slices.DeleteFunc([]*Stamp{other.with, &other.Stamp}, func(s *Stamp) bool { return s == nil || from.Saw(*s) })
-		if compared += min(len(unseen), 1); len(unseen) > 0 && compared <= 32 && other.slot == c.slot {
+		if compared += min(len(unseen), 1); len(unseen) > 0 && compared <= 32 {
 			for _, name := range slices.Sorted(maps.Keys(names(other.value))) {
 				if o[name] > 0 && b[name] == 0 {
 					shares = append(shares, share{c.Stamp, c.slot, name}, share{*unseen[len(unseen)-1], c.slot, name})

@@ -228,6 +228,9 @@ export function check(record) {
           isOwn = repeated.has(added?.key) && author(added) === author({ key }),
           isTold = (x) =>
             x.id === id &&
+            // The loser is the removal or a later write, and not one that the addition had met before.
+            (repeated.has(added?.key) ||
+              Date.parse(x.lost.deviceTime) >= Date.parse(x.won.deviceTime)) &&
             Object.values(x.won.set ?? {}).some(has) &&
             !Object.values(x.lost.set ?? {}).some(has);
         if (has([...rec.tags, rec.notes]) && !isOwn && !conflicts.some(isTold))

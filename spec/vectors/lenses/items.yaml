@@ -817,3 +817,49 @@ vectors:
   nor is to remove it knowingly:
     - v1 updates: {tools: [{name: saw}]}
     - conflicts: []
+  nor does a third app's write make the record forget:
+    - v1 updates: {tools: [{name: saw, state: worn}, {name: drill}]}
+    - bo v1 updates: {tools: [{name: saw}]}
+    - conflicts: [v1 tools over v1 tools]
+---
+about: apps of any versions add an item with one id, and one of them takes it back
+bases: true
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {lines: {type: array, of: {id: string, sku: string}}}}
+  - version: 2
+    steps:
+      - {alter: c.lines, type: list}
+given:
+  - v1 creates: {lines: []}
+  - ana goes offline
+  - bo goes offline
+vectors:
+  two new apps:
+    - ana v2 updates: {lines: [{id: "1", sku: seal}]}
+    - bo v2 updates: {lines: [{id: "1", sku: seal}]}
+    - conflicts: []
+    - bo v2 updates: {lines: []}
+    - conflicts: [v2 lines over v2 lines]
+  an old app takes back a new one's:
+    - ana v2 updates: {lines: [{id: "1", sku: seal}]}
+    - bo v1 updates: {lines: [{id: "1", sku: seal}]}
+    - bo v1 updates: {lines: []}
+    - conflicts: [v1 lines over v2 lines]
+  a new app takes back an old one's:
+    - ana v1 updates: {lines: [{id: "1", sku: seal}]}
+    - bo v2 updates: {lines: [{id: "1", sku: seal}]}
+    - bo v2 updates: {lines: []}
+    - conflicts: [v2 lines over v1 lines]
+  the first to come takes it back:
+    - ana v1 updates: {lines: [{id: "1", sku: seal}]}
+    - bo v2 updates: {lines: [{id: "1", sku: seal}]}
+    - ana v1 updates: {lines: []}
+    - conflicts: [v1 lines over v2 lines]
+  items whose ids are made from their content are two, and one stays:
+    - ana v2 updates: {lines: [{id: "~_seal", sku: seal}]}
+    - bo v2 updates: {lines: [{id: "~_seal", sku: seal}]}
+    - bo v2 updates: {lines: []}
+    - v2 reads: {lines: [{id: "~_seal-1", sku: seal}]}
+    - conflicts: []

@@ -6,12 +6,14 @@
 
 import { equal } from "../data.js";
 import { applyDiff, Chain, CHAINED, makeDiff } from "../lens/index.js";
-import type { Op, Slot, SlotValue, Value } from "../lens/index.js";
+import type { Fields, Op, Slot, SlotValue, Value } from "../lens/index.js";
 import { sequenceTo } from "../store/conflicts.js";
 import { CONFLICTS, device, FORMER, QUEUE, REJECTED } from "../store/layout.js";
 import type { StoredConflict, WrittenEdit } from "../store/layout.js";
 import type { Readable } from "../store/rows.js";
 import type { SpaceView } from "../view/space-view.js";
+
+const PENDING = "pending";
 
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
 
@@ -24,16 +26,30 @@ export function lessBrought(view: SpaceView, edit: WrittenEdit, op: Op): Op {
     if (!base || !Array.isArray(value) || !reader.nodes.get(slot)?.def.type.keyed) return set;
     view.refresh();
     const held = (reader.slotValue(slot, view.record(op.table, op.id).cells) ?? []) as Value[];
-    const present = new Set(held.map(idOf));
+    const present = new Map(held.map((item) => [idOf(item), item]));
     const before = [...((applyDiff(base, value) ?? []) as Value[])];
     const had = new Set(before.map(idOf));
-    value.forEach((item, i) => {
-      if (present.has(idOf(item)) && !had.has(idOf(item)) && isBrought(view, op, slot, item))
-        before.splice(i, 0, item);
+    const after = value.map((item, i) => {
+      const now = present.get(idOf(item));
+      const proof = now && !had.has(idOf(item)) && isBrought(view, op, slot, item);
+      const [was, is] = proof === PENDING ? asChange(item as Fields, now as Fields) : [item, item];
+      if (proof) before.splice(i, 0, was);
+      return is;
     });
-    return before.length > had.size ? { ...set, base: makeDiff(before, value) } : set;
+    return before.length > had.size ? { ...set, value: after, base: makeDiff(before, after) } : set;
   });
   return { ...op, sets };
+}
+
+/**
+ * A pending change may yet be rejected, and the item must then come after all. So this returns a change that brings it along too,
+ * and leaves it alone if it is there: it sets a field that the pending ones have kept. If they have kept none, it repeats them.
+ */
+function asChange(item: Fields, now: Fields): [Fields, Fields] {
+  const isKept = (name: string) =>
+    name !== "id" && item[name] !== null && equal(item[name], now[name]);
+  const kept = Object.keys(item).find(isKept);
+  return kept ? [{ ...item, [kept]: null }, item] : [item, now];
 }
 
 /** Reports whether a conflict may be that proof for an edit which can still be made again. It is then kept, even if it is dismissed. */
@@ -44,8 +60,8 @@ export const mayProve = (rows: Pick<Readable, "all">, { space, table, id, won }:
     ([, edit]) => edit.space === space && edit.ops.some((op) => op.table === table && op.id === id),
   );
 
-/** Reports whether the device has changed an item that the record did not have. */
-function isBrought(view: SpaceView, { table, id }: Op, slot: Slot, item: Value): boolean {
+/** Reports whether the device has changed an item that the record did not have. It says `PENDING` if that change is. */
+function isBrought(view: SpaceView, { table, id }: Op, slot: Slot, item: Value) {
   const { rows, lenses, name } = view;
   const find = (items: Value) =>
     Array.isArray(items) ? items.find((each) => idOf(each) === idOf(item)) : undefined;
@@ -64,7 +80,7 @@ function isBrought(view: SpaceView, { table, id }: Op, slot: Slot, item: Value):
       )
       .flatMap((op) => (op.table === table && op.id === id ? op.sets : []))
       .find((set) => set.slot === slot && find(set.value));
-    return !!first?.base && changes(first);
+    return !!first?.base && changes(first) && PENDING;
   }
   // Once such a change has been applied, its conflict says what it met.
   return [...rows.all(CONFLICTS)].some(([key, row]) => {

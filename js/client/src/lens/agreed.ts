@@ -6,6 +6,7 @@
 // before somebody removed it. A text repeats its words, so there only those have such a share that a merge has
 // kept once. See additions.ts for the others.
 
+import { isPlain } from "../data.js";
 import type { Value } from "./catalog.js";
 import { stampOf } from "./conflict.js";
 import { applyDiff, sizeOf } from "./diff.js";
@@ -92,7 +93,12 @@ export function sharesLeft(
   isOwn: (share: Share) => boolean,
 ): Share[] {
   const [ended, undone] = [takenBack(cell, set), merges(cell) ? removedBy(set) : undefined];
-  const has = merges(cell) ? undefined : counter(cell.value);
+  // A cell that does not merge cannot tell which field of an item is its name.
+  const withNames = (item: Value) => [item, ...(isPlain(item) ? Object.values(item) : [])];
+  const { value } = cell;
+  const has = merges(cell)
+    ? undefined
+    : counter(Array.isArray(value) ? (value.flatMap(withNames) as Value) : value);
   // The last two who add a word answer for the others.
   for (const { pieces } of typeof cell.value === "string" ? fresh : [])
     for (const piece of piecesOf(pieces)) ended.add(keyOf(piece));

@@ -35,6 +35,7 @@ import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
+import { GUESSED } from "../expr/items.js";
 import { at } from "./itemwise.js";
 import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
 import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
@@ -345,30 +346,32 @@ class Write {
   }
 
   /**
-   * Two old apps that each add an item with one name have one item between them, and so shares in it. This returns what
-   * names each item, which is its id or else its key, if the write's cell is to be merged in another slot whose items have ids.
+   * Two apps that each add an item with one name have one item between them, and so shares in it. This returns what
+   * names each item, which is its id or else its key, if the write's cell merges in a slot whose items have ids. A guess is no name.
    */
   namer(cell: Cell): Namer | undefined {
     const { rules, node, from } = this;
-    const keyed = cell.contested?.find(([slot]) => rules.nodes.get(slot)?.def.type.keyed);
-    if (!keyed || !merges(cell) || node.def.type.keyed) return undefined;
-    const key = rules.era(from).keys?.[keyed[0]];
+    const isKeyed = (slot: Slot) => rules.nodes.get(slot)?.def.type.keyed;
+    const keyed = [node.slot, ...(cell.contested ?? []).map(([slot]) => slot)].find(isKeyed);
+    if (!keyed || !merges(cell)) return undefined;
+    const key = keyed !== node.slot && rules.era(from).keys?.[keyed];
     return (array) =>
       new Map(
         piecesOf(array)
+          .filter((item) => !`${at(item, "id")}`.startsWith(GUESSED))
           .map((item) => at(item, "id") ?? (key ? at(item, key) : null))
           .flatMap((name) => (name === null ? [] : [[keyOf(name), name] as const])),
       );
   }
 
-  /** Returns the shares of the items that the write adds, and that an unseen cell of its slot has too. */
+  /** Returns the shares of the items that the write adds, and that an unseen cell has too. */
   twinShares({ slot, base: diff, value }: SlotValue, index: number, names: Namer): Share[] {
     const [base, added, shares] = [applyDiff(diff!, value), names(value), [] as Share[]];
     for (const key of names(base).keys()) added.delete(key);
     let [room, compared] = [roomFor(base, value, index), 0];
-    for (const [stamp, other, theirs] of added.size > 0 ? this.unseenValues() : []) {
+    for (const [stamp, , theirs] of added.size > 0 ? this.unseenValues() : []) {
       if (++compared > LISTED_CELLS || (room -= sizeOf(theirs, room)) < 0) break;
-      const has = names(other.slot === slot ? theirs : null);
+      const has = names(theirs);
       const pieces = [...added].flatMap(([key, name]) => (has.has(key) ? [name] : []));
       for (const who of pieces.length > 0 ? [this.from, stamp] : [])
         shares.push({ ...stampOf(who), slot, pieces });
@@ -379,13 +382,13 @@ class Write {
 
   /** Returns the shares of the items that the write's author has removed unseen. `cell` is the write's, after absorbing. */
   takenTwins(shares: Share[], cell: Cell, set: SlotValue, names: Namer): Share[] {
-    if (this.from.launch === 0 || !cell.contested) return [];
-    const [had, began] = [set, cell].map(({ base, value }) => names(applyDiff(base!, value)));
+    if (this.from.launch === 0) return [];
+    const [had, began] = [set, cell.contested ? cell : set].map(({ base, value }) =>
+      names(applyDiff(base!, value)),
+    );
     const has = names(set.value);
     const isRemoved = (key: string) => had.has(key) && began.has(key) && !has.has(key);
-    return shares.filter(
-      (s) => s.slot === set.slot && !this.saw(s) && piecesOf(s.pieces).map(keyOf).some(isRemoved),
-    );
+    return shares.filter((s) => !this.saw(s) && piecesOf(s.pieces).map(keyOf).some(isRemoved));
   }
 
   /** Ranges over the values that the write meets unseen, the latest first. */
