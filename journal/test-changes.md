@@ -223,7 +223,7 @@ That reader also changed these. Another has checked them, as follows the table.
 | The tests of a skipped space and of an HTTP request's refusals assert more | The first passed without its fix |
 
 They are as strict. Giving a copy up was only a way to be rid of erased values, and three of the new tests fail if a copy never goes on from a later state. The open case keeps an expected failure. The toy behaves as before unless its hook is set.
-The script only gains a wait, without which it could miss its bug. The test of a skipped space only gains an assertion. We did not find the change to the test of an HTTP request's refusals, and so have not checked it.
+The script only gains a wait, without which it could miss its bug. The test of a skipped space only gains an assertion. The test of an HTTP request's refusals, in `client/client_test.go`, was found by a later reader. It keeps its two edits, adds two equal ones, and demands a conflict for each, which is stricter.
 
 ## The changes to the laws and the tests of sums since `8805572`
 
@@ -380,8 +380,9 @@ That reader made these changes. A third reader's verdict follows them.
 | The reference judges a field that an amendment asks for | Sound | It follows section 4.5. With the change taken out, that story fails |
 | The first audit's oracle | Sound, by reading | Its only pattern is the one for `accession`, whose first group is null exactly when the text does not match. It excuses no value, but only says which cut to expect |
 
-The third reader made these changes, which nobody else has checked yet. The expected failure for [an order that a deleted entity hid](bugs/deleted-entity-hides-later-orders.md) took either the order or a conflict, and the test that replaces it demands the order.
+The third reader made these changes. The expected failure for [an order that a deleted entity hid](bugs/deleted-entity-hides-later-orders.md) took either the order or a conflict, and the test that replaces it demands the order.
 Three stories were added to `recut.yaml`, and four steps to one in `contests.yaml`.
+A fourth reader finds them stricter. The new test lists the exact orders in six cases, and the two files of stories only gained lines.
 
 ## Held edits to a text, and long chains of additions
 
@@ -393,7 +394,8 @@ The new exception to law 9 is not sound: it excuses [a wrong answer](bugs/clampe
 
 ## Repeated and respelled words, and untranslated sums
 
-Nobody else has checked these yet.
+A second reader has compared these with their diffs and with the specification, by reading, and finds them as strict. The first only takes a condition off a demand. The reference's new clauses are those of section 8.2, in its own code,
+and its conflicts are still compared both ways. It keeps a share longer than it did, and so allows a conflict more, but only where it also demands one. The last two change no history and no expectation.
 
 | Change | Why |
 |---|---|
@@ -444,11 +446,14 @@ A second reader has checked these three, and accepts them for the reasons that f
 The first excuses only what the same edit would be excused a moment later, and nothing on the server. The second accepts only a state that an applied edit had passed for that very item. The reader tampered with a record of seed 8301:
 an invented state, another item's state, an item's older state and a wrong sum on a device were each still caught. The nine scripts are as strict. With the check of the stage, of the point of failure, or of every replica's answer taken out, a script failed each time.
 
-**Nobody else has checked these two.**
+Another reader has checked these two, and has mended the first.
 
 - A restore can put [an addition after its removal](bugs/removal-overtakes-its-addition.md), and that is now a conflict. The checker of restores accepts such a member or word if a conflict of its record has it on the winning side and not on the losing one.
   It used to accept any that had been sent again, and now does so only if one device made both edits. A resent tag that was put back into a record, with no conflict, is caught.
 - The expected failure for a doubled item now dismisses a conflict before its retry, and has another name, since the case without that [is fixed](bugs/retried-item-is-doubled.md).
+
+The first was **a little weaker** for an addition that was not sent again. Any clash that the addition had won would have excused a removal that was lost afterwards. The loser must now have been made no earlier than the winner, as the removal was.
+In a record of seed 8701, a tag that was put back is caught with an earlier loser, and excused with a later one. The second had the same steps and assertion, and one step more. It has since become an ordinary test.
 
 ## The change for restatements
 
@@ -457,7 +462,7 @@ The reference gives converted items their former ids before it merges them, by t
 
 Somebody who wrote neither has read both. The stockroom is as strict as before for the ops that a version can write, and a needless rejection would fail the comparison with the expected parts.
 The change to the reference is needed, but is weaker: it shares the server's guess, and so agreed with [a silent wrong one](bugs/late-change-goes-to-a-similar-item.md). A vector now states that case.
-For that fix, the reference also counts a clash of the merge with the ids as they were. Nobody else has checked this last change yet.
+For that fix, the reference also counts a clash of the merge with the ids as they were. A second reader finds that stricter: it only adds a demand, and [a new test](#the-stories-of-items-and-the-reference) fails without it.
 
 ## The stand-in for a browser's quota
 
@@ -469,7 +474,8 @@ A second reader finds it stricter, by reading: a test can no longer pass on a ro
 
 The core may take 124,000 bytes, where it had 121,000. This is weaker. Further fixes, the last of which [withholds a moved record's new children](bugs/withheld-record-shows-children.md), took it to 121,081. A second reader lets it stand: it is no fault test, and only keeps growth from going unnoticed.
 
-The core may now take 130,000 bytes. This is weaker too. The fixes for restores, namesakes and twin items took it to 124,637. Nobody else has checked this yet.
+The core may now take 130,000 bytes. This is weaker too. The fixes for restores, namesakes and twin items took it to 124,637. A second reader lets it stand for the same reason. Only the number has changed, and the test measures what it did.
+The same commit has the test of an entity's search count what a sweep reads, since the search no longer scans. It has the same limit, and still fails if it counts nothing.
 
 ## The second reading of the checkers of moves and parts
 
@@ -486,9 +492,9 @@ Somebody who did not write [the changes for covered writes and lost parts](bugs/
 
 Those 193 are an older gap in the reference. In the one that we read, a later write to one part had left the other part of a whole to be lost with a conflict allowed, but not demanded. The system reported a conflict in all 7,212.
 
-The three changes in the table only add demands, and nobody else has checked them yet. `TestRefusalsOfTheSameWorkInTwoRequestsHaveDifferentTimes` is no longer expected to fail, and has a second case.
+The three changes in the table only add demands. [A later reader](#the-second-reading-of-supplants-washiddenfrom-and-three-tightenings) has checked them, and the two below. `TestRefusalsOfTheSameWorkInTwoRequestsHaveDifferentTimes` is no longer expected to fail, and has a second case.
 
-Two more changes came from fault runs with `--moves`. Each relaxes a demand, and nobody else has checked either.
+Two more changes came from fault runs with `--moves`. Each relaxes a demand.
 
 - Seed 8401: the reference demanded a conflict for a first name that a later write of the whole name had already replaced, although its author had seen it. That write was on top of a pending edit, and the reference took such a write to leave each part in place.
   It now counts as the part's last writer if it has changed the value (`supplants`). A part that it leaves alone must still be told. `TestAPartThatARebasedWriteHasReplacedIsNotLostAgain` has both cases.
@@ -521,13 +527,15 @@ each edit on the way must replace that write, and the upper bound on `seen` is a
 ## A page's time limit
 
 `TestAPageThatWasSlowToPrepareEndsWithinItsAskersWait` demanded that a page which had taken a minute to prepare go on for half its asker's wait. [That was the bug](bugs/page-forgets-its-preparation.md). It now demands that a page gets as long as it took to prepare
-where there is time for that, and that it otherwise ends before the wait does. Nobody else has checked this yet.
+where there is time for that, and that it otherwise ends before the wait does. A second reader finds it as strict: it fails with the old limit, and also if a page gets no time for its preparation.
 
 ## The promise check, on children without their parent
 
-Nobody else has checked this yet. `lab/promises/check.mjs` let a device show a child without its parent while that was withheld, moving or being erased. [The first is fixed](bugs/withheld-record-shows-children.md), so the allowance was taken out.
+`lab/promises/check.mjs` let a device show a child without its parent while that was withheld, moving or being erased. [The first is fixed](bugs/withheld-record-shows-children.md), so the allowance was taken out.
 The run with seed 8510 then failed 13 times, each on an erased parent, which is [another bug](bugs/erased-record-leaves-children-on-show.md). The allowance now covers only a parent whose erasure has begun, and that the device has not synced since.
 That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. The allowance must go when that bug is fixed.
+A second reader agrees, by reading: the new condition is one of the four alternatives of the old, and the others are as they were.
+
 ## The second reading of `supplants`, `wasHiddenFrom` and three tightenings
 
 Somebody who wrote none of these has read them, and changed each to see whether its test notices.
@@ -540,18 +548,19 @@ Somebody who wrote none of these has read them, and changed each to see whether 
 | The removal of `wasAbsentFor` | Sound, and only adds a demand. Its planted failure passes the checker if the excuse is put back |
 | `toldEarlier` | Sound. It excuses nobody whom `wasToldEarlier` did not. Its planted failure passes the checker without the new demand |
 
-That reader changed two tests, which nobody else has checked. The expected failure of [a diverted update](bugs/rejected-create-diverts-an-update.md) now must pass, and has four more cases.
+That reader changed two tests. The expected failure of [a diverted update](bugs/rejected-create-diverts-an-update.md) now must pass, and has four more cases.
 The test of a form that is saved on a namesake now passes a copy of the record, with the same expectations, since a save with the SDK's own object [is now refused](bugs/form-fills-in-a-namesake.md), which another test demands.
+Another reader finds both as strict. The first keeps its story as one case, and now checks the value too. The second has the same assertions, and its old input must now be refused.
 
 ## The reference, for items that two writers have added
 
 `followBrought`, in `lab/history/reference/keyed.go`, came with [the fix for an item that is sent again](bugs/resent-item-is-doubled.md). Somebody who did not write it has compared it, clause by clause, with section 8 of the specification and with Go and TypeScript.
 It agreed with all three, and shares no code with the merge but `expr.KeyID`. It also shared their mistake: it let [one writer's item go with another's](bugs/twin-item-goes-with-its-double.md) and demanded no conflict. It now demands one, and so does the new `twins` in `shares.go`.
-Both changes only add demands, and nobody else has checked them yet.
+A second reader agrees that both only add demands, but no test reached them: the reference's tests passed with the server's twins taken out. [One now does](#the-stories-of-items-and-the-reference).
 
 ## Three tests of namesakes
 
-Nobody else has checked these yet. `lab/bugs/restore-forgets-a-rejected-create.test.js` stopped failing with [its fix](bugs/restore-forgets-a-rejected-create.md), and three tests beside the code replace it.
+`lab/bugs/restore-forgets-a-rejected-create.test.js` stopped failing with [its fix](bugs/restore-forgets-a-rejected-create.md), and three tests beside the code replace it.
 In `js/client/test/moves.test.ts`, the two expected failures for [a copied form](bugs/copied-form-reaches-a-namesake.md) and [a pending edit](bugs/pending-edit-shows-on-a-namesake-that-moved-in.md) now must pass, with more cases.
 The test that a form which is saved on a namesake gives a conflict has the same expectations, but takes its copy from another device, since a copy that the device had handed out is now refused.
 ## Two searches that end at a bound
@@ -576,3 +585,19 @@ The checker has these allowances, which nobody else has checked yet. The first f
 
 Nobody else has checked this yet. `TestTwoLossesOfOneEditInOneFieldAreKeptOnce` gave the Go client two conflicts that had one winning value and two lost ones, and demanded that it drop the first. [That was the bug](bugs/same-winner-hides-a-lost-value.md), so the test is gone,
 and its neighbour now demands that both be kept. The pair that it stood for is no longer stored. "The server and a device list once a clash of such an edit" is unchanged, and shows that for the lenses of both languages.
+A second reader finds them as strict, by reading. The form's old expectation allowed a conflict, and the new one demands a refusal. The pending edit keeps its assertion, in two spaces, and must also show once its record is back.
+The lab's story is now played in parts, for the server and for each client, and no longer from end to end.
+
+## The stories of items, and the reference
+
+These need a second reader.
+
+| Change | Why |
+|---|---|
+| The reference's conflicts are compared with the server's in the stories of `items.yaml` | This is a new test. It leaves out "an amendment doubles none", where the reference demands a conflict between the fourth write and the fifth, and the server shows none. Both values stand there. We have not found which of the two departs from the specification |
+| The reference has twins in a list and across slots, and keeps their shares through a write that does not merge | It follows [the fix](bugs/twin-item-of-another-version-goes.md), and demands each conflict that it newly allows |
+| The reference allows the author of an item that comes along into a list to be the loser | It already did for an array. See [the bystander](bugs/carried-item-tells-a-bystander.md) |
+| `TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack` uses an array that merges, where it used a list | For a list, no device now sends that edit. The same race is played on real devices, with both clients |
+| The expected failures for a doubled item, for a doubt in a race, and for a bystander in a list are ordinary tests | Each has the same story. The first is played against a scripted server |
+| `TestAnAdditionThatComesAfterItsRemovalIsAConflict` counts only the conflicts that the last writer has won, where it expects one | An earlier write's conflict must not pass for it |
+| The checker of restores asks that a removal's loser is no earlier than its winner | It is the mend that is described above |

@@ -4,8 +4,10 @@
 
 **Cause.** Such a write stores an overwrite and a doubt, since either may turn out to be hidden. The SDK takes them for one.
 
-**Fix.** None yet. Nothing has been tried.
+That hid a worse bug. The SDK kept only the overwrite, so if the race merged, as it does in a list, neither device was told of the doubt. The Go client listed both.
 
-**Test.** `lab/bugs/doubt-and-race-listed-twice.test.js`, which is expected to fail.
+**Fix.** The SDK stores both. It, the Go client and the server's list show only the first of those that are not hidden, if they are between the same two writes and have the same values.
 
-**Cost.** None.
+**Test.** "a doubt about … is told once" in `js/client/test/doubts.test.ts`, and `TestAWriteThatIsInDoubtAndInARaceIsOneConflict` in `client/covered_test.go`.
+
+**Cost.** A device stores one more row for such a write.

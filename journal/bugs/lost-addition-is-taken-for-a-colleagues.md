@@ -8,4 +8,7 @@
 
 **Test.** "a lost addition is not taken for a colleague's like item, which they have changed" in `js/client/test/restores.test.ts`.
 
-**Cost.** Without that proof, [the item is there twice](item-is-doubled-for-want-of-proof.md) again.
+**Cost.** Without that proof, [the item was there twice](item-is-doubled-for-want-of-proof.md) again.
+
+**Review.** Its test fails if any item with the id counts as proof. We tried a like item that the device itself had added and changed after the rejection, and both were kept.
+The proof from a pending change was not enough, since [that change may be rejected](retried-item-is-lost-with-its-change.md). That is fixed.

@@ -13,3 +13,6 @@ It does not cover an HTTP writer, a piece that the two versions spell differentl
 
 **Cost.** Two marks for each such piece, up to 256 pieces of one edit, and they never expire. An addition that meets one is decided alone, with a read of its record. The server does not look at whether the removal found anything,
 so it is also a conflict if one device removed "the" and another added it, each in an edit that lived through a restore, or that was made on top of another before its first download. The conflict is listed against each writer that the field's value includes.
+
+**Review.** Its test fails without the marks. By reading, the replicas decide alike: the pieces are sorted, the maps are only looked into, and the read of the record is made only in a command that has been marked as costly.
+We found [two gaps](item-removal-overtakes-its-addition.md), which are fixed: the items of a list were left out, and the marks counted against no quota. Also by reading, the remover's own device is not told if somebody who had seen the removal has written the field since. That writer is.

@@ -10,3 +10,5 @@
 **Test.** "a lost edit that is sent again before the download is not shown twice, and adds no item twice" in `js/client/test/restores.test.ts`.
 
 **Cost.** A rejected edit may have that flag too.
+
+**Review.** Its test fails without the flag. With a sum, we tried a second restore after the download, both before and after `resend()`, an edit on top of the resent one, and a rejection and retry followed by a second restore. The sum showed rightly each time.

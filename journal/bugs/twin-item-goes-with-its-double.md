@@ -11,3 +11,6 @@ If a new app's addition is joined to an old app's and leaves no trace of that, t
 **Test.** "two old apps add one item, and one of them takes it back", and "one that leaves no trace of the other is a conflict", in `spec/vectors/lenses/items.yaml`, for Go, the SDK and the reference.
 
 **Cost.** A new app and an old one that add the very same item unaware of each other now have a conflict, although nothing need be lost. A record keeps two shares for each write that makes twins. Only twins that were written to one slot have shares, and an HTTP writer's removal takes none.
+
+**Review.** Its stories fail without the shares. It held with three twins, a new app's write in between, a change before the removal, and an addition that comes after the removal.
+It [failed for twins of other versions, and after a third old app's write](twin-item-of-another-version-goes.md). Those are fixed.

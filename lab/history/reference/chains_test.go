@@ -94,6 +94,20 @@ func TestTheReferenceAllowsTheConflictsOfAWholeThatIsRecut(t *testing.T) {
 	}
 }
 
+// Random histories seldom have two writers add one item, or an item that is merely like another.
+func TestTheReferenceAgreesOnTheConflictsOfTheStoriesOfItems(t *testing.T) {
+	for _, script := range must.Get(lenstest.Vectors("../../..")) {
+		// In that one the reference demands a conflict with a write whose value stands. See journal/test-changes.md.
+		if strings.HasPrefix(script.Name, "items") && !strings.HasSuffix(script.Name, "an amendment doubles none") {
+			t.Run(script.Name, func(t *testing.T) {
+				w := newWorld(t)
+				w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(0, step, possible) }
+				w.play(script.Steps)
+			})
+		}
+	}
+}
+
 // playConflicts checks that the reference allows each conflict that some steps show.
 func playConflicts(t *testing.T, steps []story.Step) {
 	w := newWorld(t)

@@ -1,0 +1,13 @@
+# A retried addition adds nothing if the pending change to its item is rejected too
+
+**How it showed.** In a review of [the fix for a doubled item](retried-item-is-doubled.md). Ana's addition of a saw is rejected, and she retries it while her change to the saw is pending.
+The change is rejected too. The retry is applied, and there is no saw.
+
+**Cause.** The retry left the saw out, since the pending change would bring it along. Nothing made sure that it did.
+
+**Fix.** The retry now carries the item as a change of its own, to a field that the pending changes have left alone. That changes nothing if the item is there, and brings it along, as a conflict, if it is not.
+If they have left no field alone, it repeats them.
+
+**Test.** "a retry adds its item after all if a pending change that … is rejected too" in `js/client/test/restores.test.ts`.
+
+**Cost.** If a colleague changes that very field before the retry arrives, the retry puts it back, with a conflict. Where it repeats the pending changes, the item has their values although they were rejected.
