@@ -395,7 +395,7 @@ The new exception to law 9 is not sound: it excuses [a wrong answer](bugs/clampe
 ## Repeated and respelled words, and untranslated sums
 
 A second reader has compared these with their diffs and with the specification, by reading, and finds them as strict. The first only takes a condition off a demand. The reference's new clauses are those of section 8.2, in its own code,
-and its conflicts are still compared both ways. It keeps a share longer than it did, and so allows a conflict more, but only where it also demands one. The last two change no history and no expectation.
+and its conflicts are still compared both ways. It keeps a share for as long as step 4 says, and judges that share as it does any other. The last two change no history and no expectation.
 
 | Change | Why |
 |---|---|
@@ -595,7 +595,7 @@ These need a second reader.
 | Change | Why |
 |---|---|
 | The reference's conflicts are compared with the server's in the stories of `items.yaml` | This is a new test. It leaves out "an amendment doubles none", where the reference demands a conflict between the fourth write and the fifth, and the server shows none. Both values stand there. We have not found which of the two departs from the specification |
-| The reference has twins in a list and across slots, and keeps their shares through a write that does not merge | It follows [the fix](bugs/twin-item-of-another-version-goes.md), and demands each conflict that it newly allows |
+| The reference has twins in a list and across slots, and keeps their shares through a write that does not merge | It follows [the fix](bugs/twin-item-of-another-version-goes.md), and demands those conflicts as it does any over a share |
 | The reference allows the author of an item that comes along into a list to be the loser | It already did for an array. See [the bystander](bugs/carried-item-tells-a-bystander.md) |
 | `TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack` uses an array that merges, where it used a list | For a list, no device now sends that edit. The same race is played on real devices, with both clients |
 | The expected failures for a doubled item, for a doubt in a race, and for a bystander in a list are ordinary tests | Each has the same story. The first is played against a scripted server |
