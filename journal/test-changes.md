@@ -588,6 +588,13 @@ and its neighbour now demands that both be kept. The pair that it stood for is n
 A second reader finds them as strict, by reading. The form's old expectation allowed a conflict, and the new one demands a refusal. The pending edit keeps its assertion, in two spaces, and must also show once its record is back.
 The lab's story is now played in parts, for the server and for each client, and no longer from end to end.
 
+## Two searches that end at a bound
+
+Two expected failures demanded that a search find something beyond its bound. They are replaced by tests which demand that the work is refused and kept there, and that nothing is changed:
+`TestADeletedEntityStaysForAnUnseenOrderInALargeTable` by [`TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch`](bugs/unseen-order-in-a-large-table.md), and `TestTheSearchForAnItemsIDReachesEveryRecord` by
+[`TestNoItemArrivesUnlessTheSearchForItsIDHasEnded`](bugs/search-for-item-ids-stops.md). The first still demands that the customer stays. The second no longer demands that the item is found.
+A second reader accepts both, by reading. The second is weaker than the old wish, which no bounded search can meet, but it demands the refusal of both a move and a late edit where an id used to change in silence.
+
 ## The stories of items, and the reference
 
 These need a second reader.
