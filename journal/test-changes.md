@@ -563,28 +563,6 @@ A second reader agrees that both only add demands, but no test reached them: the
 `lab/bugs/restore-forgets-a-rejected-create.test.js` stopped failing with [its fix](bugs/restore-forgets-a-rejected-create.md), and three tests beside the code replace it.
 In `js/client/test/moves.test.ts`, the two expected failures for [a copied form](bugs/copied-form-reaches-a-namesake.md) and [a pending edit](bugs/pending-edit-shows-on-a-namesake-that-moved-in.md) now must pass, with more cases.
 The test that a form which is saved on a namesake gives a conflict has the same expectations, but takes its copy from another device, since a copy that the device had handed out is now refused.
-## Two searches that end at a bound
-
-Nobody else has checked this yet. Two expected failures demanded that a search find something beyond its bound. They are replaced by tests which demand that the work is refused and kept there, and that nothing is changed:
-`TestADeletedEntityStaysForAnUnseenOrderInALargeTable` by [`TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch`](bugs/unseen-order-in-a-large-table.md), and `TestTheSearchForAnItemsIDReachesEveryRecord` by
-[`TestNoItemArrivesUnlessTheSearchForItsIDHasEnded`](bugs/search-for-item-ids-stops.md). The first still demands that the customer stays. The second no longer demands that the item is found.
-
-## The run of restores gains writers
-
-The run now has two devices with the Go client, two HTTP writers, deletes of entities, and jobs that take the id of one that has moved. The choices of a seed are therefore not what they were.
-The checker has these allowances, which nobody else has checked yet. The first four apply only to the new requests.
-
-- An edit of the Go client or over HTTP may be lost, since neither sends it again. It must have been made before a cluster was destroyed, not be known as applied when that restore's backup began, and not be pending after the restore.
-- Those writers retry nothing, so their rejected edits may stay rejected. So may a retry by the SDK, if one of their lost edits had made its record, and no read shows that record at the end.
-- An edit to a customer may be rejected as `record_deleted` if somebody had deleted that customer in that space. A deleted customer may be missing, unless it has an order that no deleter had seen.
-- An HTTP writer has no copy to compare at the end. Its reads are judged only if their cursors are equal.
-- With seed 8619, an older edit was sent again with `resend()` after a newer one, and put back an item's state that it had passed while that was pending. The checker already allowed that for the item which such an edit had changed.
-  It now allows it for an item whose very state the edit had passed.
-`playNamesakes` in `model/lens/relocate_test.go` counts an edit that the server itself has rejected as told. `TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake` requires that nobody is told, and so is stricter. The three histories of the expected failure beside it now pass, as ordinary tests, and so do the two cases of `lab/bugs/item-move-is-split-between-spaces.test.js`, which are now in `internal/shard/space/items_away_test.go`.
-## Two conflicts with one winning value
-
-Nobody else has checked this yet. `TestTwoLossesOfOneEditInOneFieldAreKeptOnce` gave the Go client two conflicts that had one winning value and two lost ones, and demanded that it drop the first. [That was the bug](bugs/same-winner-hides-a-lost-value.md), so the test is gone,
-and its neighbour now demands that both be kept. The pair that it stood for is no longer stored. "The server and a device list once a clash of such an edit" is unchanged, and shows that for the lenses of both languages.
 A second reader finds them as strict, by reading. The form's old expectation allowed a conflict, and the new one demands a refusal. The pending edit keeps its assertion, in two spaces, and must also show once its record is back.
 The lab's story is now played in parts, for the server and for each client, and no longer from end to end.
 
@@ -594,6 +572,32 @@ Two expected failures demanded that a search find something beyond its bound. Th
 `TestADeletedEntityStaysForAnUnseenOrderInALargeTable` by [`TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch`](bugs/unseen-order-in-a-large-table.md), and `TestTheSearchForAnItemsIDReachesEveryRecord` by
 [`TestNoItemArrivesUnlessTheSearchForItsIDHasEnded`](bugs/search-for-item-ids-stops.md). The first still demands that the customer stays. The second no longer demands that the item is found.
 A second reader accepts both, by reading. The second is weaker than the old wish, which no bounded search can meet, but it demands the refusal of both a move and a late edit where an id used to change in silence.
+
+## The run of restores gains writers
+
+The run now has two devices with the Go client, two HTTP writers, deletes of entities, and jobs that take the id of one that has moved. The choices of a seed are therefore not what they were.
+The checker has these allowances. The first four apply only to the new requests.
+
+- An edit of the Go client or over HTTP may be lost, since neither sends it again. It must have been made before a cluster was destroyed, not be known as applied when that restore's backup began, and not be pending after the restore.
+- Those writers retry nothing, so their rejected edits may stay rejected. So may a retry by the SDK, if one of their lost edits had made its record, and no read shows that record at the end.
+- An edit to a customer may be rejected as `record_deleted` if somebody had deleted that customer in that space. A deleted customer may be missing, unless it has an order that no deleter had seen.
+- An HTTP writer has no copy to compare at the end. Its reads are judged only if their cursors are equal.
+- With seed 8619, an older edit was sent again with `resend()` after a newer one, and put back an item's state that it had passed while that was pending. The checker already allowed that for the item which such an edit had changed.
+  It now allows it for an item whose very state the edit had passed.
+
+A second reader accepts all five, by reading. The first four excuse nothing of the SDK's but a retry whose record has been lost for good, and what follows from a delete. A loss is bounded by the times of the backup and the restore,
+and a rejection still needs its ground. The fifth is weaker by one case, which has the same reason as the old: `resend()` makes a new edit, and that edit did write the state.
+
+## The stories of namesakes
+
+`playNamesakes` in `model/lens/relocate_test.go` counts an edit that the server itself has rejected as told. `TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake` requires that nobody is told, and so is stricter. The three histories of the expected failure beside it now pass, as ordinary tests, and so do the two cases of `lab/bugs/item-move-is-split-between-spaces.test.js`, which are now in `internal/shard/space/items_away_test.go`.
+A second reader has read the changes in `model/lens`, and finds them as strict. The three histories must now give the exact parts, where a conflict used to excuse them.
+
+## Two conflicts with one winning value
+
+`TestTwoLossesOfOneEditInOneFieldAreKeptOnce` gave the Go client two conflicts that had one winning value and two lost ones, and demanded that it drop the first. [That was the bug](bugs/same-winner-hides-a-lost-value.md), so the test is gone,
+and its neighbour now demands that both be kept. The pair that it stood for is no longer stored. "The server and a device list once a clash of such an edit" is unchanged, and shows that for the lenses of both languages.
+A second reader accepts that, by reading. The old expectation dropped a lost value, and the neighbour keeps its two cases and gains this one.
 
 ## The stories of items, and the reference
 
