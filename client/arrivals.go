@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -219,12 +218,7 @@ func (c *Client) showUnchanged(gone *arrival) {
 func (c *Client) noteRemoved(s *Space, had []replica.Key) {
 	had = slices.DeleteFunc(had, func(key replica.Key) bool { return s.stored(key) != nil })
 	// A restore may also have put them back where they came from. The children that edits give them are not shown here.
-	for _, on := range c.editsTo(&arrival{Space: s.name, Position: math.MaxUint64, Keys: had}, nil) {
-		if on.Space == s.name && !on.entry.Left {
-			on.entry.Left, s.overlay = true, nil
-			c.saveEdit(on.Edit)
-		}
-	}
+	c.hidePendingChildren(s, had)
 	if left := (&arrival{Space: s.name, Keys: had, Left: true}); len(had) > 0 && len(c.spaces) > 1 {
 		if earlier := c.arrivals[left.key()]; earlier != nil {
 			left.Keys = append(left.Keys, earlier.Keys...)

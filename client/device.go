@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -141,6 +142,9 @@ func (d *device) Change(change *wire.Change) error {
 		touched, conflicts, err := s.replica.Advance(change)
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(touched, func(key replica.Key) bool { return s.stored(key) == nil }) {
+			c.notePurges(s, change)
 		}
 		for _, key := range touched {
 			c.unsaved[recordKey(s.name, key)] = nil

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -32,6 +34,47 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 	}
 	c.forget(s, erased, spared)
 	return nil
+}
+
+// notePurges follows a change that has been applied, and hides the children of the records that it has purged.
+//
+// An erasure turns a record's earlier ops in the log into purges. A device that is behind meets those before the erasure
+// itself, which takes the children too. So until then it keeps a tombstone: a deleted record with no values.
+func (c *Client) notePurges(s *Space, change *wire.Change) {
+	var purged []replica.Key
+	for i, body := range change.Edits.All {
+		var edit wire.Edit
+		if change.IsMove() || body == "" || edit.Decode(body) != nil {
+			continue
+		}
+		for _, op := range edit.Ops {
+			switch {
+			case op.Kind != lens.Purge:
+			case change.IsPurge():
+				purged = append(purged, keyOf(&op))
+			case s.stored(keyOf(&op)) == nil:
+				s.replica.Put(op.Table, strings.Clone(op.ID), &lens.Record{Born: (change.Position + uint64(i)) * lens.MaxOps, Deleted: true})
+			}
+		}
+	}
+	c.hidePendingChildren(s, purged)
+}
+
+func isTombstone(r *lens.Record) bool {
+	return r != nil && r.Deleted && r.Deletion.Position == 0 && len(r.Cells) == 0
+}
+
+// hidePendingChildren hides the records that queued edits create below some which the space no longer has.
+func (c *Client) hidePendingChildren(s *Space, gone []replica.Key) {
+	if len(gone) == 0 {
+		return
+	}
+	for _, on := range c.editsTo(&arrival{Space: s.name, Position: math.MaxUint64, Keys: gone}, nil) {
+		if on.Space == s.name && !on.entry.Left {
+			on.entry.Left, s.overlay = true, nil
+			c.saveEdit(on.Edit)
+		}
+	}
 }
 
 // askAboutErasures forgets what has been erased in the spaces of which the device keeps edits or conflicts, and has no feed.
@@ -108,6 +151,7 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 		return
 	}
 	c.erasing = true
+	c.hidePendingChildren(s, slices.Collect(maps.Keys(erased)))
 	isErased := func(cell lens.Cell) bool { return erased[replica.Key{Table: cell.Slot}] }
 	for key, record := range s.replica.All {
 		if slices.ContainsFunc(record.Cells, isErased) {

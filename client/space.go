@@ -168,7 +168,7 @@ func (o *overlay) apply(e *Edit) {
 	}}
 	for i := range e.ops {
 		op := &e.ops[i]
-		if e.entry.isNamesake(keyOf(op), o.Record(op.Table, op.ID)) {
+		if record := o.Record(op.Table, op.ID); isTombstone(record) || e.entry.isNamesake(keyOf(op), record) {
 			continue
 		}
 		if from.Seen = e.seen; e.entry.Saw != nil {

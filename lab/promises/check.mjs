@@ -445,26 +445,13 @@ export function check(events, judged = () => true) {
         shows[h[i].e.a] = Math.max(shows[h[i].e.a] ?? 0, h[i].e.n);
     };
     const here = new Map(records.map((r) => [r.id, r]));
-    // A device that is catching up with an erasure can drop the job before its children. That is a known bug,
-    // journal/bugs/erased-record-leaves-children-on-show.md, and this allowance goes when it is fixed.
-    const outlasts = (id) => {
-      const [, photo, job] = /^orphan (.*) of (.*)/.exec(id) ?? [];
-      return (
-        own &&
-        jobs[job]?.mobile &&
-        maybeIn(job, space, t0, t) &&
-        erasures.get(job)?.t0 < t &&
-        fields.get(job).has(`caption:${photo}`) &&
-        !(erasures.get(job)?.t < t0)
-      );
-    };
     const withheld = (id) =>
       !read.sync ||
       erasures.get(id)?.t0 < t ||
       !surelyIn(id, space, t0, t) ||
       byJob.get(`${id}/${own}`)?.some((e) => e.t <= t && !(e.verdict?.t < t0));
     for (const id of here.keys())
-      if (!jobs[id] && !outlasts(id))
+      if (!jobs[id])
         bad(
           "P2",
           id.endsWith(" of ")

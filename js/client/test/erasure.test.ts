@@ -3,11 +3,16 @@
 import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { expect, onTestFinished, test, vi } from "vitest";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
+import { CREATE, ERASE, PURGE, UPDATE } from "../src/lens/index.js";
+import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
+import { decodeEdit } from "../src/wire/bodies.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
+import { change, op, page, pass, scripted, verdicts } from "./support/script.js";
+import { encodeServerFrames } from "./support/wire.js";
 
 async function start(migrations: string) {
   const cluster = await startCluster("--migrations", migrations);
@@ -268,4 +273,63 @@ test("a device forgets what is erased in a space that it keeps and does not foll
   await new Promise((resolve) => inspections.watchOne("gone", (job) => job ?? resolve(job)));
   await db.synced();
   expect([inspections.count(), before.marks()]).toEqual([1, ["kept-name"]]);
+});
+
+describe("a device that catches up with an erasure", () => {
+  /** It holds an inspection with a photo, and has made another photo that the server has not answered. */
+  async function withPhotos() {
+    const [server, storage] = [scripted(), memory()];
+    const device = await launch(5, { storage, ...server.options });
+    const line = await server.accept();
+    await line.welcome();
+    await line.say(page({ a: "Valve" }, { cursor: 1 }));
+    await device.photos.create({ id: "sent", inspection_id: "a" });
+    await line.say(line.echo(line.runs[0], 2), verdicts([{ through: 2 }]));
+    const sent = { ...decodeEdit(line.runs[0].edits[0]).ops[0], sets: [] };
+    await device.photos.create({ id: "pending", inspection_id: "a" });
+    let watched: string[] = [];
+    device.photos.watch({}, (all) => (watched = all.map(({ id }) => id)));
+    const shown = async () => {
+      await pass(100);
+      const deleted = device.inspections.list({ deleted: true });
+      return [...device.inspections.list(), ...deleted].map(({ id }) => id).concat(watched);
+    };
+    expect(await shown()).toEqual(["a", "pending", "sent"]);
+    return { ...device, storage, line, sent, shown };
+  }
+
+  test("shows no child without its parent", async () => {
+    const { storage, line, sent, shown } = await withPhotos();
+    await line.say(change(3, [op(PURGE, "a")])); // it was an update
+    expect(await shown()).toEqual([]);
+    expect((await launch(5, { storage })).photos.count()).toBe(0);
+    await line.say({ ...change(4, [op(PURGE, "a"), { ...sent, kind: PURGE }]), author: "" });
+    expect(await shown()).toEqual([]);
+  });
+
+  test("shows no record with no values for a pending restore", async () => {
+    const { inspections, line, shown } = await withPhotos();
+    await inspections.delete("a");
+    await inspections.restore("a");
+    await line.say(change(3, [op(PURGE, "a")]));
+    expect(await shown()).toEqual([]);
+  });
+
+  test("shows a child again that had been given another parent in time", async () => {
+    const { line, sent, shown } = await withPhotos();
+    const { slot } = decodeEdit(line.sent("push")[0].runs[0].edits[0]).ops[0].sets.find(
+      ({ value }) => value === "a",
+    )!;
+    await line.say(change(3, [op(PURGE, "a"), op(CREATE, "b", { title: "Pump" })]));
+    const given = change(5, [{ ...sent, kind: UPDATE, sets: [{ slot, value: "b" }] }]);
+    await line.say({ ...given, version: 5 }, { ...change(6, [op(PURGE, "a")]), author: "" });
+    expect(await shown()).toEqual(["b", "sent"]);
+  });
+
+  test("shows no pending child if it is sent a download", async () => {
+    const { line, shown } = await withPhotos();
+    const log = encodeServerFrames([{ ...change(9, [op(ERASE, "a")]), author: "" }]);
+    await line.say(page({ b: "Pump" }, { cursor: 9, log }));
+    expect(await shown()).toEqual(["b"]);
+  });
 });

@@ -5,10 +5,12 @@ import {
   CHAINED,
   ERASE,
   makeCell,
+  MAX_OPS,
   reached,
   type Cell,
   type Op,
   type SlotValue,
+  type StoredRecord,
 } from "../lens/index.js";
 import { decodeRecord, encodeRecord } from "../wire/bodies.js";
 import { MAX_ERASED_KEYS, type Erased } from "../wire/frames.js";
@@ -16,11 +18,29 @@ import type { Key } from "../wire/pages.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
 import { noteErasure, SENT, UPLOADS, type WrittenEdit } from "./layout.js";
+import { mentioning } from "./mentions.js";
 import { filesIn } from "./queue.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** An op that ends with this position is for an id that has outlived the erased record. */
 const FAR_POSITION = 2 ** 50;
+
+/**
+ * An erasure turns a record's earlier ops in the log into purges. A device that is behind meets those before the erasure
+ * itself, which takes the children too. So until then it keeps a deleted record with no values, which hides them.
+ */
+export function entomb(record: StoredRecord, position: number): void {
+  Object.assign(record, { born: position * MAX_OPS, deleted: true });
+}
+
+export const isTombstone = ({ deleted, deletion, cells }: StoredRecord) =>
+  deleted && !deletion?.position && cells.length === 0;
+
+/** Hides the records that queued edits create below some which the space no longer has. */
+export function hidePendingChildren(tx: Transaction, space: string, ids: string[]): void {
+  for (const [key, edit] of ids.length > 0 ? mentioning(tx, ids) : [])
+    if (edit.space === space) tx.put(QUEUE, key, { ...edit, left: true });
+}
 
 /** Yields the record and the slot of each value in the conflicts, and in the edits that are rejected or set aside. */
 function* keptValues(rows: Readable): Iterable<[space: string, record: Key, slot: number]> {
@@ -114,6 +134,11 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
         if (row.space === space) tx.put(bucket, key, to(row, key)!);
     };
 
+    hidePendingChildren(
+      tx,
+      space,
+      ops.flatMap(({ table, id }) => (table && id) || []),
+    );
     change(QUEUE, (edit, key) => {
       // If its author had seen nothing, the server gives an edit to whichever record has the id.
       const goes = (op: Op) => wasErased(op, reached(edit)) && !(edit.seen === 0 && isInUse(op));

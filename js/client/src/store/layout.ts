@@ -69,7 +69,7 @@ export interface QueuedEdit extends WrittenEdit {
   aside?: SetAsideReason;
   /** Its records may have left its space, so it stays until a barrier that began after its verdict. */
   away?: boolean;
-  /** Its space has said that one of its records, or the parent of one, has left. */
+  /** Its space has said that one of its records, or the parent of one, has left or has been purged. */
   left?: boolean;
   /** How far the device had read its space when it left that, if this was its last pending edit there. */
   read?: { cursor: number; time?: number };

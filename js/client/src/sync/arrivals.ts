@@ -24,6 +24,7 @@ import { tagOf } from "../edit/follows.js";
 import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, SEQ_SPAN, text, reached } from "../lens/index.js";
 import type { StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
+import { hidePendingChildren } from "../store/erase.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
 import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { mentioning } from "../store/mentions.js";
@@ -209,8 +210,7 @@ export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]
 /** Of those records, a restore may have put some back where they came from. The children that edits give them are not shown here. */
 export function noteReturned(tx: Transaction, space: string, had: [Key, number][]): void {
   const ids = had.flatMap(([key]) => (tx.records.arrived(space, key) === undefined ? key.id : []));
-  for (const [key, edit] of ids.length > 0 ? mentioning(tx, ids) : [])
-    if (edit.space === space) tx.put(QUEUE, key, { ...edit, left: true });
+  hidePendingChildren(tx, space, ids);
 }
 
 /** Takes in a download that has been installed, in place of a copy that was as of `known`. */

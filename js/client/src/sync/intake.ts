@@ -2,13 +2,14 @@
 // snapshots replace what was there. Both say which queued edits the server's cells now hold.
 
 import { entry, extended } from "../data.js";
-import { ERASE, FORWARD, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
+import { ERASE, FORWARD, PURGE, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
 import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { checkMarks } from "../store/applied.js";
 import { addConflicts } from "../store/conflicts.js";
 import { discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install, stagedAsOf } from "../store/download.js";
 import { stagePage, updateDownload } from "../store/download.js";
+import { entomb, hidePendingChildren } from "../store/erase.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
 import { ERASING, STAGED } from "../store/layout.js";
 import { dismiss } from "../store/queue.js";
@@ -100,6 +101,7 @@ function applyOps(
 ): void {
   const touched = new Map<Slot, Map<string, StoredRecord>>();
   const conflicts: Conflict[] = [];
+  const purged: string[] = [];
   for (const change of changes) {
     const { version, subject, author, launch, revision } = change;
     change.edits.forEach((body, i) => {
@@ -117,6 +119,9 @@ function applyOps(
         const table = entry(touched, op.table, () => new Map());
         const record = entry(table, op.id, () => decodeRecord(target.get(op.table, op.id)));
         translator.apply(record, op, index, from, conflicts);
+        if (op.kind !== PURGE) return;
+        if (author) entomb(record, position);
+        else if (!change.via) purged.push(op.id);
       });
     });
   }
@@ -125,6 +130,7 @@ function applyOps(
       target.put(table, id, record.born ? encodeRecord(record) : undefined);
   }
   addConflicts(tx, space, conflicts, translator);
+  hidePendingChildren(tx, space, purged);
 }
 
 /** The server applies a held edit under this launch, and as following the edit that it was. */

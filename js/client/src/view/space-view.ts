@@ -13,6 +13,7 @@ import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
+import { isTombstone } from "../store/erase.js";
 import { device, FORMER } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
@@ -288,7 +289,7 @@ export class SpaceView implements Source {
 
   /** Returns nothing unless the record, or one of its ancestors, is deleted. */
   deletedDocument(shape: Shape, id: string): View | undefined {
-    if (this.document(shape, id)) return undefined;
+    if (this.document(shape, id) || isTombstone(this.peek(shape.slot, id))) return undefined;
     const cached = this.cache(shape).documents.get(id)!;
     cached.deleted ??= this.lenses.reader.deletedDocument(
       shape,
@@ -530,7 +531,7 @@ export class SpaceView implements Source {
     return ids;
   }
 
-  /** Reports whether a pending edit creates a record under one that has left the space. It will be created where that is. */
+  /** Reports whether a pending edit creates a record under one that has left the space, or has been purged. */
   private hasGoneWithParent(shape: Shape, id: string, source: Source, depth = 0): boolean {
     const layers = this.table(shape.slot).layers.get(id);
     if (!layers || depth > MAX_ANCESTORS || ![...layers.keys()].some(({ moving }) => moving))
@@ -576,6 +577,7 @@ export class SpaceView implements Source {
 
   /** Only the server finds conflicts, but a pending edit shows as it would merge if it were sent now. */
   private apply(record: StoredRecord, layer: Layer, index: number): void {
+    if (isTombstone(record)) return;
     const [{ ops, position, version }, seen] = [layer, seenOf(record, layer)];
     const { author } = device(this.rows);
     // Launch 0 would be an HTTP writer's, whose writes merge by another rule.

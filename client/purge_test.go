@@ -1,0 +1,42 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+func TestNoChildShowsWithoutItsErasedParent(t *testing.T) {
+	storage := NewMemory()
+	c := offline(t, storage, bundle(t, 5), "a:b")
+	space := c.Space("a:b")
+	hear := func(author string, ops ...lens.Op) {
+		must.Do(t, (*device)(c).Change(&wire.Change{Space: "a:b", Position: space.Cursor() + 1, Author: author, Version: 5,
+			Edits: wire.MakeEdits(string((&wire.Edit{Ops: ops}).Append(nil)))}))
+	}
+	shows := func(when string, s *Space, want int) {
+		if got := append(s.List("inspections"), s.List("photos")...); len(got) != want {
+			t.Errorf("%s, the device shows %v", when, got)
+		}
+	}
+	creates := must.Get(c.translator.Resolve(5, []lens.NamedOp{
+		{Op: "create", Collection: "inspections", ID: "x", Set: map[string]any{"title": "Valve"}},
+		{Op: "create", Collection: "photos", ID: "sent", Set: map[string]any{"inspection_id": "x", "url": "a"}},
+	}))
+	purge := func(op lens.Op) lens.Op { return lens.Op{Kind: lens.Purge, Table: op.Table, ID: op.ID} }
+	hear("office", creates...)
+	must.Get(space.Create("photos", "pending", map[string]any{"inspection_id": "x", "url": "b"}))
+	must.Get(space.Restore("inspections", "x"))
+	shows("at first", space, 3)
+
+	hear("office", purge(creates[0])) // it was an update
+	shows("before the erasure", space, 0)
+	shows("at a launch", offline(t, storage, bundle(t, 5), "a:b").Space("a:b"), 0)
+	hear("", purge(creates[0]), purge(creates[1]))
+	shows("after the erasure", space, 0)
+	for key := range space.replica.All {
+		t.Errorf("it still holds %v", key)
+	}
+}
