@@ -1,7 +1,7 @@
 // How the connection stands for this tab, which may not be the one that holds it.
 
 import { isFull } from "./errors.js";
-import { DAMAGED, device, QUEUE, SPACES } from "./store/layout.js";
+import { DAMAGED, device, QUEUE, SPACES, WHOLE } from "./store/layout.js";
 import type { Lenses } from "./store/lenses.js";
 import { isOwn, undecided } from "./store/queue.js";
 import type { Rows } from "./store/rows.js";
@@ -52,7 +52,13 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
 
 /** Reports whether queries show all that the cursors stand for. */
 export function isSound({ rows, spaces, indexing }: Situation): boolean {
-  return !indexing && !spaces.some((space) => rows.get(DAMAGED, space));
+  return (
+    !indexing &&
+    !spaces.some((space) => {
+      const damage = rows.get(DAMAGED, space);
+      return damage && !damage.behind;
+    })
+  );
 }
 
 export function isCaughtUp(situation: Situation): boolean {
@@ -98,7 +104,7 @@ export function detailsOf(situation: Situation): Details {
 
 function storageProblem({ rows, failure, repaired }: Situation): StorageProblem | undefined {
   if (failure) return { kind: isFull(failure) ? "full" : "failed", message: failure.message };
-  const damaged = [...rows.all(DAMAGED).keys()].join(", ");
+  const damaged = [...rows.all<object>(rows.get(WHOLE, "") ? DAMAGED : SPACES).keys()].join(", ");
   const losses = [
     repaired && "some unsent edits may have been lost",
     damaged && `records of ${damaged} may be missing or old until they are downloaded again`,

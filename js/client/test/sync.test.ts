@@ -7,7 +7,7 @@ import { GAP, UNPUBLISHED, type Snapshot } from "../src/wire/frames.js";
 import { launch, SPACE } from "./support/device.js";
 import { editing } from "./support/editing.js";
 import { quota } from "./support/quota.js";
-import { change, close, op, page, pass, scripted, verdicts } from "./support/script.js";
+import { change, close, op, page, pass, scripted, verdicts, type Line } from "./support/script.js";
 import { encodeServerFrames } from "./support/wire.js";
 
 const deleted = { seq: 1, count: 1, code: "record_deleted", reason: "gone" } as const;
@@ -366,22 +366,100 @@ test("a backlog is sent after a restore, although the storage has no room for it
   expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
 });
 
-test.fails(
-  "a backlog is sent after a restore, although the storage can record nothing",
-  async () => {
+describe("after a restore, a device whose storage can record nothing", () => {
+  const restored = close("restored", { epoch: 2 });
+
+  /** It has a backlog of 1.5 MB, and perhaps keeps an edit that was applied before that. */
+  async function full(keepsOne = false, canDelete = true) {
     const [server, storage] = [scripted(), quota(Infinity)];
-    const { db, inspections } = await launch(1, { storage, ...server.options });
+    const open = async () => ({
+      ...(await storage.open()),
+      ...(!canDelete && { discard: undefined }),
+    });
+    const { db, inspections } = await launch(1, { storage: { open }, ...server.options });
     const first = await server.accept();
     await first.welcome();
     await first.say(page({ a: "Valve" }, { cursor: 1 }));
+    if (keepsOne) {
+      await inspections.update("a", { title: "Kept" });
+      await first.say(first.echo(first.runs[0], 2), verdicts([{ through: 2 }]));
+    }
     db.disconnect();
-    await inspections.update("a", { notes: "Leaks" });
-    storage.limit = 0;
+    for (let i = 0; i < 50; i++) await inspections.update("a", { notes: `${i}`.padEnd(30_000) });
+    storage.limit = 300_000;
     db.connect();
-    await (await server.accept()).say(close("restored", { epoch: 2 }));
-    expect((await server.accept()).hello.epoch).toBe(2);
-  },
-);
+    await (await server.accept()).say(restored);
+    const relay = await server.accept();
+    await relay.welcome({ epoch: 2 });
+    return { server, storage, db, inspections, relay };
+  }
+
+  /** Applies all that is pushed, and returns how many edits that was. */
+  async function applyAll(line: Line) {
+    let [answered, edits] = [0, 0];
+    for (let push; (push = line.sent("push")[answered++]); await pass(10)) {
+      await line.say(
+        verdicts(push.runs.map((run) => ({ through: 1 + (edits += run.edits.length) }))),
+      );
+    }
+    return edits;
+  }
+
+  test("sends its backlog, which then makes room for the restore", async () => {
+    const { server, db, inspections, relay } = await full();
+    expect([relay.hello.epoch, decodeEdit(relay.runs[0].edits[0]).seen]).toEqual([2, 0]);
+    expect([await applyAll(relay), relay.sent("follow")]).toEqual([50, []]);
+    await (await server.accept()).say(restored);
+    const next = await server.accept();
+    expect([next.hello.epoch, db.details.restores, next.sent("follow").length]).toEqual([2, 1, 1]);
+    expect([db.pending.length, inspections.get("a").notes.trim()]).toEqual([50, "49"]);
+  });
+
+  test("keeps an edit that the restored cluster rejects", async () => {
+    const { server, storage, relay } = await full();
+    await relay.say(verdicts([{ through: 9, rejections: [deleted] }]));
+    await relay.emit("close");
+    await server.accept();
+    const { db } = await launch(1, { storage });
+    expect(db.pending[0].ops[0].set!.notes).toMatch(/^0 /);
+    expect(db.pending.length).toBeLessThan(50);
+  });
+
+  test("stores its edits again if a second restore may have lost them", async () => {
+    const { server, storage, relay } = await full();
+    await applyAll(relay);
+    storage.limit = Infinity;
+    await (await server.accept()).say(close("restored", { epoch: 3 }));
+    expect((await launch(1, { storage })).db.pending).toHaveLength(50);
+  });
+
+  test("skips no gap that shows the loss of an edit which it keeps", async () => {
+    const { server, storage, db, relay } = await full(true);
+    await relay.say(verdicts([{ status: GAP, next: 1 }]));
+    expect(relay.sent("rewind").filter(({ skip }) => skip)).toEqual([]);
+    storage.limit = Infinity;
+    await (await server.accept()).say(restored);
+    const next = await server.accept();
+    await next.welcome({ epoch: 2 });
+    await next.say(verdicts([{ status: GAP, next: 1 }]));
+    expect(db.setAside).toMatchObject([{ reason: "restored", ops: [{ set: { title: "Kept" } }] }]);
+  });
+
+  async function meetsTheGapTwice(canDelete: boolean) {
+    const { server, relay } = await full(true, canDelete);
+    await relay.say(verdicts([{ status: GAP, next: 1 }]));
+    await (await server.accept()).say(restored);
+    const second = await server.accept();
+    await second.welcome({ epoch: 2 });
+    await second.say(verdicts([{ status: GAP, next: 1 }]));
+    expect(second.sent("rewind").at(-1)).toMatchObject({ skip: true });
+  }
+
+  test("skips that gap once it has had to give the edit up", () => meetsTheGapTwice(true));
+
+  // This is a known issue.
+  test.fails("gets past that gap although it cannot even delete", () => meetsTheGapTwice(false));
+});
 
 test("an edit does not follow one that a restore has lost", async () => {
   const { db, line, server, inspections } = await editing();

@@ -215,10 +215,15 @@ export const ARRIVALS: Bucket<Arrival> = "arrivals";
 /** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */
 export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";
 /**
- * The spaces whose stored records are damaged, until they have been downloaded again. With `through`, they only
- * lack some of the device's own edits, until the cursor has got there.
+ * The spaces whose stored records are damaged, until they have been downloaded again. With `behind`, they may only
+ * lack some of the device's own edits, until their feed has caught up.
  */
-export const DAMAGED: Bucket<{ through?: number }> = "damaged";
+export const DAMAGED: Bucket<{ behind?: boolean }> = "damaged";
+/**
+ * Its one row is deleted along with edits that the records do not hold yet. A storage that is over its quota can write
+ * nothing, so only something missing can tell the next launch.
+ */
+export const WHOLE: Bucket<object> = "whole";
 /** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
 export const FORMER: Bucket<Record<number, string>> = "former";
 /** By collection, the fields that the queries of the last launch used. */
@@ -287,6 +292,7 @@ export function initialize(tx: Transaction, author: string): void {
     const problem = `the storage has format ${found.format}, and this SDK reads ${FORMAT}`;
     throw new ShapeshiftError("upgrade_required", problem);
   }
+  if (found?.format !== FORMAT) tx.put(WHOLE, "", {});
   const counts = { cluster: 0, epoch: 0, restores: 0, edits: 0, forgotten: 0, takeovers: 0 };
   tx.put(DEVICE, "", { author, user: "", lastDecided: "", ...counts, ...found, format: FORMAT });
 }

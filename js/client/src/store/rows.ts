@@ -28,7 +28,7 @@ export function changedCopy(bucket: string, key: string): string | undefined {
 }
 
 export class Rows implements Readable {
-  readonly tab = randomName();
+  tab = randomName();
   /** The spaces in which this launch has found damage, until their chunks are replaced. */
   readonly damaged = new Set<string>();
   onDamage: (space: string) => void = () => {};

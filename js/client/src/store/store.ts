@@ -13,7 +13,16 @@ import { isFull, messageOf, ShapeshiftError } from "../errors.js";
 import { Pace } from "../pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
-import { BUNDLES, DEVICE, FILES, QUEUE, REJECTED, spaceOfChunks, UPLOADS } from "./layout.js";
+import {
+  BUNDLES,
+  DEVICE,
+  FILES,
+  QUEUE,
+  REJECTED,
+  spaceOfChunks,
+  UPLOADS,
+  WHOLE,
+} from "./layout.js";
 import { Reserve } from "./reserve.js";
 import { Rows, Transaction } from "./rows.js";
 
@@ -52,6 +61,8 @@ export class Store {
 
   /** Commits of other tabs that have overtaken earlier ones, by revision. */
   private readonly early = new Map<number, readonly RowWrite[]>();
+  /** The keys of the edits that are only in the mirror, each with the epoch in which the server has applied it. */
+  private readonly discarded = new Map<string, number>();
   private readonly reserve: Reserve;
   private readonly pace = new Pace();
   /** Holds back the next transaction, so that a run of them leaves time for the screen. */
@@ -106,27 +117,36 @@ export class Store {
     return this.run(step, committed, (commit) => this.besideReserve(commit));
   }
 
-  /** The same, for a step that only deletes rows which can be done without. It does what it can, and never fails. */
-  async shed(step: (tx: Transaction) => void): Promise<void> {
+  /** The same, for a step that only deletes rows which can be done without. It never fails, and reports whether the storage has dropped them. */
+  async shed(step: (tx: Transaction) => void): Promise<boolean> {
     const discard = async (error: unknown) => {
-      if (!isFull(error) || !this.storage.discard) return;
+      if (!isFull(error) || !this.storage.discard) return false;
       const tx = new Transaction(this.rows);
       step(tx);
       await this.storage.discard(tx.writes());
-      await this.transact(step);
+      await this.transact(step).catch(() => {});
+      return true;
     };
-    await this.transact(step)
-      .catch(discard)
-      .catch(() => {});
+    return this.transact(step)
+      .then(() => true, discard)
+      .catch(() => false);
   }
 
   get canDiscard(): boolean {
     return !!this.storage.discard;
   }
 
-  /** Deletes rows from the storage, even over its quota, and leaves them in the mirror. */
-  discard(rows: readonly RowWrite[]): Promise<void> {
-    return this.inTurn(() => guard(() => this.storage.discard!(rows)));
+  /** Deletes applied edits from the storage, even over its quota. They stay in the mirror, and are not stored again. */
+  async discard(keys: readonly string[], epoch: number): Promise<void> {
+    const rows = keys.map((key): RowWrite => [QUEUE, key, undefined]);
+    if (rows.length === 0) return;
+    await this.inTurn(() => guard(() => this.storage.discard!([...rows, [WHOLE, "", undefined]])));
+    for (const key of keys) this.discarded.set(key, epoch);
+  }
+
+  /** The cluster has been restored, and may have lost the edits of other epochs. So those are stored again. */
+  hearOfRestore(epoch: number): void {
+    for (const [key, applied] of this.discarded) if (applied !== epoch) this.discarded.delete(key);
   }
 
   /** Stores a part of a file, which must leave the reserve alone too. */
@@ -167,10 +187,12 @@ export class Store {
           const result = step(tx);
           const writes = tx.writes();
           const erases = writes.some(([, key]) => key === "erasures");
+          const [stored, dropped] = this.withoutDiscarded(writes);
           const commit = () =>
-            around(() => guard(() => this.storage.commit(expected, writes, erases)));
+            around(() => guard(() => this.storage.commit(expected, stored, erases)));
           const found = writes.length > 0 ? await this.noteFailure(guard(commit)) : expected;
           if (found === expected) {
+            for (const key of dropped) this.discarded.delete(key);
             const reading = writes.length > 0 && this.rows.deferred.idle;
             if (reading) await reading; // or `apply` would have to finish that work in one block
             committed?.(result);
@@ -184,6 +206,20 @@ export class Store {
         throw new ShapeshiftError("storage", "another process keeps writing to the storage");
       }),
     );
+  }
+
+  /** Returns what the storage gets of some writes, and the keys of the discarded edits that they take out of the mirror. */
+  private withoutDiscarded(writes: RowWrite[]): [RowWrite[], string[]] {
+    const dropped: string[] = [];
+    if (this.discarded.size === 0) return [writes, dropped];
+    const stored = writes.map((write): RowWrite => {
+      const [bucket, key, value] = write;
+      if (bucket !== QUEUE || !this.discarded.has(key)) return write;
+      if (!value) dropped.push(key);
+      return [bucket, key, undefined];
+    });
+    if (dropped.length === this.discarded.size) stored.push([WHOLE, "", {}]);
+    return [stored, dropped];
   }
 
   get files() {

@@ -2,7 +2,7 @@
 
 import { isFull, messageOf } from "../errors.js";
 import { shedApplied } from "../store/applied.js";
-import { QUEUE } from "../store/layout.js";
+import { device, QUEUE } from "../store/layout.js";
 import { makeRoom, prepareForRestore } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
@@ -11,7 +11,7 @@ import type { Close, DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
 import { BRIEF_BYTES } from "./brevity.js";
 import { Channel } from "./channel.js";
 import type { Route } from "./route.js";
-import { batchLength, inPieces, type Session, type Want } from "./session.js";
+import { batchLength, inPieces, restoredTo, type Session, type Want } from "./session.js";
 
 /** The part of the standard WebSocket that is used. */
 export interface Socket {
@@ -224,6 +224,7 @@ export class Connection {
   private async drain(): Promise<void> {
     try {
       do {
+        if (restoredTo(this.inbox[0])) this.store.hearOfRestore(restoredTo(this.inbox[0]));
         // The reserve is for getting the queue through, and not for a download.
         const way = this.store.rows.all(QUEUE).size > 0 ? "transact" : "grow";
         await this.store[way](
@@ -249,17 +250,21 @@ export class Connection {
     const { session, inbox } = this;
     if (!isFull(error) || this.state !== "open") throw error;
     const tried = Math.min(this.batchLimit, batchLength(inbox));
+    const epoch = restoredTo(inbox[0]);
     if (!this.hasMadeRoom) {
       this.hasMadeRoom = true;
       await makeRoom(this.store, true);
-      if (inbox[0].kind === "close" && inbox[0].cause === "restored")
-        await prepareForRestore(this.store);
+      if (epoch) await prepareForRestore(this.store);
+    } else if (epoch && epoch !== session.carried.shortage.unsavedEpoch) {
+      // The edits that are kept for a restore are wanted now, so a relay has its turn before they are shed.
+      this.note(inbox.shift()!);
     } else if (tried > 1) {
       this.batchLimit = tried >> 1;
     } else if (session.mayDiscard && this.store.canDiscard && inbox[0].kind !== "verdicts") {
-      await this.store.discard(session.discard());
+      await this.store.discard(session.discard(), device(this.store.rows).epoch);
     } else if (session.economize(inbox[0])) {
-      await this.store.shed(shedApplied);
+      const hasShed = await this.store.shed(shedApplied);
+      if (epoch && hasShed) session.carried.shortage.shedEpoch = epoch;
     } else {
       if (!session.passOver(inbox[0])) throw error;
       this.note(inbox.shift()!);

@@ -16,16 +16,18 @@ import { ALONE } from "../storage/storage.js";
 import { device, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Store } from "../store/store.js";
-import { Connection, LOST, type Ending, type SocketClass } from "./connection.js";
+import {
+  Connection,
+  LOST,
+  type ConnectionOptions,
+  type Ending,
+  type SocketClass,
+} from "./connection.js";
 import type { Credentials } from "./credentials.js";
-import { Goals } from "./goals.js";
-import { Inbox } from "./inbox.js";
 import { Peers, type Report } from "./peers.js";
-import { Download } from "./progress.js";
-import { Pushes } from "./push.js";
+import { Relay } from "./relay.js";
 import type { Route } from "./route.js";
-import { Session, type Carried } from "./session.js";
-import { Shortage } from "./shortage.js";
+import { carry, Session, type Carried } from "./session.js";
 
 /** How long a token callback may take before it is asked again. */
 const TOKEN_TIMEOUT_MS = 30_000;
@@ -77,6 +79,7 @@ export class Link {
   private leading = false;
   private connection?: Connection;
   private carried?: Carried;
+  private relay?: Relay;
   private wake = () => {};
 
   constructor(private readonly options: LinkOptions) {
@@ -242,17 +245,16 @@ export class Link {
       this.leading = true;
       if (!isRefusal(this.report)) this.setReport({ state: "connecting" });
       const token = await this.fetchToken(signal);
-      if (this.carried?.pushes.user !== user) {
-        this.carried = {
-          pushes: new Pushes(store.rows, user, lenses),
-          inbox: new Inbox(),
-          download: new Download(),
-          goals: new Goals(),
-          shortage: new Shortage(store.rows),
-        };
-      }
+      if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user, lenses);
       const session = new Session(store.rows, lenses, this.carried);
-      const ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
+      let ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
+      if (ending.cause === "restored" && ending.epoch !== device(store.rows).epoch) {
+        this.carried.shortage.unsavedEpoch = ending.epoch!;
+        await this.sendByRelay(token as string, user, ending.epoch!, signal).catch(() => {});
+        ending = { cause: LOST, reason: "the storage is full" };
+      } else if (session.welcomed) {
+        this.relay = undefined;
+      }
       if (signal.aborted) break;
       const waitMs = route.next(ending, session.welcomed);
       const state = REFUSALS[ending.cause] ?? (ending.cause === "moved" ? "connecting" : "offline");
@@ -264,6 +266,26 @@ export class Link {
       await this.sleep(waitMs, signal);
     }
     return 0;
+  }
+
+  /** The edits that it gets through then make room for the restore. */
+  private async sendByRelay(token: string, user: string, epoch: number, signal: AbortSignal) {
+    const { store, lenses } = this.options;
+    if (!this.relay?.isFor(user, epoch))
+      this.relay = await Relay.open(store, user, epoch, [...lenses().catalog.versions.values()]);
+    const { relay } = this;
+    if (this.carried!.shortage.shedEpoch === epoch) await relay.shed();
+    const session = new Session(relay.store.rows, lenses, relay.carried);
+    const onProgress = () => {
+      if (relay.isDone || session.progress.blocked)
+        this.connection!.end({ cause: LOST, reason: "" });
+    };
+    if (!relay.isDone)
+      await this.connect(token, session, signal, relay.store, {
+        wants: () => new Map(),
+        onProgress,
+      });
+    if (store.canDiscard && relay.isFor(user, epoch)) await store.discard(relay.applied(), epoch);
   }
 
   /** A token for another user restarts the link, which aborts the signal. */
@@ -285,8 +307,14 @@ export class Link {
     }
   }
 
-  private async connect(token: string, session: Session, signal: AbortSignal): Promise<Ending> {
-    const { store, route, credentials, WebSocket } = this.options;
+  private async connect(
+    token: string,
+    session: Session,
+    signal: AbortSignal,
+    store = this.options.store,
+    instead?: Partial<ConnectionOptions>,
+  ): Promise<Ending> {
+    const { route, credentials, WebSocket } = this.options;
     try {
       if (signal.aborted) throw signal.reason;
       this.connection = new Connection(store, session, {
@@ -298,6 +326,7 @@ export class Link {
         onProgress: () => {
           if (session.welcomed) this.setReport({ state: "online", ...session.progress });
         },
+        ...instead,
       });
       return await this.connection.ended;
     } catch (error) {

@@ -8,7 +8,6 @@
 
 import { LEVEL } from "../expr/index.js";
 import type { Entry } from "../lens/index.js";
-import type { RowWrite } from "../storage/storage.js";
 import { keepApplied, shedApplied } from "../store/applied.js";
 import { erase, erasureQuestions, noteErased } from "../store/erase.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
@@ -17,6 +16,7 @@ import {
   AMENDED,
   CATALOG,
   cursorOf,
+  DAMAGED,
   device,
   numbered,
   QUEUE,
@@ -31,12 +31,12 @@ import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, GAP, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
 import type { DeviceFrame, Erased, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
 import { earlyBarriers, neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
-import type { Barriers, Goals } from "./goals.js";
-import type { Inbox } from "./inbox.js";
+import { Goals, type Barriers } from "./goals.js";
+import { Inbox } from "./inbox.js";
 import { applyChanges, changesAt, applyStep, type Speaker } from "./intake.js";
-import type { Download } from "./progress.js";
-import { applyOutcome, type Pushes } from "./push.js";
-import type { Shortage } from "./shortage.js";
+import { Download } from "./progress.js";
+import { applyOutcome, Pushes } from "./push.js";
+import { Shortage } from "./shortage.js";
 import { Visits } from "./visits.js";
 
 /** What one tab asks of the connection. */
@@ -67,6 +67,16 @@ export interface Carried {
   download: Download;
   goals: Goals;
   shortage: Shortage;
+}
+
+export function carry(rows: Rows, user: string, lenses?: () => Lenses): Carried {
+  return {
+    pushes: new Pushes(rows, user, lenses),
+    inbox: new Inbox(),
+    download: new Download(),
+    goals: new Goals(),
+    shortage: new Shortage(rows),
+  };
 }
 
 interface Feed {
@@ -289,9 +299,9 @@ export class Session {
   }
 
   /** Returns the applied edits to delete, since a frame does not fit beside them. */
-  discard(): RowWrite[] {
+  discard(): string[] {
     this.mayDiscard = false;
-    return this.carried.shortage.discard((space) => this.feeds.has(space));
+    return this.carried.shortage.applied((space) => this.feeds.has(space));
   }
 
   /** Gives up something more, since a frame does not fit by itself. Returns false if there is nothing left. */
@@ -309,6 +319,7 @@ export class Session {
    * once, so the rest of the queue can go, and a later connection brings the same verdicts.
    */
   passOver(frame: ServerFrame): boolean {
+    if (restoredTo(frame)) return true; // a relay sends the queue
     if (frame.kind !== "verdicts" || frame.outcomes.some(({ status }) => status === GAP))
       return false;
     const { pushes, shortage } = this.carried;
@@ -407,6 +418,7 @@ export class Session {
       case "erased":
         return noteErased(tx, frame);
       case "caughtUp":
+        if (tx.get(DAMAGED, frame.space)?.behind) tx.delete(DAMAGED, frame.space);
         if (frame.cursor <= cursorOf(tx, frame.space)) return discardPages(tx, frame.space);
         throw new ProtocolError(`the feed of ${frame.space} stops short of ${frame.cursor}`);
       case "echo":
@@ -504,6 +516,10 @@ export class Session {
     if (device(rows).restores !== this.restores) throw new ProtocolError("the epoch has changed");
   }
 }
+
+/** Returns the new epoch, if a frame tells of a restore. */
+export const restoredTo = (frame: ServerFrame) =>
+  frame.kind === "close" && frame.cause === "restored" ? frame.epoch : 0;
 
 function recordWelcome(tx: Transaction, { cluster, epoch }: Welcome): void {
   const known = device(tx);

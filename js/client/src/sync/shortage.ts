@@ -7,8 +7,15 @@
 // A browser that is over its quota refuses even that one, since it also writes the copy. Then nothing helps but to delete
 // first. The edits stay in the mirror, and so on show, and the server has them all.
 
-import type { RowWrite } from "../storage/storage.js";
-import { cursorOf, DAMAGED, device, QUEUE, SPACES, type QueuedEdit } from "../store/layout.js";
+import {
+  cursorOf,
+  DAMAGED,
+  device,
+  QUEUE,
+  SPACES,
+  WHOLE,
+  type QueuedEdit,
+} from "../store/layout.js";
 import { acknowledge, isPending } from "../store/queue.js";
 import type { Rows, Transaction } from "../store/rows.js";
 import { DECIDED, type Outcome } from "../wire/frames.js";
@@ -17,19 +24,21 @@ import { rejectionOf, type SentRun } from "./push.js";
 export class Shortage {
   /** The last connection had to give up its feeds. */
   starved = false;
+  /** The epoch of the last restore that has found no room (relay.ts). */
+  unsavedEpoch = 0;
+  /** That of the last for which the storage has dropped the edits that it kept. The mirror may still have them. */
+  shedEpoch = 0;
 
   private restores = 0;
   /** By key, the applied edits whose verdicts have found no room. */
   private readonly unrecorded = new Map<string, { launch: number; through: number }>();
-  /** By space, how far its copy must get before it holds all the edits that have been discarded. */
-  private readonly lacking = new Map<string, number>();
 
   constructor(private readonly rows: Rows) {}
 
   /** Starts a connection, and reports whether the last one was starved. A restore undoes verdicts. */
   reconnect(): boolean {
     const [{ restores }, { starved }] = [device(this.rows), this];
-    if (restores !== this.restores) for (const map of [this.unrecorded, this.lacking]) map.clear();
+    if (restores !== this.restores) this.unrecorded.clear();
     [this.restores, this.starved] = [restores, false];
     return starved;
   }
@@ -43,17 +52,15 @@ export class Shortage {
     });
   }
 
-  /** Returns the deletions of the applied edits to some spaces, which the caller is about to make. */
-  discard(isFollowed: (space: string) => boolean): RowWrite[] {
-    return [...this.rows.all(QUEUE)].flatMap(([key, edit]): RowWrite[] => {
+  /** Returns the keys of the applied edits to some spaces. */
+  applied(isFollowed: (space: string) => boolean): string[] {
+    return [...this.rows.all(QUEUE)].flatMap(([key, edit]) => {
       const through = edit.through ?? this.through(key, edit);
-      if (through === undefined || edit.away || !isFollowed(edit.space)) return [];
-      this.lacking.set(edit.space, Math.max(through, this.lacking.get(edit.space) ?? 0));
-      return [[QUEUE, key, undefined]];
+      return through === undefined || edit.away || !isFollowed(edit.space) ? [] : key;
     });
   }
 
-  /** Records the verdicts of the edits that the copies now hold, and which copies a relaunch would find too old. */
+  /** Records the verdicts of the edits that the copies now hold. If an earlier launch has discarded edits, any copy may lack them. */
   record(tx: Transaction): void {
     for (const key of this.unrecorded.keys()) {
       if (!this.rows.get(QUEUE, key)) this.unrecorded.delete(key);
@@ -62,14 +69,10 @@ export class Shortage {
       if (through !== undefined && (edit!.absorbed || cursorOf(tx, edit!.space) >= through))
         acknowledge(tx, key, through);
     }
-    for (const [space, through] of this.lacking) {
-      if (!tx.get(SPACES, space) || cursorOf(this.rows, space) >= through)
-        this.lacking.delete(space);
-      else if ((tx.get(DAMAGED, space) ?? { through: 0 }).through! < through)
-        tx.put(DAMAGED, space, { through });
-    }
-    for (const [space, { through = Infinity }] of tx.all(DAMAGED))
-      if (cursorOf(tx, space) >= through) tx.delete(DAMAGED, space);
+    if (tx.get(WHOLE, "")) return;
+    for (const [space] of tx.all(SPACES))
+      if (!tx.get(DAMAGED, space)) tx.put(DAMAGED, space, { behind: true });
+    tx.put(WHOLE, "", {});
   }
 
   private through(key: string, edit: QueuedEdit): number | undefined {

@@ -395,6 +395,8 @@ describe("edits that the server has applied, and whose verdicts have found no ro
     expect([db.pending, db.rejected, inspections.get("a").notes]).toEqual([[], [], last]);
     const { verdict } = await inspections.update("a", { notes: "Fits" });
     expect([await verdict, db.details.storage]).toEqual([{ status: "applied" }, undefined]);
+    await db.close();
+    expect((await launch(1, { ...options, connect: false })).db.details.storage).toBeUndefined();
   });
 
   async function relaunchedBeforeTheirDownload() {
@@ -402,7 +404,7 @@ describe("edits that the server has applied, and whose verdicts have found no ro
     storage.limit = 50_000;
     const first = await launch(1, options);
     const saved = async () => (await (await storage.open()).load()).rows.map(([bucket]) => bucket);
-    await vi.waitFor(async () => expect(await saved()).toContain("damaged"), 100_000);
+    await vi.waitFor(async () => expect(await saved()).not.toContain("queue"), 100_000);
     expect(first.inspections.get("a").notes).toBe(last);
     await first.db.close();
     storage.limit = Infinity;
@@ -413,6 +415,24 @@ describe("edits that the server has applied, and whose verdicts have found no ro
   test.fails("show at the next launch, although their download has not fitted", async () => {
     const { inspections, last } = await relaunchedBeforeTheirDownload();
     expect(inspections.get("a").notes).toBe(last);
+  });
+
+  test("are known to be lacking at the next launch, even if nothing could be written", async () => {
+    const { storage, options, last } = await sent(1000);
+    const first = await launch(1, options);
+    const saved = async () => (await (await storage.open()).load()).rows.map(([bucket]) => bucket);
+    await vi.waitFor(async () => expect(await saved()).not.toContain("queue"), 100_000);
+    await first.db.close();
+    storage.limit = Infinity;
+    const { db, inspections } = await launch(1, { ...options, connect: false });
+    await inspections.update("a", { title: "Made meanwhile" });
+    expect(db.details.storage?.message).toMatch("may be missing or old");
+    db.connect();
+    await db.synced();
+    expect([inspections.get("a"), db.details.storage]).toMatchObject([
+      { title: "Made meanwhile", notes: last },
+      undefined,
+    ]);
   });
 
   test("stay on show if their download never fits, and the next launch says what it lacks", async () => {
