@@ -80,11 +80,13 @@ type Client struct {
 	subjectIsSure bool
 	pushed        bool // this launch has given the session edits, which it may send again
 
-	unsaved  map[string][]byte // writes that no commit has taken yet
-	reserved bool              // the storage is known to hold the reserve
-	erasing  bool              // the storage has yet to be rid of old copies of erased values
-	decided  []*Edit           // verdicts that the app has not been told
-	changed  chan struct{}
+	unsaved map[string][]byte // writes that no commit has taken yet
+	// unsavedEntries are the entries of the catalog that have found no room.
+	unsavedEntries map[string][]byte
+	reserved       bool    // the storage is known to hold the reserve
+	erasing        bool    // the storage has yet to be rid of old copies of erased values
+	decided        []*Edit // verdicts that the app has not been told
+	changed        chan struct{}
 }
 
 // Open loads a device from its storage, and connects unless config.Offline is set.
@@ -93,15 +95,16 @@ func Open(config Config) (*Client, error) {
 		return nil, errors.New("a client needs storage and at least one URL")
 	}
 	c := &Client{
-		config:    config,
-		bundles:   map[string]schema.Bundle{},
-		spaces:    map[string]*Space{},
-		launch:    session.NewLaunch(),
-		arrivals:  map[string]*arrival{},
-		conflicts: map[string]conflict{},
-		status:    session.Status{State: session.Offline},
-		unsaved:   map[string][]byte{},
-		changed:   make(chan struct{}),
+		config:         config,
+		bundles:        map[string]schema.Bundle{},
+		spaces:         map[string]*Space{},
+		launch:         session.NewLaunch(),
+		arrivals:       map[string]*arrival{},
+		conflicts:      map[string]conflict{},
+		status:         session.Status{State: session.Offline},
+		unsaved:        map[string][]byte{},
+		unsavedEntries: map[string][]byte{},
+		changed:        make(chan struct{}),
 	}
 	c.closed, c.close = context.WithCancelCause(context.Background())
 	if err := c.load(); err != nil {
@@ -185,9 +188,10 @@ func (c *Client) Follow(name string) error {
 	}
 	defer c.session.Follow(name)
 	return c.update(func() error {
-		s := c.space(name)
-		s.followed = true
-		c.saveSpace(s)
+		if s := c.space(name); !s.followed { // so that a device with no room can be opened
+			s.followed = true
+			c.saveSpace(s)
+		}
 		return nil
 	})
 }

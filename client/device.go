@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -79,9 +79,13 @@ func (d *device) Status(status session.Status) {
 func (d *device) Welcome(welcome *wire.Welcome) error {
 	c := (*Client)(d)
 	return c.update(func() error {
+		c.subjectIsSure = true
+		subject, known := c.identity.Subjects[c.config.User]
+		if known && subject == welcome.Subject && c.identity.Cluster == welcome.Cluster && c.identity.Epoch == welcome.Epoch {
+			return nil // so that it needs no room
+		}
 		c.identity.Cluster, c.identity.Epoch = welcome.Cluster, welcome.Epoch
 		c.identity.Subjects[c.config.User] = welcome.Subject
-		c.subjectIsSure = true
 		c.saveIdentity()
 		return nil
 	})
@@ -102,7 +106,8 @@ func (d *device) Catalog(text string) error {
 			err = c.setCatalog(catalog)
 		}
 		if err == nil {
-			c.unsaved[entryKey(entry.Revision)] = []byte(text)
+			c.unsavedEntries[entryKey(entry.Revision)] = []byte(text)
+			_ = c.commitEntries() // only the feeds have to wait for that
 		}
 		return err
 	})
@@ -116,7 +121,7 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 		if s == nil || !s.followed {
 			return nil
 		}
-		if err := c.commit(); err != nil {
+		if err := c.commitEntries(); err != nil {
 			return err // so that all that is unsaved below is this frame's
 		}
 		if err := handle(c, s); err != nil {
@@ -267,11 +272,21 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 // saveVerdicts settles and commits the verdicts of one outcome, or takes them back. If the app were
 // told of a rejection that storage lacks and then killed, the edit would come back into its view.
 // The edits are pending again, so the next connection brings the same verdicts.
+//
+// An applied edit shows the same either way. So with no room its verdict stays in memory, and the rest of the queue can go.
 func (c *Client) saveVerdicts(s *Space) error {
 	front, rejected := c.front(), len(c.rejected)
 	rest := c.queue[len(front):]
 	c.settle(s)
 	err := c.commit()
+	if err != nil {
+		for _, e := range c.decided {
+			if e.isWhollyApplied() && c.unsaved[editKey(e.id)] != nil {
+				delete(c.unsaved, editKey(e.id))
+			}
+		}
+		err = c.commit()
+	}
 	if err != nil {
 		for _, e := range c.decided {
 			e.entry.Verdict, e.entry.Parts, e.entry.Settled, e.entry.Through = nil, nil, false, 0
@@ -280,6 +295,10 @@ func (c *Client) saveVerdicts(s *Space) error {
 		c.queue, c.rejected, c.decided = append(front, rest...), c.rejected[:rejected], nil
 	}
 	return err
+}
+
+func (e *Edit) isWhollyApplied() bool {
+	return e.entry.Verdict != nil && e.entry.Verdict.Applied() && e.entry.Parts == nil
 }
 
 func (d *device) Restored(epoch uint64) error {
@@ -296,6 +315,7 @@ func (d *device) Restored(epoch uint64) error {
 // until snapshots replace them, so the old lenses stay too. Its queue is sent again.
 func (c *Client) startOver(epoch uint64) error {
 	former := c.keepFormerCatalog()
+	clear(c.unsavedEntries)
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
 	}

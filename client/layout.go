@@ -74,6 +74,19 @@ func (c *Client) commit() error {
 	return err
 }
 
+// commitEntries saves the catalog's new entries too. If they find no room, they hold up no other commit.
+func (c *Client) commitEntries() error {
+	maps.Copy(c.unsaved, c.unsavedEntries)
+	err := c.commit()
+	if err == nil {
+		clear(c.unsavedEntries)
+	}
+	for key := range c.unsavedEntries {
+		delete(c.unsaved, key)
+	}
+	return err
+}
+
 // commitEditsFirst saves the queue's unsaved edits a few at a time, and then the rest, for a storage that has no room for all at once.
 func (c *Client) commitEditsFirst() error {
 	for rest, count := c.queue, 64; len(rest) > 0 && count > 0; {
@@ -239,7 +252,8 @@ func (c *Client) rewind(s *Space, queue []*Edit) error {
 			return false
 		}
 		e.entry.Logged, e.entry.journey = was.Logged, was.journey
-		if c.saveEdit(e); bytes.Equal(c.unsaved[editKey(e.id)], stored[editKey(e.id)]) {
+		lacksOnlyVerdict := e.isWhollyApplied() && bytes.Equal(e.entry.Body, was.Body)
+		if c.saveEdit(e); lacksOnlyVerdict || bytes.Equal(c.unsaved[editKey(e.id)], stored[editKey(e.id)]) {
 			delete(c.unsaved, editKey(e.id)) // or no commit would fit until the whole queue fits twice
 		}
 		return false

@@ -3,6 +3,7 @@ package client_test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
@@ -126,4 +127,49 @@ func TestEditsThatADownloadHoldsLeaveAStorageWithNoRoomToWriteThemAgain(t *testi
 	c, s = w.open(w.config(1, full))
 	w.sync(c)
 	w.shows(s, "a", "notes", "Last")
+}
+
+func TestABacklogGetsThroughAlthoughTheFeedHasTakenAllTheRoom(t *testing.T) {
+	t.Parallel()
+	for name, hasReserve := range map[string]bool{"a download takes the reserve": true, "not even a migration fits": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, full := &world{t, t.Context(), startNode(t), "north:crew"}, &limited{client.NewMemory(), 0}
+			random := rand.NewChaCha8([32]byte{})
+			noise := func() string {
+				b := make([]byte, 1<<10)
+				must.Get(random.Read(b))
+				return hex.EncodeToString(b)
+			}
+			ana, hers := w.open(w.config(1, full.Memory))
+			bo, his := w.open(w.config(1, client.NewMemory()))
+			must.Get(hers.Create(inspections, "a", fields{"title": "Valve"}))
+			w.sync(ana)
+			for i := range 1500 {
+				must.Get(hers.Update(inspections, "a", fields{"notes": noise(), "title": fmt.Sprint(i)}))
+			}
+			must.Do(t, ana.Close())
+			for i := range 4000 {
+				must.Get(his.Create(inspections, fmt.Sprint(i), fields{"title": noise()}))
+			}
+			w.sync(bo)
+			for key, value := range must.Get(full.Load()) {
+				if hasReserve {
+					full.room += len(value)
+				} else if strings.HasSuffix(key, "/0000000000000005") && strings.Contains(string(value), `"publish"`) {
+					must.Do(t, full.Memory.Commit(map[string][]byte{key: nil})) // as if it had been published since
+				}
+			}
+
+			ana, _ = w.open(w.config(1, full))
+			ana.Connect()
+			bo.Connect()
+			for changed := bo.Changed(); ; changed = bo.Changed() {
+				if doc, _ := his.Get(inspections, "a"); doc["title"] == "1499" {
+					return
+				}
+				<-changed
+			}
+		})
+	}
 }

@@ -40,7 +40,7 @@ type connection struct {
 	subject    string
 	held       bool
 	proven     bool  // a Pong or Verdicts have come, so a later silence is a break and not a slow link
-	unsaved    error // why the device has refused a step of a download, if it has
+	unsaved    error // why the device has refused a frame of a feed, if it has
 	useful     bool  // the server has said more than Welcome, and the device has failed at none of it
 
 	// These are guarded by Session.mu.

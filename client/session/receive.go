@@ -111,11 +111,11 @@ func (c *connection) handle(f wire.Frame) error {
 		c.noteBehind(f)
 		return nil
 	case *wire.Change:
-		return onFeed(c, f.Space, f, (*feed).takeChange, c.deliverChange)
+		return saveFeed(c, f.Space, f, (*feed).takeChange, c.deliverChange)
 	case *wire.Segment:
 		return f.EachChange(func(change *wire.Change) error { return c.handle(change) })
 	case *wire.Snapshot:
-		return c.snapshot(f)
+		return saveFeed(c, f.Space, f, (*feed).takeSnapshot, Device.Snapshot)
 	case *wire.Erased:
 		c.erased(f)
 		return nil
@@ -156,22 +156,22 @@ func (c *connection) part(f wire.Frame) (err error) {
 	return c.handleMessage(whole, true)
 }
 
-// snapshot delivers a step of a download. If the device cannot save it, the connection lasts until the pushes have their verdicts.
+// saveFeed delivers a change or a step of a download. If the device cannot save it, the connection lasts until the pushes have their verdicts.
 // A download that holds queued edits takes no room for them once they have those, and otherwise as much again.
-func (c *connection) snapshot(step *wire.Snapshot) error {
+func saveFeed[F any](c *connection, space string, frame F, take func(*feed, F) (bool, error), deliver func(Device, F) error) error {
 	c.mu.Lock()
-	f, before := c.feed(step.Space), uint64(0)
+	f, before := c.feed(space), uint64(0)
 	if f != nil {
 		before = f.cursor
 	}
 	c.mu.Unlock()
-	err := onFeed(c, step.Space, step, (*feed).takeSnapshot, Device.Snapshot)
+	err := onFeed(c, space, frame, take, deliver)
 	if err == nil || errors.Is(err, ErrProtocol) {
 		return err
 	}
 	c.mu.Lock()
 	if c.unsaved = err; f != nil {
-		f.cursor = before // so that no Sync takes the download for done
+		f.cursor = before // so that no Sync takes the frame for saved
 	}
 	c.mu.Unlock()
 	return c.finishPushes(nil)

@@ -331,6 +331,35 @@ test("on short connections too, synced waits to hear what was erased in a space 
   expect([done.mock.calls.length, db.rejected[0].ops[0].set]).toEqual([1, {}]);
 });
 
+test.each([true, false])(
+  "synced ends although each connection answers one question about erasures (barriers pass: %s)",
+  async (passes) => {
+    const [server, schema, done] = [scripted(), inline(JOBS), vi.fn()];
+    const { db, line } = await connected(server, schema, memory());
+    for (const space of ["north:a", "north:b", "north:c"]) {
+      await db.space(space).jobs.create({ id: "a", status: "secret" });
+      await line.say(
+        verdicts([{ rejections: [{ seq: 1, count: 1, code: "forbidden", reason: "" }] }]),
+      );
+    }
+    await line.emit("close");
+    void db.synced().then(done, () => {});
+    for (let position = 1; position <= 12 && done.mock.calls.length === 0; position++) {
+      const next = await server.accept();
+      await next.welcome({ schema });
+      await next.say(logged(schema, position, [job(schema, CREATE, `${position}`, "hours", 1)]));
+      if (passes) await next.level(position, db.spaces[0]);
+      else await next.say({ kind: "behind", space: db.spaces[0], head: position + 1 });
+      const [question] = next.sent("erased");
+      if (question) await next.say({ ...question, keys: [] });
+      await next.emit("close");
+    }
+    expect([done.mock.calls.length, db.rejected.length]).toEqual([1, 3]);
+    const asked = server.lines.flatMap((each) => each.sent("erased").slice(0, 1));
+    expect(new Set(asked.map(({ space }) => space)).size).toBe(3);
+  },
+);
+
 test("a job that moves while an edit to it is being saved is not shown without the edit", async () => {
   const [server, schema, other] = [scripted(), inline(JOBS), "south:depot"];
   let disk: Promise<void> | undefined;

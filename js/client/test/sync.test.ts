@@ -4,7 +4,7 @@ import { describe, expect, test, vi } from "vitest";
 import { CREATE, DELETE, UPDATE } from "../src/lens/index.js";
 import { decodeEdit } from "../src/wire/bodies.js";
 import { GAP, UNPUBLISHED, type Snapshot } from "../src/wire/frames.js";
-import { launch, SPACE } from "./support/device.js";
+import { launch, SPACE, tokenFor } from "./support/device.js";
 import { editing } from "./support/editing.js";
 import { quota } from "./support/quota.js";
 import { change, close, op, page, pass, scripted, verdicts, type Line } from "./support/script.js";
@@ -366,6 +366,67 @@ test("a backlog is sent after a restore, although the storage has no room for it
   expect(decodeEdit(next.runs[0].edits[0]).seen).toBe(0);
 });
 
+/** Applies all that is pushed, and returns how many edits that was. */
+async function applyAll(line: Line) {
+  let [answered, edits] = [0, 0];
+  for (let push; (push = line.sent("push")[answered++]); await pass(10)) {
+    await line.say(
+      verdicts(push.runs.map((run) => ({ through: 1 + (edits += run.edits.length) }))),
+    );
+  }
+  return edits;
+}
+
+describe("a device whose storage can record nothing sends all its edits", () => {
+  async function sendsAll(line: Line, subject = "") {
+    await line.welcome({ subject });
+    expect(await applyAll(line)).toBe(150);
+  }
+
+  async function full(token?: () => string) {
+    const [server, storage] = [scripted(), quota(Infinity)];
+    const options = { storage, token, ...server.options, connect: false };
+    const { db, inspections } = await launch(1, options);
+    const fill = async () => {
+      for (let i = 0; i < 150; i++) await inspections.create({ title: `${i}`.padEnd(30_000) });
+      storage.limit = 0;
+      db.connect();
+    };
+    return { server, storage, options, db, fill };
+  }
+
+  test("if its token has been renewed", async () => {
+    let iat = 1;
+    const { server, db, fill } = await full(() => tokenFor("ana", { iat }));
+    db.connect();
+    await (await server.accept()).welcome({ subject: "ana" });
+    db.disconnect();
+    iat++;
+    await fill();
+    await pass(1000);
+    expect(server.lines).toHaveLength(2);
+    await sendsAll(await server.accept(), "ana");
+  });
+
+  test("if it has never been online", async () => {
+    const { server, fill } = await full();
+    await fill();
+    await sendsAll(await server.accept());
+  });
+
+  test("and stores no verdict without its epoch", async () => {
+    const { server, storage, options, db, fill } = await full();
+    await fill();
+    const line = await server.accept();
+    await line.welcome({ epoch: 7 });
+    storage.limit = Infinity;
+    await applyAll(line);
+    await db.close();
+    await launch(1, { ...options, connect: true });
+    expect((await server.accept()).hello.epoch).toBe(7);
+  });
+});
+
 describe("after a restore, a device whose storage can record nothing", () => {
   const restored = close("restored", { epoch: 2 });
 
@@ -392,17 +453,6 @@ describe("after a restore, a device whose storage can record nothing", () => {
     const relay = await server.accept();
     await relay.welcome({ epoch: 2 });
     return { server, storage, db, inspections, relay };
-  }
-
-  /** Applies all that is pushed, and returns how many edits that was. */
-  async function applyAll(line: Line) {
-    let [answered, edits] = [0, 0];
-    for (let push; (push = line.sent("push")[answered++]); await pass(10)) {
-      await line.say(
-        verdicts(push.runs.map((run) => ({ through: 1 + (edits += run.edits.length) }))),
-      );
-    }
-    return edits;
   }
 
   test("sends its backlog, which then makes room for the restore", async () => {

@@ -2,20 +2,29 @@
 // stops then holds up all the others. Where `commit()` cannot be trusted, a worker therefore makes the requests. It
 // goes on while its page stands still.
 
-/** A call on an object store. A range is given by its two ends. */
-export type Request = [store: string, method: "add" | "put" | "delete", ...args: unknown[]];
+/** A call on an object store. Only `add` and `put` take a value and a key. The others take a key, or the two ends of a range. */
+export type Request = [store: string, method: Method, ...args: unknown[]];
+type Method = "add" | "put" | "delete" | "get" | "getAll" | "getAllKeys";
+
+/** Makes requests in one transaction, and returns their results. It rejects with the error that aborted that. */
+export type Run = (requests: Request[]) => Promise<any[]>;
 
 export interface Committer {
-  /** Makes the requests in one transaction. It rejects with the error that aborted that. */
-  run(requests: Request[]): Promise<void>;
+  run: Run;
   close(): void;
 }
+
+/** Returns the stores and the mode of the transaction that some requests need. */
+export const scopeOf = (requests: Request[]): [string[], IDBTransactionMode] => [
+  [...new Set(requests.map(([store]) => store))],
+  requests[0][1].startsWith("get") ? "readonly" : "readwrite",
+];
 
 /** This is text, so that no bundler rewrites it. */
 const WORKER = `
 let db;
-onmessage = ({ data: [id, name, version, stores, requests] }) => {
-  const end = (error) => postMessage(error ? [id, error.message, error.name] : [id]);
+onmessage = ({ data: [id, name, version, requests, stores, mode] }) => {
+  const end = (error, results) => postMessage(error ? [id, error.message, error.name] : [id, results]);
   let tx;
   try {
     if (!requests) {
@@ -28,10 +37,13 @@ onmessage = ({ data: [id, name, version, stores, requests] }) => {
       };
       return;
     }
-    tx = db.transaction(stores, "readwrite", { durability: "strict" });
-    for (const [store, method, a, b] of requests)
-      tx.objectStore(store)[method](method === "delete" && b ? IDBKeyRange.bound(a, b) : a, b);
-    tx.oncomplete = () => end();
+    do tx = db.transaction(stores, mode, { durability: "strict" });
+    while (tx.mode === "cleanup");
+    const made = requests.map(([store, method, a, b]) =>
+      method === "add" || method === "put"
+        ? tx.objectStore(store)[method](a, b)
+        : tx.objectStore(store)[method](b ? IDBKeyRange.bound(a, b) : a));
+    tx.oncomplete = () => end(null, mode === "readonly" ? made.map(({ result }) => result) : []);
     tx.onabort = () => end(tx.error ?? new Error("the transaction was aborted"));
   } catch (error) {
     tx?.abort();
@@ -40,17 +52,23 @@ onmessage = ({ data: [id, name, version, stores, requests] }) => {
 };`;
 
 /** Returns nothing if the page may not start a worker, as under some content security policies. */
-export async function startCommitter(name: string, version: number, stores: string[]) {
+export async function startCommitter(name: string, version: number) {
   let worker: Worker | undefined;
-  const waiting = new Map<number, (error?: Error) => void>();
+  const waiting = new Map<number, (outcome: unknown[] | Error) => void>();
   let lastId = 0;
   const run = (requests?: Request[]) =>
-    new Promise<void>((resolve, reject) => {
-      worker!.postMessage([++lastId, name, version, stores, requests]);
-      waiting.set(lastId, (error) => (error ? reject(error) : resolve()));
+    new Promise((resolve, reject) => {
+      worker!.postMessage([
+        ++lastId,
+        name,
+        version,
+        requests,
+        ...(requests ? scopeOf(requests) : []),
+      ]);
+      waiting.set(lastId, (outcome) => (outcome instanceof Error ? reject : resolve)(outcome));
     });
-  const end = (id: number, error?: Error) => {
-    waiting.get(id)?.(error);
+  const end = (id: number, outcome: unknown[] | Error) => {
+    waiting.get(id)?.(outcome);
     waiting.delete(id);
   };
   const close = () => {
@@ -62,8 +80,8 @@ export async function startCommitter(name: string, version: number, stores: stri
   try {
     url = URL.createObjectURL(new Blob([WORKER], { type: "text/javascript" }));
     worker = new Worker(url);
-    worker.onmessage = ({ data: [id, message, name] }) =>
-      end(id, name && new DOMException(message, name));
+    worker.onmessage = ({ data: [id, answer, name] }) =>
+      end(id, name ? new DOMException(answer, name) : answer);
     worker.onerror = close;
     await run();
     return { run, close } as Committer;

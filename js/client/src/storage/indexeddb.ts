@@ -1,5 +1,5 @@
-import { openDB, unwrap, type IDBPDatabase } from "idb";
-import { startCommitter, type Request } from "./committer.js";
+import { openDB, unwrap, wrap, type IDBPDatabase } from "idb";
+import { scopeOf, startCommitter, type Request, type Run } from "./committer.js";
 import { compacting } from "./compaction.js";
 import { UNREADABLE } from "./storage.js";
 import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
@@ -37,20 +37,18 @@ export function indexeddb(name = "shapeshift"): Storage {
       globalThis.navigator?.storage?.persist?.().catch(() => {});
       const channel = globalThis.navigator?.locks && new BroadcastChannel(`shapeshift ${name}`);
       const mayHurry = await abortsAfterCommit(db);
-      const committer = mayHurry ? undefined : await startCommitter(name, VERSION, STORES);
+      const committer = mayHurry ? undefined : await startCommitter(name, VERSION);
       const run = committer?.run ?? ((requests: Request[]) => runHere(db, requests, mayHurry));
       const withRoom = compacting(name);
       void lost.then(() => channel?.close());
       return {
         lost,
-        load: () => load(db),
-        commit: (expected, writes) => withRoom(() => commit(db, expected, writes, run)),
+        load: () => load(run),
+        commit: (expected, writes) => withRoom(() => commit(expected, writes, run)),
         discard: (rows) =>
           withRoom(async () => {
-            const tx = db.transaction("rows", "readwrite");
-            for (const [bucket, key] of rows) unwrap(tx.store).delete([bucket, key]);
-            tx.commit?.();
-            await tx.done;
+            if (rows.length > 0)
+              await run(rows.map(([bucket, key]) => ["rows", "delete", [bucket, key]]));
           }),
         async close() {
           channel?.close();
@@ -58,12 +56,12 @@ export function indexeddb(name = "shapeshift"): Storage {
           db.close();
         },
         files: {
-          get: (key) => db.get(FILES, key),
+          get: async (key) => (await run([[FILES, "get", key]]))[0],
           put: (key, part) =>
-            withRoom(async () => {
-              const tx = db.transaction(FILES, "readwrite", { durability: "strict" });
-              await Promise.all([part ? tx.store.put(part, key) : tx.store.delete(key), tx.done]);
-            }),
+            withRoom(
+              async () =>
+                void (await run([part ? [FILES, "put", part, key] : [FILES, "delete", key]])),
+            ),
         },
         tabs: channel ? browserTabs(channel) : undefined,
       };
@@ -71,46 +69,51 @@ export function indexeddb(name = "shapeshift"): Storage {
   };
 }
 
-async function load(db: IDBPDatabase, careful = false): Promise<{ revision: number; rows: Row[] }> {
-  const tx = db.transaction(STORES);
-  const store = unwrap(tx.objectStore("rows"));
-  const read = async () => {
-    const keys = (await tx.objectStore("rows").getAllKeys()) as [string, string][];
-    const step = careful ? 1 : ROWS_PER_READ;
-    const parts: Promise<unknown[]>[] = [];
-    for (let i = 0; i < keys.length; i += step) {
-      parts.push(readRows(store, keys[i], step));
-      await parts.at(-READS_IN_FLIGHT);
+type Key = [bucket: string, key: string];
+
+/**
+ * It reads a few rows at a time, which leaves time for the screen. Each read is a transaction of its own, so that a page
+ * which stops holds up no other. If another tab writes meanwhile, it reads all at once.
+ */
+async function load(run: Run): Promise<{ revision: number; rows: Row[] }> {
+  const getRevision: Request = ["revision", "get", 0];
+  const getKeys: Request = ["rows", "getAllKeys"];
+  let [revision, keys] = await run([getRevision, getKeys]);
+  const parts: Promise<unknown[]>[] = [];
+  for (let i = 0; i < keys.length; i += ROWS_PER_READ) {
+    parts.push(readRows(run, keys.slice(i, i + ROWS_PER_READ)));
+    parts.at(-1)!.catch(() => {}); // it is awaited later
+    await parts.at(-READS_IN_FLIGHT);
+  }
+  let values = (await Promise.all(parts)).flat();
+  if (values.length !== keys.length || (await run([getRevision]))[0] !== revision) {
+    try {
+      [revision, keys, values] = await run([getRevision, getKeys, ["rows", "getAll"]]);
+    } catch (error) {
+      if (isLostFile(error)) return load(run);
+      throw error;
     }
-    const values = (await Promise.all(parts)).flat();
-    if (values.length < keys.length) return undefined;
-    return keys.map(([bucket, key], i): Row => {
-      const value = (values[i] as Row | undefined)?.[2];
-      return [bucket, key, typeof value === "object" && value ? value : UNREADABLE];
-    });
-  };
-  const [revision = 0, rows] = await Promise.all([
-    tx.objectStore("revision").get(0),
-    read(),
-    tx.done,
-  ]);
-  return rows ? { revision, rows } : load(db, true);
+  }
+  const rows = (keys as Key[]).map(([bucket, key], i): Row => {
+    const value = (values[i] as Row | undefined)?.[2];
+    return [bucket, key, typeof value === "object" && value ? value : UNREADABLE];
+  });
+  return { revision: revision ?? 0, rows };
 }
 
-/** A browser keeps large values in files of their own. If one is lost, this gives a single null. */
-function readRows(store: IDBObjectStore, from: IDBValidKey, count: number): Promise<unknown[]> {
-  return new Promise((resolve, reject) => {
-    const request = store.getAll(IDBKeyRange.lowerBound(from), count);
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = (event) => {
-      // Other errors may pass, and the row would be deleted for nothing.
-      if (!["NotReadableError", "NotFoundError"].includes(request.error!.name))
-        return reject(request.error);
-      event.preventDefault(); // or the transaction would abort
-      event.stopPropagation();
-      resolve([null]);
-    };
-  });
+/** A browser keeps large values in files of their own. Other errors may pass, and the row would be deleted for nothing. */
+const isLostFile = (error: unknown) =>
+  ["NotReadableError", "NotFoundError"].includes((error as Error)?.name);
+
+/** It gives null for a row whose file is lost. To read that aborts a transaction, so its neighbours each get their own. */
+async function readRows(run: Run, keys: Key[]): Promise<unknown[]> {
+  try {
+    return (await run([["rows", "getAll", keys[0], keys.at(-1)]]))[0];
+  } catch (error) {
+    if (!isLostFile(error)) throw error;
+    if (keys.length === 1) return [null];
+    return (await Promise.all(keys.map((key) => readRows(run, [key])))).flat();
+  }
 }
 
 /**
@@ -119,12 +122,7 @@ function readRows(store: IDBObjectStore, from: IDBValidKey, count: number): Prom
  * commit adds a key that says that `expected` is past, and fails if that is there. When a block of
  * revisions is complete, one key takes the place of all of theirs.
  */
-async function commit(
-  db: IDBPDatabase,
-  expected: number,
-  writes: readonly RowWrite[],
-  run: (requests: Request[]) => Promise<void>,
-) {
+async function commit(expected: number, writes: readonly RowWrite[], run: Run) {
   const block = ["block", Math.floor(expected / BLOCK_REVISIONS)];
   const isLast = (expected + 1) % BLOCK_REVISIONS === 0;
   const requests: Request[] = [
@@ -142,22 +140,28 @@ async function commit(
     return expected;
   } catch (error) {
     if ((error as Error)?.name !== "ConstraintError") throw error;
-    return db.get("revision", 0) as Promise<number>;
+    return (await run([["revision", "get", 0]]))[0] as number;
   }
 }
 
-async function runHere(db: IDBPDatabase, requests: Request[], mayHurry: boolean): Promise<void> {
-  const tx = db.transaction(STORES, "readwrite", { durability: "strict" });
-  const stores = Object.fromEntries(STORES.map((name) => [name, unwrap(tx.objectStore(name))]));
+async function runHere(db: IDBPDatabase, requests: Request[], mayHurry: boolean) {
+  const [names, mode] = scopeOf(requests);
+  const begin = () => db.transaction(names, mode, { durability: "strict" });
+  let tx = begin();
+  // After the quota has refused one, Firefox makes the next a "cleanup", which can only delete.
+  if (tx.mode !== mode) tx = begin();
+  const stores = Object.fromEntries(names.map((name) => [name, unwrap(tx).objectStore(name)]));
+  let made: IDBRequest[];
   // A request fails before its transaction says why.
   let failed: DOMException | null | undefined;
   const note = ({ target }: Event) => (failed ??= (target as IDBRequest).error);
   unwrap(tx).addEventListener("error", note, true);
   try {
-    for (const [name, method, a, b] of requests) {
-      if (method !== "delete") stores[name][method](a, b as IDBValidKey);
-      else stores[name].delete(b ? IDBKeyRange.bound(a, b) : (a as IDBValidKey));
-    }
+    made = requests.map(([name, method, a, b]) =>
+      method === "add" || method === "put"
+        ? stores[name][method](a, b as IDBValidKey)
+        : stores[name][method](b ? IDBKeyRange.bound(a, b) : (a as IDBValidKey)),
+    );
     if (mayHurry) tx.commit(); // or else it waits until the page has heard of every request
   } catch (error) {
     // A request that throws, unlike one that fails, would let those before it commit.
@@ -165,9 +169,14 @@ async function runHere(db: IDBPDatabase, requests: Request[], mayHurry: boolean)
     await tx.done.catch(() => {});
     throw error;
   }
+  if (mode === "readonly") {
+    tx.done.catch(() => {}); // in Chromium it can end before a large value has been read
+    return Promise.all(made.map((request) => wrap(request)));
+  }
   await tx.done.catch((error) => {
     throw failed && failed.name !== "AbortError" ? failed : (tx.error ?? error);
   });
+  return [];
 }
 
 /** Reports whether a request that fails still aborts its transaction once `commit()` has been called. In Firefox it does not. */

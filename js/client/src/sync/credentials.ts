@@ -1,6 +1,7 @@
 // Whose edits these are. The server learns it from the token; a device must know it offline too,
 // or one user's pending edits would be sent under another's name.
 
+import { isFull } from "../errors.js";
 import { decodeUtf8 } from "../platform.js";
 import { hashText } from "../store/chunk.js";
 import { device, TOKENS } from "../store/layout.js";
@@ -100,15 +101,22 @@ export class Credentials {
 
   /** Records the user on the device. It must succeed before anything is sent in their name. */
   async signIn(): Promise<void> {
+    let isCramped = false;
     const step = (tx: Transaction) => {
       signIn(tx, this.user, this.user === this.recorded);
-      return { user: this.user, isNewer: this.noteToken(tx) };
+      return { user: this.user, isNewer: !isCramped && this.noteToken(tx) };
     };
     const committed = ({ user, isNewer }: ReturnType<typeof step>) => {
       this.recorded = user;
       this.isNewer ||= isNewer && this.uses === 0; // `setToken` takes the connection in any case
     };
-    await withRoom(this.store, () => this.store.transact(step, committed));
+    const write = () => this.store.transact(step, committed);
+    // The token's note only tells tabs which of them should connect, and must not keep a full device offline.
+    await withRoom(this.store, write).catch((error) => {
+      if (!isFull(error)) throw error;
+      isCramped = true;
+      return write();
+    });
   }
 
   /** Reports whether this tab's token has taken the place of another as the user's newest. */

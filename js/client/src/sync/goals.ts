@@ -6,6 +6,7 @@
 
 import { cursorOf, device } from "../store/layout.js";
 import type { Readable } from "../store/rows.js";
+import type { Erased } from "../wire/frames.js";
 
 /** By tab, the last barrier that it has asked for. */
 export type Barriers = Record<string, number>;
@@ -15,12 +16,15 @@ export class Goals {
   reached: Barriers = {};
 
   private open?: { barriers: Barriers; restores: number; heads: Map<string, number>; old: boolean };
+  /** The questions about erasures that have been answered since the goals were set. */
+  private readonly answered = new Set<string>();
 
   /** Comes before a connection's first Follow. */
   begin(rows: Readable, barriers: Barriers): void {
     const { restores } = device(rows);
-    if (this.open?.restores === restores) this.open.old = true;
-    else this.open = { barriers, restores, heads: new Map(), old: false };
+    if (this.open?.restores === restores) return void (this.open.old = true);
+    this.answered.clear();
+    this.open = { barriers, restores, heads: new Map(), old: false };
   }
 
   /** Takes in where a log ended when the server had its Follow. */
@@ -29,10 +33,19 @@ export class Goals {
   }
 
   /** On the connection that set them, the barrier itself decides. */
-  areMet(rows: Readable, spaces: readonly string[]): boolean {
-    if (!this.open?.old || spaces.length === 0) return false;
+  areMet(rows: Readable, spaces: readonly string[], hasPassedBarrier: boolean): boolean {
+    if (!this.open?.old) return false;
+    if (hasPassedBarrier || spaces.length === 0) return hasPassedBarrier;
     const { heads } = this.open;
     return spaces.every((space) => cursorOf(rows, space) >= (heads.get(space) ?? Infinity));
+  }
+
+  noteAnswer(question: Erased): void {
+    if (this.open) this.answered.add(JSON.stringify(question));
+  }
+
+  hasAnswer(question: Erased): boolean {
+    return this.answered.has(JSON.stringify(question));
   }
 
   /** They are met, and the device has since heard what is erased where it has no feed. */

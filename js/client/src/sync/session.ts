@@ -91,6 +91,7 @@ export class Session {
   /** The last connection was starved, so this one may delete applied edits ahead of their feeds, once. */
   mayDiscard: boolean;
 
+  private welcome?: Welcome;
   private readonly speaker: Speaker;
   private readonly restores: number;
   private readonly feeds = new Map<string, Feed>();
@@ -112,8 +113,8 @@ export class Session {
   private told: Barriers = {};
   private questions: Erased[] = [];
   private questioning = false;
-  /** The question that has no answer yet is one of these, for which no tab waits. */
-  private visiting = false;
+  /** The one that has no answer yet, unless it is a visit's, for which no tab waits. */
+  private question?: Erased;
   private readonly visits: Visits;
   private hasAsked = false;
   private blocked = false;
@@ -333,7 +334,7 @@ export class Session {
     const feed = "space" in frame && !this.starved ? this.feeds.get(frame.space) : undefined;
     switch (frame.kind) {
       case "welcome":
-        this.welcomed = true;
+        [this.welcomed, this.welcome] = [true, frame];
         this.speaker.subject = frame.subject;
         this.denied.clear(); // a new token may read more
         return;
@@ -355,7 +356,8 @@ export class Session {
         if (feed && !frame.moving) this.carried.goals.hear(frame.space, frame.head);
         return;
       case "erased":
-        this.questioning = false;
+        if (this.question) this.carried.goals.noteAnswer(this.question);
+        [this.questioning, this.question] = [false, undefined];
         this.visits.hear(frame);
         return this.tell();
       case "synced":
@@ -372,26 +374,34 @@ export class Session {
   /** A server takes one question at a time. */
   private planQuestion(): DeviceFrame[] {
     if (this.questioning) return [];
-    this.visiting = this.questions.length === 0;
-    const question = this.questions.pop() ?? this.visits.question((space) => this.feeds.has(space));
+    this.question = this.questions.pop();
+    const question = this.question ?? this.visits.question((space) => this.feeds.has(space));
     this.questioning = !!question;
     return question ? [question] : [];
   }
 
   private get hasAnswers(): boolean {
-    return this.questions.length === 0 && (!this.questioning || this.visiting);
+    return this.questions.length === 0 && !this.question;
   }
 
   private checkGoals(): void {
     const { goals } = this.carried;
     const spaces = [...this.wanted].filter((space) => !this.denied.has(space));
-    if (!goals.areMet(this.rows, spaces)) return;
+    if (!goals.areMet(this.rows, spaces, !!this.passed)) return;
     if (!this.hasAsked) this.askOfErasures();
-    if (this.hasAnswers) goals.reach();
+    if (
+      [...this.questions, ...(this.question ? [this.question] : [])].every((each) =>
+        goals.hasAnswer(each),
+      )
+    )
+      goals.reach();
   }
 
   private askOfErasures(): void {
     this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
+    // They are asked from the end, so those that an earlier connection has answered go last.
+    const { goals } = this.carried;
+    this.questions.sort((a, b) => +goals.hasAnswer(b) - +goals.hasAnswer(a));
     this.hasAsked = true;
     this.visits.renew();
   }
@@ -412,7 +422,7 @@ export class Session {
   private recordFrame(tx: Transaction, frame: ServerFrame): void {
     switch (frame.kind) {
       case "welcome":
-        return recordWelcome(tx, frame);
+        return this.starved && !device(tx).epoch ? undefined : recordWelcome(tx, frame);
       case "catalog":
         return this.starved ? undefined : recordEntry(tx, JSON.parse(frame.entry));
       case "erased":
@@ -441,6 +451,8 @@ export class Session {
     if (!runs || outcomes.length > runs.length) {
       throw new ProtocolError("there are verdicts on edits that were not sent");
     }
+    // A first Welcome may have found no room, and a verdict means nothing without its epoch.
+    if (this.welcome) recordWelcome(tx, this.welcome);
     outcomes.forEach((outcome, i) => {
       // An applied edit waits for its feed only in a space that is kept, and a sign-out may have removed it.
       const { space } = runs[i];

@@ -4,7 +4,7 @@ import { launchBrowser, launchProfile } from "@shapeshift-sync/browser";
 import { build, type Plugin } from "esbuild";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -86,17 +86,20 @@ function miniBrowser(): string {
   );
 }
 
+const VISITS: Record<string, (url: string) => Promise<unknown>> = {
+  async chromium(url) {
+    const browser = await launchBrowser();
+    onTestFinished(() => browser.close());
+    await (await browser.newPage()).goto(url);
+  },
+  firefox: (url) => start("firefox-esr", "--headless", "--no-remote", url),
+  webkit: (url) => start("xvfb-run", "--auto-servernum", miniBrowser(), url),
+};
+
 const ENGINES: Record<string, (input: Input) => Promise<Report>> = {
-  chromium: (input) =>
-    inBrowser(input, async (url) => {
-      const browser = await launchBrowser();
-      onTestFinished(() => browser.close());
-      await (await browser.newPage()).goto(url);
-    }),
-  firefox: (input) =>
-    inBrowser(input, (url) => start("firefox-esr", "--headless", "--no-remote", url)),
-  webkit: (input) =>
-    inBrowser(input, (url) => start("xvfb-run", "--auto-servernum", miniBrowser(), url)),
+  chromium: (input) => inBrowser(input, VISITS.chromium),
+  firefox: (input) => inBrowser(input, VISITS.firefox),
+  webkit: (input) => inBrowser(input, VISITS.webkit),
   async hermes(input) {
     const script = await bundle(`
       import { storage, tell } from "./hermes-guest.js";
@@ -151,6 +154,45 @@ test.runIf(process.env.ENGINES?.includes("firefox"))(
   },
 );
 
+const BROWSERS = (process.env.ENGINES ?? "chromium").split(",").filter((name) => name in VISITS);
+
+// The worker stands for a tab. It gets stuck for a minute once it has made some request, or has handed that to its own worker.
+describe.each(BROWSERS)("in %s, a tab holds up no other if it stops", (browser) => {
+  test.each([
+    ["while it stores a file", "put", 'storage.files.put("photo", Uint8Array.of(1))'],
+    ["while it reads a file", "get", 'storage.files.get("photo")'],
+    ["while it lists the rows", "getAllKeys", "storage.load()"],
+    ["while it reads the rows", "getAll", "storage.load()"],
+  ])("%s", async (_, request, call) => {
+    const program = `
+    import { indexeddb } from "../../src/storage/indexeddb.js";
+    function stopAfter(prototype, method, when) {
+      const original = prototype[method];
+      prototype[method] = function (...args) {
+        if (when(args)) queueMicrotask(() => {
+          postMessage("stopping");
+          for (const end = Date.now() + 60_000; Date.now() < end; );
+        });
+        return original.apply(this, args);
+      };
+    }
+    indexeddb().open().then(async (storage) => {
+      if (!globalThis.document) {
+        stopAfter(IDBObjectStore.prototype, "${request}", () => true);
+        stopAfter(Worker.prototype, "postMessage", (args) => JSON.stringify(args).includes('"${request}"'));
+        return ${call};
+      }
+      await storage.commit(0, [["rows", "first", {}]]);
+      await new Promise((stopped) => (new Worker("/program.js").onmessage = stopped));
+      const late = new Promise((resolve) => setTimeout(resolve, 30_000, ["it is held up"]));
+      const writes = [storage.commit(1, [["rows", "second", {}]]), storage.files.put("other", Uint8Array.of(1))];
+      const failures = await Promise.race([Promise.all(writes).then(() => []), late]);
+      await fetch("/report", { method: "POST", body: JSON.stringify({ failures }) });
+    });`;
+    expect((await inBrowser(null, VISITS[browser], program)).failures).toEqual([]);
+  });
+});
+
 test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])(
   "in Firefox, a commit that is stale or over the quota leaves nothing, if the page %s workers",
   async (policy) => {
@@ -166,6 +208,8 @@ test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])
       const writes = [["rows", "a", {}], ["rows", "large", { noise: noise() }], ["rows", "first", undefined]];
       found.push(await storage.commit(300, writes).catch(({ name }) => name));
       found.push(await storage.files.put("large", noise()).catch(({ name }) => name));
+      found.push(await storage.commit(300, writes).catch(({ name }) => name));
+      found.push(await storage.commit(300, [["rows", "first", {}]]).catch(({ name }) => name));
       const { revision, rows } = await storage.load();
       return [...found, revision, ...rows.map(([, key]) => key)];
     }).catch(String).then((failures) => fetch("/report", { method: "POST", body: JSON.stringify({ failures }) }));`;
@@ -175,7 +219,7 @@ test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])
     const visit = (url: string) =>
       start("firefox-esr", "--headless", "--no-remote", "--profile", profile, url);
     const { failures } = await inBrowser(null, visit, program);
-    expect(failures).toEqual([300, 300, "QuotaExceededError", "QuotaExceededError", 300, "first"]);
+    expect(failures).toEqual([300, 300, ...Array(3).fill("QuotaExceededError"), 300, 301, "first"]);
   },
 );
 
@@ -280,6 +324,38 @@ describe.runIf(!process.env.ENGINES)("in Chromium", () => {
     }, SPACE);
     await (await dialog).accept();
     expect(ids).toEqual(["first", "second"]);
+  });
+
+  test("a row whose file the browser has lost takes no other with it", async () => {
+    const profile = scratchDir();
+    const script = await bundle(`
+      import { indexeddb } from "../../src/storage/indexeddb.js";
+      globalThis.opened = indexeddb().open();`);
+    const site = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+    onTestFinished(() => void site.close());
+    await once(site, "listening");
+    const context = await launchProfile(profile);
+    onTestFinished(() => context.close());
+    const page = await context.newPage();
+    await page.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}`);
+    await page.evaluate(`${script}; opened.then((storage) => storage.commit(0, [
+      ["rows", "a", {}], ["rows", "b", new Uint8Array(1 << 20).map(() => Math.random() * 256)], ["rows", "c", {}],
+    ]))`);
+    const large = readdirSync(profile, { recursive: true, encoding: "utf8" }).filter((name) =>
+      /indexeddb\.blob\/\w+\/\w+\/\w+$/.test(name),
+    );
+    expect(large).toHaveLength(1);
+    rmSync(join(profile, large[0]));
+    expect(await page.evaluate("opened.then((storage) => storage.load())")).toEqual({
+      revision: 1,
+      rows: [
+        ["rows", "a", {}],
+        ["rows", "b", { unreadable: true }],
+        ["rows", "c", {}],
+      ],
+    });
+    const repair = 'opened.then((storage) => storage.commit(1, [["rows", "b", undefined]]))';
+    expect(await page.evaluate(repair)).toBe(1);
   });
 
   test("a tab whose database has been deleted lets a new tab sync", async () => {

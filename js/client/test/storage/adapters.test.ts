@@ -8,6 +8,7 @@ import { expoSqlite } from "../../src/storage/expo-sqlite.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
 import { memory } from "../../src/storage/memory.js";
 import { sqlite } from "../../src/storage/sqlite.js";
+import type { Row } from "../../src/storage/storage.js";
 import { launch, scratchDir } from "../support/device.js";
 import { likeExpo } from "../support/expo.js";
 import { atomicity, conformance } from "./conformance.js";
@@ -80,4 +81,14 @@ test("a VACUUM that has failed is made up for at the next launch", async () => {
     await opened.close();
   }
   expect(vacuums).toHaveLength(2);
+});
+
+test("IndexedDB gives the rows of one moment, although another tab writes while they are read", async () => {
+  const storage = indexeddb(randomUUID());
+  const [reader, writer] = [await storage.open(), await storage.open()];
+  const rows = (n: number) => Array.from({ length: 300 }, (_, i): Row => ["rows", `${i}`, { n }]);
+  await writer.commit(0, rows(1));
+  const [loaded] = await Promise.all([reader.load(), writer.commit(1, rows(2))]);
+  expect(loaded.rows.map(([, , value]) => value)).toEqual(Array(300).fill({ n: loaded.revision }));
+  await Promise.all([reader.close(), writer.close()]);
 });
