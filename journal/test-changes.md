@@ -535,6 +535,7 @@ where there is time for that, and that it otherwise ends before the wait does. A
 The run with seed 8510 then failed 13 times, each on an erased parent, which is [another bug](bugs/erased-record-leaves-children-on-show.md). The allowance now covers only a parent whose erasure has begun, and that the device has not synced since.
 That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. The allowance must go when that bug is fixed.
 A second reader agrees, by reading: the new condition is one of the four alternatives of the old, and the others are as they were.
+That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. That bug has since been fixed, and the allowance has gone. Seed 8510 passes without it.
 
 ## The second reading of `supplants`, `wasHiddenFrom` and three tightenings
 
@@ -612,3 +613,8 @@ These need a second reader.
 | The expected failures for a doubled item, for a doubt in a race, and for a bystander in a list are ordinary tests | Each has the same story. The first is played against a scripted server |
 | `TestAnAdditionThatComesAfterItsRemovalIsAConflict` counts only the conflicts that the last writer has won, where it expects one | An earlier write's conflict must not pass for it |
 | The checker of restores asks that a removal's loser is no earlier than its winner | It is the mend that is described above |
+
+## The wait for discarded edits
+
+Nobody else has checked this yet. `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
+What its two tests demand is unchanged.

@@ -10,3 +10,5 @@ A device's pending change to 25 then no longer showed, and the sum read 0. Its u
 **Test.** "a pending write to an entity that a restore has lost still shows, and the next adds to it" in `js/client/test/operations.test.ts`. For the code by which the Go client reads an entity, there is `TestAnImpliedEntityShowsPendingWrites` in `model/lens/formula_test.go`.
 
 **Cost.** None.
+
+**Review.** Against a real node, in the SDK, we tried two pending writes, a relaunch, and a new order for the entity from either version, each followed by two more additions. The device showed the right sum throughout, and it was exact once the rejected writes had been retried. The Go client was not tried.

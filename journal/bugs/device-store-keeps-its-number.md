@@ -11,3 +11,5 @@ SDK would have opened a store whose cells have flags that it does not know.
 `js/client/test/storage/damage.test.ts`.
 
 **Cost.** An app cannot go back to an older client once the new one has opened its store.
+
+**Review.** The SDK of commit 343d60c made a SQLite store with two pending edits. This one opened it and showed both, the older one then refused it with `upgrade_required`, and this one then synced both edits. The Go client's check was only read. Nothing was found.

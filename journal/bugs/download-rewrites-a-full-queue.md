@@ -17,6 +17,6 @@ which a browser allows over its quota. They stay in memory, and so on show, unti
 "edits that fill the quota are all sent, and more can then be saved" then passed in Chromium 60 times of 60, five at a time on a busy machine.
 
 **Cost.** A site that is over its quota can write nothing until it has deleted something, so no order of writes can keep those edits on disk until their copy is there. If the app is closed in between, which is usually a second or two,
-[the next launch shows the records without them](discarded-edits-are-hidden-until-a-sync.md) until it has synced. The server has them all. `db.details.storage` then says that the records may be old, unless the browser had refused that small note too.
+[the next launch shows the records without them](discarded-edits-are-hidden-until-a-sync.md) until it has synced. The server has them all. `db.details.storage` then says that the records may be old.
 
 **Review.** Against a real node, 18 devices each had 400 additions to a sum, and a storage that was nearly full or far over its quota. Some also had rejected edits, or edits to a record that had moved, or were launched again four times. All drained, with the exact sum and every rejection. But [a device that had an applied edit to shed stopped sending](kept-edit-stops-a-full-device.md) while it could write nothing, which is fixed. This was with the tests' model of a quota, and not with a browser.

@@ -9,3 +9,5 @@
 **Test.** "a device forgets what is erased in a space that it keeps and does not follow" in `js/client/test/erasure.test.ts`.
 
 **Cost.** An optional field in Erased. One small question for each such space after each barrier, in the background, and a catch-up after each erasure there.
+
+**Review.** Against a real node, a device kept three such spaces, each with an erasure. We tried an app that follows no space at all, a copy so far behind that it needs a download, a record with a child, and an erased field. Each time the values left its SQLite file and its journal. Nothing was found.

@@ -12,3 +12,5 @@ no longer tracked.
 file" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** None.
+
+**Review.** The example's own file ran against a stand-in for expo-file-system, on a real SQLite file whose header was destroyed twice over, with a kill at each of its steps. Every pending edit came through, including some larger than a page. The example also still compiles and bundles. It has still not run on a phone.

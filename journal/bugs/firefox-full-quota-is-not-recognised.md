@@ -10,3 +10,5 @@
 `make test-browsers` runs.
 
 **Cost.** None.
+
+**Review.** In Firefox, with and without the worker, the first refusal is recognised. [The write after it was not](firefox-refuses-the-write-after-a-full-quota.md), which is fixed.

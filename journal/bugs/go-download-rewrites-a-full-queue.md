@@ -12,3 +12,5 @@ After a restore, the edits are saved a few at a time if they do not fit at once.
 **Test.** `TestEditsThatADownloadHoldsLeaveAStorageWithNoRoomToWriteThemAgain` in `client/storage_test.go`, which never ends without either of the first two changes, and `TestARestoreIsSavedAlthoughTheQueueDoesNotFitASecondTime` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** With the same backlog, colleagues wrote 1 MB and 8 MB that did not fit. The first drained, and [the second did not](go-feed-takes-the-reserve.md), which is fixed. This was with the tests' model of a full storage, and not with a full disk.

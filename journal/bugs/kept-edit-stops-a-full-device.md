@@ -10,3 +10,5 @@ Since [the fix that starts a connection frugal after a starved one](download-rew
 **Test.** "they also do if it holds an applied edit" in `js/client/test/storage/damage.test.ts`.
 
 **Cost.** None.
+
+**Review.** We looked for other writes that such a device must make before it sends. [A renewed token and a first Welcome](full-device-cannot-connect.md) each stopped it, and are fixed.

@@ -11,4 +11,4 @@ It heard of the restore on every connection, could never record that, and so nev
 
 **Cost.** None. A device that can write nothing at all still keeps its edits, and says that it is full, until it has room to record the restore.
 
-**Review.** With 20 KB of room, two devices sent 400 additions to a restored node, and showed the exact sum throughout. Those that were over their quota [sent nothing](restore-stops-a-device-with-no-room.md), which is now a known issue.
+**Review.** With 20 KB of room, two devices sent 400 additions to a restored node, and showed the exact sum throughout. Those that were over their quota [sent nothing](restore-stops-a-device-with-no-room.md), which has its own entry.

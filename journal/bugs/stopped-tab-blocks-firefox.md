@@ -14,3 +14,5 @@ had put the guard on the revision last, where Firefox does abort. But a write th
 
 **Cost.** In Firefox each tab has a worker, and rows are copied once more. A page whose content security policy forbids workers from `blob:`
 commits as before, and can still hold up the others.
+
+**Review.** With two real tabs, in Firefox and in WebKit, a commit took under 25 ms while the other page was stuck just after its own. But [reads and files still held up the others](stopped-tab-blocks-reads-and-files.md), which is fixed.

@@ -9,3 +9,5 @@
 **Test.** "on short connections too, synced waits to hear what was erased in a space that is not followed" in `js/client/test/consistency.test.ts`.
 
 **Cost.** One more round trip for each question, only on a device that keeps values of such a space.
+
+**Review.** With three such spaces, and connections that lasted for one question, [`synced()` never ended](erasure-questions-start-again.md), whether or not they reached their barriers. That is fixed.
