@@ -8,7 +8,7 @@
 This replaces [the counting of copies](retyped-word-stays-twice.md). If the device writes the record after the leader has read the log, the edit waits for the next pass. And a held write no longer becomes one cell with a later write of its device, whose base the record may never have held.
 
 We played 2,000 backlogs over four words that often repeat, half of them behind a lens, with a quarter of the later edits held too. With the marks alone, 864 ended with another text than the device last showed. Now none of 3,000 does.
-[A record that has moved](held-word-repeated-after-a-move.md) still relies on the marks.
+[A record that has moved](held-word-repeated-after-a-move.md) still relies on the marks, and its edit is only kept if they leave a doubt.
 
 **Test.** `internal/shard/space/overtaken_test.go`, whose flag `-backlogs` makes it longer, and "a word is repeated" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`.
 

@@ -25,7 +25,7 @@ const (
 	pieceItself  = ' ' // nothing: this is the name under which its own pieces are
 	pieceAdded   = '+'
 	pieceRemoved = '-' // or, for a member, replaced
-	pieceChanged = '~' // some piece of its own has changed
+	pieceChanged = '~' // some piece of its own has changed, or, for a word, one of several copies
 )
 
 func (p Piece) inner(name string) Piece { return p.with(pieceItself, name) }
@@ -197,6 +197,58 @@ func (l *pieceList) addWords(at Piece, was, is []threeway.Word) {
 			l.add(at, pieceRemoved, names[former])
 		}
 	}
+	l.add(at, pieceChanged, "")
+	touched := touchedWords(was, is, pairs)
+	for _, word := range slices.Sorted(maps.Keys(touched)) {
+		if touched[word] {
+			l.add(at, pieceChanged, word)
+		}
+	}
+}
+
+// touchedWords returns the words that a write adds or removes. Each is true if either of its texts repeats it.
+func touchedWords(was, is []threeway.Word, pairs []int) map[string]bool {
+	touched := map[string]bool{}
+	for i, former := range pairs {
+		if former < 0 {
+			touched[is[i].Text] = false
+		}
+	}
+	for _, former := range unpaired(pairs, len(was)) {
+		touched[was[former].Text] = false
+	}
+	for _, words := range [...][]threeway.Word{was, is} {
+		seen := map[string]bool{}
+		for _, word := range words {
+			if _, isTouched := touched[word.Text]; isTouched {
+				touched[word.Text], seen[word.Text] = touched[word.Text] || seen[word.Text], true
+			}
+		}
+	}
+	return touched
+}
+
+// MayMiscount reports whether the [Translator.Pieces] of later writes are too vague for [Translator.WithoutPieces] to correct a write to a text.
+// They are if one of those was to another version's form of the text. They also are if the write adds or removes a word that
+// repeats, or that the later ones have added or repeated.
+func (t *Translator) MayMiscount(set *Set, isNoted func(Piece) bool) bool {
+	s, base, ours, ok := t.sidesOf(set)
+	if !ok || s.hasPieces() || base == ours {
+		return false
+	}
+	for _, form := range s.graph.slots {
+		if form != s && form.origin == s.origin && isNoted(pieceOf(form).with(pieceChanged, "")) {
+			return true
+		}
+	}
+	at, was, is := pieceOf(s), threeway.Words(text(base.Decode())), threeway.Words(text(ours.Decode()))
+	for word, repeats := range touchedWords(was, is, threeway.PairWords(is, was)) {
+		only := numbered([]string{word})[0] // its name if there is one copy
+		if isNoted(at.with(pieceChanged, word)) || isNoted(at.with(pieceAdded, only)) || repeats && isNoted(at.with(pieceChanged, "")) {
+			return true
+		}
+	}
+	return false
 }
 
 // WithoutPieces returns a write without the changes that later ones have overruled, given the [Translator.Pieces] of those. It reports

@@ -358,11 +358,18 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 	return before
 }
 
-// isOverruled reports whether the edit just decoded is a held one, and its device has since changed more pieces than were noted.
+// isOverruled reports whether the edit just decoded is a held one, and its device has since changed more pieces than were noted,
+// or words that neither the log nor the marks can tell from the edit's own.
 func (d *decision) isOverruled() bool {
 	return slices.ContainsFunc(d.edit.Ops, func(op lens.Op) bool {
 		held, how := d.heldAs(&op)
-		return held != 0 && d.space.countOf(pieceMark(recordOf(&op), d.writer, how, tooManyPieces)) >= held
+		isNoted := func(piece lens.Piece) bool {
+			return d.space.countOf(pieceMark(recordOf(&op), d.writer, how, piece)) >= held
+		}
+		return held != 0 && (isNoted(tooManyPieces) || slices.ContainsFunc(op.Sets, func(set lens.Set) bool {
+			_, isExact := d.run.Overtaken.inPlaceOf(&op, set, how)
+			return !isExact && !d.isReplaced(&op, &set) && d.translator.Load().MayMiscount(&set, isNoted)
+		}))
 	})
 }
 

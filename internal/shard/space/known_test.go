@@ -24,15 +24,6 @@ func TestALateEditSparesAFileThatAnAdminUploadedLongAgo(t *testing.T) {
 	}
 }
 
-// A held edit adds a word, and the next adds the same word beside it. The record then goes to another space.
-func TestAWordThatAHeldEditAddedIsThereTwiceThoughItsRecordHasMoved(t *testing.T) {
-	y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", "Seal is very very worn")
-	y.tour("j", crew, otherCrew)
-	if y.mend(); y.field(otherCrew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(otherCrew)) == 0 {
-		must.KnownBug(t, "the text is %q", y.field(otherCrew, "j", "f"))
-	}
-}
-
 // A job and a site both end in one space, the job by way of a third. A late edit gives the site's reading to that job (P16).
 func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 	y := startWithAReading(t)

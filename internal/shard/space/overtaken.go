@@ -11,6 +11,7 @@ import (
 // Ana writes "very" in an edit that is held, and then another "very" beside it. Marks cannot tell such words apart. But the log has
 // her later writes, so the leader works out from those what the held one must still do: see [lens.Translator.Overtaken]. A decision
 // reads no log, so it is given the result. The marks of words are left for a record that has moved, or whose writes are too many to follow.
+// Where those leave a doubt, the edit is only kept: see [decision.isOverruled].
 
 const (
 	// overtakingBytes bounds the text that is merged for one held edit. Each op on its records counts as touchBytes.

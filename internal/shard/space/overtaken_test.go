@@ -24,14 +24,50 @@ func TestAHeldEditEndsWithTheTextThatItsDeviceLastShowed(t *testing.T) {
 	}
 }
 
-// playHeldBacklog has a device add and remove words that often repeat. Its first edit is held, and so are some of the others.
+// After a move the log cannot be followed. The text must still have the words that its device last showed, or else somebody is told.
+func TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) {
+	for seed := range *backlogs {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			y, last, story := sendHeldBacklog(t, seed, []string{shouting}[:seed%2]...)
+			y.tour("j", crew, otherCrew)
+			y.mend()
+			got, isKept := y.field(otherCrew, "j", "f"), slices.ContainsFunc(y.keptIn(crew), func(k *Kept) bool { return k.Code == lens.TooLarge })
+			sorted := func(text string) []string { return slices.Sorted(strings.FieldsSeq(text)) }
+			if !slices.Equal(sorted(got), sorted(last)) && !isKept && len(y.conflictsIn(otherCrew)) == 0 {
+				t.Errorf("%sends as %q", story, got)
+			}
+		})
+	}
+}
+
+func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndItsWordsAreInDoubt(t *testing.T) {
+	for last, isInDoubt := range map[string]bool{"Seal is very very worn": true, "Seal is worn": false, "Seal is very worn and is wet": false} {
+		y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", last)
+		y.tour("j", crew, otherCrew)
+		y.mend()
+		if kept := y.keptIn(crew)[0]; isInDoubt != (kept.Code == lens.TooLarge) || isInDoubt != (kept.Reapplied == 0) {
+			t.Errorf("after %q the edit is kept as %s, and was applied at %d", last, kept.Code, kept.Reapplied)
+		} else if !isInDoubt {
+			y.holds(otherCrew, "j", "f", last)
+		}
+	}
+}
+
 func playHeldBacklog(t *testing.T, seed uint64, lenses ...string) {
+	y, last, story := sendHeldBacklog(t, seed, lenses...)
+	if y.mend(); y.field(crew, "j", "f") != last {
+		t.Errorf("%sends as %q", story, y.field(crew, "j", "f"))
+	}
+}
+
+// sendHeldBacklog has a device add and remove words that often repeat. Its first edit is held, and so are some of the others.
+func sendHeldBacklog(t *testing.T, seed uint64, lenses ...string) (_ *yard, last, story string) {
 	random, words := rand.New(rand.NewPCG(seed, 6)), []string{"a", "b", "a", "c"}
 	texts := []string{strings.Join(words, " ")}
 	y := startYardOf(t, append([]string{"{create: inspections, fields: {notes: string, risk: int, f: {" + mergedText + "}}}"}, lenses...)...)
 	y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"risk": 0, "f": texts[0]})))
 	y.publishRules(riskyNotes)
-	seen, story := y.edit(crew).Seen, ""
+	seen := y.edit(crew).Seen
 	for n := range 2 + random.IntN(4) {
 		for range 1 + random.IntN(2) {
 			if at := random.IntN(len(words) + 1); at < len(words) && random.IntN(2) == 0 {
@@ -44,7 +80,7 @@ func playHeldBacklog(t *testing.T, seed uint64, lenses ...string) {
 		named, version, want := rewriting(texts[n], texts[n+1]), uint32(1), lens.Code("")
 		if n == 0 || random.IntN(4) == 0 {
 			named.Set["notes"], want = "held", lens.RuleUndecided
-		} else if lenses != nil && random.IntN(2) == 0 {
+		} else if len(lenses) > 0 && random.IntN(2) == 0 {
 			named, version = rewriting(strings.ToUpper(texts[n]), strings.ToUpper(texts[n+1])), 2
 		}
 		edit := wire.Edit{Seen: seen, Ops: must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named}))}
@@ -53,9 +89,7 @@ func playHeldBacklog(t *testing.T, seed uint64, lenses ...string) {
 		}
 		y.follow(batchOf(van, Run{Space: crew, Seq: uint64(n + 1), Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}))
 	}
-	if y.mend(); y.field(crew, "j", "f") != texts[len(texts)-1] {
-		t.Errorf("%sends as %q", story, y.field(crew, "j", "f"))
-	}
+	return y, texts[len(texts)-1], story
 }
 
 // The rule is mended while the device is still sending its backlog.
