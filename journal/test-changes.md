@@ -618,3 +618,8 @@ These need a second reader.
 
 Nobody else has checked this yet. `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
 What its two tests demand is unchanged.
+## Respelled words, and the seed of the laws
+
+The reference follows [the fix for a word that is cut again](bugs/respelled-word-cut-again.md): it gives no share to a foreign cell, and judges a take-back by the lens instead (`unaccounted` in `lab/history/reference/shares.go`).
+It also allows, without demanding it, a conflict over [a word at risk](bugs/respelled-word-in-a-long-text.md) when the colleagues' texts exceed a write's allowance (`atRisk`).
+`TestLaws` in `model/lens` drew new histories in every run, and now has a fixed seed in CI. `make test-long` still draws new ones. Nobody else has checked these three changes yet.

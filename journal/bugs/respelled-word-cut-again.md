@@ -4,9 +4,13 @@
 
 **Cause.** Ana's text has no "LEAKS", so nothing shows that the record had the word all along. The same holds if her text is over 2 KiB and eight times his.
 
-**Fix.** None yet. We kept the cut apart unless an unseen addition has the very word, and it went. But behind such a lens every word that is typed in a race counts as shared, so to type one and delete it again became a conflict, and the tests of intent failed.
-Still to try: give such words no shares, now that [the lens judges a cut when its conflict is read](respelled-word-written-anew.md).
+**Fix.** The second cut keeps a cell of its own unless an unseen addition has the very word, or the colleague's cell shows that the record lacked it. A cell shows nothing if a lens may spell it otherwise, if it is too large, or if it still waits to be merged.
+Words and members that are typed in such a race no longer count as shared, which had made a conflict of typing one and deleting it. [The lens judges the cut when its conflict is read](respelled-word-written-anew.md).
+A write with no base leaves no addition, so a take-back is also judged against the last plain cell that it has missed.
 
-**Test.** `TestARespelledWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile` in `model/lens/known_test.go`, which is expected to fail.
+We played 6,000 random races of three tablets for texts and for sets, with rejected edits and without. No piece stayed in silence, where one in 1,000 had. Needless conflicts fell by about a half for texts, and by more for sets.
 
-**Cost.** None.
+**Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile`, `TestAWordThatIsCutAgainGoesThoughAColleaguesWriteLacksIt` and `TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes` in `model/lens/additions_test.go`, and the stories "a text whose words a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`.
+
+**Cost.** In a race behind a lens, each word that is typed and deleted keeps a cell. If a colleague has added the same piece under another spelling, hers goes and she is told, where it used to stay.
+Past 32 unseen cells of the writer's own version, to delete a word that was just typed can be a needless conflict. Nodes and devices must upgrade together.

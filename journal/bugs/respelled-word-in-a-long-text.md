@@ -4,8 +4,13 @@
 
 **Cause.** The conflict must hold her text for the lens to judge it, and a write may store only 2 KiB and eight times its own size. A text for which there is no room is passed over.
 
-**Fix.** None yet. We tried showing the conflict unchecked whenever the numbers of words said that somebody had cut one. In a random history of 90 writers, that made a conflict of an ordinary cut, behind a lens that changes no spelling.
+**Fix.** A conflict with no room for her text holds only the words that are at risk in it: those that were added unseen, and of which the text has fewer other copies than the write cuts words.
+It is shown if the lens says that the write has cut more copies of one than those others. If even these words have no room, it is shown unchecked.
+An earlier attempt showed the conflict whenever the numbers of words said that somebody had cut one, which made a conflict of an ordinary cut.
 
-**Test.** `TestToCutARespelledWordThatWasWrittenAnewInALongTextIsAConflict` in `model/lens/known_test.go`, which is expected to fail.
+With a lens or without, [a text remembers only 16 KiB of additions](word-written-anew-long-ago.md).
 
-**Cost.** None.
+**Test.** `TestToCutARespelledWordThatWasWrittenAnewIsAConflict` and `TestToCutAnotherCopyOfARespelledWordIsNoConflict` in `model/lens/additions_test.go`.
+
+**Cost.** A cut that races behind a `convert` may store up to 32 KiB more, and less for the later ops of an edit. If the large text was last written in another version than the addition, its other copies cannot be counted, and to cut a word that a colleague has also added is a needless conflict.
+That happened in one of 240 random histories. Nodes and devices must upgrade together.

@@ -7,7 +7,7 @@
 **Fix.** [The fix for sets](respelled-member-put-back.md) now serves texts too. A cut stores a conflict with each colleague who has added words unseen in another version, which holds those words and the text that they are in.
 When it is read, the lens translates the cut, and the conflict is shown only if the numbers of copies say that the colleague's has gone, as with no lens. Typing stores none, since only a cut of a word that the backlog began with counts.
 
-[Where those texts are too large to keep](respelled-word-in-a-long-text.md), nobody is told yet.
+[Where those texts are too large to keep](respelled-word-in-a-long-text.md), it holds only the words that are at risk.
 
 **Test.** `TestToCutARespelledWordThatWasWrittenAnewIsAConflict` and `TestToCutAnotherCopyOfARespelledWordIsNoConflict` in `model/lens/additions_test.go`, and the stories "a text whose words a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`.
 

@@ -5,7 +5,7 @@
 **Cause.** His last two writes become one cell that changes nothing, so that an equal addition of Ana's would stay. Only a lens can tell whether the record's copy is hers, and applying an edit runs none.
 
 **Fix.** The second cut keeps a cell of its own if the colleague's value has the piece more often than Bo's cell began with, and none of the additions that he has missed accounts for it. The record then had it all along.
-A device now passes those additions on while it folds its pending edits, so that it decides the same. [A lens that spells the piece otherwise](respelled-word-cut-again.md) is left.
+A device now passes those additions on while it folds its pending edits, so that it decides the same. [A lens that spells the piece otherwise](respelled-word-cut-again.md) was fixed later.
 
 **Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile` in `model/lens/additions_test.go`, and the stories "a member that is removed again, after the first removal was rejected" in `spec/vectors/lenses/contests.yaml`.
 

@@ -263,13 +263,16 @@ func TestToTakeBackOverHTTPWhatAColleagueHasAddedUnseenIsAConflict(t *testing.T)
 func TestToCutARespelledWordThatWasWrittenAnewIsAConflict(t *testing.T) {
 	const shouted = `{convert: c.f, to: {f: string}, up: '"NOTE " + f.upperAscii()', down: f.substring(5).lowerAscii()}`
 	for version, start := range map[string]string{upperNotes: "", shouted: "NOTE "} {
-		for _, after := range []int{0, 100} {
+		for _, after := range []int{0, 100, 2000} {
 			for left, want := range map[string]bool{"pump": true, "leaks": false} {
 				c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, version)
 				bo := c.tablet("bo", 1)
 				c.write(c.tablet("cy", 2), "update", map[string]any{"f": start + "PUMP"})
 				ana := c.tablet("ana", 2)
-				c.typeOn(ana, append([]string{"LEAKS"}, numbered("W", after)...)...)
+				c.typeOn(ana, append([]string{"LEAKS"}, numbered("W", min(after, 100))...)...)
+				if after > 100 { // so the conflict has no room for her text
+					c.typeOn(ana, strings.Join(numbered("X", after), " "))
+				}
 				if c.write(bo, "update", map[string]any{"f": left}); c.isTold("ana") != want || len(c.shown) > 1 {
 					t.Errorf("after %d more words, to leave only %q has %d conflicts", after, left, len(c.shown))
 				}
@@ -296,11 +299,16 @@ func TestToCutAnotherCopyOfARespelledWordIsNoConflict(t *testing.T) {
 
 // Bo cuts something in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
 func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
+	long := strings.Repeat("weatherbeaten ", 300)
 	for _, s := range []struct {
 		versions                         []string
 		start, hers, with, without, want any
 	}{
 		{[]string{mergedNotes, markedNotes}, "Pump 7. Leaks.", "Old Pump 7. Leaks.", "# Pump 7. Leaks.", "# Pump 7.", "Old Pump 7."},
+		{[]string{mergedNotes, upperNotes}, "pump leaks", "old pump leaks", "PUMP LEAKS", "PUMP", "old pump"},
+		{[]string{mergedNotes, upperNotes}, "pump 7 leaks", "old pump 7 leaks", "PUMP 7 LEAKS", "PUMP 7", "old pump 7"},
+		{[]string{mergedNotes, markedNotes}, "Pump leaks", long + "Pump leaks", "# Pump leaks", "# Pump", long + "Pump"},
+		{[]string{mergedTags, upperTags}, []any{"gas"}, []any{"gas", "old"}, []any{"GAS"}, []any{}, []any{"old"}},
 		{[]string{mergedTags, "{alter: c.f, default: []}"}, []any{"7", "gas"}, []any{"7", "gas", "old"}, []any{"7", "gas"}, []any{"7"}, []any{"7", "old"}},
 	} {
 		c := newCrew(map[string]any{"f": s.start}, s.versions...)
@@ -311,6 +319,50 @@ func TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T
 		c.draft(bo, s.without, false)
 		if got := c.tablet("", 1).read()["f"]; fmt.Sprint(got) != fmt.Sprint(s.want) {
 			t.Errorf("the field reads %v, and not %v", got, s.want)
+		}
+	}
+}
+
+// Cy's cut is rejected too. So his next write, which waits to be merged, lacks a word that the record has.
+func TestAWordThatIsCutAgainGoesThoughAColleaguesWriteLacksIt(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
+	bo, cy := c.tablet("bo", 2), c.tablet("cy", 2)
+	c.draft(cy, "PUMP", true)
+	c.draft(cy, "OLD PUMP", false)
+	c.draft(bo, "PUMP", true)
+	c.draft(bo, "PUMP LEAKS", false)
+	c.draft(bo, "PUMP", false)
+	if got := c.tablet("", 1).read()["f"]; got != "old pump" {
+		t.Errorf("the notes are %q", got)
+	}
+}
+
+// Bo adds a piece and takes it back, in a version that spells it otherwise. Ana has added that one or another, with a base or with none.
+func TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes(t *testing.T) {
+	for _, s := range []struct {
+		versions                       []string
+		start, same, other, his, after any
+	}{
+		{[]string{mergedNotes, upperNotes}, "PUMP", "pump gas", "pump oil", "PUMP GAS", "PUMP"},
+		{[]string{mergedNotes, upperNotes}, "PUMP 7", "pump 7 gas", "pump 7" + strings.Repeat(" oil", 100), "PUMP 7 GAS", "PUMP 7"},
+		{[]string{mergedTags, upperTags}, []any{}, []any{"gas"}, []any{"oil"}, []any{"GAS"}, []any{}},
+	} {
+		for n := range 4 {
+			isSame, hasBase, c := n&1 == 0, n&2 == 0, newCrew(map[string]any{}, s.versions...)
+			c.write(c.tablet("cy", 2), "update", map[string]any{"f": s.start})
+			bo, hers := c.tablet("bo", 2), map[bool]any{true: s.same, false: s.other}[isSame]
+			if hasBase {
+				c.write(c.tablet("ana", 1), "update", map[string]any{"f": hers})
+			} else {
+				ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"f": hers}}}))
+				c.position++
+				must.Get(c.Edit(ops, &lens.Origin{Seen: bo.seen, Revision: 2, Stamp: lens.Stamp{Position: c.position, Version: 1, Author: "ana"}}))
+			}
+			c.draft(bo, s.his, false)
+			c.draft(bo, s.after, false)
+			if c.isTold("ana") != isSame || len(c.shown) > 1 {
+				t.Errorf("Ana writes %.20v (with a base: %v), and there are %d conflicts", hers, hasBase, len(c.shown))
+			}
 		}
 	}
 }

@@ -45,7 +45,7 @@ const (
 )
 
 // newShares returns the shares that come of a write over some cells, once it has been merged or contested. It takes all that
-// the write adds to be shared with a value that it cannot compare: one that it has not paid for, or whose pieces a lens may spell otherwise.
+// the write adds to be shared with a value that it cannot compare, unless a lens will: see [write.mayRespell].
 func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 	s, rule := w.slot, w.rule(w.slot, &w.from)
 	if rule != Members && (rule != Text || !w.cell.merges()) || s.def.Type.Keyed {
@@ -73,7 +73,7 @@ func (w *write) newShares(cells []Cell, set *Set, index int) (shares []Share) {
 		}
 		hasShares := rule == Members && s.unaltered() == w.Translator.slot(c.Slot).unaltered()
 		if unseen := w.unseen(c); len(unseen) > 0 && !hasShares {
-			isShared := func(any) bool { return true }
+			isShared := func(any) bool { return !w.mayRespell(c.Slot) }
 			if met, room = met+1, room-len(c.Value); met <= listedCells && room >= 0 {
 				theirs := c.Value.Decode()
 				t, m := count(theirs), sync.OnceValue(func() map[any]int {
@@ -127,6 +127,12 @@ func (s *slot) unaltered() *slot {
 		s = s.source
 	}
 	return s
+}
+
+// mayRespell reports whether another slot may spell the write's pieces otherwise, so that [write.listRespelled] answers for them.
+func (w *write) mayRespell(id schema.Slot) bool {
+	other := w.Translator.slot(id)
+	return w.from.Launch != 0 && other.unaltered() != w.slot.unaltered() && other.def.Type.Kind == w.slot.def.Type.Kind
 }
 
 // merges reports whether c has been merged with writes that its author had not seen, or will be in the fold.
@@ -224,7 +230,8 @@ func (w *write) takenShares(c *Cell, set *Set, shares []Share) (found []Share) {
 	// An HTTP writer may have given no cursor. If only one write has added a piece, its base shows that it saw that one.
 	isMissed := func(p any) bool { return w.from.Launch != 0 || holders[keyOf(p)] > 1 }
 	for i, share := range shares {
-		isRespelled := takesBack && w.slot.def.Type.Kind == schema.Array && w.Translator.slot(share.Slot).unaltered() != w.slot.unaltered()
+		isRespelled := takesBack && w.slot.def.Type.Kind == schema.Array && w.Translator.slot(share.Slot).unaltered() != w.slot.unaltered() &&
+			!w.mayRespell(share.Slot)
 		isTaken := share.Pieces == value.Null || isRespelled || slices.ContainsFunc(taken[i], isMissed)
 		if isTaken && !w.saw(&share.Stamp) {
 			found = append(found, share)
@@ -293,15 +300,42 @@ func (w *write) respellings(cells []Cell, shares []Share, told []Conflict) (foun
 	return found
 }
 
+// unaccounted returns, if the write takes back pieces that its own backlog added, the last plain cell that it has missed in a slot which
+// may spell them otherwise. That may include a write with no base, of whose additions no share tells.
+func (w *write) unaccounted(cells []Cell, set *Set, shares []Share, told []Conflict) []respelling {
+	i := len(cells) - 2
+	for i >= 0 && (!w.overwrites(&cells[i]) || cells[i].contested()) {
+		i--
+	}
+	if i < 0 || w.saw(&cells[i].Stamp) || !w.mayRespell(cells[i].Slot) || tellsOf(told, &Share{Stamp: cells[i].Stamp}) {
+		return nil
+	}
+	holder, removed, words := &cells[i], takenBack(&cells[len(cells)-1], set), []any(nil)
+	for _, share := range shares {
+		if share.Position == holder.Position && share.Slot == holder.Slot && 2*len(holder.Value) > allowanceBytes+allowanceFactor*len(set.Value) {
+			return nil // it had a base, and the room is better spent on what it added
+		} else if share.Position > w.from.Seen && w.saw(&share.Stamp) {
+			words = append(words, slices.DeleteFunc(piecesOf(share.Pieces.Decode()), func(p any) bool { return !removed[keyOf(p)] })...)
+		}
+	}
+	if len(words) == 0 {
+		return nil
+	} else if w.slot.def.Type.Kind == schema.Array {
+		return []respelling{{Share: Share{holder.Stamp, holder.Slot, holder.Value}}}
+	}
+	return []respelling{{Share{Stamp: holder.Stamp, Slot: w.slot.id}, holder, words}}
+}
+
 // listRespelled appends conflicts with the unseen shares whose pieces a lens may spell otherwise, if the write removes anything. Only
 // that lens can tell whether "gas" is "GAS". So each holds the pieces, and is hidden when it is read unless the write has removed one.
-// The last holds all that are left over, and none holds more than the write has paid for.
-func (w *write) listRespelled(cells []Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
+// The last holds all that are left over. A text that the write has not paid for gives way to the words that are at risk in it.
+func (w *write) listRespelled(cells []Cell, set *Set, index int, shares []Share, conflicts []Conflict, first int) []Conflict {
 	if c := &cells[len(cells)-1]; !c.merges() || w.from.Launch == 0 || len(shares) == 0 || len(takenBack(c, set)) == 0 {
 		return conflicts
 	}
 	start, room := len(conflicts), allowanceBytes+allowanceFactor*len(set.Value)
-	for _, r := range w.respellings(cells, shares, conflicts[first:]) {
+	risks := risks{set: set, spare: slackOf(index) / 2, work: slackOf(index) + allowanceFactor*len(set.Value)}
+	for _, r := range append(w.respellings(cells, shares, conflicts[first:]), w.unaccounted(cells, set, shares, conflicts[first:])...) {
 		sets := []Set{{Slot: r.Slot, Value: r.Pieces}}
 		if r.holder != nil {
 			sets[0].Value, _ = value.Encode(r.words) // they are parts of a value
@@ -312,12 +346,22 @@ func (w *write) listRespelled(cells []Cell, set *Set, shares []Share, conflicts 
 			cost += len(set.Value)
 		}
 		if cost > room && r.holder != nil {
-			continue // to show it unchecked would make a conflict of nearly any cut in a crowded text
-		} else if len(conflicts) < start+maxTakenShares {
+			words := risks.wordsAtRisk(&r)
+			if len(words) == 0 {
+				continue
+			}
+			raw, _ := value.Encode(words)
+			sets, cost, risks.spare = []Set{{Slot: r.Slot, Value: raw}}, 0, risks.spare-len(raw)
+		}
+		i := slices.IndexFunc(conflicts[start:], func(c Conflict) bool { return c.Lost.Position == r.Position })
+		if i < 0 && len(conflicts) < start+maxTakenShares {
 			conflicts = append(conflicts, w.takenFrom(&r.Share, set))
 		}
 		last := &conflicts[len(conflicts)-1]
-		if room -= cost; room < 0 || r.Pieces == value.Null {
+		if i >= 0 {
+			last = &conflicts[start+i]
+		}
+		if room -= cost; room < 0 || risks.spare < 0 || r.Pieces == value.Null {
 			last.Before = nil // so it is shown
 			break
 		}
@@ -326,6 +370,37 @@ func (w *write) listRespelled(cells []Cell, set *Set, shares []Share, conflicts 
 		}
 	}
 	return conflicts
+}
+
+// risks is the work of finding which unseen words a write can have cut, in texts that are too large for its conflicts.
+type risks struct {
+	set         *Set
+	spare, work int // the bytes that may still be stored, and counted
+	cuts        int
+	counts      map[*Cell]map[any]int
+}
+
+// wordsAtRisk returns each word of a respelling as often as the write must cut it before it takes one of those copies: once more
+// than the holder has other copies. It leaves out a word if the write has not cut so many in all.
+func (k *risks) wordsAtRisk(r *respelling) (words []any) {
+	if k.counts == nil {
+		k.counts = map[*Cell]map[any]int{}
+		k.cuts = total(rewordingOf(k.set.Base.Apply(k.set.Value).Text(), k.set.Value.Text()).removed)
+	}
+	if _, isKnown := k.counts[r.holder]; !isKnown {
+		k.counts[r.holder] = nil
+		if k.work -= len(r.holder.Value); k.work >= 0 {
+			k.counts[r.holder] = count(r.holder.Value.Decode())
+		}
+	}
+	added := count(r.words)
+	for _, word := range r.words {
+		if others := max(k.counts[r.holder][word]-added[word], 0); added[word] > 0 && others < k.cuts {
+			words = append(words, slices.Repeat([]any{word}, others+1)...)
+		}
+		added[word] = 0
+	}
+	return words
 }
 
 // removesRespelled reports whether the winner of a conflict from [write.listRespelled] has removed one of the pieces that it holds.
@@ -339,8 +414,8 @@ func (t *Translator) removesRespelled(c *Conflict) bool {
 		read := func(cell Cell) any { return t.stateOf(s, []Cell{cell}).value }
 		base, ours := read(c.Lost), read(c.Won)
 		had, has := count(base), count(ours)
-		isTaken := func(key any, _ int) bool { return true }
-		if i > 0 && s.def.Type.Kind == schema.String {
+		isTaken := func(key any, copies int) bool { return had[key]-has[key] >= copies }
+		if i > 0 && s.def.Type.Kind == schema.String && c.Before[i-1].Value.Tag() != value.TagArray {
 			theirs := read(c.Before[i-1])
 			merged, _, _ := Text.merge(s, base, theirs, ours)
 			held, left := count(theirs), count(merged)

@@ -2,12 +2,14 @@ package lens_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -87,27 +89,22 @@ func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAnArrayThatMerges(t *testi
 	}
 }
 
-// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, in edits that are applied and that miss one of Ana's.
-func TestARespelledWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile(t *testing.T) {
-	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
-	bo := c.tablet("bo", 2)
-	c.write(c.tablet("ana", 1), "update", map[string]any{"f": "old pump leaks"})
-	c.draft(bo, "PUMP", true)
-	c.draft(bo, "PUMP LEAKS", false)
-	c.draft(bo, "PUMP", false)
-	if got := c.tablet("", 1).read()["f"]; got != "old pump" && len(c.shown) == 0 {
-		must.KnownBug(t, "the notes are %q", got)
+// Cy cuts a word and Ana writes it anew, and then more words than a text remembers. Bo, who has seen none of this, cuts it too.
+func TestToCutAWordThatWasWrittenAnewLongAgoIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes)
+	bo := c.tablet("bo", 1)
+	c.write(c.tablet("cy", 1), "update", map[string]any{"f": "pump"})
+	c.typeOn(c.tablet("ana", 1), "leaks", strings.Join(numbered("word", 4000), " "))
+	if c.write(bo, "update", map[string]any{"f": "pump"}); !c.isTold("ana") && !strings.Contains(c.tablet("", 1).read()["f"].(string), "leaks") {
+		must.KnownBug(t, "the word goes, with no conflict")
 	}
 }
 
-// Cy cuts a word and Ana writes it anew, with far more besides, in a version that spells it otherwise. Bo, who has seen neither edit, cuts it too.
-func TestToCutARespelledWordThatWasWrittenAnewInALongTextIsAConflict(t *testing.T) {
-	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
-	bo := c.tablet("bo", 1)
-	c.write(c.tablet("cy", 2), "update", map[string]any{"f": "PUMP"})
-	c.typeOn(c.tablet("ana", 2), "LEAKS", strings.Repeat("W ", 1000))
-	if c.write(bo, "update", map[string]any{"f": "pump"}); !c.isTold("ana") {
-		must.KnownBug(t, "the word goes, with no conflict")
+// A sum is held in fractions, and two versions count it in different whole units. Somebody who has seen everything writes 789.
+func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(900710, 0)).IntN, 30))[aloneIsPlain]; broken {
+		must.KnownBug(t, "%s", evidence)
 	}
 }
 

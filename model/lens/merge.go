@@ -249,7 +249,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	additions := slices.DeleteFunc(slices.Clone(old), func(s Share) bool { return !s.isAddition() })
 	old = slices.DeleteFunc(old, func(s Share) bool { return s.isAddition() })
 	conflicts = w.listTaken(c, set, slices.Concat(w.takenShares(c, set, old), w.takenTwins(c, set, old), taken), conflicts, first)
-	conflicts = w.listRespelled(cells, set, slices.Concat(old, additions), conflicts, first)
+	conflicts = w.listRespelled(cells, set, index, slices.Concat(old, additions), conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
 	c.Shares = sharesOf(append(shares, w.additionsLeft(c, change, fresh, additions, words)...))
 	return cells, conflicts

@@ -140,9 +140,11 @@ func (w *write) comesFromFiner(other *slot) bool {
 }
 
 // extends reports whether the last cell that the write overwrites is current, and holds its base. That shows that the record does.
+// A clearing does not count: as one cell with it, the write would keep the remainders that it has ended.
 func (w *write) extends(cells []Cell, base value.Diff) bool {
 	i := w.lastOverwritten(cells, w.slot)
-	return i >= 0 && cells[i].Slot == w.slot.id && cells[i].sums() && cells[i].Merge.Current && same(cells[i].Value.Decode(), base.Apply(w.cell.Value).Decode())
+	return i >= 0 && cells[i].Slot == w.slot.id && cells[i].sums() && cells[i].Merge.Current && cells[i].Value != value.Null &&
+		same(cells[i].Value.Decode(), base.Apply(w.cell.Value).Decode())
 }
 
 // pushSum appends the cell of an addition. That takes the place of an earlier one of its slot only if the two together

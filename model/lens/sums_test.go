@@ -255,3 +255,11 @@ func TestLooseItemsStayThoughAnotherVersionLosesItsFigure(t *testing.T) {
 		t.Errorf("3 boxes and 5 loose items make %v", got)
 	}
 }
+
+// A sum is cleared, and written again on top of that edit. Another version then has no remainder.
+func TestAWriteOnTopOfAClearedSumBringsBackNoRemainder(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(901129, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}

@@ -53,7 +53,8 @@ func (w *write) cutsOwnAddition(cells []Cell) bool {
 }
 
 // mayBeColleagues reports whether a colleague may have added a piece, of which the write's author began with so many copies. None has if
-// the write has missed nothing. Nor has one if the last cell that it has missed has more copies, and no unseen share accounts for them.
+// the write has missed nothing. Nor has one if the last cell that it has missed may have more copies, and no unseen share accounts for them.
+// If a lens spells a colleague's piece otherwise, that goes too, and she is told: see [write.listRespelled].
 // A share that a merge has given to both sides shows only that both had the piece.
 func (w *write) mayBeColleagues(cells []Cell, key any, copies int) bool {
 	i := len(cells) - 1
@@ -62,7 +63,10 @@ func (w *write) mayBeColleagues(cells []Cell, key any, copies int) bool {
 	}
 	if i < 0 || !w.misses(&cells[i]) {
 		return false
-	} else if len(cells[i].Value) > allowanceBytes+allowanceFactor*len(w.cell.Value) || count(cells[i].Value.Decode())[key] <= copies {
+	}
+	c := &cells[i]
+	isTelling := !c.contested() && !w.mayRespell(c.Slot) && len(c.Value) <= allowanceBytes+allowanceFactor*len(w.cell.Value)
+	if isTelling && count(c.Value.Decode())[key] <= copies {
 		return true
 	}
 	return slices.ContainsFunc(w.shares, func(s Share) bool {

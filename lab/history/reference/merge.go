@@ -202,6 +202,8 @@ type meeting struct {
 	taken []Stamp
 	// respelled are the unseen writes whose words or members a lens may spell otherwise, if the write has removed one of those. Each is true if it added that one.
 	respelled map[Stamp]bool
+	// atRisk says that their texts are too large for a conflict, which may then be shown for a doubt.
+	atRisk bool
 	// carries is the cell that a write on top of a rejected edit conflicts with, if it changes an item that the record lacks.
 	carries *cell
 }
@@ -315,7 +317,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	}
 	r.cells, r.alive = append(r.cells, c), append(r.alive, c)
 	set.Base = given
-	m.respelled = r.respelled(t, table, c, set, from)
+	m.respelled, m.atRisk = r.respelled(t, table, c, set, from)
 	m.taken = r.share(t, c, set, met, onTop, from)
 	return m
 }

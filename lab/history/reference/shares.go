@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // This file is "Shares" in section 8.2 of the spec. It keeps them in the record, and has no limit on their number or size.
@@ -63,7 +64,8 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 	takesBack := slices.ContainsFunc(undone, func(s share) bool { return s.Position > from.Seen && from.Saw(s.Stamp) })
 	for _, s := range r.shares {
 		missed := slices.Contains(undone, s) && (from.Launch != 0 || slices.ContainsFunc(undone, func(u share) bool { return u != s && u.piece == s.piece }))
-		respelled := takesBack && def.Type.Kind == schema.Array && slices.Contains(marks, s.slot) && t.unaltered(s.slot) != t.unaltered(c.slot)
+		respelled := takesBack && def.Type.Kind == schema.Array && slices.Contains(marks, s.slot) && t.unaltered(s.slot) != t.unaltered(c.slot) &&
+			!t.mayRespell(s.slot, c.slot, from)
 		if (missed || respelled) && !from.Saw(s.Stamp) && !slices.Contains(taken, s.Stamp) {
 			taken = append(taken, s.Stamp)
 		}
@@ -136,9 +138,9 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 }
 
 // respelled finds what [meeting] says, for a write whose cell is c.
-func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, from *Origin) map[Stamp]bool {
+func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, from *Origin) (_ map[Stamp]bool, atRisk bool) {
 	if c.with == nil && c.contested == nil || c.tracked() || from.Launch == 0 {
-		return nil
+		return nil, false
 	}
 	removes, b, o, was, is := false, pieces(*set.Base), pieces(set.Value), pieces(c.base), pieces(c.value)
 	for piece := range b {
@@ -154,17 +156,70 @@ func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, f
 			isTaken = isTaken || found[s.Stamp]
 		}
 	}
-	if removes && r.respelledWords(t, table, c, set, from, found) {
+	if removes {
+		var isWordTaken bool
+		isWordTaken, atRisk = r.respelledWords(t, table, c, set, from, found)
+		isTaken = isTaken || isWordTaken
+	}
+	if removes && r.unaccounted(t, table, c, set, from, found) {
 		isTaken = true
 	}
-	if !isTaken {
-		return nil
+	if !isTaken && !atRisk {
+		return nil, false
 	}
-	return found
+	return found, atRisk
+}
+
+// unaccounted adds to found the last plain cell, if that is unseen and foreign and the write takes back a piece of its own backlog. It
+// reports whether the cell loses such a piece.
+func (r *record) unaccounted(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool) (isTaken bool) {
+	var holder *cell
+	for _, m := range r.alive {
+		if m != c && m.contested == nil && slices.Contains(t.marks(c.slot), m.slot) {
+			holder = m
+		}
+	}
+	if holder == nil || from.Saw(holder.Stamp) || !t.mayRespell(holder.slot, c.slot, from) {
+		return false
+	}
+	all, own := slices.Clone(r.additions), map[string]int{}
+	for _, s := range r.shares {
+		all = append(all, addition{s.Stamp, s.slot, map[string]int{s.piece: 1}})
+	}
+	b, o, was, is := pieces(*set.Base), pieces(set.Value), pieces(c.base), pieces(c.value)
+	for _, a := range all {
+		for p, n := range a.words {
+			if a.Position > from.Seen && from.Saw(a.Stamp) && slices.Contains(t.marks(c.slot), a.slot) && o[p] < b[p] && (c.contested == nil || is[p] < was[p]) {
+				own[p] += n
+			}
+		}
+	}
+	if len(own) == 0 {
+		return false
+	}
+	read := func(as, slot schema.Slot, v any) any {
+		return (&record{cells: []*cell{{slot: slot, value: v}}}).fold(t, table)[as].value
+	}
+	if t.slot(c.slot).Type.Kind == schema.Array {
+		had, has := pieces(read(holder.slot, c.slot, *set.Base)), pieces(read(holder.slot, c.slot, set.Value))
+		for member, n := range pieces(holder.value) {
+			isTaken = isTaken || had[member]-has[member] >= n
+		}
+	} else {
+		theirs := read(c.slot, holder.slot, holder.value)
+		merged, _ := t.merge(schema.MergeText, c.slot, *set.Base, theirs, set.Value)
+		th, m := pieces(theirs), pieces(merged)
+		for word, u := range own {
+			isTaken = isTaken || m[word] < min(th[word], u) && th[word] < b[word]+u
+		}
+	}
+	found[holder.Stamp] = found[holder.Stamp] || isTaken
+	return isTaken
 }
 
 // respelledWords adds to found the latest of each writer's unseen additions to each cell, and reports whether the write has taken a word of any.
-func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool) (isTaken bool) {
+// It also reports whether the write cuts a word that is at risk, if those cells may exceed its allowance.
+func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool) (isTaken, atRisk bool) {
 	type writer struct {
 		holder *cell
 		slot   schema.Slot
@@ -194,6 +249,8 @@ func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set S
 			words[who][word] += n
 		}
 	}
+	size := func(v any) int { raw, _ := value.Encode(v); return len(raw) } // it came from a cell
+	room := 2048 + 8*size(set.Value)
 	for who, stamp := range latest {
 		read := func(slot schema.Slot, v any) any {
 			return (&record{cells: []*cell{{slot: slot, value: v}}}).fold(t, table)[who.slot].value
@@ -201,12 +258,15 @@ func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set S
 		base, theirs, ours := read(c.slot, *set.Base), read(who.holder.slot, who.holder.value), read(c.slot, set.Value)
 		merged, _ := t.merge(schema.MergeText, who.slot, base, theirs, ours)
 		b, th, o, m, taken := pieces(base), pieces(theirs), pieces(ours), pieces(merged), false
+		held := pieces(who.holder.value)
+		room -= size(who.holder.value) + 3
 		for word, u := range words[who] {
+			room, atRisk = room-u*len(word), atRisk || b[word]-o[word] > max(held[word]-u, 0)
 			taken = taken || o[word] < b[word] && m[word] < th[word] && m[word] < u && th[word] < b[word]+u
 		}
 		found[stamp], isTaken = found[stamp] || taken, isTaken || taken
 	}
-	return isTaken
+	return isTaken, atRisk && room < 0
 }
 
 func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from *Origin) (shares []share) {
@@ -229,7 +289,11 @@ func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from 
 			alike := t.unaltered(other.slot) == t.unaltered(c.slot) ||
 				t.slot(other.slot).Type.Kind == def.Type.Kind && slices.ContainsFunc(slices.Collect(maps.Keys(b)), func(p string) bool { return th[p] > 0 })
 			for _, p := range slices.Sorted(maps.Keys(o)) {
-				if o[p] > b[p] && (compared > 32 || !alike || th[p] > b[p] && m[p] < th[p]+o[p]-b[p]) {
+				isShared := th[p] > b[p] && m[p] < th[p]+o[p]-b[p]
+				if compared > 32 || !alike {
+					isShared = !t.mayRespell(other.slot, c.slot, from)
+				}
+				if o[p] > b[p] && isShared {
 					shares = append(shares, share{c.Stamp, c.slot, p}, share{*unseen[len(unseen)-1], c.slot, p})
 					delete(o, p)
 				}
@@ -245,6 +309,11 @@ func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from 
 		}
 	}
 	return shares
+}
+
+// mayRespell reports whether one slot is foreign to that of a write, as the spec calls it.
+func (t *Translator) mayRespell(other, own schema.Slot, from *Origin) bool {
+	return from.Launch != 0 && t.unaltered(other) != t.unaltered(own) && t.slot(other).Type.Kind == t.slot(own).Type.Kind
 }
 
 // unaltered follows alters back from a slot.

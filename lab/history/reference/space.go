@@ -235,9 +235,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			}
 			for _, stamp := range slices.SortedFunc(maps.Keys(m.respelled), func(a, b Stamp) int { return cmp.Compare(a.Position, b.Position) }) {
 				// An edit may have two shares, and the fourth conflict holds those of all the rest.
-				if isFew := len(m.respelled) <= 2; m.respelled[stamp] || !isFew {
+				if isFew := len(m.respelled) <= 2; m.respelled[stamp] || !isFew || m.atRisk {
 					alone := !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
-					conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, isFew && alone && len(m.taken) == 0, false})
+					conflicts = append(conflicts, Conflict{op.Key, stamp, from.Stamp, *set.Base, isFew && m.respelled[stamp] && alone && len(m.taken) == 0, false})
 				}
 			}
 			if m.doubts != nil {

@@ -111,7 +111,7 @@ func figure(v any) float64 {
 
 // extends reports whether the last cell is current, and holds the base of c in its slot.
 func (c *cell) extends(met []*cell) bool {
-	return len(met) > 0 && met[len(met)-1].current && met[len(met)-1].slot == c.slot && reflect.DeepEqual(met[len(met)-1].value, c.base)
+	return len(met) > 0 && met[len(met)-1].current && met[len(met)-1].slot == c.slot && c.base != nil && reflect.DeepEqual(met[len(met)-1].value, c.base)
 }
 
 // withRemainders returns the slots after a sum has written a total and left each finer slot its remainder, and whether that loses nothing.

@@ -52,7 +52,8 @@ func (r *record) mayBeColleagues(t *Translator, c *cell, met []*cell, from *Orig
 	return func(piece string, copies int) bool {
 		for _, m := range slices.Backward(met) {
 			if m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.withFor(from))) {
-				return size(m.value) > 2048+8*size(c.value) || pieces(m.value)[piece] <= copies || r.addedUnseen(t, c, piece, from)
+				isTelling := m.contested == nil && !t.mayRespell(m.slot, c.slot, from) && size(m.value) <= 2048+8*size(c.value)
+				return isTelling && pieces(m.value)[piece] <= copies || r.addedUnseen(t, c, piece, from)
 			}
 		}
 		return false

@@ -1057,6 +1057,19 @@ vectors:
     - bo v1 writes: {notes: pump}
     - conflicts: []
     - v1 reads: {notes: pump and valve leaks}
+  one that is cut again goes, though its first cut was rejected and a colleague has written:
+    - ana v1 writes: {notes: old pump leaks}
+    - bo v2 edits: [{op: update, collection: c, id: r, set: {notes: PUMP}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - bo v2 writes: {notes: PUMP LEAKS}
+    - bo v2 writes: {notes: PUMP}
+    - v1 reads: {notes: old pump}
+  to type one and delete it is no conflict:
+    - ana v1 writes: {notes: old pump leaks}
+    - bo v2 writes: {notes: PUMP LEAKS OIL}
+    - bo v2 writes: {notes: PUMP LEAKS}
+    - conflicts: []
+    - v1 reads: {notes: old pump leaks}
 ---
 about: a member that is removed again, after the first removal was rejected
 migrations:
@@ -1173,6 +1186,12 @@ vectors:
     - v1 reads: {n: 5}
     - v2 writes: {n: 2}
     - v1 reads: {n: 29}
+  but not a clearing, though the next write is on top of it:
+    - v1 creates: {n: 29}
+    - bo starts a backlog
+    - bo v2 writes: {n: null}
+    - bo v2 writes: {n: 3}
+    - v1 reads: {n: 36}
 ---
 about: three writes that miss a colleague's
 migrations:

@@ -27,8 +27,7 @@ export const merges = (cell: Cell) => !!(cell.contested ?? cell.with) && !isTrac
 
 /**
  * Returns the shares that come of a write's meeting some values, the latest first, each under the stamp of a write that its
- * author had not seen. It takes all that the write adds to be shared with a value that it cannot compare: one that it has
- * not paid for, or whose pieces a lens may spell otherwise.
+ * author had not seen. It takes all that the write adds to be shared with a value that it cannot compare, unless a lens will.
  */
 export function newShares(
   from: Stamp,
@@ -54,7 +53,7 @@ export function newShares(
       both = both.filter((key) => t(key) > b(key));
       const m = counter((both[0] && merge(rule, node.def.type, base, theirs, ours)?.[0]) || null);
       both = both.filter((key) => m(key) < t(key) + o(key) - b(key));
-    }
+    } else if (mayRespell(from, node, other)) continue;
     const pieces = both.map((key) => added.get(key)!);
     for (const who of both.length > 0 ? [from, stamp] : [])
       shares.push({ ...stampOf(who), slot: node.slot, pieces });
@@ -65,6 +64,12 @@ export function newShares(
     shares.push({ ...stampOf(from), slot: node.slot, pieces: [...added.values()] });
   return shares;
 }
+
+/** Reports whether another slot may spell a write's pieces otherwise, so that a lens judges its conflicts over them. */
+export const mayRespell = (from: Stamp, node: SlotNode, other: SlotNode) =>
+  !!from.launch &&
+  unaltered(other) !== unaltered(node) &&
+  other.def.type.kind === node.def.type.kind;
 
 export const unaltered = (node: SlotNode): SlotNode =>
   node.altered ? unaltered(node.source!) : node;

@@ -11,6 +11,7 @@ import { entry, equal } from "../data.js";
 import { additionsLeft, isAddition, reword, takenAdditions, type Rewording } from "./additions.js";
 import {
   counter,
+  mayRespell,
   merges,
   newShares,
   piecesOf,
@@ -42,7 +43,7 @@ import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
 import { CREATE, NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
-import { MAX_MERGED_BYTES, roomFor, tooBulky } from "./rules.js";
+import { MAX_MERGED_BYTES, roomFor, slackOf, tooBulky } from "./rules.js";
 import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
 import {
@@ -173,7 +174,7 @@ export function join(
     taken.push(...write.takenAdditions(old, set, index, words));
     write.listTaken(taken, set, conflicts, earlier!);
     if (old[0] && from.launch && takenBack(pushed, set).size > 0)
-      write.listRespelled([...others, ...old.filter(isAddition)], set, conflicts, earlier!);
+      write.listRespelled([...others, ...old.filter(isAddition)], set, index, conflicts, earlier!);
   }
   const ends = (share: Share, key: string) => words.has(key) || saw(from, share, op.follows);
   const isOwn = (share: Share) => share.position > from.seen && saw(from, share, op.follows);
@@ -430,7 +431,8 @@ class Write {
       const isRespelled =
         takesBack &&
         node.def.type.kind === "array" &&
-        unaltered(rules.nodes.get(share.slot)!) !== unaltered(node);
+        unaltered(rules.nodes.get(share.slot)!) !== unaltered(node) &&
+        !this.mayRespell(share);
       return (!share.pieces || isRespelled || taken[i].some(isMissed)) && !this.saw(share);
     });
   }
@@ -502,22 +504,81 @@ class Write {
   /**
    * Appends conflicts with the unseen shares whose pieces a lens may spell otherwise, for a write that removes something. Only that
    * lens can tell whether "gas" is "GAS". So each holds the pieces, and is hidden when it is read unless the write has removed one.
-   * The last holds all that are left over, and none holds more than the write has paid for.
+   * The last holds all that are left over. A text that the write has not paid for gives way to the words that are at risk in it.
    */
-  listRespelled(shares: Share[], set: SlotValue, conflicts: Conflict[], first: number): void {
-    const most = conflicts.length + MAX_TAKEN_SHARES;
-    let room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(set.value);
-    for (const [share, holder] of this.respellings(shares, conflicts.slice(first))) {
-      const cost = sizeOf(share.pieces) + (holder ? sizeOf(holder.value) : 0);
-      // To show it unchecked would make a conflict of nearly any cut in a crowded text.
-      if (cost > room && holder) continue;
-      if (conflicts.length < most) conflicts.push(this.takenFrom(share, set));
-      const last = conflicts.at(-1)!;
-      if ((room -= cost) < 0 || !share.pieces) return void delete last.before; // so it is shown
+  listRespelled(
+    shares: Share[],
+    set: SlotValue,
+    index: number,
+    conflicts: Conflict[],
+    first: number,
+  ): void {
+    const [start, told, size] = [conflicts.length, conflicts.slice(first), sizeOf(set.value)];
+    const [slack, counts] = [slackOf(index), new Map<Cell, (key: string) => number>()];
+    let room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * size;
+    let [spare, work, cuts] = [slack >> 1, slack + ALLOWANCE_FACTOR * size, 0];
+    for (const copies of reword(applyDiff(set.base!, set.value), set.value)[1].values())
+      cuts += copies;
+    const all = [...this.respellings(shares, told), ...this.unaccounted(shares, set, told, room)];
+    for (let [share, holder] of all) {
+      let cost = sizeOf(share.pieces) + (holder ? sizeOf(holder.value) : 0);
+      if (cost > room && holder) {
+        if (!counts.has(holder))
+          counts.set(holder, counter((work -= sizeOf(holder.value)) < 0 ? null : holder.value));
+        // Each word comes as often as the write must cut it before it takes an unseen copy.
+        const [held, added] = [counts.get(holder)!, counter(share.pieces)];
+        const pieces = [...new Set(piecesOf(share.pieces))].flatMap((word) => {
+          const others = Math.max(held(keyOf(word)) - added(keyOf(word)), 0);
+          return others < cuts ? Array<Value>(others + 1).fill(word) : [];
+        });
+        if (!pieces[0]) continue;
+        [share, holder, cost] = [{ ...share, pieces }, undefined, 0];
+        spare -= sizeOf(pieces);
+      }
+      let last = conflicts.slice(start).find(({ lost }) => lost.position === share.position);
+      if (!last && conflicts.length < start + MAX_TAKEN_SHARES)
+        conflicts.push(this.takenFrom(share, set));
+      last ??= conflicts.at(-1)!;
+      if ((room -= cost) < 0 || spare < 0 || !share.pieces) return void delete last.before; // so it is shown
       last.before ??= [];
       if (holder) last.before.push(makeCell(last.lost, holder.slot, holder.value));
       last.before.push(makeCell(last.lost, share.slot, share.pieces));
     }
+  }
+
+  /**
+   * Returns, if the write takes back pieces that its own backlog added, the last plain cell that it has missed in a slot which
+   * may spell them otherwise. That may include a write with no base, of whose additions no share tells.
+   */
+  private unaccounted(
+    shares: Share[],
+    set: SlotValue,
+    told: Conflict[],
+    room: number,
+  ): [Share, holder?: Cell][] {
+    const { cells, node, from } = this;
+    const holder = cells
+      .slice(0, -1)
+      .filter((c) => node.marks.has(c.slot) && !c.contested)
+      .at(-1);
+    if (!holder || this.saw(holder) || !this.mayRespell(holder)) return [];
+    const removed = takenBack(cells.at(-1)!, set);
+    const pieces = shares
+      .filter((share) => share.position > from.seen && this.saw(share))
+      .flatMap((share) => piecesOf(share.pieces))
+      .filter((piece) => removed.has(keyOf(piece)));
+    const share = { ...stampOf(holder), slot: holder.slot, pieces: holder.value } as Share;
+    // If it had a base, the room is better spent on what it added.
+    const hadBase = shares.some((s) => s.position === holder.position && s.slot === holder.slot);
+    if (pieces.length === 0 || tellsOf(told, share) || (hadBase && 2 * sizeOf(holder.value) > room))
+      return [];
+    return [
+      node.def.type.kind === "array" ? [share] : [{ ...share, slot: node.slot, pieces }, holder],
+    ];
+  }
+
+  private mayRespell({ slot }: Share | Cell): boolean {
+    return mayRespell(this.from, this.node, this.rules.nodes.get(slot)!);
   }
 
   private saw(stamp: Stamp | undefined): boolean {
@@ -600,7 +661,7 @@ class Write {
    * Appends a contested cell. With no rival it continues none: its author knows how the earlier one merged,
    * and the two together might take back a change that the record held all along. For that reason it also
    * stays apart if it cuts what the earlier one added, unless a colleague may have added that too. None has
-   * if the last cell that it has missed has more copies than its author began with, and no share accounts for them.
+   * if the last cell that it has missed may have more copies than its author began with, and no share accounts for them.
    */
   append(shares: Share[]): void {
     const { rules, cells, cell, node } = this;
@@ -619,10 +680,10 @@ class Write {
     const mayBeColleagues = (key: string, copies: number) => {
       const missed = cells.filter((c) => this.misses(c)).at(-1);
       const room = ALLOWANCE_BYTES + ALLOWANCE_FACTOR * sizeOf(cell.value);
-      return (
-        !!missed &&
-        (sizeOf(missed.value, room) > room || counter(missed.value)(key) <= copies || isAdded(key))
-      );
+      if (!missed) return false;
+      const isTelling =
+        !missed.contested && !this.mayRespell(missed) && sizeOf(missed.value, room) <= room;
+      return (isTelling && counter(missed.value)(key) <= copies) || isAdded(key);
     };
     const mayCut =
       (rule === TEXT || rule === SET) && !node.def.type.keyed && last?.slot === cell.slot;
@@ -887,6 +948,7 @@ class Write {
     const last = cells[lastOverwritten(cells, node)];
     return (
       !!last?.current &&
+      last.value !== null &&
       last.slot === cell.slot &&
       equal(last.value, applyDiff(cell.base!, cell.value))
     );
@@ -1200,7 +1262,8 @@ function removesRespelled(
   const node = nodes.get(slot);
   if (!node || !Array.isArray(value)) return false;
   const read = (cell: Cell) => (fold(nodes, [{ node }], [cell]), node.value);
-  const [base, ours, isText] = [read(from), read(to), holder && node.def.type.kind === "string"];
+  const isText = holder && node.def.type.kind === "string" && !Array.isArray(holder.value);
+  const [base, ours] = [read(from), read(to)];
   const theirs = isText ? read(holder!) : null;
   const result = isText ? (merge(TEXT, node.def.type, base, theirs, ours)?.[0] ?? null) : null;
   const [had, has, held, left, added] = [base, ours, theirs, result, value].map(counter);
@@ -1208,7 +1271,9 @@ function removesRespelled(
     left(key) < Math.min(held(key), added(key)) && held(key) < had(key) + added(key);
   return piecesOf(value)
     .map(keyOf)
-    .some((key) => has(key) < had(key) && (!isText || isTaken(key)));
+    .some((key) =>
+      isText ? has(key) < had(key) && isTaken(key) : had(key) - has(key) >= added(key),
+    );
 }
 
 /**

@@ -73,9 +73,11 @@ export function tooBulky(base: Value, theirs: Value, ours: Value, index: number)
 
 /** Returns how bulky a value a write has paid to meet. `index` is the place of its op. */
 export function roomFor(base: Value, ours: Value, index: number): number {
-  const slack = Math.max(Math.floor(MERGE_SLACK_BYTES / (index + 1)), LEAST_SLACK_BYTES);
-  return slack + bulk(base) + 2 * bulk(ours);
+  return slackOf(index) + bulk(base) + 2 * bulk(ours);
 }
+
+export const slackOf = (index: number) =>
+  Math.max(Math.floor(MERGE_SLACK_BYTES / (index + 1)), LEAST_SLACK_BYTES);
 
 /** Combines two changes to a value, each made from base without sight of the other. */
 export function merge(
