@@ -14,3 +14,6 @@ We played 30 random histories with races for each of 13 catalogs, both with chai
 Go, TypeScript and the reference play `ClampedHistory` of `model/lens/lenstest/sums.go`.
 
 **Cost.** While the count is beyond the clamp, the old app reads the clamp's figure with the loose items added, such as 5 for -3 boxes. It already did so after the first such write. Nodes and devices must upgrade together.
+
+**Review.** A second reader played 60 histories of 120 additions around the clamp, from two versions, with races, pending edits and rejections, against a plain count. All agreed after every write. The laws held on about 230 new clamped histories.
+New histories of sums found that [a remainder could outlast a clearing](cleared-sum-keeps-its-remainder.md), which is now fixed.

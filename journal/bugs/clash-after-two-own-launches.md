@@ -10,3 +10,5 @@ So the write seemed to have missed nothing. Its cell also forgot those colleague
 **Test.** `TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn` in `model/lens/additions_test.go`, its twin in `js/client/test/lens-agreement.test.ts`, and `TestTheReferenceAgreesOnAClashAfterTwoLaunchesOfOneDevice`, which plays the history that showed it.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** A second reader put two to five writes from three launches after one to three colleagues, and ended with a clash in a list or a write with no base, from a fourth launch. The last colleague was told each time. The reference agreed on 900 histories with held edits and HTTP writers. Deletes were not checked.

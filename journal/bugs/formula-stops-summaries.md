@@ -10,3 +10,5 @@ The time was charged to the reader, and no shard waited for it. The rest of the 
 **Test.** `TestARecordIsSummarizedAlthoughItsTableHasAFormula` in `model/lens/losers_test.go`. The test of agreement now also compares what Go reads from summaries with what TypeScript gives.
 
 **Cost.** None.
+
+**Review.** A second reader played 12 chains of 55 racing writes in a table with two formulas, one of which read the chain's own field and was itself split and written. In all six versions, a summarized record gave the same view and the same sides of its last conflicts as the whole one. The time was not measured.

@@ -13,3 +13,5 @@ We played 2,000 backlogs over four words that often repeat, half of them behind 
 **Test.** `internal/shard/space/overtaken_test.go`, whose flag `-backlogs` makes it longer, and "a word is repeated" in `TestAHeldEditUndoesNoLaterChangeOfItsDevice`.
 
 **Cost.** The leader reads the record's later ops for each such write, and merges up to 64 MiB of text. The run of a held edit carries two texts for it, and a record has one more mark. In about 3% of those backlogs the held edit has a needless conflict with its own device.
+
+**Review.** A second reader played 500 new backlogs, half of them behind a lens, in which a colleague also added a word before the rule was mended. Each ended with just the device's last words and the colleague's. Backlogs with a move [miscounted words](held-word-repeated-after-a-move.md), which is now fixed.

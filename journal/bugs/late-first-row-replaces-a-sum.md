@@ -9,3 +9,5 @@
 **Test.** `TestAFirstRowThatComesLateMergesWithWhatWasWrittenSince` and `TestAWriteAfterARejectedFirstRowFollowsItsParent` in `internal/shard/space/aim_test.go`.
 
 **Cost.** None. Two devices that each fill in the empty field still have a conflict, and not a sum.
+
+**Review.** A second reader added a third write, a colleague's addition, and a second retry by somebody else, in each combination, for a held first edit and a refused one. The sum always ended as an ordinary field did, and was never counted twice.

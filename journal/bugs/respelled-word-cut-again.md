@@ -8,7 +8,7 @@
 Words and members that are typed in such a race no longer count as shared, which had made a conflict of typing one and deleting it. [The lens judges the cut when its conflict is read](respelled-word-written-anew.md).
 A write with no base leaves no addition, so a take-back is also judged against the last plain cell that it has missed.
 
-We played 6,000 random races of three tablets for texts and for sets, with rejected edits and without. No piece stayed in silence, where one in 1,000 had. Needless conflicts fell by about a half for texts, and by more for sets.
+We played 6,000 random races of three tablets for texts and for sets, with rejected edits and without. No piece stayed in silence, where one in 1,000 had if edits were rejected. Needless conflicts fell by about a half for texts, and by more for sets.
 
 **Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile`, `TestAWordThatIsCutAgainGoesThoughAColleaguesWriteLacksIt` and `TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes` in `model/lens/additions_test.go`, and the stories "a text whose words a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`.
 

@@ -9,3 +9,5 @@
 **Test.** The story "a write on top of a pending edit is cut as any other is" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** A second reader wrote twice over an untranslated text, with a pending edit and without, and with the first write rejected, and ran the laws on over 7,000 new histories. Nothing broke.

@@ -10,3 +10,5 @@ The device had an earlier pending edit to the record. The server stores the righ
 **Test.** "a pending write to a field that starts from another reads as it was written" in `js/client/test/arrays.test.ts`.
 
 **Cost.** None.
+
+**Review.** A second reader applied two pending writes in turn to a sum, a text and a set that start from another field, with a value there and with none, in the version that added them and in a later one. In Go, each read as written on the device and in the record. The SDK was not tried again.

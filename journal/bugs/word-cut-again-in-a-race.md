@@ -10,3 +10,5 @@ A device now passes those additions on while it folds its pending edits, so that
 **Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile` in `model/lens/additions_test.go`, and the stories "a member that is removed again, after the first removal was rejected" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** In a text the colleague is told of a conflict, as she is with no lens. If her own addition is not known, as when she wrote with no base, a take-back of the same piece removes it and is a conflict, where it used to leave it. Nodes and devices must upgrade together.
+
+**Review.** A second reader played random races with rejected edits, and broke it: the word also stayed if the colleague's write lacked it only because an edit of her own had been rejected. [That is fixed with the respelled case](respelled-word-cut-again.md).

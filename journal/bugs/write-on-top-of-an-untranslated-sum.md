@@ -9,3 +9,5 @@
 **Test.** `TestAWriteOnTopOfAnUntranslatedSumReadsAsWritten` in `model/lens/sums_test.go`, and the story "a write there replaces the stand-in that its author saw" in `spec/vectors/lenses/contests.yaml`, which Go, TypeScript and the reference all play.
 
 **Cost.** Somebody may have seen a true figure that equals the stand-in, while a colleague made the sum too large. That addition used to be counted. It now replaces the colleague's figure, and is a conflict. Nodes and devices must upgrade together.
+
+**Review.** A second reader wrote twice over a figure that was too large for an int: with a pending edit and without, with the first write rejected, and while a colleague changed the hidden figure. Both versions always read the last value, and the colleague was told. In 1,800 new histories of a sum, none broke the laws in this way.

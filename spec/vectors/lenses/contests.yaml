@@ -1186,11 +1186,13 @@ vectors:
     - v1 reads: {n: 5}
     - v2 writes: {n: 2}
     - v1 reads: {n: 29}
-  but not a clearing, though the next write is on top of it:
+  but not a clearing, though the next write is on top of a pending edit:
     - v1 creates: {n: 29}
-    - bo starts a backlog
+    - bo goes offline
+    - bo v2 writes: {n: 4}
     - bo v2 writes: {n: null}
-    - bo v2 writes: {n: 3}
+    - cy starts a backlog
+    - cy v2 writes: {n: 3}
     - v1 reads: {n: 36}
 ---
 about: three writes that miss a colleague's
