@@ -300,8 +300,8 @@ func (w *write) respellings(cells []Cell, shares []Share, told []Conflict) (foun
 	return found
 }
 
-// unaccounted returns, if the write takes back pieces that its own backlog added, the last plain cell that it has missed in a slot which
-// may spell them otherwise. That may include a write with no base, of whose additions no share tells.
+// unaccounted returns, if the write takes back pieces that its own backlog has added since, the last plain cell, if it has missed that
+// and its slot may spell them otherwise. That may include a write with no base, of whose additions no share tells.
 func (w *write) unaccounted(cells []Cell, set *Set, shares []Share, told []Conflict) []respelling {
 	i := len(cells) - 2
 	for i >= 0 && (!w.overwrites(&cells[i]) || cells[i].contested()) {
@@ -314,7 +314,7 @@ func (w *write) unaccounted(cells []Cell, set *Set, shares []Share, told []Confl
 	for _, share := range shares {
 		if share.Position == holder.Position && share.Slot == holder.Slot && 2*len(holder.Value) > allowanceBytes+allowanceFactor*len(set.Value) {
 			return nil // it had a base, and the room is better spent on what it added
-		} else if share.Position > w.from.Seen && w.saw(&share.Stamp) {
+		} else if share.Position > holder.Position && w.saw(&share.Stamp) {
 			words = append(words, slices.DeleteFunc(piecesOf(share.Pieces.Decode()), func(p any) bool { return !removed[keyOf(p)] })...)
 		}
 	}
@@ -335,7 +335,7 @@ func (w *write) listRespelled(cells []Cell, set *Set, index int, shares []Share,
 	}
 	start, room := len(conflicts), allowanceBytes+allowanceFactor*len(set.Value)
 	risks := risks{set: set, spare: slackOf(index) / 2, work: slackOf(index) + allowanceFactor*len(set.Value)}
-	for _, r := range append(w.respellings(cells, shares, conflicts[first:]), w.unaccounted(cells, set, shares, conflicts[first:])...) {
+	for _, r := range append(w.unaccounted(cells, set, shares, conflicts[first:]), w.respellings(cells, shares, conflicts[first:])...) {
 		sets := []Set{{Slot: r.Slot, Value: r.Pieces}}
 		if r.holder != nil {
 			sets[0].Value, _ = value.Encode(r.words) // they are parts of a value

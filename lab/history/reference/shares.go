@@ -157,12 +157,11 @@ func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, f
 		}
 	}
 	if removes {
-		var isWordTaken bool
-		isWordTaken, atRisk = r.respelledWords(t, table, c, set, from, found)
-		isTaken = isTaken || isWordTaken
-	}
-	if removes && r.unaccounted(t, table, c, set, from, found) {
-		isTaken = true
+		room := 2048 + 8*sizeOf(set.Value)
+		isLost := r.unaccounted(t, table, c, set, from, found, &room)
+		atRisk = room < 0
+		isCut, mayBeCut := r.respelledWords(t, table, c, set, from, found, &room)
+		isTaken, atRisk = isTaken || isLost || isCut, atRisk || mayBeCut && room < 0
 	}
 	if !isTaken && !atRisk {
 		return nil, false
@@ -171,8 +170,8 @@ func (r *record) respelled(t *Translator, table schema.Slot, c *cell, set Set, f
 }
 
 // unaccounted adds to found the last plain cell, if that is unseen and foreign and the write takes back a piece of its own backlog. It
-// reports whether the cell loses such a piece.
-func (r *record) unaccounted(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool) (isTaken bool) {
+// reports whether the cell loses such a piece, and takes its size from room.
+func (r *record) unaccounted(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool, room *int) (isTaken bool) {
 	var holder *cell
 	for _, m := range r.alive {
 		if m != c && m.contested == nil && slices.Contains(t.marks(c.slot), m.slot) {
@@ -189,7 +188,7 @@ func (r *record) unaccounted(t *Translator, table schema.Slot, c *cell, set Set,
 	b, o, was, is := pieces(*set.Base), pieces(set.Value), pieces(c.base), pieces(c.value)
 	for _, a := range all {
 		for p, n := range a.words {
-			if a.Position > from.Seen && from.Saw(a.Stamp) && slices.Contains(t.marks(c.slot), a.slot) && o[p] < b[p] && (c.contested == nil || is[p] < was[p]) {
+			if a.Position > holder.Position && from.Saw(a.Stamp) && slices.Contains(t.marks(c.slot), a.slot) && o[p] < b[p] && (c.contested == nil || is[p] < was[p]) {
 				own[p] += n
 			}
 		}
@@ -197,6 +196,7 @@ func (r *record) unaccounted(t *Translator, table schema.Slot, c *cell, set Set,
 	if len(own) == 0 {
 		return false
 	}
+	*room -= sizeOf(holder.value) + sizeOf(*set.Base) - sizeOf(set.Value) + 3
 	read := func(as, slot schema.Slot, v any) any {
 		return (&record{cells: []*cell{{slot: slot, value: v}}}).fold(t, table)[as].value
 	}
@@ -218,8 +218,8 @@ func (r *record) unaccounted(t *Translator, table schema.Slot, c *cell, set Set,
 }
 
 // respelledWords adds to found the latest of each writer's unseen additions to each cell, and reports whether the write has taken a word of any.
-// It also reports whether the write cuts a word that is at risk, if those cells may exceed its allowance.
-func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool) (isTaken, atRisk bool) {
+// It also reports whether the write cuts a word that would be at risk, and takes the sizes of those cells from room.
+func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set Set, from *Origin, found map[Stamp]bool, room *int) (isTaken, atRisk bool) {
 	type writer struct {
 		holder *cell
 		slot   schema.Slot
@@ -249,8 +249,6 @@ func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set S
 			words[who][word] += n
 		}
 	}
-	size := func(v any) int { raw, _ := value.Encode(v); return len(raw) } // it came from a cell
-	room := 2048 + 8*size(set.Value)
 	for who, stamp := range latest {
 		read := func(slot schema.Slot, v any) any {
 			return (&record{cells: []*cell{{slot: slot, value: v}}}).fold(t, table)[who.slot].value
@@ -259,14 +257,14 @@ func (r *record) respelledWords(t *Translator, table schema.Slot, c *cell, set S
 		merged, _ := t.merge(schema.MergeText, who.slot, base, theirs, ours)
 		b, th, o, m, taken := pieces(base), pieces(theirs), pieces(ours), pieces(merged), false
 		held := pieces(who.holder.value)
-		room -= size(who.holder.value) + 3
+		*room -= sizeOf(who.holder.value) + 3
 		for word, u := range words[who] {
-			room, atRisk = room-u*len(word), atRisk || b[word]-o[word] > max(held[word]-u, 0)
+			*room, atRisk = *room-u*len(word), atRisk || b[word]-o[word] > max(held[word]-u, 0)
 			taken = taken || o[word] < b[word] && m[word] < th[word] && m[word] < u && th[word] < b[word]+u
 		}
 		found[stamp], isTaken = found[stamp] || taken, isTaken || taken
 	}
-	return isTaken, atRisk && room < 0
+	return isTaken, atRisk
 }
 
 func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from *Origin) (shares []share) {
@@ -309,6 +307,11 @@ func (t *Translator) newShares(c *cell, set Set, met []*cell, merges bool, from 
 		}
 	}
 	return shares
+}
+
+func sizeOf(v any) int {
+	raw, _ := value.Encode(v) // it came from a cell
+	return len(raw)
 }
 
 // mayRespell reports whether one slot is foreign to that of a write, as the spec calls it.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // This file says when a write may take back part of the one before it, as section 8.2 of the spec does.
@@ -48,11 +47,10 @@ const heldLaunch = 1<<53 - 1
 
 // mayBeColleagues returns a test of whether a colleague may have added a piece, of which the author of c began with so many copies.
 func (r *record) mayBeColleagues(t *Translator, c *cell, met []*cell, from *Origin) func(piece string, copies int) bool {
-	size := func(v any) int { raw, _ := value.Encode(v); return len(raw) } // it came from a cell
 	return func(piece string, copies int) bool {
 		for _, m := range slices.Backward(met) {
 			if m.Position > from.Seen && (!from.Saw(m.Stamp) || m.with != nil && !from.Saw(*m.withFor(from))) {
-				isTelling := m.contested == nil && !t.mayRespell(m.slot, c.slot, from) && size(m.value) <= 2048+8*size(c.value)
+				isTelling := m.contested == nil && !t.mayRespell(m.slot, c.slot, from) && sizeOf(m.value) <= 2048+8*sizeOf(c.value)
 				return isTelling && pieces(m.value)[piece] <= copies || r.addedUnseen(t, c, piece, from)
 			}
 		}

@@ -1192,8 +1192,9 @@ vectors:
     - bo v2 writes: {n: 4}
     - bo v2 writes: {n: null}
     - cy starts a backlog
-    - cy v2 writes: {n: 3}
-    - v1 reads: {n: 36}
+    - cy v2 creates c/other: {n: 1}
+    - cy v2 writes c/r: {n: 3}
+    - v1 reads c/r: {n: 36}
 ---
 about: three writes that miss a colleague's
 migrations:

@@ -519,7 +519,7 @@ class Write {
     let [spare, work, cuts] = [slack >> 1, slack + ALLOWANCE_FACTOR * size, 0];
     for (const copies of reword(applyDiff(set.base!, set.value), set.value)[1].values())
       cuts += copies;
-    const all = [...this.respellings(shares, told), ...this.unaccounted(shares, set, told, room)];
+    const all = [...this.unaccounted(shares, set, told, room), ...this.respellings(shares, told)];
     for (let [share, holder] of all) {
       let cost = sizeOf(share.pieces) + (holder ? sizeOf(holder.value) : 0);
       if (cost > room && holder) {
@@ -547,8 +547,8 @@ class Write {
   }
 
   /**
-   * Returns, if the write takes back pieces that its own backlog added, the last plain cell that it has missed in a slot which
-   * may spell them otherwise. That may include a write with no base, of whose additions no share tells.
+   * Returns, if the write takes back pieces that its own backlog has added since, the last plain cell, if it has missed that
+   * and its slot may spell them otherwise. That may include a write with no base, of whose additions no share tells.
    */
   private unaccounted(
     shares: Share[],
@@ -556,7 +556,7 @@ class Write {
     told: Conflict[],
     room: number,
   ): [Share, holder?: Cell][] {
-    const { cells, node, from } = this;
+    const { cells, node } = this;
     const holder = cells
       .slice(0, -1)
       .filter((c) => node.marks.has(c.slot) && !c.contested)
@@ -564,7 +564,7 @@ class Write {
     if (!holder || this.saw(holder) || !this.mayRespell(holder)) return [];
     const removed = takenBack(cells.at(-1)!, set);
     const pieces = shares
-      .filter((share) => share.position > from.seen && this.saw(share))
+      .filter((share) => share.position > holder.position && this.saw(share))
       .flatMap((share) => piecesOf(share.pieces))
       .filter((piece) => removed.has(keyOf(piece)));
     const share = { ...stampOf(holder), slot: holder.slot, pieces: holder.value } as Share;
