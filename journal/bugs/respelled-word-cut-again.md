@@ -8,9 +8,9 @@
 Words and members that are typed in such a race no longer count as shared, which had made a conflict of typing one and deleting it. [The lens judges the cut when its conflict is read](respelled-word-written-anew.md).
 A write with no base leaves no addition, so a take-back is also judged against the last plain cell that it has missed.
 
-We played 6,000 random races of three tablets for texts and for sets, with rejected edits and without. No piece stayed in silence, where one in 1,000 had if edits were rejected. Needless conflicts fell by about a half for texts, and by more for sets.
+We played 6,000 random races of three tablets for texts and for sets, with rejected edits and without. No piece stayed in silence, where one in 1,000 had if edits were rejected. Needless conflicts became no more common, and far rarer in sets.
 
 **Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile`, `TestAWordThatIsCutAgainGoesThoughAColleaguesWriteLacksIt` and `TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes` in `model/lens/additions_test.go`, and the stories "a text whose words a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** In a race behind a lens, each word that is typed and deleted keeps a cell. If a colleague has added the same piece under another spelling, hers goes and she is told, where it used to stay.
-Past 32 unseen cells of the writer's own version, to delete a word that was just typed can be a needless conflict. Nodes and devices must upgrade together.
+Past 32 unseen cells of the writer's own version, to delete a word that was just typed can be a needless conflict. [So it can, rarely, if the word repeats](cut-apart-is-judged-as-one.md). Nodes and devices must upgrade together.

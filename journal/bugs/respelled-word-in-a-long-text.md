@@ -13,4 +13,4 @@ With a lens or without, [a text remembers only 16 KiB of additions](word-written
 **Test.** `TestToCutARespelledWordThatWasWrittenAnewIsAConflict` and `TestToCutAnotherCopyOfARespelledWordIsNoConflict` in `model/lens/additions_test.go`.
 
 **Cost.** A cut that races behind a `convert` may store up to 32 KiB more, and less for the later ops of an edit. If the large text was last written in another version than the addition, its other copies cannot be counted, and to cut a word that a colleague has also added is a needless conflict.
-That happened in one of 240 random histories. Nodes and devices must upgrade together.
+The reference allows that conflict. Nodes and devices must upgrade together.
