@@ -10,13 +10,13 @@ import (
 // Two apps each add a tool "bolt" to an array whose items merge by name, so there is one bolt. If Bo then takes his back, unaware of
 // Ana's, hers goes too. That is the story of agreed.go, so such twins have shares as well. Their pieces are the items' names.
 
-// namer returns what names each item of the write's array: its id, or else its key. It returns nil unless the write's cell merges
+// namer returns what names each item of the write's array: its id, or its key if it has no id or one made from that. It returns nil unless the write's cell merges
 // in a slot whose items have ids. An id that was made from an item's content is no name, since the merge keeps both such items.
 func (w *write) namer() func(array any) []any {
 	if !w.cell.merges() {
 		return nil
 	}
-	var key string
+	key := w.era(&w.from).keys[w.slot.id]
 	if !w.slot.def.Type.Keyed {
 		i := slices.IndexFunc(w.cell.Merge.Contested, func(k Contest) bool { return w.IsList(k.Slot) })
 		if i < 0 {
@@ -27,12 +27,11 @@ func (w *write) namer() func(array any) []any {
 	return func(array any) (names []any) {
 		items, _ := array.([]any)
 		for _, item := range items {
-			if object, _ := item.(map[string]any); expr.IsGuessed(text(object["id"])) {
-				continue
-			} else if object["id"] != nil {
-				names = append(names, object["id"])
-			} else if key != "" && object[key] != nil {
+			object, _ := item.(map[string]any)
+			if id := object["id"]; key != "" && object[key] != nil && (id == nil || id == expr.KeyID(object[key])) {
 				names = append(names, object[key])
+			} else if id != nil && !expr.IsGuessed(text(id)) {
+				names = append(names, id)
 			}
 		}
 		return names

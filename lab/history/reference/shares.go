@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -92,9 +93,12 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 	if at < 0 && !isKeyed {
 		return nil, nil
 	}
-	fields := []string{"id"}
+	fields, list := []string{"id"}, c.slot
+	if !isKeyed {
+		list = contested[at]
+	}
 	for _, l := range t.lenses {
-		if !isKeyed && l.Items != nil && l.Introduces[0] == contested[at] && l.Items.Key != "" {
+		if l.Items != nil && l.Introduces[0] == list && l.Items.Key != "" {
 			fields = append(fields, l.Items.Key)
 		}
 	}
@@ -104,7 +108,9 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 		for _, item := range items {
 			object, _ := item.(object)
 			id, _ := object["id"].(string)
-			if i := slices.IndexFunc(fields, func(f string) bool { return object[f] != nil }); i >= 0 && !strings.HasPrefix(id, "~_") {
+			if len(fields) > 1 && object[fields[1]] != nil && id == expr.KeyID(object[fields[1]]) {
+				all = append(all, object[fields[1]])
+			} else if i := slices.IndexFunc(fields, func(f string) bool { return object[f] != nil }); i >= 0 && !strings.HasPrefix(id, "~_") {
 				all = append(all, object[fields[i]])
 			}
 		}

@@ -817,6 +817,10 @@ vectors:
   nor is to remove it knowingly:
     - v1 updates: {tools: [{name: saw}]}
     - conflicts: []
+  so it is if the one who takes it back has upgraded:
+    - bo v2 updates: {tools: [{name: saw}]}
+    - v1 reads: {tools: [{name: saw}]}
+    - conflicts: [v2 tools over v1 tools]
   nor does a third app's write make the record forget:
     - v1 updates: {tools: [{name: saw, state: worn}, {name: drill}]}
     - bo v1 updates: {tools: [{name: saw}]}

@@ -36,7 +36,7 @@ import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
-import { GUESSED } from "../expr/items.js";
+import { GUESSED, identify } from "../expr/items.js";
 import { at } from "./itemwise.js";
 import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
 import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
@@ -348,19 +348,24 @@ class Write {
 
   /**
    * Two apps that each add an item with one name have one item between them, and so shares in it. This returns what
-   * names each item, which is its id or else its key, if the write's cell merges in a slot whose items have ids. A guess is no name.
+   * names each item, which is its id, or its key if it has no id or one made from that, if the write's cell merges in a slot whose items have ids. A guess is no name.
    */
   namer(cell: Cell): Namer | undefined {
     const { rules, node, from } = this;
     const isKeyed = (slot: Slot) => rules.nodes.get(slot)?.def.type.keyed;
     const keyed = [node.slot, ...(cell.contested ?? []).map(([slot]) => slot)].find(isKeyed);
     if (!keyed || !merges(cell)) return undefined;
-    const key = keyed !== node.slot && rules.era(from).keys?.[keyed];
+    const key = rules.era(from).keys?.[keyed];
     return (array) =>
       new Map(
         piecesOf(array)
           .filter((item) => !`${at(item, "id")}`.startsWith(GUESSED))
-          .map((item) => at(item, "id") ?? (key ? at(item, key) : null))
+          .map((item) => {
+            const [id, name] = [at(item, "id"), key ? at(item, key) : null];
+            return id === null || (name !== null && id === identify([[{ name }], "name"])[0].id)
+              ? name
+              : id;
+          })
           .flatMap((name) => (name === null ? [] : [[keyOf(name), name] as const])),
       );
   }
