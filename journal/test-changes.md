@@ -533,9 +533,9 @@ where there is time for that, and that it otherwise ends before the wait does. A
 
 `lab/promises/check.mjs` let a device show a child without its parent while that was withheld, moving or being erased. [The first is fixed](bugs/withheld-record-shows-children.md), so the allowance was taken out.
 The run with seed 8510 then failed 13 times, each on an erased parent, which is [another bug](bugs/erased-record-leaves-children-on-show.md). The allowance now covers only a parent whose erasure has begun, and that the device has not synced since.
-That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. The allowance must go when that bug is fixed.
+That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught.
 A second reader agrees, by reading: the new condition is one of the four alternatives of the old, and the others are as they were.
-That is a part of what it covered before, so the check is stricter. The same record passes, and all 21 tamperings are caught. That bug has since been fixed, and the allowance has gone. Seed 8510 passes without it.
+That bug has since been fixed, and the allowance has gone. Seed 8510 passes without it.
 
 ## The second reading of `supplants`, `wasHiddenFrom` and three tightenings
 
@@ -616,10 +616,15 @@ These need a second reader.
 
 ## The wait for discarded edits
 
-Nobody else has checked this yet. `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
-What its two tests demand is unchanged.
+`relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
+What its two tests demand is unchanged. A second reader agrees, by reading: only the condition of the wait has changed, and its limit is the same.
+
 ## Respelled words, and the seed of the laws
 
 The reference follows [the fix for a word that is cut again](bugs/respelled-word-cut-again.md): it gives no share to a foreign cell, and judges a take-back by the lens instead (`unaccounted` in `lab/history/reference/shares.go`).
 It also allows, without demanding it, a conflict over [a word at risk](bugs/respelled-word-in-a-long-text.md) when the colleagues' texts exceed a write's allowance (`atRisk`).
-`TestLaws` in `model/lens` drew new histories in every run, and now has a fixed seed in CI. `make test-long` still draws new ones. Nobody else has checked these three changes yet.
+`TestLaws` in `model/lens` drew new histories in every run, and now has a fixed seed in CI. `make test-long` still draws new ones.
+
+A second reader has compared these with their diffs. The first trades conflicts that were demanded of every foreign share for those in which the lens shows a loss, so it demands fewer and also rules the others out.
+The second is weaker, and it stands: it applies only where the texts exceed the allowance, and a word that was really taken must still be told.
+The third is **weaker**. CI plays as many histories as before, but no new ones, and new ones have found several bugs. No failing history is hidden that we know of, since the one that is open has an expected failure. It stands only if `make test-long` is run as well.
