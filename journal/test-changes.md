@@ -628,3 +628,10 @@ It also allows, without demanding it, a conflict over [a word at risk](bugs/resp
 A second reader has compared these with their diffs. The first trades conflicts that were demanded of every foreign share for those in which the lens shows a loss, so it demands fewer and also rules the others out.
 The second is weaker, and it stands: it applies only where the texts exceed the allowance, and a word that was really taken must still be told.
 The third is **weaker**. CI plays as many histories as before, but no new ones, and new ones have found several bugs. No failing history is hidden that we know of, since the one that is open has an expected failure. It stands only if `make test-long` is run as well.
+`TestLaws` in `model/lens` drew new histories in every run, and now has a fixed seed in CI. `make test-long` still draws new ones. Nobody else has checked these three changes yet.
+
+## A stream that is broken off
+
+With seed 8632 and faulty hardware, the main run reported that a stream of changes had skipped the last edits of a space. Its last request had brought 151 changes and ended after 7.7 s. The one before it had got 429 after 5 s.
+A node that meets a delay after it has sent the status breaks the connection, and the recorder took that for a whole answer. The record does not say how this one ended, so that it was broken off is inferred.
+The recorder now notes a broken connection, and asks again within the same 30 s. An answer that ends properly must still bring all the rest. Nobody else has checked this yet.

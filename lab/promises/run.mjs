@@ -427,15 +427,16 @@ async function follower(space) {
   const r = rng(`${seed}/follow/${space}`),
     token = w.token("reader"),
     positions = [];
-  let after;
+  let after, broken;
   async function once(more) {
+    broken = false;
     const t0 = now(),
       status = await stream(
         `${r.pick(c.nodes).url}/v1/spaces/${space}/changes?version=2${after ? `&after=${after}` : ""}${more}`,
-        { token, ms: more ? 30000 : 4000 },
+        { token, ms: more ? 30000 : 4000, onBreak: () => (broken = true) },
         (x) => (positions.push(x.position), (after = x.cursor)),
       );
-    log("followed", { space, t0, last: !!more, status, through: positions.at(-1) });
+    log("followed", { space, t0, last: !!more, status, broken, through: positions.at(-1) });
     return status;
   }
   while (following) {
@@ -443,8 +444,12 @@ async function follower(space) {
     if (status !== 200) await sleep(200);
     if (![0, 200, 429, 503].includes(status)) odd("a stream of changes", { status, body: after });
   }
-  // 429 and 503 are delays. Any other answer must bring all the rest.
-  await until(30000, async () => ![429, 503].includes(await once("&follow=false")), 1000);
+  // 429 and 503 are delays, and so is an answer that is broken off. Any other answer must bring all the rest.
+  await until(
+    30000,
+    async () => ![429, 503].includes(await once("&follow=false")) && !broken,
+    1000,
+  );
   log("stream", { space, positions });
 }
 let reshaped = 0; // This counts amendments and rollbacks, which change views without any edit.
