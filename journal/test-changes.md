@@ -635,3 +635,4 @@ The third is **weaker**. CI plays as many histories as before, but no new ones, 
 With seed 8632 and faulty hardware, the main run reported that a stream of changes had skipped the last edits of a space. Its last request had brought 151 changes and ended after 7.7 s. The one before it had got 429 after 5 s.
 A node that meets a delay after it has sent the status breaks the connection, and the recorder took that for a whole answer. The record does not say how this one ended, so that it was broken off is inferred.
 The recorder now notes a broken connection, and asks again within the same 30 s. An answer that ends properly must still bring all the rest. Nobody else has checked this yet.
+`TestASecondMoveThatCannotBeFollowedIsRejected` in `internal/shard/space/items_test.go` had its large item in the part's first job. [That job's write is now left out](bugs/rule-refuses-an-emptied-write.md), so the edit fitted and was applied. The large item is now in the job to which the late move goes. The test demands the same verdict, and that job still must not get the part. Nobody else has checked that yet.

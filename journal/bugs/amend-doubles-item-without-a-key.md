@@ -7,6 +7,7 @@
 **Fix.** None yet for an item that has changed much, and a fix for any other. When converted items are merged, one whose guessed id the author never saw takes the id of one that seems to have gone, if it keeps more than half of that one's values.
 Of 300 random histories of items with five fields, 56 had read wrongly after the amendment, and none now does. But the amended field counts as changed. If unseen writes have changed more, so that only half is left, the item is still doubled.
 To give every item the id of its likeliest pair was tried too, and passed those histories. It was given up because it would send a change to any item that shared one value with a removed one, even with no amendment.
+What is left is not silent. The item comes back as any does that was changed and removed, so the amendment makes a conflict appear. On a real node the server and both devices showed it, and so it was in each of the 5 of 1,500 further random races that read wrongly.
 
 **Test.** "writes to converted items have raced" in `spec/vectors/lenses/items.yaml`, and the random histories in `model/lens/restate_test.go`. `TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey` in `model/lens/known_test.go` is expected to fail.
 

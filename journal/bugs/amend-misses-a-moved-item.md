@@ -17,10 +17,12 @@ The restatement is not an op of the edit's version. Its conflicts are hidden, si
 **Cost.** Each move behind a converting lens reads its records, and so starts a proposal of its own. It logs the array once more, and leaves two more cells in the new record until that array is emptied. The log and a record's history show the op as an update that sets nothing. Nodes and devices must upgrade together.
 
 A restatement is left out if it would pass the limit on an edit's size or on [the steps of a relocation](relocation-holds-a-shard.md), or if the lens would take the item for another, as it may if the item has no key and no other field. The steps ran out at the 39th small item that was moved into one record, since each restatement folds the cells of those before it. Two of its six folds have been saved. To fold less would only put the limit off, and every read folds those cells too.
+We weighed two more ways, and built neither. To reject a move that cannot be restated would refuse ordinary work under a lens that is right. To drop the cells, by emptying the array and writing it again,
+would lose the values that only an older version holds, and would name the mover in other people's conflicts. The fold itself would have to keep one pair of cells for a run of such moves.
 A null that the lens had turned into a value is not restated either. `migrate review` lists every move that was made under the wrong lens, these included.
 
 **Review.** On a real node we moved one part and then amended the lens: from a device and over HTTP, as a held edit, with a backup and a restore in between, after its job had gone to another space, beside an old app's
 unseen change, and with the move still offline. The server and both devices read it rightly each time that we asked them. The log shows no value of the restatement, and once both jobs had been erased it had none of the part's. We did not run the sink.
-Two things were wrong. [A rule judged the restatement](rule-refuses-a-restatement.md), which is fixed. [A late move that follows its records to another space](item-move-is-split-between-spaces.md) is not restated, which is open.
+Two things were wrong. [A rule judged the restatement](rule-refuses-a-restatement.md), which is fixed. [A late move that follows its records to another space](item-move-is-split-between-spaces.md) was not restated, which is still so if the two end in different spaces.
 The held move also showed a conflict after the amendment, as did a held change of the length, which has no restatement. Each had a base that the wrong lens had made.
 `TestTheWorkOfARefusedMoveHasNoRestatement` and `TestAMoveWithNoRoomForItsRestatementIsStillRelocated` in `internal/shard/space/items_test.go` are new, and each fails without its part of the fix. No test keeps a restatement's side of a conflict.

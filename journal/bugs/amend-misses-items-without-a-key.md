@@ -9,3 +9,6 @@
 **Test.** "a conversion of items is amended, and their ids come from their content" in `spec/vectors/lenses/items.yaml`, in Go and TypeScript.
 
 **Cost.** None. A cell that has raced is not rebased, and [has the same trouble](amend-doubles-item-without-a-key.md).
+
+**Review.** Its vector fails without the fix. We played 1,500 random histories with no race under a wrong lens and under the right one, and compared them after the amendment. Old and new apps added, removed and changed items of two to four fields, and all agreed.
+Of 1,500 with races, 5 differed, and each of those showed a conflict after the amendment.

@@ -10,3 +10,7 @@ It had been a conflict until [the fix for a doubled item](amend-doubles-item-wit
 **Test.** "an old app has removed a converted item that has no key, and then added one much like it" in `spec/vectors/lenses/items.yaml`.
 
 **Cost.** After an amendment, a race over such an item may show a conflict although it has merged. The guess is still silent if no new app has written the array, or if one write both removed and added, since that looks just like a correction.
+
+**Review.** Its vector fails without the fix. On a real node we played 72 cases: either app removed the part and either added a similar one, a new app wrote the array before, between or after, and a late edit changed, moved or removed the first.
+A new app's late change and either app's late removal were told or spared the similar part, and the server and an old app's device agreed. A late move [took the similar part in silence](late-move-takes-a-similar-item.md), which is fixed.
+[An old app's late change](old-change-goes-to-a-similar-item.md) still goes to the similar part in silence, which is open.

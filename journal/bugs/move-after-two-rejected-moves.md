@@ -18,3 +18,6 @@ Those that end otherwise than by their last edits, but list a conflict, fell fro
 **Test.** `TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake` in `model/lens/relocate_test.go`.
 
 **Cost.** An item may keep a suffix that a rejected move gave it.
+
+**Review.** Its test fails if an item does not keep its mover's id. We played 30,000 random histories from another generator, with three to six edits. In 41 an edit went wrong in silence. None that we examined was of the three causes above.
+[Nearly all such are now fixed](namesakes-are-confused.md). Some histories that list a conflict end wrongly too, and that entry has what is left of those.

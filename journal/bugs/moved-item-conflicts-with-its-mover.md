@@ -11,3 +11,5 @@ it knew to write that array, so the other counted as unseen. Any relocated write
 **Test.** "whoever made such an edit has no conflict with it after a relaunch" in `js/client/test/arrays.test.ts`, and `TestAWriteToItemsThatCanMoveFollowsTheLastEditOfAnEarlierLaunch` in `client/queue_test.go`.
 
 **Cost.** Such an op is a few bytes longer for each earlier launch that still has a pending edit.
+
+**Review.** The Go client's test fails without the fix. In [599 random histories on a real node](one-clash-listed-twice.md), the SDK's devices were often launched again between their offline moves and changes. No conflict had one device on both sides.

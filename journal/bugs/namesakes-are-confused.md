@@ -8,7 +8,7 @@
 - Both items leave one record in turn, under the same id. The second departure supersedes the first.
 - A relocated change gives its item an id that another has in the same write, where only a rejected edit had put that one. The array is then stored whole.
 
-**Fix.** None yet for some races that end with a conflict, and a fix for each silent case that we found. [Three other causes](move-after-two-rejected-moves.md) had been fixed before.
+**Fix.** None yet for some races, of which nearly all end with a conflict, and a fix for the three ways above. [Three other causes](move-after-two-rejected-moves.md) had been fixed before.
 
 - If an item arrives under another id than its mover gave it, the server notes that for the mover's later edits.
 - A departure no longer supersedes one whose item arrived under another id. A move leaves a departure only in the record from which the item really goes, and under its real id too.
@@ -16,11 +16,11 @@
 - An item that only a rejected move had put into a write is left out of it, if its id is really another's.
 - A move on top of a pending edit is rejected if it would replace a namesake, even if somebody has written that array unseen. The conflict with that write had not said that an item was lost.
 
-We played random histories of three to six edits by two devices, with a quarter of the edits rejected. Before, 41 of 30,000 ended wrongly with no conflict and no rejection. Now none of 40,000 others does.
+We played random histories of three to six edits by two devices, with a quarter of the edits rejected. Before, 41 of 30,000 ended wrongly with no conflict and no rejection. Now 3 of 130,000 others do, each with six edits and a race. We have not found their cause.
 Of 20,000, 53 still end wrongly with a conflict, which may be about something else. In one kind, a device's writes to one array are kept as one cell, so to remove an item and bring its namesake reads as a change of the first.
 To mend that, a namesake would have to arrive under another id than its device shows. We did not examine the other kinds. Items whose ids are unique in their space are not affected.
 
 **Test.** `TestAnEditReachesItsOwnItemAfterANamesakeHasHadItsID` and the two after it in `model/lens/relocate_test.go`, and `TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected` in `internal/shard/space/items_test.go`.
-`TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved` in `model/lens/known_test.go` has two of the histories that are left, and is expected to fail.
+`TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved` in `model/lens/known_test.go` has three of the histories that are left, and is expected to fail.
 
 **Cost.** About 2% of those histories now have an edit that the server rejects, where about 1.5% did. A record may keep a few more departures.

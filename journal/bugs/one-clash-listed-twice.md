@@ -12,3 +12,6 @@ The SDK took the two conflicts for one, since they had the same winner and conte
 **Test.** "the server and a device list once a clash of such an edit" in `js/client/test/arrays.test.ts`, with a device and with a request that has no base. The Go client [finds its conflicts with the same code as the server](same-winner-hides-a-lost-value.md). No test has the chained case.
 
 **Cost.** None.
+
+**Review.** On a real node we played 599 random histories, in which two new apps and two old ones moved and changed two parts, synced and were launched again. Of about 5,700 entries, as both versions list them, none was listed twice.
+Each device had those that name it, with the server's values on both sides, and none that the server lacked. We did not run the Go client, or make sure that any of them was chained.

@@ -14,3 +14,6 @@ if a colleague has changed it or has moved any other item, or if another item ha
 `TestAnItemWithNoKeyMovesOutOfABusyArrayThatAnotherHasLeft` in `model/lens/known_test.go` is expected to fail.
 
 **Cost.** An edit may take a quarter more steps, or about 40 ms. Such a move is not relocated, so an unseen change to its item is a conflict, and [an amendment does not repair it](amend-misses-a-moved-item.md).
+
+**Review.** The first test fails without the fix. We played 120 random histories on a job with 300 parts and 45 racing writes, with ids, with a key and with none. Old and new apps, synced or not, changed or removed the moving part up to four times, before and after the others' writes.
+Each move was rejected, or listed a conflict, or left every part as it had been but for that one's job. We did not try a lens that converts the items, or measure the time.

@@ -9,3 +9,6 @@
 **Test.** `TestARuleDoesNotJudgeARestatement` in `internal/shard/space/items_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix. For six migrations we tried each slot in each version, and no op that a writer may send passes for a restatement. A rule that forbids the move itself still refuses it, also after a race and after both jobs have gone to another space.
+The same rule still refused the later of two moves, for [another op that the server had made](rule-refuses-an-emptied-write.md). That is fixed.

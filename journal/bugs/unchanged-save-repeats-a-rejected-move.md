@@ -9,3 +9,6 @@
 **Test.** `TestToSaveAnItemUnchangedDoesNotRepeatItsRejectedMove` in `model/lens/relocate_test.go`.
 
 **Cost.** The server reads the record for such a write.
+
+**Review.** Its test fails without the fix. We played 168 variants: with ids, with a key and with none, with and without a lens that converts, and with the second job's array unset, empty, filled, or filled unseen.
+After the rejected move, the device saved the part unchanged, once or three times, saved the whole array as an old app, changed the part and saved it again, or added and removed another. The part always ended once, in its first job.

@@ -59,6 +59,25 @@ func TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey(t *testing.T)
 	}
 }
 
+// Parts have no key. A new app removes one and creates another much like it, while an old app changes the first.
+func TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, lot: string, colour: string, mm: int}}}}",
+		toCentimetres("jobs.parts", "10.0")+", {extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	job := func(colour string) map[string]any {
+		return map[string]any{"parts": []any{map[string]any{"sku": "x", "maker": "Acme", "lot": "1", "colour": colour, "mm": 200}}}
+	}
+	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: job("grey")}, false)
+	cy, twin := d.copy("cy", 1), map[string]any{"sku": "twin", "maker": "Acme", "lot": "1", "colour": "grey", "cm": 20}
+	d.log(d.copy("bo", 2), lens.NamedOp{Op: "create", Collection: "parts", ID: "new", Parent: "a", Set: twin}, false)
+	first := slices.DeleteFunc(d.List(2, "parts"), func(row map[string]any) bool { return row["sku"] != "x" })[0]
+	d.log(d.copy("bo", 2), lens.NamedOp{Op: "delete", Collection: "parts", ID: first["id"].(string), Base: first}, false)
+	d.log(cy, lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: job("red"), Base: job("grey")}, false)
+	if got := measures(d.State); !slices.Contains(got, "twin in a: 200 grey") && len(d.shown) == 0 {
+		must.KnownBug(t, "the parts are %q", got)
+	}
+}
+
 // Each part that a new app moves into a job leaves two cells there, until it takes too long to restate another.
 func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T) {
 	const count = 45
@@ -108,9 +127,10 @@ func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
 	}
 }
 
-// Each story is of two parts with one id, in jobs a and b: see [playNamesakes]. Each ends with a conflict, which does not say what has gone wrong.
+// Each story is of two parts with one id, in jobs a and b: see [playNamesakes]. The first ends with no conflict, and the others with one that does not say what has gone wrong.
 func TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved(t *testing.T) {
 	for name, story := range map[string]string{
+		"a change reaches the other item":                                                  "bo y a, bo x b, bo y b, bo x 4, ana y a, ana x 6",
 		"a change that has lost a clash shows in the namesake that takes its item's place": "bo x 1, ana x 2, ana x c, ana y a",
 		"an item is doubled": "bo x c, bo y e, bo y c, ana y e, ana y b",
 	} {

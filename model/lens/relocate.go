@@ -530,7 +530,11 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				w.paired = nil
 			}
 			if (outdated[w] || r.meetsMoved(w)) && r.record(w.record).Status() == Live {
-				r.relocate(w, &op)
+				before := len(r.ops)
+				if r.relocate(w, &op); len(r.ops) > before && len(w.goesTo) == 0 && len(w.arrived) == 0 && expr.Equal(w.base, w.ours) {
+					set.Slot = 0 // other ops have taken its place, and a rule should not judge a write that its author never made
+					continue
+				}
 			}
 			if moves = append(moves, w.moves(base, &e.from.Stamp)...); len(w.arrived) > 0 {
 				r.copyings, e.displaces = append(r.copyings, copying{w.record, w, false}), e.displaces || r.displaces(w, &op)
@@ -701,6 +705,8 @@ type place struct {
 	lingers bool
 	// doubtful says that a namesake has been in the record of the write too, and that their values do not tell which is meant.
 	doubtful bool
+	// alike says that the writer knows no item by its id, which is fixed. It may be a new one that merely resembles the writer's.
+	alike bool
 	// content is the item without its id, once it has been found. Alike items have their ids from their order, which a removal changes.
 	content string
 }
@@ -839,7 +845,16 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 	every := func(int) bool { return true }
 	if w.slot.def.Type.Keyed {
 		match(func(id string, item any) any { return withID(item, id) }, every)
+		byID := maps.Clone(found)
 		match(func(_ string, item any) any { return withID(item, nil) }, func(n int) bool { return w.mayBe(n, "") || renamed[rowID("", w.base[n])] })
+		for n, at := range found {
+			if _, sure := byID[n]; !sure && !strings.Contains(at.id, derivedMark) {
+				delete(found, n) // somebody has created it
+			} else if !sure && at.record == w.record && at.content != w.contentOf(w.base[n]) && r.hasFixedIDs(w) {
+				at.alike = true
+				found[n] = at
+			}
+		}
 	} else {
 		match(func(id string, item any) any {
 			if isInBase[id] && strings.HasPrefix(rowID("", item), id+"@") { // a move has renamed it
@@ -862,6 +877,13 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 		}
 	}
 	return found
+}
+
+// hasFixedIDs reports whether an app that sees the items' ids has written a write's array. Until then, an item's id changes with its content.
+func (r *relocation) hasFixedIDs(w *arrayWrite) bool {
+	cells := r.record(w.record).Cells
+	r.steps += glanceSteps * len(cells)
+	return slices.ContainsFunc(cells, func(c Cell) bool { return r.slot(c.Slot).writesIDsOf(w.slot) })
 }
 
 // isCloser reports whether an item has all the values of a former one that another has, and more. Their ids do not count.
@@ -1032,7 +1054,10 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			}
 		}
 		switch {
-		case at.record == w.record && (fate >= 0 || !r.cameBack(op, at)):
+		case at.alike && fate >= 0: // a write with no base is a conflict with those that have made it doubtful
+			r.emitWrite(op, at.record, Set{Slot: w.slot.id, Value: encodeArray(slices.Replace(slices.Clone(present), i, i+1, merged))})
+			base, ours[fate], r.copyings = append(base, merged), merged, append(r.copyings, copying{at.record, w, true})
+		case at.record == w.record && !at.alike && (fate >= 0 || !r.cameBack(op, at)):
 			if base = append(base, was); fate >= 0 {
 				ours[fate] = changed
 			} else if moves && at.id != rowID(w.record.id, w.base[n]) { // others know it by its real id

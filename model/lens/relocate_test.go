@@ -486,3 +486,57 @@ func TestNamesakesAreNeverConfusedInSilence(t *testing.T) {
 		}
 	}
 }
+
+// Parts have no key. One is removed, and another much like it is added, while Ana moves or changes the first. Bo has moved a third.
+func TestALateEditToARemovedItemIsToldIfItMayReachASimilarOne(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, size: int, colour: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	part := func(sku string) map[string]any {
+		return map[string]any{"sku": sku, "maker": "Acme", "size": 1, "colour": "grey"}
+	}
+	for _, set := range []map[string]any{{"job": "b"}, {"size": 2}} {
+		for _, isOld := range []bool{true, false} {
+			d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+			edit := func(by *tablet, op, sku string, set map[string]any) {
+				row := slices.DeleteFunc(by.List(2, "parts"), func(row map[string]any) bool { return row["sku"] != sku })[0]
+				d.log(by, lens.NamedOp{Op: op, Collection: "parts", ID: row["id"].(string), Set: set, Base: row}, false)
+			}
+			d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part("x"), map[string]any{"sku": "y"}}}}, false)
+			d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b"}, false)
+			ana := d.copy("ana", 2)
+			edit(d.copy("bo", 2), "update", "y", map[string]any{"job": "b"})
+			edit(d.copy("bo", 2), "delete", "x", nil)
+			if isOld {
+				d.log(d.copy("cy", 1), lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part("twin")}}}, false)
+			} else {
+				d.log(d.copy("bo", 2), lens.NamedOp{Op: "create", Collection: "parts", ID: "new", Parent: "a", Set: part("twin")}, false)
+			}
+			edit(ana, "update", "x", set)
+			if got := partsAt(d.State, 1); len(d.shown) == 0 || !isOld && got[0] != "twin in a: 1 grey" {
+				t.Errorf("after %v the parts are %q, with %d conflicts; added by an old app: %v", set, got, len(d.shown), isOld)
+			}
+		}
+	}
+}
+
+// The same doubt arises if an old app has changed the very part, which must not be doubled.
+func TestALateChangeMergesWithAnOldAppsThoughItsItemMayBeAnother(t *testing.T) {
+	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, size: int, colour: string}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
+	write := func(op, colour string) {
+		parts := []any{map[string]any{"sku": "x", "maker": "Acme", "size": 1, "colour": colour}, map[string]any{"sku": "y"}}
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: op, Collection: "jobs", ID: "a", Set: map[string]any{"parts": parts}}, false)
+	}
+	edit := func(by *tablet, sku string, set map[string]any) {
+		row := slices.DeleteFunc(by.List(2, "parts"), func(row map[string]any) bool { return row["sku"] != sku })[0]
+		d.log(by, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: set, Base: row}, false)
+	}
+	write("create", "grey")
+	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b"}, false)
+	ana := d.copy("ana", 2)
+	write("update", "red")
+	edit(d.copy("bo", 2), "y", map[string]any{"job": "b"})
+	edit(ana, "x", map[string]any{"size": 2})
+	if got := partsAt(d.State, 1); fmt.Sprint(got) != "[x in a: 2 red y in b: <nil> <nil>]" {
+		t.Errorf("the parts are %q", got)
+	}
+}

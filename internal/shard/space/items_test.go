@@ -93,9 +93,10 @@ func TestReplicasAgreeOnWhereAnItemHasGone(t *testing.T) {
 	}
 }
 
-// Two people move one part of a large array. To follow it takes more than an edit may hold.
+// Two people move one part, each to a large array. To follow it takes more than an edit may hold.
 func TestASecondMoveThatCannotBeFollowedIsRejected(t *testing.T) {
-	d := startDepot(t, part("p", ""), part("q", strings.Repeat("q", wire.MaxEditBytes*2/3)))
+	d := startDepot(t, part("p", ""))
+	d.sendNew(ana, d.lowered(op("create", "parts", "q", map[string]any{"job": "c", "note": strings.Repeat("q", wire.MaxEditBytes*2/3)})))
 	d.sendNew(ana, d.lowered(op("create", "parts", "r", map[string]any{"job": "b", "note": strings.Repeat("r", wire.MaxEditBytes/2)})))
 	late := d.lowered(moving("p", "c"))
 	d.sendNew(ana, d.lowered(op("delete", "parts", "q", nil)))
@@ -103,7 +104,7 @@ func TestASecondMoveThatCannotBeFollowedIsRejected(t *testing.T) {
 	if code := d.sendNew(bo, late); code != lens.TooLarge {
 		t.Errorf("the verdict is %q", code)
 	}
-	d.holds(crew, "c", "parts", "<nil>")
+	d.holds(crew, "c", "parts", "[]")
 }
 
 // A small edit names a moved part again and again, and each time a large array would be read.
@@ -444,6 +445,18 @@ func TestARuleDoesNotJudgeARestatement(t *testing.T) {
 	}
 	if code := d.sendNew(ana, d.lowered(op("update", "parts", "p", map[string]any{"cm": 3}))); code != lens.RuleRefused {
 		t.Errorf("the verdict on a change is %q", code)
+	}
+}
+
+// Bo has moved the part first. Ana's move then takes it from his job, and has nothing left to write in its first.
+func TestARuleDoesNotJudgeAWriteThatARelocationHasEmptied(t *testing.T) {
+	d := startDepot(t, part("p", ""))
+	d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": []any{}}), change("c", map[string]any{"parts": []any{}})))
+	d.publishRules(`{name: count, collection: inspections, on: update, allow: "size(after.parts) != size(before.parts)"}`)
+	late := d.lowered(moving("p", "b"))
+	d.sendNew(bo, d.lowered(moving("p", "c")))
+	if code := d.sendNew(ana, late); code != "" || d.holding() != "b" {
+		t.Errorf("the verdict is %q, and %q have the part", code, d.holding())
 	}
 }
 
