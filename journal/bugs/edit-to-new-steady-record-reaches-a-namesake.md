@@ -10,3 +10,5 @@ One edit to her job and the new `y` changed the `y` that had left, and nobody wa
 **Test.** "an edit to a new job that is held steady reaches the namesake of another on the screen" in `js/client/test/moves.test.ts`.
 
 **Cost.** If colleagues have replaced all of the device's writes to that job while it is held, one edit to it and to a newer record is refused before it is saved.
+
+**Review.** Its test fails if the new record is always taken to have left. We let the new record itself move away. Its edits followed it while its id was free, but [went to a namesake](new-steady-record-is-taken-for-its-namesake.md) that another tab had written to. That is fixed.

@@ -10,3 +10,5 @@
 **Test.** "a form is not saved on a namesake, but is on a job that has come back" in `js/client/test/moves.test.ts`.
 
 **Cost.** One entry in a weak map for each document that is read. We did not measure it.
+
+**Review.** Its test fails without the check. From reading it, the check also passed over a namesake whose create was the author's own and still pending, and a restore turned it off on that device for good. [The check by identity](copied-form-reaches-a-namesake.md) has replaced it, and has a test of the first. That replacement is the reviewer's, and has not been reviewed.

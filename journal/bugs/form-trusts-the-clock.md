@@ -11,3 +11,5 @@ those. The Go client has no forms.
 **Test.** The two tests that end in "clock has gone back" in `js/client/test/forms.test.ts`.
 
 **Cost.** Two more fields in a device's store. If the record has moved since, a write of an earlier launch may be listed as a conflict.
+
+**Review.** The form no longer reads a clock. We tried a restore between the dismissal and the form, and [the dismissed edit's cursor misled it](form-trusts-a-cursor-from-before-a-restore.md). That is fixed. If launches and numbers are never compared, the two tests still pass, but another in that file fails.

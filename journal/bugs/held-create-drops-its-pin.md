@@ -9,3 +9,5 @@
 **Test.** `TestWhatIsLeftOfAHeldCreatePinsItsRecord` in `internal/shard/space/held_test.go`, and "appends last the pin of an update that is left of a create" in `js/client/test/lens.test.ts`.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** Its test fails without the fix. The record also stayed among the repairs if it moved before or after the correction, if it came back, and if the create was a retry of which a part had been applied, at home or after a move. A writer can send an update with a pin of its own, but could send the same as a create. We did not run the SDK's part.

@@ -10,3 +10,6 @@ Ana's late create of a photo `p`, or her update of it after that, overwrote thei
 **Test.** `TestARejectedCreateGivesNoClaimOnTheChildOfAnotherJob` in `internal/shard/space/guests_test.go`. Its two cases with a namesake fail without the fix.
 
 **Cost.** None. The edits are rejected and kept, as they are if the other job has another id.
+
+**Review.** Its test fails without the check of a parent that is there. Random tours of both jobs through five spaces, with a late create, update and delete, [broke it in two ways](late-edit-reaches-a-moved-namesakes-child.md) once the namesake had moved. Both are fixed.
+A late create is still rejected and kept if a space on its job's way has since used the child's id, even though it only passes through that space.

@@ -9,3 +9,5 @@
 **Test.** `TestALateEditMayRepeatAParentThatDidNotComeWithItsRecord` in `internal/shard/space/parents_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails without the fix. We repeated the parent in an update, a create, and a restore with an update, while the new space's site was live or deleted, and while the reading was deleted. In the same edit we tried to give that site a new reading, and to delete it. Nothing was attached to it, and it was neither deleted nor restored.

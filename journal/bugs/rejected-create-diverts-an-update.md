@@ -13,3 +13,5 @@ If the other step has never been in the space that rejected the create, the upda
 **Test.** `TestAnUpdateOfAChildWhoseCreateWasRejectedReachesTheOneThatHasComeSince` in `internal/shard/space/guests_test.go`. Four of its five ways fail without the fix.
 
 **Cost.** Format: one more key in the row of each departure.
+
+**Review.** Four cases of its test fail without the claim on the moved record. In 600 random tours of up to seven moves through four spaces, with the rejected create at any point, the update always reached the step that had come since. With a namesake on tour too, [an edit could reach its child](late-edit-reaches-a-moved-namesakes-child.md), which is fixed.

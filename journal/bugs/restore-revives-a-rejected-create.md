@@ -12,3 +12,5 @@ and lets the op through if it names the last one. An edit whose create succeeded
 and `TestAnEditSaysAfterARestoreThatItHadHeardOfARejectedCreate` in `client/restore_test.go`.
 
 **Cost.** About 16 bytes in each op on such a record, and one more mark. A device remembers 1,000 dismissed rejections. In a version with a partition or a filter, the SDK looks through its rejections at each edit.
+
+**Review.** The server's test fails if it ignores the entry. We tried a form that had missed a write, and a rejected edit with 301 creates. [The SDK left the entry out of both](edit-does-not-say-what-it-had-heard.md), which is fixed. We only read the Go client's part.

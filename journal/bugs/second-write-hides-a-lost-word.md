@@ -10,3 +10,5 @@ Both devices told of one conflict, whose losing side was the text between the tw
 **Test.** "an edit that takes a colleague's word, and then replaces the text, is told with the word" in `js/client/test/races.test.ts`, for the SDK and the server. `TestAnEditThatWritesAFieldTwiceKeepsEachValueThatWasLost` in `client/queue_test.go`.
 
 **Cost.** Such an edit is listed with two conflicts.
+
+**Review.** We sent random edits of two or three updates and creates of one text against a colleague's write, and compared both devices' conflicts with the server's. They always agreed, but [a word was hidden](same-winner-hides-a-lost-value.md) if two ops wrote the same text. Somebody else fixed that meanwhile. With their fix, 3,600 edits lost no word in silence. We did not try sets.

@@ -105,7 +105,7 @@ func (d *decision) revive(ops []lens.Op, position uint64) (restores []lens.Op) {
 	for i := 0; i < len(ops) && len(links.entities) > 0; i++ {
 		for _, parent := range links.parentsIn(&ops[i]) {
 			if !links.entities[parent.Table] || d.space.Status(parent.Table, parent.ID) != lens.Deleted ||
-				d.isLate() && d.moveOf(parent) == 0 && !d.isAtHome(parent) { // see [decision.trespass]
+				d.isLate() && d.moveOf(parent, false) == 0 && !d.isAtHome(parent) { // see [decision.trespass]
 				continue
 			} else if deleted == nil {
 				deleted = deletedBy(ops)

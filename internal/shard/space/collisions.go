@@ -250,7 +250,7 @@ func (v *View) claimsOf(b *Batch) (claims []claim) {
 
 // isGuest reports whether a record has come by a passage on which some edits have a claim.
 func (v *View) isGuest(record wire.Key, came *passage) bool {
-	return v.trace(record).guest[came.from] > came.known
+	return v.trace(record).guest[came.from].claim(came, false) != 0
 }
 
 // hasGiven reports whether an item has gone from one record to another, by any way. An edit to it follows it there.

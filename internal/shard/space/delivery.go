@@ -338,7 +338,9 @@ func checkMoves(rest string, r *wire.Reader) bool {
 			new(departure).read(r)
 		}
 		return len(rest) == number || len(rest) >= number+slot
-	case movesGone, movesGuest, movesHeard, movesKnown, movesNamesake, movesRefusal, movesSteps:
+	case movesGuest:
+		new(visits).read(r)
+	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesSteps:
 		r.Uint()
 	case movesTenures:
 		new(tenures).read(r)

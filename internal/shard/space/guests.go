@@ -23,7 +23,33 @@ func (s spaceKeys) guestKey(record wire.Key) key {
 
 // addGuest notes that a record has come from another space, by the move that began at a position of that space's log.
 func (s *state) addGuest(from string, record wire.Key, move uint64) {
-	s.raise(s.guestKey(record).rest(from), move)
+	k := s.guestKey(record).rest(from)
+	var all visits
+	s.err = cmp.Or(s.err, s.machine.recall(k, all.read))
+	if i, found := slices.BinarySearch(all, move); !found {
+		all = slices.Insert(all, i, move)
+		s.machine.remember(k, numbers(all[max(len(all)-maxAddresses, 0):]).append(nil))
+	}
+}
+
+// visits are the last moves that have brought records with one id from one space, in order.
+type visits numbers
+
+func (all *visits) read(r *wire.Reader) { (*numbers)(all).read(r) }
+
+// claim returns the move that gives some edits a claim on the id, or 0. They may name as a parent whatever has come from the
+// same space since their own records reached it. But what they change must have come by their very passage: a later move
+// may have brought a namesake, from a space to which their author has no right.
+func (all visits) claim(came *passage, toChange bool) uint64 {
+	switch {
+	case len(all) == 0 || all[len(all)-1] <= came.known:
+		return 0
+	case !toChange:
+		return all[len(all)-1]
+	case slices.Contains(all, came.began) || len(all) == maxAddresses && came.began < all[0]:
+		return came.began
+	}
+	return 0
 }
 
 // forgetGuest ends every claim on an id whose record has gone for good, since the space may now use it for one of its own.
@@ -47,15 +73,15 @@ func (d *decision) trespass() (reason string) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
 		record, parents := recordOf(op), d.links.Load().parentsIn(op)
-		move := d.moveOf(record)
-		isGuest, mayTouch := move != 0, move != 0 || d.isFree(record)
+		isGuest := d.moveOf(record, true) != 0
+		mayTouch := isGuest || d.isFree(record)
 		for _, parent := range parents {
-			parentsMove := d.moveOf(parent)
+			parentsMove := d.moveOf(parent, false)
 			if parentsMove == 0 && !d.isFree(parent) && !d.isAtHome(parent) && !(isGuest && d.isBelow(record, parent)) {
 				return trespassOn(parent)
 			} else if parentsMove != 0 && !isGuest {
 				// Somebody here may have made the same child, which has since left with its parent.
-				move, mayTouch = parentsMove, mayTouch || d.leftBy(parent, d.onwardRoute(record))
+				mayTouch = mayTouch || d.leftBy(parent, d.onwardRoute(record))
 			}
 		}
 		if !mayTouch {
@@ -64,7 +90,7 @@ func (d *decision) trespass() (reason string) {
 			if d.guests == nil {
 				d.guests = map[wire.Key]uint64{}
 			}
-			d.guests[record] = max(d.guests[record], cmp.Or(move, d.came.began))
+			d.guests[record] = d.came.began
 		}
 	}
 	return ""
@@ -90,13 +116,13 @@ func trespassOn(record wire.Key) string {
 }
 
 // moveOf returns the position of the move that brought a record, or one above it, from the space by which the
-// run's records came. It returns 0 if there was none that the run has a claim on: see [departure.passage].
+// run's records came. It returns 0 if there was none that the run has a claim on: see [visits.claim].
 // A record that has left was below the one with which it went.
-func (d *decision) moveOf(record wire.Key) uint64 {
+func (d *decision) moveOf(record wire.Key, toChange bool) uint64 {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
-		isNamesake := i > 0 && s.hasMadeNamesake(found[i]) // what is above a record is here, whichever the edit would follow
-		if move := d.guestsMove(found[i]); move != 0 && !isNamesake && !d.meetsNamesake(found[i]) {
+		isNamesake := i > 0 && d.isNamesake(found[i]) // what is above a record is here, whichever the edit would follow
+		if move := d.guestsMove(found[i], toChange); move != 0 && !isNamesake && !d.meetsNamesake(found[i]) {
 			return move
 		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue
@@ -109,20 +135,31 @@ func (d *decision) moveOf(record wire.Key) uint64 {
 	}
 	if route := d.onwardRoute(record); route != 0 {
 		if root := d.departureAt(route).root; d.leftBy(root, route) {
-			return d.guestsMove(root)
+			return d.guestsMove(root, toChange)
 		}
 	}
 	return 0
 }
 
-// guestsMove is [decision.moveOf] for a record by itself.
-func (d *decision) guestsMove(record wire.Key) (move uint64) {
-	s := d.space
-	s.err = cmp.Or(s.err, d.recall(s.guestKey(record).rest(d.came.from), func(r *wire.Reader) { move = r.Uint() }))
-	if move = max(move, d.guests[record]); move <= d.came.known {
-		return 0
+// isNamesake reports whether a record that is here, having been made here or moved in, is not the one that the edit just
+// decoded would follow.
+func (d *decision) isNamesake(record wire.Key) bool {
+	if d.space.hasMadeNamesake(record) {
+		return true
 	}
-	return move
+	route, all := d.onwardRoute(record), d.space.tenuresOf(record)
+	return route != 0 && !areOfOneRecord(all.at(route-1), all.present())
+}
+
+func areOfOneRecord(a, b *tenure) bool {
+	return a == b || a != nil && b != nil && a.identity == b.identity
+}
+
+// guestsMove is [decision.moveOf] for a record by itself.
+func (d *decision) guestsMove(record wire.Key, toChange bool) uint64 {
+	var all visits
+	d.space.err = cmp.Or(d.space.err, d.recall(d.space.guestKey(record).rest(d.came.from), all.read))
+	return max(all.claim(&d.came, toChange), d.guests[record])
 }
 
 // leftBy reports whether the record that the edit just decoded would follow, and not a namesake, went with a departure.
@@ -131,8 +168,7 @@ func (d *decision) leftBy(record wire.Key, route uint64) bool {
 		return false
 	}
 	all := d.space.tenuresOf(record)
-	meant, left := all.at(d.onwardRoute(record)-1), all.at(route-1)
-	return meant == left || meant != nil && left != nil && meant.identity == left.identity
+	return areOfOneRecord(all.at(d.onwardRoute(record)-1), all.at(route-1))
 }
 
 // isAtHome reports whether the run's edits have come back to the space that their author sent them to, and so may write,

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -67,5 +68,35 @@ func TestARejectedCreateGivesNoClaimOnTheChildOfAnotherJob(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The van's job goes along a way. The office makes another job "j" with a photo "p", in a space that the first has left, and
+// that one moves too. The van's create of a photo "p" is rejected on the way, and its update must not reach the office's.
+func TestALateEditSparesTheChildOfANamesakeThatHasMoved(t *testing.T) {
+	const fourth, fifth = "crew/fourth", "crew/fifth"
+	for name, way := range map[string]struct{ first, before, after []string }{
+		"to where the first has been":      {[]string{crew, otherCrew, thirdCrew, fourth}, []string{thirdCrew, otherCrew}, nil},
+		"away and back":                    {[]string{crew, otherCrew, thirdCrew}, []string{otherCrew, fourth, otherCrew}, nil},
+		"between two spaces of the way":    {[]string{crew, otherCrew, thirdCrew, fourth}, []string{thirdCrew}, []string{thirdCrew, otherCrew, thirdCrew}},
+		"between two spaces, and on again": {[]string{crew, otherCrew, thirdCrew, fourth}, []string{thirdCrew}, []string{thirdCrew, otherCrew, thirdCrew, fifth}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYard(t, "j")
+			photo := photoOf("p", "j")
+			photo.Set = latePhoto("p").Set
+			made, changed := y.edit(crew, photo), y.edit(crew, latePhoto("p"))
+			all := slices.Concat(way.before, way.after)
+			y.tour("j", way.first...)
+			y.gets("", office, all[0], y.edit(all[0], op("create", "inspections", "j", nil), photoOf("p", "j")))
+			y.tour("j", way.before...)
+			y.send(van, crew, made)
+			if way.after != nil {
+				y.tour("j", way.after...)
+			}
+			if verdict := y.send(van, crew, changed); y.urlOf(all[len(all)-1], "p") == "late" {
+				t.Errorf("the verdict is %q, and the other job's photo has changed", verdict.Code)
+			}
+		})
 	}
 }

@@ -48,7 +48,7 @@ const (
 	movesAddress   = 'a' // table, id -> the positions of the record's departures
 	movesDeparture = 'd' // position -> departure; and position, table, id -> nothing, for each address that names it
 	movesGone      = 'o' // another space, table, id -> the position of the record's last departure to it, for ever
-	movesGuest     = 'g' // table, id, another space -> the position there of the move that brought the record
+	movesGuest     = 'g' // table, id, another space -> the positions there of the moves that brought the record
 	movesHeard     = 'h' // another space -> the last of its positions that this one has acted on
 	movesKnown     = 'k' // subject -> the head of the log when the space first met it
 	movesNamesake  = 'n' // table, id -> see namesake.go

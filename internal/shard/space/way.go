@@ -2,6 +2,7 @@ package space
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,9 +51,24 @@ type stays struct {
 
 // A trace is what a space knows of one record.
 type trace struct {
-	taken   bool    // the id names a record that is here, or that has expired or been erased here
-	address numbers // see [state.address]
-	guest   news    // by the space that it came from: see [state.addGuest]
+	taken   bool              // the id names a record that is here, or that has expired or been erased here
+	address numbers           // see [state.address]
+	guest   map[string]visits // by the space that it came from: see [state.addGuest]
+}
+
+func (t *trace) append(b []byte) []byte {
+	return wire.AppendList(t.address.append(wire.AppendBool(b, t.taken)), slices.Sorted(maps.Keys(t.guest)), func(from *string, b []byte) []byte {
+		return numbers(t.guest[*from]).append(wire.AppendString(b, *from))
+	})
+}
+
+func readTrace(r *wire.Reader) trace {
+	t := trace{r.Bool(), readNumbers(r), map[string]visits{}}
+	for range r.Count() {
+		from := r.Text()
+		t.guest[from] = visits(readNumbers(r))
+	}
+	return t
 }
 
 // ReadStays answers a [StaysQuestion] for [Delivery.FindWay]. A quarantined space tells nothing, and so is not skipped.
@@ -64,7 +80,7 @@ var ReadStays = Read[StaysQuestion, Verbatim]{Name: "stays", Stale: true, Run: f
 	var positions numbers
 	for i, record := range q.Records {
 		t := v.trace(record)
-		if answer = t.guest.append(t.address.append(wire.AppendBool(answer, t.taken))); i < q.Leading {
+		if answer = t.append(answer); i < q.Leading {
 			positions = append(positions, t.address...)
 		}
 	}
@@ -86,10 +102,10 @@ var ReadStays = Read[StaysQuestion, Verbatim]{Name: "stays", Stale: true, Run: f
 func (v *View) trace(record wire.Key) trace {
 	_, indexed := v.reader.lookUp(v.spaceKeys, record)
 	_, expired := v.reader.get(v.key(kindTombstone).record(record))
-	t, prefix := trace{taken: indexed || expired || v.IsErased(record), guest: news{}}, v.guestKey(record)
+	t, prefix := trace{taken: indexed || expired || v.IsErased(record), guest: map[string]visits{}}, v.guestKey(record)
 	v.reader.decode(v.addressKey(record), t.address.read)
 	for k, stored := range v.reader.scan(prefix, nil) {
-		v.reader.fail(decode(string(stored), func(r *wire.Reader) { t.guest.note(string(k[len(prefix):]), r.Uint()) }))
+		v.reader.fail(decode(string(stored), func(r *wire.Reader) { t.guest[string(k[len(prefix):])] = visits(readNumbers(r)) }))
 	}
 	return t
 }
@@ -97,7 +113,7 @@ func (v *View) trace(record wire.Key) trace {
 func decodeStays(answer Verbatim, records int) (*stays, error) {
 	s, r := &stays{departures: map[uint64]*departure{}}, wire.NewReader(wire.Freeze(answer.Bytes))
 	for range records {
-		s.records = append(s.records, trace{r.Bool(), readNumbers(&r), readNews(&r)})
+		s.records = append(s.records, readTrace(&r))
 	}
 	for r.More() && r.Err() == nil {
 		went := new(departure)
@@ -165,11 +181,13 @@ func (p *party) onward(s *stays, came *passage) (position uint64) {
 		}
 		return 0
 	}
-	isGuest := func(record int) bool { return s.records[record].guest[came.from] > came.known }
 	isFree := func(record int) bool { return !s.records[record].taken && next(record) == 0 }
+	isTheirs := func(record int, toChange bool) bool {
+		return s.records[record].guest[came.from].claim(came, toChange) == 0 && !isFree(record)
+	}
 	created := map[int]bool{}
 	for _, op := range p.ops {
-		if slices.ContainsFunc(append(op.parents, op.record), func(record int) bool { return !isGuest(record) && !isFree(record) }) {
+		if isTheirs(op.record, true) || slices.ContainsFunc(op.parents, func(parent int) bool { return isTheirs(parent, false) }) {
 			return 0
 		}
 		route := next(op.record)

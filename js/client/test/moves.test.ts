@@ -517,7 +517,8 @@ async function relay(...followed: string[]) {
   onTestFinished(() => own.stop());
   const open = (...spaces: string[]) =>
     launch(1, { url: own.url, spaces, schema: generate(1, dir) });
-  const [{ db: office }, { db: ana }] = [await open(NORTH, SOUTH, WEST), await open(...followed)];
+  const options = { url: own.url, spaces: followed, schema: generate(1, dir), storage: memory() };
+  const [{ db: office }, { db: ana }] = [await open(NORTH, SOUTH, WEST), await launch(1, options)];
   for (const id of ["x", "y"]) await office.space(NORTH).jobs.create({ id, tags: ["a"] });
   for (const db of [office, ana]) await db.synced();
   const until = (db: typeof ana, space: string, holds: (job: any) => boolean) =>
@@ -525,6 +526,7 @@ async function relay(...followed: string[]) {
   let marks = 0;
   return {
     own,
+    options,
     office,
     ana,
     until,
@@ -669,6 +671,43 @@ test("an edit to a new job that is held steady reaches the namesake of another o
   for (const db of [ana, office]) await db.synced();
   const all = [jobs.get("new"), jobs.get("y"), office.space(SOUTH).jobs.get("y")];
   expect(all.map(({ mark }) => mark)).toEqual([1, 1, null]);
+});
+
+test.each(["is free", "is taken by a job that another tab changes"])(
+  "a new job that is held steady gets its edits after it has left, if its id %s",
+  async (how) => {
+    const { office, ana, options } = await relay(NORTH);
+    const [{ jobs }, end] = [ana.space(NORTH), ana.steady()];
+    await Promise.all([jobs.create({ id: "new" }), jobs.update("new", { title: "A" })]);
+    await ana.synced();
+    await office.space(NORTH).jobs.move("new", SOUTH);
+    if (how !== "is free") {
+      await office.space(NORTH).jobs.create({ id: "new" });
+      await office.synced();
+      const tab = await launch(1, options);
+      await tab.db.synced();
+      await tab.jobs.update("new", { title: "The other tab's" });
+      await tab.db.synced();
+    }
+    await ana.synced();
+    await jobs.update("new", { mark: 1 });
+    end();
+    for (const db of [ana, office]) await db.synced();
+    const marks = [SOUTH, NORTH].map((space) => office.space(space).jobs.get("new")?.mark);
+    expect(marks).toEqual([1, how === "is free" ? undefined : null]);
+  },
+);
+
+test("a form is not saved on a namesake that its author has created", async () => {
+  const { office, ana } = await relay(NORTH);
+  const { jobs } = ana.space(NORTH);
+  const shown = jobs.get("x");
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await ana.synced();
+  ana.disconnect();
+  await jobs.create({ id: "x", title: "Second" });
+  for (const each of [shown, { ...shown }])
+    await expect(jobs.update(each, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
 });
 
 test("a form is not saved on a namesake, but is on a job that has come back", async () => {

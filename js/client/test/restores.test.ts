@@ -80,6 +80,7 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       const rejections = [{ seq: line.runs[0].seq, count: 1, code, reason: "no", taken }];
       return line.say(verdicts([{ through: position, rejections }]));
     },
+    accept: () => line.say(verdicts([{ through: position }])),
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
     /** Logs the edits that the device has pushed. */
     echo: () => line.say({ ...line.echo(line.runs[0], ++position), revision: schema.version }),
@@ -369,6 +370,60 @@ test.each([false, true])(
     expect(pushed().follows).toContainEqual(heard);
   },
 );
+
+test.each(["by a form that has missed a write", "after a large edit"])(
+  "an edit that is made %s says that it had heard of a rejected create",
+  async (how) => {
+    const { db, op, log, reject, pushed } = await world(
+      inline(
+        "{create: jobs, fields: {kind: string, value: string}}",
+        `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+      ),
+    );
+    const { alarms } = db.space(SPACE);
+    const ids = [...Array(how === "after a large edit" ? 300 : 0).keys(), "x"].map(String);
+    await db.transact(SPACE, ({ jobs }) => ids.forEach((id) => jobs.create({ id, kind: "tag" })));
+    await pass();
+    const [{ launch, seq }, create] = [pushed().run, op(CREATE, "alarms/x", { kind: "alarm" })];
+    await log(create);
+    await reject("id_taken", [create]);
+    const shown = alarms.get("x");
+    if (ids.length === 1) await log(op(UPDATE, "alarms/x", { value: "Bo's" }));
+    await alarms.update(shown, { value: "checked" });
+    await pass();
+    expect(pushed().follows).toContainEqual([launch, seq + tagOf(SPACE) * SEQ_SPAN, false]);
+  },
+);
+
+test("a form misses another tab's write, although a rejection from before a restore had a later cursor", async () => {
+  const storage = memory();
+  const { db, jobs, op, log, reject, hear, download, echo, accept, pushed } = await world(
+    inline("{create: jobs, fields: {name: string}}"),
+    1,
+    storage,
+  );
+  const create = op(CREATE, "jobs/j", { name: "Pump" });
+  for (let n = 0; n < 5; n++) await log(create);
+  await jobs.update("j", { name: "Rejected" });
+  await pass();
+  await reject("rule_refused");
+  await db.rejected[0].dismiss();
+  await hear();
+  await download(create);
+  const shown = jobs.get("j");
+  const schema = inline("{create: jobs, fields: {name: string}}");
+  const tab = await launch(1, { schema, storage, connect: false });
+  await tab.jobs.update("j", { name: "The other tab's" });
+  await pass();
+  await echo();
+  await accept();
+  await jobs.update(shown, { name: "Typed" });
+  await pass();
+  // It has not seen that write, nor does it follow it.
+  const { sets, follows = [], run } = pushed();
+  expect([sets[0].value, decodeEdit(run.edits[0]).seen]).toEqual(["Typed", 1]);
+  expect(follows.filter(([launch]) => launch)).toEqual([]);
+});
 
 test("an edit says after a restore that it rests on a rejected create, and so does its retry", async () => {
   const { db, op, reject, hear, download, pushed } = await world(

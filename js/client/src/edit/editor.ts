@@ -102,12 +102,11 @@ export class Editor {
     const sight = { missed: new Set<number>(), covered: new Set<number>(), cursor: 0 };
     const shown = this.build(space, build, version, sight);
     const { seen } = shown.layer;
-    const ops: readonly Op[] =
-      seen < sight.cursor
-        ? shown.layer.ops.map((op) => withCursor(op, sight.cursor))
-        : seen === cursorOf(store.rows, space)
-          ? withHeard(shown.view, shown.layer.ops)
-          : shown.layer.ops;
+    let ops: readonly Op[] = shown.layer.ops;
+    // A record that is held steady or withheld may not be the one that the device has heard of since.
+    if (Math.min(sight.cursor, views.seenBy(space, ops)) === cursorOf(store.rows, space))
+      ops = withHeard(shown.view, ops);
+    if (seen < sight.cursor) ops = ops.map((op) => withCursor(op, sight.cursor));
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
     const user = this.options.user();

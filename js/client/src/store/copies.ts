@@ -8,6 +8,7 @@ import {
   BUNDLES,
   CATALOG,
   DAMAGED,
+  DISMISSED,
   FORMER,
   QUEUE,
   READERS,
@@ -71,6 +72,7 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
     doubtApplied(tx, space);
   }
   for (const key of editKeys(tx)) unsee(tx, key);
+  for (const [key, trace] of tx.all(DISMISSED)) tx.put(DISMISSED, key, { ...trace, seen: 0 });
 }
 
 /** Returns the keys of the edits that are queued or rejected. */

@@ -118,6 +118,8 @@ export interface StoredRejection extends WrittenEdit, Grounds {
   ticket?: number;
   /** The launch and the number that it had in the queue. */
   number?: [launch: number, seq: number];
+  /** The hashes of the ids that were in the way of its creates. */
+  taken?: number[];
 }
 
 export interface StoredConflict extends Conflict {

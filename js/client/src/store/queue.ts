@@ -90,7 +90,11 @@ export function acknowledge(tx: Transaction, key: string, through: number): void
   if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
 }
 
-export function reject(tx: Transaction, key: string, { code, reason }: Grounds): void {
+export function reject(
+  tx: Transaction,
+  key: string,
+  { code, reason, taken }: Grounds & Pick<Rejection, "taken">,
+): void {
   const queued = tx.get(QUEUE, key)!;
   const edit = asWritten(queued);
   const ticket = code === "writer_forgotten" ? undefined : ticketOf(queued);
@@ -99,7 +103,15 @@ export function reject(tx: Transaction, key: string, { code, reason }: Grounds):
     edit.ops = edit.ops.map((op) => ({ ...op, sets: [] }));
     noteErasure(tx);
   }
-  tx.put(REJECTED, key, { ...edit, code, reason, ticket, number: [queued.launch, queued.seq] });
+  const hashes = taken && { taken: taken.map(({ id }) => hashText(id)) };
+  tx.put(REJECTED, key, {
+    ...edit,
+    ...hashes,
+    code,
+    reason,
+    ticket,
+    number: [queued.launch, queued.seq],
+  });
   tx.delete(QUEUE, key);
 }
 
@@ -143,10 +155,11 @@ export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
 
 const MAX_TRACED_WRITES = 256;
 
-export function traceOf({ space, seen, number, ops }: StoredRejection): Trace {
+export function traceOf({ space, seen, number, ops, taken = [] }: StoredRejection): Trace {
   const wrote = ops.flatMap(({ id, sets }): Trace["wrote"] =>
     sets.map(({ slot }) => [hashText(id), slot]),
   );
+  for (const record of taken) wrote.unshift([record, 0]); // so that a large edit does not leave them out
   const followed = ops.flatMap(({ follows = [] }) => follows.filter(([launch]) => launch));
   const after = followed
     .slice(-MAX_FOLLOWS)

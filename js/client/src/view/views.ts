@@ -99,10 +99,8 @@ export class Views {
     let [left, newest] = [Infinity, 0];
     for (const op of this.pins.size > 0 ? ops : []) {
       const pin = this.pins.get(pinKey(space, op));
-      const { born, arrived, cells } = this.storedIn(space, op);
-      // One that was pinned before its create was logged is known by the device's own writes.
-      const isMine = !arrived && cells.some(({ author }) => author === device(this.rows).author);
-      if (pin && pin.born !== born && (pin.born || !isMine)) left = Math.min(left, pin.layer.seen);
+      const { born } = this.storedIn(space, op);
+      if (pin && pin.born !== born) left = Math.min(left, pin.layer.seen);
       else newest = Math.max(newest, Math.floor(born / MAX_OPS));
     }
     if (newest > left) throw invalid("one record has left the space, and another has come since");
@@ -177,6 +175,13 @@ export class Views {
     }
     if (restack) this.restack();
     this.veil();
+    // A record that was pinned before its create was logged is known by the device's own writes, when it first comes.
+    for (const pin of this.pins.values()) {
+      if (pin.born) continue;
+      const { born, arrived, cells } = this.storedIn(pin.view.name, pin.layer.ops[0]);
+      const isMine = !arrived && cells.some(({ author }) => author === device(this.rows).author);
+      if (born) pin.born = isMine ? born : -1;
+    }
   }
 
   /** Once such an edit is in the queue, the store withholds the copy itself. */
