@@ -57,7 +57,7 @@ type journey struct {
 	Away bool `json:"away,omitempty"`
 	// Left says that its space has told of the departure of one of its records, or of the parent of one.
 	Left bool `json:"left,omitempty"`
-	// Gone has those of its records that have left its space. Its ops do not show on others that take their ids.
+	// Gone has those of its records, and of their parents, that have left its space. Its ops do not show on others that take their ids.
 	Gone []replica.Key `json:"gone,omitempty"`
 	// Identities has the identity of each of those, by which it is known if it arrives anywhere.
 	Identities []uint64 `json:"identities,omitempty"`
@@ -78,13 +78,33 @@ func (j *journey) end(key replica.Key) {
 // leave notes that a record has left the edit's space. The edit is for the first with its id to do so.
 func (j *journey) leave(key replica.Key, identity uint64) {
 	if !slices.Contains(j.Gone, key) {
-		j.Gone, j.Identities = append(j.Gone, key), append(j.Identities, identity)
+		j.Left, j.Gone, j.Identities = true, append(j.Gone, key), append(j.Identities, identity)
 	}
 }
 
-// isNamesake reports whether a record has taken the id of one that the edit is for.
-func (j *journey) isNamesake(key replica.Key, record *lens.Record) bool {
-	return slices.Contains(j.Gone, key) && !slices.Contains(j.Identities, record.Origin)
+// isElsewhere reports whether an op's record, or the parent that a new one goes with, has left. Unless it is back, whatever
+// has its id is another.
+func (e *Edit) isElsewhere(op *lens.Op, o *overlay) bool {
+	if e.entry.Gone == nil {
+		return false
+	}
+	stayed := func(key replica.Key) bool { return !slices.Contains(e.entry.Gone, key) }
+	gone := []replica.Key{keyOf(op)}
+	if stayed(gone[0]) {
+		gone = slices.DeleteFunc(e.needs(op), stayed)
+	}
+	return len(gone) > 0 && !slices.ContainsFunc(gone, func(key replica.Key) bool {
+		record := o.Record(key.Table, key.ID)
+		return record != nil && slices.Contains(e.entry.Identities, record.Origin)
+	})
+}
+
+// needs returns an op's record, and its parents if the op creates it.
+func (e *Edit) needs(op *lens.Op) []replica.Key {
+	if op.Kind != lens.Create {
+		return []replica.Key{keyOf(op)}
+	}
+	return append(e.client.parentsIn(e, op), keyOf(op))
 }
 
 // watchDownload comes before a download is installed. The result notes which of the queued edits' records that has taken away.
@@ -93,16 +113,20 @@ func (c *Client) watchDownload(s *Space) (installed func()) {
 	edits := slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return e.Space != s.name || e.seen == 0 })
 	for _, e := range edits {
 		for i := range e.ops {
-			had[keyOf(&e.ops[i])] = s.stored(keyOf(&e.ops[i])).Identity(s.name)
+			for _, key := range e.needs(&e.ops[i]) {
+				had[key] = s.stored(key).Identity(s.name)
+			}
 		}
 	}
 	return func() {
 		for _, e := range edits {
 			for i := range e.ops {
-				if key := keyOf(&e.ops[i]); had[key] != 0 && had[key] != s.stored(key).Identity(s.name) {
-					e.entry.leave(key, had[key])
-					c.expireOver(e)
-					c.saveEdit(e)
+				for _, key := range e.needs(&e.ops[i]) {
+					if had[key] != 0 && had[key] != s.stored(key).Identity(s.name) {
+						e.entry.leave(key, had[key])
+						c.expireOver(e)
+						c.saveEdit(e)
+					}
 				}
 			}
 		}
@@ -265,8 +289,10 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 			if left.Exact && !isShown {
 				on.entry.end(keyOf(&on.ops[i]))
 			}
-			if key := keyOf(&on.ops[i]); on.Space == s.name && slices.Contains(all, key) && on.seen != 0 {
-				on.entry.leave(key, s.stored(key).Identity(s.name))
+			for _, key := range on.needs(&on.ops[i]) {
+				if on.Space == s.name && slices.Contains(all, key) && on.seen != 0 {
+					on.entry.leave(key, s.stored(key).Identity(s.name))
+				}
 			}
 			// Another copy did not show it. That one may have been later and held it, or earlier and not known of it.
 			isDoubtful = isDoubtful || isShown && !on.entry.Passed && slices.Contains(on.entry.Ended, keyOf(&on.ops[i]))
@@ -355,7 +381,7 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 				return known[key]
 			}
 			home := c.space(e.Space).stored(key)
-			return home == nil || home.Arrived > e.reached()
+			return home == nil || home.Arrived > e.reached() || slices.Contains(e.entry.Gone, key)
 		}
 		on := editOn{Edit: e}
 		for i := range e.ops {
@@ -458,7 +484,7 @@ func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
 	part.entry.Erased, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Saw, e.entry.Behind
-	part.entry.Gone, part.entry.Identities = e.entry.Gone, e.entry.Identities
+	part.entry.Gone, part.entry.Identities, part.entry.Fingerprint = e.entry.Gone, e.entry.Identities, e.entry.Fingerprint
 	for _, i := range e.entry.Over[space] {
 		op := e.ops[i]
 		op.Follows = op.Follows.Retag(e.Space, space)

@@ -26,7 +26,8 @@ type relay struct {
 
 func newRelay(t *testing.T, followed ...string) *relay {
 	dir := t.TempDir()
-	source := "{version: 1, steps: [{create: inspections, fields: {title: string, mark: string, tags: {type: array, of: string}}}]}"
+	source := "{version: 1, steps: [{create: inspections, fields: {title: string, mark: string, tags: {type: array, of: string}}}," +
+		"{create: photos, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}]}"
 	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
 	r := &relay{world: &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], northCrew}}
 	open := func(spaces ...string) *client.Client {

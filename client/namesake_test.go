@@ -134,3 +134,26 @@ func TestAPendingEditDoesNotShowOnANamesakeThatHasMovedIn(t *testing.T) {
 	r.hear(northCrew)
 	r.expect(northCrew, "title", "Ana's")
 }
+
+func TestAPendingEditAndItsNewChildShowOnTheRecordThatHasLeftAndNotOnItsNamesake(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.block("north:blocked")
+	anas := r.ana.Space(northCrew)
+	must.Get(anas.Update(inspections, "x", fields{"title": "Ana's"}))
+	must.Get(anas.Create("photos", "p", fields{"job": "x"}))
+	r.ana.Disconnect()
+	r.move("x", northCrew, westCrew) // it is changed on its way, so that only a barrier lets it show
+	must.Get(r.office.Space(westCrew).Update(inspections, "x", fields{"mark": "On its way"}))
+	r.move("x", westCrew, southCrew)
+	must.Get(r.office.Space(northCrew).Create(inspections, "x", fields{"title": "Second"}))
+	r.sync(r.office)
+	r.ana.Connect()
+	for space, want := range map[string]string{northCrew: "Second 0", southCrew: "Ana's 1"} {
+		r.hear(space)
+		job, _ := r.ana.Space(space).Get(inspections, "x")
+		if got := fmt.Sprint(job["title"], " ", len(r.ana.Space(space).List("photos"))); got != want {
+			t.Errorf("%s shows %q, want %q", space, got, want)
+		}
+	}
+}

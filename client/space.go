@@ -168,7 +168,7 @@ func (o *overlay) apply(e *Edit) {
 	}}
 	for i := range e.ops {
 		op := &e.ops[i]
-		if record := o.Record(op.Table, op.ID); isTombstone(record) || e.entry.isNamesake(keyOf(op), record) {
+		if isTombstone(o.Record(op.Table, op.ID)) || e.isElsewhere(op, o) {
 			continue
 		}
 		if from.Seen = e.seen; e.entry.Saw != nil {

@@ -808,6 +808,47 @@ test.each([NORTH, WEST])(
   60_000,
 );
 
+test.each([1, 5])(
+  "a pending edit and its new photo show on the job that has left, and not on its namesake (version %i)",
+  async (version) => {
+    const [north, south, blocked] = ["north", "south", "east"].map(
+      (at) => `${at}:twice-${version}`,
+    );
+    const [ana, office] = [await device(version, north, south), await device(5, north, south)];
+    await office.inspections.create({ id: "x", title: "Pump" });
+    await office.db.space(blocked).inspections.create({ title: "Other" });
+    for (const { db } of [office, ana]) await db.synced();
+    ana.db.disconnect();
+    await quarantine(blocked, true);
+    await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
+    await ana.inspections.update("x", { notes: "Leaks" });
+    if (version === 1) await ana.inspections.update("x", { photos: [{ url: "1" }] });
+    else await ana.photos.create({ inspection_id: "x", url: "1" });
+    const west = `west:twice-${version}`; // it is changed on its way, so that only a barrier lets it show
+    await office.db.follow(west);
+    await office.inspections.move("x", west);
+    await office.db.space(west).inspections.update("x", { title: "Moved" });
+    await office.db.space(west).inspections.move("x", south);
+    await office.inspections.create({ id: "x", title: "Second" });
+    await office.db.synced();
+
+    ana.db.connect();
+    const shown = async (space: string, title: string) => {
+      const { inspections, photos } = ana.db.space(space);
+      await new Promise((come) =>
+        inspections.watchOne("x", (job) => job?.title === title && come(job)),
+      );
+      const job = inspections.get("x");
+      return [job.notes, ((job.photos as []) ?? photos.list()).length];
+    };
+    expect([await shown(north, "Second"), await shown(south, "Moved")]).toEqual([
+      [null, 0],
+      ["Leaks", 1],
+    ]);
+    await quarantine(blocked, false);
+  },
+);
+
 /** Moves x to the south, and another x into a space. */
 async function exchange(office: any, space = NORTH) {
   await office.space(NORTH).jobs.move("x", SOUTH);

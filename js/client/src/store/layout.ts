@@ -47,7 +47,7 @@ export interface WrittenEdit {
   time: number;
   /** Names some of the writes that its author had seen (view/sight.ts). */
   saw?: string[];
-  /** Names those of its records that have left its space. Its ops do not show on others that take their ids. */
+  /** Names those of its records, and of their parents, that have left its space. Its ops do not show on others that take their ids. */
   gone?: readonly string[];
   /** The identities of those, by which each is known if it arrives anywhere. */
   identities?: readonly number[];

@@ -22,7 +22,7 @@
 import { entry } from "../data.js";
 import { tagOf } from "../edit/follows.js";
 import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, SEQ_SPAN, text, reached } from "../lens/index.js";
-import type { StoredRecord, Translator } from "../lens/index.js";
+import type { Op, StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { hidePendingChildren } from "../store/erase.js";
 import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
@@ -53,15 +53,18 @@ function leave(tx: Transaction, key: string, record: Key, identity: number): voi
   if (seen && !gone.includes(nameOf(record)))
     tx.put(QUEUE, key, {
       ...edit,
+      left: true,
       gone: [...gone, nameOf(record)],
       identities: [...identities, identity],
     });
 }
 
 /** Comes before a download is installed. The result notes which of the queued edits' records that has taken away. */
-export function watchDownload(tx: Transaction, space: string): () => void {
+export function watchDownload(tx: Transaction, space: string, reader: Translator): () => void {
   const had = [...tx.all(QUEUE)].flatMap(([key, edit]) =>
-    edit.space === space ? edit.ops.map((op) => [key, op, identityIn(tx, space, op)] as const) : [],
+    edit.space === space
+      ? needed(edit, reader).map((op) => [key, op, identityIn(tx, space, op)] as const)
+      : [],
   );
   return () => {
     for (const [key, op, identity] of had)
@@ -100,7 +103,7 @@ export function noteMove(tx: Transaction, change: Change, reader: Translator): A
       (edit.space === space && !edit.absorbed) || edit.over?.[space]?.includes(i);
     const held = indexes.filter((i) => exact && !isShown(i)).map((i) => nameOf(edit.ops[i]));
     tx.put(QUEUE, key, { ...edit, left: true, ended: union(edit.ended, held) });
-    for (const op of edit.space === space ? edit.ops : [])
+    for (const op of edit.space === space ? needed(edit, reader) : [])
       if (names.has(nameOf(op))) leave(tx, key, op, identityIn(tx, space, op));
     // If another copy did not show it, that one may have been later and held it, or earlier and not known of it.
     const isDoubtful = (i: number) => isShown(i) && edit.ended?.includes(nameOf(edit.ops[i]));
@@ -161,18 +164,24 @@ function showOver(tx: Transaction, key: string, space: string, ops: number[], ah
   else if (before.length > 0) tx.put(QUEUE, key, { ...edit, over: others });
 }
 
-/** Returns the records that an edit changes, or gives a child, and that its space holds. With one space, none can move into view. */
-export function heldRecords(rows: Rows, { space, version, ops }: WrittenEdit, reader: Translator) {
+/** Returns the parents of the record that an op creates. */
+export function parentsIn({ kind, table, sets }: Op, version: number, reader: Translator): Key[] {
+  const ties = (kind === CREATE && reader.shape(version, table)?.ties) || [];
+  return ties.map(({ slot, to }) => ({ table: to.slot, id: text({ cells: sets }, slot) }));
+}
+
+/** Returns the records that an edit changes, or gives a child. */
+const needed = ({ version, ops }: WrittenEdit, reader: Translator) =>
+  ops
+    .flatMap((op) => [{ table: op.table, id: op.id }, ...parentsIn(op, version, reader)])
+    .filter(({ id }) => id);
+
+/** Returns those of them that its space holds. With one space, none can move into view. */
+export function heldRecords(rows: Rows, edit: WrittenEdit, reader: Translator) {
   if (rows.all(SPACES).size < 2) return [];
-  const needed = ops.flatMap(({ kind, table, id, sets }): Key[] => {
-    const ties = (kind === CREATE && reader.shape(version, table)?.ties) || [];
-    const parents = ties.map(({ slot, to }) => ({
-      table: to.slot,
-      id: text({ cells: sets }, slot),
-    }));
-    return [{ table, id }, ...parents];
-  });
-  return needed.filter(({ table, id }) => id && rows.copy(space).table(table).get(id)?.length);
+  return needed(edit, reader).filter(
+    ({ table, id }) => rows.copy(edit.space).table(table).get(id)?.length,
+  );
 }
 
 /** Withholds those of these records that have moved between the making of an edit and its place in the queue. */
@@ -247,7 +256,7 @@ function withhold(tx: Transaction, arrival: Arrival, known: number, reader: Tran
 /**
  * Returns the queued edits that were made to an arrival's records before it, each with the indexes of those ops.
  * It adds to the records the children that the edits create. A space in `level` cannot hold an old copy of one,
- * but only a namesake.
+ * but only a namesake, which is the record that an edit is for unless that has gone.
  */
 function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: string[]) {
   const known = new Set(arrival.keys.map(nameOf));
@@ -260,14 +269,12 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
     if (space === arrival.space && seen >= arrival.position) continue;
     const mayBeNamesake = space !== arrival.space && level.includes(space);
     const has = (k: Key) =>
-      known.has(nameOf(k)) && !(mayBeNamesake && tx.records.arrived(space, k)! <= seen);
+      known.has(nameOf(k)) &&
+      (!(mayBeNamesake && tx.records.arrived(space, k)! <= seen) ||
+        !!edit.gone?.includes(nameOf(k)));
     const indexes = ops.flatMap((op, i) => {
-      const { kind, table, id, sets } = op;
-      const ties = kind === CREATE && !known.has(nameOf(op)) && reader.shape(version, table)?.ties;
-      if (
-        ties &&
-        ties.some(({ slot, to }) => has({ table: to.slot, id: text({ cells: sets }, slot) }))
-      ) {
+      const { table, id } = op;
+      if (!known.has(nameOf(op)) && parentsIn(op, version, reader).some(has)) {
         known.add(nameOf(op));
         arrival.keys = [...arrival.keys, { table, id }];
       }

@@ -201,7 +201,7 @@ export function applyStep(
   if (step.cursor < known) return discardPages(tx, space);
   const hasOthers = known > 0 && tx.before.all(SPACES).size > 1;
   const arrived = hasOthers || tx.before.all(QUEUE).size > 0 ? [...tx.records.arrivals(space)] : [];
-  const installed = watchDownload(tx, space);
+  const installed = watchDownload(tx, space, translator);
   if (!install(tx, step)) return;
   installed();
   if (hasOthers) noteRemoved(tx, space, arrived);

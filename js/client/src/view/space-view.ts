@@ -18,7 +18,8 @@ import { device, FORMER } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
-import { identityOf } from "../sync/arrivals.js";
+import { identityOf, parentsIn } from "../sync/arrivals.js";
+import type { Key } from "../wire/pages.js";
 import { Columns, SHOWN } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
@@ -584,9 +585,7 @@ export class SpaceView implements Source {
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
     // An op names the edits that it follows only once it is saved, and must show the same before.
     const [op, last] = [ops[index], record.cells.at(-1)];
-    // Unless the record has come back, whatever has its id is another.
-    if (layer.gone?.includes(`${op.table} ${op.id}`) && !layer.identities?.includes(record.origin!))
-      return;
+    if (layer.gone && this.isElsewhere(op, record, layer)) return;
     const sets = this.lenses.reader.ground(op, record, () => {
       this.table(op.table).grounded.add(op.id);
       return this.before(layer, index);
@@ -602,6 +601,20 @@ export class SpaceView implements Source {
       isOnTop ? { ...op, follows: [[0, 1, true]] } : op,
       index,
       from,
+    );
+  }
+
+  /** Reports whether an op's record, or the parent that a new one goes with, has left. Unless it is back, whatever has its id is another. */
+  private isElsewhere(op: Op, record: StoredRecord, { version, gone, identities }: Layer): boolean {
+    const hasGone = ({ table, id }: Key) => gone!.includes(`${table} ${id}`);
+    const isAnother = ({ origin }: StoredRecord) => !identities?.includes(origin!);
+    if (hasGone(op)) return isAnother(record);
+    const parents = parentsIn(op, version, this.lenses.reader).filter(hasGone);
+    return (
+      parents.length > 0 &&
+      parents.every(({ table, id }) =>
+        isAnother(this.lenses.decode(this.table(table).stored.get(id))),
+      )
     );
   }
 
