@@ -365,6 +365,12 @@ type editOn struct {
 	ahead   []int // those of them that the records are known to lack
 }
 
+// A placedKey names a record of one space.
+type placedKey struct {
+	space string
+	replica.Key
+}
+
 // editsTo returns the queued edits that were made to an arrival's records before it, and adds to those records the
 // children that the edits create. The spaces in level cannot hold an old copy of one, but only a namesake.
 func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
@@ -372,12 +378,15 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 	for _, key := range a.Keys {
 		known[key] = true
 	}
+	unrelated := map[placedKey]bool{} // the new children of namesakes, which a search with no level may have added to the records
 	for _, e := range c.queue {
 		if e.Space == a.Space && e.reached() >= a.Position {
 			continue
 		}
 		has := func(key replica.Key) bool {
-			if !known[key] || !level[e.Space] || e.Space == a.Space {
+			if unrelated[placedKey{e.Space, key}] {
+				return false
+			} else if !known[key] || !level[e.Space] || e.Space == a.Space {
 				return known[key]
 			}
 			home := c.space(e.Space).stored(key)
@@ -386,8 +395,13 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 		on := editOn{Edit: e}
 		for i := range e.ops {
 			op := &e.ops[i]
-			if op.Kind == lens.Create && !known[keyOf(op)] && slices.ContainsFunc(c.parentsIn(e, op), has) {
-				known[keyOf(op)], a.Keys = true, append(slices.Clip(a.Keys), keyOf(op))
+			if op.Kind == lens.Create {
+				parents := slices.DeleteFunc(c.parentsIn(e, op), func(parent replica.Key) bool { return !known[parent] })
+				if isBelow := slices.ContainsFunc(parents, has); !isBelow && len(parents) > 0 {
+					unrelated[placedKey{e.Space, keyOf(op)}] = true
+				} else if isBelow && !known[keyOf(op)] {
+					known[keyOf(op)], a.Keys = true, append(slices.Clip(a.Keys), keyOf(op))
+				}
 			}
 			if has(keyOf(op)) {
 				on.indexes = append(on.indexes, i)

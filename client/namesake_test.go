@@ -157,3 +157,16 @@ func TestAPendingEditAndItsNewChildShowOnTheRecordThatHasLeftAndNotOnItsNamesake
 		}
 	}
 }
+
+func TestAPendingChildDoesNotShowBelowANamesakeThatArrivesInAnotherSpace(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Create("photos", "p", fields{"job": "x"}))
+	must.Get(r.office.Space(westCrew).Create(inspections, "x", fields{"title": "Unrelated"}))
+	r.move("x", westCrew, southCrew)
+	r.hear(southCrew)
+	if here, there := r.ana.Space(northCrew).List("photos"), r.ana.Space(southCrew).List("photos"); len(here) != 1 || len(there) != 0 {
+		t.Errorf("its own space shows %v, and the other %v", here, there)
+	}
+}

@@ -849,6 +849,24 @@ test.each([1, 5])(
   },
 );
 
+test("a pending photo does not show below a namesake of its job that arrives in another space", async () => {
+  const [north, south, west, blocked] = ["north", "south", "west", "east"].map(
+    (at) => `${at}:unrelated`,
+  );
+  const [ana, office] = [await device(5, north, south), await device(5, north, west)];
+  for (const space of [north, west, blocked])
+    await office.db.space(space).inspections.create({ id: "x", title: space });
+  for (const { db } of [office, ana]) await db.synced();
+  await quarantine(blocked, true);
+  await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
+  await ana.photos.create({ inspection_id: "x", url: "1" });
+  await office.db.space(west).inspections.move("x", south);
+  const there = ana.db.space(south);
+  await new Promise((come) => there.inspections.watchOne("x", (job) => job && come(job)));
+  expect([ana.photos.count(), there.photos.count()]).toEqual([1, 0]);
+  await quarantine(blocked, false);
+});
+
 /** Moves x to the south, and another x into a space. */
 async function exchange(office: any, space = NORTH) {
   await office.space(NORTH).jobs.move("x", SOUTH);

@@ -260,6 +260,8 @@ function withhold(tx: Transaction, arrival: Arrival, known: number, reader: Tran
  */
 function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: string[]) {
   const known = new Set(arrival.keys.map(nameOf));
+  /** By space and name, the new children of namesakes. A search with no `level` may have added them to the records. */
+  const unrelated = new Set<string>();
   const edits: [key: string, edit: QueuedEdit, indexes: number[]][] = [];
   for (const [key, edit] of mentioning(
     tx,
@@ -270,11 +272,15 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
     const mayBeNamesake = space !== arrival.space && level.includes(space);
     const has = (k: Key) =>
       known.has(nameOf(k)) &&
+      !unrelated.has(`${space} ${nameOf(k)}`) &&
       (!(mayBeNamesake && tx.records.arrived(space, k)! <= seen) ||
         !!edit.gone?.includes(nameOf(k)));
     const indexes = ops.flatMap((op, i) => {
       const { table, id } = op;
-      if (!known.has(nameOf(op)) && parentsIn(op, version, reader).some(has)) {
+      const parents = parentsIn(op, version, reader).filter((k) => known.has(nameOf(k)));
+      if (!parents.some(has)) {
+        if (parents[0]) unrelated.add(`${space} ${nameOf(op)}`);
+      } else if (!known.has(nameOf(op))) {
         known.add(nameOf(op));
         arrival.keys = [...arrival.keys, { table, id }];
       }
