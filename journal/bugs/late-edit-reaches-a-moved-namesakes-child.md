@@ -6,9 +6,9 @@ Her update of it, or her delete, was then applied to the other job's photo, in a
 **Cause.** There were two. A parent was known for a namesake only if the space had itself made it, and a move ended that. And a space kept only the last move that had brought an id from another, and gave a claim on every move later than the edit's own.
 So a namesake that came the same way afterwards gave a claim too.
 
-**Fix.** A parent that is there gives no claim unless it has the identity of the one that the edit would follow. A space keeps the moves that have brought an id, and a late edit may change a record only if that, or one above it, came by the edit's own move.
+**Fix.** A parent that is there gives no claim unless it has the identity of the one that the edit would follow. A space keeps the moves that have brought an id, and beyond its first move a late edit may change a record only if that, or one above it, came by the edit's own move.
 A carrier skips a space by the same rule. What the edit may name as a parent is as before.
 
-**Test.** `TestALateEditSparesTheChildOfANamesakeThatHasMoved` in `internal/shard/space/guests_test.go`. Each half of the fix has cases that fail without it. In 5,000 random tours, no edit now reaches the other job's photo.
+**Test.** `TestALateEditSparesTheChildOfANamesakeThatHasMoved` in `internal/shard/space/guests_test.go`. Each half of the fix has cases that fail without it. In 2,000 random tours, no edit now reaches the other job's photo.
 
 **Cost.** Format: a guest's row lists up to 64 moves, and so does the answer to a read of stays. An edit from before all of those has the old, wider claim.

@@ -37,14 +37,14 @@ type visits numbers
 
 func (all *visits) read(r *wire.Reader) { (*numbers)(all).read(r) }
 
-// claim returns the move that gives some edits a claim on the id, or 0. They may name as a parent whatever has come from the
-// same space since their own records reached it. But what they change must have come by their very passage: a later move
-// may have brought a namesake, from a space to which their author has no right.
-func (all visits) claim(came *passage, toChange bool) uint64 {
+// claim returns the move that gives some edits a claim on the id, or 0. As a rule they have one on whatever has come from the same
+// space since their own records reached it. But if their author has no right to that space, a later move may have brought a
+// namesake. What they change must then have come by their very passage, which is what exact asks for.
+func (all visits) claim(came *passage, exact bool) uint64 {
 	switch {
 	case len(all) == 0 || all[len(all)-1] <= came.known:
 		return 0
-	case !toChange:
+	case !exact:
 		return all[len(all)-1]
 	case slices.Contains(all, came.began) || len(all) == maxAddresses && came.began < all[0]:
 		return came.began
@@ -70,10 +70,11 @@ func (d *decision) trespass() (reason string) {
 	if !d.isLate() {
 		return ""
 	}
+	exact := d.came.from != d.sentTo()
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
 		record, parents := recordOf(op), d.links.Load().parentsIn(op)
-		isGuest := d.moveOf(record, true) != 0
+		isGuest := d.moveOf(record, exact) != 0
 		mayTouch := isGuest || d.isFree(record)
 		for _, parent := range parents {
 			parentsMove := d.moveOf(parent, false)
@@ -118,11 +119,11 @@ func trespassOn(record wire.Key) string {
 // moveOf returns the position of the move that brought a record, or one above it, from the space by which the
 // run's records came. It returns 0 if there was none that the run has a claim on: see [visits.claim].
 // A record that has left was below the one with which it went.
-func (d *decision) moveOf(record wire.Key, toChange bool) uint64 {
+func (d *decision) moveOf(record wire.Key, exact bool) uint64 {
 	s, found := d.space, []wire.Key{record}
 	for i := 0; i < min(len(found), maxAncestors); i++ {
 		isNamesake := i > 0 && d.isNamesake(found[i]) // what is above a record is here, whichever the edit would follow
-		if move := d.guestsMove(found[i], toChange); move != 0 && !isNamesake && !d.meetsNamesake(found[i]) {
+		if move := d.guestsMove(found[i], exact); move != 0 && !isNamesake && !d.meetsNamesake(found[i]) {
 			return move
 		} else if s.Status(found[i].Table, found[i].ID) == lens.Missing {
 			continue
@@ -135,7 +136,7 @@ func (d *decision) moveOf(record wire.Key, toChange bool) uint64 {
 	}
 	if route := d.onwardRoute(record); route != 0 {
 		if root := d.departureAt(route).root; d.leftBy(root, route) {
-			return d.guestsMove(root, toChange)
+			return d.guestsMove(root, exact)
 		}
 	}
 	return 0
@@ -156,10 +157,10 @@ func areOfOneRecord(a, b *tenure) bool {
 }
 
 // guestsMove is [decision.moveOf] for a record by itself.
-func (d *decision) guestsMove(record wire.Key, toChange bool) uint64 {
+func (d *decision) guestsMove(record wire.Key, exact bool) uint64 {
 	var all visits
 	d.space.err = cmp.Or(d.space.err, d.recall(d.space.guestKey(record).rest(d.came.from), all.read))
-	return max(all.claim(&d.came, toChange), d.guests[record])
+	return max(all.claim(&d.came, exact), d.guests[record])
 }
 
 // leftBy reports whether the record that the edit just decoded would follow, and not a namesake, went with a departure.
@@ -169,6 +170,14 @@ func (d *decision) leftBy(record wire.Key, route uint64) bool {
 	}
 	all := d.space.tenuresOf(record)
 	return areOfOneRecord(all.at(d.onwardRoute(record)-1), all.at(route-1))
+}
+
+// sentTo returns the space to which the author of the run's late edits sent them.
+func (d *decision) sentTo() string {
+	if d.of.Via == "" && d.again != nil {
+		return d.again.via
+	}
+	return d.of.Via
 }
 
 // isAtHome reports whether the run's edits have come back to the space that their author sent them to, and so may write,

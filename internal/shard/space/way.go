@@ -182,12 +182,12 @@ func (p *party) onward(s *stays, came *passage) (position uint64) {
 		return 0
 	}
 	isFree := func(record int) bool { return !s.records[record].taken && next(record) == 0 }
-	isTheirs := func(record int, toChange bool) bool {
-		return s.records[record].guest[came.from].claim(came, toChange) == 0 && !isFree(record)
+	isTheirs := func(record int, exact bool) bool {
+		return s.records[record].guest[came.from].claim(came, exact) == 0 && !isFree(record)
 	}
 	created := map[int]bool{}
 	for _, op := range p.ops {
-		if isTheirs(op.record, true) || slices.ContainsFunc(op.parents, func(parent int) bool { return isTheirs(parent, false) }) {
+		if isTheirs(op.record, came.from != p.batches[0].Via) || slices.ContainsFunc(op.parents, func(parent int) bool { return isTheirs(parent, false) }) {
 			return 0
 		}
 		route := next(op.record)
