@@ -94,8 +94,7 @@ func (e *Edit) isElsewhere(op *lens.Op, o *overlay) bool {
 		gone = slices.DeleteFunc(e.needs(op), stayed)
 	}
 	return len(gone) > 0 && !slices.ContainsFunc(gone, func(key replica.Key) bool {
-		record := o.Record(key.Table, key.ID)
-		return record != nil && slices.Contains(e.entry.Identities, record.Origin)
+		return slices.Contains(e.entry.Identities, o.Record(key.Table, key.ID).Identity(o.space))
 	})
 }
 

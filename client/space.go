@@ -113,7 +113,7 @@ func (s *Space) Denied() string { return locked(s.client, &s.denied) }
 func (s *Space) view() *overlay {
 	if c := s.client; s.overlay == nil {
 		s.overlay = &overlay{Overlay: lens.Overlay{Under: c.serverCells(s), Top: lens.NewState(c.merger(s))},
-			position: pendingBase, subject: c.identity.Subjects[c.config.User]}
+			space: s.name, position: pendingBase, subject: c.identity.Subjects[c.config.User]}
 		for key := range s.withheld {
 			s.overlay.Top.Put(key.Table, key.ID, new(lens.Record))
 		}
@@ -143,7 +143,8 @@ func (e *Edit) unerased() *Edit {
 
 // An overlay is the server's cells followed by the queue's.
 type overlay struct {
-	lens.Overlay        // its top has copies of the records that queued edits touch
+	lens.Overlay // its top has copies of the records that queued edits touch
+	space        string
 	position     uint64 // of the last edit applied
 	subject      string // as the server names the user
 	pending      pendingWrites

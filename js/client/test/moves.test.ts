@@ -867,6 +867,39 @@ test("a pending photo does not show below a namesake of its job that arrives in 
   await quarantine(blocked, false);
 });
 
+test("a pending change stays on a photo in the space where that was created", async () => {
+  const [north, south, west, blocked] = ["north", "south", "west", "east"].map(
+    (at) => `${at}:born`,
+  );
+  const storage = memory();
+  const open = (...spaces: string[]) => launch(5, { url: cluster.url, spaces, storage });
+  const [ana, office] = [await open(north, south), await device(5, north, south, west)];
+  const jobs = (space: string) => office.db.space(space).inspections;
+  const shown = ({ db }: typeof ana, space: string, id: string) =>
+    new Promise((come) => db.space(space).inspections.watchOne(id, (job) => job && come(job)));
+  for (const space of [north, blocked]) await jobs(space).create({ id: "x", title: "Pump" });
+  for (const { db } of [office, ana]) await db.synced();
+  ana.db.disconnect();
+  await quarantine(blocked, true);
+  const added = await ana.photos.create({ id: "p", inspection_id: "x", url: "first" });
+  await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
+  await ana.photos.update("p", { url: "corrected" });
+  await jobs(north).move("x", south);
+  ana.db.connect();
+  await added.verdict;
+  await jobs(south).create({ id: "later", title: "Later" });
+  for (const id of ["later", "x"]) await shown(ana, south, id);
+  await ana.db.close();
+
+  await jobs(south).move("x", north);
+  await jobs(north).move("x", west);
+  await jobs(north).create({ id: "last", title: "Last" });
+  const next = await open(north); // so its copy of the south lags
+  await shown(next, north, "last");
+  expect(next.db.space(south).photos.get("p")?.url).not.toBe("first");
+  await quarantine(blocked, false);
+});
+
 /** Moves x to the south, and another x into a space. */
 async function exchange(office: any, space = NORTH) {
   await office.space(NORTH).jobs.move("x", SOUTH);

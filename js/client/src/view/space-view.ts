@@ -607,7 +607,7 @@ export class SpaceView implements Source {
   /** Reports whether an op's record, or the parent that a new one goes with, has left. Unless it is back, whatever has its id is another. */
   private isElsewhere(op: Op, record: StoredRecord, { version, gone, identities }: Layer): boolean {
     const hasGone = ({ table, id }: Key) => gone!.includes(`${table} ${id}`);
-    const isAnother = ({ origin }: StoredRecord) => !identities?.includes(origin!);
+    const isAnother = (found: StoredRecord) => !identities?.includes(identityOf(this.name, found));
     if (hasGone(op)) return isAnother(record);
     const parents = parentsIn(op, version, this.lenses.reader).filter(hasGone);
     return (
