@@ -267,7 +267,7 @@ func (s *sender) sendConflicts() bool {
 		s.send(&wire.Snapshot{PackedConflicts: wire.PackQuickly(wire.Freeze(encoded))})
 		s.room -= len(encoded) // since that is the work of finding them
 	}
-	if s.authorHasWritten() {
+	if s.mayHaveConflicts() {
 		s.arena = s.reader.memory()
 		defer func() { s.arena = nil }()
 		from, had := s.conflicts, s.within
@@ -365,7 +365,14 @@ func (s *sender) skipConflictsThrough(position uint64) {
 	}
 }
 
-func (s *sender) authorHasWritten() bool { return s.hasWritten(s.pull.Subject, s.pull.Author) }
+// mayHaveConflicts reports whether the space may hold a write of the device. A record that has moved in brings along
+// the writes of devices that have sent nothing here.
+func (s *sender) mayHaveConflicts() bool {
+	for range s.reader.scan(s.movesKey(movesTenures), nil) {
+		return true
+	}
+	return s.hasWritten(s.pull.Subject, s.pull.Author)
+}
 
 func (v *View) hasWritten(subject, author string) bool {
 	for range v.writers(author) {

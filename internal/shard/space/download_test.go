@@ -39,7 +39,7 @@ func (d *device) pull(r *rig, frames int) (level bool) {
 		Cursor: d.Cursor, Resume: d.Download.Resume, Snapshot: d.Cursor == 0, Sliced: d.sliced,
 	}
 	r.view(crew, func(v *View) {
-		if !(&sender{View: v, pull: &pull}).authorHasWritten() {
+		if !(&sender{View: v, pull: &pull}).mayHaveConflicts() {
 			d.silentThrough = v.head
 		}
 	})
@@ -426,5 +426,20 @@ func TestADownloadIsRightWhateverItsConnectionsBring(t *testing.T) {
 		for _, r := range replicas {
 			r.close()
 		}
+	}
+}
+
+// The tablet has never sent anything to the space. Its write has come along with a record, and the office then overwrites it.
+func TestADownloadHasTheConflictsOfWritesThatHaveMovedIn(t *testing.T) {
+	r := startRig(t, fernhollow())
+	run := r.run(1, 1, create("x"), note("x", "Leaks"))
+	run.Space = otherCrew
+	r.submit(tablet, run)
+	r.carry(r.begin(r.moveOf("x", otherCrew, crew)))
+	r.write(office, note("x", "Fine"))
+	r.foldAll()
+	d := r.download()
+	if r.expectLevel(d); len(d.conflicts) != 1 {
+		t.Errorf("the device has %d conflicts, want 1", len(d.conflicts))
 	}
 }
