@@ -637,3 +637,7 @@ A node that meets a delay after it has sent the status breaks the connection, an
 The recorder now notes a broken connection, and asks again within the same 30 s. An answer that ends properly must still bring all the rest. Nobody else has checked this yet.
 `TestASecondMoveThatCannotBeFollowedIsRejected` in `internal/shard/space/items_test.go` had its large item in the part's first job. [That job's write is now left out](bugs/rule-refuses-an-emptied-write.md), so the edit fitted and was applied. The large item is now in the job to which the late move goes. The test demands the same verdict, and that job still must not get the part. Nobody else has checked that yet.
 The expected failures in `lab/bugs` for [a hidden edit](bugs/namesake-hides-a-pending-edit.md) and [a pending child](bugs/pending-child-shows-below-a-namesake.md) stopped failing, and one test in each client replaces them.
+
+## An HTTP write to a namesake
+
+With seed 8643, the run of restores reported an edit on a namesake. An HTTP writer had sent it with no cursor after the second job had taken the id, so nothing said that it was for the first. Those writers now always give a cursor for such a job. The checker is the same. Nobody else has checked this yet.

@@ -195,7 +195,9 @@ export function httpWriter(a, setting) {
       shown = view[name].flatMap((x) => (list ? x[list] : x)).find((x) => x.id === op.id);
     if (op.op === "update")
       op.base = Object.fromEntries(Object.keys(op.set).map((f) => [f, shown[f]]));
-    const { status, code, reason } = await post(space, { ops, ...(r() < 0.8 && { seen }) });
+    // Without a cursor, an edit is for whichever record has the id now.
+    const cites = r() < 0.8 || op.id.startsWith("mobile-") || op.parent?.startsWith("mobile-"),
+      { status, code, reason } = await post(space, { ops, ...(cites && { seen }) });
     log("saved", { key, applied: status === "applied" });
     log("verdict", { key, status, code, reason });
     if (status !== "applied") rejected.push([key, code]);
