@@ -870,7 +870,7 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 		}
 	}
 	for n, at := range found {
-		if rivals := namesakes[cmp.Or(at.was, at.id)]; len(rivals) > 1 {
+		if rivals := namesakes[cmp.Or(at.was, at.id)]; len(rivals) > 1 && !at.alike {
 			own := items[rivals[slices.IndexFunc(rivals, func(i int) bool { return all[i] == at })]]
 			at.doubtful = slices.ContainsFunc(rivals, func(i int) bool { return all[i] != at && r.spend(weigh(own)) && !isCloser(w.base[n], own, items[i]) })
 			found[n] = at
@@ -888,7 +888,13 @@ func (r *relocation) hasFixedIDs(w *arrayWrite) bool {
 
 // isCloser reports whether an item has all the values of a former one that another has, and more. Their ids do not count.
 func isCloser(former, item, other any) (closer bool) {
-	was, is, others := withID(former, nil).(map[string]any), withID(item, nil).(map[string]any), withID(other, nil).(map[string]any)
+	fieldsOf := func(item any) map[string]any {
+		if _, isObject := item.(map[string]any); !isObject {
+			return map[string]any{"value": item}
+		}
+		return withID(item, nil).(map[string]any)
+	}
+	was, is, others := fieldsOf(former), fieldsOf(item), fieldsOf(other)
 	for _, fields := range [...]map[string]any{was, is, others} {
 		for name := range fields {
 			has, otherHas := expr.Equal(was[name], is[name]), expr.Equal(was[name], others[name])
@@ -906,7 +912,7 @@ func isCloser(former, item, other any) (closer bool) {
 func (t *Translator) Claim(op *Op, items map[string]bool) Op {
 	claim := Op{Kind: Update, Table: op.Table, ID: op.ID, Follows: op.Follows}
 	for _, set := range op.Sets {
-		if t.itemSource(op, &set) == nil || !t.slot(set.Slot).def.Type.Keyed {
+		if t.itemSource(op, &set) == nil || !t.slot(set.Slot).def.Type.Keyed || !t.slot(set.Slot).def.Type.Holds(set.Base.Apply(set.Value)) {
 			continue
 		}
 		seen, _ := set.Base.Apply(set.Value).Decode().([]any)
@@ -930,13 +936,15 @@ func (t *Translator) Claim(op *Op, items map[string]bool) Op {
 // Claimed returns the moves out of the space that a forwarded edit makes, as it was sent: see [Translator.Claim].
 // A relocation then leaves out each claim whose items are still there, since behind a lens it could be a needless conflict.
 func (e *ItemEdit) Claimed() (moves []ItemMove) {
-	for i := 1; i < len(e.writes); i++ {
-		claim, w := e.writes[i-1], e.writes[i]
-		if claim.record != w.record || !w.slot.def.Type.Keyed || len(claim.base) != len(w.base) {
+	last := map[*slot]*arrayWrite{}
+	for _, w := range e.writes {
+		claim := last[w.slot]
+		if last[w.slot] = w; claim == nil || claim.record != w.record || !w.slot.def.Type.Keyed || len(claim.base) != len(w.base) {
 			continue
 		}
 		for n, fate := range w.fates() {
-			if bare, _ := claim.base[n].(map[string]any); fate < 0 && len(bare) == 1 && !expr.Equal(bare, w.base[n]) {
+			bare, _ := claim.base[n].(map[string]any)
+			if fate < 0 && len(bare) == 1 && rowID("", bare) == rowID("", w.base[n]) && !expr.Equal(bare, w.base[n]) {
 				claim.claims = append(claim.claims, rowID(w.record.id, bare))
 				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: rowID(w.record.id, bare), Position: e.from.Position, Author: e.from.Author}})
 			}
@@ -1110,11 +1118,12 @@ func (r *relocation) hasStrayed(w *arrayWrite, op *Op, n int) bool {
 			continue
 		}
 		to := key{w.record.table, d.To}
-		if taken[d] = true; d.To == "" || r.record(to).Status() == Missing {
-			return true
+		if taken[d] = true; d.To == "" || r.record(to).Status() == Missing || r.record(to).Born/MaxOps > d.Position {
+			return true // a younger record is a namesake, or has been away
 		}
 		for _, onward := range r.departures(to) {
-			if onward.Item == d.arrivesAs() && r.succeeds(onward, d) {
+			// Two moves have one position if one edit made them, or if a move of their records has renumbered them.
+			if onward.Item == d.arrivesAs() && (r.succeeds(onward, d) || onward.Position == d.Position && !onward.Undone) {
 				next = append(next, onward)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // meeting makes the space know Ana and Bo, so that it forwards their edits.
@@ -158,4 +160,74 @@ func TestAnAmendmentRepairsAnItemWhoseMoveHasFollowedItsRecords(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A part goes from job a by way of b to c, and then the site of the first two leaves. Its moves may have one position there.
+func TestALateRemovalOfAnItemThatStrayedInTwoStepsIsRejected(t *testing.T) {
+	toB, toC, another := moving("p", "b"), moving("p", "c"), op("create", "parts", "q", map[string]any{"job": "a"})
+	for name, edits := range map[string][][]lens.NamedOp{"two edits": {{toB}, {toC}}, "one edit": {{toB, toC}}, "a later write": {{toB}, {toC}, {another}}} {
+		d := depot{startYardOf(t, "{create: inspections, fields: {site: {type: ref, to: inspections, on_delete: cascade}, parts: {type: array, of: {id: string, note: string}}}}",
+			"{extract: inspections.parts, into: parts, parent: job}")}.meeting()
+		d.gets("", office, crew, d.edit(crew, op("create", "inspections", "s", nil), op("create", "inspections", "c", nil),
+			op("create", "inspections", "b", map[string]any{"site": "s"}), op("create", "inspections", "a", map[string]any{"site": "s", "parts": []any{part("p", "")}})))
+		late := d.lowered(op("delete", "parts", "p", nil))
+		for _, edit := range edits {
+			d.sendNew(bo, d.lowered(edit...))
+		}
+		d.giveAway("s")
+		if code := d.sendNew(ana, late); code != lens.RecordMissing {
+			t.Errorf("after %s the verdict is %q", name, code)
+		}
+	}
+}
+
+// The part has gone to job b, and that to the other crew. A new job b does not have it.
+func TestALateRemovalOfAnItemWhoseRecordHasANamesakeIsRejected(t *testing.T) {
+	d := startDepot(t, part("p", "")).meeting()
+	late := d.lowered(op("delete", "parts", "p", nil))
+	d.sendNew(bo, d.lowered(moving("p", "b")))
+	d.giveAway("b")
+	d.sendNew(bo, d.lowered(op("create", "inspections", "b", nil)))
+	if code := d.sendNew(ana, late); code != lens.RecordMissing {
+		t.Errorf("the verdict is %q", code)
+	}
+}
+
+// One late edit fills in a photo that had only an id, and removes a part.
+func TestAWriteToAnotherArrayIsNotTakenForAClaim(t *testing.T) {
+	d := depot{startYardOf(t, "{create: inspections, fields: {photos: {type: array, of: {id: string, note: string}}, parts: {type: array, of: {id: string, note: string}}}}",
+		"{extract: inspections.parts, into: parts, parent: job}, {extract: inspections.photos, into: photos, parent: job}")}.meeting()
+	d.gets("", office, crew, d.edit(crew, op("create", "inspections", "a", map[string]any{"parts": []any{part("p", "")}, "photos": []any{map[string]any{"id": "f"}}})))
+	late := d.lowered(op("update", "photos", "f", map[string]any{"note": "late"}), op("delete", "parts", "p", nil))
+	d.giveAway("a")
+	d.sendNew(ana, late)
+	d.holds(otherCrew, "a", "photos", "[map[id:f note:late]]")
+	d.holds(otherCrew, "a", "parts", "[]")
+}
+
+// A claim writes a base, which unlike a value may be anything.
+func TestABaseOfTheWrongTypeIsNotClaimed(t *testing.T) {
+	d := startDepot(t, part("p", "")).meeting()
+	late := d.lowered(moving("p", "b"))
+	forged, set := late.Ops[0], late.Ops[0].Sets[0]
+	set.Base = value.MakeDiff(must.Get(value.Encode([]any{part("p", ""), "junk"})), set.Value)
+	forged.Sets = []lens.Set{set}
+	late.Ops = append(late.Ops, forged)
+	d.giveAway("a")
+	if code := d.sendNew(ana, late); code != "" {
+		t.Errorf("the verdict is %q", code)
+	}
+	d.view(otherCrew, func(v *View) {
+		for change := range v.Log(0) {
+			for _, body := range change.Edits.All {
+				var logged wire.Edit
+				d.check(logged.Decode(body))
+				for _, op := range logged.Ops {
+					if len(op.Sets) > 0 && strings.Contains(string(op.Sets[0].Value), "junk") {
+						t.Errorf("the log has a write of %v", op.Sets[0].Value.Decode())
+					}
+				}
+			}
+		}
+	})
 }

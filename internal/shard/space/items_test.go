@@ -471,3 +471,19 @@ func TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected(t *testing.T) {
 		d.holds(crew, "a", "parts", "[map[id:p note:"+other+"]]")
 	}
 }
+
+// The old app's parts are plain strings, which have no fields to compare.
+func TestNamesakesThatArePlainValuesAreToldApart(t *testing.T) {
+	for other, want := range map[string]lens.Code{"mine": lens.IDTaken, "other": ""} {
+		d := depot{startYardOf(t, "{create: inspections, fields: {parts: {type: array, of: string}}}", "{extract: inspections.parts, into: parts, parent: job}")}
+		d.send(office, crew, d.edit(crew, op("create", "inspections", "a", nil), op("create", "inspections", "b", nil)))
+		namesake := d.lowered(op("create", "parts", "p", map[string]any{"job": "a", "value": other}))
+		namesake.Ops[0].Sets[0].Base = ""
+		d.sendNew(ana, d.lowered(op("create", "parts", "p", map[string]any{"job": "a", "value": "mine"})))
+		late := d.edit(crew, replacing([]any{"mine"}))
+		d.sendNew(ana, d.lowered(moving("p", "b")))
+		d.sendNew(bo, namesake)
+		d.gets(want, van, crew, late)
+		d.holds(crew, "a", "parts", "["+other+"]")
+	}
+}
